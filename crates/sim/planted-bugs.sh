@@ -23,11 +23,15 @@ file=core/src/planner/cuts.rs
 plant no-outages 'a_leader_that_starts_during seen_while_the_store_is_away' \
     'self.outages.open_since.take().or(has_stalled.then_some(self.covered_until))' 'None'
 plant any-hiccup-is-an-outage a_change_of_a_partitions_leader \
-    'slow_for >= OUTAGE_MIN || query.has_failed' 'true'
-plant failed-requests-are-a-stall rests_after_a_short_outage \
+    'slow_for >= OUTAGE_MIN || query.has_failed || query.is_outage_inherited' 'true'
+plant failed-requests-are-a-stall 'rests_after_a_short_outage rests_for_longer_than_a_short' \
     'query.has_failed = true' 'query.has_failed = false'
 plant short-outage-is-ignored 'away_for_about_a_second retried_after_a_short_outage' \
-    'caught_up(Backoff::Tcp).min(reach_end)' 'since'
+    'caught_up(Backoff::Tcp, lasted_millis).min(self.time.plus(reach_millis))' 'since'
+plant second-outage-of-a-topic-is-not-dated-back retries_into_a_second_outage \
+    'self.outages.retries_at(since, &[], reach_millis)' 'Retries { due_since: since, backed_off_millis: 0 }'
+plant inherited-outage-is-short stays_away_while_no_assembler \
+    'query.is_outage_inherited && may_back_off' 'false'
 plant open-outage-is-not-inherited just_before_a_broker_returns \
     'self.outages.open_since.is_some()' 'self.outages.open_since.take().is_some() && false'
 plant cut-entered-by-its-request a_cut_that_takes_long \
@@ -272,7 +276,7 @@ plant old-lookback-is-forgotten a_longer_lookback_marks_no_trace \
 
 file=core/src/planner/planning.rs
 plant link-waits-for-the-next-plan a_consumer_in_another_trace \
-    'self.unplanned.has_moved && has_new_cut' 'false'
+    'self.unplanned.has_moved && self.table.held != 0' 'false'
 
 file=cluster/src/assembler/node.rs
 plant leaving-assembler-seems-stuck an_assembler_that_shuts_down \
@@ -345,13 +349,17 @@ plant absence-marks-nothing a_quiet_sender_drops \
 
 file=core/src/planner/receivers/interruption.rs
 plant senders-never-back-off outlast_a_long_outage \
-    'self.backoff().catch_up_millis(self.backed_off_millis())' '2_000'
+    'self.backoff().catch_up_millis(self.backed_off_millis().max(retried_millis))' '2_000'
 plant interruption-marks-nothing stopped_while_it_refuses \
-    'self.lasted_millis() >= LOSS_MILLIS_MIN' 'false'
+    'self.backed_off_millis() >= LOSS_MILLIS_MIN' 'false'
+plant short-interruptions-are-not-joined in_a_crash_loop \
+    'self.backed_off_millis() >= LOSS_MILLIS_MIN' 'self.lasted_millis() >= LOSS_MILLIS_MIN'
 
 file=core/src/planner/receivers/process.rs
 plant failed-receiver-is-no-outage before_its_senders_notice \
-    'outages.begin_failover(self.confirmed)' '()'
+    'outages.begin_failover(self.confirmed, self.culprit(0))' '()'
+plant retries-meet-no-second-fault runs_into_a_second_failed \
+    'due_since < since' 'false'
 plant stall-is-ignored as_long_after_a_short_pause \
     'report.last_stall.until_millis > last.uptime_millis' 'false'
 plant silent-receiver-is-awaited-for-ever 'a_receiver_is_cut_from a_receiver_is_killed a_receiver_is_paused_for_longer
@@ -361,7 +369,7 @@ plant silent-receiver-is-awaited-for-ever 'a_receiver_is_cut_from a_receiver_is_
 plant reported-fault-is-ignored reports_refusals \
     'new_fault_millis > 0 || is_refusing' 'false'
 plant later-refusals-mark-nothing reports_refusals \
-    'self.report.is_none_or(|it| it.refused_requests < report.refused_requests)' 'false'
+    'last_report.is_none_or(|it| it.refused_requests < report.refused_requests)' 'false'
 plant drain-is-a-fault drain_one_by_one \
     'self.saved.health = ReceiverHealth::Stopped' 'self.fail(false, outages)'
 
@@ -370,6 +378,8 @@ plant no-fault-extends-a-wait less_than_a_senders_timeout \
     'self.during.end.plus(queue_millis).min(due.plus(self.delay_millis_max()))' 'due'
 plant failover-is-a-full-outage five_seconds_to_spare \
     'self.delay_millis_max()' 'u64::MAX'
+plant total-outage-is-not-dated-back 'in_a_crash_loop is_restarted_again_and_again' \
+    'self.retries_at(since, &[], reach_millis).due_since' 'since'
 plant absence-extends-no-wait a_quiet_sender_meets \
     'it.kind != OutageKind::FullLog' '!matches!(it.kind, OutageKind::FullLog | OutageKind::Absence)'
 plant absence-allows-no-backoff a_quiet_sender_that_backs_off \
@@ -598,7 +608,7 @@ plant due-trace-makes-no-window a_hold_expires_on_silent_streams \
 plant old-lookback-is-not-searched a_shorter_lookback_marks \
     'self.revision.searched_millis(owed_from)' '0'
 plant shorter-lookback-frees-nothing a_mistyped_lookback \
-    'owed_from.minus(lookback).max(looks_back_from)' 'LogicalTime(0)'
+    'errors_due.minus(lookback).max(looks_back_from)' 'LogicalTime(0)'
 plant short-log-keeps-the-lookback 'a_short_log_marks too_small_for_the_lookback a_short_log_keeps_held' \
     'self.affordable_from(owed_from, wanted_from.min(needs.searches_from))' 'None::<LogicalTime>'
 plant nothing-is-forgotten is_delivered_after_the_lookback_is_marked \
@@ -683,12 +693,14 @@ plant stalled-partition-seems-idle stalled_replication \
     'timeout(STALL_MIN, replicated).await' 'Ok(())'
 
 file=core/src/planner/room.rs
+plant tight-log-is-trimmed-at-leisure a_few_seconds_more_than_its_lookback \
+    'it < TIGHT_HEADROOM' 'false'
 plant backlog-is-charged-to-the-lookback 'overdraws_a_small_budget stops_a_log_of_a_small_size' \
     'windows.entered_before(calm_end)' 'windows.entered_before(LogicalTime(u64::MAX))'
 
 file=core/src/planner/receivers/full_log.rs
 plant full-log-is-not-pinned 'a_full_log_of_any_size stops_a_log_of_a_small_size' \
-    'self.written_off_until.is_none() && !is_too_small' 'false'
+    'self.written_off_until.is_none()' 'false'
 plant gap-unpins-nothing once_a_gap_is_accepted \
     'self.is_log_pinned() && self.interruption.take_if(|it| it.start < time).is_some()' 'false'
 

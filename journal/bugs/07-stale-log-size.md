@@ -4,6 +4,6 @@
 
 **How it showed.** After the size was raised and an assembler restarted, 343 of 400 traces lost a span, with 7 MB in a log of 10 GB.
 **Cause.** A new planner takes every report for fresh at first, and went by the least limit.
-**Fix.** It goes by the largest, among the receivers that have not stopped or fallen silent. So a live receiver with a wrong flag cannot shorten the lookback either.
-**Cost.** A receiver whose size is smaller than another's refuses requests once the log has passed it, until its flag is raised.
-**Tests.** `cargo test -p etg-core one_receivers_small_limit`.
+**Fix.** It goes by the largest, among the receivers that have not stopped or fallen silent. So a live receiver with a wrong flag cannot shorten the lookback either. An independent check then lost spans by restarting the receiver with the larger size, which left only the smaller. So the plans now keep the largest budget of the last minute, in which no time of refusals counts. A receiver's first report waits until it has measured its disk.
+**Cost.** A receiver whose size is smaller than another's refuses requests once the log has passed it, until its flag is raised. A size that is lowered below what the log holds can stop it, until `etg accept-gap` is run.
+**Tests.** `cargo test -p etg-core one_receivers_small_limit` and `cargo test -p etg-core with_the_largest_size`.

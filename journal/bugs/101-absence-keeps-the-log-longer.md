@@ -1,14 +1,9 @@
 # 101. While a receiver is absent, the log is trimmed a few seconds late
 
-**Status:** open
-**Known issue:** While a lost receiver is not replaced, the log of requests keeps segments for up to 9 s longer than it otherwise would at most. It costs only that much room, and a replacement ends it.
+**Status:** fixed
 
 **How it showed.** Two of 600 seeds with receivers missed the simulator's limit on trimming, by 7.5 and 8.7 s. None had before [bug 100](100-backoff-after-a-lost-receiver.md) was fixed.
-
-**Cause.** Inferred, and not traced. That fix lets a span be 7.5 s later during an absence, which lengthens the lookback and the hold by as much.
-
-**Fix.** Not tried. If that room is needed, the limit is wrong, and is to be replaced by one that allows for an absence.
-
-**Cost.** None yet.
-
-**Tests.** `cargo run -p etg-sim -- --frozen absence_keeps_the_log_longer` is a known failure.
+**Cause.** In an absence a span may be 17.5 s late, so blocks are owned that much later. A new row's lookback was counted from 17.5 s before the first unowned block, which counted that time twice. And on quiet streams the planner took up to 12 s to hear of the checkpoint that lets it trim.
+**Fix.** In an absence, the lookback counts from when the row's own error can have been due. On quiet streams, the window that reports a checkpoint follows a second after the one that makes it.
+**Cost.** None.
+**Tests.** `cargo test -p etg-sim --test frozen absence_keeps_the_log_longer`.

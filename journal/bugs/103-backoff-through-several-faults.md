@@ -1,14 +1,9 @@
 # 103. A sender that runs into several failed receivers in turn is not waited for
 
-**Status:** open
-**Known issue:** If a sender's retries run into one failed receiver after another, its spans can miss their traces. In the case seen, the trace was marked `receiver_outage` and the spans became a late record.
+**Status:** fixed
 
-**How it showed.** In one of about 500 seeds with a small log that demand wholeness. A request needed four tries and 41 s.
-
-**Cause.** Not diagnosed. Probably each failover allows a span to be 20 s late, and failovers that overlap do not add up.
-
-**Fix.** Not tried.
-
-**Cost.** None yet.
-
-**Tests.** `cargo run -p etg-sim -- --frozen sender_backs_off_through_several_faults` is a known failure.
+**How it showed.** In one of about 500 seeds with a small log, a request needed four tries and 41 s, and its spans missed their trace. An independent check then kept the only receiver in a crash loop for 100 s: 27 of 690 traces were partial, 3 of them with no mark.
+**Cause.** Only an outage that began within a span's original reach extended the wait for it, so that recurring faults could not stop the output. But a retry is a new request, and can run into a fault that begins later. Marks also went by each interruption's own length, although senders had been failing all along.
+**Fix.** The outage of a further fault is dated back to when the requests were due that are still being retried (`Retries` in `core/src/time.rs`), and allows for their grown backoff. It goes back at most the five minutes after which a Collector gives up, so the output still cannot stop. That holds when another receiver falls silent or ceases to be ready, when none is left, and for a second outage of a topic with OTLP. Single refusals are not dated back, so a hostile sender gains nothing. Nor are the faults of one receiver beside a healthy one, to which its senders have moved. Interruptions that are close together are one for the mark. This also covers a new receiver that says that it is ready although it can write no segment: the retries show that before their outage is over.
+**Cost.** While two receivers fail in turn, or the only one fails again before its senders have caught up, traces wait until that ends, and at most about six minutes. They used to come out after 35 or 55 s, whole or not. An outage in a plan has a new, optional field.
+**Tests.** `cargo test -p etg-sim --test frozen sender_backs_off_through_several_faults`, `cargo test -p etg-sim --test scripted delayed::` (`a_retry_runs_into_a_second_failed_receiver`, `the_only_receiver_is_in_a_crash_loop`, `a_receiver_that_can_write_no_segment_…`, `a_producer_of_otlp_retries_into_a_second_outage`), and `cargo test -p etg-core fail_in_turn_for_ever`.

@@ -123,9 +123,9 @@ pub struct KnownReceivers {
     /// Until this time a full log holds nothing back for the requests that it refuses.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub written_off_until: Option<LogicalTime>,
-    /// The highest limit of the log in each of the last few periods, and when each began. The oldest is first.
+    /// The highest budget of the log in each of the last few periods, and when each began. The oldest is first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub limits: Vec<(LogicalTime, u64)>,
+    pub budgets: Vec<(LogicalTime, u64)>,
     /// The recent cuts that have found what entered over some seconds, as no planner was at work. The oldest is first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub backlogs: Vec<Backlog>,

@@ -66,6 +66,7 @@ impl Log {
 fn is_short_of_room(progress: &Progress, grown_bytes: u64) -> bool {
     let mut reports = progress.receivers.iter().map(|it| it.report);
     progress.shortened_lookback.is_some()
+        || progress.log.is_tight()
         || reports.any(|it| {
             it.state == ReceiverState::LogFull
                 || grown_bytes > it.room.budget_bytes.min(it.room.limit_bytes) / ROUNDS_PER_LIMIT

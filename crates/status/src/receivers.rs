@@ -100,12 +100,8 @@ fn problems<'a>(receivers: impl Iterator<Item = &'a ReceiverStatus>) -> Option<S
 /// The verdict, if receivers keep spans out, or if an outage holds traces back.
 pub fn verdict(progress: &Progress) -> Option<Verdict> {
     const SLOW_LOG: &str = "collectors have found the log of requests slow or out of reach";
-    if progress.log.is_stopped {
-        return Some(Condition::NoReceiver.because(
-            "The log of requests is full, and the requests that it refuses may need all that it holds. Restart \
-             the receivers with a larger --log-size or free some disk, and every trace comes out whole. Or run \
-             `etg accept-gap`, which gives up the oldest spans.",
-        ));
+    if let Some(notice) = progress.log.stop_notice() {
+        return Some(Condition::NoReceiver.because(notice));
     }
     let receivers = statuses(progress);
     let is_in_outage = !progress.outage_left.is_zero() && !progress.receivers.is_empty();

@@ -10,11 +10,13 @@ use futures::future::{BoxFuture, OptionFuture};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use tokio::time::{Instant, sleep, sleep_until};
+use tracing::warn;
 
 use super::driver::{Driver, Outcome, Performed};
 use super::halt::{Halt, retry};
 use super::retention::oldest_remembered;
 use crate::assembler::Assembler;
+use crate::throttle::Throttle;
 
 /// The calls that index one cut of busy files are spread over this time. Collectors that share a kernel
 /// contend for its page lists when they read fresh pages together: sixteen at once pay nearly three
@@ -93,9 +95,13 @@ impl Driver<'_> {
     async fn watch_log(&self) -> Performed {
         let Assembler { store, manifest, .. } = self.assembler;
         let Some(origin) = manifest.log else { return std::future::pending().await };
+        let warnings = Throttle::new(1, Duration::from_secs(60));
         loop {
             sleep(LOG_INTERVAL).await;
             let log = self.with_planner(|planner| planner.log_progress());
+            if let Some(notice) = log.stop_notice().filter(|_| warnings.allows()) {
+                warn!("{notice}");
+            }
             self.retainer.leave_room_for(if origin.is_with_store { log.kept_bytes } else { 0 });
             // An outage of the store is reported by the tasks that it delays.
             if log.is_pinned

@@ -13,10 +13,12 @@
 //!    therefore takes nothing from the lookback, and an outage *pins* the log until its senders have caught up.
 //! 2. **A full log is such an outage.** Its blocks are still pulled, and what lies beyond the budget is dropped. That room
 //!    takes the retries. If they fill it, the log *stops*: nothing is dropped or released, and the clock stands still.
-//! 3. **Only an operator gives a pin up**, by accepting a gap. The exception is a disk that is full with less than a minute
-//!    of traffic. Calm traffic fills that too, and must not stop the work.
-//! 4. **Neither the free space at one moment nor one receiver's report lowers the budget.** A limit that has been lower
-//!    for a minute without a refusal does, and so does one at which an operator gives a pin up.
+//! 3. **Only an operator gives a pin up**, by accepting a gap. That holds for a given size and for a disk alike.
+//! 4. **Neither the free space at one moment nor one receiver's report lowers the budget.** It falls only once all running
+//!    receivers have allowed less for a minute without a refusal, or when an operator gives a pin up.
+//! 5. **Calm traffic fills only a log that cannot hold a reach and about 3 s of it.** No block can go before it is owned,
+//!    as an error of its traces may still come. After that it takes a checkpoint of the tables and a few windows. So while
+//!    the log is *tight*, every cut makes a window, and every window a checkpoint.
 //!
 //! For example, a log with a limit of 100 s of traffic keeps 70 s. If the assemblers are away for 20 s it grows to 90 s, and
 //! every trace is as it would have been. If they are away for 40 s, it refuses the last 10 s. It then drops its oldest 30 s
@@ -26,10 +28,12 @@ use std::time::Duration;
 
 use super::history::History;
 use super::state::Planner;
-use crate::{LogicalTime, Position};
+use crate::LogicalTime;
 
 /// A block is owned at most this much later than a reach after it entered, unless the work is behind.
 const OWNING_MILLIS_MAX: u64 = 3_000;
+/// A log is tight if it has less headroom than this. At their usual pace, checkpoints and trimming can take about 12 s.
+const TIGHT_HEADROOM: Duration = Duration::from_secs(15);
 /// The rate of traffic is measured over this time.
 const RATE_MILLIS: u64 = 60_000;
 
@@ -44,6 +48,30 @@ pub struct LogProgress {
     pub is_pinned: bool,
     /// Whether it stays so until it is given more room, or an operator accepts a gap.
     pub is_stopped: bool,
+    /// Whether its limit is what its disk allows, and no size that the user has given.
+    pub is_limited_by_disk: bool,
+}
+
+impl LogProgress {
+    /// What an operator is told if it has stopped.
+    pub fn stop_notice(&self) -> Option<String> {
+        let remedy = match self.is_limited_by_disk {
+            true => "free some of its disk or limit the traces with --retain-size",
+            false => "restart the receivers with a larger --log-size",
+        };
+        self.is_stopped.then(|| {
+            format!(
+                "The log of requests is full, and the requests that it refuses may need all that it holds. To give \
+                 it more room, {remedy}, and every trace comes out whole. Or run `etg accept-gap`, which gives up \
+                 the oldest spans."
+            )
+        })
+    }
+
+    /// Whether it could fill up before it is trimmed at the usual pace.
+    pub fn is_tight(&self) -> bool {
+        self.headroom.is_some_and(|it| it < TIGHT_HEADROOM)
+    }
 }
 
 impl Planner {
@@ -78,17 +106,12 @@ impl Planner {
         Some(LogicalTime(if is_backlog { too_early } else { late_enough }))
     }
 
-    /// Where the newest plan begins to read.
-    pub(super) fn kept_start(&self) -> Vec<Position> {
-        self.histories.iter().map(|it| it.read.start).collect()
-    }
-
     /// How the log of requests is doing for room.
     pub fn log_progress(&self) -> LogProgress {
         let Some(room) = self.cuts.receivers.room() else { return LogProgress::default() };
         let (windows, now) = (self.windows(), self.cuts.indexed_until.logical);
         let end = Vec::from_iter(self.histories.iter().map(History::end));
-        let kept_start = self.kept_start();
+        let kept_start = Vec::from_iter(self.histories.iter().map(|it| it.read.start));
         let kept_bytes = windows.estimate(&kept_start, &end).stored_bytes;
         let recent_from = now.minus(RATE_MILLIS).max(windows.earliest_entry(&kept_start));
         let recent_bytes =
@@ -105,6 +128,7 @@ impl Planner {
             headroom: headroom_millis.map(Duration::from_millis),
             is_pinned: self.cuts.receivers.is_log_pinned(),
             is_stopped: self.cuts.is_log_stopped(self.reach_millis()),
+            is_limited_by_disk: room.is_limited_by_disk,
         }
     }
 }

@@ -45,6 +45,9 @@ pub struct TablePlan {
     /// Set while the log of requests is too small for the lookback: how far back it reaches.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub kept_millis: Option<u64>,
+    /// The log of requests is nearly full. It is trimmed only behind checkpoints, so this window is to be followed by one.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_log_tight: bool,
 
     /// The plan that has the verdicts by which the window decides, unless nothing was learned yet. It is this plan if
     /// they have changed, or if the last that had them is no longer needed.

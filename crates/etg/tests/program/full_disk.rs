@@ -5,6 +5,7 @@ use std::fs;
 use etg_harness::{Signal, free_address};
 use etg_otlp::proto::trace::v1::Span;
 use etg_otlp::proto::trace::v1::span::SpanKind;
+use serde_json::Value;
 
 use crate::harness::{Process, Sender, World, linger, noise, wait_for};
 use crate::hold::{cat, exception, span};
@@ -31,18 +32,65 @@ fn await_trace(world: &World, up: &mut Process, trace: u128) {
     up.runs_until(&format!("trace {trace}"), || cat(world, "").0.contains(&format!("{trace}:1")));
 }
 
+fn is_stopped(status: &Value) -> bool {
+    let sentence = status["verdict"]["sentence"].as_str().unwrap_or_default();
+    sentence.contains("free some of its disk") && sentence.contains("etg accept-gap")
+}
+
+/// Sends `span` until it is acknowledged, and accepts a gap whenever the status says that the log has stopped.
+fn send_with_an_operator(world: &World, sender: &Sender, span: Span) {
+    wait_for("an acknowledgement", || {
+        let is_acknowledged = sender.try_send(std::slice::from_ref(&span));
+        if !is_acknowledged && is_stopped(&world.json("status")) {
+            world.etg("accept-gap --store store").exits();
+        }
+        is_acknowledged.then_some(())
+    });
+}
+
+/// Sends trace 1, and then healthy spans until the log has stopped.
+fn stop_the_log(world: &World, sender: &Sender) {
+    sender.send(&[exception(1)]);
+    // Requests get smaller until not even the smallest is taken.
+    let healthy = |trace| span(trace, 1, 0, SpanKind::Server);
+    let mut traces = 100..;
+    wait_for("the stop", || {
+        traces.find(|&trace| !sender.try_send(&[padded(healthy(trace))]));
+        traces.by_ref().take(1_000).find(|&trace| !sender.try_send(&[healthy(trace)]));
+        is_stopped(&world.json("status")).then_some(())
+    });
+}
+
 #[test]
-fn a_disk_that_the_log_has_filled_drains_by_itself() {
+fn a_disk_that_the_log_has_filled_drains_once_a_gap_is_accepted() {
     on_a_small_disk(|world, sender| {
         let mut up = world.up_receiving(sender, &format!("{FLAGS} --lookback 5s"));
-        sender.send(&[exception(1)]);
-        // Requests get smaller until not even the smallest is taken.
-        let healthy = |trace| span(trace, 1, 0, SpanKind::Server);
-        (100..).find(|&trace| !sender.try_send(&[padded(healthy(trace))]));
-        (100_000..101_000).find(|&trace| !sender.try_send(&[healthy(trace)]));
-        sender.send(&[padded(exception(2))]);
+        stop_the_log(world, sender);
+        send_with_an_operator(world, sender, padded(exception(2)));
         await_trace(world, &mut up, 2);
         assert_eq!(cat(world, "").0, ["1:1", "2:1"]);
+    });
+}
+
+/// The fault is that no assembler runs. Its backlog fills the log in a second or so.
+#[test]
+fn a_fault_that_fills_a_small_disk_costs_no_span_once_there_is_more_room() {
+    on_a_small_disk(|world, sender| {
+        let flags = "--run-dir run --reach-time 300ms --hold 0s --lookback 1m";
+        let mut up = world.up_receiving(sender, flags);
+        sender.send(&[exception(1)]);
+        await_trace(world, &mut up, 1);
+        fs::write(world.path("store/other"), vec![1; 14 << 20]).unwrap();
+        let assembler = world.nodes().into_iter().find(|it| it.role == "assembler").unwrap();
+        assembler.signal(Signal::STOP);
+        sender.send(&[span(2, 2, 1, SpanKind::Internal)]);
+        (100..).find(|&trace| !sender.try_send(&[padded(span(trace, 1, 0, SpanKind::Server))]));
+        assembler.signal(Signal::CONT);
+        world.await_status("the stop", is_stopped);
+        fs::remove_file(world.path("store/other")).unwrap();
+        sender.send(&[exception(2)]);
+        up.runs_until("trace 2", || cat(world, "").0.len() == 2);
+        assert_eq!(cat(world, "").0, ["1:1", "2:1,2"]);
     });
 }
 
@@ -53,7 +101,8 @@ fn traces_and_their_index_make_room_for_new_ones_if_their_size_is_limited() {
         let flags = format!("{FLAGS} --lookback 1s --retain-size 100MB --page {page}");
         let mut up = world.up_receiving(sender, &flags);
         // The traces alone come to more than the disk holds.
-        (1..=250).for_each(|trace| sender.send(&[padded(exception(trace))]));
+        sender.send(&[padded(exception(1))]);
+        (2..=250).for_each(|trace| send_with_an_operator(world, sender, padded(exception(trace))));
         await_trace(world, &mut up, 250);
         assert!(up.stderr().contains("traces are deleted before they reach --retain-size"));
         world.await_warning("deleted before they reached --retain-size");
@@ -63,7 +112,8 @@ fn traces_and_their_index_make_room_for_new_ones_if_their_size_is_limited() {
 
         // The next run knows that it was etg that filled the disk.
         let mut up = world.up_receiving(sender, &flags);
-        (251..=400).for_each(|trace| sender.send(&[padded(exception(trace))]));
+        (251..=400)
+            .for_each(|trace| send_with_an_operator(world, sender, padded(exception(trace))));
         await_trace(world, &mut up, 400);
     });
 }

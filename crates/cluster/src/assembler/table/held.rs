@@ -17,7 +17,7 @@ use etg_core::table::{IndexKind, Pulled};
 use etg_core::{
     DecodeError, EntryHash, Format, LogicalTime, Plan, Position, StreamId, TraceKey, WindowId,
 };
-use etg_store::PartWriter;
+use etg_store::{PartWriter, Store};
 use serde::{Deserialize, Serialize};
 
 use super::indexes::{Additions, RowsSaved};
@@ -80,6 +80,13 @@ fn identity(kept: &Kept) -> Option<Identity> {
     Some(((kept.row.id.digits(), kept.row.id.value()), kept.row.as_pending()?.since))
 }
 
+/// Whether the store's disk can take `bytes` of spans from each shard twice, and then still their traces. Receivers leave
+/// room only for those. If copies took it while a full log holds the traces back, no window could be finished again.
+async fn has_room_for_copies(store: &Store, bytes: u64, plan: &Plan) -> bool {
+    let needed_bytes = bytes.saturating_mul(4 * u64::from(plan.shards));
+    !matches!(store.disk().await, Ok(Some(disk)) if disk.free_bytes < needed_bytes)
+}
+
 impl Table<'_> {
     /// If a checkpoint is due, adds the rows that need old blocks to the indexes.
     pub(super) async fn save_rows(
@@ -95,7 +102,12 @@ impl Table<'_> {
             && (last.is_in_parts || window.may_outlast_log() || owed_from < table.searches_from);
         let interval = if is_in_parts { CHECKPOINT_MILLIS_SHORT } else { CHECKPOINT_MILLIS };
         let begins_in_parts = is_in_parts && !last.is_in_parts;
-        if plan.indexed_until.0 / interval <= last.at.0 / interval && !begins_in_parts {
+        let is_due = plan.indexed_until.0 / interval > last.at.0 / interval;
+        if !(is_due || begins_in_parts || table.is_log_tight) {
+            return Ok(());
+        }
+        if !has_room_for_copies(&self.assembler.store, self.spans.kept_bytes(), plan).await {
+            self.rows_saved.at = plan.indexed_until;
             return Ok(());
         }
         let epoch = {

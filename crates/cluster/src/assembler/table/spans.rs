@@ -95,6 +95,11 @@ impl Spans {
         self.window_starts.push_back((window, self.arena.end()));
     }
 
+    /// The size of all that is not forgotten, in memory or not.
+    pub fn kept_bytes(&self) -> u64 {
+        self.arena.end() - self.window_starts.front().map_or(0, |it| it.1)
+    }
+
     /// Forgets all that was added before `window` began.
     pub fn forget_before(&mut self, window: WindowId) {
         // A rebuilt table has added all that it began with at once, so one start can stand for many windows.

@@ -7,13 +7,11 @@ use crate::{
     Backlog, LogRoom, LogicalTime, Outages, ReceiverHealth, ReceiverReport, ReceiverState,
 };
 
-/// A disk that is full with less than this much traffic could ride out no fault, and is filled by calm traffic too.
-const PINNED_MILLIS_MIN: u64 = 60_000;
 /// A cut has found a backlog if some receiver has run for this much longer than the clock since the cut before.
 const BACKLOG_MILLIS_MIN: u64 = 2_000;
-/// A lower limit lowers the budget once it has lasted for all of so many periods but the newest, which is a minute.
-const LIMIT_PERIODS: usize = 5;
-const LIMIT_PERIOD_MILLIS: u64 = 15_000;
+/// A lower budget counts once it has lasted for all of so many periods but the newest, which is a minute.
+const BUDGET_PERIODS: usize = 5;
+const BUDGET_PERIOD_MILLIS: u64 = 15_000;
 /// Beyond so many backlogs, the shortest is forgotten.
 const BACKLOGS_MAX: usize = 16;
 
@@ -24,29 +22,28 @@ impl Receivers {
         self.known.values().filter(is_running).filter_map(|it| Some(it.report?.room))
     }
 
-    /// The most room that a running receiver gives the log. So no single report can shorten the lookback.
+    /// The most room that a running receiver gives the log, with the largest recent budget. So neither a single report
+    /// nor the restart of the receiver with the largest size can shorten the lookback.
     pub fn room(&self) -> Option<LogRoom> {
         let room = self.rooms().max_by_key(|it| it.limit_bytes)?;
-        let budget_bytes = self.rooms().map(|it| it.budget_bytes).max()?;
-        let within_limit = self.limits.iter().map(|it| LogRoom::budget_within(it.1)).max();
-        Some(LogRoom { budget_bytes: budget_bytes.min(within_limit.unwrap_or(u64::MAX)), ..room })
+        Some(LogRoom { budget_bytes: self.budgets.iter().map(|it| it.1).max()?, ..room })
     }
 
-    /// Remembers the log's recent limits. If its disk has less room for good, calm traffic must still fit. But no time
+    /// Remembers the log's recent budgets. If it has less room for good, calm traffic must still fit. But no time
     /// counts towards that in which requests are refused, as their traces may need all that the log has.
-    pub(super) fn note_limit(&mut self) {
-        let limit = self.rooms().map(|it| it.limit_bytes).max().filter(|&it| it < u64::MAX);
-        let Some(limit_bytes) = limit else { return };
+    pub(super) fn note_budget(&mut self) {
+        let fitting = |it: LogRoom| it.budget_bytes.min(LogRoom::budget_within(it.limit_bytes));
+        let Some(budget_bytes) = self.rooms().map(fitting).max() else { return };
         let is_interrupted = self.interruption.is_some_and(|it| it.back.is_none());
-        match self.limits.last_mut() {
+        match self.budgets.last_mut() {
             Some((since, bytes))
-                if is_interrupted || self.now.since(*since) < LIMIT_PERIOD_MILLIS =>
+                if is_interrupted || self.now.since(*since) < BUDGET_PERIOD_MILLIS =>
             {
-                *bytes = limit_bytes.max(*bytes);
+                *bytes = budget_bytes.max(*bytes);
             }
-            _ => self.limits.push((self.now, limit_bytes)),
+            _ => self.budgets.push((self.now, budget_bytes)),
         }
-        self.limits.drain(..self.limits.len().saturating_sub(LIMIT_PERIODS));
+        self.budgets.drain(..self.budgets.len().saturating_sub(BUDGET_PERIODS));
     }
 
     /// The receivers that say that the log is full.
@@ -89,37 +86,30 @@ impl Receivers {
         }
     }
 
-    /// Returns whether the log is full and is to be pinned. If it is full and is not, each receiver that says so gets
-    /// a failover, as for any other refusals.
+    /// Returns whether the log is full and is to be pinned. If only some receivers go on finding it full, each of them
+    /// gets a failover, as for any other refusals.
     pub(super) fn judge_full_log(&mut self, times: CutTimes, outages: &mut Outages) -> bool {
         self.written_off_until.take_if(|until| *until < times.requested);
-        let Some(room) = self.room_when_full() else { return false };
-        if self.has_receiver_with_more_room() {
-            // Receivers get a larger size one at a time, and those that are still full keep their senders. But one
-            // that is never restarted must not stop the output.
-            if self.full_since().is_some_and(|since| self.now.since(since) < RETRY_MILLIS_MAX) {
-                return true;
+        if self.full().next().is_none() {
+            return false;
+        }
+        if !self.has_receiver_with_more_room() {
+            // Once an operator has given the wait up, even a failover would keep the log from draining.
+            if self.written_off_until.is_some() {
+                self.write_off(outages);
             }
-        } else {
-            let backlogs = self.backlogs.iter().filter(|it| it.entered_by >= times.kept_from);
-            let kept_millis =
-                backlogs.map(|it| it.millis).sum::<u64>() + times.answered.since(times.kept_from);
-            let is_too_small =
-                room.is_limited_by_disk && kept_millis < PINNED_MILLIS_MIN && !self.is_log_pinned();
-            if self.written_off_until.is_none() && !is_too_small {
-                return true;
-            }
-            self.write_off(outages);
-            if !room.is_limited_by_disk {
-                // An operator has given the wait up, and a failover would keep the log from draining.
-                return false;
-            }
+            return self.written_off_until.is_none();
+        }
+        // Receivers get a larger size one at a time, and those that are still full keep their senders. But one that is
+        // never restarted must not stop the output.
+        if self.full_since().is_some_and(|since| self.now.since(since) < RETRY_MILLIS_MAX) {
+            return true;
         }
         for process in self.full() {
             if let ReceiverHealth::Failed { since } = process.saved.health
                 && self.now < since.plus(FAILOVER_MILLIS)
             {
-                outages.begin_failover(since);
+                outages.begin_failover(since, process.culprit(0));
             }
         }
         false
@@ -151,8 +141,8 @@ impl Receivers {
         if self.is_log_pinned() && self.interruption.take_if(|it| it.start < time).is_some() {
             self.write_off(outages);
             outages.give_up_refused(self.now);
-            self.limits.clear();
-            self.note_limit();
+            self.budgets.clear();
+            self.note_budget();
         }
     }
 

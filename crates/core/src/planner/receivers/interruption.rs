@@ -30,6 +30,7 @@ impl Interruption {
         left: Moment,
         (is_log_full, has_grpc_senders): (bool, bool),
         last: Option<Self>,
+        times: CutTimes,
         outages: &mut Outages,
     ) -> Self {
         let earlier_millis = last.and_then(|last| {
@@ -40,7 +41,7 @@ impl Interruption {
         });
         let start = match is_log_full {
             true => outages.held_up_since(left.time),
-            false => outages.begin_total(left.time),
+            false => outages.begin_total(left.time, times.reach_millis),
         };
         let earlier_millis = earlier_millis.unwrap_or(0);
         Self {
@@ -68,15 +69,21 @@ impl Interruption {
         let elapsed_millis = if until == times.answered { times.elapsed_millis } else { 0 };
         self.seen_millis = (self.seen_millis + elapsed_millis).max(until.since(self.left.time));
         self.back = back;
-        let catch_up_millis = self.backoff().catch_up_millis(self.backed_off_millis());
+        let retried_millis = self.left.time.since(self.start) + self.lasted_millis();
+        let catch_up_millis =
+            self.backoff().catch_up_millis(self.backed_off_millis().max(retried_millis));
         let end = until.plus(catch_up_millis.saturating_sub(back.map_or(0, |_| unseen_millis)));
         match self.is_log_full {
             // The retries may fill the log again, and some sender may be refused each time.
             true => outages.unite(OutageKind::FullLog, self.start..end),
-            false => outages.record(OutageKind::Total, self.start..end),
+            false => {
+                outages.record(OutageKind::Total, self.start..end);
+                outages.prolong_refusals(self.left.time..end);
+            }
         }
-        if let Some(back) = back.filter(|_| self.lasted_millis() >= LOSS_MILLIS_MIN) {
-            outages.record_loss(self.left.time..until.plus(SENDER_TIMEOUT_MILLIS), back.at_millis);
+        if let Some(back) = back.filter(|_| self.backed_off_millis() >= LOSS_MILLIS_MIN) {
+            let since = self.left.time.minus(self.earlier_millis).max(self.start);
+            outages.record_loss(since..until.plus(SENDER_TIMEOUT_MILLIS), back.at_millis);
         }
     }
 

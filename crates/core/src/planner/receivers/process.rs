@@ -1,6 +1,9 @@
 //! One receiver's process: what each of its reports, or its silence, means for its own senders.
 
-use crate::time::{Backoff, FAILOVER_MILLIS, LOSS_MILLIS_MIN, OutageKind, SENDER_TIMEOUT_MILLIS};
+use crate::time::{
+    Backoff, FAILOVER_MILLIS, FailedReceiver, LOSS_MILLIS_MIN, OutageKind, Retries,
+    SENDER_TIMEOUT_MILLIS,
+};
 use crate::{
     KnownReceiver, LogicalTime, Moment, Outages, ReceiverHealth, ReceiverReport, ReceiverState,
 };
@@ -14,8 +17,8 @@ pub struct CutTimes {
     pub answered: LogicalTime,
     /// The real time since the cut before it was answered, or else since this planner started.
     pub elapsed_millis: u64,
-    /// The oldest block that the log still has to keep entered at this time.
-    pub kept_from: LogicalTime,
+    /// The reach, in which senders work off their queues after an outage.
+    pub reach_millis: u64,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -29,12 +32,14 @@ pub struct Process {
     pub confirmed: LogicalTime,
     /// What its count of faults was before the present one.
     fault_millis_before: u64,
+    /// What senders were retrying when it last failed, once that has been looked up.
+    retries: Option<Retries>,
 }
 
 impl Process {
     pub fn resume(saved: KnownReceiver, confirmed: LogicalTime, now: LogicalTime) -> Self {
         let fault_millis_before = saved.fault_millis;
-        Self { saved, report: None, heard_at: now, confirmed, fault_millis_before }
+        Self { saved, report: None, heard_at: now, confirmed, fault_millis_before, retries: None }
     }
 
     /// A process whose first `report` the cut of this number has found. It has yet to [hear](Self::hear) that.
@@ -57,6 +62,16 @@ impl Process {
             last_cut: cut,
         };
         Self::resume(saved, confirmed, times.answered)
+    }
+
+    /// What senders know it by. A receiver that is restarted keeps that.
+    pub fn address(&self) -> Option<u64> {
+        self.report.map(|it| it.address)
+    }
+
+    /// What its outages record of it, if senders had `backed_off_millis` before they came to it.
+    pub fn culprit(&self, backed_off_millis: u64) -> Option<FailedReceiver> {
+        self.address().map(|address| FailedReceiver { address, backed_off_millis })
     }
 
     pub fn is_accepting(&self) -> bool {
@@ -87,8 +102,9 @@ impl Process {
     fn fail(&mut self, is_log_full: bool, outages: &mut Outages) {
         if self.is_accepting() {
             self.saved.health = ReceiverHealth::Failed { since: self.confirmed };
+            self.retries = None;
             if !is_log_full {
-                outages.begin_failover(self.confirmed);
+                outages.begin_failover(self.confirmed, self.culprit(0));
             }
         }
     }
@@ -108,17 +124,27 @@ impl Process {
         let (last, was_accepting) = (self.saved, self.is_accepting());
         let new_fault_millis = report.fault_millis.saturating_sub(last.fault_millis);
         let is_refusing = !matches!(report.state, ReceiverState::Ready | ReceiverState::Stopped);
+        let last_report = self.report.replace(report);
+        let has_refused =
+            last_report.is_none_or(|it| it.refused_requests < report.refused_requests);
         if report.last_stall.until_millis > last.uptime_millis {
             let end = times.answered.plus(Backoff::Tcp.catch_up_millis(report.last_stall.millis));
             outages.record(OutageKind::Stall, self.confirmed..end);
         }
         if new_fault_millis > 0 || is_refusing {
             self.fail(report.state == ReceiverState::LogFull, outages);
-            self.record_loss(&report, times, outages);
+            self.record_loss(&report, has_refused, times, outages);
         } else {
             self.fault_millis_before = report.fault_millis;
         }
-        (self.report, self.heard_at) = (Some(report), times.answered);
+        // A new planner finds the last report of a receiver that had fallen silent before.
+        let is_stale = report.state == ReceiverState::Ready
+            && !was_accepting
+            && report.uptime_millis <= last.uptime_millis;
+        self.heard_at = match is_stale {
+            true => times.requested.minus(ReceiverReport::SILENCE_MILLIS_MAX),
+            false => times.answered,
+        };
         self.saved.fault_millis += new_fault_millis;
         self.saved.has_grpc_senders = report.has_grpc_senders;
         self.saved.is_draining = report.is_draining;
@@ -154,17 +180,47 @@ impl Process {
         (was_accepting && !last.is_draining && (had_break || is_leaving)).then_some(left)
     }
 
+    /// Whether it has ended before it can have had a sender, as one does that cannot start.
+    pub fn was_never_used(&self) -> bool {
+        self.saved.uptime_millis == 0 && !self.is_accepting()
+    }
+
+    /// If it has just failed, allows for the requests that the faults of other receivers than the `unused` have sent
+    /// its way. Each may hang until it times out, and its sender has backed off further by then.
+    pub fn hold_up_retries(&mut self, unused: &[u64], times: CutTimes, outages: &mut Outages) {
+        let ReceiverHealth::Failed { since } = self.saved.health else { return };
+        let is_log_full = self.report.is_some_and(|it| it.state == ReceiverState::LogFull);
+        let is_old = times.previous.is_some_and(|it| it.since(since) >= SENDER_TIMEOUT_MILLIS);
+        if is_log_full || is_old || self.was_never_used() {
+            return;
+        }
+        let ignored = Vec::from_iter(unused.iter().copied().chain(self.address()));
+        let retries = || outages.retries_at(since, &ignored, times.reach_millis);
+        let Retries { due_since, backed_off_millis } = *self.retries.get_or_insert_with(retries);
+        let failed_at = times.answered.min(since.plus(SENDER_TIMEOUT_MILLIS));
+        let caught_up = |millis| failed_at.plus(Backoff::Sender.catch_up_millis(millis));
+        if due_since < since {
+            let during = due_since..caught_up(backed_off_millis);
+            outages.record_of(self.culprit(backed_off_millis), OutageKind::Total, during);
+        }
+        outages.prolong_refusals(since..caught_up(since.since(outages.refused_since(since))));
+    }
+
     /// Records that spans may have been lost in the fault that `report` tells of, if it has lasted long enough.
     ///
     /// Senders leave a receiver that is not ready, and have all done so by the end of its failover. After that only
     /// a refusal or a lost reply shows that it still has any.
-    fn record_loss(&self, report: &ReceiverReport, times: CutTimes, outages: &mut Outages) {
+    fn record_loss(
+        &self,
+        report: &ReceiverReport,
+        has_refused: bool,
+        times: CutTimes,
+        outages: &mut Outages,
+    ) {
         let ReceiverHealth::Failed { since } = self.saved.health else { return };
         let fault = report.last_fault;
         let lasted_millis =
             fault.millis.max(report.fault_millis.saturating_sub(self.fault_millis_before));
-        let has_refused =
-            self.report.is_none_or(|it| it.refused_requests < report.refused_requests);
         let is_in_use = times.requested.since(since) < FAILOVER_MILLIS
             || has_refused
             || report.state == ReceiverState::RepliesLost;

@@ -90,7 +90,7 @@ impl Rig {
                 requested: self.time,
                 answered: self.time.plus(1),
                 elapsed_millis: CUT_MILLIS,
-                kept_from: LogicalTime(0),
+                reach_millis: REACH_MILLIS,
             };
             let reports = Vec::from_iter(self.processes.iter().map(|it| it.0));
             self.confirmed = self.receivers.observe(&reports, times, &mut self.outages);
@@ -247,6 +247,41 @@ fn one_receivers_small_limit_neither_lowers_the_budget_nor_pins_the_log() {
     rig.change_planner();
     assert!((25_000..27_000).contains(&rig.release(|_, _| ()).0));
     assert_eq!(rig.receivers.room().map(|it| it.budget_bytes), Some(70));
+}
+
+#[test]
+fn a_restart_of_the_receiver_with_the_largest_size_does_not_lower_the_budget() {
+    let mut rig = Rig::new(2);
+    rig.report(0).room =
+        LogRoom { budget_bytes: 700, limit_bytes: 1_000, is_limited_by_disk: false };
+    rig.run(10_000);
+    rig.drain(0);
+    rig.change_planner();
+    rig.run(10_000);
+    assert_eq!(rig.receivers.room().map(|it| it.budget_bytes), Some(700));
+}
+
+#[test]
+fn a_new_planner_knows_that_the_only_receiver_is_silent_although_the_clock_stands_still() {
+    let mut rig = Rig::new(1);
+    rig.kill(0);
+    rig.run(30_000);
+    rig.change_planner();
+    rig.run(400);
+    assert!(rig.receivers.progress()[0].silent_for.is_some());
+}
+
+#[test]
+fn two_receivers_that_fail_in_turn_for_ever_do_not_stop_the_output() {
+    let mut rig = Rig::new(3);
+    let (wait, _) = rig.release(|rig, waited| {
+        for process in 0..2 {
+            let is_failing = waited / 8_000 % 2 == process as u64;
+            rig.report(process).state =
+                if is_failing { ReceiverState::LogUnavailable } else { ReceiverState::Ready };
+        }
+    });
+    assert!((300_000..380_000).contains(&wait), "{wait}");
 }
 
 #[test]
