@@ -35,13 +35,7 @@ impl Store {
     pub async fn check_history(&self, history: &History) -> Result<(), StoreError> {
         let has_plan = async {
             let Some((window, checksum)) = history.plan else { return Ok(true) };
-            match self.plan(window).await {
-                Ok(Some(plan)) if plan.checksum() == checksum || plan.is_stand_in() => Ok(true),
-                // That shows nothing either way.
-                Err(StoreError::Damaged { .. }) => Ok(true),
-                Err(error) => Err(error),
-                Ok(_) => Ok(self.low_watermark().await?.window > window),
-            }
+            self.has_plan(window, checksum).await
         };
         match futures::join!(self.manifest(), has_plan) {
             (Err(error), _) => Err(error),
@@ -51,6 +45,21 @@ impl Store {
             }
             (_, Ok(false)) => Err(StoreError::Diverged("was put back from a backup")),
             (_, has_plan) => has_plan.map(drop),
+        }
+    }
+
+    /// False if the plan of `window`, which had this `checksum`, is gone or is another, and not through retention.
+    pub(crate) async fn has_plan(
+        &self,
+        window: WindowId,
+        checksum: u64,
+    ) -> Result<bool, StoreError> {
+        match self.plan(window).await {
+            Ok(Some(plan)) if plan.checksum() == checksum || plan.is_stand_in() => Ok(true),
+            // That shows nothing either way.
+            Err(StoreError::Damaged { .. }) => Ok(true),
+            Err(error) => Err(error),
+            Ok(_) => Ok(self.low_watermark().await?.window > window),
         }
     }
 }

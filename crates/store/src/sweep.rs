@@ -87,7 +87,7 @@ impl Store {
     }
 
     /// The folders under `windows/`, keyed by the first window that each can hold.
-    async fn folders(&self) -> Result<BTreeMap<WindowId, Path>, StoreError> {
+    pub(crate) async fn folders(&self) -> Result<BTreeMap<WindowId, Path>, StoreError> {
         let folders =
             self.objects.list_with_delimiter(Some(&WINDOWS.into())).await?.common_prefixes;
         let with_first = |windows: Path| {

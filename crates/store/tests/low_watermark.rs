@@ -94,3 +94,19 @@ async fn a_planner_does_not_go_on_in_a_bucket_that_was_put_back_from_a_copy() {
         "the planner goes on beyond a missing plan: {created:?}"
     );
 }
+
+/// A leader can write one plan after its bucket was put back. Windows that are planned anew must not run into it.
+#[tokio::test]
+async fn a_plan_far_beyond_the_others_is_found() {
+    let folder = tempfile::tempdir().unwrap();
+    std::fs::write(folder.path().join("manifest"), "").unwrap();
+    let objects = std::sync::Arc::new(object_store::memory::InMemory::new());
+    let open = || [Store::new(objects.clone()), Store::in_folder(folder.path()).unwrap()];
+    for (writer, fresh) in open().into_iter().zip(open()) {
+        for window in [0, 1, 25_000] {
+            writer.create_plan(plan(window, 0), &[]).await.unwrap().unwrap();
+        }
+        assert_eq!(fresh.latest_window().await.unwrap(), Some(WindowId(25_000)));
+        assert!(fresh.check_unplanned(WindowId(2)).await.is_err());
+    }
+}

@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use etg_cluster::grpc::CallLimits;
 use etg_cluster::{Assembler, AssemblerLimits, Coordinator};
 use etg_core::planner::Pace;
 use etg_log::Log;
@@ -97,7 +96,7 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
     let trimming = log.as_ref().map(|log| log.keep_trimmed(|| assembler.progress()));
     tokio::select! {
         biased;
-        served = args.node.serve(monitor.serve(assembler.clone()), CallLimits::ASSEMBLER, &store, &manifest) => served,
+        served = args.node.serve(monitor.serve(assembler.clone()), Role::Assembler, &store, &manifest) => served,
         planned = plan => planned,
         never = assembler.run_tables() => match never {},
         never = topic::publish(&assembler, client.as_ref(), &args.group) => match never {},

@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::Result;
-use etg_cluster::grpc::CallLimits;
 use etg_cluster::{Collector, CollectorLimits};
 use etg_status::{Monitor, Role};
 use tokio::time::timeout;
@@ -61,7 +60,7 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
         _ = timeout(args.node.drain, collector.leave()).await;
     };
     tokio::select! {
-        served = args.node.serve(monitor.serve(collector.clone()), CallLimits::COLLECTOR, &store, &manifest) => served,
+        served = args.node.serve(monitor.serve(collector.clone()), Role::Collector, &store, &manifest) => served,
         () = leave => Ok(()),
     }
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use etg_cluster::protocol::{Answer, Call};
 use etg_cluster::{CallError, Node};
+use etg_core::WindowId;
 use etg_store::Store;
 use tokio::time::{Instant, sleep};
 
@@ -25,20 +26,22 @@ pub async fn ended(store: &Store) {
     }
 }
 
-/// A node, and when it was last called.
+/// A node, and when it was last called. It also tells the store's handle of the plans that the calls imply.
 pub struct Watched {
     node: Arc<dyn Node>,
+    store: Store,
     called: Mutex<Instant>,
 }
 
 impl Watched {
-    pub fn new(node: Arc<dyn Node>) -> Self {
-        Self { node, called: Mutex::new(Instant::now()) }
+    pub fn new(node: Arc<dyn Node>, store: Store) -> Self {
+        Self { node, store, called: Mutex::new(Instant::now()) }
     }
 
     /// Returns some time after all work is done. Incoming calls prove that work remains, so on a
     /// bucket a node polls only after the calls stop, and then with exponential backoff.
-    pub async fn ended(&self, store: &Store) {
+    pub async fn ended(&self) {
+        let store = &self.store;
         if !store.is_billed() {
             return ended(store).await;
         }
@@ -63,6 +66,12 @@ impl Node for Watched {
         // A status request is no evidence of work.
         if !matches!(call, Call::Report { .. }) {
             *self.called.lock().unwrap() = Instant::now();
+        }
+        // The plan just before that window may still be on its way to the store.
+        if let Call::Index(index) = &call
+            && let Some(planned) = index.window.0.checked_sub(2)
+        {
+            self.store.note_plan(WindowId(planned));
         }
         self.node.call(call).await
     }

@@ -1,37 +1,60 @@
-//! Notices that a node's store, or its log of requests, has been replaced by another.
+//! Notices that a node's store, or its log of requests, has been replaced by another or by an older copy of itself.
 //!
-//! That happens when someone starts afresh beside a running node, or when a volume is mounted late. All that the
-//! node knows is then of the old one, so it exits. Started again, it works for the new one.
+//! That happens when someone starts afresh or restores a backup beside a running node, or when a volume is mounted
+//! late. All that the node knows is then of the old one, so it exits. Started again, it works for the new one.
 
 use std::time::Duration;
 
 use anyhow::{Error, anyhow};
+use etg_core::WindowId;
 use etg_log::Log;
-use etg_store::{Manifest, Store};
+use etg_status::Role;
+use etg_store::{Manifest, Store, Witness};
 use tokio::time::sleep;
 
 const FOLDER_INTERVAL: Duration = Duration::from_secs(2);
 /// Longer, because each request costs money.
 const BUCKET_INTERVAL: Duration = Duration::from_secs(10);
 
-/// Returns once `store` has another manifest than this one.
-pub async fn store_is_replaced(store: &Store, manifest: &Manifest) -> Error {
-    let is_so = async || matches!(store.manifest().await, Ok(Some(it)) if it.id != manifest.id);
-    poll(store.is_billed(), is_so).await;
-    anyhow!("the store has been replaced by another; start this node again to work for that")
+/// Returns once `store` has another manifest than this one, or has lost plans that a node of this `role` knows of.
+pub async fn store_is_replaced(store: &Store, manifest: &Manifest, role: Role) -> Error {
+    let mut witness = Witness::new(store.clone());
+    loop {
+        // Collectors may be a thousand, and the leader's calls tell them of the newest plans for free.
+        if role != Role::Collector
+            && let Ok(latest) = store.latest_window().await
+            && role == Role::Assembler
+        {
+            witness.probe_from(latest.map_or(WindowId(0), WindowId::next));
+        }
+        let is_put_back = matches!(witness.is_put_back().await, Ok(true));
+        match store.manifest().await {
+            Ok(Some(found)) if found.id != manifest.id => {
+                return anyhow!(
+                    "the store has been replaced by another; start this node again to work for that"
+                );
+            }
+            Ok(Some(_)) if is_put_back => {
+                return anyhow!(
+                    "the store has lost plans, as when it is put back from a copy; start this node \
+                     again once the copy is complete"
+                );
+            }
+            _ => sleep(interval(store.is_billed())).await,
+        }
+    }
 }
 
 /// Returns once `log` has another ID than it was opened with.
 pub async fn log_is_replaced(log: &Log) -> Error {
-    poll(log.is_billed(), async || matches!(log.is_replaced().await, Ok(true))).await;
-    anyhow!("the log of requests has been replaced by that of another store")
-}
-
-async fn poll(is_billed: bool, is_so: impl AsyncFn() -> bool) {
     loop {
-        sleep(if is_billed { BUCKET_INTERVAL } else { FOLDER_INTERVAL }).await;
-        if is_so().await {
-            return;
+        sleep(interval(log.is_billed())).await;
+        if matches!(log.is_replaced().await, Ok(true)) {
+            return anyhow!("the log of requests has been replaced by that of another store");
         }
     }
+}
+
+fn interval(is_billed: bool) -> Duration {
+    if is_billed { BUCKET_INTERVAL } else { FOLDER_INTERVAL }
 }

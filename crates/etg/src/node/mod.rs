@@ -19,7 +19,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use etg_cluster::Node;
 use etg_cluster::grpc::{self, CallLimits, Credentials};
-use etg_status::Monitor;
+use etg_status::{Monitor, Role};
 use etg_store::{Manifest, Store};
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
@@ -124,7 +124,7 @@ impl NodeFlags {
     pub async fn serve(
         &self,
         node: Arc<dyn Node>,
-        call_limits: CallLimits,
+        role: Role,
         store: &Store,
         manifest: &Manifest,
     ) -> Result<()> {
@@ -132,13 +132,15 @@ impl NodeFlags {
             format!("cannot listen on {}; is this node running already?", self.listen)
         })?;
         let credentials = self.credentials(manifest)?;
-        let node = Arc::new(Watched::new(node));
+        let node = Arc::new(Watched::new(node, store.clone()));
+        let call_limits =
+            if role == Role::Collector { CallLimits::COLLECTOR } else { CallLimits::ASSEMBLER };
         tokio::select! {
             served = grpc::serve(listener, node.clone(), &credentials, call_limits) => served.context("cannot serve"),
             // A supervised node leaves this to `etg up`. Each poll wakes two threads, which adds up
             // over many idle nodes.
-            () = node.ended(store), if !supervised::is_supervised() => Ok(()),
-            error = identity::store_is_replaced(store, manifest) => Err(error),
+            () = node.ended(), if !supervised::is_supervised() => Ok(()),
+            error = identity::store_is_replaced(store, manifest, role) => Err(error),
         }
     }
 }

@@ -1,10 +1,15 @@
 //! Nodes whose store or log is no longer the one that they know, or is being ended. None may acknowledge in vain.
 
 use std::fs;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
-use etg_harness::{Signal, free_address};
+use etg_harness::{Fate, Signal, free_address};
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 
+use crate::bucket::serve;
 use crate::harness::{Process, Sender, World, wait_for};
 use crate::hold::{cat, exception};
 
@@ -102,4 +107,50 @@ fn all_that_is_acknowledged_while_the_log_is_being_ended_is_output() {
     let output = cat(&world, "").0;
     let lost = acknowledged.iter().filter(|trace| !output.contains(&format!("{trace}:1")));
     assert_eq!(Vec::from_iter(lost), [&0; 0]);
+}
+
+/// Sends traces, each once the last is output, and returns the objects that this has added to `windows/`.
+fn add_windows(world: &World, sender: &Sender, traces: Range<u128>) -> Vec<PathBuf> {
+    let stored = || ["plan", "part", "page"].map(|it| world.stored(it)).concat();
+    let before = stored();
+    for trace in traces {
+        sender.send(&[exception(trace)]);
+        await_trace(world, trace);
+    }
+    Vec::from_iter(stored().into_iter().filter(|it| !before.contains(it)))
+}
+
+/// A tool that restores a bucket lists what the copy lacks, and then deletes that. The cluster has moved on by then.
+#[test]
+fn an_assembler_notices_that_its_bucket_is_put_back_object_by_object() {
+    let (mut world, sender) = (World::new(0), Sender::new());
+    let _bucket = serve(&mut world, |_, _| Fate::Pass);
+    let (_receiver, [_collector, mut assembler]) = start_all(&world, &sender, "");
+    let listed = add_windows(&world, &sender, 2..22);
+    add_windows(&world, &sender, 22..24);
+    listed.iter().for_each(|object| fs::remove_file(object).unwrap());
+    let complaint = assembler.fails();
+    assert!(complaint.contains("put back") || complaint.contains(".plan"), "{complaint}");
+}
+
+#[test]
+fn every_node_notices_that_its_bucket_has_lost_its_newest_windows() {
+    let (mut world, sender) = (World::new(0), Sender::new());
+    let looks = Arc::new(AtomicU64::new(0));
+    let counter = looks.clone();
+    let _bucket = serve(&mut world, move |method, path| {
+        counter.fetch_add(u64::from(method == "GET" && path.ends_with("/manifest")), SeqCst);
+        Fate::Pass
+    });
+    let (receiver, [collector, assembler]) = start_all(&world, &sender, "");
+    let lacking = add_windows(&world, &sender, 2..6);
+    // The collector has heard of those windows from the leader. The receiver must have looked for itself.
+    drop(assembler);
+    let before = looks.load(SeqCst);
+    wait_for("each node to look twice", || (looks.load(SeqCst) >= before + 4).then_some(()));
+    let newest = world.stored("plan").into_iter().filter(|it| *it >= lacking[0]);
+    newest.for_each(|plan| fs::remove_file(plan).unwrap());
+    for mut node in [receiver, collector] {
+        assert!(node.fails().contains("put back"));
+    }
 }
