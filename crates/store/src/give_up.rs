@@ -5,16 +5,23 @@
 //! intact: the traces with their late records, and the records for the table of traces. Its header has the
 //! [`Loss`], of which readers warn as they pass.
 //!
-//! No trace is output twice for this. Where the records are lost, it is unknown which traces the part has
-//! released. So the placeholder says that it has released all that it could have, and their further spans make
-//! late records.
+//! The records say which traces and spans the part has output, and two other places may still have them: pages that
+//! have outlived the part's header, and the saved table. The placeholder takes them from there, so the table goes on
+//! as if nothing had happened. Only if they are in neither is it unknown which traces the part has released. The
+//! placeholder then says that it has released all that it could have, so that none is output twice, and their further
+//! spans make late records. That is how held traces are lost.
+
+use std::collections::BTreeSet;
 
 use etg_core::table::{IndexKind, Record};
-use etg_core::{OutputCounts, PartSummary, Shard, WindowId};
+use etg_core::{OutputCounts, PartSummary, Shard, TraceId, TraceKey, WindowId};
 use object_store::ObjectStoreExt;
 
 use crate::envelope::{Content, Envelope};
-use crate::part::{HELD, Header, Loss, PageHeader, RECORDS, SHARED, get_page, page_name};
+use crate::part::{
+    HELD, Header, Loss, PageHeader, RECORDS, SHARED, get_page, page_name, table_page,
+};
+use crate::records::{RecordPage, encode};
 use crate::store::part_name;
 use crate::{Manifest, Section, Store, StoreError, StoredPlan};
 
@@ -36,6 +43,34 @@ pub struct Placeholder {
     object: Envelope,
     /// The records that stand in for lost ones.
     pages: Vec<Envelope>,
+}
+
+/// The records that a placeholder adds to those that are left of its part.
+#[derive(Default)]
+struct Records {
+    pages: Vec<Vec<u8>>,
+    /// The traces whose release is on record.
+    released: BTreeSet<TraceId>,
+}
+
+impl Records {
+    fn push(&mut self, kind: IndexKind, key: TraceKey, element: &impl serde::Serialize) {
+        let mut encoded = Vec::new();
+        IndexKind::encode(element, &mut encoded);
+        if self.pages.last().is_none_or(|page| page.len() >= PAGE_BYTES) {
+            self.pages.push(Vec::new());
+        }
+        encode(kind, key, &encoded, self.pages.last_mut().expect("there is one"));
+    }
+
+    fn seal(self) -> Vec<Envelope> {
+        let seal = |page: Vec<u8>| {
+            let mut content = Content::default();
+            content.push(&page);
+            Envelope::new(&PageHeader::default(), content)
+        };
+        self.pages.into_iter().map(seal).collect()
+    }
 }
 
 impl Store {
@@ -75,14 +110,23 @@ impl Store {
             header.pages[SHARED].clear();
         }
         let mut pages = Vec::new();
-        if let Some(table) = plan.table.as_ref().filter(|_| !has_records) {
-            let is_saved = self.table(table.sharding, shard.index()).newest().await?.below > window;
-            loss.held_traces =
-                !is_saved && summary.and_then(|it| it.table).is_none_or(|it| it.held > 0);
-            pages = self.release_all(manifest, plan, shard).await?;
-            header.pages[HELD].clear();
-            (header.pages[RECORDS], header.table) =
-                (pages.iter().map(Envelope::checksum).collect(), None);
+        if plan.table.is_some() && !has_records {
+            // A header that lists a lost page shows that the others are not all.
+            let evidence = summary.filter(|_| !has_header).map(|it| it.output);
+            let mut records = Records::default();
+            let is_whole =
+                self.salvage_pages((window, shard), evidence, &mut header, &mut records).await?
+                    || self.salvage_saved(plan, shard, &mut records).await?;
+            if !is_whole {
+                let newest = self.latest_plan().await?;
+                let pending_from = newest.and_then(|it| Some(it.table.as_ref()?.pending_from));
+                loss.held_traces = pending_from <= Some(window)
+                    && summary.and_then(|it| it.table).is_none_or(|it| it.held > 0);
+                self.release_all(manifest, plan, shard, &mut records).await?;
+            }
+            pages = records.seal();
+            header.pages[RECORDS].extend(pages.iter().map(Envelope::checksum));
+            header.table = None;
         }
         if !has_records || !has_snapshots {
             header.pages[Section::Arriving as usize].clear();
@@ -100,15 +144,80 @@ impl Store {
         })
     }
 
-    /// Pages of records that release every trace of `shard` which the window of `plan` could have released.
+    /// Makes `header` list the intact pages of records and saved rows that have the part's name, and notes in `records`
+    /// what those release. Returns whether they account for the `output` that the part is known to have had.
+    async fn salvage_pages(
+        &self,
+        (window, shard): (WindowId, Shard),
+        output: Option<OutputCounts>,
+        header: &mut Header,
+        records: &mut Records,
+    ) -> Result<bool, StoreError> {
+        header.pages[RECORDS..].fill(Vec::new());
+        let (mut late_spans, mut is_intact) = (0, true);
+        for (name, checksum) in
+            self.list_records(window..window.next(), window).await?.names(window, shard)
+        {
+            let page = intact(get_page(self, &name, checksum).await)?.and_then(|it| it.content());
+            let Some((page, (_, section, _))) = page.map(RecordPage).zip(table_page(&name)) else {
+                is_intact = false;
+                continue;
+            };
+            header.pages[section].push(checksum);
+            for (kind, _, element) in page.elements() {
+                late_spans += u64::from(kind == IndexKind::LateSpans);
+                let found =
+                    IndexKind::decode::<Record>(element).filter(|_| kind == IndexKind::Records);
+                records.released.extend(found.filter(Record::is_release).map(|it| it.id()));
+            }
+        }
+        let is_all = |it: OutputCounts| {
+            it.traces == records.released.len() as u64 && (it.late_spans == 0 || late_spans > 0)
+        };
+        Ok(is_intact && output.is_some_and(is_all))
+    }
+
+    /// Adds the part's records to `records` if the saved table has them all, and returns whether it has.
+    async fn salvage_saved(
+        &self,
+        plan: &StoredPlan,
+        shard: Shard,
+        records: &mut Records,
+    ) -> Result<bool, StoreError> {
+        let (window, Some(table)) = (plan.window, &plan.table) else { return Ok(false) };
+        let folder = self.table(table.sharding, shard.index());
+        let checkpoint = folder.newest().await?;
+        if !(checkpoint.records_from..checkpoint.below).contains(&window) {
+            return Ok(false);
+        }
+        for file in checkpoint.files.iter().filter(|it| it.windows.contains(&window)) {
+            let take = |key, value: &[u8]| match file.kind {
+                IndexKind::Records => IndexKind::decode::<Record>(value)
+                    .filter(|it| it.window() == window)
+                    .for_each(|it| records.push(file.kind, key, &it)),
+                _ => IndexKind::decode::<WindowId>(value)
+                    .filter(|&it| it == window)
+                    .for_each(|it| records.push(file.kind, key, &it)),
+            };
+            if matches!(file.kind, IndexKind::Records | IndexKind::LateSpans)
+                && intact(folder.scan(file, take).await)?.is_none()
+            {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Adds a record for every other trace of `shard` which the window of `plan` could have released.
     async fn release_all(
         &self,
         manifest: &Manifest,
         plan: &StoredPlan,
         shard: Shard,
-    ) -> Result<Vec<Envelope>, StoreError> {
+        records: &mut Records,
+    ) -> Result<(), StoreError> {
         let first = plan.table.as_ref().map_or(plan.window, |table| table.pending_from);
-        let mut ids = std::collections::BTreeSet::new();
+        let mut ids = BTreeSet::new();
         for window in (first.0..=plan.window.0).map(WindowId) {
             for entry in self.existing_plan(window).await?.into_blocks()? {
                 if entry.positions().end
@@ -121,22 +230,12 @@ impl Store {
                 }
             }
         }
-        let mut pages = Vec::<Vec<u8>>::new();
+        ids.retain(|id| !records.released.contains(id));
         for id in ids {
-            let mut element = Vec::new();
-            IndexKind::encode(&Record::given_up(id, plan.window), &mut element);
-            if pages.last().is_none_or(|page| page.len() >= PAGE_BYTES) {
-                pages.push(Vec::new());
-            }
-            let page = pages.last_mut().expect("there is one");
-            crate::records::encode(IndexKind::Records, id.key(manifest.secret()), &element, page);
+            let record = Record::given_up(id, plan.window);
+            records.push(IndexKind::Records, id.key(manifest.secret()), &record);
         }
-        let seal = |page: Vec<u8>| {
-            let mut content = Content::default();
-            content.push(&page);
-            Envelope::new(&PageHeader::default(), content)
-        };
-        Ok(pages.into_iter().map(seal).collect())
+        Ok(())
     }
 
     /// Puts `placeholder` in the place of its part. Returns false, and changes nothing, if the part

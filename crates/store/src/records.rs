@@ -29,14 +29,18 @@ pub struct ListedRecords(BTreeMap<(WindowId, u32), Vec<(Path, u64)>>);
 impl ListedRecords {
     /// Opens those of one part.
     pub fn of<'a>(&self, store: &'a Store, window: WindowId, shard: Shard) -> RecordPages<'a> {
-        let pages = self.0.get(&(window, shard.index())).cloned().unwrap_or_default();
-        RecordPages { store, unread: pages.into_iter() }
+        RecordPages { store, unread: self.names(window, shard).into_iter() }
+    }
+
+    /// The names and the checksums of those of one part.
+    pub(crate) fn names(&self, window: WindowId, shard: Shard) -> Vec<(Path, u64)> {
+        self.0.get(&(window, shard.index())).cloned().unwrap_or_default()
     }
 }
 
 /// One page of them.
 #[derive(Debug)]
-pub struct RecordPage(Vec<u8>);
+pub struct RecordPage(pub(crate) Vec<u8>);
 
 /// Appends one element of the index `kind` to a page.
 pub(crate) fn encode(kind: IndexKind, key: TraceKey, element: &[u8], page: &mut Vec<u8>) {

@@ -21,11 +21,12 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use etg_core::table::{IndexKind, Sharding};
+use etg_core::table::{FileIndex, IndexKind, Sharding, page_records};
 use etg_core::{LogicalTime, TraceKey, WindowId};
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::envelope::Envelope;
 use crate::{Store, StoreError};
@@ -215,6 +216,23 @@ impl TableFolder {
                 _ => Err(error.into()),
             },
         }
+    }
+
+    /// Verifies all of a sorted file, and shows each key with its value to `take`.
+    pub(crate) async fn scan(
+        &self,
+        file: &SortedFile,
+        mut take: impl FnMut(TraceKey, &[u8]),
+    ) -> Result<(), StoreError> {
+        let bytes = self.read(file, 0..file.index.end).await?;
+        let index =
+            bytes.get(file.index.start as usize..).filter(|it| xxh3_64(it) == file.checksum);
+        let index = index.and_then(FileIndex::decode).ok_or_else(|| self.damaged(file))?;
+        for page in index.pages_between(TraceKey(0), TraceKey(u64::MAX)) {
+            let page = index.page(page, 0, &bytes).ok_or_else(|| self.damaged(file))?;
+            page_records(page).for_each(|(key, value)| take(key, value));
+        }
+        Ok(())
     }
 
     /// The error for a sorted file that is missing, or fails its checksum.

@@ -160,6 +160,44 @@ fn a_list_of_held_traces_that_cannot_be_rebuilt_is_given_up_beside_a_running_clu
 }
 
 #[test]
+fn a_held_trace_outlives_a_part_whose_records_only_the_saved_table_has() {
+    let world = World::new(1);
+    let flags = format!("{} --hold 1h", hold::FLAGS.replace("--assemblers 2", "--assemblers 1"));
+    let mut up = world.up_live(&flags);
+    hold::send(&world, 0, &[timeout(1, "seats").as_slice(), &[exception(2)]].concat());
+    up.runs_until("the trace that is over", || cat(&world, "").0 == ["2:1"]);
+    let has_trace =
+        |part: &PathBuf| !zstd::decode_all(fs::File::open(part).unwrap()).unwrap().is_empty();
+    let part = world.stored("part").into_iter().find(has_trace).unwrap();
+    let stem = part.file_stem().unwrap().to_str().unwrap();
+    let window: u64 = stem.split('-').next().unwrap().parse().unwrap();
+    up.runs_until("the table to be saved", || {
+        hold::send(&world, 0, &[span(99, 1, 0, SpanKind::Server)]);
+        let plan = fs::File::open(world.stored("plan").pop().unwrap()).unwrap();
+        let plan = zstd::decode_all(plan).unwrap();
+        let plan = plan.split(|&byte| byte == b'\n').next().unwrap();
+        let plan: serde_json::Value = serde_json::from_slice(plan).unwrap();
+        plan["table"]["finished"]["saved_below"].as_u64() > Some(window)
+    });
+    world.kill_everything();
+    let pages = world.stored("page").into_iter().filter(|it| it.to_str().unwrap().contains(stem));
+    pages.chain([part.clone()]).for_each(|object| fs::remove_file(object).unwrap());
+    let (stream, records) = (world.stream(0), fs::read(world.stream(0)).unwrap());
+    let host = memchr::memmem::find(&records, b"seats").unwrap();
+    flip_a_bit(&stream, |_| host);
+    let said = accept_gap(&world, "--streams streams");
+    flip_a_bit(&stream, |_| host);
+    assert!(said.contains("loses 1 trace\n"), "{said}");
+
+    fs::remove_dir_all(world.path("store/tables")).unwrap();
+    let mut up = world.up_live(&flags);
+    hold::send(&world, 0, &[exception(2), failed(callee(1)), exception(3)]);
+    up.runs_until("the next trace", || cat(&world, "").0.contains(&"3:1".into()));
+    assert_eq!(cat(&world, "").0, ["1:1,2,3", "3:1"]);
+    assert!(cat(&world, "--late").0.is_empty());
+}
+
+#[test]
 fn only_the_lost_segments_of_a_backlog_are_given_up() {
     let (world, sender) = (World::new(0), Sender::new());
     world
