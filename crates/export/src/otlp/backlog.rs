@@ -85,6 +85,11 @@ impl Backlog {
         (first.due <= Some(now)).then(|| self.0.remove(place))
     }
 
+    /// Whether some stretch has yet to fail as a request of its own. [`Self::take_due`] returns those first.
+    pub fn has_untried(&self) -> bool {
+        self.0.iter().any(|stretch| stretch.due.is_none())
+    }
+
     pub fn make_all_due(&mut self) {
         self.0.iter_mut().for_each(|stretch| stretch.due = None);
     }

@@ -52,6 +52,8 @@ pub struct Delivery {
     /// What the backend said to the last request that it did not accept.
     pub last_failure: String,
     has_accepted: bool,
+    /// Whether the backend has accepted anything of the last batch of new spans, or since.
+    pub is_accepting: bool,
     /// How many batches of new spans in a row have brought only requests for a retry.
     unavailable_batches: u32,
     /// The backend has asked for no request before this time.
@@ -73,6 +75,7 @@ impl Delivery {
             rejections: Rejections::default(),
             last_failure: String::new(),
             has_accepted: false,
+            is_accepting: false,
             unavailable_batches: 0,
             quiet_until: Instant::now(),
         }
@@ -129,6 +132,7 @@ impl Delivery {
             unsent.extend(halves.into_iter().flatten().rev());
         }
         unsent.iter().for_each(|request| backlog.insert(request.stretch()));
+        self.is_accepting = tally.accepted > 0 || self.is_accepting && origin != Origin::New;
         // That an old trace still fails says nothing about a backend that takes new ones.
         if tally.accepted == 0 && (origin == Origin::New || !self.has_accepted) {
             self.health.set_trouble(Some(format!("the backend answers {}", self.last_failure)));

@@ -166,11 +166,14 @@ impl Exporter<'_> {
         }
     }
 
+    /// Rests spare a backend that refuses everything. One that accepts new traces gets them only for traces that have
+    /// failed alone, as good ones may be waiting among the others.
     async fn retry_for_a_turn(&mut self) -> Result<(), ExportError> {
         let began = Instant::now();
         while began.elapsed() < RETRY_TURN
             && let now = Instant::now()
-            && self.backlog_rests_until <= now
+            && (self.backlog_rests_until <= now
+                || self.delivery.is_accepting && self.progress.backlog.has_untried())
             && let Some(stretch) = self.progress.backlog.take_due(now)
         {
             let tally = self.retry(stretch).await?;
