@@ -250,8 +250,10 @@ plant records-go-with-their-part 'the_saved_tables_are_lost_after keeps_the_part
 file=store/src/retention.rs
 plant unfinished-window-goes slow_to_come \
     'plan.finished_below.min(plan.window)' 'plan.window'
+
+file=store/src/low_watermark.rs
 plant needed-plan-goes created_again_after_retention \
-    'oldest.first_plan_needed' 'window'
+    'oldest.first_plan_needed' 'oldest.window'
 
 file=cluster/src/plan_log.rs
 plant large-plans-are-read-one-by-one several_at_a_time \
@@ -662,9 +664,9 @@ plant rows-are-not-restored 'does_not_pull_the_held_traces_again comes_out_whole
 plant rows-have-no-second-copy survives_the_loss_of_the_saved_tables \
     'part.push_record(IndexKind::Rows, key, element)' 'false'
 
-file=store/src/retention.rs
+file=store/src/low_watermark.rs
 plant second-copies-expire retention_keeps_the_parts_that_have \
-    'table.pending_from' 'window'
+    'table.pending_from' 'oldest.window'
 
 file=cluster/src/assembler/table/search.rs
 plant new-lookback-applies-to-held-traces loses_nothing_to_a_shorter_lookback \

@@ -1,6 +1,7 @@
 //! The low watermark: the oldest window that retention has kept.
 
-use etg_core::WindowId;
+use etg_core::{Plan, WindowId};
+use object_store::ObjectMeta;
 use serde::{Deserialize, Serialize};
 
 /// The boundary below which retention may delete objects.
@@ -16,4 +17,21 @@ pub struct LowWatermark {
     /// Whether it was raised for lack of space on the disk, before a limit was reached.
     #[serde(default)]
     pub is_early: bool,
+}
+
+impl LowWatermark {
+    /// The one at which `oldest` is the first plan of the output.
+    pub(crate) fn at(oldest: &Plan, is_early: bool) -> Self {
+        let held_from = oldest.table.as_ref().map_or(oldest.window, |table| table.pending_from);
+        // No later window needs an earlier plan than this one does.
+        Self { window: oldest.window, plans_from: oldest.first_plan_needed, held_from, is_early }
+    }
+}
+
+/// Tells two objects apart that have had the same name: by their ETags, and the seconds in which they were written.
+pub(crate) type Version = (Option<String>, i64);
+
+pub(crate) fn version(object: &ObjectMeta) -> Version {
+    let tag = object.e_tag.as_ref().map(|tag| tag.trim_matches('"').into());
+    (tag, object.last_modified.timestamp())
 }

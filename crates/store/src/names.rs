@@ -23,11 +23,11 @@ pub(crate) const OWN_NAMES: [&str; 14] = [
     "end",
 ];
 
-pub(crate) fn low_watermark_name(number: u64) -> Path {
-    format!("{LOW_WATERMARKS}/{number:010}").into()
+pub(crate) fn low_watermark_name(window: WindowId) -> Path {
+    format!("{LOW_WATERMARKS}/{:010}", window.0).into()
 }
 
-/// The window that a plan, part or page belongs to, parsed from its file name.
+/// The window that a plan, part, page or low watermark belongs to, parsed from its file name.
 pub(crate) fn window_of(file_name: &str) -> Option<WindowId> {
     file_name.split(['.', '-']).next()?.parse().ok().map(WindowId)
 }

@@ -16,7 +16,7 @@ impl Store {
     /// Deletes every object below the low watermark, including any that a stale node wrote there
     /// after an earlier sweep. Returns the number of objects deleted.
     pub async fn sweep(&self) -> Result<usize, StoreError> {
-        let low_watermark = self.low_watermark().await?;
+        let low_watermark = self.settle_low_watermark().await?;
         let is_expired = |name: &Path| {
             let kept_from = match table_page(name) {
                 Some((_, HELD, _)) => low_watermark.held_from,

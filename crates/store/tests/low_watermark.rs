@@ -56,13 +56,67 @@ async fn inodes_of_low_watermarks() -> Vec<u64> {
 #[tokio::test]
 async fn old_low_watermarks_take_no_inodes() {
     let inodes = std::collections::BTreeSet::from_iter(inodes_of_low_watermarks().await);
-    assert_eq!(inodes.len(), 5);
+    assert_eq!(inodes.len(), 2);
 }
 
 #[tokio::test]
 async fn old_low_watermarks_are_deleted() {
     let count = inodes_of_low_watermarks().await.len();
     assert!(count < 40, "every low watermark is still there");
+}
+
+/// So many handles on one store, which has the plans of ten windows.
+async fn handles<const N: usize>() -> [Store; N] {
+    let objects = std::sync::Arc::new(object_store::memory::InMemory::new());
+    for window in 0..10 {
+        Store::new(objects.clone()).create_plan(plan(window, 0), &[]).await.unwrap().unwrap();
+    }
+    [(); N].map(|()| Store::new(objects.clone()))
+}
+
+async fn raise(store: &Store, window: u64) {
+    let plan = store.existing_plan(WindowId(window)).await.unwrap();
+    store.raise_low_watermark(&plan, false).await.unwrap();
+}
+
+async fn low_watermark(store: &Store) -> u64 {
+    store.low_watermark().await.unwrap().window.0
+}
+
+const THIRD: &str = "low-watermarks/0000000003";
+
+#[tokio::test]
+async fn a_low_watermark_that_a_sleeper_creates_again_deceives_nobody() {
+    let [store, reader, fresh] = handles().await;
+    raise(&store, 3).await;
+    assert_eq!(low_watermark(&reader).await, 3);
+    let old = store.objects().get(&THIRD.into()).await.unwrap().bytes().await.unwrap();
+    raise(&store, 6).await;
+    store.objects().put(&THIRD.into(), old.into()).await.unwrap();
+    assert_eq!([low_watermark(&reader).await, low_watermark(&fresh).await], [6, 6]);
+}
+
+#[tokio::test]
+async fn nothing_is_deleted_for_a_low_watermark_that_a_reader_can_overlook() {
+    let ([store, reader], [other]) = (handles().await, handles().await);
+    for window in [3, 6] {
+        // A leader has died just after it created this one.
+        raise(&other, window).await;
+        let name = format!("low-watermarks/{window:010}").into();
+        let object = other.objects().get(&name).await.unwrap().bytes().await.unwrap();
+        store.objects().put(&name, object.into()).await.unwrap();
+        assert_eq!(store.sweep().await.unwrap(), 3);
+        assert_eq!(low_watermark(&reader).await, window);
+    }
+}
+
+#[tokio::test]
+async fn a_damaged_low_watermark_stops_nothing() {
+    let [store, fresh] = handles().await;
+    raise(&store, 3).await;
+    let intact = store.low_watermark().await.unwrap();
+    store.objects().put(&THIRD.into(), "damaged".into()).await.unwrap();
+    assert_eq!(fresh.low_watermark().await.unwrap(), intact);
 }
 
 #[tokio::test]

@@ -22,7 +22,7 @@ const EXPIRY_INTERVAL: Duration = Duration::from_secs(60);
 const REMEMBERED_MILLIS: u64 = 24 * 3_600_000;
 /// How often a disk that has enough free space is measured. That visits every file of the store.
 const ROOM_INTERVAL: Duration = Duration::from_secs(300);
-/// The low watermark moves in steps of this share of a limit, as every low watermark is kept for good.
+/// The low watermark moves in steps of this share of a limit, as each step costs every reader a listing.
 const STEP_DIVISOR: u32 = 32;
 
 /// How much of the output to keep. The default is all of it.

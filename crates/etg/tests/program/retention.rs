@@ -107,14 +107,19 @@ fn a_store_of_tiny_windows_is_kept_near_its_size_on_disk() {
     let world = World::new(1);
     let mut follower = world.follow();
     let mut up = world.up_live("--collectors 1 --reach 1 --retain-size 1MB");
+    let low_watermarks = || {
+        let files = fs::read_dir(world.path("store/low-watermarks")).into_iter().flatten();
+        Vec::from_iter(files.map(|file| file.unwrap().path()))
+    };
+    let mut seen = std::collections::BTreeSet::new();
     for number in 1..=220 {
+        seen.extend(low_watermarks());
         world.append(0, long_span(&format!("{number:x}"), 100, "error=1") + "\n");
         up.runs_until("the trace", || count_traces(&follower.stdout()) == number);
     }
     finish(&world, &mut up, &mut follower);
-    let low_watermarks = fs::read_dir(world.path("store/low-watermarks")).unwrap();
-    let low_watermarks = Vec::from_iter(low_watermarks.map(|file| file.unwrap().path()));
-    assert!(low_watermarks.len() > 8 && bytes_on_disk(&low_watermarks) <= 8 * 4096);
+    seen.extend(low_watermarks());
+    assert!(seen.len() > 8 && bytes_on_disk(&low_watermarks()) <= 8 * 4096);
     let bytes = bytes_on_disk(&[world.stored("plan"), world.stored("part")].concat());
     assert!(bytes < 1_100_000, "the store takes {bytes} bytes");
 }
