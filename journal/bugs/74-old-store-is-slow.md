@@ -1,7 +1,6 @@
 # 74. A new page and `etg show` are slow on an old store in a bucket
 
-**Status:** partly fixed
-**Known issue:** In a bucket, a page with a new index, and `etg show` of an old or absent trace, fetch one object for each window. At 20 ms a request that comes to between 25 minutes and 2 hours for each day that the store keeps, extrapolated from short runs. Set `--retain`, and keep the page's index on a lasting volume.
+**Status:** fixed
 
 **How it showed.** Both took one to three round trips for each window, and a quiet store has 230,000 windows a day. That is hours for each
 day of a store's age.
@@ -12,10 +11,11 @@ day of a store's age.
 the same, backwards. Through a slow proxy that adds 20 ms, a further 1,000 windows cost the page 6.8 s and `etg show` 4.8 s, where the
 proxy's own speed is the limit.
 
-They still fetch every plan. What is left to try is to bisect by the plans' running totals of the output, which would skip runs of windows
-without traces.
+Each plan also says how many finished windows in a row have nothing for any reader. A reader that finds itself in such a run searches for its end by
+bisection, and `etg show` jumps to its start. The plans' running totals would not do for that, as they lack a part that was found damaged. So the work grows
+with the output, and no longer with the store's age.
 
-**Cost.** A reader of a bucket that is behind does not notice the loss of an empty part. Once any part was given up, no part is skipped.
+**Cost.** A store whose traces are never a minute apart has no such runs. There every plan is still fetched, 64 at a time, which at 20 ms a request was
+extrapolated to at least 25 minutes for each day. A reader of a bucket that is behind does not notice the loss of an empty part, or of a plan in a quiet run. Once any part was given up, it skips nothing.
 
-**Tests.** `cargo test -p etg --test program readers_that_are_behind_fetch`. `a_reader_need_not_fetch_every_plan_of_a_quiet_store` shows
-what is left.
+**Tests.** `cargo test -p etg --test program -- readers_that_are_behind_fetch a_reader_need_not_fetch` and `cargo test -p etg-store a_reader_leaps`.

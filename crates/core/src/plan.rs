@@ -67,6 +67,9 @@ pub struct Plan {
     pub finished_below: WindowId,
     /// The parts of the windows that no earlier plan knew to be finished.
     pub part_summaries: Vec<PartSummary>,
+    /// So many windows just before `finished_below` have [nothing for any reader](PartSummary::is_empty).
+    #[serde(default)]
+    pub quiet_windows: u64,
     /// The size of all earlier plans, and of all parts before `finished_below`.
     pub stored_bytes: u64,
     /// The output of all windows before `finished_below`.
@@ -109,6 +112,11 @@ impl Plan {
     /// Whether every stream has ended, and is indexed.
     pub fn has_ended(&self) -> bool {
         self.streams.iter().all(|it| it.indexed.has_ended())
+    }
+
+    /// The last finished windows, as far back as none has anything for any reader.
+    pub fn quiet(&self) -> Range<WindowId> {
+        WindowId(self.finished_below.0.saturating_sub(self.quiet_windows))..self.finished_below
     }
 
     /// The user's rules that may have made one of the window's spans an error.
@@ -232,6 +240,13 @@ pub struct PartSummary {
     /// How many [gaps](crate::Gaps) it was made under.
     #[serde(default)]
     pub gaps: u32,
+}
+
+impl PartSummary {
+    /// Whether the part has no trace and no late record, and holds no trace of which it could have a snapshot.
+    pub fn is_empty(&self) -> bool {
+        self.output == OutputCounts::default() && self.table.is_none_or(|it| it.held == 0)
+    }
 }
 
 /// How much was output. These counts are only ever shown.

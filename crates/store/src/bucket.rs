@@ -47,7 +47,7 @@ impl Store {
             }
         }
         let objects = Arc::new(PrefixStore::new(builder.build()?, prefix.clone()));
-        Ok(Self { is_billed: true, ..Self::new(objects) })
+        Ok(Self::new(objects).billed())
     }
 
     /// Tests that the bucket creates an object at most once, and fails with [`StoreError::Unsuitable`]

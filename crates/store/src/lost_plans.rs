@@ -76,6 +76,7 @@ fn stand_in(next: Arc<Plan>, window: WindowId, shards: u32) -> Plan {
     plan.streams.fill(StreamPlan::default());
     plan.pending_cuts.clear();
     plan.part_summaries.clear();
+    plan.quiet_windows = 0;
     let mut windows = vec![&mut plan.first_plan_needed, &mut plan.finished_below];
     if let Some(table) = &mut plan.table {
         (table.admits, table.earlier_sharding) = (window..window, None);

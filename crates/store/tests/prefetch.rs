@@ -4,7 +4,7 @@ mod common;
 
 use std::sync::Arc;
 
-use etg_core::{Format, Shard};
+use etg_core::{Format, Shard, WindowId};
 use etg_store::{Next, Output, PartWriter, Store, StoredPlan};
 
 /// A part of one trace with `shard + 1` spans, and a page for each.
@@ -38,4 +38,23 @@ async fn parts_come_in_order_and_never_past_one_that_is_missing() {
     assert_eq!(read(&mut output).await, "00  10 11  ");
     write(&store, &plan, 2).await;
     assert_eq!(read(&mut output).await, "20 21 22  30 31 32 33  ");
+}
+
+/// Window `loud` has a part, which is not written. So the reader must stop there, wherever it has leapt from.
+#[tokio::test]
+async fn a_reader_leaps_up_to_a_window_with_output_and_never_over_it() {
+    for loud in [3, 9, 24, 25, 100, 777, 998] {
+        let store = Store::new(Arc::new(object_store::memory::InMemory::new())).billed();
+        // A reader that went through all plans would stop at the one that is left out.
+        for window in (0..1_000_u64).filter(|&it| it != 300 || loud < 500) {
+            let mut plan = Arc::unwrap_or_clone(common::plan(window, (window == loud).into()));
+            let finished_below = window - window % 3;
+            plan.finished_below = WindowId(finished_below);
+            plan.quiet_windows = finished_below.checked_sub(loud + 1).unwrap_or(finished_below);
+            store.create_plan(Arc::new(plan), &[]).await.unwrap().unwrap();
+        }
+        let mut output = Output::new(store);
+        assert!(matches!(output.next().await, Ok(Next::Pending)));
+        assert_eq!(output.awaited(), (WindowId(loud), 0));
+    }
 }

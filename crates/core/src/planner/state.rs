@@ -100,6 +100,8 @@ pub struct Planner {
     pub(super) repairable: VecDeque<Arc<Plan>>,
     /// The parts of the windows that have finished since the last plan.
     pub(super) finished_parts: Vec<PartSummary>,
+    /// The [`Plan::quiet_windows`] of the next plan.
+    pub(super) quiet_windows: u64,
     /// What the newest finished window has left in the table of traces.
     pub(super) table: TableSummary,
     pub(super) learner: Learner,
@@ -144,6 +146,7 @@ impl Planner {
             is_in_lockstep: false,
             was_plan_full: false,
             finished_parts: Vec::new(),
+            quiet_windows: stored.as_ref().map_or(0, |it| it.quiet_windows),
             table: stored
                 .as_ref()
                 .and_then(|it| it.table.as_ref())

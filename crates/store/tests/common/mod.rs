@@ -26,6 +26,7 @@ pub fn plan(window: u64, shards: u32) -> Arc<Plan> {
         pending_cuts: Vec::new(),
         finished_below: WindowId(window),
         part_summaries: Vec::new(),
+        quiet_windows: 0,
         stored_bytes: 0,
         output: Default::default(),
     })

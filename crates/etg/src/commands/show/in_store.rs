@@ -2,7 +2,7 @@
 //! hold it.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use etg_core::{Doubts, Format, Shard, TraceId, WindowId};
 use etg_store::{
@@ -65,9 +65,13 @@ pub async fn find(
     let mut search = Search::default();
     let (at_once, mut empty_parts) =
         (if store.is_billed() { WINDOWS_AT_ONCE } else { 1 }, BTreeSet::new());
-    // Going backwards, each plan comes before the parts that it records as empty.
+    // Going backwards, each plan comes before the parts that it records as empty, and the windows that it calls quiet.
+    let quiet = Mutex::new(0..0);
     let search_window = |(window, plan): (WindowId, Result<StoredPlan, StoreError>)| {
         let shards = plan.map(|plan| {
+            if store.is_billed() {
+                *quiet.lock().unwrap() = plan.quiet().start.0..plan.quiet().end.0;
+            }
             empty_parts.retain(|&(other, _)| other <= window);
             empty_parts.extend(plan.empty_parts().filter(|_| store.is_billed()));
             let holds_trace = |shard: &Shard| {
@@ -84,7 +88,15 @@ pub async fn find(
             (window, read.await.map(|()| search))
         }
     };
-    let mut searches = stream::iter(windows.rev().map(WindowId))
+    let before = |&window: &u64| {
+        let quiet = quiet.lock().unwrap();
+        window
+            .checked_sub(1)
+            .filter(|it| !quiet.contains(it))
+            .or(quiet.start.min(window).checked_sub(1))
+    };
+    let backwards = std::iter::successors(Some(latest.window.0), before);
+    let mut searches = stream::iter(backwards.take_while(|it| windows.contains(it)).map(WindowId))
         .map(|window| store.existing_plan(window).map(move |plan| (window, plan)))
         .buffered(at_once)
         .map(search_window)
@@ -107,7 +119,7 @@ pub async fn find(
                 doubts,
             }));
         }
-        bar.inc(1);
+        bar.set_position(windows.end - window.0);
     }
     Ok(None)
 }
