@@ -1,22 +1,29 @@
 # 44. A damaged or lost plan blocked readers for good, or made the store seem to end there
 
-**Status:** partly fixed
-**Known issue:** If a plan that is still within the lookback is damaged or lost, the cluster halts at its next start or change of leader. Restore that plan from a backup, or start a new store. `etg accept-gap` lets readers pass the lost plan of any finished window but the newest. If one of the newest plans is lost, `etg cat` still prints all traces before it, and other commands fail.
+**Status:** fixed
 
 **How it showed.** One flipped bit in an old plan hid all later traces from readers, and no command helped. With the plan of window 8 lost,
 commands took window 7 for the newest, and the cluster halted.
 
 **Cause.** A plan could not be given up. And the search for the newest plan probes a few old ones, and believed the first that was absent.
 
-**Fix.** The first search of a process is confirmed by one listing. `etg accept-gap` replaces the lost plan of a finished window by a
-stand-in (`store/src/lost_plans.rs`), with which readers get every trace.
+**Fix.** The first search of a process is confirmed by one listing. `etg accept-gap` now ends the stop wherever the plan lay (`store/src/lost_plans.rs`).
 
-A stand-in cannot list the blocks that the plan had, and a new leader needs those for as long as they are within the lookback. Indexing that stretch
-again would not give the same blocks, to which the saved tables and the windows' ranges refer. What is left to try is to record it as a gap, or to store each
-plan twice.
+| The lost plan | What the command does | What is lost |
+|---|---|---|
+| Finished, and no longer needed | Writes a stand-in, with which readers get every trace | Nothing |
+| Still needed, with a reach in lines | Indexes that stretch of the streams again, for the stand-in to list | Nothing |
+| Still needed, with a reach in time | Records that stretch as a gap. New blocks would not be those that the saved tables refer to | Its spans, and traces that were not output yet and had their first error there. Traces that look back there are marked |
+| The newest, or an unfinished one | Deletes the windows from there on, and the cluster plans them anew | Nothing that the streams still have. Readers that had passed there must start again |
 
-**Cost.** One listing when a process starts. A stand-in is a new kind of plan object.
+A gap, and not just a flag on the stand-in, because an assembler that still has the old plan in its cache then makes the same parts as one that has not.
+Storing each plan twice was rejected, as it does not help where a bucket was put back ([8](08-store-replaced.md)) and a whole run of windows is gone.
 
-**Tests.** `cargo test -p etg --test program -- a_lost_plan_does_not_hide readers_get_every_trace_once damaged_plans_of_a_table`.
-`a_cluster_goes_on_once_a_plan_within_its_lookback_is_given_up` shows what is left. `a_window_whose_plan_was_lost_is_not_planned_anew`
-demanded the halt at window 8, and now covers only a plan that the cluster needs.
+One case has no way on but a new store: retention has kept only the newest window, and its plan is lost. The store then says nothing of where the streams stood.
+
+**Cost.** One listing when a process starts. A stand-in is a new kind of plan object. Files with a reach in time can now have gaps, which costs one small
+request for each part.
+
+**Tests.** `cargo test -p etg --test program -- a_lost_plan_does_not_hide readers_get_every_trace_once plans_ a_cluster_goes_on_once lost_plan_is_marked`.
+`a_window_whose_plan_was_lost_is_not_planned_anew` demanded the halt at window 8, and now covers only a plan that the cluster needs.
+`the_loss_of_a_finished_stores_last_plan_is_named` demanded that the command fail, and now that the output is the same again after it.

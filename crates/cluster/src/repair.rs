@@ -6,11 +6,13 @@
 
 use std::fmt;
 
-use etg_core::{Gaps, Shard, StreamId, StreamPlan, WindowId};
-use etg_store::{PartStatus, StoreError, StoredPlan};
+use etg_core::planner::{IndexOutcome, IndexRequest};
+use etg_core::{Block, BlockEntry, Gaps, Interval, Plan, Shard, StreamId, StreamPlan, WindowId};
+use etg_store::{PartStatus, StoreError, StoredPlan, Stretch};
 
 use crate::assembler::Assembler;
-use crate::protocol::CallError;
+use crate::dispatch::Route;
+use crate::protocol::{Answer, Call, CallError, Index};
 
 /// Names a part.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,6 +57,9 @@ pub enum RebuildError {
     /// The part was made with the help of a saved table, which knew of segments that a short log has dropped.
     #[error("the streams no longer have all that it was made from, nor has the saved table")]
     TableIsGone,
+    /// Only a stand-in is left of its plan.
+    #[error("its plan is lost")]
+    PlanIsGone,
     /// The records of an earlier part are lost too.
     #[error("it needs the records of an earlier part: {0}")]
     RecordsAreGone(String),
@@ -142,6 +147,44 @@ impl Repair<'_> {
         Ok(())
     }
 
+    /// Indexes `stretch` anew, for a stand-in that comes before the plan `next`.
+    pub async fn index_again(
+        self,
+        stretch: Stretch,
+        next: &Plan,
+    ) -> Result<Vec<BlockEntry>, RebuildError> {
+        let (Stretch { stream, until, entered, .. }, (mut first, mut from)) =
+            (stretch, stretch.from);
+        let (collectors, mut entries) = (self.assembler.collectors(), Vec::new());
+        while first < until.0 {
+            let interval = Interval { stream, from, until: until.1.end() };
+            let (bytes_max, error_bytes_max) = (Block::BYTES_MAX, usize::MAX);
+            let call = Call::Index(Index {
+                requests: vec![IndexRequest { interval, bytes_max, error_bytes_max, turn: 0 }],
+                error_rules: next.settings.error_rules.clone(),
+                window: next.window,
+                first_plan_needed: next.window,
+            });
+            let step = self.assembler.watchdog.step();
+            let answer = collectors.ask(Route::Index(stream, 0), &call, &step, drop).await?;
+            let (_, Answer::Indexed(mut outcomes, _)) = answer else { break };
+            let Some(IndexOutcome::Block(indexed, _)) = outcomes.pop() else { break };
+            if std::mem::replace(&mut from, indexed.block.end) == indexed.block.end {
+                break;
+            }
+            let entry = BlockEntry { indexed, first, entered: entered..entered };
+            first = entry.positions().end;
+            entries.extend((first > entry.first).then_some(entry));
+        }
+        match first == until.0 {
+            true => Ok(entries),
+            false => Err(RebuildError::InputIsGone(format!(
+                "stream {} is not what the store has read",
+                self.assembler.manifest.stream_name(stream)
+            ))),
+        }
+    }
+
     /// Returns whether the part had to be rebuilt.
     async fn repair_part(
         self,
@@ -152,6 +195,8 @@ impl Repair<'_> {
         let (store, window) = (&self.assembler.store, plan.window);
         if store.is_intact(plan, shard).await? {
             return Ok(false);
+        } else if plan.is_stand_in() {
+            return Err(RebuildError::PlanIsGone);
         }
         let summary = match (
             store.part_summary(window, shard).await?,

@@ -53,10 +53,7 @@ fn remedy(object: &str) -> &'static str {
     if object.ends_with(".part") || object.ends_with(".page") {
         "rebuild it from the streams with `etg repair`, or give it up with `etg accept-gap` if they \
          no longer have its spans"
-    } else if object.ends_with(".plan") {
-        "restore it from a backup. Otherwise, `etg accept-gap` lets readers pass an old plan; one of \
-         the newest, or one that the cluster still needs, takes a new store"
-    } else if object.starts_with("the log's") {
+    } else if object.ends_with(".plan") || object.starts_with("the log's") {
         "restore it from a backup, or go on without it with `etg accept-gap`"
     } else {
         "restore it from a backup, or start a new store"

@@ -23,10 +23,10 @@ pub struct ProposedGap {
 
 impl Store {
     /// All gaps. If the store began in the middle of a topic, what came before is missing like any gap,
-    /// and is the first. This takes one request if there is no new gap, and none for files, which
-    /// cannot have gaps.
+    /// and is the first. This takes one request if there is no new gap, and none for files with a
+    /// reach in lines, which cannot have gaps.
     pub async fn gaps(&self, manifest: &Manifest) -> Result<Gaps, StoreError> {
-        if !manifest.has_record_offsets() {
+        if !manifest.has_record_offsets() && manifest.settings.bounds.reach.millis.is_none() {
             return Ok(Gaps::default());
         }
         let starts = manifest.topic.iter().flat_map(|topic| &topic.start_offsets);

@@ -1,91 +1,345 @@
-//! Lets readers pass a finished window whose plan is damaged or missing.
+//! Finds the plans that are damaged or missing, and lets readers and the cluster go on without them.
 //!
-//! The window's traces are in its parts, and a reader needs little of the plan: how many parts there are, the
-//! checksum by which they name their plan, and the settings. The parts and the later plans still have all of that. So a
-//! *stand-in* takes the plan's name, and no trace is lost. What is lost is the evidence for those traces, and the list of
-//! the blocks that were new in that window. Whoever asks a stand-in for its blocks is told that it is damaged.
+//! **A finished window gets a stand-in.** Its traces are in its parts, and a reader needs little of the plan: how many
+//! parts there are, the checksum by which they name their plan, and the settings. The parts and the later plans still
+//! have all of that. The cluster also needs the blocks that the plan listed. The plans on either side show which
+//! [`Stretch`] of each stream those were, so the last stand-in of a run lists the stretches again. With a reach in
+//! lines it can list new blocks, as nothing else refers to the old ones. A table of traces does refer to them, so there
+//! it lists [blanks](Stretch::blanks), and the stretches become a gap.
+//!
+//! **The newest windows are planned anew.** Nothing can stand in for a plan whose parts are yet to be made, or for the
+//! one from which a leader must resume. So the store is *rewound*: that window and all later ones are deleted, which
+//! leaves what a backup from just before it would have. The streams keep what unfinished windows need.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
+use std::ops::Range;
 
-use etg_core::{Plan, Shard, StreamPlan, WindowId};
+use etg_core::{
+    Block, BlockEntry, Counts, Cursor, IndexedBlock, LogicalTime, Plan, Position, RestartPoint,
+    Shard, StreamId, StreamPlan, WindowId,
+};
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::path::Path;
 
-use crate::envelope::{Content, Envelope};
-use crate::store::{StandInHeader, plan_name, window_object};
-use crate::{Store, StoreError};
+use crate::envelope::Envelope;
+use crate::store::{END, StandInHeader, plan_content, plan_name};
+use crate::{PartStatus, Store, StoreError, StoredPlan};
 
-impl Store {
-    /// The retained, finished windows whose plans are damaged or missing, newest first. It reads every plan.
-    /// Nothing can stand in for the newest, so it fails if that is lost.
-    pub async fn lost_plans(&self) -> Result<Vec<WindowId>, StoreError> {
-        let has_ended = self.has_ended().await?;
-        let Some(latest) = self.latest_plan().await? else { return Ok(Vec::new()) };
-        let end = if has_ended { latest.window } else { latest.finished_below };
-        if has_ended && !latest.is_last() {
-            return Err(StoreError::damaged(&plan_name(latest.window.next()), "missing"));
-        }
-        let mut lost = Vec::new();
-        for window in (self.low_watermark().await?.window.0..end.0).rev().map(WindowId) {
-            match self.existing_plan(window).await {
-                Ok(_) => {}
-                Err(StoreError::Damaged { .. }) => lost.push(window),
-                Err(StoreError::Expired { .. }) => break,
-                Err(error) => return Err(error),
-            }
-        }
-        Ok(lost)
+const PLANS_AT_ONCE: usize = 32;
+/// No block has more positions than it could have bytes.
+const BLANK_POSITIONS_MAX: u64 = 128 << 20;
+
+/// What a store lacks.
+#[derive(Debug, Default)]
+pub struct LostPlans {
+    /// The runs of finished windows that need stand-ins, oldest first.
+    pub runs: Vec<Range<WindowId>>,
+    /// The newest windows, from the first that must be planned anew.
+    pub tail: Option<Range<WindowId>>,
+}
+
+/// What the plans of a run have listed of one stream.
+#[derive(Clone, Copy, Debug)]
+pub struct Stretch {
+    /// The stream.
+    pub stream: StreamId,
+    /// Where it starts.
+    pub from: (Position, Cursor),
+    /// Where the next block starts.
+    pub until: (Position, Cursor),
+    /// All of it had entered by about this time.
+    pub entered: LogicalTime,
+}
+
+impl Stretch {
+    /// The part of it before `point`, and the rest.
+    pub fn split(self, point: RestartPoint) -> [Self; 2] {
+        let at = match point.position {
+            position if position <= self.from.0 => self.from,
+            position if position >= self.until.0 => self.until,
+            position => (position, Cursor::at(point.offset)),
+        };
+        [Self { until: at, ..self }, Self { from: at, ..self }]
     }
 
-    /// Puts a stand-in in the place of a lost plan. The next window must have a plan or a stand-in.
-    pub async fn give_up_plan(&self, window: WindowId) -> Result<(), StoreError> {
-        let (name, shards) = (plan_name(window), self.count_parts(window).await?);
-        let mut checksum = None;
-        for shard in (0..shards).filter_map(|index| Shard::new(index, shards)) {
-            if checksum.is_none()
-                && let Some((Some(header), _)) = self.part_header(window, shard).await?
-            {
-                checksum = Some(header.plan);
-            }
-        }
-        let plan = stand_in(self.existing_plan(window.next()).await?.shared(), window, shards);
-        if !plan.is_plausible() {
-            return Err(StoreError::damaged(&name, "lost, and nothing can stand in for it"));
-        }
-        let mut content = Content::default();
-        serde_json::to_writer(&mut content, &plan).expect("a plan is plain data");
-        content.push(b"\n");
-        let header = StandInHeader { stands_in_for: checksum.unwrap_or_default() };
-        self.replace(&name, &Envelope::new(&header, content)).await?;
-        self.make_durable(&name).await
-    }
-
-    /// By the parts that are there, and by their summaries, which also name those that are lost.
-    async fn count_parts(&self, window: WindowId) -> Result<u32, StoreError> {
-        let recorded = self.part_summaries(window).await?.into_iter().map(|it| it.shard);
-        let (prefix, names) =
-            (window_object(window, "-"), self.list_beside(&plan_name(window)).await?);
-        let present = names.iter().filter_map(|name| {
-            name.as_ref().strip_prefix(prefix.as_ref())?.strip_suffix(".part")?.parse::<u32>().ok()
-        });
-        Ok(recorded.chain(present).max().map_or(0, |last| last.saturating_add(1)))
+    /// Blocks that only take up its positions. They have no errors, and no collector can read them.
+    pub fn blanks(self) -> impl Iterator<Item = BlockEntry> {
+        let (stream, (first, start), (last, end)) = (self.stream, self.from, self.until);
+        (first.0..last.0).step_by(BLANK_POSITIONS_MAX as usize).map(Position).map(move |first| {
+            let positions = BLANK_POSITIONS_MAX.min(last - first);
+            let counts = Counts { positions, bytes: positions, ..Counts::default() };
+            let block = Block { stream, start, end, counts, digest: 0 };
+            let (errors, malformed, indexed_by, indexed_at_millis, ended_millis) =
+                Default::default();
+            let indexed = IndexedBlock {
+                block,
+                errors,
+                malformed,
+                indexed_by,
+                indexed_at_millis,
+                ended_millis,
+            };
+            BlockEntry { indexed, first, entered: self.entered..self.entered }
+        })
     }
 }
 
-/// A plan for `window` with the settings of the `next` one, which claims to have read nothing.
-fn stand_in(next: Arc<Plan>, window: WindowId, shards: u32) -> Plan {
-    let mut plan = Plan { window, shards, errors_max: shards.into(), ..Arc::unwrap_or_clone(next) };
-    plan.streams.fill(StreamPlan::default());
-    plan.pending_cuts.clear();
-    plan.part_summaries.clear();
-    plan.quiet_windows = 0;
-    let mut windows = vec![&mut plan.first_plan_needed, &mut plan.finished_below];
-    if let Some(table) = &mut plan.table {
-        (table.admits, table.earlier_sharding) = (window..window, None);
-        if shards > 0 {
-            table.sharding.count = shards;
+/// A run of finished windows whose plans are lost, and what is known of it.
+#[derive(Debug)]
+pub struct LostRun {
+    /// Its windows.
+    pub windows: Range<WindowId>,
+    /// The plan after it.
+    pub next: StoredPlan,
+    /// One for each stream.
+    pub stretches: Vec<Stretch>,
+    /// How many traces its windows had in parts of which nothing is left.
+    pub traces_lost: u64,
+    /// The plan before it, unless retention has deleted that.
+    previous: Option<StoredPlan>,
+    /// For its windows that have parts, how many.
+    shards: BTreeMap<WindowId, u32>,
+}
+
+impl Store {
+    /// Reads every plan that retention has kept.
+    pub async fn lost_plans(&self) -> Result<LostPlans, StoreError> {
+        let has_ended = self.has_ended().await?;
+        let planned = self.latest_window().await?.map_or(WindowId(0), WindowId::next);
+        let later =
+            |end: WindowId, (window, _): (WindowId, _)| async move { Ok(end.max(window.next())) };
+        let end = self.objects_from(planned).try_fold(planned, later).await?;
+        let windows = (self.low_watermark().await?.plans_from.0..end.0).map(WindowId);
+        let read = |window| async move { self.intact_plan(window).await.map(|it| (window, it)) };
+        let mut plans = stream::iter(windows).map(read).buffered(PLANS_AT_ONCE);
+        let (mut runs, mut newest) = (Vec::<Range<WindowId>>::new(), None);
+        // The last run of stand-ins. A rewind may have left it among the newest windows.
+        let mut stand_ins = WindowId(0)..WindowId(0);
+        while let Some((window, plan)) = plans.try_next().await? {
+            if plan.as_ref().is_some_and(StoredPlan::is_stand_in) {
+                let first = if stand_ins.end == window { stand_ins.start } else { window };
+                stand_ins = first..window.next();
+            }
+            match (plan, runs.last_mut()) {
+                (Some(plan), _) => newest = Some(plan),
+                (None, Some(run)) if run.end == window => run.end = window.next(),
+                (None, _) => runs.push(window..window.next()),
+            }
         }
-        windows.extend([&mut table.sharding.since, &mut table.follows, &mut table.pending_from]);
-        windows.extend([&mut table.unowned_from, &mut table.records_from]);
+        // Retention may have overtaken the reading.
+        let kept_from = self.low_watermark().await?.plans_from;
+        runs.iter_mut().for_each(|run| run.start = run.start.max(kept_from));
+        runs.retain(|run| !run.is_empty());
+        let finished_below = match &newest {
+            Some(plan) if has_ended && plan.is_last() => plan.window,
+            Some(plan) => plan.finished_below,
+            None => WindowId(0),
+        };
+        let lacks_last = has_ended && !newest.is_some_and(|it| it.is_last());
+        let mut first = lacks_last.then_some(end);
+        while let Some(run) = runs.last()
+            && (run.end > finished_below
+                || run.end == finished_below && self.is_put_back(run).await?)
+        {
+            first = runs.pop().map(|run| run.start);
+        }
+        let first = first
+            .into_iter()
+            .chain((stand_ins.end > finished_below).then_some(stand_ins.start))
+            .min();
+        let tail = first.map(|first| first..end.max(first.next()));
+        Ok(LostPlans { runs, tail })
     }
-    windows.into_iter().for_each(|other| *other = window.min(*other));
-    plan
+
+    async fn intact_plan(&self, window: WindowId) -> Result<Option<StoredPlan>, StoreError> {
+        match self.plan(window).await {
+            Err(StoreError::Damaged { .. }) => Ok(None),
+            plan => plan,
+        }
+    }
+
+    /// Whether the parts of a run are gone with its plans, so that only planning anew can bring its traces back.
+    async fn is_put_back(&self, run: &Range<WindowId>) -> Result<bool, StoreError> {
+        let run = self.lost_run(run.clone()).await?;
+        Ok(run.traces_lost > 0 && self.names_of(&run.windows).await?.is_empty())
+    }
+
+    async fn names_of(
+        &self,
+        windows: &Range<WindowId>,
+    ) -> Result<Vec<(WindowId, Path)>, StoreError> {
+        let is_wanted = |it: &(WindowId, _)| std::future::ready(windows.contains(&it.0));
+        self.objects_from(windows.start).try_filter(is_wanted).try_collect().await
+    }
+
+    /// How many traces are in the parts that are left of `windows`.
+    pub async fn count_traces(&self, windows: &Range<WindowId>) -> Result<u64, StoreError> {
+        let mut traces = 0;
+        for (window, name) in self.names_of(windows).await? {
+            if let Some(shard) = shard_of(&name).filter(|_| name.extension() == Some("part"))
+                && let PartStatus::Written(summary) = self.part_status(window, shard).await?
+            {
+                traces += summary.output.traces;
+            }
+        }
+        Ok(traces)
+    }
+
+    /// Finds out what is known of one of the [runs](LostPlans::runs). This changes nothing.
+    pub async fn lost_run(&self, windows: Range<WindowId>) -> Result<LostRun, StoreError> {
+        let next = self.existing_plan(windows.end).await?;
+        let previous = match windows.start.0.checked_sub(1) {
+            Some(window) => self.intact_plan(WindowId(window)).await?,
+            None => None,
+        };
+        let mut shards = BTreeMap::<_, u32>::new();
+        let named = self.names_of(&windows).await?.into_iter();
+        let named = named.filter_map(|(window, name)| Some((window, shard_of(&name)?.index())));
+        let recorded = next.part_summaries.iter().map(|it| (it.window, it.shard));
+        for (window, shard) in named.chain(recorded).filter(|it| windows.contains(&it.0)) {
+            let sharding =
+                next.table.as_ref().map(|it| it.sharding).filter(|it| it.since <= window);
+            let count = shards.entry(window).or_insert(sharding.map_or(0, |it| it.count));
+            *count = shard.saturating_add(1).max(*count);
+        }
+        let (counted_from, before) =
+            previous.as_ref().map_or((WindowId(0), 0), |it| (it.finished_below, it.output.traces));
+        let counted = counted_from..next.finished_below;
+        let traces_lost = match self.low_watermark().await?.window <= counted_from {
+            true => next.output.traces.saturating_sub(before + self.count_traces(&counted).await?),
+            false => 0,
+        };
+        let stretches = stretches(previous.as_ref(), &next, windows.start)?;
+        Ok(LostRun { windows, next, stretches, traces_lost, previous, shards })
+    }
+
+    /// Puts stand-ins in the place of the plans of `run`. The last lists `blocks`, which must cover the stretches.
+    ///
+    /// That one is written first, so a run that is left by an interruption has no stretches.
+    pub async fn give_up_plans(
+        &self,
+        run: &LostRun,
+        blocks: &[BlockEntry],
+    ) -> Result<(), StoreError> {
+        if run.traces_lost > 0 {
+            self.note_given_up().await?;
+        }
+        for window in (run.windows.start.0..run.windows.end.0).rev().map(WindowId) {
+            let (name, plan) = (plan_name(window), run.stand_in(window));
+            if !plan.is_plausible() {
+                return Err(StoreError::damaged(&name, "lost, and nothing can stand in for it"));
+            }
+            let is_last = window.next() == run.windows.end;
+            let mut header = StandInHeader {
+                stands_in_for: 0,
+                traces_lost: if is_last { run.traces_lost } else { 0 },
+            };
+            for shard in plan.shards() {
+                if let Some((Some(part), _)) = self.part_header(window, shard).await? {
+                    header.stands_in_for = part.plan;
+                    break;
+                }
+            }
+            let content = plan_content(&plan, if is_last { blocks } else { &[] });
+            self.replace(&name, &Envelope::new(&header, content)).await?;
+            self.make_durable(&name).await?;
+        }
+        Ok(())
+    }
+
+    /// Deletes the window `first` and all later ones. No assembler may be running.
+    ///
+    /// The oldest go last, so what an interruption leaves is again a [tail](LostPlans::tail).
+    pub async fn rewind(&self, first: WindowId) -> Result<(), StoreError> {
+        if first > WindowId(0) && first <= self.low_watermark().await?.window {
+            return Err(StoreError::Unsuitable(
+                "retention has kept no earlier window to go on from; start a new store",
+            ));
+        }
+        self.delete_tables_beyond(first).await?;
+        self.delete(&END.into()).await?;
+        let mut names = self.names_of(&(first..WindowId(u64::MAX))).await?;
+        names.sort();
+        for (_, name) in names.iter().rev() {
+            self.delete(name).await?;
+            self.make_durable(name).await?;
+        }
+        self.forget_plans();
+        Ok(())
+    }
+}
+
+impl LostRun {
+    /// A plan for `window` with the settings of the next one, which claims to have read nothing.
+    fn stand_in(&self, window: WindowId) -> Plan {
+        let (next, is_last) = (&*self.next, window.next() == self.windows.end);
+        let (previous, shards) =
+            (self.previous.as_deref(), self.shards.get(&window).copied().unwrap_or(0));
+        let stream = |(stretch, next_stream): (&Stretch, &StreamPlan)| {
+            let (position, indexed) = if is_last { stretch.until } else { stretch.from };
+            // A placeholder for one of its parts must know which errors were owned by then.
+            let owned = next.table.as_ref().map_or(Position(0), |_| next_stream.owned.start);
+            let owned = owned.min(position)..owned.min(position);
+            let totals = Counts { positions: position.0, ..Counts::default() };
+            StreamPlan { read: owned.clone(), owned, indexed, totals, ..*next_stream }
+        };
+        let mut plan = Plan {
+            window,
+            shards,
+            errors_max: shards.into(),
+            streams: self.stretches.iter().zip(&next.streams).map(stream).collect(),
+            pending_cuts: Vec::new(),
+            finished_below: previous.map_or(WindowId(0), |it| it.finished_below),
+            part_summaries: Vec::new(),
+            quiet_windows: 0,
+            output: previous.map(|it| it.output).unwrap_or_default(),
+            first_plan_needed: next.first_plan_needed.min(window),
+            ..next.clone()
+        };
+        if let Some(table) = &mut plan.table {
+            // The last takes in all errors that the run had admitted.
+            let earlier = previous.and_then(|it| it.table.as_ref());
+            let from = earlier.map_or(window, |it| it.admits.end.min(window));
+            let until = if is_last { table.admits.start.clamp(from, window.next()) } else { from };
+            (table.admits, table.earlier_sharding) = (from..until, None);
+            (table.verdicts_in, table.verdicts) = Default::default();
+            table.sharding.count = if shards > 0 { shards } else { table.sharding.count };
+            table.sharding.since = table.sharding.since.min(window);
+            table.follows = table.follows.min(window);
+            table.unowned_from = table.unowned_from.min(window);
+            table.pending_from = table.pending_from.min(from);
+            plan.first_plan_needed = plan.first_plan_needed.min(from);
+            table.records_from = table.records_from.min(plan.first_plan_needed);
+        }
+        plan
+    }
+}
+
+/// What lies between the blocks of `previous` and those of `next`. The run starts with the window `first`.
+fn stretches(
+    previous: Option<&StoredPlan>,
+    next: &StoredPlan,
+    first: WindowId,
+) -> Result<Vec<Stretch>, StoreError> {
+    let blocks = next.blocks()?;
+    let stretch = |(stream, planned): (StreamId, &StreamPlan)| {
+        let indexed = |it: &StreamPlan| (Position(it.totals.positions), it.indexed);
+        let block = blocks.iter().find(|it| it.indexed.block.stream == stream);
+        let until = block.map_or(indexed(planned), |it| (it.first, it.indexed.block.start));
+        let entered = block.map_or(next.indexed_until, |it| it.entered.end);
+        let from = previous.and_then(|it| it.streams.get(stream.index())).map(indexed);
+        let all = Stretch { stream, from: from.unwrap_or_default(), until, entered };
+        if previous.is_none() && first > WindowId(0) {
+            all.split(planned.needed_from)[1]
+        } else {
+            all
+        }
+    };
+    Ok((0..).map(StreamId).zip(&next.streams).map(stretch).collect())
+}
+
+/// The shard that a part or a page belongs to.
+fn shard_of(name: &Path) -> Option<Shard> {
+    let index = name.filename()?.split_once('-')?.1.split('.').next()?.parse().ok()?;
+    Shard::new(index, u32::MAX)
 }

@@ -118,10 +118,27 @@ impl Store {
         for folder in
             folders.iter().filter(|it| number_of(it).is_some_and(|since| since < window.0))
         {
-            self.delete_all(self.list(Some(folder)).await?).await?;
-            if let Some(local) = &self.folder {
-                local.remove(folder).await?;
+            self.delete_table(folder).await?;
+        }
+        Ok(())
+    }
+
+    /// Deletes the folders that have anything of `window` or a later one.
+    pub(crate) async fn delete_tables_beyond(&self, window: WindowId) -> Result<(), StoreError> {
+        let folders = self.objects.list_with_delimiter(Some(&TABLES.into())).await?.common_prefixes;
+        for folder in &folders {
+            let table = TableFolder { store: self.clone(), path: folder.to_string() };
+            if table.newest().await?.below > window {
+                self.delete_table(folder).await?;
             }
+        }
+        Ok(())
+    }
+
+    async fn delete_table(&self, folder: &Path) -> Result<(), StoreError> {
+        self.delete_all(self.list(Some(folder)).await?).await?;
+        if let Some(local) = &self.folder {
+            local.remove(folder).await?;
         }
         Ok(())
     }

@@ -379,3 +379,68 @@ fn a_cluster_goes_on_once_a_plan_within_its_lookback_is_given_up() {
         cat(&world, "").0.contains(&"7:1".into())
     });
 }
+
+#[test]
+fn a_trace_that_looks_back_into_a_lost_plan_is_marked_and_none_comes_twice() {
+    let (world, sender) = (World::new(0), Sender::new());
+    let mut up = world.up_receiving(&sender, LONG);
+    sender.send(&[span(7, 2, 1, SpanKind::Internal)]);
+    (1..=2).for_each(|trace| _ = send_and_await(&world, &mut up, &sender, trace));
+    let plans = world.stored("plan");
+    sender.send(&[span(7, 3, 1, SpanKind::Internal)]);
+    (3..=6).for_each(|trace| _ = send_and_await(&world, &mut up, &sender, trace));
+    // The postings of the lost plans' blocks are saved by then.
+    up.runs_until("a checkpoint", || world.path("store/tables").exists());
+    stop(&world, up);
+    plans.iter().for_each(|plan| fs::remove_file(plan).unwrap());
+    assert!(accept_gap(&world, "").contains("also gives up those spans"));
+    assert!(accept_gap(&world, "").starts_with("nothing that is needed"));
+
+    let mut up = world.up_receiving(&sender, LONG);
+    sender.send(&[exception(7), failed(span(1, 2, 1, SpanKind::Internal))]);
+    let traces = send_and_await(&world, &mut up, &sender, 8);
+    assert_eq!(traces, ["1:1", "2:1", "3:1", "4:1", "5:1", "6:1", "7:1,3", "8:1"]);
+    assert!(cat(&world, "").1.contains("07 is possibly incomplete"));
+    assert_eq!(cat(&world, "--late").0, ["1:2"]);
+}
+
+#[test]
+fn with_a_reach_in_lines_nothing_is_lost_with_plans_that_are_still_needed() {
+    let (world, flags) = (World::new(2), "--collectors 1 --reach 1000");
+    let mut up = world.up_live(flags);
+    // The other stream is silent, so these plans list errors that no window owns yet.
+    up.runs_until("some plans", || {
+        world.append(0, line(&format!("{:x}", world.streams_bytes()), 1, "op", "error=1"));
+        std::thread::sleep(std::time::Duration::from_millis(200));
+        world.stored("plan").len() >= 4
+    });
+    world.kill_everything();
+    world.stored("plan")[..3].iter().for_each(|plan| flip_a_bit(plan, |bytes| bytes / 2));
+    assert!(world.up(flags).fails().contains("`etg accept-gap`"));
+    assert!(!accept_gap(&world, "--streams streams").contains("also gives up"));
+    world.assert_completes(&mut world.up(flags));
+}
+
+#[test]
+fn the_newest_windows_are_planned_anew_if_their_plans_are_lost() {
+    let (world, sender) = (World::new(0), Sender::new());
+    let mut up = world.up_receiving(&sender, LONG);
+    send_and_await(&world, &mut up, &sender, 1);
+    sender.send(&timeout(9, "seats"));
+    send_and_await(&world, &mut up, &sender, 2);
+    let earlier = world.stored("plan").len();
+    send_and_await(&world, &mut up, &sender, 3);
+    stop(&world, up);
+    world.stored("plan")[earlier..].iter().for_each(|plan| flip_a_bit(plan, |bytes| bytes / 2));
+    assert!(world.up_receiving(&sender, LONG).fails().contains("`etg accept-gap`"));
+    assert!(accept_gap(&world, "--dry-run").contains("with 1 trace,"));
+    assert!(accept_gap(&world, "").contains("the cluster can go on from window"));
+
+    let mut up = world.up_receiving(&sender, LONG);
+    send_and_await(&world, &mut up, &sender, 4);
+    sender.send(&[callee(9)]);
+    up.runs_until("the held trace", || cat(&world, "").0.len() >= 5);
+    let (traces, warnings) = cat(&world, "");
+    assert_eq!(traces, ["1:1", "2:1", "3:1", "4:1", "9:1,2,3"]);
+    assert!(warnings.is_empty() && cat(&world, "--late").0.is_empty(), "{warnings}");
+}

@@ -125,12 +125,21 @@ fn add_windows(world: &World, sender: &Sender, traces: Range<u128>) -> Vec<PathB
 fn an_assembler_notices_that_its_bucket_is_put_back_object_by_object() {
     let (mut world, sender) = (World::new(0), Sender::new());
     let _bucket = serve(&mut world, |_, _| Fate::Pass);
-    let (_receiver, [_collector, mut assembler]) = start_all(&world, &sender, "");
+    let (receiver, [collector, mut assembler]) = start_all(&world, &sender, "");
     let listed = add_windows(&world, &sender, 2..22);
     add_windows(&world, &sender, 22..24);
     listed.iter().for_each(|object| fs::remove_file(object).unwrap());
     let complaint = assembler.fails();
     assert!(complaint.contains("put back") || complaint.contains(".plan"), "{complaint}");
+
+    // What was acknowledged after the listing is not lost.
+    drop((receiver, collector));
+    world.etg("accept-gap --store store").succeeds();
+    let _nodes = (start_receiver(&world, &sender), start_nodes(&world, ""));
+    add_windows(&world, &sender, 24..25);
+    let (traces, warnings) = cat(&world, "");
+    assert_eq!(traces, ["1:1", "22:1", "23:1", "24:1"]);
+    assert!(warnings.contains("traces are missing"), "{warnings}");
 }
 
 #[test]

@@ -328,7 +328,10 @@ fn a_repair_does_its_work_though_nobody_reads_its_report() {
 
 #[test]
 fn the_loss_of_a_finished_stores_last_plan_is_named() {
-    let (world, _) = finished_world();
+    let (world, output) = finished_world();
     fs::remove_file(world.stored("plan").pop().unwrap()).unwrap();
-    assert!(world.etg("accept-gap --streams streams --store store").fails().contains("missing"));
+    assert!(world.etg("cat --store store").fails().contains("missing"));
+    let said = world.etg("accept-gap --streams streams --store store").succeeds().stdout();
+    assert!(String::from_utf8(said).unwrap().contains("is lost"));
+    assert_eq!(world.run(FLAGS), output);
 }

@@ -199,7 +199,7 @@ impl Table<'_> {
                     && row.as_pending().is_some_and(|it| unowned.contains_key(&it.first_error.1));
                 let (from, mut is_deferred) = (needs.looks_back_from, false);
                 let is_in_lookback =
-                    |block: BlockId| blocks.get(&block).is_none_or(|it| it.entered.end >= from);
+                    |block: BlockId| blocks.get(&block).is_some_and(|it| it.entered.end >= from);
                 let (mut has_dropped, mut has_lost) = (from < unknown_before, false);
                 self.is_degraded |= has_dropped && plan.window <= found_in;
                 for block in found
@@ -237,7 +237,7 @@ impl Table<'_> {
         Ok(())
     }
 
-    /// The entries of `blocks` in their plans, without their errors.
+    /// The entries of `blocks` in their plans, without their errors. Those of lost plans lie in a gap, and have none.
     async fn describe(
         &mut self,
         plan: &Plan,
@@ -247,6 +247,9 @@ impl Table<'_> {
         let (mut listings, mut entries) =
             (self.assembler.plans.read_all(windows.into_iter()), BTreeMap::new());
         while let Some(listing) = listings.try_next().await? {
+            if listing.is_stand_in {
+                continue;
+            }
             let window = listing.plan.window;
             for &block in blocks.range(BlockId::new(window, 0)..BlockId::new(window.next(), 0)) {
                 entries.insert(

@@ -206,7 +206,10 @@ impl Worker {
         let mut plans = vec![plan];
         while table_of(&plans[0]).follows > oldest {
             let before = WindowId(table_of(&plans[0]).follows.0 - 1);
-            plans.insert(0, watchdog.during(store.existing_plan(before)).await?);
+            match watchdog.during(store.existing_plan(before)).await? {
+                finished if finished.is_stand_in() => break,
+                before => plans.insert(0, before),
+            }
         }
         table.take_if(|table| table.next < table_of(&plans[0]).follows);
         if table.is_none() {

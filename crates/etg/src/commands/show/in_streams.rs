@@ -85,7 +85,9 @@ pub async fn find(
     let (gaps, mut found) = (store.gaps(manifest).await?, TraceInStreams::default());
     for (id, planned) in (0..).map(StreamId).zip(&progress.streams) {
         let start = starts(flags, location, manifest).await?.get(id.index()).copied().unwrap_or(0);
-        let start = gaps.of(id).map(|lost| lost.end).fold(start, Ord::max);
+        // The gap of a lost plan has taken nothing from a file.
+        let lost = gaps.of(id).filter(|_| manifest.has_record_offsets());
+        let start = lost.map(|lost| lost.end).fold(start, Ord::max);
         found.is_trimmed |= start > 0;
         let searched = search.read_stream(id, start, planned.indexed).await;
         let (matches, up_to_indexed) =

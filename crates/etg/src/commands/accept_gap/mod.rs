@@ -4,6 +4,8 @@
 //! are lost while still needed, or a log of requests that is full; the stored parts, for those that cannot be rebuilt; and, if none of that
 //! explains anything, the oldest unfinished window, which it tries to make.
 
+mod plans;
+
 use std::io::{self, IsTerminal};
 use std::ops::Range;
 use std::path::Path;
@@ -122,24 +124,6 @@ impl Search {
             );
         }
         Ok(())
-    }
-
-    async fn give_up_plans(&self) -> Result<bool> {
-        let lost = self.store.lost_plans().await?;
-        if lost.is_empty() {
-            return Ok(false);
-        }
-        lost.iter().rev().for_each(|window| say!("the plan of window {window} is lost"));
-        say!(
-            "giving up a plan loses no trace that is output, but parts that need it can no longer be rebuilt"
-        );
-        if self.is_confirmed()? {
-            for window in lost {
-                self.store.give_up_plan(window).await?;
-            }
-            say!("accepted: readers can go on");
-        }
-        Ok(true)
     }
 
     async fn give_up_records(&self, address: &Address) -> Result<bool> {

@@ -1,0 +1,134 @@
+//! Gives up plans that are damaged or missing. `etg_store::LostPlans` explains the two ways.
+
+use std::ops::Range;
+
+use anyhow::{Result, bail, ensure};
+use etg_cluster::Repair;
+use etg_core::{BlockEntry, Gap, WindowId};
+use etg_status::words::several;
+use etg_status::{NodeState, Observer, Role};
+use etg_store::{LostPlans, LostRun, StoredPlan, Stretch};
+
+use super::Search;
+use crate::commands::repair;
+use crate::terminal::say;
+
+impl Search {
+    pub(super) async fn give_up_plans(&self) -> Result<bool> {
+        let LostPlans { mut runs, mut tail } = self.store.lost_plans().await?;
+        let has_found = !runs.is_empty() || tail.is_some();
+        // The plan that becomes the newest knows of fewer finished windows.
+        while let Some(windows) = tail {
+            self.rewind(windows).await?;
+            if self.args.dry_run {
+                return Ok(true);
+            }
+            LostPlans { runs, tail } = self.store.lost_plans().await?;
+        }
+        // No later window needs more than the oldest unfinished one.
+        let Some(latest) = self.store.latest_plan().await? else { return Ok(has_found) };
+        let oldest = match self.store.has_ended().await? {
+            true => None,
+            false => Some(self.store.existing_plan(latest.finished_below).await?),
+        };
+        for windows in runs.into_iter().rev() {
+            let needed_by = oldest.as_ref().filter(|it| it.first_plan_needed < windows.end);
+            self.give_up_run(self.store.lost_run(windows).await?, needed_by).await?;
+        }
+        Ok(has_found)
+    }
+
+    async fn rewind(&self, tail: Range<WindowId>) -> Result<()> {
+        let status = Observer::new(self.store.clone(), self.manifest.clone(), None);
+        let nodes = status.without_collectors().status().await.nodes;
+        let is_running =
+            nodes.iter().any(|it| it.role == Role::Assembler && it.state != NodeState::Unreachable);
+        say!(
+            "the plan of window {} is lost, and nothing can stand in for so new a plan",
+            tail.start
+        );
+        say!(
+            "this deletes {} with {}, which the cluster outputs again as far as the streams still have \
+             their spans; readers that have passed there must start again, and no assembler may be running",
+            describe(&tail),
+            several(self.store.count_traces(&tail).await?, "trace")
+        );
+        ensure!(
+            self.args.dry_run || !is_running,
+            "nothing was given up; stop the assemblers first"
+        );
+        if self.is_confirmed()? {
+            self.store.rewind(tail.start).await?;
+            say!("accepted: the cluster can go on from window {}", tail.start);
+        }
+        Ok(())
+    }
+
+    async fn give_up_run(&self, run: LostRun, needed_by: Option<&StoredPlan>) -> Result<()> {
+        match run.windows.start.next() == run.windows.end {
+            true => say!("the plan of {} is lost", describe(&run.windows)),
+            false => say!("the plans of {} are lost", describe(&run.windows)),
+        }
+        match run.traces_lost {
+            0 => say!(
+                "giving that up loses no trace that is output, but parts that need it can no longer be rebuilt"
+            ),
+            traces => say!("so are parts with {}, which this gives up", several(traces, "trace")),
+        }
+        let (mut blocks, mut lost) = (Vec::new(), Vec::new());
+        for &stretch in &run.stretches {
+            let indexed = match needed_by {
+                Some(plan) if plan.table.is_none() => self.index_again(stretch, plan, &run).await?,
+                _ => None,
+            };
+            if needed_by.is_some() && indexed.is_none() && stretch.from.0 < stretch.until.0 {
+                lost.push((stretch.stream, stretch.from.1.offset..stretch.until.1.end().offset));
+            }
+            blocks.extend(indexed.unwrap_or_else(|| stretch.blanks().collect()));
+        }
+        if !lost.is_empty() {
+            say!(
+                "the cluster still needs what was listed there, so this also gives up those spans, and the \
+                 traces whose first error is among them, unless they are output already; traces whose \
+                 lookback reaches there are marked as possibly incomplete"
+            );
+        }
+        if !self.is_confirmed()? {
+            return Ok(());
+        }
+        if let Some(plan) = needed_by.filter(|_| !lost.is_empty()) {
+            let (window, time) = (plan.window, plan.time);
+            self.store
+                .accept_gap(&Gap { lost, was_indexed: true, window, time, ..Gap::default() })
+                .await?;
+        }
+        self.store.give_up_plans(&run, &blocks).await?;
+        say!("accepted: the cluster and readers can go on");
+        Ok(())
+    }
+
+    /// Blocks for `stretch`, which are real as far as the window of `plan` needs them, unless the stream has lost that.
+    async fn index_again(
+        &self,
+        stretch: Stretch,
+        plan: &StoredPlan,
+        run: &LostRun,
+    ) -> Result<Option<Vec<BlockEntry>>> {
+        let Self { args, store, manifest } = self;
+        let [passed, needed] = stretch.split(plan.streams[stretch.stream.index()].needed_from);
+        let assembler =
+            &repair::assembler(&args.streams, &args.store.location, store, manifest).await?;
+        match (Repair { assembler, trusts_streams: false }).index_again(needed, &run.next).await {
+            Ok(blocks) => Ok(Some(passed.blanks().chain(blocks).collect())),
+            Err(reason) if reason.is_lasting() && manifest.has_record_offsets() => Ok(None),
+            Err(reason) => bail!("cannot list the blocks of that plan again: {reason}"),
+        }
+    }
+}
+
+fn describe(windows: &Range<WindowId>) -> String {
+    match windows.end.0 - 1 {
+        last if last == windows.start.0 => format!("window {last}"),
+        last => format!("windows {} to {last}", windows.start),
+    }
+}
