@@ -110,8 +110,9 @@ impl Log {
 
     /// Lets receivers and the leader go on in spite of `damage`, and gives the log the ID `id` if it has
     /// lost its own. The store must have recorded the gap by now. After a failure, start again from
-    /// [`Self::find_damage`].
-    pub async fn mend(&self, id: u64, damage: &[SlotDamage]) -> Result<(), StoreError> {
+    /// [`Self::find_damage`]. Returns whether a floor or the ID had to be written.
+    pub async fn mend(&self, id: u64, damage: &[SlotDamage]) -> Result<bool, StoreError> {
+        let mut has_written = !matches!(self.id().await, Ok(Some(_)));
         for (slot, SlotDamage { floor, lost, .. }) in (0..).zip(damage) {
             let mut floor = Mark { segment: *floor, ..Mark::default() };
             for run in lost {
@@ -123,10 +124,11 @@ impl Log {
             let floors = Floors::read_if_any(&self.objects).await?;
             if slot >= floors.slot_count() || floor.segment > floors.of(slot).segment {
                 Floors::record(&self.objects, slot, floor).await?;
+                has_written = true;
             }
         }
         // This comes last, as nodes take a log without an ID to be away.
-        self.record_id(id).await
+        self.record_id(id).await.map(|()| has_written)
     }
 
     /// Makes sure that the last segment of `run` has a header, and returns the total of bytes in it.

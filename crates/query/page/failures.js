@@ -70,7 +70,7 @@ function headline(overview) {
         top.service,
         ' ',
         top.operation,
-        top.message && ` · ${top.message}`,
+        top.message && ` · latest: ${top.message}`,
       ),
       h(
         'dl',
@@ -94,7 +94,7 @@ function headline(overview) {
       h('span', ` · for ${age(seconds)}`, others > 0 && ` · ${plural(others, 'more group')} surging`),
     ),
     h('h1', name(top)),
-    h('p.because', top.message || 'It gives no reason.'),
+    h('p.because', top.message ? `Latest: ${top.message}` : 'The latest gives no reason.'),
     h(
       'dl',
       figure('Traces', count(traces)),
@@ -113,7 +113,7 @@ function groupRow(group, nowMs) {
   return row(
     group.surge ? '.surge' : '',
     group.id,
-    h('.what', h('.line', h('span.cut', name(group)), badges), h('.cut.quiet', group.message || '—')),
+    h('.what', h('.line', h('span.cut', name(group)), badges), h('.cut.quiet', group.message ? `Latest: ${group.message}` : '—')),
     sparkline(group.counts),
     h('b.number', count(group.traces)),
     h('.number.quiet', h('div', moment(group.first_ms, nowMs)), h('div', moment(group.last_ms, nowMs))),

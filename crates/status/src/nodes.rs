@@ -24,7 +24,7 @@ pub fn blame_collectors(status: &mut ClusterStatus, suspects_all: bool) {
     match status.verdict.condition {
         NoCollector => {}
         Backlog | Overdue | NoPlanner | Assembling if are_lost => {
-            status.verdict = NoCollector.because("No collector answers, so nothing is being read.");
+            status.verdict = NoCollector.because("No collector answers, so nothing is being read; if none is running, start `etg collector`.");
         }
         _ => return,
     }

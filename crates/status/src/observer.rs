@@ -251,14 +251,14 @@ fn without_planner(
         }
         (_, Some(halt)) => Halted.because(format!("The cluster has halted: {halt}.")),
         (Err(error), _) => StoreUnavailable.because(format!("No leader answers, and {error}.")),
-        _ if is_running => NoPlanner.because("No assembler is planning, so nothing is being read."),
+        _ if is_running => NoPlanner.because("No assembler is planning, so nothing is being read; if none is running, start `etg assembler`."),
         (Ok(stored), _) if !has_info && stored.windows == 0 => {
             Stopped.because("No cluster has worked on this store yet; start `etg up`.")
         }
         _ if lacks_tls => {
             Stopped.because("The cluster uses TLS; give --tls to see how it is doing.")
         }
-        _ => Stopped.because("No node answers: the cluster is stopped, or out of reach from here."),
+        _ => Stopped.because("No node answers: the cluster is stopped, or out of reach from here. Start it with `etg up`, or see why its nodes have exited."),
     }
 }
 

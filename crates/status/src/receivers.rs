@@ -112,7 +112,7 @@ pub fn verdict(progress: &Progress) -> Option<Verdict> {
         let otherwise = if have_stopped { "all have stopped" } else { "none has reported lately" };
         let cause = problems(receivers.iter()).unwrap_or(otherwise.into());
         return Some(Condition::NoReceiver.because(format!(
-            "No receiver is accepting spans, and traces wait until one is: {cause}{hint}."
+            "No receiver is accepting spans, and traces wait until one is: {cause}{hint}. If none is running, start `etg receiver`."
         )));
     }
     let wait = format!(

@@ -43,7 +43,12 @@ impl StoredProgress {
             has_ended: store.has_ended().await?,
             has_given_up: store.has_given_up(manifest).await?,
         };
-        let Some(latest) = store.latest_plan().await? else { return Ok(progress) };
+        let latest = store.latest_plan().await?;
+        // No leader can start if the newest revision is damaged.
+        if !progress.has_ended {
+            store.newest_settings(latest.as_ref().map_or(0, |it| it.revision.number)).await?;
+        }
+        let Some(latest) = latest else { return Ok(progress) };
         (progress.settings, progress.streams) = (latest.settings.clone(), latest.streams.clone());
         (progress.windows, progress.output) = (latest.window.next().0, latest.output);
         progress.held = latest.table.as_ref().map_or(0, |table| table.finished.held);

@@ -187,9 +187,14 @@ impl Situation<'_> {
             }
             (Cause::Assemblers, _) => return None,
         };
+        let remedy = if cause == Cause::Collectors {
+            " If none is running, start `etg collector`."
+        } else {
+            ""
+        };
         Some(condition.because(match &wait.failure {
-            Some(failure) => format!("{summary}: {}.", failure.reason),
-            None => format!("{summary}."),
+            Some(failure) => format!("{summary}: {}.{remedy}", failure.reason),
+            None => format!("{summary}.{remedy}"),
         }))
     }
 
@@ -236,7 +241,7 @@ impl Situation<'_> {
             format!("Stream {name} has been silent")
         };
         Condition::SilentStream
-            .because(format!("{subject} for {silence} at position {position}; {until}, or ends."))
+            .because(format!("{subject} for {silence} at position {position}; {until}, or ends. Restart its producer, or end it."))
     }
 
     /// Names the streams that are in `state`, as in `stream a.log and 3 more`.

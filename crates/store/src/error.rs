@@ -53,7 +53,10 @@ fn remedy(object: &str) -> &'static str {
     if object.ends_with(".part") || object.ends_with(".page") {
         "rebuild it from the streams with `etg repair`, or give it up with `etg accept-gap` if they \
          no longer have its spans"
-    } else if object.ends_with(".plan") || object.starts_with("the log's") {
+    } else if object.ends_with(".plan")
+        || object.starts_with("settings/")
+        || object.starts_with("the log's")
+    {
         "restore it from a backup, or go on without it with `etg accept-gap`"
     } else {
         "restore it from a backup, or start a new store"

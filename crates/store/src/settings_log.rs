@@ -41,6 +41,39 @@ impl Store {
         self.create(&settings_name(revision), &Envelope::of_json(settings)).await
     }
 
+    /// The damaged revisions, each with the best that can take its place: the settings of the newest plan if that
+    /// has adopted it, and otherwise those of the revision before.
+    pub async fn lost_settings(
+        &self,
+        manifest: &Manifest,
+    ) -> Result<Vec<(u64, Settings)>, StoreError> {
+        let (mut lost, mut last) = (Vec::new(), manifest.settings.clone());
+        for revision in 1.. {
+            match self.settings(revision).await {
+                Ok(Some(settings)) => last = settings,
+                Ok(None) => break,
+                Err(StoreError::Damaged { .. }) => {
+                    let plan =
+                        self.latest_plan().await?.filter(|it| it.revision.number >= revision);
+                    last = plan.map_or(last, |it| it.settings.clone());
+                    lost.push((revision, last.clone()));
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(lost)
+    }
+
+    /// Puts `settings` in the place of a [lost](Self::lost_settings) revision.
+    pub async fn replace_settings(
+        &self,
+        revision: u64,
+        settings: &Settings,
+    ) -> Result<(), StoreError> {
+        self.replace(&settings_name(revision), &Envelope::of_json(settings)).await?;
+        self.make_durable(&settings_name(revision)).await
+    }
+
     async fn settings(&self, revision: u64) -> Result<Option<Settings>, StoreError> {
         self.get_as(&settings_name(revision), |object| object.json()).await
     }

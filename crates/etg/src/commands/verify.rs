@@ -1,8 +1,9 @@
 //! `etg verify`: holds a store against what the naive reference makes of its streams.
 
 use std::fs::File;
-use std::io::{self, BufReader, Write};
+use std::io::{self, BufReader, Read, Write};
 use std::ops::Range;
+use std::path::Path;
 use std::process::ExitCode;
 
 use anyhow::{Result, bail};
@@ -156,7 +157,7 @@ async fn read_streams(
     let input = manifest.input.to_string().parse()?;
     Ok(match &args.streams.source {
         Some(Source::Folder(folder)) if manifest.log.is_none() => {
-            (Expected::from_streams_of(input, folder, rules)?, false)
+            (Expected::from_streams_of(input, folder, rules)?, has_freed_start(folder, manifest)?)
         }
         None | Some(Source::Folder(_) | Source::Bucket(_)) => {
             let log = args.streams.open_log(&args.store.location, manifest).await?;
@@ -171,6 +172,20 @@ async fn read_streams(
             (Expected::from_topic(input, &config, &address.topic, &offsets, rules)?, is_trimmed)
         }
     })
+}
+
+/// Whether the owner of the files has punched a hole into the start of one, which then reads as zeros. In protobuf,
+/// a few zeros may also be empty records.
+fn has_freed_start(folder: &Path, manifest: &Manifest) -> io::Result<bool> {
+    let zeros = if manifest.input == Format::OtlpProto { 4096 } else { 8 };
+    for name in &manifest.streams {
+        let mut start = Vec::new();
+        File::open(folder.join(name))?.take(zeros).read_to_end(&mut start)?;
+        if start == vec![0; zeros as usize] {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// What the store is to hold of each partition: up to where it ended, or up to now. The start is

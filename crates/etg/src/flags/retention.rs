@@ -14,7 +14,8 @@ pub struct RetentionFlags {
     /// [default: keep all]
     #[arg(long, value_name = "TIME", value_parser = age)]
     retain: Option<Duration>,
-    /// Delete the oldest traces when the store is larger than this, as in 100GB [default: keep all]
+    /// Delete the oldest traces when the store is larger than this, as in 100GB [default: keep all, but
+    /// 500MB for `etg up` without --store]
     #[arg(long, value_name = "SIZE", value_parser = bytes)]
     retain_size: Option<u64>,
 }

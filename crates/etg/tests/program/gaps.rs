@@ -444,3 +444,19 @@ fn the_newest_windows_are_planned_anew_if_their_plans_are_lost() {
     assert_eq!(traces, ["1:1", "2:1", "3:1", "4:1", "9:1,2,3"]);
     assert!(warnings.is_empty() && cat(&world, "--late").0.is_empty(), "{warnings}");
 }
+
+#[test]
+fn damaged_settings_are_named_and_given_up_and_what_is_mended_is_said() {
+    let (world, sender) = (World::new(0), Sender::new());
+    let mut up = world.up_receiving(&sender, LONG);
+    send_and_await(&world, &mut up, &sender, 1);
+    stop(&world, up);
+    fs::create_dir(world.path("store/settings")).unwrap();
+    fs::write(world.path("store/settings/000001"), "damaged").unwrap();
+    assert!(world.json("status")["verdict"].to_string().contains("settings/000001"));
+    assert!(accept_gap(&world, "").contains("revision 1 of the settings is damaged"));
+    fs::write(world.path("store/log/id"), "damaged").unwrap();
+    assert_eq!(accept_gap(&world, ""), "mended the log of requests\nnothing had to be given up\n");
+    let mut up = world.up_receiving(&sender, LONG);
+    assert_eq!(send_and_await(&world, &mut up, &sender, 2), ["1:1", "2:1"]);
+}

@@ -127,3 +127,15 @@ fn retention_that_runs_during_the_check_makes_no_store_wrong() {
     drop(closed);
     assert_eq!(verify.exits().code(), Some(UNFINISHED), "{:?}", String::from_utf8(verify.stdout()));
 }
+
+#[test]
+fn a_store_is_not_called_wrong_once_the_start_of_a_file_is_freed() {
+    let world = World::new(1);
+    let first = crate::harness::span("a", 1, "freed", "error=1");
+    world.append(0, first.clone() + &crate::harness::span("b", 1, "kept", "error=1"));
+    world.run("--collectors 1 --reach 0");
+    let mut bytes = std::fs::read(world.stream(0)).unwrap();
+    bytes[..first.len()].fill(0);
+    std::fs::write(world.stream(0), bytes).unwrap();
+    assert_eq!(world.etg("verify --streams streams --store store").exits().code(), Some(4));
+}

@@ -57,7 +57,7 @@ pub async fn give_up_segments(sim: &Sim) -> Result<(), StoreError> {
         let now = sim.now();
         sim.state().record.gaps_accepted.push(now);
     }
-    log.mend(1, &damage).await
+    log.mend(1, &damage).await.map(drop)
 }
 
 /// Destroys one of the last parts that the follower has passed.

@@ -2,13 +2,14 @@
 //!
 //! It looks in four places, in the order of cause and effect: the plans; the streams, for records or segments that
 //! are lost while still needed, or a log of requests that is full; the stored parts, for those that cannot be rebuilt; and, if none of that
-//! explains anything, the oldest unfinished window, which it tries to make.
+//! explains anything, the oldest unfinished window, which it tries to make. Last, it checks the log of settings.
 
 mod plans;
 
 use std::io::{self, IsTerminal};
 use std::ops::Range;
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -31,7 +32,7 @@ const WINDOW_TIMEOUT: Duration = Duration::from_secs(60);
 #[derive(clap::Args)]
 #[command(
     after_help = "It finds deleted records of a topic, damaged or deleted segments of a log of \
-    requests, such a log that is full, lost plans, parts that cannot be rebuilt, and a window that cannot be made. It says what will be \
+    requests, such a log that is full, lost plans and settings, parts that cannot be rebuilt, and a window that cannot be made. It says what will be \
     lost, and asks first if it runs in a terminal. Without one, a log that is gone altogether takes \
     --yes. Parts that can be rebuilt or made are written \
     instead, even in a dry run. It is safe beside a running cluster."
@@ -55,7 +56,7 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<()> {
     let (store, manifest) = args.store.open().await?;
     args.streams.check(&manifest)?;
-    let search = Search { args, store, manifest };
+    let search = Search { args, store, manifest, has_mended: AtomicBool::new(false) };
     if let Some(window) = search.args.window {
         return search.give_up_window(WindowId(window)).await;
     }
@@ -70,7 +71,7 @@ pub async fn run(args: Args) -> Result<()> {
         (Some(Source::Topic(address)), None) => search.give_up_records(address).await?,
         _ => false,
     };
-    let Search { args, store, manifest } = &search;
+    let Search { args, store, manifest, .. } = &search;
     let assembler = repair::assembler(&args.streams, &args.store.location, store, manifest).await;
     if has_gap && args.dry_run && assembler.is_err() {
         say!("the parts can be checked only once that is given up");
@@ -82,8 +83,11 @@ pub async fn run(args: Args) -> Result<()> {
     let repair = Repair { assembler: &assembler?, trusts_streams };
     let has_found =
         search.give_up_parts(repair).await? || has_gap || search.try_window(repair).await?;
-    if !has_found && !has_lost_plans {
-        say!("nothing that is needed has been deleted or damaged");
+    let has_lost_settings = search.give_up_settings().await?;
+    match (has_found || has_lost_plans || has_lost_settings, search.has_mended.load(Relaxed)) {
+        (true, _) => {}
+        (false, true) => say!("nothing had to be given up"),
+        (false, false) => say!("nothing that is needed has been deleted or damaged"),
     }
     Ok(())
 }
@@ -93,6 +97,8 @@ struct Search {
     args: Args,
     store: Store,
     manifest: Manifest,
+    /// Whether it has found damage that it could put right without a loss.
+    has_mended: AtomicBool,
 }
 
 impl Search {
@@ -101,7 +107,7 @@ impl Search {
     /// The content alone cannot tell the wrong folder from the right one whose files were damaged. So files
     /// that differ must be in the folder that the store was made from.
     async fn check_files(&self) -> Result<()> {
-        let Self { args, store, manifest } = self;
+        let Self { args, store, manifest, .. } = self;
         let Some((Source::Folder(given), own)) =
             args.streams.source.as_ref().zip(manifest.folder.as_ref())
         else {
@@ -124,6 +130,21 @@ impl Search {
             );
         }
         Ok(())
+    }
+
+    async fn give_up_settings(&self) -> Result<bool> {
+        let lost = self.store.lost_settings(&self.manifest).await?;
+        for (revision, settings) in &lost {
+            say!(
+                "revision {revision} of the settings is damaged; this gives up what it requested and the \
+                 cluster has not put in force, and loses no trace"
+            );
+            if self.is_confirmed()? {
+                self.store.replace_settings(*revision, settings).await?;
+                say!("accepted: check the settings with `etg reconfigure`");
+            }
+        }
+        Ok(!lost.is_empty())
     }
 
     async fn give_up_records(&self, address: &Address) -> Result<bool> {
@@ -185,7 +206,11 @@ impl Search {
         // A log is not begun anew without asking, even if the plans need nothing of the old one.
         let must_ask = is_gone && !has_gap;
         if !self.args.dry_run && (!must_ask || self.is_confirmed()?) {
-            log.mend(origin.id, &damage).await?;
+            let has_mended = log.mend(origin.id, &damage).await? && !has_gap;
+            if has_mended {
+                say!("mended the log of requests");
+                self.has_mended.store(true, Relaxed);
+            }
         }
         Ok(has_gap)
     }
@@ -232,6 +257,7 @@ impl Search {
     async fn give_up_parts(&self, repair: Repair<'_>) -> Result<bool> {
         let (report, mut lost) = (repair.run().await?, Vec::new());
         report.rebuilt.iter().for_each(|part| say!("rebuilt {part}"));
+        self.has_mended.fetch_or(!report.rebuilt.is_empty(), Relaxed);
         for (part, reason) in report.not_rebuilt {
             ensure!(reason.is_lasting(), "cannot tell whether {part} can be rebuilt: {reason}");
             let plan = self.store.existing_plan(part.window).await?;

@@ -114,7 +114,7 @@ impl Search {
         plan: &StoredPlan,
         run: &LostRun,
     ) -> Result<Option<Vec<BlockEntry>>> {
-        let Self { args, store, manifest } = self;
+        let Self { args, store, manifest, .. } = self;
         let [passed, needed] = stretch.split(plan.streams[stretch.stream.index()].needed_from);
         let assembler =
             &repair::assembler(&args.streams, &args.store.location, store, manifest).await?;

@@ -24,8 +24,8 @@ pub struct ServiceFlags {
     /// 127.0.0.1:4317 and 127.0.0.1:4318]
     #[arg(long, value_name = "HOST:PORT", value_parser = listen_address)]
     pub listen_otlp: Vec<SocketAddr>,
-    /// Tell senders to retry while the log of requests is this large [default: 10GB in a folder, 1TB
-    /// in a bucket; 2GB without --store]
+    /// Tell senders to retry while the log of requests is this large [default: what its disk allows,
+    /// and no limit in a bucket]
     #[arg(long, value_name = "SIZE", value_parser = log_bytes)]
     pub log_size: Option<u64>,
     /// Serve the page and Jaeger's API at this loopback address [default without --store: 127.0.0.1:16686]
