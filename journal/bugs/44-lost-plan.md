@@ -14,7 +14,7 @@ commands took window 7 for the newest, and the cluster halted.
 | Finished, and no longer needed | Writes a stand-in, with which readers get every trace | Nothing |
 | Still needed, with a reach in lines | Indexes that stretch of the streams again, for the stand-in to list | Nothing |
 | Still needed, with a reach in time | Records that stretch as a gap. New blocks would not be those that the saved tables refer to | Its spans, and traces that were not output yet and had their first error there. Traces that look back there are marked |
-| The newest, or an unfinished one | Deletes the windows from there on, and the cluster plans them anew | Nothing that the streams still have. Readers that had passed there must start again |
+| The newest, or an unfinished one | Sets the windows from there on aside, and the cluster plans them anew | Nothing that the streams still have. Readers that had passed there must start again |
 
 A gap, and not just a flag on the stand-in, because an assembler that still has the old plan in its cache then makes the same parts as one that has not.
 Storing each plan twice was rejected, as it does not help where a bucket was put back ([8](08-store-replaced.md)) and a whole run of windows is gone.

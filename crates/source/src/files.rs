@@ -60,6 +60,11 @@ impl Files {
         self.paths.iter().flatten().try_fold(true, |all, path| Ok(all && self.has_ended(path)?))
     }
 
+    /// The cursor at `offset`, where a line or a record must start, in the file as it is now.
+    pub fn cursor_at(&self, stream: StreamId, offset: Offset) -> Result<Cursor, SourceError> {
+        FileReader { file: File::open(self.path(stream)?)?, next: offset, end: offset }.cursor(0)
+    }
+
     fn has_ended(&self, path: &Path) -> io::Result<bool> {
         Ok(!self.follow || path.with_added_extension("done").try_exists()?)
     }

@@ -89,6 +89,24 @@ impl Observer {
         state.last.insert((Instant::now() + ttl, status)).1.clone()
     }
 
+    /// Whether any assembler answers. Without the certificates that it asks for, it need only take a connection.
+    pub async fn finds_an_assembler(&self) -> bool {
+        let nodes = self.status().await.nodes;
+        let lacks_tls = {
+            let state = self.state.lock().await;
+            state.addresses.uses_tls && state.credentials.tls.is_none()
+        };
+        for node in nodes.iter().filter(|it| it.role == Role::Assembler) {
+            let connect = || timeout(REPORT_TIMEOUT, tokio::net::TcpStream::connect(&node.address));
+            if node.state != NodeState::Unreachable
+                || lacks_tls && matches!(connect().await, Ok(Ok(_)))
+            {
+                return true;
+            }
+        }
+        false
+    }
+
     /// The folders that the collectors read on their own machines, as of the last [`Self::status`].
     pub async fn stream_folders(&self) -> Vec<String> {
         let state = self.state.lock().await;

@@ -8,7 +8,7 @@
 //! it lists [blanks](Stretch::blanks), and the stretches become a gap.
 //!
 //! **The newest windows are planned anew.** Nothing can stand in for a plan whose parts are yet to be made, or for the
-//! one from which a leader must resume. So the store is *rewound*: that window and all later ones are deleted, which
+//! one from which a leader must resume. So the store is *rewound*: that window and all later ones are set aside, which
 //! leaves what a backup from just before it would have. The streams keep what unfinished windows need.
 
 use std::collections::BTreeMap;
@@ -19,12 +19,14 @@ use etg_core::{
     Shard, StreamId, StreamPlan, WindowId,
 };
 use futures::{StreamExt, TryStreamExt, stream};
+use object_store::ObjectStoreExt;
 use object_store::path::Path;
 
 use crate::envelope::Envelope;
 use crate::store::{END, StandInHeader, plan_content, plan_name};
 use crate::{PartStatus, Store, StoreError, StoredPlan};
 
+const REWOUND: &str = "rewound";
 const PLANS_AT_ONCE: usize = 32;
 /// No block has more positions than it could have bytes.
 const BLANK_POSITIONS_MAX: u64 = 128 << 20;
@@ -247,25 +249,32 @@ impl Store {
         Ok(())
     }
 
-    /// Deletes the window `first` and all later ones. No assembler may be running.
+    /// Moves the window `first` and all later ones into a folder that nothing reads, and returns its name. No
+    /// assembler may be running.
     ///
     /// The oldest go last, so what an interruption leaves is again a [tail](LostPlans::tail).
-    pub async fn rewind(&self, first: WindowId) -> Result<(), StoreError> {
+    pub async fn rewind(&self, first: WindowId) -> Result<Path, StoreError> {
         if first > WindowId(0) && first <= self.low_watermark().await?.window {
             return Err(StoreError::Unsuitable(
                 "retention has kept no earlier window to go on from; start a new store",
             ));
         }
+        let earlier =
+            self.objects.list_with_delimiter(Some(&REWOUND.into())).await?.common_prefixes;
+        let numbers = earlier.iter().filter_map(|it| it.filename()?.parse::<u64>().ok());
+        let aside = Path::from(format!("{REWOUND}/{}", numbers.max().unwrap_or(0) + 1));
         self.delete_tables_beyond(first).await?;
         self.delete(&END.into()).await?;
         let mut names = self.names_of(&(first..WindowId(u64::MAX))).await?;
         names.sort();
         for (_, name) in names.iter().rev() {
-            self.delete(name).await?;
+            let kept = Path::from(format!("{aside}/{}", name.filename().unwrap_or_default()));
+            self.objects.rename(name, &kept).await?;
+            self.make_durable(&kept).await?;
             self.make_durable(name).await?;
         }
         self.forget_plans();
-        Ok(())
+        Ok(aside)
     }
 }
 

@@ -11,7 +11,7 @@ use crate::flags::{EndFlags, StoreFlag, StreamsFlags};
 use crate::log;
 use crate::terminal::say;
 
-const MEMORY_BYTES_PER_ROLE: u64 = 256_000_000;
+pub const MEMORY_BYTES_PER_ROLE: u64 = 256_000_000;
 
 #[derive(clap::Args)]
 pub struct Args {

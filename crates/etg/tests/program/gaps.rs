@@ -460,3 +460,40 @@ fn damaged_settings_are_named_and_given_up_and_what_is_mended_is_said() {
     let mut up = world.up_receiving(&sender, LONG);
     assert_eq!(send_and_await(&world, &mut up, &sender, 2), ["1:1", "2:1"]);
 }
+
+#[test]
+fn the_last_window_of_files_is_not_rewound_while_they_are_away_and_is_never_deleted() {
+    let (world, flags) = (World::new(1), "--collectors 1 --reach 0");
+    world.append(0, line("a", 1, "op", "error=1"));
+    let output = world.run(flags);
+    let parts = world.stored("part").len();
+    world.stored("plan").iter().for_each(|plan| flip_a_bit(plan, |bytes| bytes / 2));
+    fs::rename(world.stream(0), world.path("archived")).unwrap();
+    assert!(world.etg("accept-gap --store store --streams streams").fails().contains("--yes"));
+    assert_eq!(world.stored("part").len(), parts);
+
+    fs::rename(world.path("archived"), world.stream(0)).unwrap();
+    assert!(accept_gap(&world, "--streams streams").contains("is in rewound/1/"));
+    assert!(world.path("store/rewound/1/0000000000-0.part").exists());
+    assert_eq!(world.run(flags), output);
+}
+
+#[test]
+fn lost_plans_of_files_are_listed_again_from_the_middle_of_their_stretch() {
+    let (world, flags) = (World::new(1), "--collectors 1 --reach 100");
+    let mut up = world.up_live(flags);
+    // Each round makes a window, which reads back into the two rounds before it.
+    for round in 1..=8 {
+        let plans = world.stored("plan").len();
+        world.append(0, line(&round.to_string(), 1, "op", "error=1") + &"\n".repeat(59));
+        up.runs_until("a plan", || world.stored("plan").len() > plans);
+    }
+    world.await_status("all parts", |status| status["counts"]["windows_open"] == 0);
+    let plans = world.stored("plan");
+    world.append(0, "\n");
+    up.runs_until("a plan", || world.stored("plan").len() > plans.len());
+    world.kill_everything();
+    plans.iter().for_each(|plan| flip_a_bit(plan, |bytes| bytes / 2));
+    assert!(!accept_gap(&world, "--streams streams").contains("also gives up"));
+    world.assert_completes(&mut world.up(flags));
+}

@@ -60,12 +60,12 @@ pub async fn run(args: Args) -> Result<()> {
     if let Some(window) = search.args.window {
         return search.give_up_window(WindowId(window)).await;
     }
-    search.check_files().await?;
     let has_lost_plans = search.give_up_plans().await?;
     if has_lost_plans && search.args.dry_run {
         say!("the rest can be checked only once that is given up");
         return Ok(());
     }
+    search.check_files().await?;
     let has_gap = match (&search.args.streams.source, search.manifest.log) {
         (_, Some(origin)) => search.give_up_segments(origin).await? || search.unpin_log().await?,
         (Some(Source::Topic(address)), None) => search.give_up_records(address).await?,

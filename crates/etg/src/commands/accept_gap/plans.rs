@@ -2,15 +2,17 @@
 
 use std::ops::Range;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use etg_cluster::Repair;
-use etg_core::{BlockEntry, Gap, WindowId};
+use etg_core::{BlockEntry, Cursor, Gap, StreamId, WindowId};
+use etg_source::{Files, check_cursor};
+use etg_status::Observer;
 use etg_status::words::several;
-use etg_status::{NodeState, Observer, Role};
 use etg_store::{LostPlans, LostRun, StoredPlan, Stretch};
 
 use super::Search;
 use crate::commands::repair;
+use crate::flags::{EndFlags, Source};
 use crate::terminal::say;
 
 impl Search {
@@ -39,27 +41,57 @@ impl Search {
     }
 
     async fn rewind(&self, tail: Range<WindowId>) -> Result<()> {
-        let status = Observer::new(self.store.clone(), self.manifest.clone(), None);
-        let nodes = status.without_collectors().status().await.nodes;
-        let is_running =
-            nodes.iter().any(|it| it.role == Role::Assembler && it.state != NodeState::Unreachable);
+        let traces = self.store.count_traces(&tail).await?;
         say!(
             "the plan of window {} is lost, and nothing can stand in for so new a plan",
             tail.start
         );
         say!(
-            "this deletes {} with {}, which the cluster outputs again as far as the streams still have \
-             their spans; readers that have passed there must start again, and no assembler may be running",
+            "this sets {} aside, with {}, which the cluster outputs again as far as the streams still \
+             have their spans; readers that have passed there must start again",
             describe(&tail),
-            several(self.store.count_traces(&tail).await?, "trace")
+            several(traces, "trace")
         );
+        if traces > 0
+            && let Err(error) = self.check_streams_reach(tail.start).await
+        {
+            say!("the streams cannot be read from there, so those traces may be lost: {error:#}");
+            ensure!(
+                self.args.dry_run || self.args.yes,
+                "nothing was given up; if the streams are gone for good, add --yes"
+            );
+        }
+        let observer = Observer::new(self.store.clone(), self.manifest.clone(), None);
         ensure!(
-            self.args.dry_run || !is_running,
+            self.args.dry_run || !observer.without_collectors().finds_an_assembler().await,
             "nothing was given up; stop the assemblers first"
         );
         if self.is_confirmed()? {
-            self.store.rewind(tail.start).await?;
-            say!("accepted: the cluster can go on from window {}", tail.start);
+            let aside = self.store.rewind(tail.start).await?;
+            say!(
+                "accepted: the cluster can go on from window {}; what was there is in {aside}/",
+                tail.start
+            );
+        }
+        Ok(())
+    }
+
+    /// Fails unless each stream goes on from where the plan before that of `window` has left it.
+    async fn check_streams_reach(&self, window: WindowId) -> Result<()> {
+        let Self { args, store, manifest, .. } = self;
+        let cursors = match window.0.checked_sub(1) {
+            Some(before) => {
+                let plan = store.existing_plan(WindowId(before)).await?;
+                plan.streams.iter().map(|it| it.indexed).collect()
+            }
+            None => vec![Cursor::default(); manifest.streams.len()],
+        };
+        let (location, end) = (&args.store.location, EndFlags::default());
+        let source =
+            args.streams.open(location, manifest, &end, repair::MEMORY_BYTES_PER_ROLE).await?;
+        for (stream, cursor) in (0..).map(StreamId).zip(cursors) {
+            let checked = check_cursor(&*source, stream, cursor).await;
+            checked.with_context(|| format!("stream {}", manifest.stream_name(stream)))?;
         }
         Ok(())
     }
@@ -115,7 +147,15 @@ impl Search {
         run: &LostRun,
     ) -> Result<Option<Vec<BlockEntry>>> {
         let Self { args, store, manifest, .. } = self;
-        let [passed, needed] = stretch.split(plan.streams[stretch.stream.index()].needed_from);
+        let [passed, mut needed] = stretch.split(plan.streams[stretch.stream.index()].needed_from);
+        // No plan has the checksum by which a collector recognises a file in the middle of the stretch.
+        if let Some(Source::Folder(folder)) =
+            args.streams.source.as_ref().filter(|_| manifest.log.is_none())
+            && needed.from.1.check == 0
+        {
+            let files = Files::new(folder, &manifest.streams, false);
+            needed.from.1 = files.cursor_at(stretch.stream, needed.from.1.offset)?;
+        }
         let assembler =
             &repair::assembler(&args.streams, &args.store.location, store, manifest).await?;
         match (Repair { assembler, trusts_streams: false }).index_again(needed, &run.next).await {
