@@ -16,7 +16,8 @@ A store that is put back from a copy keeps its IDs. An independent check lost 60
 plans beyond the hole. Now the leader looks for its last plan whenever it writes one, and halts if that is gone. That alone is not enough, for two reasons.
 The other nodes have cached what the copy lacks. And a bucket is restored object by object, so that the hole lies behind the newest plans. So at each of
 those intervals, every node also checks the checksum of the newest plan that it knows of, assemblers probe older plans, and they exit if one is gone
-(`store/src/witness.rs`). The first search for the newest plan now finds one at any distance beyond a hole.
+(`store/src/witness.rs`). The first search for the newest plan now finds one at any distance beyond a hole. And an assembler does without a saved table
+that is newer than the windows, whose records would stand for traces that are yet to be output.
 
 What is acknowledged in those seconds stays in the log. If the cluster has written beyond the hole, it does not start again until `etg accept-gap` has closed
 that ([44](44-lost-plan.md)), and those traces are then output.

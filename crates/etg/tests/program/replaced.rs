@@ -163,3 +163,33 @@ fn every_node_notices_that_its_bucket_has_lost_its_newest_windows() {
         assert!(node.fails().contains("put back"));
     }
 }
+
+#[test]
+fn a_saved_table_that_is_newer_than_the_windows_of_a_copy_is_not_believed() {
+    let (world, sender) = (World::new(0), Sender::new());
+    let (_receiver, nodes) = start_all(&world, &sender, "");
+    let checkpoints = || {
+        let files = fs::read_dir(world.path("store/tables/0000000000-0")).into_iter().flatten();
+        let files = files.map(|it| it.unwrap().path());
+        files.filter(|it| it.extension().is_some_and(|it| it == "checkpoint")).max()
+    };
+    let (copied, mut next) = (world.stored("plan").len(), 2);
+    // The first checkpoint from now on may have been begun already.
+    for _ in 0..2 {
+        let before = checkpoints();
+        while checkpoints() == before {
+            add_windows(&world, &sender, next..next + 1);
+            next += 1;
+        }
+    }
+    drop(nodes);
+    let first = format!("{copied:010}");
+    let stored = ["plan", "part", "page"].map(|it| world.stored(it)).concat();
+    let lacking = stored.iter().filter(|it| it.file_name().unwrap() >= first.as_str());
+    lacking.for_each(|object| fs::remove_file(object).unwrap());
+
+    let [_collector, assembler] = start_nodes(&world, "");
+    add_windows(&world, &sender, next..next + 1);
+    assert!(assembler.stderr().contains("is rebuilt from the parts"), "{}", assembler.stderr());
+    assert_eq!(cat(&world, "").0.len() as u128, next);
+}
