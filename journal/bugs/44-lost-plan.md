@@ -11,17 +11,18 @@ commands took window 7 for the newest, and the cluster halted.
 
 | The lost plan | What the command does | What is lost |
 |---|---|---|
-| Finished, and no longer needed | Writes a stand-in, with which readers get every trace | Nothing |
+| Any but the newest, if the next is intact | Restores it from the copy that the next plan carries | Nothing |
+| Otherwise: finished, and no longer needed | Writes a stand-in, with which readers get every trace | Nothing |
 | Still needed, with a reach in lines | Indexes that stretch of the streams again, for the stand-in to list | Nothing |
 | Still needed, with a reach in time | Records that stretch as a gap. New blocks would not be those that the saved tables refer to | Its spans, and traces that were not output yet and had their first error there. Traces that look back there are marked |
 | The newest, or an unfinished one | Sets the windows from there on aside, and the cluster plans them anew | Nothing that the streams still have. Readers that had passed there must start again |
 
 A gap, and not just a flag on the stand-in, because an assembler that still has the old plan in its cache then makes the same parts as one that has not.
-Storing each plan twice was rejected, as it does not help where a bucket was put back ([8](08-store-replaced.md)) and a whole run of windows is gone.
+The copy alone would not do. A plan of over 256 KB has none, and where a bucket was put back ([8](08-store-replaced.md)) a whole run of windows is gone.
 
 One case has no way on but a new store: retention has kept only the newest window, and its plan is lost. The store then says nothing of where the streams stood.
 
-**Cost.** One listing when a process starts. A stand-in is a new kind of plan object. Files with a reach in time can now have gaps, which costs one small
+**Cost.** One listing when a process starts. Plans are twice as large. A stand-in is a new kind of plan object. Files with a reach in time can now have gaps, which costs one small
 request for each part.
 
 **Tests.** `cargo test -p etg --test program -- a_lost_plan_does_not_hide readers_get_every_trace_once plans_ a_cluster_goes_on_once lost_plan_is_marked`.

@@ -4,8 +4,10 @@
 //! any object. The length is repeated after the header so that a reader can find the header from
 //! the end of the object, without fetching the content.
 //!
+//! An attachment, if there is one, comes first, in a skippable frame of its own.
+//!
 //! ```text
-//! content frames | SKIPPABLE | length | header | length | checksum
+//! [ATTACHED | length | attachment] | content frames | SKIPPABLE | length | header | length | checksum
 //! ```
 
 use std::io::{BufRead, BufReader, Cursor, Read};
@@ -19,6 +21,7 @@ use xxhash_rust::xxh3::xxh3_64;
 /// allocate.
 pub const CONTENT_BYTES_MAX: usize = 256 << 20;
 const SKIPPABLE: u32 = 0x184d_2a5e;
+const ATTACHED: u32 = 0x184d_2a5d;
 const ZSTD_LEVEL: i32 = 1;
 /// Frames of this size compress a fifth faster than one long frame, and are 5% larger.
 const FRAME_BYTES: usize = 256 << 10;
@@ -58,6 +61,12 @@ impl Default for Content {
 }
 
 impl Content {
+    /// Empty content, with an `attachment` that readers of the content pass over.
+    pub fn with_attachment(attachment: &[u8]) -> Self {
+        let length = (attachment.len() as u32).to_le_bytes();
+        Self { frames: [&ATTACHED.to_le_bytes(), &length, attachment].concat(), ..Self::default() }
+    }
+
     /// Content that is compressed only when it is put into an [`Envelope`].
     pub fn lazy() -> Self {
         Self { is_lazy: true, ..Self::default() }
@@ -112,7 +121,8 @@ impl Envelope {
         Self::wrap(header, content.frames)
     }
 
-    fn wrap(header: &impl Serialize, mut bytes: Vec<u8>) -> Self {
+    /// The same for content that is [compressed](Self::frames) already.
+    pub fn wrap(header: &impl Serialize, mut bytes: Vec<u8>) -> Self {
         let content_end = bytes.len();
         let header = serde_json::to_vec(header).expect("headers are plain data");
         let length = ((header.len() + FOOTER_BYTES) as u32).to_le_bytes();
@@ -165,9 +175,19 @@ impl Envelope {
         serde_json::from_slice(tail.get(tail.len().checked_sub(length)?..footer)?).ok()
     }
 
+    /// The attachment, which is empty if there is none, and the compressed content.
+    pub fn frames(&self) -> (&[u8], &[u8]) {
+        let all = &self.bytes[..self.content_end];
+        let split = || {
+            let (length, rest) = all.strip_prefix(&ATTACHED.to_le_bytes())?.split_first_chunk()?;
+            rest.split_at_checked(u32::from_le_bytes(*length) as usize)
+        };
+        split().unwrap_or((&[], all))
+    }
+
     /// Decompresses the content. Returns `None` if it is invalid or too large.
     pub fn content(&self) -> Option<Vec<u8>> {
-        let frame = &self.bytes[..self.content_end];
+        let (_, frame) = self.frames();
         let mut content = Vec::with_capacity(declared_bytes(frame).min(CONTENT_BYTES_MAX));
         let decoder = zstd::Decoder::with_buffer(frame).ok()?;
         decoder.take(CONTENT_BYTES_MAX as u64 + 1).read_to_end(&mut content).ok()?;
@@ -176,7 +196,7 @@ impl Envelope {
 
     /// The content up to its first newline. The rest is not decompressed.
     pub fn first_line(&self) -> Option<Vec<u8>> {
-        let decoder = zstd::Decoder::with_buffer(&self.bytes[..self.content_end]).ok()?;
+        let decoder = zstd::Decoder::with_buffer(self.frames().1).ok()?;
         let mut line = Vec::new();
         BufReader::new(decoder.take(CONTENT_BYTES_MAX as u64)).read_until(b'\n', &mut line).ok()?;
         Some(line)

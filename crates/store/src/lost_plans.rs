@@ -1,5 +1,7 @@
 //! Finds the plans that are damaged or missing, and lets readers and the cluster go on without them.
 //!
+//! **The last plan of a run is restored** from [its copy](crate::plan_copies) in the next. For the others there are two ways.
+//!
 //! **A finished window gets a stand-in.** Its traces are in its parts, and a reader needs little of the plan: how many
 //! parts there are, the checksum by which they name their plan, and the settings. The parts and the later plans still
 //! have all of that. The cluster also needs the blocks that the plan listed. The plans on either side show which
@@ -22,7 +24,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
 
-use crate::envelope::Envelope;
+use crate::envelope::{Content, Envelope};
 use crate::store::{END, StandInHeader, plan_content, plan_name};
 use crate::{PartStatus, Store, StoreError, StoredPlan};
 
@@ -34,6 +36,8 @@ const BLANK_POSITIONS_MAX: u64 = 128 << 20;
 /// What a store lacks.
 #[derive(Debug, Default)]
 pub struct LostPlans {
+    /// The plans that can be [restored](Store::restore_plan). If there are any, the rest is known only after that.
+    pub copied: Vec<WindowId>,
     /// The runs of finished windows that need stand-ins, oldest first.
     pub runs: Vec<Range<WindowId>>,
     /// The newest windows, from the first that must be planned anew.
@@ -137,6 +141,10 @@ impl Store {
             Some(plan) => plan.finished_below,
             None => WindowId(0),
         };
+        let copied = self.copied_plans(&runs, finished_below).await?;
+        if !copied.is_empty() {
+            return Ok(LostPlans { copied, ..LostPlans::default() });
+        }
         let lacks_last = has_ended && !newest.is_some_and(|it| it.is_last());
         let mut first = lacks_last.then_some(end);
         while let Some(run) = runs.last()
@@ -150,7 +158,33 @@ impl Store {
             .chain((stand_ins.end > finished_below).then_some(stand_ins.start))
             .min();
         let tail = first.map(|first| first..end.max(first.next()));
-        Ok(LostPlans { runs, tail })
+        Ok(LostPlans { copied, runs, tail })
+    }
+
+    /// Those of the last plans of `runs` that have a copy, unless they are better planned anew.
+    async fn copied_plans(
+        &self,
+        runs: &[Range<WindowId>],
+        finished_below: WindowId,
+    ) -> Result<Vec<WindowId>, StoreError> {
+        let mut copied = Vec::new();
+        for run in runs {
+            if self.plan(run.end).await?.is_some_and(|next| next.copy_of_previous().is_some())
+                && !(run.end >= finished_below && self.is_put_back(run).await?)
+            {
+                copied.push(WindowId(run.end.0 - 1));
+            }
+        }
+        Ok(copied)
+    }
+
+    /// Puts the copy of one of the [copied](LostPlans::copied) plans in its place.
+    pub async fn restore_plan(&self, window: WindowId) -> Result<(), StoreError> {
+        let (name, next) = (plan_name(window), self.existing_plan(window.next()).await?);
+        let copy = next.copy_of_previous().ok_or_else(|| StoreError::damaged(&name, "missing"))?;
+        self.replace(&name, &copy).await?;
+        self.make_durable(&name).await?;
+        self.existing_plan(window).await.map(drop)
     }
 
     async fn intact_plan(&self, window: WindowId) -> Result<Option<StoredPlan>, StoreError> {
@@ -234,6 +268,7 @@ impl Store {
             let is_last = window.next() == run.windows.end;
             let mut header = StandInHeader {
                 stands_in_for: 0,
+                is_copy: false,
                 traces_lost: if is_last { run.traces_lost } else { 0 },
             };
             for shard in plan.shards() {
@@ -242,7 +277,8 @@ impl Store {
                     break;
                 }
             }
-            let content = plan_content(&plan, if is_last { blocks } else { &[] });
+            let content =
+                plan_content(&plan, if is_last { blocks } else { &[] }, Content::default());
             self.replace(&name, &Envelope::new(&header, content)).await?;
             self.make_durable(&name).await?;
         }

@@ -497,3 +497,30 @@ fn lost_plans_of_files_are_listed_again_from_the_middle_of_their_stretch() {
     assert!(!accept_gap(&world, "--streams streams").contains("also gives up"));
     world.assert_completes(&mut world.up(flags));
 }
+
+#[test]
+fn single_plans_are_restored_from_the_next_without_any_loss() {
+    let (world, sender) = (World::new(0), Sender::new());
+    let mut up = world.up_receiving(&sender, LONG);
+    sender.send(&timeout(9, "seats"));
+    (1..=3).for_each(|trace| _ = send_and_await(&world, &mut up, &sender, trace));
+    stop(&world, up);
+    let plans = world.stored("plan");
+    for first in [0, 1] {
+        let lost = plans[..plans.len() - 1].iter().skip(first).step_by(2);
+        // A plan that was restored has no copy of the one before, so the second round gets the originals back first.
+        let originals = Vec::from_iter(lost.map(|plan| (plan, fs::read(plan).unwrap())));
+        originals.iter().for_each(|(plan, _)| fs::remove_file(plan).unwrap());
+        let said = accept_gap(&world, "");
+        assert!(said.contains("restored it") && !said.contains("accepted"), "{said}");
+        if first == 0 {
+            originals.iter().for_each(|(plan, bytes)| fs::write(plan, bytes).unwrap());
+        }
+    }
+    let mut up = world.up_receiving(&sender, LONG);
+    sender.send(&[callee(9)]);
+    up.runs_until("the held trace", || cat(&world, "").0.len() == 4);
+    let (traces, warnings) = cat(&world, "");
+    assert_eq!(traces, ["1:1", "2:1", "3:1", "9:1,2,3"]);
+    assert_eq!(warnings, "");
+}

@@ -62,7 +62,7 @@ pub async fn run(args: Args) -> Result<()> {
     }
     let has_lost_plans = search.give_up_plans().await?;
     if has_lost_plans && search.args.dry_run {
-        say!("the rest can be checked only once that is given up");
+        say!("the rest can be checked only once that is dealt with");
         return Ok(());
     }
     search.check_files().await?;

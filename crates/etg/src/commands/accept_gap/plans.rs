@@ -17,16 +17,20 @@ use crate::terminal::say;
 
 impl Search {
     pub(super) async fn give_up_plans(&self) -> Result<bool> {
-        let LostPlans { mut runs, mut tail } = self.store.lost_plans().await?;
-        let has_found = !runs.is_empty() || tail.is_some();
-        // The plan that becomes the newest knows of fewer finished windows.
-        while let Some(windows) = tail {
-            self.rewind(windows).await?;
+        let mut has_found = false;
+        // Each step changes what is known: a plan that becomes the newest knows of fewer finished windows.
+        let runs = loop {
+            let LostPlans { copied, runs, tail } = self.store.lost_plans().await?;
+            has_found |= !(copied.is_empty() && runs.is_empty() && tail.is_none());
+            match tail {
+                Some(tail) => self.rewind(tail).await?,
+                None if copied.is_empty() => break runs,
+                None => self.restore(copied).await?,
+            }
             if self.args.dry_run {
                 return Ok(true);
             }
-            LostPlans { runs, tail } = self.store.lost_plans().await?;
-        }
+        };
         // No later window needs more than the oldest unfinished one.
         let Some(latest) = self.store.latest_plan().await? else { return Ok(has_found) };
         let oldest = match self.store.has_ended().await? {
@@ -38,6 +42,17 @@ impl Search {
             self.give_up_run(self.store.lost_run(windows).await?, needed_by).await?;
         }
         Ok(has_found)
+    }
+
+    async fn restore(&self, copied: Vec<WindowId>) -> Result<()> {
+        for window in copied {
+            say!("the plan of window {window} is lost, and the next has a copy of it");
+            if !self.args.dry_run {
+                self.store.restore_plan(window).await?;
+                say!("restored it, which loses nothing");
+            }
+        }
+        Ok(())
     }
 
     async fn rewind(&self, tail: Range<WindowId>) -> Result<()> {
