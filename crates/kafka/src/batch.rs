@@ -21,6 +21,8 @@ const CODEC_BITS: u16 = 0b111;
 const TRANSACTIONAL_BIT: u16 = 1 << 4;
 const CONTROL_BIT: u16 = 1 << 5;
 const DECOMPRESS_STEP_BYTES: usize = 64 << 10;
+/// So many steps can be rewound.
+const KEPT_PIECES_MAX: usize = 8;
 /// Java's clients frame snappy so, with two version numbers after it. Others do not frame it.
 const SNAPPY_MAGIC: &[u8] = b"\x82SNAPPY\0";
 /// At best, three bytes stand for 64.
@@ -57,6 +59,7 @@ pub struct Batch {
     pub leader_epoch: i32,
     pub producer: i64,
     pub body: Bytes,
+    pub checksum: u32,
     attributes: u16,
     count: u32,
 }
@@ -75,11 +78,16 @@ impl Batch {
         let (_timestamps, producer) = (batch.get_u128(), batch.get_i64());
         let (_producer_epoch, _sequence, count) =
             (batch.get_u16(), batch.get_u32(), batch.get_u32());
-        Ok(Self { offsets, leader_epoch, producer, body: batch, attributes, count })
+        Ok(Self { offsets, leader_epoch, producer, body: batch, checksum, attributes, count })
     }
 
     pub fn is_transactional(&self) -> bool {
         self.attributes & TRANSACTIONAL_BIT != 0
+    }
+
+    /// Whether it is decompressed a piece at a time, and so cannot be read from the middle.
+    pub fn is_streamed(&self) -> bool {
+        matches!(self.attributes & CODEC_BITS, 1 | 3 | 4)
     }
 
     /// Whether it only marks the end of a transaction.
@@ -98,8 +106,10 @@ impl Batch {
             4 => (Bytes::new(), Box::new(Zstd::new(self.body, zstd.clone()))),
             codec => return Err(failure(format!("compression number {codec} is unknown"))),
         };
-        let body = Body { buffered, compressed, taken_bytes: 0 };
-        Ok(Values { offsets: self.offsets, records_left: self.count, record_end: 0, body })
+        let (taken_bytes, kept, replayed) = Default::default();
+        let body = Body { buffered, compressed, taken_bytes, kept, replayed };
+        let Self { offsets, checksum, count: records_left, .. } = self;
+        Ok(Values { offsets, checksum, records_left, record_end: 0, body, mark: (0, 0, 0) })
     }
 }
 
@@ -125,16 +135,37 @@ fn decompress_snappy(body: &[u8]) -> io::Result<Vec<u8>> {
 /// The values of a batch's records, in order.
 pub struct Values {
     pub offsets: Range<u64>,
+    pub checksum: u32,
     records_left: u32,
     /// Where in the body the current record ends.
     record_end: u64,
     body: Body,
+    /// Those two and [`Self::taken_bytes`] as they were at the last [mark](Self::mark).
+    mark: (u32, u64, u64),
 }
 
 impl Values {
     /// How much of the decompressed batch lies behind.
     pub fn taken_bytes(&self) -> u64 {
         self.body.taken_bytes
+    }
+
+    /// Notes the present place for [`Self::rewind`].
+    pub fn mark(&mut self) {
+        self.mark = (self.records_left, self.record_end, self.body.taken_bytes);
+        self.body.kept = vec![self.body.buffered.clone()];
+    }
+
+    /// Goes back to the last mark. Returns false if there is none, or too much was read since.
+    pub fn rewind(&mut self) -> bool {
+        let body = &mut self.body;
+        if body.kept.is_empty() {
+            return false;
+        }
+        (self.records_left, self.record_end, body.taken_bytes) = self.mark;
+        body.replayed.extend(body.kept.drain(..).rev().filter(|piece| !piece.is_empty()));
+        body.buffered = Bytes::new();
+        true
     }
 
     /// Moves to the next record. Returns its offset and its value's length, which is 0 for none.
@@ -170,6 +201,10 @@ struct Body {
     /// What follows the buffered bytes.
     compressed: Box<dyn Read + Send>,
     taken_bytes: u64,
+    /// All pieces since the mark, unless they have become too many.
+    kept: Vec<Bytes>,
+    /// After a rewind, those that come before any of `compressed`. The last is next.
+    replayed: Vec<Bytes>,
 }
 
 impl Body {
@@ -184,11 +219,20 @@ impl Body {
 
     #[cold]
     fn refill(&mut self) -> io::Result<()> {
-        let mut buffered = Vec::with_capacity(DECOMPRESS_STEP_BYTES);
-        let read =
-            self.compressed.by_ref().take(DECOMPRESS_STEP_BYTES as u64).read_to_end(&mut buffered);
-        self.buffered = buffered.into();
-        if read.map_err(failure)? == 0 { Err(malformed()) } else { Ok(()) }
+        self.buffered = match self.replayed.pop() {
+            Some(piece) => piece,
+            None => {
+                let mut piece = Vec::with_capacity(DECOMPRESS_STEP_BYTES);
+                let mut step = self.compressed.by_ref().take(DECOMPRESS_STEP_BYTES as u64);
+                step.read_to_end(&mut piece).map_err(failure)?;
+                piece.into()
+            }
+        };
+        match self.kept.len() {
+            1..KEPT_PIECES_MAX => self.kept.push(self.buffered.clone()),
+            _ => self.kept.clear(),
+        }
+        if self.buffered.is_empty() { Err(malformed()) } else { Ok(()) }
     }
 
     fn advance(&mut self, bytes: usize) {

@@ -1,7 +1,12 @@
 //! The committed records of an interval, as the bytes that a file would hold. There is no I/O here.
+//!
+//! A small batch can unpack to gigabytes, and so to hundreds of blocks, each of which has a reader of its own. If each
+//! began at the batch's start, that would take quadratic time. So a reader that is dropped deep in a batch *parks* its
+//! decoder, and the next reader of that batch goes on with it. It is parked where its last read began, since a block ends
+//! with the last whole line or record of that read.
 
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use etg_core::Cursor;
@@ -16,6 +21,24 @@ const READ_BYTES_MIN: usize = 16 << 10;
 /// Keys, headers and aborted records fill no block, and a megabyte of zstd can hold 30 GB of keys. A
 /// reader that went through any amount of them would time out, and so would each further attempt.
 const SKIPPED_BYTES_MAX: u64 = 64 << 20;
+/// A decoder is parked only once it has got this far, which that of no usual batch does.
+const PARKED_BYTES_MIN: u64 = 16 << 20;
+
+/// What all readers of a topic share for decompressing.
+pub struct Decoders {
+    zstd: Arc<ZstdBudget>,
+    /// There is only one, as it takes as much memory as a reader does.
+    parked: Mutex<Option<(Values, Place)>>,
+}
+
+/// Where a reader stood in its open batch.
+type Place = (Cursor, Option<Record>);
+
+impl Decoders {
+    pub fn new(zstd_window_bytes_max: u64) -> Arc<Self> {
+        Arc::new(Self { zstd: ZstdBudget::new(zstd_window_bytes_max), parked: Mutex::default() })
+    }
+}
 
 /// What sets one record's value apart from the next in the stream.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,7 +55,7 @@ pub struct Records {
     pub cursor: Cursor,
     pub until: u64,
     delimiter: Delimiter,
-    zstd: Arc<ZstdBudget>,
+    decoders: Arc<Decoders>,
     /// Bytes of keys, headers and aborted records since the last pause.
     skipped_bytes: u64,
     /// Whole batches that are yet to be opened, and the aborted transactions that overlap them.
@@ -41,9 +64,13 @@ pub struct Records {
     /// The open batch, and the open record in it.
     values: Option<Values>,
     record: Option<Record>,
+    /// Whether that batch is worth parking, and where it was [marked](Values::mark) for that.
+    is_streamed: bool,
+    mark: Option<Place>,
 }
 
 /// What is left of the record at the cursor.
+#[derive(Clone)]
 struct Record {
     length: [u8; 4],
     length_left: usize,
@@ -54,9 +81,22 @@ struct Record {
 }
 
 impl Records {
-    pub fn new(cursor: Cursor, until: u64, delimiter: Delimiter, zstd: Arc<ZstdBudget>) -> Self {
-        let (skipped_bytes, batches, aborted, values, record) = Default::default();
-        Self { cursor, until, delimiter, zstd, skipped_bytes, batches, aborted, values, record }
+    pub fn new(cursor: Cursor, until: u64, delimiter: Delimiter, decoders: Arc<Decoders>) -> Self {
+        let (skipped_bytes, batches, aborted, values, record, is_streamed, mark) =
+            Default::default();
+        Self {
+            cursor,
+            until,
+            delimiter,
+            decoders,
+            skipped_bytes,
+            batches,
+            aborted,
+            values,
+            record,
+            is_streamed,
+            mark,
+        }
     }
 
     /// Takes the whole batches of a fetch from the cursor.
@@ -91,8 +131,19 @@ impl Records {
 
     /// Fills some of `buffer`. Returns how much, and whether the caller should pause.
     pub fn read(&mut self, buffer: &mut [u8]) -> io::Result<(usize, bool)> {
+        // After an error the decoder is of no use.
+        self.fill(buffer).inspect_err(|_| self.mark = None)
+    }
+
+    fn fill(&mut self, buffer: &mut [u8]) -> io::Result<(usize, bool)> {
         let mut filled = 0;
         while filled < buffer.len() && !self.is_at_end() && !self.needs_pause() {
+            if let Some(values) = self.values.as_mut().filter(|_| filled == 0 && self.is_streamed)
+                && values.taken_bytes() >= PARKED_BYTES_MIN
+            {
+                values.mark();
+                self.mark = Some((self.cursor, self.record.clone()));
+            }
             match (&mut self.values, &mut self.record) {
                 (Some(values), Some(record)) => {
                     let bytes = record.read(values, &mut buffer[filled..])?;
@@ -141,12 +192,30 @@ impl Records {
             self.aborted.retain(|aborted| !holds_batch(aborted));
         }
         if is_wanted && !is_aborted && !batch.is_marker() {
-            self.values = Some(batch.open(&self.zstd)?);
+            (self.is_streamed, self.mark) = (batch.is_streamed(), None);
+            self.values = Some(match self.unpark(&batch) {
+                Some(values) => values,
+                None => batch.open(&self.decoders.zstd)?,
+            });
         } else {
             self.skipped_bytes += if is_wanted { batch.body.len() as u64 } else { 0 };
             self.advance_to(batch.offsets.end);
         }
         Ok(())
+    }
+
+    /// The parked decoder, if it is that of `batch` and has not passed the cursor.
+    fn unpark(&mut self, batch: &Batch) -> Option<Values> {
+        let order = |it: Cursor| (it.offset, it.skip_bytes);
+        let is_usable = |(values, (cursor, _)): &mut (Values, Place)| {
+            (&values.offsets, values.checksum) == (&batch.offsets, batch.checksum)
+                && order(*cursor) <= order(self.cursor)
+        };
+        let (values, (cursor, record)) = self.decoders.parked.lock().unwrap().take_if(is_usable)?;
+        let wanted = self.cursor;
+        (self.cursor, self.record) = (cursor, record);
+        self.seek(wanted);
+        Some(values)
     }
 
     fn open_record(&mut self, offset: u64, value_bytes: usize, skipped_bytes: u64) {
@@ -167,6 +236,16 @@ impl Records {
         let offset = offset.min(self.until);
         if offset > self.cursor.offset {
             (self.cursor.offset, self.cursor.skip_bytes, self.record) = (offset, 0, None);
+        }
+    }
+}
+
+impl Drop for Records {
+    fn drop(&mut self) {
+        if let Some((mut values, place)) = self.values.take().zip(self.mark.take())
+            && values.rewind()
+        {
+            *self.decoders.parked.lock().unwrap() = Some((values, place));
         }
     }
 }
@@ -201,6 +280,71 @@ impl Record {
         } else {
             (buffer[0], self.owes_newline) = (b'\n', false);
             Ok(1)
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::BufMut;
+
+    use super::*;
+
+    /// A batch of zstd from offset 0, with a record for each of `values`.
+    fn batch(values: &[&[u8]]) -> Bytes {
+        let number = |out: &mut Vec<u8>, number: usize| {
+            let mut zigzag = 2 * number;
+            while zigzag >= 0x80 {
+                out.push(zigzag as u8 | 0x80);
+                zigzag >>= 7;
+            }
+            out.push(zigzag as u8);
+        };
+        let mut records = Vec::new();
+        for (delta, value) in values.iter().enumerate() {
+            let mut head = vec![0, 0];
+            [delta, 0, value.len()].into_iter().for_each(|it| number(&mut head, it));
+            number(&mut records, head.len() + value.len() + 1);
+            [&head[..], value, &[0]].into_iter().for_each(|it| records.extend_from_slice(it));
+        }
+        let (mut checked, mut batch) = (vec![0, 4], vec![0; 8]);
+        checked.put_u32(values.len() as u32 - 1);
+        checked.put_bytes(0, 30);
+        checked.put_u32(values.len() as u32);
+        checked.extend(zstd::encode_all(&records[..], 1).unwrap());
+        batch.put_u32(checked.len() as u32 + 9);
+        batch.extend([0, 0, 0, 0, 2]);
+        batch.put_u32(crc32c::crc32c(&checked));
+        [batch, checked].concat().into()
+    }
+
+    /// Each block has a new reader, which gives back the end of its last read, as an indexer does.
+    #[test]
+    fn each_block_of_a_vast_batch_goes_on_with_the_decoder_of_the_last() {
+        const READ_BYTES: usize = 128 << 10;
+        for value_bytes in [40 << 20, 300_000, 1_000] {
+            let line = |at: usize| if at % 100 == 99 { b'\n' } else { (at % 199) as u8 | 0x20 };
+            let content = Vec::from_iter((0..(40 << 20) / 100 * 100).map(line));
+            let values = Vec::from_iter(content.chunks(value_bytes));
+            let (batch, decoders) = (batch(&values), Decoders::new(8 << 20));
+            let (mut cursor, mut output, until) = (Cursor::at(0), Vec::new(), values.len() as u64);
+            while cursor.offset < until {
+                let is_parked = decoders.parked.lock().unwrap().is_some();
+                assert!(is_parked || output.len() < 17 << 20, "it begins anew at {cursor:?}");
+                let mut records = Records::new(cursor, until, Delimiter::Newline, decoders.clone());
+                records.refill(batch.clone(), Vec::new());
+                for _ in 0..20 {
+                    let mut buffer = vec![0; READ_BYTES];
+                    let (bytes, _) = records.read(&mut buffer).unwrap();
+                    output.extend_from_slice(&buffer[..bytes]);
+                }
+                assert!(decoders.parked.lock().unwrap().is_none(), "it was not used");
+                let unused = records.cursor.skip_bytes.min(70_000);
+                cursor =
+                    Cursor { skip_bytes: records.cursor.skip_bytes - unused, ..records.cursor };
+                output.truncate(output.len() - unused as usize);
+            }
+            assert!(output == content);
         }
     }
 }

@@ -3,6 +3,7 @@
 use std::ops::{Range, RangeInclusive};
 
 use super::entry::{Entry, EntryHash};
+use super::folds::Folds;
 use super::record_index::RecordIndex;
 use crate::{
     Block, Counts, ErrorSpan, ErrorSpans, Filter, Fingerprint, Format, Framing, Malformed,
@@ -31,8 +32,10 @@ pub struct BlockIndex {
     low_halves: Vec<u32>,
     /// Each entry's hash. That of a line follows from its place, and is left out.
     pub(super) hashes: Vec<EntryHash>,
-    /// For each line or record, the byte after it.
+    /// For each record, or each entry of a line, the byte after it.
     pub(super) line_ends: Vec<u32>,
+    /// Empty for records.
+    pub(super) folds: Folds,
     /// One for each record. Empty for lines.
     pub(super) records: Vec<RecordSummary>,
     /// The packed [`ErrorSpans`], until they are taken.
@@ -64,6 +67,7 @@ impl BlockIndex {
             low_halves,
             hashes,
             line_ends,
+            folds: Folds::default(),
             records,
             errors,
             malformed,
@@ -82,7 +86,7 @@ impl BlockIndex {
 
     /// The [`Block::digest`] of what was indexed so far.
     pub fn digest(&self) -> u64 {
-        self.digest
+        self.digest.wrapping_add(self.folds.lines().into())
     }
 
     /// How the bytes after the indexed ones are to be read.
@@ -97,6 +101,7 @@ impl BlockIndex {
             + size_of_val(&self.hashes[..])
             + size_of_val(&self.line_ends[..])
             + size_of_val(&self.records[..])
+            + self.folds.bytes()
     }
 
     /// The size of the list that [`Self::finish`] will return.
@@ -162,7 +167,10 @@ impl BlockIndex {
         let low = self.low_halves.get(number).copied().unwrap_or(0);
         let key = TraceKey(u64::from(self.fingerprints[number].0) << 32 | u64::from(low));
         let hash = self.hashes.get(number).copied();
-        Entry { key, hash: hash.unwrap_or_else(|| EntryHash::of_line(block, number as u32)) }
+        Entry {
+            key,
+            hash: hash.unwrap_or_else(|| EntryHash::of_line(block, self.folds.line_of(number))),
+        }
     }
 
     /// The entries in `lines` whose trace passes `filter`, in order. Each comes as its line or record, and
@@ -177,36 +185,37 @@ impl BlockIndex {
             filter.find(&self.fingerprints[entries.clone()]).map(move |at| entries.start + at);
         found.filter(|&entry| self.fingerprints[entry] != Fingerprint::NONE).map(|entry| {
             let line = match self.format {
-                Format::Lines => entry,
+                Format::Lines => self.folds.line_of(entry) as usize,
                 _ => self.records.partition_point(|it| it.entries_end as usize <= entry),
             };
             (line as u32, entry)
         })
     }
 
-    /// Where a line or record lies in the block, with its framing.
+    /// Where a record, or the line of a span, lies in the block, with its framing.
     #[inline]
     pub fn bytes_of(&self, line: u32) -> Range<u32> {
-        let start = line.checked_sub(1).map_or(0, |previous| self.line_ends[previous as usize]);
-        start..self.line_ends[line as usize]
+        let place = self.folds.entry_from(line);
+        place.checked_sub(1).map_or(0, |previous| self.line_ends[previous])..self.line_ends[place]
     }
 
     /// Whether `line` is the last of a stream, and has no newline there.
     #[inline]
     pub fn lacks_newline(&self, line: u32) -> bool {
-        self.lacks_last_newline && line as usize + 1 == self.line_ends.len()
+        self.lacks_last_newline && u64::from(line) + 1 == self.counts.positions
     }
 
     /// Whether `text`, which was read again, can still be line number `line`.
     pub fn recognises(&self, line: u32, text: &[u8]) -> bool {
         let id = &text[..memchr::memchr(b'|', text).unwrap_or(0)];
-        TraceKey::of(id, self.secret).fingerprint() == self.fingerprints[line as usize]
+        TraceKey::of(id, self.secret).fingerprint()
+            == self.fingerprints[self.folds.entry_from(line)]
     }
 
     /// Which of the entries belong to `lines`.
     pub fn entries_in(&self, lines: &Range<u32>) -> Range<usize> {
-        let end = self.line_ends.len().min(lines.end as usize);
-        let start = end.min(lines.start as usize);
+        let end = self.line_ends.len().min(self.folds.entry_from(lines.end));
+        let start = end.min(self.folds.entry_from(lines.start));
         let before = |line: usize| line.checked_sub(1).map_or(0, |it| self.records[it].entries_end);
         match self.format {
             Format::Lines => start..end,

@@ -11,6 +11,7 @@
 mod block_index;
 mod entry;
 mod feed;
+mod folds;
 mod frame;
 mod lines;
 mod open_record;
