@@ -17,14 +17,15 @@
 //! That keeps a flood from the second mark, above which none may.
 //!
 //! A connection that may not read on is broken off only if no other can be **displaced** for it. Displaced connections
-//! close at once, and none reads until they have. So the memory does not grow meanwhile, and a sender that keeps
+//! close at once, and reading waits until they have. So the memory does not grow meanwhile, and a sender that keeps
 //! sending outlasts any number that stall. A new connection displaces others too, or a flood would keep it waiting in the
-//! backlog. Those that can be displaced are unproven ones beyond their grace, and, if over a quarter of all connections
-//! are in the middle of an upload, those of them that have stalled for longest.
+//! backlog. Those that can be displaced are unproven ones beyond their grace, and uploads that were *overtaken*: they have
+//! made no progress while all uploads made several steps on average. Senders that are merely slow together overtake nobody.
 
 use std::collections::HashMap;
 use std::convert::Infallible;
 use std::os::fd::RawFd;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
@@ -40,9 +41,8 @@ pub const GRACE: Duration = Duration::from_millis(250);
 const PROGRESS_BYTES: usize = 32 << 10;
 /// Room for a handshake and a small first request.
 const FIRST_REQUEST_BYTES: usize = 16 << 10;
-/// So many unfinished uploads are never too many. Beyond that, one is safe for only so long after it was last active.
-const UPLOADS_ASSURED: usize = 32;
-const UPLOAD_GRACE: Duration = Duration::from_millis(20);
+/// An upload is overtaken once this much has come for each unfinished one, since it was last active.
+const OVERTAKING_BYTES: u64 = 4 * PROGRESS_BYTES as u64;
 /// How often a full table is searched for connections whose grace has ended.
 const RECHECK_INTERVAL: Duration = Duration::from_millis(25);
 /// The memory is measured again after so many reads or new connections, which cannot add more than 5 MiB.
@@ -71,12 +71,16 @@ struct Table {
     /// How many displaced connections have yet to close, and until when at most reading waits for them.
     displaced: usize,
     paused_until: Option<Instant>,
+    /// All that the uploads of its connections have brought.
+    uploaded_bytes: Arc<AtomicU64>,
 }
 
 /// What is known about one open connection.
 pub struct Connection {
     activity: Mutex<Activity>,
     evicted: Notify,
+    /// Its table's count.
+    uploaded_bytes: Arc<AtomicU64>,
     /// Only for reading the kernel's counters.
     pub socket: OnceLock<RawFd>,
 }
@@ -84,10 +88,14 @@ pub struct Connection {
 #[derive(Clone, Copy)]
 struct Activity {
     last_active: Instant,
+    /// [`Table::uploaded_bytes`] when its upload began or last made progress.
+    active_at_bytes: u64,
     /// What it has uploaded since then.
     received_bytes: usize,
     /// Whether some of a body has come since a request was last accepted.
     is_uploading: bool,
+    /// When some of a body last came.
+    fed_at: Instant,
     /// Whether one of its requests has been accepted.
     is_proven: bool,
     /// Whether one has had a valid token.
@@ -156,15 +164,15 @@ impl Connections {
                 on_evicted(table.evict(self.limit - self.limit / 8 - 1, self.limit));
                 let is_affordable = table.is_within(self.spare, self.admitting_bytes());
                 if table.open.len() < self.limit && is_affordable {
-                    let (id, connection) = (table.next_id, Arc::new(Connection::new()));
+                    let uploaded_bytes = table.uploaded_bytes.clone();
+                    let connection = Connection { uploaded_bytes, ..Connection::new() };
+                    let (id, connection) = (table.next_id, Arc::new(connection));
                     table.next_id += 1;
                     table.open.insert(id, connection.clone());
                     return Place { connections: self.clone(), id, connection };
-                } else if !is_affordable {
-                    table.make_room(self.spare);
-                } else if table.displaced == 0 {
-                    table.displace(self.limit / 8);
                 }
+                let excess = if is_affordable { self.limit / 8 } else { table.excess(self.spare) };
+                table.displace(excess);
             }
             _ = timeout(RECHECK_INTERVAL, closed).await;
         }
@@ -186,9 +194,12 @@ impl Connections {
         may_go_on
     }
 
-    /// Whether connections must not read just now, as room is being made.
-    pub fn is_paused(&self) -> bool {
-        self.table.lock().unwrap().is_paused()
+    /// Whether `connection` must not read just now, as room is being made.
+    pub fn is_paused(&self, connection: &Connection) -> bool {
+        let table = self.table.lock().unwrap();
+        let is_known =
+            || Some(connection.activity()).is_some_and(|it| it.is_proven || it.has_token);
+        table.is_paused() && (table.resident_bytes > self.spare.breaking_bytes || !is_known())
     }
 
     /// Whether `bytes` more can be had for a moment. If not, connections are closed to make room for a retry.
@@ -253,41 +264,45 @@ impl Table {
         self.paused_until.is_some_and(|until| Instant::now() < until)
     }
 
-    /// Displaces connections to get the memory down to the first mark, and pauses all reading for that. Returns false if
-    /// there is none to displace.
-    fn make_room(&mut self, spare: Spare) -> bool {
-        if self.is_paused() {
-            return true;
-        }
+    /// How many connections must go to get the memory down to the first mark.
+    fn excess(&self, spare: Spare) -> usize {
         let excess = self.resident_bytes.saturating_sub(spare.closing_bytes).div_ceil(FREED_BYTES);
         let kept = spare.assured_connections - spare.assured_connections / 8;
-        let has_candidates = self.displace(excess.min(self.open.len().saturating_sub(kept)));
-        self.paused_until = has_candidates.then(|| Instant::now() + RECHECK_INTERVAL);
-        has_candidates
+        excess.min(self.open.len().saturating_sub(kept))
     }
 
-    /// Displaces up to `count` connections, the least active first. Returns whether any can be displaced, now or once
-    /// its [`UPLOAD_GRACE`] is over.
-    fn displace(&mut self, count: usize) -> bool {
+    /// Displaces that many, and pauses reading until they are gone. Returns false if none can be displaced, not even
+    /// once its grace is over.
+    fn make_room(&mut self, spare: Spare) -> bool {
+        if !self.is_paused() {
+            self.displace(self.excess(spare));
+            let can_wait = self.displaced > 0 || self.open.values().any(|it| !it.is_proven());
+            self.paused_until = can_wait.then(|| Instant::now() + RECHECK_INTERVAL);
+        }
+        self.paused_until.is_some()
+    }
+
+    /// Displaces up to `count` connections, the least active first, unless others are still on their way out.
+    fn displace(&mut self, count: usize) {
+        if self.displaced > 0 {
+            return;
+        }
         let all = self.open.values().map(|connection| (connection, connection.activity()));
-        let mut candidates = Vec::from_iter(all.filter(|(_, it)| {
-            !it.is_evicted && it.appends == 0 && (it.is_uploading || !it.is_proven)
-        }));
-        candidates.sort_unstable_by_key(|(_, it)| std::cmp::Reverse(it.last_active));
-        let (now, uploads_max) = (Instant::now(), UPLOADS_ASSURED.max(self.open.len() / 4));
-        let mut uploads = 0;
-        candidates.retain(|(_, it)| {
-            uploads += usize::from(it.is_uploading);
-            it.is_uploading && uploads > uploads_max
+        let mut all = Vec::from_iter(all.filter(|(_, it)| !it.is_evicted && it.appends == 0));
+        let uploads = all.iter().filter(|(_, it)| it.is_uploading).count() as u64;
+        let overtaken_before =
+            self.uploaded_bytes.load(Relaxed).saturating_sub(uploads * OVERTAKING_BYTES);
+        let now = Instant::now();
+        all.retain(|(_, it)| {
+            it.is_uploading && it.active_at_bytes < overtaken_before
                 || !it.is_proven && now - it.last_active >= GRACE
         });
-        let stalled = candidates.iter().rev().filter(|it| now - it.1.last_active >= UPLOAD_GRACE);
-        for (connection, _) in stalled.take(count) {
+        all.sort_unstable_by_key(|(_, it)| it.last_active);
+        for (connection, _) in all.into_iter().take(count) {
             connection.activity.lock().unwrap().is_displaced = true;
             connection.evict();
             self.displaced += 1;
         }
-        !candidates.is_empty()
     }
 
     /// Asks connections to close until `target` of `limit` remain, as far as their grace allows. Returns how
@@ -318,8 +333,10 @@ impl Connection {
     pub fn new() -> Self {
         let activity = Activity {
             last_active: Instant::now(),
+            active_at_bytes: 0,
             received_bytes: 0,
             is_uploading: false,
+            fed_at: Instant::now(),
             is_proven: false,
             has_token: false,
             is_broken_off: false,
@@ -327,7 +344,8 @@ impl Connection {
             is_evicted: false,
             is_displaced: false,
         };
-        Self { activity: Mutex::new(activity), evicted: Notify::new(), socket: OnceLock::new() }
+        let (evicted, uploaded_bytes, socket) = Default::default();
+        Self { activity: Mutex::new(activity), evicted, uploaded_bytes, socket }
     }
 
     /// Asks the connection to close, once it has answered the requests that it has begun.
@@ -339,11 +357,11 @@ impl Connection {
     /// Returns when the connection has to close.
     pub async fn evicted(&self) -> Eviction {
         self.evicted.notified().await;
-        let Activity { last_active, is_uploading, is_proven, is_displaced, .. } = self.activity();
+        let Activity { fed_at, is_uploading, is_proven, is_displaced, .. } = self.activity();
         Eviction {
             grace: if is_proven && !is_displaced { GRACE } else { Duration::ZERO },
             is_displaced,
-            is_refusal: is_displaced && is_uploading && last_active.elapsed() <= STALL_MIN,
+            is_refusal: is_displaced && is_uploading && fed_at.elapsed() <= STALL_MIN,
         }
     }
 
@@ -367,11 +385,15 @@ impl Connection {
     /// Records that `bytes` of a body have arrived.
     pub fn record_received(&self, bytes: usize) {
         let mut activity = self.activity.lock().unwrap();
-        // The first bytes on a connection that was idle are progress too.
-        let is_first = !std::mem::replace(&mut activity.is_uploading, true) && activity.is_proven;
-        activity.received_bytes += bytes;
-        if is_first || activity.received_bytes >= PROGRESS_BYTES {
+        let uploaded_bytes = self.uploaded_bytes.fetch_add(bytes as u64, Relaxed);
+        if !std::mem::replace(&mut activity.is_uploading, true) {
+            activity.active_at_bytes = uploaded_bytes;
+        }
+        (activity.fed_at, activity.received_bytes) =
+            (Instant::now(), activity.received_bytes + bytes);
+        if activity.received_bytes >= PROGRESS_BYTES {
             (activity.last_active, activity.received_bytes) = (Instant::now(), 0);
+            activity.active_at_bytes = uploaded_bytes + bytes as u64;
         }
     }
 
@@ -410,9 +432,12 @@ impl Drop for Place {
         table.newest_closed_proven = table.newest_closed_proven.max(proven);
         if self.connection.activity().is_displaced {
             table.displaced -= 1;
-            if table.displaced == 0 && table.paused_until.take().is_some() {
+            if table.displaced == 0 && table.open.len() > self.connections.spare.assured_connections
+            {
                 return_freed_pages();
-                table.events = 0;
+            }
+            if table.displaced == 0 {
+                (table.events, table.paused_until) = (0, None);
             }
         }
         self.connections.closed.notify_waiters();
@@ -480,26 +505,40 @@ mod tests {
         assert!(connections.may_go_on(&sender, 300_000), "the sender is broken off");
     }
 
-    #[tokio::test(start_paused = true)]
-    async fn nothing_is_read_or_admitted_until_the_uploads_that_have_stalled_longest_are_gone() {
+    /// A full table, each of whose connections has uploaded so many `bytes` in turn, a millisecond apart.
+    async fn uploading(bytes: usize) -> (Arc<Connections>, Vec<Place>) {
         let connections = Connections::new(64, Spare { assured_connections: 64, ..NO_SPARE });
         let mut places = Vec::new();
         for _ in 0..64 {
             places.push(connections.admit(drop).await);
-            places[places.len() - 1].connection.record_received(PROGRESS_BYTES);
+            places[places.len() - 1].connection.record_received(bytes);
             tokio::time::advance(Duration::from_millis(1)).await;
         }
+        (connections, places)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn nothing_is_read_or_admitted_until_the_uploads_that_have_stalled_longest_are_gone() {
+        let (connections, mut places) = uploading(400_000).await;
         places[0].connection.record_received(PROGRESS_BYTES);
-        assert!(timeout(UPLOAD_GRACE, connections.admit(drop)).await.is_err());
+        assert!(timeout(RECHECK_INTERVAL, connections.admit(drop)).await.is_err());
         assert_eq!(evicted(&places), Vec::from_iter(1..=8));
         assert!(places[1].connection.evicted().await.is_refusal);
 
-        let spare = Spare { assured_connections: 8, ..NO_SPARE };
-        connections.table.lock().unwrap().resident_bytes = 4 * FREED_BYTES;
-        assert!(connections.table.lock().unwrap().make_room(spare));
-        assert!(connections.is_paused());
+        assert!(connections.table.lock().unwrap().make_room(NO_SPARE));
+        assert!(connections.is_paused(&places[0].connection));
         places.retain(|it| !it.connection.activity().is_evicted);
-        assert!(!connections.is_paused() && places[0].id == 0);
+        assert!(!connections.is_paused(&places[0].connection));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn senders_that_are_slow_together_are_not_displaced() {
+        let (connections, places) = uploading(20_000).await;
+        for _ in 0..20 {
+            assert!(timeout(GRACE / 5, connections.admit(drop)).await.is_err());
+            places.iter().for_each(|it| it.connection.record_received(20_000));
+        }
+        assert!(evicted(&places).is_empty());
     }
 
     #[tokio::test(start_paused = true)]

@@ -63,7 +63,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Wire<S> {
     }
 
     fn poll_stream(&mut self, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
-        while self.connections.is_paused() {
+        while self.connections.is_paused(&self.connection) {
             ready!(self.pause.get_or_insert_with(|| Box::pin(sleep(PAUSE))).poll_unpin(context));
             self.pause = None;
         }
