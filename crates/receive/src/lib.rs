@@ -10,6 +10,7 @@
 //! 3. `route` tells from the headers which of OTLP's three protocols the client speaks.
 //! 4. `body` reads the body into memory that `pool` accounts for.
 //! 5. `decompress` and `validate` check that a collector will be able to read the body, and index it.
+//!    One with very many failing spans is `split`.
 //! 6. `receiver` appends the body and its index to the log, and waits until it is durable.
 //! 7. `reply` encodes the acknowledgement, or the `refusal` that any step gave.
 //!
@@ -38,6 +39,7 @@ mod refusal;
 mod reply;
 mod route;
 mod server;
+mod split;
 mod validate;
 mod wire;
 

@@ -34,7 +34,7 @@ impl Level {
     /// Before OTLP 0.19, a resource could hold its spans in `instrumentation_library_spans`. That
     /// message has the same fields as `ScopeSpans`, and is read as one.
     #[inline(always)]
-    pub(super) fn holds_children(self, number: u32) -> bool {
+    pub fn holds_children(self, number: u32) -> bool {
         const INSTRUMENTATION_LIBRARY_SPANS: u32 = 1000;
         number == self.children_number()
             || (self, number) == (Self::Resource, INSTRUMENTATION_LIBRARY_SPANS)

@@ -66,6 +66,31 @@ fn the_costliest_requests_fit_the_budget_of_a_bare_etg_up() {
     the_costliest_requests_fit(96_000_000);
 }
 
+/// No receiver has split these, and none may be skipped.
+#[test]
+fn a_file_of_the_densest_records_fits_the_smallest_budget() {
+    const TRACES: u64 = 290_000;
+    for reach in ["--reach-time 1s", "--reach 1"] {
+        let world = World::new(1);
+        for first in (0..4).map(|number| 1 + number * TRACES) {
+            let record = request(first, TRACES, 28, 0);
+            world.append(0, [&(record.len() as u32).to_be_bytes()[..], &record].concat());
+        }
+        world.append(0, [0; 8]);
+        let nodes = "--collectors 1 --assemblers 1 --memory 64MiB --assembler-memory 64MiB";
+        let _up = world.up_live(&format!("--input otlp-proto {reach} --no-restart {nodes}"));
+        for records in 1..=4 {
+            world.await_status("the traces of a record", |status| {
+                for node in world.nodes() {
+                    let (role, peak) = (&node.role, node.peak_memory_bytes().unwrap());
+                    assert!(peak <= SMALL_BUDGET_BYTES, "{role} has {peak} bytes with {reach}");
+                }
+                status["counts"]["traces"].as_u64() >= Some(records * TRACES)
+            });
+        }
+    }
+}
+
 /// Each request is as large as any may be, and as dense. They are all in the log when the other nodes start.
 #[test]
 fn a_backlog_of_the_densest_requests_fits_the_smallest_budget() {
