@@ -6,14 +6,14 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 
 | | Bug | Status |
 |---|---|---|
-| 1 | [A fault or a backlog on a log that is near its size costs traces acknowledged spans](01-fault-on-a-small-log.md) | partly fixed |
+| 1 | [A fault or a backlog on a log that is near its size costs traces acknowledged spans](01-fault-on-a-small-log.md) | fixed |
 | 2 | [While Kafka answers but cannot be written, traces come out partial](02-kafka-cannot-be-written.md) | fixed |
 | 3 | [The OTLP exporter threw good traces away, and bad traces blocked it](03-exporter-gives-up-traces.md) | fixed |
 | 4 | [A trace that is still growing is cut, and its end is later dropped](04-growing-trace-is-cut.md) | fixed |
 | 5 | [`etg up --forward-to` exited with 0 before it had forwarded](05-forwarding-ends-early.md) | fixed |
 | 6 | [Another program borrows the disk for 3 s, and the lookback is gone](06-borrowed-disk.md) | fixed |
 | 7 | [A dead receiver's old `--log-size` makes a new leader drop the lookback](07-stale-log-size.md) | fixed |
-| 8 | [A receiver acknowledges into a store that was replaced](08-store-replaced.md) | partly fixed |
+| 8 | [A receiver acknowledges into a store that was replaced](08-store-replaced.md) | fixed |
 | 9 | [Readers skipped the start of a new store in silence](09-readers-of-another-store.md) | fixed |
 | 10 | [After a log loses its newest segments, new requests are acknowledged and never read](10-lost-newest-segments.md) | fixed |
 | 11 | [While segments cannot be written but probes can, the lookback runs out, with no mark](11-segments-refused.md) | fixed |
@@ -31,30 +31,30 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | 23 | [The late parent of a server or consumer span is left out, unmarked](23-late-parent.md) | fixed |
 | 24 | [The callee of a timeout under 100 ms, and a second consumer group, are left out, unmarked](24-short-timeouts-and-second-consumers.md) | fixed |
 | 25 | [A refusal on a new connection begins no outage](25-refusal-on-a-new-connection.md) | fixed |
-| 26 | [A fault or a pause of one to four seconds cuts traces short, unmarked](26-short-faults.md) | partly fixed |
-| 27 | [A receiver that is cut off from its connected senders cuts traces short](27-cut-off-from-senders.md) | partly fixed |
+| 26 | [A fault or a pause of one to four seconds cuts traces short, unmarked](26-short-faults.md) | fixed |
+| 27 | [A receiver that is cut off from its connected senders cuts traces short](27-cut-off-from-senders.md) | fixed |
 | 28 | [A change of leader as a broker's outage ends cuts traces short](28-leader-changes-in-an-outage.md) | fixed |
 | 29 | [A trace whose start has left the lookback is called complete](29-start-before-the-lookback.md) | fixed |
 | 30 | [Four faults after which a sender drops spans leave no mark](30-dropped-spans-without-a-mark.md) | fixed |
 | 31 | [A trace that is cut by a smaller setting, or is large under `--hold 0s`, has no mark](31-cut-without-a-mark.md) | fixed |
 | 32 | [A retry of a very large trace outputs its spans twice](32-giant-retry-is-doubled.md) | fixed |
 | 33 | [If `tables/` is lost under short retention, traces are output twice](33-tables-lost-beside-retention.md) | fixed |
-| 34 | [Four wrong answers that the documents had admitted](34-admitted-limits.md) | partly fixed |
+| 34 | [Four wrong answers that the documents had admitted](34-admitted-limits.md) | fixed |
 | 35 | [A few hundred large failing traces stop all output for minutes](35-many-large-traces.md) | partly fixed |
 | 36 | [A few requests of tiny failing traces delay all others by a minute](36-tiny-failing-traces.md) | partly fixed |
-| 37 | [A disk that runs out of inodes stays full for good, and retention leaves files behind](37-inodes.md) | partly fixed |
+| 37 | [A disk that runs out of inodes stays full for good, and retention leaves files behind](37-inodes.md) | fixed |
 | 38 | [A client without a token takes a receiver far past its budget](38-stranger-swells-a-receiver.md) | fixed |
 | 39 | [Idle connections use up the file descriptors](39-descriptors-used-up.md) | fixed |
 | 40 | [A token that was removed can go on working](40-removed-token.md) | fixed |
 | 41 | [One valid request stalls a receiver, and can stop all output](41-slow-request.md) | fixed |
 | 42 | [One small Kafka batch stops all output](42-costly-kafka-batches.md) | partly fixed |
 | 43 | [After a moment of stale DNS, no assembler ever leads](43-no-assembler-leads.md) | fixed |
-| 44 | [A damaged or lost plan blocked readers for good, or made the store seem to end there](44-lost-plan.md) | partly fixed |
+| 44 | [A damaged or lost plan blocked readers for good, or made the store seem to end there](44-lost-plan.md) | fixed |
 | 45 | [A segment that gives EIO stops all output, and cannot be given up](45-unreadable-segment.md) | fixed |
 | 46 | [`etg accept-gap` does not restart the output while half the collectors are down](46-gap-does-not-restart.md) | fixed |
 | 47 | [A stranger takes a small collector or assembler past its budget](47-stranger-swells-a-node.md) | fixed |
 | 48 | [A stranger's empty connections fail a healthy node's probes](48-probes-kept-out.md) | fixed |
-| 49 | [Stalled uploads break other senders' requests, and get every trace marked](49-stalled-uploads.md) | partly fixed |
+| 49 | [Stalled uploads break other senders' requests, and get every trace marked](49-stalled-uploads.md) | fixed |
 | 50 | [An assembler passes its budget with many late spans, or with many shards](50-assembler-passes-its-budget.md) | fixed |
 | 51 | [The densest requests take nodes of 64MiB past their budget](51-densest-requests.md) | open |
 | 52 | [`etg query` took up to four times its budget](52-query-memory.md) | fixed |
@@ -79,24 +79,29 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | 71 | [A receiver that is lost and not replaced makes all traces late and marked for ten minutes](71-receiver-not-replaced.md) | open |
 | 72 | [A receiver that has just started can refuse its first request](72-first-request-refused.md) | fixed |
 | 73 | [Hanging lookups of dead nodes' names starve a store in a folder](73-hanging-lookups.md) | fixed |
-| 74 | [A new page and `etg show` are slow on an old store in a bucket](74-old-store-is-slow.md) | partly fixed |
+| 74 | [A new page and `etg show` are slow on an old store in a bucket](74-old-store-is-slow.md) | fixed |
 | 75 | [A hundred long-lived failing traces delayed every trace on the page](75-long-jobs-delay-the-page.md) | fixed |
 | 76 | [At 2M spans/s, bursts of timeouts or late errors wait far over 10 s](76-bursts-wait-too-long.md) | open |
 | 77 | [In the burst, the page, the OTLP exporter and JSON output fall behind](77-readers-fall-behind.md) | open |
 | 80 | [The logical clock gains a millisecond at each change of the leader](80-clock-gains-at-a-takeover.md) | fixed |
-| 85 | [After a peer or a caller has crashed, traces whose spans come late are partial and unmarked](85-excused-after-a-crash.md) | open |
-| 86 | [A whole trace of over 32,768 spans is marked `too_large_to_hold`](86-whole-giant-is-marked.md) | open |
-| 87 | [A hold that is no longer than the reach cuts a growing trace](87-hold-within-the-reach.md) | open |
-| 88 | [A leaked ID at the full rate delays other traces](88-leaked-id-delays-others.md) | open |
+| 85 | [After a peer or a caller has crashed, traces whose spans come late are partial and unmarked](85-excused-after-a-crash.md) | partly fixed |
+| 86 | [A whole trace of over 32,768 spans is marked `too_large_to_hold`](86-whole-giant-is-marked.md) | fixed |
+| 87 | [A hold that is no longer than the reach cuts a growing trace](87-hold-within-the-reach.md) | fixed |
+| 88 | [A leaked ID at the full rate delays other traces](88-leaked-id-delays-others.md) | partly fixed |
 | 89 | [With a million held traces, an assembler of 64MiB can pass its budget](89-held-traces-pass-the-budget.md) | fixed |
-| 90 | [Good traces that are output with a burst of refused ones reach the OTLP backend late](90-good-traces-among-refused.md) | open |
+| 90 | [Good traces that are output with a burst of refused ones reach the OTLP backend late](90-good-traces-among-refused.md) | fixed |
 | 91 | [Without a lookback, `etg verify` calls traces misordered that were sent again](91-verify-misorders-copies.md) | fixed |
 | 92 | [The page calls itself ready just after a lost part is put back](92-ready-too-early.md) | fixed |
-| 95 | [One record with many spans under a huge resource stops all output](95-huge-resource-stops-output.md) | open |
+| 95 | [One record with many spans under a huge resource stops all output](95-huge-resource-stops-output.md) | fixed |
 | 100 | [A quiet sender that backs off is not waited for when it runs into a lost receiver](100-backoff-after-a-lost-receiver.md) | fixed |
-| 101 | [While a receiver is absent, the log is trimmed a few seconds late](101-absence-keeps-the-log-longer.md) | open |
-| 102 | [A span can be output twice after a part is given up](102-doubled-after-a-given-up-part.md) | open |
-| 103 | [A sender that runs into several failed receivers in turn is not waited for](103-backoff-through-several-faults.md) | open |
+| 101 | [While a receiver is absent, the log is trimmed a few seconds late](101-absence-keeps-the-log-longer.md) | fixed |
+| 102 | [A span can be output twice after a part is given up](102-doubled-after-a-given-up-part.md) | fixed |
+| 103 | [A sender that runs into several failed receivers in turn is not waited for](103-backoff-through-several-faults.md) | fixed |
 | 104 | [A hold can run out although an outage has delayed an awaited span](104-hold-runs-out-in-outages.md) | fixed |
-| 105 | [Calm traffic can stop a log of a very small size](105-calm-traffic-stops-a-small-log.md) | open |
-| 106 | [A held trace can be lost if a part is destroyed while the saved table is damaged](106-held-trace-is-lost.md) | open |
+| 105 | [Calm traffic can stop a log of a very small size](105-calm-traffic-stops-a-small-log.md) | partly fixed |
+| 106 | [A held trace can be lost if a part is destroyed while the saved table is damaged](106-held-trace-is-lost.md) | fixed |
+| 110 | [After a change of leader, the status calls dead receivers accepting](110-dead-receiver-shown-as-accepting.md) | fixed |
+| 130 | [A damaged revision of the settings stopped the cluster for good](130-damaged-settings.md) | fixed |
+| 131 | [`etg verify` called a sound store wrong once the start of a file was freed](131-verify-after-a-hole.md) | fixed |
+| 132 | [A store that was slow for all assemblers could change the leader](132-needless-takeover.md) | fixed |
+| 151 | [Beside a lost collector, records that Kafka has deleted stop the output without a word of them](151-gap-is-never-named.md) | fixed |
