@@ -59,7 +59,7 @@ def lagging_readers(rig):
         [it.join() for it in [rig.background(rig.pause, it, 32) for it in rig.of("exporter", "query", "resumer")]]
 
 
-def gap(rig):
+def gap(rig, restarted=lambda: None):
     """Kafka deletes records that a stopped cluster has not read, or that it has read and may need again."""
     from confluent_kafka import OFFSET_END, TopicPartition
     from confluent_kafka.admin import OffsetSpec
@@ -72,6 +72,7 @@ def gap(rig):
     rig.record["deleted"] = {key.partition: it.result().low_watermark for key, it in rig.admin.delete_records(asked).items()}
     rig.record["gap_until"] = float("inf")
     rig.fault("kill collector") if rig.c.is_read else rig.during("no cluster", 2, rig.start_cluster)
+    restarted()
     if not until(lambda: any(code == 3 for _, _, code, *_ in rig.record["exits"]), 15 if rig.c.is_read else 40) and not rig.c.is_read:
         rig.broken("S27", "the cluster did not halt at a gap")
     rig.record["before_gap"] = set(rig.parts())  # their spans are gone, so they are not damaged later
@@ -82,6 +83,10 @@ def gap(rig):
     for fault in ["kill leader", "kill collector", "kill everything"]:
         time.sleep(rig.rng.uniform(1, 8))
         rig.fault(fault)
+
+
+def gap_beside_a_lost_collector(rig):
+    gap(rig, lambda: rig.background(rig.cut, rig.pick("collector"), 45))
 
 
 def weekend(rig):
@@ -240,6 +245,16 @@ SCENARIOS = {
     "leaked-id": dict(program=("S18", "admitted.py", "case=leaked_id"), cores=1),
     "producer-rests-file": dict(program=("S22", "producer_rests.py", "stream=file"), cores=1),
     "producer-rests-kafka": dict(program=("S22", "producer_rests.py", "stream=kafka")),
+    "huge-resource": dict(program=("S61", "neighbours.py", "case=resource")),
+    "leak-at-full-rate": dict(program=("S61", "neighbours.py", "case=leak"), cores=3),
+    "very-many-held": dict(program=("S13", "neighbours.py", "case=held"), cores=3),
+    "refused-burst": dict(program=("S45", "refused_burst.py"), cores=1),
+    "rare-peer": dict(program=("S21", "rare_peer.py"), cores=1),
+    "verify-hole": dict(program=("S37", "verify_hole.py"), cores=1),
+    "kafka-sasl-ssl": dict(program=("S62", "secured_kafka.py")),
+    "empty-lines": dict(program=("S61", "costly_batch.py", "case=newlines")),
+    "large-window": dict(program=("S61", "costly_batch.py", "case=window")),
+    "kafka-gap-beside-loss": dict(OTLP, **KAFKA, script=gap_beside_a_lost_collector, collectors=5, assemblers=4, is_read=False, seconds=50, repair=1000),
     "short-hold": dict(OTLP, rate=4000, one_in=40, bursts=[], hold=2, lookback=20, kinds={"plain": 5, "job": 2}, rare={}, faults=NODES, overlap=1, seconds=40, cores=1),
     "hold-ends-kafka": dict(OTLP, **KAFKA, rate=2000, one_in=10, kinds={"last_moment": 1, "edge": 1}, rare={}, bursts=[], script=blinks("broker", (1.5, 4)), seconds=40),
 }
