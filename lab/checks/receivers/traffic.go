@@ -363,7 +363,7 @@ func (g *generator) compose(shape string, t float64) (spans []pending, ticks []i
 		b := field(field(make([]byte, 0, 448), 1, d.ID[:]), 2, le.AppendUint64(nil, m.id))
 		if s.Parent >= 0 {
 			b = field(b, 4, le.AppendUint64(nil, d.made[s.Parent].id))
-		} else if s.Outside {
+		} else if s.Outside || s.Orphan {
 			b = field(b, 4, le.AppendUint64(nil, m.id-1))
 		}
 		b = append(field(b, 5, []byte(m.tags)), 0x30, byte(m.kind), 0x39)
