@@ -174,7 +174,10 @@ fn a_store_that_is_replaced_or_put_back_is_not_mixed_with_the_old_one() {
     let query = Query::of_ended(&world, "");
     fs::remove_dir_all(world.path("store")).unwrap();
     rerun("b");
-    wait_for("the new store", || (query.search("") == ["b"]).then_some(()));
+    // It answers from the old index until it notices, and then with a 503 until it has a new one.
+    wait_for("the new store", || (get(&query.url, "/api/traces/b").0 == 200).then_some(()));
+    query.await_end();
+    assert_eq!(query.search(""), ["b"]);
     drop(query);
 
     // As from a backup: the same ID, and another history.
