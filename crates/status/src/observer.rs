@@ -89,22 +89,15 @@ impl Observer {
         state.last.insert((Instant::now() + ttl, status)).1.clone()
     }
 
-    /// Whether any assembler answers. Without the certificates that it asks for, it need only take a connection.
+    /// Whether any assembler answers, or at least takes a connection, as one does that is paused or asks for certificates.
     pub async fn finds_an_assembler(&self) -> bool {
         let nodes = self.status().await.nodes;
-        let lacks_tls = {
-            let state = self.state.lock().await;
-            state.addresses.uses_tls && state.credentials.tls.is_none()
-        };
-        for node in nodes.iter().filter(|it| it.role == Role::Assembler) {
-            let connect = || timeout(REPORT_TIMEOUT, tokio::net::TcpStream::connect(&node.address));
-            if node.state != NodeState::Unreachable
-                || lacks_tls && matches!(connect().await, Ok(Ok(_)))
-            {
-                return true;
-            }
+        if nodes.iter().any(|it| it.role == Role::Assembler && it.state != NodeState::Unreachable) {
+            return true;
         }
-        false
+        let addresses = self.state.lock().await.addresses.assemblers.clone();
+        let connect = |address| timeout(REPORT_TIMEOUT, tokio::net::TcpStream::connect(address));
+        join_all(addresses.iter().map(connect)).await.iter().any(|it| matches!(it, Ok(Ok(_))))
     }
 
     /// The folders that the collectors read on their own machines, as of the last [`Self::status`].
@@ -267,7 +260,7 @@ fn without_planner(
         (Ok(stored), _) if stored.has_ended => {
             Done.because("The streams have ended, and every error trace is output.")
         }
-        (_, Some(halt)) => Halted.because(format!("The cluster has halted: {halt}.")),
+        (_, Some(halt)) => Halted.because(format!("The cluster has halted: {halt}. After that, start it again.")),
         (Err(error), _) => StoreUnavailable.because(format!("No leader answers, and {error}.")),
         _ if is_running => NoPlanner.because("No assembler is planning, so nothing is being read; if none is running, start `etg assembler`."),
         (Ok(stored), _) if !has_info && stored.windows == 0 => {

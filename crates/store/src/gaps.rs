@@ -6,10 +6,11 @@ use etg_core::{Gap, Gaps, Offset, Position, StreamId, WindowId};
 use object_store::path::Path;
 
 use crate::envelope::Envelope;
+use crate::names::GAPS;
 use crate::{Manifest, Store, StoreError};
 
 fn gap_name(number: usize) -> Path {
-    format!("gaps/{number:06}").into()
+    format!("{GAPS}/{number:06}").into()
 }
 
 /// A gap that is not accepted yet.

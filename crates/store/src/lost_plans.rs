@@ -11,7 +11,8 @@
 //!
 //! **The newest windows are planned anew.** Nothing can stand in for a plan whose parts are yet to be made, or for the
 //! one from which a leader must resume. So the store is *rewound*: that window and all later ones are set aside, which
-//! leaves what a backup from just before it would have. The streams keep what unfinished windows need.
+//! leaves what a backup from just before it would have. The streams keep what unfinished windows need. The same is done
+//! for finished windows if their gap would cost traces that the streams still have.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -285,12 +286,18 @@ impl Store {
         Ok(())
     }
 
+    /// Whether retention has kept a window before `first`, if there was one.
+    pub async fn can_rewind(&self, first: WindowId) -> Result<bool, StoreError> {
+        let kept_from = self.low_watermark().await?.window;
+        Ok(kept_from == WindowId(0) || kept_from < first)
+    }
+
     /// Moves the window `first` and all later ones into a folder that nothing reads, and returns its name. No
     /// assembler may be running.
     ///
     /// The oldest go last, so what an interruption leaves is again a [tail](LostPlans::tail).
     pub async fn rewind(&self, first: WindowId) -> Result<Path, StoreError> {
-        if first > WindowId(0) && first <= self.low_watermark().await?.window {
+        if !self.can_rewind(first).await? {
             return Err(StoreError::Unsuitable(
                 "retention has kept no earlier window to go on from; start a new store",
             ));

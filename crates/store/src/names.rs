@@ -4,14 +4,17 @@ use etg_core::WindowId;
 use object_store::path::Path;
 
 pub(crate) const MANIFEST: &str = "manifest";
+pub(crate) const GAPS: &str = "gaps";
+pub(crate) const SPARES: &str = "spares";
 pub(crate) const LOW_WATERMARKS: &str = "low-watermarks";
 /// Everything at the top of a store, apart from its log of requests. The crate's introduction describes each.
-pub(crate) const OWN_NAMES: [&str; 14] = [
+pub(crate) const OWN_NAMES: [&str; 15] = [
     MANIFEST,
     LOW_WATERMARKS,
     "windows",
     "settings",
-    "gaps",
+    GAPS,
+    SPARES,
     "given-up",
     "tables",
     "exports",

@@ -53,7 +53,10 @@ impl StoreFlag {
 
     async fn try_open(&self) -> Result<Option<(Store, Manifest)>> {
         let Some(store) = self.location.open()? else { return Ok(None) };
-        let Some(manifest) = store.manifest().await? else { return Ok(None) };
-        Ok(Some((store, manifest)))
+        let manifest = store.manifest().await?;
+        if manifest.is_none() {
+            store.check_never_initialised().await?;
+        }
+        Ok(manifest.map(|manifest| (store, manifest)))
     }
 }

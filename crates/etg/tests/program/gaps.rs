@@ -524,3 +524,100 @@ fn single_plans_are_restored_from_the_next_without_any_loss() {
     assert_eq!(traces, ["1:1", "2:1", "3:1", "9:1,2,3"]);
     assert_eq!(warnings, "");
 }
+
+#[test]
+fn a_held_trace_is_not_lost_with_a_run_of_plans() {
+    let (world, sender) = (World::new(0), Sender::new());
+    let mut up = world.up_receiving(&sender, LONG);
+    send_and_await(&world, &mut up, &sender, 1);
+    let first = world.stored("plan").len() - 1;
+    sender.send(&timeout(9, "seats"));
+    (2..=3).for_each(|trace| _ = send_and_await(&world, &mut up, &sender, trace));
+    let lost = world.stored("plan").split_off(first);
+    (4..=6).for_each(|trace| _ = send_and_await(&world, &mut up, &sender, trace));
+    stop(&world, up);
+    lost.iter().for_each(|plan| flip_a_bit(plan, |bytes| bytes / 2));
+    accept_gap(&world, "");
+
+    let mut up = world.up_receiving(&sender, LONG);
+    send_and_await(&world, &mut up, &sender, 7);
+    sender.send(&[callee(9)]);
+    let traces = send_and_await(&world, &mut up, &sender, 8);
+    assert!(traces.contains(&"9:1,2,3".into()), "the held trace is lost: {traces:?}");
+    assert_eq!((traces.len(), &*cat(&world, "").1), (9, ""));
+    assert!(cat(&world, "--late").0.is_empty());
+}
+
+#[test]
+fn traces_that_the_log_no_longer_has_are_set_aside_only_with_yes() {
+    let (world, sender) = (World::new(0), Sender::new());
+    let mut up = world.up_receiving(&sender, SHORT);
+    (1..=3).for_each(|trace| _ = send_and_await(&world, &mut up, &sender, trace));
+    up.runs_until("the log to be trimmed", || !segment(&world, 1).exists());
+    stop(&world, up);
+    let parts = world.stored("part");
+    world.stored("plan").iter().for_each(|plan| flip_a_bit(plan, |bytes| bytes / 2));
+    assert!(world.etg("accept-gap --store store").fails().contains("add --yes"));
+    assert_eq!(world.stored("part"), parts);
+    accept_gap(&world, "--yes");
+    let mut up = world.up_receiving(&sender, SHORT);
+    send_and_await(&world, &mut up, &sender, 4);
+}
+
+#[test]
+fn readers_are_warned_of_lost_windows_whose_spans_the_log_no_longer_has() {
+    let (world, sender) = (World::new(0), Sender::new());
+    let mut up = world.up_receiving(&sender, SHORT);
+    (1..=3).for_each(|trace| _ = send_and_await(&world, &mut up, &sender, trace));
+    let lost = ["plan", "part", "page"].map(|it| world.stored(it)).concat();
+    (4..=6).for_each(|trace| _ = send_and_await(&world, &mut up, &sender, trace));
+    up.runs_until("the log to be trimmed", || !segment(&world, 3).exists());
+    stop(&world, up);
+    lost.iter().for_each(|object| fs::remove_file(object).unwrap());
+    accept_gap(&world, "");
+    let mut up = world.up_receiving(&sender, SHORT);
+    assert_eq!(send_and_await(&world, &mut up, &sender, 7), ["4:1", "5:1", "6:1", "7:1"]);
+    assert!(cat(&world, "").1.contains("traces are missing"));
+}
+
+#[test]
+fn a_damaged_manifest_gap_or_id_of_the_log_is_restored() {
+    let (world, sender) = (World::new(0), Sender::new());
+    let mut up = world.up_receiving(&sender, LONG);
+    (1..=2).for_each(|trace| _ = send_and_await(&world, &mut up, &sender, trace));
+    stop(&world, up);
+    fs::remove_file(segment(&world, 0)).unwrap();
+    accept_gap(&world, "");
+    for name in ["manifest", "gaps/000000", "log/id"] {
+        let path = world.path(format!("store/{name}"));
+        let intact = fs::read(&path).unwrap();
+        // The ID of the log stays a number.
+        let damaged = [if intact[0] == b'0' { b"1" } else { b"0" }, &intact[1..]].concat();
+        fs::write(&path, damaged).unwrap();
+        let complaint = world.up_receiving(&sender, LONG).fails();
+        assert!(complaint.contains("`etg accept-gap`"), "no way on is named: {complaint}");
+        accept_gap(&world, "");
+        assert_eq!(fs::read(&path).unwrap(), intact);
+    }
+    fs::remove_file(world.path("store/manifest")).unwrap();
+    assert!(world.etg("status --store store").fails().contains("`etg accept-gap`"));
+    assert!(world.up_receiving(&sender, LONG).fails().contains("`etg accept-gap`"));
+    assert!(accept_gap(&world, "").ends_with("nothing had to be given up\n"));
+    let mut up = world.up_receiving(&sender, LONG);
+    assert_eq!(send_and_await(&world, &mut up, &sender, 3), ["1:1", "2:1", "3:1"]);
+}
+
+#[test]
+fn windows_are_not_planned_anew_beside_an_assembler_that_uses_tls() {
+    let (world, sender) = (World::new(0), Sender::new());
+    world.etg("certs certs").succeeds();
+    let mut up = world.up_receiving(&sender, &format!("{LONG} --tls certs"));
+    send_and_await(&world, &mut up, &sender, 1);
+    up.runs_until("the cluster info", || world.path("store/cluster-info").exists());
+    let assemblers = world.assemblers();
+    assemblers.iter().for_each(Node::pause);
+    let parts = world.stored("part");
+    flip_a_bit(&world.stored("plan").pop().unwrap(), |bytes| bytes / 2);
+    assert!(world.etg("accept-gap --store store").fails().contains("stop the assemblers"));
+    assert_eq!(world.stored("part"), parts);
+}

@@ -132,14 +132,17 @@ fn an_assembler_notices_that_its_bucket_is_put_back_object_by_object() {
     let complaint = assembler.fails();
     assert!(complaint.contains("put back") || complaint.contains(".plan"), "{complaint}");
 
-    // What was acknowledged after the listing is not lost.
+    // The log still has all that was acknowledged.
     drop((receiver, collector));
     world.etg("accept-gap --store store").succeeds();
     let _nodes = (start_receiver(&world, &sender), start_nodes(&world, ""));
     add_windows(&world, &sender, 24..25);
-    let (traces, warnings) = cat(&world, "");
-    assert_eq!(traces, ["1:1", "22:1", "23:1", "24:1"]);
-    assert!(warnings.contains("traces are missing"), "{warnings}");
+    let (mut traces, warnings) = cat(&world, "");
+    let mut all = Vec::from_iter((1..25).map(|trace| format!("{trace}:1")));
+    all.sort();
+    traces.sort();
+    assert_eq!(traces, all);
+    assert!(!warnings.contains("traces are missing"), "{warnings}");
 }
 
 #[test]

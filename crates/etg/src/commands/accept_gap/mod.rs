@@ -3,6 +3,7 @@
 //! It looks in four places, in the order of cause and effect: the plans; the streams, for records or segments that
 //! are lost while still needed, or a log of requests that is full; the stored parts, for those that cannot be rebuilt; and, if none of that
 //! explains anything, the oldest unfinished window, which it tries to make. Last, it checks the log of settings.
+//! Before all that, it restores the manifest and the gaps from their spare copies if need be.
 
 mod plans;
 
@@ -54,9 +55,30 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<()> {
+    let has_restored = restore_from_spares(&args).await?;
     let (store, manifest) = args.store.open().await?;
     args.streams.check(&manifest)?;
-    let search = Search { args, store, manifest, has_mended: AtomicBool::new(false) };
+    let search = Search { args, store, manifest, has_mended: AtomicBool::new(has_restored) };
+    let searched = search_all(&search).await;
+    if !search.args.dry_run {
+        // It fails on a full disk, and the next run makes up for that.
+        _ = search.store.keep_spares().await;
+    }
+    searched
+}
+
+/// That loses nothing, so a dry run does it too. Returns whether there was anything to restore.
+async fn restore_from_spares(args: &Args) -> Result<bool> {
+    let Some(store) = args.store.location.open()? else { return Ok(false) };
+    let lost = store.restorable().await?;
+    for name in &lost {
+        store.restore(name).await?;
+        say!("restored {name} from its spare copy");
+    }
+    Ok(!lost.is_empty())
+}
+
+async fn search_all(search: &Search) -> Result<()> {
     if let Some(window) = search.args.window {
         return search.give_up_window(WindowId(window)).await;
     }
@@ -71,7 +93,7 @@ pub async fn run(args: Args) -> Result<()> {
         (Some(Source::Topic(address)), None) => search.give_up_records(address).await?,
         _ => false,
     };
-    let Search { args, store, manifest, .. } = &search;
+    let Search { args, store, manifest, .. } = search;
     let assembler = repair::assembler(&args.streams, &args.store.location, store, manifest).await;
     if has_gap && args.dry_run && assembler.is_err() {
         say!("the parts can be checked only once that is given up");

@@ -4,8 +4,8 @@ use std::ops::Range;
 
 use anyhow::{Context, Result, bail, ensure};
 use etg_cluster::Repair;
-use etg_core::{BlockEntry, Cursor, Gap, StreamId, WindowId};
-use etg_source::{Files, check_cursor};
+use etg_core::{BlockEntry, Cursor, Gap, Interval, StreamId, StreamPlan, WindowId};
+use etg_source::{Files, open_one};
 use etg_status::Observer;
 use etg_status::words::several;
 use etg_store::{LostPlans, LostRun, StoredPlan, Stretch};
@@ -20,8 +20,11 @@ impl Search {
         let mut has_found = false;
         // Each step changes what is known: a plan that becomes the newest knows of fewer finished windows.
         let runs = loop {
-            let LostPlans { copied, runs, tail } = self.store.lost_plans().await?;
+            let LostPlans { copied, runs, mut tail } = self.store.lost_plans().await?;
             has_found |= !(copied.is_empty() && runs.is_empty() && tail.is_none());
+            if tail.is_none() {
+                tail = self.tail_that_saves_traces(&runs).await?;
+            }
             match tail {
                 Some(tail) => self.rewind(tail).await?,
                 None if copied.is_empty() => break runs,
@@ -31,17 +34,43 @@ impl Search {
                 return Ok(true);
             }
         };
-        // No later window needs more than the oldest unfinished one.
-        let Some(latest) = self.store.latest_plan().await? else { return Ok(has_found) };
-        let oldest = match self.store.has_ended().await? {
-            true => None,
-            false => Some(self.store.existing_plan(latest.finished_below).await?),
-        };
+        let oldest = self.oldest_unfinished().await?;
         for windows in runs.into_iter().rev() {
             let needed_by = oldest.as_ref().filter(|it| it.first_plan_needed < windows.end);
             self.give_up_run(self.store.lost_run(windows).await?, needed_by).await?;
         }
         Ok(has_found)
+    }
+
+    /// The plan of the oldest window that may be unfinished. No later one needs more.
+    async fn oldest_unfinished(&self) -> Result<Option<StoredPlan>> {
+        match self.store.latest_plan().await? {
+            Some(latest) if !self.store.has_ended().await? => {
+                Ok(Some(self.store.existing_plan(latest.finished_below).await?))
+            }
+            _ => Ok(None),
+        }
+    }
+
+    /// The windows from the first of `runs` that a table of traces still needs, and whose stand-ins would cost traces
+    /// that the streams still have. Those are the traces that may be pending since then, and those of lost parts.
+    async fn tail_that_saves_traces(
+        &self,
+        runs: &[Range<WindowId>],
+    ) -> Result<Option<Range<WindowId>>> {
+        let Some(oldest) = self.oldest_unfinished().await? else { return Ok(None) };
+        let Some(table) = &oldest.table else { return Ok(None) };
+        for run in runs.iter().filter(|it| oldest.first_plan_needed < it.end) {
+            let costs_traces = table.pending_from < run.end
+                || self.store.lost_run(run.clone()).await?.traces_lost > 0;
+            if costs_traces
+                && self.store.can_rewind(run.start).await?
+                && self.check_streams_reach(run.start).await.is_ok()
+            {
+                return Ok(self.store.latest_window().await?.map(|it| run.start..it.next()));
+            }
+        }
+        Ok(None)
     }
 
     async fn restore(&self, copied: Vec<WindowId>) -> Result<()> {
@@ -58,7 +87,7 @@ impl Search {
     async fn rewind(&self, tail: Range<WindowId>) -> Result<()> {
         let traces = self.store.count_traces(&tail).await?;
         say!(
-            "the plan of window {} is lost, and nothing can stand in for so new a plan",
+            "the plan of window {} is lost, and nothing can stand in for it without a loss of traces",
             tail.start
         );
         say!(
@@ -91,24 +120,47 @@ impl Search {
         Ok(())
     }
 
-    /// Fails unless each stream goes on from where the plan before that of `window` has left it.
+    /// Fails unless the streams still have the errors of all traces that were not output before `window`.
     async fn check_streams_reach(&self, window: WindowId) -> Result<()> {
-        let Self { args, store, manifest, .. } = self;
-        let cursors = match window.0.checked_sub(1) {
-            Some(before) => {
-                let plan = store.existing_plan(WindowId(before)).await?;
-                plan.streams.iter().map(|it| it.indexed).collect()
-            }
-            None => vec![Cursor::default(); manifest.streams.len()],
-        };
+        let Self { args, manifest, .. } = self;
         let (location, end) = (&args.store.location, EndFlags::default());
         let source =
             args.streams.open(location, manifest, &end, repair::MEMORY_BYTES_PER_ROLE).await?;
-        for (stream, cursor) in (0..).map(StreamId).zip(cursors) {
-            let checked = check_cursor(&*source, stream, cursor).await;
-            checked.with_context(|| format!("stream {}", manifest.stream_name(stream)))?;
+        for (stream, from) in (0..).map(StreamId).zip(self.pending_from(window).await?) {
+            // A check of the cursor alone would pass at the start of a log whose first segments are deleted.
+            let read = async {
+                let until = source.ends(&[stream]).await?.ends.remove(0)?.max(from.end());
+                let interval = [Interval { stream, from, until }];
+                open_one(&*source, &interval, 1).await?.read(&mut [0], 1).await
+            };
+            read.await.with_context(|| format!("stream {}", manifest.stream_name(stream)))?;
         }
         Ok(())
+    }
+
+    /// For each stream, where those errors begin.
+    async fn pending_from(&self, window: WindowId) -> Result<Vec<Cursor>> {
+        let Self { store, manifest, .. } = self;
+        let Some(before) = window.0.checked_sub(1) else {
+            let starts = manifest.topic.iter().flat_map(|it| it.start_offsets.iter().copied());
+            let starts = starts.chain(std::iter::repeat(0)).take(manifest.streams.len());
+            return Ok(starts.map(Cursor::at).collect());
+        };
+        let plan = store.existing_plan(WindowId(before)).await?;
+        let Some(table) = &plan.table else {
+            let cursor = |it: &StreamPlan| match manifest.has_record_offsets() {
+                true => Cursor::at(it.needed_from.offset),
+                false => it.indexed,
+            };
+            return Ok(plan.streams.iter().map(cursor).collect());
+        };
+        let first = store.existing_plan(table.pending_from).await?;
+        let blocks = first.blocks()?;
+        let cursor = |(stream, planned): (StreamId, &StreamPlan)| {
+            let block = blocks.iter().map(|it| &it.indexed.block).find(|it| it.stream == stream);
+            block.map_or(planned.indexed, |it| it.start)
+        };
+        Ok((0..).map(StreamId).zip(&first.streams).map(cursor).collect())
     }
 
     async fn give_up_run(&self, run: LostRun, needed_by: Option<&StoredPlan>) -> Result<()> {
