@@ -330,3 +330,9 @@ runtime and the guarantees, every removed line of a test, and the successors of 
 - **The two tests on a capture of real services always run.** They needed a file of another project, and were skipped without it. They now use a capture of our own, with 61,597
   spans (64,151 before), 2,691 failing traces (1,258), a record of 5 MB, traces without a root, tied start times, and traces that go on for minutes. Their steps and demands are
   unchanged. The old capture also marked errors by the attribute `error`, which this one does not. `ETG_OTLP_CAPTURE` still runs both tests on the old one.
+
+## Windows that are planned anew
+
+- `replaced::an_assembler_notices_that_its_bucket_is_put_back_object_by_object` demanded that 20 traces be missing, with a warning. The log still has them, so it now demands all 24 and no such warning.
+  `gaps::readers_are_warned_of_lost_windows_whose_spans_the_log_no_longer_has` demands the warning where they are gone.
+- `gaps::the_last_window_of_files_is_not_rewound_while_they_are_away_and_is_never_deleted` looked for one file in `rewound/1`. It now demands that `etg cat` read the whole output from there.

@@ -2,7 +2,7 @@
 
 use etg_core::WindowId;
 
-use crate::names::{GAPS, MANIFEST};
+use crate::names::{GAPS, LOW_WATERMARKS, MANIFEST};
 
 /// Why a store operation failed. Each variant says what the caller should do.
 #[derive(Debug, thiserror::Error)]
@@ -60,6 +60,8 @@ fn remedy(object: &str) -> &'static str {
         || object.starts_with("the log's")
     {
         "restore it from a backup, or go on without it with `etg accept-gap`"
+    } else if object == LOW_WATERMARKS {
+        "have it written again with `etg accept-gap`"
     } else if object == MANIFEST || object.starts_with(GAPS) {
         "restore it from its spare copy with `etg accept-gap`, or else from a backup"
     } else {

@@ -22,14 +22,12 @@ use etg_core::{
     Shard, StreamId, StreamPlan, WindowId,
 };
 use futures::{StreamExt, TryStreamExt, stream};
-use object_store::ObjectStoreExt;
 use object_store::path::Path;
 
 use crate::envelope::{Content, Envelope};
-use crate::store::{END, StandInHeader, plan_content, plan_name};
+use crate::store::{StandInHeader, plan_content, plan_name};
 use crate::{PartStatus, Store, StoreError, StoredPlan};
 
-const REWOUND: &str = "rewound";
 const PLANS_AT_ONCE: usize = 32;
 /// No block has more positions than it could have bytes.
 const BLANK_POSITIONS_MAX: u64 = 128 << 20;
@@ -188,7 +186,10 @@ impl Store {
         self.existing_plan(window).await.map(drop)
     }
 
-    async fn intact_plan(&self, window: WindowId) -> Result<Option<StoredPlan>, StoreError> {
+    pub(crate) async fn intact_plan(
+        &self,
+        window: WindowId,
+    ) -> Result<Option<StoredPlan>, StoreError> {
         match self.plan(window).await {
             Err(StoreError::Damaged { .. }) => Ok(None),
             plan => plan,
@@ -201,7 +202,7 @@ impl Store {
         Ok(run.traces_lost > 0 && self.names_of(&run.windows).await?.is_empty())
     }
 
-    async fn names_of(
+    pub(crate) async fn names_of(
         &self,
         windows: &Range<WindowId>,
     ) -> Result<Vec<(WindowId, Path)>, StoreError> {
@@ -262,62 +263,35 @@ impl Store {
             self.note_given_up().await?;
         }
         for window in (run.windows.start.0..run.windows.end.0).rev().map(WindowId) {
-            let (name, plan) = (plan_name(window), run.stand_in(window));
-            if !plan.is_plausible() {
-                return Err(StoreError::damaged(&name, "lost, and nothing can stand in for it"));
-            }
-            let is_last = window.next() == run.windows.end;
-            let mut header = StandInHeader {
-                stands_in_for: 0,
-                is_copy: false,
-                traces_lost: if is_last { run.traces_lost } else { 0 },
-            };
-            for shard in plan.shards() {
-                if let Some((Some(part), _)) = self.part_header(window, shard).await? {
-                    header.stands_in_for = part.plan;
-                    break;
-                }
-            }
-            let content =
-                plan_content(&plan, if is_last { blocks } else { &[] }, Content::default());
-            self.replace(&name, &Envelope::new(&header, content)).await?;
-            self.make_durable(&name).await?;
+            let (plan, is_last) = (run.stand_in(window), window.next() == run.windows.end);
+            let (blocks, traces_lost) =
+                if is_last { (blocks, run.traces_lost) } else { (&[][..], 0) };
+            self.write_stand_in(&plan, blocks, traces_lost).await?;
         }
         Ok(())
     }
 
-    /// Whether retention has kept a window before `first`, if there was one.
-    pub async fn can_rewind(&self, first: WindowId) -> Result<bool, StoreError> {
-        let kept_from = self.low_watermark().await?.window;
-        Ok(kept_from == WindowId(0) || kept_from < first)
-    }
-
-    /// Moves the window `first` and all later ones into a folder that nothing reads, and returns its name. No
-    /// assembler may be running.
-    ///
-    /// The oldest go last, so what an interruption leaves is again a [tail](LostPlans::tail).
-    pub async fn rewind(&self, first: WindowId) -> Result<Path, StoreError> {
-        if !self.can_rewind(first).await? {
-            return Err(StoreError::Unsuitable(
-                "retention has kept no earlier window to go on from; start a new store",
-            ));
+    /// Makes `plan` stand in for the lost one from which the parts of its window were made.
+    pub(crate) async fn write_stand_in(
+        &self,
+        plan: &Plan,
+        blocks: &[BlockEntry],
+        traces_lost: u64,
+    ) -> Result<(), StoreError> {
+        let name = plan_name(plan.window);
+        if !plan.is_plausible() {
+            return Err(StoreError::damaged(&name, "lost, and nothing can stand in for it"));
         }
-        let earlier =
-            self.objects.list_with_delimiter(Some(&REWOUND.into())).await?.common_prefixes;
-        let numbers = earlier.iter().filter_map(|it| it.filename()?.parse::<u64>().ok());
-        let aside = Path::from(format!("{REWOUND}/{}", numbers.max().unwrap_or(0) + 1));
-        self.delete_tables_beyond(first).await?;
-        self.delete(&END.into()).await?;
-        let mut names = self.names_of(&(first..WindowId(u64::MAX))).await?;
-        names.sort();
-        for (_, name) in names.iter().rev() {
-            let kept = Path::from(format!("{aside}/{}", name.filename().unwrap_or_default()));
-            self.objects.rename(name, &kept).await?;
-            self.make_durable(&kept).await?;
-            self.make_durable(name).await?;
+        let mut header = StandInHeader { stands_in_for: 0, is_copy: false, traces_lost };
+        for shard in plan.shards() {
+            if let Some((Some(part), _)) = self.part_header(plan.window, shard).await? {
+                header.stands_in_for = part.plan;
+                break;
+            }
         }
-        self.forget_plans();
-        Ok(aside)
+        let content = plan_content(plan, blocks, Content::default());
+        self.replace(&name, &Envelope::new(&header, content)).await?;
+        self.make_durable(&name).await
     }
 }
 
@@ -391,7 +365,7 @@ fn stretches(
 }
 
 /// The shard that a part or a page belongs to.
-fn shard_of(name: &Path) -> Option<Shard> {
+pub(crate) fn shard_of(name: &Path) -> Option<Shard> {
     let index = name.filename()?.split_once('-')?.1.split('.').next()?.parse().ok()?;
     Shard::new(index, u32::MAX)
 }

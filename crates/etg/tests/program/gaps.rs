@@ -474,7 +474,8 @@ fn the_last_window_of_files_is_not_rewound_while_they_are_away_and_is_never_dele
 
     fs::rename(world.path("archived"), world.stream(0)).unwrap();
     assert!(accept_gap(&world, "--streams streams").contains("is in rewound/1/"));
-    assert!(world.path("store/rewound/1/0000000000-0.part").exists());
+    let aside = world.etg("cat --format lines --store ./store/rewound/1").succeeds().stdout();
+    assert_eq!(aside, output);
     assert_eq!(world.run(flags), output);
 }
 
@@ -549,19 +550,23 @@ fn a_held_trace_is_not_lost_with_a_run_of_plans() {
 }
 
 #[test]
-fn traces_that_the_log_no_longer_has_are_set_aside_only_with_yes() {
-    let (world, sender) = (World::new(0), Sender::new());
-    let mut up = world.up_receiving(&sender, SHORT);
-    (1..=3).for_each(|trace| _ = send_and_await(&world, &mut up, &sender, trace));
-    up.runs_until("the log to be trimmed", || !segment(&world, 1).exists());
-    stop(&world, up);
-    let parts = world.stored("part");
-    world.stored("plan").iter().for_each(|plan| flip_a_bit(plan, |bytes| bytes / 2));
-    assert!(world.etg("accept-gap --store store").fails().contains("add --yes"));
-    assert_eq!(world.stored("part"), parts);
-    accept_gap(&world, "--yes");
-    let mut up = world.up_receiving(&sender, SHORT);
-    send_and_await(&world, &mut up, &sender, 4);
+fn traces_that_the_log_no_longer_has_are_set_aside_only_with_yes_and_stay_readable() {
+    for kept in [0, 1] {
+        let (world, sender) = (World::new(0), Sender::new());
+        let mut up = world.up_receiving(&sender, SHORT);
+        (1..=3).for_each(|trace| _ = send_and_await(&world, &mut up, &sender, trace));
+        up.runs_until("the log to be trimmed", || !segment(&world, 1).exists());
+        stop(&world, up);
+        let (parts, output) = (world.stored("part"), world.cat());
+        world.stored("plan")[kept..].iter().for_each(|plan| flip_a_bit(plan, |bytes| bytes / 2));
+        assert!(world.etg("accept-gap --store store").fails().contains("add --yes"));
+        assert_eq!(world.stored("part"), parts);
+        accept_gap(&world, "--yes");
+        let aside = world.etg("cat --format lines --store ./store/rewound/1").succeeds().stdout();
+        assert_eq!([world.cat(), aside].concat(), output);
+        let mut up = world.up_receiving(&sender, SHORT);
+        send_and_await(&world, &mut up, &sender, 4);
+    }
 }
 
 #[test]
@@ -620,4 +625,52 @@ fn windows_are_not_planned_anew_beside_an_assembler_that_uses_tls() {
     flip_a_bit(&world.stored("plan").pop().unwrap(), |bytes| bytes / 2);
     assert!(world.etg("accept-gap --store store").fails().contains("stop the assemblers"));
     assert_eq!(world.stored("part"), parts);
+}
+
+#[test]
+fn a_lost_low_watermark_is_written_again() {
+    let (world, sender) = (World::new(0), Sender::new());
+    let mut up = world.up_receiving(&sender, &format!("{SHORT} --retain 3s"));
+    let low_watermarks = || {
+        let entries = fs::read_dir(world.path("store/low-watermarks")).into_iter().flatten();
+        let mut paths = Vec::from_iter(entries.map(|it| it.unwrap().path()));
+        paths.retain(|it| !it.to_string_lossy().contains('#'));
+        paths.sort();
+        paths
+    };
+    let mut traces = 0;
+    up.runs_until("retention to delete a plan", || {
+        traces += 1;
+        sender.send(&[exception(traces)]);
+        low_watermarks().len() > 1 && !world.path("store/windows/000000/0000000001.plan").exists()
+    });
+    stop(&world, up);
+    world.etg("repair --store store").succeeds();
+    let output = world.cat();
+    for lost in [0, 1] {
+        fs::remove_file(&low_watermarks()[lost]).unwrap();
+        assert!(world.etg("cat --store store").fails().contains("`etg accept-gap`"));
+        assert!(accept_gap(&world, "").ends_with("nothing had to be given up\n"));
+        assert_eq!(world.cat(), output);
+    }
+    let mut up = world.up_receiving(&sender, SHORT);
+    send_and_await(&world, &mut up, &sender, traces + 1);
+}
+
+#[test]
+fn a_store_goes_on_without_the_plans_of_all_windows_that_retention_has_kept() {
+    let (world, sender) = (World::new(0), Sender::new());
+    let mut up = world.up_receiving(&sender, &format!("{SHORT} --retain 1s"));
+    let mut traces = 0;
+    up.runs_until("retention", || {
+        traces += 1;
+        sender.send(&[exception(traces)]);
+        world.path("store/low-watermarks/0000000000").exists()
+    });
+    stop(&world, up);
+    world.stored("plan").iter().for_each(|plan| flip_a_bit(plan, |bytes| bytes / 2));
+    let mut command = world.etg("accept-gap --store store --yes");
+    assert!(command.exits().success(), "there is no way on: {}", command.stderr());
+    let mut up = world.up_receiving(&sender, SHORT);
+    send_and_await(&world, &mut up, &sender, traces + 1);
 }

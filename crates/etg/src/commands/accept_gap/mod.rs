@@ -79,6 +79,10 @@ async fn restore_from_spares(args: &Args) -> Result<bool> {
 }
 
 async fn search_all(search: &Search) -> Result<()> {
+    if search.store.mend_low_watermarks().await? {
+        say!("wrote the low watermark again");
+        search.has_mended.store(true, Relaxed);
+    }
     if let Some(window) = search.args.window {
         return search.give_up_window(WindowId(window)).await;
     }

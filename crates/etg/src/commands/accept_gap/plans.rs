@@ -99,7 +99,9 @@ impl Search {
         if traces > 0
             && let Err(error) = self.check_streams_reach(tail.start).await
         {
-            say!("the streams cannot be read from there, so those traces may be lost: {error:#}");
+            say!(
+                "the streams cannot be read from there, so those traces may not be output again: {error:#}"
+            );
             ensure!(
                 self.args.dry_run || self.args.yes,
                 "nothing was given up; if the streams are gone for good, add --yes"
@@ -111,9 +113,10 @@ impl Search {
             "nothing was given up; stop the assemblers first"
         );
         if self.is_confirmed()? {
-            let aside = self.store.rewind(tail.start).await?;
+            let aside = self.store.rewind(&self.manifest, tail.start).await?;
             say!(
-                "accepted: the cluster can go on from window {}; what was there is in {aside}/",
+                "accepted: the cluster can go on from window {}; what was there is in {aside}/, which \
+                 `etg cat` and `etg export` take as a --store",
                 tail.start
             );
         }

@@ -1,0 +1,124 @@
+//! Sets the newest windows aside, so that the cluster plans them anew. [`LostPlans`](crate::LostPlans) says when.
+//!
+//! The streams may no longer have all their spans. So they are moved into a folder that is a store itself, as far as a
+//! reader needs one: it has the manifest, a low watermark at the first window, and a stand-in for each lost plan.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use etg_core::table::{Sharding, TablePlan};
+use etg_core::{Plan, Settings, StreamPlan, WindowId};
+use object_store::ObjectStoreExt;
+use object_store::path::Path;
+use object_store::prefix::PrefixStore;
+
+use crate::envelope::Envelope;
+use crate::lost_plans::shard_of;
+use crate::names::{MANIFEST, low_watermark_name};
+use crate::store::END;
+use crate::{LowWatermark, Manifest, Store, StoreError};
+
+const REWOUND: &str = "rewound";
+
+impl Store {
+    /// Whether retention has kept a window before `first`, if there was one.
+    pub async fn can_rewind(&self, first: WindowId) -> Result<bool, StoreError> {
+        let kept_from = self.low_watermark().await?.window;
+        Ok(kept_from == WindowId(0) || kept_from < first)
+    }
+
+    /// Moves the window `first` and all later ones into a new folder, and returns its name. No assembler may be running.
+    ///
+    /// The oldest go last, so what an interruption leaves is again a [tail](crate::LostPlans::tail).
+    pub async fn rewind(&self, manifest: &Manifest, first: WindowId) -> Result<Path, StoreError> {
+        if !self.can_rewind(first).await? {
+            return Err(StoreError::Unsuitable(
+                "retention has kept no earlier window to go on from; start a new store",
+            ));
+        }
+        let earlier =
+            self.objects.list_with_delimiter(Some(&REWOUND.into())).await?.common_prefixes;
+        let numbers = earlier.iter().filter_map(|it| it.filename()?.parse::<u64>().ok());
+        let aside = Path::from(format!("{REWOUND}/{}", numbers.max().unwrap_or(0) + 1));
+        self.delete_tables_beyond(first).await?;
+        self.delete(&END.into()).await?;
+        let mut names = self.names_of(&(first..WindowId(u64::MAX))).await?;
+        names.sort();
+        for (_, name) in names.iter().rev() {
+            let kept = Path::from(format!("{aside}/{name}"));
+            self.objects.rename(name, &kept).await?;
+            self.make_durable(&kept).await?;
+            self.make_durable(name).await?;
+        }
+        self.forget_plans();
+        let settings = match first.0.checked_sub(1) {
+            Some(before) => self.intact_plan(WindowId(before)).await?,
+            None => None,
+        };
+        let settings = settings.as_ref().map_or(&manifest.settings, |it| &it.settings);
+        let store = Self::new(Arc::new(PrefixStore::new(self.objects.clone(), aside.clone())));
+        store.make_readable(manifest, settings, first, &names).await?;
+        Ok(aside)
+    }
+
+    /// Completes a store that has only the objects with these `names`, of the windows from `first` on.
+    async fn make_readable(
+        &self,
+        manifest: &Manifest,
+        settings: &Settings,
+        first: WindowId,
+        names: &[(WindowId, Path)],
+    ) -> Result<(), StoreError> {
+        self.create(&MANIFEST.into(), &Envelope::of_json(manifest)).await?;
+        if first > WindowId(0) {
+            let (window, plans_from, held_from) = (first, first, first);
+            let start = LowWatermark { window, plans_from, held_from, is_early: false };
+            self.create(&low_watermark_name(first), &Envelope::of_json(&start)).await?;
+            self.settle_low_watermark().await?;
+        }
+        let parts = names.iter().filter(|(_, name)| name.extension() == Some("part"));
+        let mut shards = BTreeMap::<_, u32>::new();
+        for (window, shard) in parts.filter_map(|(window, name)| Some((*window, shard_of(name)?))) {
+            let count = shards.entry(window).or_default();
+            *count = shard.index().saturating_add(1).max(*count);
+        }
+        let last = names.last().map_or(first, |it| it.0);
+        for window in (first.0..=last.0).map(WindowId) {
+            if self.intact_plan(window).await?.is_none() {
+                let shards = shards.get(&window).copied().unwrap_or(0);
+                let plan = bare_plan(manifest, settings, window, shards);
+                self.write_stand_in(&plan, &[], 0).await?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// A plan that says only how many parts its window has, and under which settings.
+fn bare_plan(manifest: &Manifest, settings: &Settings, window: WindowId, shards: u32) -> Plan {
+    let sharding = Sharding { since: window, count: shards.max(1) };
+    Plan {
+        window,
+        settings: settings.clone(),
+        revision: Default::default(),
+        streams: vec![StreamPlan::default(); manifest.streams.len()],
+        early: Default::default(),
+        early_read_end: Default::default(),
+        first_plan_needed: Default::default(),
+        shards,
+        shard_key: 0,
+        errors_max: shards.into(),
+        table: settings.bounds.reach.millis.map(|_| TablePlan { sharding, ..TablePlan::default() }),
+        time: Default::default(),
+        indexed_until: Default::default(),
+        reads_from: Default::default(),
+        outages: Default::default(),
+        receivers: Default::default(),
+        pending_cuts: Vec::new(),
+        finished_below: Default::default(),
+        part_summaries: Vec::new(),
+        quiet_windows: 0,
+        stored_bytes: 0,
+        output: Default::default(),
+    }
+}
