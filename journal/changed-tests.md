@@ -324,7 +324,10 @@ runtime and the guarantees, every removed line of a test, and the successors of 
 
 - **`whole_despite_an_outage` was wrong about spans from before the lookback** (seed 88000009035, frozen as `old_parent_closes_a_trace_after_an_outage`). It took a trace's
   parent for missing, and so demanded a span that came 16 s later. But the outage had let the lookback reach that parent, so the trace had no open end, and nothing announced that span.
-  The checker now counts the older spans that a trace has. They can also announce a span, which it then demands.
+  The checker now counts the older spans that a trace has. They can also announce a span, which it then demands. The checkers of runs with receivers had the same flaw (seed 49041000041).
+- **The simulator did not record a segment that took the number of a lost one** (seeds 226041000023 and 229041000062), and so called its spans lost or never sent. That happens if the newest
+  segment is deleted before any plan has it, and its receiver restarts. The new segment is now recorded, and its spans are demanded. The lost one counts as a gap, as no node can know of it.
+  Using a number again that a plan has read still fails.
 - **After a stall of under 2 s, producers of the twist with short outages rest for no longer than it has lasted** (seed 95000003211). A request that only hangs is answered when
   replication goes on, so a producer that then rests for 4 s breaks its reach by itself. Where requests fail, they still rest for up to a reach.
 - **The two tests on a capture of real services always run.** They needed a file of another project, and were skipped without it. They now use a capture of our own, with 61,597

@@ -32,6 +32,7 @@ pub async fn lose_segments(sim: &Sim, seed: u64) {
     };
     let is_deleted = rng.bool();
     info!("{victims:?} are {}", if is_deleted { "deleted" } else { "damaged" });
+    sim.state().lost_segments.extend(victims.iter().filter(|_| is_deleted).filter_map(segment_of));
     for name in victims {
         match is_deleted {
             true => sim.log_objects.delete(name).await.expect("memory does not fail"),
@@ -57,6 +58,10 @@ pub async fn give_up_segments(sim: &Sim) -> Result<(), StoreError> {
         let now = sim.now();
         sim.state().record.gaps_accepted.push(now);
     }
+    let is_mended = |&(slot, number): &(u32, u64)| {
+        damage.get(slot as usize).is_some_and(|it| it.lost.iter().any(|it| it.contains(&number)))
+    };
+    sim.state().lost_segments.retain(|it| !is_mended(it));
     log.mend(1, &damage).await.map(drop)
 }
 
