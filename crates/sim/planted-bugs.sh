@@ -22,7 +22,7 @@ plant look-back-from-latest-entry time::spans_that_are \
 file=core/src/planner/cuts.rs
 plant no-outages 'a_leader_that_starts_during seen_while_the_store_is_away' \
     'self.outages.open_since.take().or(has_stalled.then_some(self.covered_until))' 'None'
-plant any-hiccup-is-an-outage a_change_of_a_partitions_leader \
+plant any-hiccup-is-an-outage 'a_change_of_a_partitions_leader neither_an_election' \
     'slow_for >= OUTAGE_MIN || query.has_failed || query.is_outage_inherited' 'true'
 plant failed-requests-are-a-stall 'rests_after_a_short_outage rests_for_longer_than_a_short' \
     'query.has_failed = true' 'query.has_failed = false'
@@ -75,7 +75,7 @@ plant backlog-skips-its-cuts a_backlog_of_many_cuts \
 plant dense-block-is-never-asked-for more_error_spans_than \
     '!is_idle' 'true'
 plant transaction-is-an-outage commits_every_two_seconds \
-    'Some(Failure { cause: Cause::OpenTransaction, reason })' '{ let at = self.cuts.time_at(now); self.cuts.outages.record(at..at); None }'
+    'Some(Failure { cause: Cause::OpenTransaction, reason })' '{ let at = self.cuts.time_at(now); self.cuts.outages.record(crate::time::OutageKind::Total, at..at); None }'
 
 file=core/src/planner/state.rs
 plant unfinished-windows-are-released records_are_released_only \
@@ -111,7 +111,7 @@ plant standby-follows-a-stuck-leader 'has_lost_the_store cut_off_from_most_colle
 plant stuck-standby-is-waited-for the_last_healthy_assembler \
     'Some((other, self.assemblers.probe(other).await?))' 'Some((other, Health { stuck_for: None, ..self.assemblers.probe(other).await? }))'
 plant all-standbys-take-over the_first_standby_alone \
-    'other < self.id' 'false'
+    'it.0 < self.id' 'false'
 plant first-assembler-takes-leadership-back not_handed_back \
     'health.planning.is_some()' 'self.id > 0 && health.planning.is_some()'
 plant no-grace-at-start starts_a_little_later \
@@ -122,8 +122,6 @@ plant standby-rushes-in-after-the-store the_leader_goes_on \
     'asked.elapsed() > YIELD_INTERVAL' 'false'
 plant standby-ignores-new-plans yields_to_its_plans \
     'latest > seen' 'false'
-plant lagging-leader-halts 'has_fallen_behind wakes_up_alone' \
-    'self.latest_window().await? > known' 'false'
 plant newer-plan-goes-unnoticed with_nothing_to_plan \
     'latest >= planner.next_window()' 'false'
 plant silent-leader-is-probed-again waited_for_only_once \
@@ -138,7 +136,7 @@ plant never-hedge 'a_call_to_a_silent_collector a_collector_is_cut_from an_assem
     'self.should_hedge(&attempts, call, patience)' 'false'
 plant silent-node-is-no-suspect a_call_to_a_silent_collector \
     'self.suspect(silent.node, "it is silent or stuck")' '()'
-plant working-node-is-silent losing_one_broker \
+plant working-node-is-silent 'losing_one_broker not_made_twice' \
     'health.is_some_and(|health| health.stuck_for.is_none())' 'false'
 plant unreachable-node-is-no-suspect refuses_connections \
     'self.suspect(node, reason)' '()'
@@ -162,8 +160,6 @@ plant lost-source-is-not-hedged as_fast_as_dead_ones \
     '!self.has_lost_source(it.node)' 'true'
 plant lost-source-is-soon-forgotten as_fast_as_dead_ones \
     '!it.has_lost_source' 'true'
-plant parts-are-hedged not_made_twice \
-    'matches!(call, Call::Assemble { .. })' 'false'
 plant cut-off-caller-never-backs-off does_not_call_every_collector \
     'newest.started.elapsed() >= backoff' 'true'
 plant hedge-is-not-probed-at-once several_silent_collectors \
@@ -228,9 +224,9 @@ plant resume-skips-a-line 'collector_dies collector_vanishes' \
     'targets[0].slice.lines.start = place.line' 'targets[0].slice.lines.start = place.line + 1'
 
 file=store/src/store.rs
-plant overwrite 'wakes_long_after one_chain_of_checkpoints' \
+plant overwrite 'wakes_long_after one_chain_of_checkpoints a_part_that_retention_has_deleted has_fallen_behind' \
     'PutMode::Create' 'PutMode::Overwrite'
-plant loser-keeps-its-plan a_part_that_retention_has_deleted \
+plant loser-keeps-its-plan writes_whose_outcome_is_unknown \
     'self.get_as(&name, is_same).await? == Some(true)' 'true'
 plant plan-below-low-watermark-counts created_again_after_retention \
     'self.low_watermark().await?.window <= plan.window' 'true'
@@ -272,17 +268,11 @@ file=core/src/planner/planning.rs
 plant time-of-a-hold-is-not-saved does_not_start_a_hold_again \
     'self.table.needs.is_some()' 'false'
 
-file=core/src/plan.rs
-plant old-lookback-is-forgotten a_longer_lookback_marks_no_trace \
-    'self.revision.kept_millis.unwrap_or(0)' '0'
-
 file=core/src/planner/planning.rs
 plant link-waits-for-the-next-plan a_consumer_in_another_trace \
     'self.unplanned.has_moved && self.table.held != 0' 'false'
 
 file=cluster/src/assembler/node.rs
-plant leaving-assembler-seems-stuck an_assembler_that_shuts_down \
-    'self.watchdog.stalled()' 'if self.is_leaving.load(Relaxed) { std::time::Duration::from_secs(3600) } else { self.watchdog.stalled() }'
 plant part-is-made-for-each-call asked_for_again \
     'self.parts.available_permits() == 0' 'false'
 plant cut-off-assembler-seems-healthy gets_no_more_parts \
@@ -293,20 +283,18 @@ plant cuts-ignore-holds just_when_a_hold_expires \
     'self.table.next_due' 'None'
 
 file=log/src/writer.rs
-plant lost-race-counts-as-written begin_on_one_slot \
+plant lost-race-counts-as-written 'begin_on_one_slot below_the_floor' \
     'winner != self.id' 'false'
 plant failed-write-counts-as-written an_unknown_outcome \
     'objects.create(&name, content.clone()).await' \
     'objects.create(&name, content.clone()).await.or(Ok::<_, StoreError>(true))'
-plant floor-is-not-read-after-a-write below_the_floor \
-    'at.segment >= self.floors.of(self.slot).segment' 'true'
 
 file=log/src/log.rs
 plant newest-segment-is-deleted on_a_drained_log \
     'floors.of(slot).segment.saturating_sub(1)' 'floors.of(slot).segment'
 
 file=log/src/trimming.rs
-plant log-is-never-trimmed 'goes_on_trimming a_full_log_is_trimmed' \
+plant log-is-never-trimmed 'goes_on_trimming a_full_log_is_trimmed needs_no_help_if' \
     'needed == trimmed' 'true'
 
 file=core/src/planner/progress.rs
@@ -340,7 +328,7 @@ plant probe-writes-no-segment no_segment_can_be_written \
     'self.write(&[Request::padding(bytes.min(PROBE_BYTES_MAX))]).await' 'Ok(())'
 
 file=core/src/planner/receivers/mod.rs
-plant receivers-are-not-awaited the_last_moment_of_a_reach \
+plant receivers-are-not-awaited 'the_last_moment_of_a_reach one_receiver_is_paused_for_about' \
     'self.accepting().map(|it| it.confirmed).fold(times.requested, Ord::min)' 'times.requested'
 plant time-without-receivers-counts 'all_receivers_are_paused the_only_receiver_drains the_disk_is_full_for_a_minute' \
     'self.judge_interruption(&departures, is_log_full, times, outages)' '()'
@@ -366,19 +354,18 @@ plant stall-is-ignored as_long_after_a_short_pause \
     'report.last_stall.until_millis > last.uptime_millis' 'false'
 plant silent-receiver-is-awaited-for-ever 'a_receiver_is_cut_from a_receiver_is_killed a_receiver_is_paused_for_longer
     a_receiver_loses_power machine_is_destroyed was_replaced_returns just_after_a_receiver
-    all_receivers_lose_power all_nodes_lose_power a_folder_loses_power' \
+    all_nodes_lose_power' \
     'now.since(self.heard_at) >= ReceiverReport::SILENCE_MILLIS_MAX' 'false'
-plant reported-fault-is-ignored reports_refusals \
+plant reported-fault-is-ignored a_receivers_replies_are_lost \
     'new_fault_millis > 0 || is_refusing' 'false'
-plant later-refusals-mark-nothing reports_refusals \
-    'last_report.is_none_or(|it| it.refused_requests < report.refused_requests)' 'false'
 plant drain-is-a-fault drain_one_by_one \
     'self.saved.health = ReceiverHealth::Stopped' 'self.fail(false, outages)'
 
 file=core/src/time.rs
-plant no-fault-extends-a-wait less_than_a_senders_timeout \
+plant no-fault-extends-a-wait 'less_than_a_senders_timeout everything_is_paused all_nodes_are_paused_for_longer
+    all_receivers_lose_power a_folder_loses_power' \
     'self.during.end.plus(queue_millis).min(due.plus(self.delay_millis_max()))' 'due'
-plant failover-is-a-full-outage five_seconds_to_spare \
+plant failover-is-a-full-outage 'five_seconds_to_spare a_receiver_that_flaps' \
     'self.delay_millis_max()' 'u64::MAX'
 plant total-outage-is-not-dated-back 'in_a_crash_loop is_restarted_again_and_again' \
     'self.retries_at(since, &[], reach_millis).due_since' 'since'
@@ -405,7 +392,7 @@ plant chatter-outlasts-the-hold each_further_span_restarts \
     'window.has_come(limit)' 'window.has_come(limit) && last_arrival.is_none()'
 plant cut-off-chatter-is-not-marked each_further_span_restarts \
     'last_arrival.is_some() && was_held' 'false'
-plant open-ends-are-ignored keeps_its_first_spans \
+plant open-ends-are-ignored 'keeps_its_first_spans reports_refusals a_longer_lookback_marks_no_trace' \
     'findings.has_open_ends && window.plan.settings.hold.is_some()' 'false'
 plant snapshots-are-not-written keeps_its_first_spans \
     'is_awaited && has_more && !findings.is_large' 'false'
@@ -429,7 +416,7 @@ plant links-are-ignored a_consumer_in_another_trace \
     'self.pulled.may_have(link) || self.ahead.iter().any(|it| it.1 == link)' 'false'
 plant every-trace-lacks-a-span 'although_its_time_is_vague would_have_joined_it' \
     'self.ahead.iter().any(|it| it.1.kind() == EntryKind::Undecodable)' 'true'
-plant dropped-spans-mark-nothing 'have_dropped_their_spans longer_than_senders_retry no_unmarked_fragment' \
+plant dropped-spans-mark-nothing 'have_dropped_their_spans longer_than_senders_retry no_unmarked_fragment a_request_hangs_in_a_receiver' \
     'plan.outages.may_have_lost(&window.under_way(first_error_after, findings))' 'false'
 plant released-blocks-are-wanted-again a_further_error_in_lines \
     'block.window() >= self.wants_from()' 'true'
@@ -447,7 +434,7 @@ plant late-error-is-not-marked marks::an_error_that_is_delivered \
     'findings.has_old_start && findings.has_old_error' 'false'
 
 file=core/src/table/records.rs
-plant copies-are-late 'copies_neither_prolong a_receivers_replies_are_lost a_copy_after_the_lookback' \
+plant copies-are-late 'copies_neither_prolong a_copy_after_the_lookback' \
     'hashes.iter().map(|hash| hash.0.to_le_bytes()).collect()' 'Vec::new()'
 plant released-trace-is-not-watched a_span_within_the_lookback \
     'self.active_in > self.released_in.filter(|_| plan.settings.bounds.lookback.is_none())' 'false'
@@ -460,7 +447,7 @@ plant new-excuse-releases-nothing as_soon_as_its_open_end \
 plant any-lack-excuses 'inside_and_outside' \
     'self.are_most(self.traces - self.answered, was_so)' 'was_so || self.traces - self.answered >= ENOUGH'
 plant timeouts-show-silence only_ever_timed_out \
-    '(Awaited::Callee, 0) if !self.has_reply' '(Awaited::Callee, 0) if false'
+    '!self.has_reply' 'false'
 plant sample-does-not-keep-a-parent that_most_healthy_traces_have \
     '!sampled.mostly_lack(was_excused)' 'false'
 plant new-leader-forgets-the-sample by_a_new_leader \
@@ -533,7 +520,7 @@ plant every-trace-has-lost-a-block 'a_shorter_lookback_marks a_short_log_marks' 
     'from < unknown_before' 'from < plan.reads_from'
 plant lost-postings-mark-nothing whose_saved_table_is_lost \
     'from < unknown_before' 'false'
-plant spans-from-before-the-lookback-are-pulled keeps_the_old_spans_that_its_snapshot \
+plant spans-from-before-the-lookback-are-pulled 'keeps_the_old_spans_that_its_snapshot pulled_by_chance' \
     'blocks.get(&block).is_none_or(|it| it.entered.end >= from)' 'blocks.get(&block).is_none_or(|it| it.entered.end >= from.min(plan.reads_from))'
 
 file=cluster/src/assembler/table/mod.rs
@@ -548,9 +535,9 @@ plant evicted-rows-are-overlooked a_table_without_memory \
 
 # Its takeovers and its checkpoints.
 file=cluster/src/assembler/table/recovery.rs
-plant takeover-forgets-held-traces 'a_takeover_finds_held retention_keeps_what_a_takeover no_implausible_plan' \
+plant takeover-forgets-held-traces 'a_takeover_finds_held retention_keeps_what_a_takeover no_implausible_plan while_assemblers_flap' \
     'batches(table.pending_from)' 'batches(table.unowned_from)'
-plant takeover-skips-unsaved-records 'a_takeover_finds_held each_step_of_saving just_before_the_hold_expires' \
+plant takeover-skips-unsaved-records 'a_takeover_finds_held each_step_of_saving just_before_the_hold_expires two_assemblers_that_cannot' \
     'from >= plan.window' 'true'
 plant takeover-skips-unsaved-postings 'a_takeover_finds_held does_not_depend_on_saved_postings' \
     'block.window() >= postings_from && !is_dropped(it)' 'false'
@@ -570,7 +557,7 @@ plant inherited-files-answer-for-nothing pass_to_more_and_to_fewer \
     'file.about.kind == kind' 'file.about.kind == kind && !matches!(file.place, Place::Inherited(..))'
 
 file=cluster/src/assembler/table/saving.rs
-plant checkpoints-are-never-made asks_only_for_the_entries \
+plant checkpoints-are-never-made 'asks_only_for_the_entries retention_does_not_wait_for_held' \
     'state.checkpoint.below <= self.plan.window' 'false'
 plant files-are-never-merged saved_files_are_merged \
     'groups.filter(is_short).map(<[_]>::to_vec).collect()' 'Vec::new()'
@@ -601,7 +588,7 @@ plant records-count-for-ever for_a_day_and_no_longer \
 
 # Its bounds in the plans.
 file=core/src/planner/table.rs
-plant no-lookback 'a_span_within_the_lookback all_nodes_are_paused' \
+plant no-lookback a_span_within_the_lookback \
     'self.setup.settings.bounds.behind().millis.unwrap_or(0)' 'self.setup.settings.bounds.reach.millis.unwrap_or(0)'
 plant unfinished-windows-need-nothing the_plans_are_ahead_of_the_parts \
     'unfinished.chain(self.table.needs).reduce(Needs::and)' 'self.table.needs'
@@ -641,21 +628,15 @@ plant backlog-is-owned-at-once only_a_little_too_large \
     'windows.piece(&ripe_end, self.next_window(), is_small)' 'ripe_end.clone()'
 
 file=core/src/table/row.rs
-plant late-span-has-its-trace-searched 'long_lived_traces a_leaked_trace_id' \
+plant late-span-has-its-trace-searched a_leaked_trace_id \
     'row.pulled.is_complete = true' '()'
-
-file=cluster/src/assembler/table/search.rs
-
-file=cluster/src/assembler/table/pulling.rs
-plant chance-spans-are-kept pulled_by_chance \
-    'keys.binary_search(&key).is_err()' 'false'
 
 file=cluster/src/assembler/table/worker.rs
 plant table-is-rebuilt-for-each-window 'takes_100_ms a_burst_on_a_slow_bucket later_errors' \
     'table.gaps != gaps' 'true'
 
 file=cluster/src/assembler/table/deciding.rs
-plant rows-are-pulled-for-each-decision 'a_burst_of_timeouts each_window_of_a_backlog' \
+plant rows-are-pulled-for-each-decision 'a_burst_of_timeouts each_window_of_a_backlog long_lived_traces' \
     '!kept.row.pulled.is_complete' '{ kept.row.pulled = Default::default(); true }'
 
 file=cluster/src/assembler/table/held.rs
@@ -701,7 +682,7 @@ plant backlog-is-charged-to-the-lookback 'overdraws_a_small_budget stops_a_log_o
     'windows.entered_before(calm_end)' 'windows.entered_before(LogicalTime(u64::MAX))'
 
 file=core/src/planner/receivers/full_log.rs
-plant full-log-is-not-pinned 'a_full_log_of_any_size stops_a_log_of_a_small_size' \
+plant full-log-is-not-pinned 'a_full_log_of_any_size stops_a_log_of_a_small_size a_full_log_loses_no' \
     'self.written_off_until.is_none()' 'false'
 plant gap-unpins-nothing once_a_gap_is_accepted \
     'self.is_log_pinned() && self.interruption.take_if(|it| it.start < time).is_some()' 'false'
@@ -713,3 +694,13 @@ plant port-closes-before-the-balancer-knows a_rolling_restart_behind \
 file=cluster/src/plan_log.rs
 plant new-process-reads-few-plans-at-once takes_its_shard_back \
     'self.cache.lock().unwrap().plans.is_empty()' 'false'
+
+# Records outlive their parts, which makes these three bugs harmless by themselves.
+file=cluster/src/assembler/table/recovery.rs
+for name in unsaved-records-go new-shard-inherits-nothing shards-change-before-they-are-saved; do
+    plant $name '' 'low_watermark.plans_from' 'low_watermark.window'
+done
+
+# A quiet row is not looked at again.
+file=cluster/src/assembler/table/waking.rs
+plant snapshots-are-written-again '' 'kept.row.is_due(window)' 'true'

@@ -3,6 +3,7 @@
 //! Whatever a script demands besides, no acknowledged span may be lost, and no trace may be partial and
 //! unmarked that would have been whole without the fault.
 
+use etg_core::Doubt;
 use etg_sim::Host::{Assembler, Collector, Receiver, Senders};
 use etg_sim::{Fault, Host, Record, Role, Script, SdkSpan, Wholeness};
 
@@ -36,6 +37,13 @@ fn one_is_lost(script: Script) -> Record {
 #[track_caller]
 fn another_node_is_lost(script: Script) {
     script.limits(|it| it.wholeness = Wholeness::WholeAndUnmarked).waits_at_most(10.0).check();
+}
+
+/// Most traces that lack a span are marked for its open end anyway, so this asks for the mark that names the cause.
+#[track_caller]
+fn assert_marks_what_was_dropped(record: &Record) {
+    assert!(!record.log.dropped.is_empty());
+    assert!(record.counts.by_doubt[Doubt::ReceiverOutage as usize] > 0, "no trace is marked");
 }
 
 fn of_all_nodes(script: Script, until: f64, fault: fn(Host) -> Fault) -> Script {
@@ -171,7 +179,7 @@ fn traces_are_marked_if_senders_have_dropped_their_spans() {
     let script = short(80.0).impatient_senders();
     let one = script.clone().fault(20.0..50.0, Fault::Pause(Receiver(0))).waits_at_most(35.0);
     for script in [one, script.fault_of_each(20.0..50.0, Fault::Crash, &RECEIVERS)] {
-        assert!(!script.check().log.dropped.is_empty());
+        assert_marks_what_was_dropped(&script.check());
     }
 }
 
@@ -276,7 +284,7 @@ fn the_disk_is_full_for_a_minute() {
 #[test]
 fn the_disk_is_full_for_longer_than_senders_retry() {
     let record = of_the_bucket(defaults(400.0).in_folder(), 380.0, Fault::StoreFull).check();
-    assert!(!record.log.dropped.is_empty());
+    assert_marks_what_was_dropped(&record);
 }
 
 #[test]

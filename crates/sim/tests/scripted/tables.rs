@@ -287,3 +287,21 @@ fn a_stand_in_holds_on_to_a_shard_that_was_dear_to_take() {
     let calls = record.calls_of(CallKind::Assemble, 13.0..19.0).filter(|it| it.to == Assembler(1));
     assert_eq!(calls.count(), 0);
 }
+
+/// New settings make a window look at a held trace, which adds no record. Its assembler dies before the next checkpoint.
+/// A log need not be able to make such a part again, so its damage must stop no takeover.
+#[test]
+fn a_takeover_needs_no_part_that_had_nothing_to_save() {
+    let fault_at = |moment: &Moment| {
+        let is_saving = matches!(moment.step, Step::Starts(Operation::Write, it) if it.ends_with(".checkpoint"));
+        is_saving.then_some(Crash(moment.host))
+    };
+    let callee = SdkSpan::new(Server).child_of(1).enters(1, 50.0);
+    let script = store(1).hold_seconds(60.0).sdk_trace(&[timeout(1.0), vec![callee]].concat());
+    let script = script.reconfigured_at(30.0, 2.0, 20.0, 60.0).fault(40.0..40.0, PartLost(0));
+    for skip in 0..4 {
+        let trap = Trap { fault_at, skip, lasts: Some(seconds(0.5)) };
+        let record = script.clone().trap(trap).fault(40.5..41.0, Crash(Assembler(0))).check();
+        assert_eq!((record.parts_given_up, record.counts.possibly_incomplete), (0, 0));
+    }
+}

@@ -487,6 +487,20 @@ fn a_quick_replacement_at_another_address_marks_the_traces_whose_requests_hang()
     assert!(rig.release(after(1_200, replace)).1);
 }
 
+/// A receiver stays failed beyond its failover. That costs spans only if some sender still goes to it.
+#[test]
+fn traces_are_marked_for_as_long_as_senders_are_refused() {
+    for is_in_use in [false, true] {
+        let mut rig = Rig::new(2);
+        rig.report(0).state = ReceiverState::LogUnavailable;
+        for _ in 0..100 {
+            rig.report(0).refused_requests += u64::from(is_in_use);
+            rig.run(1_200);
+        }
+        assert_eq!(rig.release(|_, _| ()).1, is_in_use);
+    }
+}
+
 #[test]
 fn refusals_that_are_seconds_apart_are_one_fault() {
     for (times, is_marked) in

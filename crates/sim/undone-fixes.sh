@@ -1,0 +1,219 @@
+# More bugs for `plant-bugs`, in the form of planted-bugs.sh. Each undoes a fix, and its name begins with that bug's number
+# in journal/bugs. The fixes whose undoing is in planted-bugs.sh are listed in journal/undoing-the-fixes.md.
+
+suite=scripted
+file=cluster/src/assembler/table/search.rs
+plant 14-giant-loses-its-past a_leaked_id_that_fails_late \
+    'needs.looks_back_from' \
+    'if found.of(key).map(|it| u64::from(it.entries)).sum::<u64>() >= 1 << 18 { needs.owed_from } else { needs.looks_back_from }'
+
+file=core/src/table/row.rs
+plant 31-large-trace-has-no-open-end a_large_trace_with_an_open_end \
+    'findings.has_open_ends' 'findings.has_open_ends && !findings.is_large'
+
+file=cluster/src/assembler/table/recovery.rs
+plant 33-expired-records-are-not-read the_saved_tables_are_lost_after \
+    'low_watermark.plans_from' 'low_watermark.window'
+plant 46-takeover-needs-every-part needs_no_part_that_had_nothing \
+    'listing.plan.finished_below > window && !has_unsaved' 'false'
+
+file=core/src/gap.rs
+plant 34-shifted-positions-mark-nothing a_gap_tears_apart \
+    'gap.position > Position(0)' 'plan.streams.iter().all(|it| it.read.start <= gap.position)'
+
+file=cluster/src/coordinator/leadership.rs
+plant 46-failing-leader-reads-no-gaps a_gap_is_accepted_while \
+    'gaps.0.len() > driver.gaps.lock().unwrap().0.len()' 'false'
+
+file=core/src/time.rs
+plant 13-lookback-follows-one-outage restarts_again_and_again_during \
+    'entered.since(during.start) <= RETRY_MILLIS_MAX' 'false'
+
+suite=frozen
+file=log/src/writer.rs
+plant 10-segment-number-is-used-again segment_number_is_used_again \
+    'self.log.read_until(self.slot)' '0'
+
+# Unit tests.
+suite=etg_core
+file=core/src/planner/receivers/full_log.rs
+plant 01-one-receivers-room-releases-all until_all_receivers_of_a_full_log \
+    'self.now.since(since) < RETRY_MILLIS_MAX' 'false'
+plant 01-gap-marks-no-later-trace after_a_gap_is_accepted_traces \
+    'Backoff::Sender.catch_up_millis(u64::MAX)' '0'
+plant 06-budget-follows-the-disk-at-once a_disk_that_has_less_room \
+    'within_limit.unwrap_or(u64::MAX)' 'LogRoom::budget_within(room.limit_bytes)'
+plant 07-least-limit-counts one_receivers_small_limit \
+    'self.rooms().map(|it| it.budget_bytes).max()' 'self.rooms().map(|it| it.budget_bytes).min()'
+
+file=core/src/planner/receivers/mod.rs
+plant 21-senders-can-go-to-a-draining-receiver a_receiver_that_drains_delays_nothing \
+    '!it.saved.is_draining' 'true'
+plant 30-any-replacement-ends-a-hang a_quick_replacement_at_another_address \
+    'successor.address != last.address' 'false'
+
+file=core/src/planner/receivers/process.rs
+plant 22-grpc-channels-never-back-off senders_on_a_grpc_library \
+    'report.has_grpc_senders' 'false'
+
+file=core/src/receiver.rs
+plant 30-refusals-are-not-joined refusals_that_are_seconds_apart \
+    'apart_millis <= next.millis + BACKOFF_MILLIS_FIRST' 'apart_millis <= next.millis'
+
+file=core/src/table/row.rs
+plant 31-reach-runs-from-the-change each_mark_needs_its_cause \
+    'grown_at.unwrap_or_default()' 'LogicalTime(0)'
+plant 31-hold-that-is-turned-off-marks-nothing because_the_hold_was_turned_off \
+    'self.began_by(window.plan.revision.hold_ended_at)' 'false'
+
+suite=etg_hold
+file=hold/src/conventions.rs
+plant 24-only-one-word-is-a-timeout awaited_only_if_it_says_that_it_timed_out \
+    'value.has_one_of(&["timeout", "deadline", "cancel"])' 'value.is_one_of(&["timeout"])'
+
+suite=etg_receive
+file=receive/src/lost_replies.rs
+plant 12-lost-replies-are-forgotten 'a_fault_that_outlasts_the_senders_timeout the_fault_ends_only_with' \
+    'now - at < RETRY_TIME_MAX' 'now - at < Duration::from_secs(10)'
+
+suite=low_watermark
+file=store/src/store.rs
+plant 08-leader-plans-beyond-a-hole a_planner_does_not_go_on_beyond \
+    'self.check_not_put_back(plan.window).await' 'Ok(())'
+
+# Real brokers.
+suite=brokers
+file=kafka/src/writable.rs
+plant 02-stalled-partition-has-an-end while_its_replication_stalls \
+    'high_watermark < log_end' 'false'
+plant 02-any-replicas-are-enough while_too_few_replicas \
+    'self.in_sync_count() >= needed.min(self.replica_count)' 'true'
+
+# Real processes.
+suite=program
+file=export/src/otlp/delivery.rs
+plant 03-refused-trace-is-given-up 'a_trace_that_alone_fails calls_everything_invalid fails_two_requests_in_three' \
+    'backlog.insert(stretch.postponed(failures))' '()'
+
+file=etg/src/commands/up/supervisor.rs
+plant 05-run-ends-before-its-exporter a_run_that_ends_succeeds_only_once \
+    'self.await_forwarding().await' 'Ok(())'
+
+file=log/src/log.rs
+plant 08-replaced-log-is-written nodes_neither_acknowledge \
+    'self.id().await?.is_some_and(|id| id != expected)' 'false'
+
+file=etg/src/node/identity.rs
+plant 08-nodes-outlive-their-store nodes_neither_acknowledge \
+    'it.id != manifest.id' 'false'
+
+file=store/src/history.rs
+plant 09-readers-take-any-store followers_stop_and_an_exporter \
+    'Err(StoreError::Diverged("was replaced by a new one"))' 'Ok(())'
+plant 09-readers-take-any-plans 'a_store_that_was_put_back' \
+    'plan.checksum() == checksum' 'true'
+
+file=etg/src/commands/receiver.rs
+plant 10-receiver-ignores-the-plans a_receiver_does_not_write \
+    'newest_plan(&store).await' 'None'
+plant 21-port-closes-at-once after_sigterm_a_receiver_is_not_ready \
+    'drain / 5 * 2' 'Duration::ZERO'
+
+file=core/src/index/record_index.rs
+plant 15-expanding-record-is-skipped a_record_that_expands_greatly \
+    'indexer.expansion.check_usual()' 'indexer.expansion.check_request()'
+
+file=log/src/writer.rs
+plant 16-sealed-log-takes-requests all_that_is_acknowledged_while \
+    'Err(StoreError::Unavailable("its store is being finished".into()))' 'Ok(())'
+
+file=etg/src/node/following.rs
+plant 16-store-ends-beside-a-receiver a_store_is_not_ended_beside \
+    'self.has_live_receiver().await?' 'false'
+
+file=export/src/otlp/mod.rs
+plant 17-any-exporter-takes-the-checkpoint an_export_with_another_token \
+    'saved.target != target' 'false'
+
+file=etg/src/commands/accept_gap.rs
+plant 18-any-folder-is-the-streams nothing_is_given_up_because_the_wrong_folder \
+    'search.check_files().await' 'anyhow::Ok(())'
+
+file=query/src/lib.rs
+plant 19-whole-index-folder-is-ours only_the_indexs_own_folder \
+    'Some(self.0.source()?.index.path().parent()?.into())' 'Some(self.0.source()?.index.path().parent()?.parent()?.into())'
+
+file=store/src/folder.rs
+plant 20-any-name-is-ours a_repair_deletes_no_file \
+    'own.contains(&name)' 'true'
+plant 20-any-suffix-is-ours a_repair_deletes_no_file \
+    'number.parse::<u64>().is_ok()' 'true'
+
+file=receive/src/receiver.rs
+plant 25-only-old-connections-count a_refusal_counts_also_on_a_connection \
+    'refusal == Refusal::Overloaded' 'refusal == Refusal::Overloaded && connection.is_proven()'
+
+file=receive/src/lost_replies.rs
+plant 27-silent-senders-are-idle 'cut_off_from_its_idle_senders cut_off_from_its_only_sender' \
+    'has_fallen_silent && fewest >= UNANSWERED_MIN' 'false'
+
+file=cluster/src/assembler/table/examining.rs
+plant 32-giant-is-not-remembered no_copy_of_a_giant_trace \
+    'remembers.then_some(key)' 'None'
+plant 32-giant-late-record-is-not-compared no_copy_of_a_giant_trace \
+    'found.contains(&span_key)' 'false'
+plant 32-copies-with-one-start-are-kept no_copy_of_a_giant_trace \
+    '!seen.insert(hash).map_err(SpillError::from)?' 'false'
+
+file=status/src/followers.rs
+plant 34-heartbeat-is-not-awaited a_run_without_follow_does_not_end_a_bucket \
+    'Self::await_heartbeat(store, info).await?' 'None'
+
+file=export/src/kafka/session.rs
+plant 34-late-commit-is-not-fenced a_commit_that_arrives_after_its_own_retry \
+    'connections()? == before' 'true'
+
+file=cluster/src/assembler/node.rs
+plant 50-shards-share-nothing stands_in_for_fifteen \
+    'self.tables.shared_plan(window)' 'Arc::default()'
+
+file=cluster/src/assembler/table/mod.rs
+plant 50-shards-share-nothing '' 'self.let_go()' '()'
+file=cluster/src/assembler/table/rows.rs
+plant 50-shards-share-nothing '' '(2 * filter_bytes / 1024).clamp(32, 1024)' '1024'
+plant 50-shards-share-nothing '' 'self.slots.shrink_to_fit()' '()'
+
+file=query/src/follow.rs
+plant 92-part-is-not-fetched-again before_it_has_read_a_part_that_was_put_back \
+    '!self.app.has_caught_up()' 'false'
+
+# Bugs that no scripted scenario reaches.
+suite=log
+file=log/src/writer.rs
+plant floor-is-not-read-after-a-write wakes_below_the_floor \
+    'at.segment >= self.floors.of(self.slot).segment' 'true'
+
+suite=etg_cluster
+file=cluster/src/dispatch/peers.rs
+plant parts-are-hedged a_long_part_is_not_made_twice \
+    'matches!(call, Call::Assemble { .. })' 'false'
+
+suite=etg_core
+file=core/src/planner/receivers/process.rs
+plant later-refusals-mark-nothing for_as_long_as_senders_are_refused \
+    'self.report.is_none_or(|it| it.refused_requests < report.refused_requests)' 'false'
+
+suite=frozen
+file=cluster/src/coordinator/leadership.rs
+plant lagging-leader-halts leader_wakes_up_alone \
+    'self.latest_window().await? > known' 'false'
+
+suite=frozen
+file=core/src/plan.rs
+plant old-lookback-is-forgotten lookback_grows_twice \
+    'self.revision.kept_millis.unwrap_or(0)' '0'
+
+suite=seeds
+file=cluster/src/assembler/table/pulling.rs
+plant chance-spans-are-kept promises_hold_for_held_traces \
+    'keys.binary_search(&key).is_err()' 'false'
