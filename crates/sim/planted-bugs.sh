@@ -169,7 +169,7 @@ plant hedges-have-no-budget many_slow_calls \
 plant answers-earn-no-hedges second_mass_failure \
     'self.hedges.credit(HEDGES_PER_ANSWER)' '()'
 plant one-copy-halts-all one_short_copy \
-    'changed <= silent' 'false'
+    'changed > unheard + errors.iter().filter(has_not_looked).count()' 'changed > 0'
 plant leaving-collector-is-no-witness other_collector_is_shutting_down \
     'matches!(error, CallError::Unreachable(_) | CallError::Declined(_) | CallError::TimedOut)' 'matches!(error, CallError::Unreachable(_))'
 plant restart-goes-unnoticed a_restarted_collector \
@@ -521,7 +521,7 @@ plant every-trace-has-lost-a-block 'a_shorter_lookback_marks a_short_log_marks' 
 plant lost-postings-mark-nothing whose_saved_table_is_lost \
     'from < unknown_before' 'false'
 plant spans-from-before-the-lookback-are-pulled 'keeps_the_old_spans_that_its_snapshot pulled_by_chance' \
-    'blocks.get(&block).is_none_or(|it| it.entered.end >= from)' 'blocks.get(&block).is_none_or(|it| it.entered.end >= from.min(plan.reads_from))'
+    'blocks.get(&block).is_some_and(|it| it.entered.end >= from)' 'blocks.get(&block).is_some_and(|it| it.entered.end >= from.min(plan.reads_from))'
 
 file=cluster/src/assembler/table/mod.rs
 plant nothing-is-marked look_back_on_deleted_records \

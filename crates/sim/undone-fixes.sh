@@ -29,7 +29,16 @@ file=core/src/time.rs
 plant 13-lookback-follows-one-outage restarts_again_and_again_during \
     'entered.since(during.start) <= RETRY_MILLIS_MAX' 'false'
 
+file=core/src/revision.rs
+plant 87-short-hold-is-no-hold although_the_hold_is_no_longer \
+    'hold.max(self.bounds.behind().millis)' 'hold'
+
 suite=frozen
+file=store/src/give_up.rs
+plant 106-placeholder-makes-records-up 'held_trace_is_lost_after span_is_doubled_after' \
+    'self.salvage_pages((window, shard), evidence, &mut header, &mut records).await?' 'false'
+plant 106-placeholder-makes-records-up '' 'self.salvage_saved(plan, shard, &mut records).await?' 'false'
+
 file=log/src/writer.rs
 plant 10-segment-number-is-used-again segment_number_is_used_again \
     'self.log.read_until(self.slot)' '0'
@@ -41,10 +50,13 @@ plant 01-one-receivers-room-releases-all until_all_receivers_of_a_full_log \
     'self.now.since(since) < RETRY_MILLIS_MAX' 'false'
 plant 01-gap-marks-no-later-trace after_a_gap_is_accepted_traces \
     'Backoff::Sender.catch_up_millis(u64::MAX)' '0'
+plant 01-small-disk-drains a_disk_of_under_a_minute \
+    'self.written_off_until.is_none()' \
+    'self.written_off_until.is_none() && !self.room_when_full().is_some_and(|it| it.is_limited_by_disk)'
 plant 06-budget-follows-the-disk-at-once a_disk_that_has_less_room \
-    'within_limit.unwrap_or(u64::MAX)' 'LogRoom::budget_within(room.limit_bytes)'
+    'self.budgets.iter().map(|it| it.1).max()' 'Some(room.budget_bytes.min(LogRoom::budget_within(room.limit_bytes)))'
 plant 07-least-limit-counts one_receivers_small_limit \
-    'self.rooms().map(|it| it.budget_bytes).max()' 'self.rooms().map(|it| it.budget_bytes).min()'
+    'self.rooms().map(fitting).max()' 'self.rooms().map(fitting).min()'
 
 file=core/src/planner/receivers/mod.rs
 plant 21-senders-can-go-to-a-draining-receiver a_receiver_that_drains_delays_nothing \
@@ -79,7 +91,9 @@ plant 12-lost-replies-are-forgotten 'a_fault_that_outlasts_the_senders_timeout t
 suite=low_watermark
 file=store/src/store.rs
 plant 08-leader-plans-beyond-a-hole a_planner_does_not_go_on_beyond \
-    'self.check_not_put_back(plan.window).await' 'Ok(())'
+    'self.has_lost_plan(before).await?' 'false'
+plant 08-search-stops-at-a-hole a_plan_far_beyond \
+    'self.plan_after_a_lost_one(latest).await?' 'None'
 
 # Real brokers.
 suite=brokers
@@ -89,8 +103,24 @@ plant 02-stalled-partition-has-an-end while_its_replication_stalls \
 plant 02-any-replicas-are-enough while_too_few_replicas \
     'self.in_sync_count() >= needed.min(self.replica_count)' 'true'
 
+file=kafka/src/client.rs
+plant 34-cut-off-brokers-are-believed replicas_are_cut_off_together \
+    'ids_in_touch.contains(&agreed.topic_id)' 'true'
+
 # Real processes.
 suite=program
+file=store/src/give_up.rs
+plant 106-saved-records-are-not-salvaged a_held_trace_outlives \
+    '!(checkpoint.records_from..checkpoint.below).contains(&window)' 'true'
+
+file=store/src/lost_plans.rs
+plant 44-copy-of-a-plan-is-not-used single_plans_are_restored \
+    'next.copy_of_previous().is_some()' 'false'
+
+file=log/src/objects.rs
+plant 45-bad-sector-passes a_segment_that_cannot_be_read \
+    'error.raw_os_error() == Some(EIO)' 'false'
+
 file=export/src/otlp/delivery.rs
 plant 03-refused-trace-is-given-up 'a_trace_that_alone_fails calls_everything_invalid fails_two_requests_in_three' \
     'backlog.insert(stretch.postponed(failures))' '()'
@@ -105,7 +135,13 @@ plant 08-replaced-log-is-written nodes_neither_acknowledge \
 
 file=etg/src/node/identity.rs
 plant 08-nodes-outlive-their-store nodes_neither_acknowledge \
-    'it.id != manifest.id' 'false'
+    'found.id != manifest.id' 'false'
+plant 08-nodes-outlive-a-restore 'put_back_object_by_object has_lost_its_newest_windows' \
+    'matches!(witness.is_put_back().await, Ok(true))' 'false'
+
+file=cluster/src/assembler/table/recovery.rs
+plant 08-newer-table-is-believed newer_than_the_windows_of_a_copy \
+    'watchdog.during(is_of_lost_windows(store, &checkpoint, shard)).await?' 'false'
 
 file=store/src/history.rs
 plant 09-readers-take-any-store followers_stop_and_an_exporter \
@@ -135,7 +171,7 @@ file=export/src/otlp/mod.rs
 plant 17-any-exporter-takes-the-checkpoint an_export_with_another_token \
     'saved.target != target' 'false'
 
-file=etg/src/commands/accept_gap.rs
+file=etg/src/commands/accept_gap/mod.rs
 plant 18-any-folder-is-the-streams nothing_is_given_up_because_the_wrong_folder \
     'search.check_files().await' 'anyhow::Ok(())'
 
@@ -201,7 +237,7 @@ plant parts-are-hedged a_long_part_is_not_made_twice \
 suite=etg_core
 file=core/src/planner/receivers/process.rs
 plant later-refusals-mark-nothing for_as_long_as_senders_are_refused \
-    'self.report.is_none_or(|it| it.refused_requests < report.refused_requests)' 'false'
+    'last_report.is_none_or(|it| it.refused_requests < report.refused_requests)' 'false'
 
 suite=frozen
 file=cluster/src/coordinator/leadership.rs
