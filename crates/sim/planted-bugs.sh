@@ -168,6 +168,8 @@ plant hedges-have-no-budget many_slow_calls \
     'Throttle::new(8 + nodes.len() / 2, HEDGE_INTERVAL)' 'Throttle::new(1 << 30, HEDGE_INTERVAL)'
 plant answers-earn-no-hedges second_mass_failure \
     'self.hedges.credit(HEDGES_PER_ANSWER)' '()'
+plant silent-copy-is-outvoted two_short_copies \
+    'self.share_their_streams' 'true'
 plant one-copy-halts-all one_short_copy \
     'changed > unheard + errors.iter().filter(has_not_looked).count()' 'changed > 0'
 plant leaving-collector-is-no-witness other_collector_is_shutting_down \

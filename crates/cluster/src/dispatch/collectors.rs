@@ -55,7 +55,9 @@ impl Collectors {
     pub fn new(collectors: Vec<(Arc<dyn Node>, Readable)>, manifest: Arc<Manifest>) -> Self {
         let (nodes, readable): (_, Vec<_>) = collectors.into_iter().unzip();
         let placement = Placement::new(manifest.streams.len(), &readable);
-        Self { peers: Peers::new("collector", nodes, SILENCE_MIN), placement, manifest }
+        let mut peers = Peers::new("collector", nodes, SILENCE_MIN);
+        peers.share_their_streams = manifest.topic.is_some() || manifest.log.is_some();
+        Self { peers, placement, manifest }
     }
 
     /// Looks for collectors that have lost their source, and gives suspects their work back.

@@ -208,6 +208,14 @@ fn nor_does_it_halt_anything_while_the_other_collector_is_shutting_down() {
     script.fault(4.0..6.0, Shutdown(Collector(1))).check();
 }
 
+#[test]
+fn two_short_copies_halt_nothing_while_the_third_collector_is_paused() {
+    let script = Script::files(2).reach_seconds(2.0).traffic(0.0..20.0);
+    let script = script.fault(4.0..12.0, CopyLags(Collector(1), 0));
+    let script = script.fault(4.0..12.0, CopyLags(Collector(2), 0));
+    script.fault(8.0..9.0, Pause(Collector(0))).check();
+}
+
 /// Such a collector goes on answering that there is nothing new.
 #[test]
 fn a_copy_that_stops_growing_holds_up_no_trace() {
