@@ -34,6 +34,7 @@ type verdict struct {
 	refusals []Fault
 	standing []Fault // the times in which no work could be done
 	backoffs []backoff
+	retries  []Fault  // the times in which senders may be retrying through several faults
 	gaps     []string // why the record cannot show that the promises held
 }
 
@@ -49,6 +50,7 @@ func judge(r *Record) *verdict {
 	v.judgeRequests()
 	v.findStandstills()
 	v.findBackoffs()
+	v.findRetries()
 	v.judgeReads()
 	for _, t := range r.Traces {
 		v.judgeTrace(t)
@@ -204,6 +206,42 @@ func (v *verdict) findBackoffs() {
 			}
 		}
 		v.backoffs = append(v.backoffs, backoff{f, min(caughtUp, 7.5+1.5*(f.To-from+5))})
+	}
+}
+
+// findRetries notes when a further receiver fails, or all do, or all collectors or assemblers, while senders may still be backing off.
+// The documents let traces wait until 45 s after the last such fault. That excuses nothing, and only tells those waits from others.
+func (v *verdict) findRetries() {
+	left, open, failed := 0.0, -1, map[string]bool{}
+	for at := 0.0; at < v.End; at += 0.1 {
+		isOut, isBlind, isFurther, isFailing := false, false, false, false
+		for _, f := range v.standing {
+			if f.From <= at && at <= f.To {
+				isOut, isBlind, isFurther = isOut || v.shutOut(f), true, isFurther || left > 0 && at < f.From+0.2
+			}
+		}
+		for _, f := range v.faults(at, at, OneReceiver) {
+			for _, node := range f.Nodes {
+				if strings.HasPrefix(node, "receiver") {
+					failed[node], isFailing, isOut = true, true, isOut || at < f.From+retried
+					isFurther = isFurther || len(failed) > 1 && at < f.From+0.2
+				}
+			}
+		}
+		if isOut {
+			left = caughtUp
+		} else if !isBlind {
+			left -= 0.1
+		}
+		if left <= 0 {
+			if open = -1; !isFailing {
+				clear(failed)
+			}
+		} else if open >= 0 {
+			v.retries[open].To = at
+		} else if isFurther {
+			open, v.retries = len(v.retries), append(v.retries, Fault{From: at, To: at, How: catchingUp, Effect: Stop})
+		}
 	}
 }
 
@@ -668,7 +706,11 @@ func (v *verdict) judgeTrace(t *Trace) {
 	}
 	limit := v.deadline(from, allowed, hold)
 	if v.waits[limit.promise] = max(v.waits[limit.promise], l.out-from); l.out > limit.at+v.stalled(from, l.out) {
-		v.broken(limit.promise, "a trace waited too long", "%.1f s, where %.1f are allowed: %s", l.out-from, limit.at-from, v.story(l))
+		kind := "a trace waited too long"
+		if l.out < v.deadline(from, allowed, hold, v.retries...).at+v.stalled(from, l.out) {
+			kind += ", for retries that may have met a further fault (the cost of bug 103)"
+		}
+		v.broken(limit.promise, kind, "%.1f s, where %.1f are allowed: %s", l.out-from, limit.at-from, v.story(l))
 	}
 }
 
@@ -805,12 +847,12 @@ type deadline struct {
 }
 
 // deadline says when a trace must be out that could be known whole `allowed` after `from`. An outage uses up no hold.
-func (v *verdict) deadline(from, allowed, hold float64) deadline {
+func (v *verdict) deadline(from, allowed, hold float64, more ...Fault) deadline {
 	d := deadline{from + allowed, "R10"}
 	if hold > 0 {
 		d.promise = "R21"
 	}
-	faults := slices.Concat(slices.DeleteFunc(slices.Clone(v.Faults), func(f Fault) bool { return !f.ofNodes() && f.Effect >= Stop }), v.standing)
+	faults := slices.Concat(slices.DeleteFunc(slices.Clone(v.Faults), func(f Fault) bool { return !f.ofNodes() && f.Effect >= Stop }), v.standing, more)
 	slices.SortStableFunc(faults, func(a, b Fault) int { return cmp.Compare(a.From, b.From) })
 	rank := map[string]int{"R10": 0, "R21": 0, "R16": 1, "R13": 2, "R14": 3, "R15": 4}
 	blame := func(promise string) {
