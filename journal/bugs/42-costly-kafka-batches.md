@@ -1,24 +1,24 @@
 # 42. One small Kafka batch stops all output
 
-**Status:** partly fixed
-**Known issue:** With `--input lines`, a Kafka producer can stop all output for minutes with a zstd batch of 32 kB that unpacks to a billion empty lines. A malformed zstd batch that only the library tolerates can still stop the output until collectors get `--memory 1GiB`, and so can one that fills a window of over 128 MiB, until they get eight times that window (for good, if the window is over 1 GiB). Let only trusted producers write to the topic.
+**Status:** fixed
 
-**How it showed.** After a zstd batch of 3 kB that fills a window of 128 MiB, no later trace came out. After 32 kB that unpack to newlines, none came for 147 s.
+**How it showed.** After a zstd batch of 3 kB that fills a window of 128 MiB, no later trace came out. After 32 kB that unpack to newlines, none came for 147 s. A malformed batch
+that the broker had let pass, such as gzip with garbage after it, stopped the output for good.
 
-**Cause.** A batch whose window and content both exceeded a collector's share for zstd was refused, and a batch in a topic cannot be skipped. Empty lines are indexed
-one by one.
+**Cause.** A batch whose window and content both exceeded a collector's share for zstd was refused, as was a malformed one, and a batch cannot be taken out of a topic. Empty lines were indexed
+one by one, and their batch was unpacked from its start for each further block.
 
-**Fix.** Such a batch now goes to a decoder of our own, which keeps the window in a temporary file. The library can keep it only in memory, and the
-pages of a mapped file would count against the budget. After the batch of 3 kB the next trace now waits under 6 s, and collectors of 64MiB peak at 35 MB.
-The decoder refuses a window of over 128 MiB, as the library does by default, or a batch of 1 MB could write 32 GB to the file.
+**Fix.** A batch whose window and content both exceed 8 MiB goes to a decoder of our own, which keeps the window in a temporary file. The library can keep it only in memory, and the
+pages of a mapped file would count against the budget. After the batch of 3 kB the next trace waits under 6 s, and collectors of 64MiB peak at 35 MB. Any window is read.
 
-The empty lines were profiled, but no fix was tried. They pass at 4 to 8 million a second. Nearly half of that time goes into the index, and most of the rest
-seems to go into unpacking the batch from its start for each further block. So both must change: the index needs one entry for a run of empty lines,
-and a decoder must outlive its block. A billion short lines that are not empty would still take long.
+A run of lines that are no spans takes one entry in the index, and a decoder outlives its block.
 
-**Cost.** About 600 lines that repeat a library. They unpack 40 to 170 MB/s, and only batches that were refused before. A collector then needs room for the
-window in `TMPDIR`.
+A batch that has the right checksum and cannot be decoded is read as far as it can be. The record in which it breaks off is filled up with the byte 0xff, and each further one is counted and reported as
+malformed. The library tolerates some malformed zstd that our decoder does not. So the size at which ours takes over no longer depends on the budget, or collectors would disagree.
 
-**Tests.** `cargo test -p etg-kafka --lib unzstd`, which also compares the decoder with the library, and `cargo test -p etg --test program a_zstd_window`.
-That test and `only_a_large_window_that_is_filled_is_spilled` used to demand the refusal. They now demand all the data, within the same budget.
-`cargo test -p etg-source --test reading a_million_empty_lines` shows the index's part in the empty lines, and is expected to fail.
+**Cost.** About 600 lines that repeat a library. They unpack 40 to 170 MB/s, and only batches of over 8 MiB from zstd's levels 20 to 22. A collector then needs room for the
+window in `TMPDIR`: 128 MiB, or up to 2 GiB if the broker does not check batches. The record in which a malformed batch breaks off may pass for a valid one. A batch that unpacks to gigabytes still takes as long as
+that many bytes do, since any of them may be an error span.
+
+**Tests.** `cargo test -p etg-kafka --lib -- unzstd records`, which also compares the decoder with the library, `cargo test -p etg --test program a_zstd_window`, and
+`cargo test -p etg-source --test reading a_million_empty_lines`. Three tests used to demand a refusal. They now demand all the data, within the same budget.

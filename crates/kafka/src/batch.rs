@@ -2,6 +2,10 @@
 //!
 //! Its values are read where they lie, or decompressed a piece at a time. So nothing is allocated for a
 //! record, and memory does not grow with how well a batch was compressed.
+//!
+//! A batch whose checksum is right is what its producer wrote, so reading it again cannot help if it is malformed. Nor can
+//! it be taken out of the topic. So it reads as what can be decompressed, followed by [`FILLER`] without end. Each record that
+//! cannot be found in that gets one such byte as its value, which every format counts and reports as malformed.
 
 use std::io::{self, Cursor, Read};
 use std::ops::Range;
@@ -10,7 +14,7 @@ use std::sync::Arc;
 use bytes::{Buf, Bytes};
 
 use crate::failure;
-use crate::unzstd::{Zstd, ZstdBudget};
+use crate::unzstd::{Zstd, ZstdBudget, is_lack_of_room};
 
 /// The base offset and the length, which counts what follows it.
 const PREFIX_BYTES: usize = 12;
@@ -27,6 +31,10 @@ const KEPT_PIECES_MAX: usize = 8;
 const SNAPPY_MAGIC: &[u8] = b"\x82SNAPPY\0";
 /// At best, three bytes stand for 64.
 const SNAPPY_RATIO_MAX: usize = 22;
+/// No number ends with this byte, and no text has it.
+const FILLER: u8 = 0xff;
+/// A malformed batch may claim to have billions of records.
+const MALFORMED_RECORDS_MAX: u32 = 100_000;
 
 /// What can be learned of a batch without checking or decompressing it.
 pub struct Outline {
@@ -101,7 +109,7 @@ impl Batch {
         let (buffered, compressed): (_, Box<dyn Read + Send>) = match self.attributes & CODEC_BITS {
             0 => (self.body, Box::new(io::empty())),
             1 => (Bytes::new(), Box::new(flate2::bufread::MultiGzDecoder::new(compressed))),
-            2 => (decompress_snappy(&self.body)?.into(), Box::new(io::empty())),
+            2 => (decompress_snappy(&self.body).unwrap_or_default().into(), Box::new(io::empty())),
             3 => (Bytes::new(), Box::new(lz4_flex::frame::FrameDecoder::new(compressed))),
             4 => (Bytes::new(), Box::new(Zstd::new(self.body, zstd.clone()))),
             codec => return Err(failure(format!("compression number {codec} is unknown"))),
@@ -109,7 +117,9 @@ impl Batch {
         let (taken_bytes, kept, replayed) = Default::default();
         let body = Body { buffered, compressed, taken_bytes, kept, replayed };
         let Self { offsets, checksum, count: records_left, .. } = self;
-        Ok(Values { offsets, checksum, records_left, record_end: 0, body, mark: (0, 0, 0) })
+        let next_offset = offsets.start;
+        let progress = Progress { records_left, next_offset, record_end: 0, is_malformed: false };
+        Ok(Values { offsets, checksum, progress, body, mark: (progress, 0) })
     }
 }
 
@@ -136,12 +146,21 @@ fn decompress_snappy(body: &[u8]) -> io::Result<Vec<u8>> {
 pub struct Values {
     pub offsets: Range<u64>,
     pub checksum: u32,
+    progress: Progress,
+    body: Body,
+    /// The progress and [`Self::taken_bytes`] as they were at the last [mark](Self::mark).
+    mark: (Progress, u64),
+}
+
+#[derive(Clone, Copy)]
+struct Progress {
     records_left: u32,
+    /// The one after that of the current record.
+    next_offset: u64,
     /// Where in the body the current record ends.
     record_end: u64,
-    body: Body,
-    /// Those two and [`Self::taken_bytes`] as they were at the last [mark](Self::mark).
-    mark: (u32, u64, u64),
+    /// Whether a record could not be found, and so no further one can.
+    is_malformed: bool,
 }
 
 impl Values {
@@ -152,7 +171,7 @@ impl Values {
 
     /// Notes the present place for [`Self::rewind`].
     pub fn mark(&mut self) {
-        self.mark = (self.records_left, self.record_end, self.body.taken_bytes);
+        self.mark = (self.progress, self.body.taken_bytes);
         self.body.kept = vec![self.body.buffered.clone()];
     }
 
@@ -162,7 +181,7 @@ impl Values {
         if body.kept.is_empty() {
             return false;
         }
-        (self.records_left, self.record_end, body.taken_bytes) = self.mark;
+        (self.progress, body.taken_bytes) = self.mark;
         body.replayed.extend(body.kept.drain(..).rev().filter(|piece| !piece.is_empty()));
         body.buffered = Bytes::new();
         true
@@ -170,21 +189,41 @@ impl Values {
 
     /// Moves to the next record. Returns its offset and its value's length, which is 0 for none.
     pub fn next_record(&mut self) -> io::Result<Option<(u64, usize)>> {
-        if self.records_left == 0 {
+        if self.progress.records_left == 0 {
             return Ok(None);
         }
-        self.records_left -= 1;
-        let body = &mut self.body;
-        body.skip(self.record_end.checked_sub(body.taken_bytes).ok_or_else(malformed)?)?;
-        self.record_end = body.length()? + body.taken_bytes;
-        let (_attributes, _timestamp, delta) = (body.byte()?, body.length()?, body.length()?);
+        self.progress.records_left -= 1;
+        let (offset, value_bytes) = match self.find_record() {
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                let Progress { records_left, next_offset, is_malformed, .. } = &mut self.progress;
+                (*records_left, *is_malformed) = (MALFORMED_RECORDS_MAX.min(*records_left), true);
+                (*next_offset, 1)
+            }
+            found => found?,
+        };
+        self.progress.next_offset = offset.saturating_add(1);
+        Ok(self.offsets.contains(&offset).then_some((offset, value_bytes)))
+    }
+
+    fn find_record(&mut self) -> io::Result<(u64, usize)> {
+        let (body, Progress { record_end, is_malformed, .. }) =
+            (&mut self.body, &mut self.progress);
+        let rest = record_end.checked_sub(body.taken_bytes).filter(|_| !*is_malformed);
+        body.skip(rest.ok_or_else(malformed)?)?;
+        *record_end = body.length()? + body.taken_bytes;
+        let (_attributes, _timestamp, delta) = (body.byte()?, body.number()?, body.length()?);
         let key_bytes = body.length()?;
         body.skip(key_bytes)?;
-        Ok(Some((self.offsets.start.saturating_add(delta), body.length()? as usize)))
+        let offset = self.offsets.start.checked_add(delta).filter(|it| self.offsets.contains(it));
+        Ok((offset.ok_or_else(malformed)?, body.length()? as usize))
     }
 
     /// Fills `buffer` with more of the current value.
     pub fn read(&mut self, mut buffer: &mut [u8]) -> io::Result<()> {
+        if self.progress.is_malformed {
+            buffer.fill(FILLER);
+            return Ok(());
+        }
         while !buffer.is_empty() {
             let bytes = self.body.available()?.min(buffer.len());
             let (filled, rest) = buffer.split_at_mut(bytes);
@@ -224,15 +263,20 @@ impl Body {
             None => {
                 let mut piece = Vec::with_capacity(DECOMPRESS_STEP_BYTES);
                 let mut step = self.compressed.by_ref().take(DECOMPRESS_STEP_BYTES as u64);
-                step.read_to_end(&mut piece).map_err(failure)?;
-                piece.into()
+                match step.read_to_end(&mut piece) {
+                    Err(error) if is_lack_of_room(&error) => return Err(failure(error)),
+                    // What came before is kept. Brokers ignore anything after the last record.
+                    Err(_) => self.compressed = Box::new(io::empty()),
+                    Ok(_) => {}
+                }
+                if piece.is_empty() { Bytes::from_static(&[FILLER; 4096]) } else { piece.into() }
             }
         };
         match self.kept.len() {
             1..KEPT_PIECES_MAX => self.kept.push(self.buffered.clone()),
             _ => self.kept.clear(),
         }
-        if self.buffered.is_empty() { Err(malformed()) } else { Ok(()) }
+        Ok(())
     }
 
     fn advance(&mut self, bytes: usize) {
@@ -256,8 +300,13 @@ impl Body {
         Ok(byte)
     }
 
-    /// A zigzag number. A negative one, which stands for "none", reads as 0.
+    /// A [number](Self::number) of 32 bits.
     fn length(&mut self) -> io::Result<u64> {
+        Some(self.number()?).filter(|&it| it <= i32::MAX as u64).ok_or_else(malformed)
+    }
+
+    /// A zigzag number. A negative one, which stands for "none", reads as 0.
+    fn number(&mut self) -> io::Result<u64> {
         let mut zigzag = 0;
         for shift in (0..u64::BITS).step_by(7) {
             let byte = self.byte()?;
@@ -271,7 +320,7 @@ impl Body {
 }
 
 fn malformed() -> io::Error {
-    failure("a batch is malformed")
+    io::Error::new(io::ErrorKind::InvalidData, "a batch is malformed")
 }
 
 #[cfg(test)]

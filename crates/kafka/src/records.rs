@@ -292,6 +292,10 @@ mod tests {
 
     /// A batch of zstd from offset 0, with a record for each of `values`.
     fn batch(values: &[&[u8]]) -> Bytes {
+        batch_with(values, 4, |records| zstd::encode_all(records, 1).unwrap())
+    }
+
+    fn batch_with(values: &[&[u8]], codec: u8, compress: impl Fn(&[u8]) -> Vec<u8>) -> Bytes {
         let number = |out: &mut Vec<u8>, number: usize| {
             let mut zigzag = 2 * number;
             while zigzag >= 0x80 {
@@ -307,15 +311,69 @@ mod tests {
             number(&mut records, head.len() + value.len() + 1);
             [&head[..], value, &[0]].into_iter().for_each(|it| records.extend_from_slice(it));
         }
-        let (mut checked, mut batch) = (vec![0, 4], vec![0; 8]);
+        let (mut checked, mut batch) = (vec![0, codec], vec![0; 8]);
         checked.put_u32(values.len() as u32 - 1);
         checked.put_bytes(0, 30);
         checked.put_u32(values.len() as u32);
-        checked.extend(zstd::encode_all(&records[..], 1).unwrap());
+        checked.extend(compress(&records));
         batch.put_u32(checked.len() as u32 + 9);
         batch.extend([0, 0, 0, 0, 2]);
         batch.put_u32(crc32c::crc32c(&checked));
         [batch, checked].concat().into()
+    }
+
+    /// The lines of a `batch` of so many records.
+    fn read_all(batch: Bytes, records: u64, zstd_budget_bytes: u64) -> Vec<u8> {
+        let decoders = Decoders::new(zstd_budget_bytes);
+        let mut records = Records::new(Cursor::at(0), records, Delimiter::Newline, decoders);
+        records.refill(batch, Vec::new());
+        let (mut output, mut buffer) = (Vec::new(), vec![0; 1 << 20]);
+        while !records.is_at_end() {
+            let (bytes, _) = records.read(&mut buffer).expect("the work stops at this batch");
+            output.extend_from_slice(&buffer[..bytes]);
+        }
+        output
+    }
+
+    /// Java's decoder ignores it, so brokers accept such a batch.
+    #[test]
+    fn garbage_after_gzip_costs_no_record() {
+        let batch = batch_with(&[b"a", b"b"], 1, |records| {
+            let mut gzip = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast());
+            io::Write::write_all(&mut gzip, records).unwrap();
+            [&gzip.finish().unwrap()[..], b"and some garbage"].concat()
+        });
+        assert_eq!(read_all(batch, 2, 8 << 20), b"a\nb\n");
+    }
+
+    #[test]
+    fn the_records_of_a_malformed_batch_are_malformed_and_stop_nothing() {
+        let values: [&[u8]; 3] = [b"one", b"two", b"three"];
+        for codec in 1..=4 {
+            let garbage = batch_with(&values, codec, |_| b"this is not compressed".into());
+            assert_eq!(read_all(garbage, 3, 8 << 20), b"\xff\n\xff\n\xff\n");
+        }
+        let cut_off = batch_with(&values, 0, |records| records[..17].into());
+        assert_eq!(read_all(cut_off, 3, 8 << 20), b"one\nt\xff\xff\n\xff\n");
+    }
+
+    /// A match may not reach beyond the window, but the library lets it if it still has those bytes.
+    #[test]
+    fn zstd_that_only_the_library_tolerates_is_read_alike_with_any_budget() {
+        let mut rng = fastrand::Rng::with_seed(0);
+        let text = Vec::from_iter((0..50_000).map(|_| rng.lowercase() as u8));
+        let value = [&text[..], &vec![b'x'; 16 << 20], &text].concat();
+        let batch = batch_with(&[&value, b"last"], 4, |records| {
+            let mut encoder = zstd::Encoder::new(Vec::new(), 1).unwrap();
+            encoder.window_log(25).and(encoder.long_distance_matching(true)).unwrap();
+            io::Write::write_all(&mut encoder, records).unwrap();
+            let mut frame = encoder.finish().unwrap();
+            frame[5] = (24 - 10) << 3;
+            assert!(zstd::decode_all(&frame[..]).unwrap() == records);
+            frame
+        });
+        let [small, large] = [8 << 20, 1 << 30].map(|budget| read_all(batch.clone(), 2, budget));
+        assert!(small == large && small.ends_with(b"\xff\n\xff\n"));
     }
 
     /// Each block has a new reader, which gives back the end of its last read, as an indexer does.

@@ -4,7 +4,8 @@
 //! sets to 128 MiB for even the smallest batch. But it touches that memory only as it decompresses.
 //! So the library reads a batch unless both its window and its content are larger than the budget. Such
 //! a batch cannot be skipped. It goes to `spilling`, a decoder that keeps its window in a file, and that
-//! parses with `block` and `entropy`.
+//! parses with `block` and `entropy`. The library tolerates more malformed input than that. So the budget is never more than
+//! the smallest collector's, and all collectors read a batch alike.
 //!
 //! Only one decoder at a time may have produced more than [`SMALL_BYTES`]. A reader that gets that
 //! far frees the previous such decoder, whose owner starts its batch again when it next reads. That
@@ -24,6 +25,8 @@ use self::spilling::SpillingDecoder;
 
 /// The largest window that the library takes.
 const WINDOW_LOG_MAX: u32 = 30;
+/// That of zstd's level 19, and an eighth of the smallest collector's memory.
+const BUDGET_LOG_MAX: u32 = 23;
 const SMALL_BYTES: u64 = 512 << 10;
 
 type Decoder = Box<dyn Read + Send>;
@@ -36,7 +39,7 @@ pub struct ZstdBudget {
 
 impl ZstdBudget {
     pub fn new(window_bytes_max: u64) -> Arc<Self> {
-        let window_log_max = window_bytes_max.max(SMALL_BYTES).ilog2().min(WINDOW_LOG_MAX);
+        let window_log_max = window_bytes_max.max(SMALL_BYTES).ilog2().min(BUDGET_LOG_MAX);
         Arc::new(Self { window_log_max, large_decoder: Mutex::default() })
     }
 
@@ -111,6 +114,12 @@ impl Read for Zstd {
             read => read,
         }
     }
+}
+
+/// Whether a decoder's `error` is due to this machine, and not to its input.
+pub fn is_lack_of_room(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::OutOfMemory)
+        || error.to_string().contains("not enough memory")
 }
 
 #[cfg(test)]

@@ -18,8 +18,8 @@ use crate::failure;
 const FRAME_MAGIC: u64 = 0xfd2f_b528;
 /// Its lowest four bits may be anything.
 const SKIPPABLE_MAGIC: u64 = 0x184d_2a50;
-/// It bounds the file. No compression level takes more, and by default the library refuses more too.
-const WINDOW_BYTES_MAX: usize = 1 << 27;
+/// It bounds the file, whatever window a frame claims. The library can neither write nor read a match from further back.
+const WINDOW_BYTES_MAX: u64 = 1 << 31;
 const PAGE_BYTES: usize = 4 << 10;
 /// A match at one of the three recent offsets takes next to no input, so it must not cost a read of the file.
 const CACHED_PAGES: usize = 8;
@@ -103,11 +103,10 @@ impl Frame {
         let window_bytes = match is_single_segment {
             0 => (8 + (window & 7)) << (7 + (window >> 3)),
             _ => size,
-        } as usize;
+        };
+        let window_bytes = window_bytes.min(WINDOW_BYTES_MAX) as usize;
         let frame = Self { parser: Parser::new(), window_bytes, checksum_bytes: 4 * has_checksum };
-        let is_readable =
-            magic == FRAME_MAGIC && dictionary == 0 && window_bytes <= WINDOW_BYTES_MAX;
-        is_readable.then_some(Some(frame))
+        (magic == FRAME_MAGIC && dictionary == 0).then_some(Some(frame))
     }
 }
 
@@ -193,14 +192,14 @@ impl Window {
 }
 
 fn malformed() -> io::Error {
-    failure("a batch has malformed zstd, or a window of over 128 MiB")
+    failure("a batch has malformed zstd")
 }
 
 fn no_room(error: io::Error) -> io::Error {
-    failure(format!(
-        "cannot keep a batch's zstd window in the temporary folder (TMPDIR): {error}; \
-         make room there, or give collectors a --memory of 1GiB"
-    ))
+    let message = format!(
+        "cannot keep a batch's zstd window in the temporary folder (TMPDIR): {error}; make room there"
+    );
+    io::Error::new(io::ErrorKind::StorageFull, message)
 }
 
 #[cfg(test)]
@@ -265,14 +264,14 @@ mod tests {
         }
     }
 
-    /// The window is all that bounds the file.
     #[test]
-    fn a_window_of_over_128_mib_is_refused() {
+    fn any_window_is_read_and_none_makes_the_file_larger_than_2_gib() {
         let frame = |header: &[u8]| [b"\x28\xb5\x2f\xfd", header, b"\x09\0\0x"].concat();
-        assert_eq!(decompress(frame(&[0, 17 << 3])).unwrap(), b"x");
-        // The next larger window, the largest, and a single segment, whose size is its window.
-        for header in [&[0, 17 << 3 | 1][..], &[0, 0xff], &[0xa0, 1, 0, 0, 8]] {
-            assert!(decompress(frame(header)).is_err(), "{header:?} is accepted");
+        // 128 MiB, the next larger window, the largest, and a single segment, whose size is its window.
+        for header in [&[0, 17 << 3][..], &[0, 17 << 3 | 1], &[0, 0xff], &[0xa0, 1, 0, 0, 0xff]] {
+            let mut decoder = SpillingDecoder::new(frame(header).into(), 0);
+            assert_eq!(io::read_to_string(&mut decoder).unwrap(), "x", "{header:?}");
+            assert!(decoder.window.bytes <= 2 << 30);
         }
     }
 
