@@ -10,6 +10,8 @@ store is unavailable".
 **Fix.** The error names the segment and the command. `etg accept-gap` counts a segment as damaged if it gives EIO three times while the log's ID can
 be read. Collectors still only wait, as the error may pass.
 
-**Cost.** None. Parts that give EIO were not looked at.
+The store's objects are treated alike. The error names the object, and `etg repair` and `etg accept-gap` count it as damaged.
 
-**Tests.** `cargo test -p etg --test program a_segment_that_cannot_be_read`.
+**Cost.** None.
+
+**Tests.** `cargo test -p etg --test program -- a_segment_that_cannot_be_read the_disk_cannot_read`.

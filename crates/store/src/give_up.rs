@@ -15,7 +15,6 @@ use std::collections::BTreeSet;
 
 use etg_core::table::{IndexKind, Record};
 use etg_core::{OutputCounts, PartSummary, Shard, TraceId, TraceKey, WindowId};
-use object_store::ObjectStoreExt;
 
 use crate::envelope::{Content, Envelope};
 use crate::part::{
@@ -82,10 +81,7 @@ impl Store {
         shard: Shard,
     ) -> Result<Placeholder, StoreError> {
         let (window, summary) = (plan.window, self.part_summary(plan.window, shard).await?);
-        let bytes = match self.objects.get(&part_name(window, shard)).await {
-            Err(object_store::Error::NotFound { .. }) => Default::default(),
-            object => object?.bytes().await?,
-        };
+        let bytes = self.read(&part_name(window, shard), None).await?.unwrap_or_default();
         // The header may be damaged too. Each page that it lists is checked against its checksum.
         let empty = Header { plan: plan.checksum(), shard: shard.index(), ..Header::default() };
         let is_this_part = |it: &Header| (it.plan, it.shard) == (empty.plan, empty.shard);

@@ -17,8 +17,8 @@ use std::io::{Read, Seek, SeekFrom, Write};
 use etg_core::table::TableSummary;
 use etg_core::{Doubts, Format, OutputCounts, PartSummary, Shard, TraceId, WindowId};
 use futures::{StreamExt, TryStreamExt, stream};
+use object_store::GetRange;
 use object_store::path::Path;
-use object_store::{GetOptions, GetRange};
 use serde::{Deserialize, Serialize};
 use tempfile::SpooledTempFile;
 
@@ -417,8 +417,9 @@ impl Store {
         let Some(size) = self.size(&name).await? else { return Ok(None) };
         self.make_durable(&name).await?;
         for start in [size.saturating_sub(TAIL_BYTES), 0].into_iter().filter(|_| size > 0) {
-            let tail = GetOptions { range: Some(GetRange::Offset(start)), ..GetOptions::default() };
-            let tail = self.objects.get_opts(&name, tail).await?.bytes().await?;
+            let Some(tail) = self.read(&name, Some(GetRange::Offset(start))).await? else {
+                return Ok(None);
+            };
             if let Some(header) = Envelope::unchecked_header(&tail) {
                 return Ok(Some((Some(header), size)));
             }

@@ -23,7 +23,6 @@ use std::ops::Range;
 use bytes::Bytes;
 use etg_core::table::{FileIndex, IndexKind, Sharding, page_records};
 use etg_core::{LogicalTime, TraceKey, WindowId};
-use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -221,16 +220,12 @@ impl TableFolder {
     /// Reads some bytes of a sorted file. The caller verifies them.
     pub async fn read(&self, file: &SortedFile, bytes: Range<u32>) -> Result<Bytes, StoreError> {
         let name = self.file_name(file);
-        match self.store.objects.get_range(&name, bytes.start.into()..bytes.end.into()).await {
-            Ok(bytes) => Ok(bytes),
-            Err(object_store::Error::NotFound { .. })
-                if self.store.size(&name).await?.is_none() =>
-            {
-                Err(self.damaged(file))
-            }
+        let range = u64::from(bytes.start)..bytes.end.into();
+        match self.store.read(&name, Some(range.into())).await {
+            Ok(bytes) => bytes.ok_or_else(|| self.damaged(file)),
             Err(error) => match self.store.size(&name).await? {
                 Some(size) if size < file.index.end.into() => Err(self.damaged(file)),
-                _ => Err(error.into()),
+                _ => Err(error),
             },
         }
     }

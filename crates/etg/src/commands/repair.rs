@@ -26,6 +26,7 @@ pub struct Args {
 
 pub async fn run(args: Args) -> Result<()> {
     let (store, manifest) = args.store.open().await?;
+    let store = store.giving_up_bad_sectors();
     let assembler = &assembler(&args.streams, &args.store.location, &store, &manifest).await?;
     let RepairReport { checked, rebuilt, not_rebuilt, leftovers_deleted } =
         Repair { assembler, trusts_streams: args.trust_streams }.run().await?;

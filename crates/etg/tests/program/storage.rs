@@ -1,6 +1,7 @@
 //! A store that is damaged, full or away.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
@@ -138,6 +139,24 @@ fn a_damaged_or_missing_plan_is_not_mistaken_for_the_end() {
     assert_never_shown(&world, &output, "plan");
     fs::remove_file(plan).unwrap();
     assert_never_shown(&world, &output, "plan");
+}
+
+#[test]
+fn a_part_or_a_plan_that_the_disk_cannot_read_is_named_and_mended() {
+    let (world, output) = finished_world();
+    let bad_sectors = world.library("bad_sectors");
+    let etg = |command| world.etg_with(command, &[("LD_PRELOAD", &bad_sectors)]);
+    let accept_gap = "accept-gap --streams streams --store store --yes";
+    let (part, plan) = (&full_parts(&world)[1], &world.stored("plan")[1]);
+    for (object, command) in [(part, REPAIR), (plan, accept_gap)] {
+        fs::set_permissions(object, fs::Permissions::from_mode(0o1644)).unwrap();
+        let error = etg("cat --store store").fails();
+        let remedy = command.split(' ').next().unwrap();
+        assert!(error.contains(object.file_name().unwrap().to_str().unwrap()), "{error}");
+        assert!(error.contains(remedy), "{error}");
+        etg(command).succeeds();
+        assert!(etg("cat --store store --format lines").succeeds().stdout() == output);
+    }
 }
 
 #[test]

@@ -57,6 +57,7 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<()> {
     let has_restored = restore_from_spares(&args).await?;
     let (store, manifest) = args.store.open().await?;
+    let store = store.giving_up_bad_sectors();
     args.streams.check(&manifest)?;
     let search = Search { args, store, manifest, has_mended: AtomicBool::new(has_restored) };
     let searched = search_all(&search).await;

@@ -1,0 +1,63 @@
+//! Fetches the bytes of an object, and deals with those that the disk can no longer read.
+//!
+//! A bad sector shows as EIO, but so does a passing fault of a disk or a network file system. So nodes and readers only wait,
+//! and name the object. The commands that mend a store take it for damaged, once the error has shown that it lasts.
+
+use std::error::Error;
+use std::time::Duration;
+
+use bytes::Bytes;
+use object_store::path::Path;
+use object_store::{GetOptions, GetRange, ObjectStoreExt};
+
+use crate::names::MANIFEST;
+use crate::{Store, StoreError};
+
+/// An object counts as damaged once it has given EIO so many times, while the manifest can be read.
+const ATTEMPTS: usize = 3;
+const PAUSE: Duration = Duration::from_millis(200);
+
+impl Store {
+    /// The same handle, but an object that keeps giving EIO counts as damaged, so that it can be rebuilt or given up.
+    pub fn giving_up_bad_sectors(self) -> Self {
+        Self { gives_up_bad_sectors: true, ..self }
+    }
+
+    /// All of an object, or that `range` of it, unless it is missing.
+    pub(crate) async fn read(
+        &self,
+        name: &Path,
+        range: Option<GetRange>,
+    ) -> Result<Option<Bytes>, StoreError> {
+        for _ in 0..ATTEMPTS {
+            let options = GetOptions { range: range.clone(), ..GetOptions::default() };
+            match async { self.objects.get_opts(name, options).await?.bytes().await }.await {
+                Ok(bytes) => return Ok(Some(bytes)),
+                Err(object_store::Error::NotFound { .. }) => {
+                    return self.absent(name).map(|()| None);
+                }
+                Err(error) if !is_of_the_medium(&error) => return Err(error.into()),
+                Err(_) if self.gives_up_bad_sectors => tokio::time::sleep(PAUSE).await,
+                Err(_) => return Err(unreadable(name)),
+            }
+        }
+        self.objects.get(&MANIFEST.into()).await?.bytes().await?;
+        // No checksum fits this.
+        Ok(Some(Bytes::new()))
+    }
+}
+
+fn unreadable(name: &Path) -> StoreError {
+    let remedy = match name.extension() {
+        Some("part" | "page") => "run `etg repair`",
+        Some("plan") => "run `etg accept-gap`",
+        _ => "restore that file, or else put an empty one in its place, which counts as damaged",
+    };
+    StoreError::Unavailable(format!("its disk cannot read {name}; if that lasts, {remedy}"))
+}
+
+fn is_of_the_medium(error: &object_store::Error) -> bool {
+    const EIO: i32 = 5;
+    let mut causes = std::iter::successors(error.source(), |&cause| cause.source());
+    causes.any(|it| it.downcast_ref().and_then(std::io::Error::raw_os_error) == Some(EIO))
+}
