@@ -10,7 +10,7 @@
 use etg_core::otlp::Level;
 use etg_core::otlp::protobuf::{Fields, Value, put_header};
 
-/// A request with more failing spans is split. A Collector's usual batch has no more spans at all.
+/// A request with more failing spans is split. That is about as many as a Collector's usual batch has in all.
 pub const ERRORS_MAX: usize = 8 << 10;
 /// A piece ends once it has so many spans. Only a message with more is cut, and has its other fields repeated. The limit on
 /// a request's expansion keeps those small.
