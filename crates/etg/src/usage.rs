@@ -30,6 +30,9 @@ pub fn in_one_line(error: &clap::Error) -> String {
 fn without_credentials(text: &str) -> String {
     let word = |word: &str| match (word.split_once("://"), word.rsplit_once('@')) {
         (Some((scheme, _)), Some((_, rest))) => format!("{scheme}://...@{rest}"),
+        (None, Some((_, rest))) => {
+            format!("{}...@{rest}", if word.starts_with('\'') { "'" } else { "" })
+        }
         _ => word.to_owned(),
     };
     text.split(' ').map(word).collect::<Vec<_>>().join(" ")

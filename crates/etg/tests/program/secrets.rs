@@ -22,6 +22,7 @@ fn a_secret_in_the_wrong_place_is_refused_and_not_shown() {
         (to_kafka, "ETG_KAFKA_SSL_KEY_PASSWORD", SECRET, "set security.protocol"),
         ("cat --store s3://traces/errors", "AWS_ENDPOINT_URL_S3", &url, "holds credentials"),
         ("export otlp --store store", "OTEL_EXPORTER_OTLP_ENDPOINT", &url, "not in the URL"),
+        ("export otlp --store store", "OTEL_EXPORTER_OTLP_ENDPOINT", &url[8..], "not in the URL"),
     ] {
         let refusal = world.etg_with(command, &[(variable, value)]).fails();
         assert!(refusal.contains(reason) && !refusal.contains(SECRET), "{refusal}");
