@@ -12,10 +12,13 @@ time is held back, and after three probes replies count as lost (bug 12). At fir
 But no packet comes in either case, so nothing tells them apart, and whole beats prompt. Nor did it keep anyone out, as a hostile client can open two. What bounds
 the harm is that any other client which is heard, if only by answering a probe, prevents the fault or ends it.
 
-**Cost.** Up to eight packets a second. If a receiver's only client vanishes without closing its connection, the receiver counts as failed until another
-client is heard, or for five minutes. Traces are marked meanwhile, and wait if there is no other receiver. A cut shows only with the next probe, so a span that is sent in
-the last 1.5 s of its trace's reach can still become a late record.
+A cut shows only with the next probe, so a span that was sent in the last 1.5 s of its trace's reach still became a late record. A receiver with such connections
+now confirms time only up to when it last heard a client.
 
-**Tests.** `cargo test -p etg --test program -- cut_off_from_its only_sender_of_a_receiver a_client_that_vanishes`, and `cargo test -p etg-receive lost_replies`.
+**Cost.** Up to eight packets a second. Every trace waits about 0.3 s longer, and up to 1.4 s while all of a receiver's clients are idle. If a receiver's only client vanishes
+without closing its connection, the receiver counts as failed until another client is heard, or for five minutes. Traces are marked meanwhile, and wait if there is no other
+receiver. That time cannot be shorter, as a Collector that is cut off looks the same and retries for as long.
+
+**Tests.** `cargo test -p etg --test program -- cut_off_from_its a_cut_just_before only_sender_of_a_receiver a_client_that_vanishes`, and `cargo test -p etg-receive lost_replies`.
 `a_client_that_vanishes_or_alone_hears_nothing_begins_no_outage` demanded that a lone silent client is no fault. Its replacement makes the same demands beside
 an idle client. The unit test of that threshold now demands a fault for one connection too.

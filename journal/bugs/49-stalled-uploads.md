@@ -11,10 +11,14 @@ fast flood's uploads were all too young to be evicted. And an evicted upload cou
 
 **Fix.** Whoever has stalled for longest gives way, at once. When memory or places are short, such connections are closed, and nothing is read until they are
 gone. The pool evicts an upload that has made no progress while others took in a quarter of it, and while it is crowded, connections are admitted one at a time.
-Strangers that send much without a valid token are broken off early. An upload that is broken off counts as a refusal, so traces wait for its retry, unless it had
-had no data for half a second.
+Strangers that send much without a valid token are broken off early.
 
-**Cost.** Without a token, a flood cannot be told from senders. If it is so fast that uploads must go within half a second, traces wait and are marked while it lasts,
-and a sender that pauses for as long as the flood takes to fill the memory must retry. Traces do not wait for the retry of an upload that had stalled.
+An independent check then found that honest senders suffered too, if they were more than a receiver has places for and their links were slow. Each new connection closed one in the middle of
+its upload, most of which counted as nothing, so 60 of 268 traces were partial and unmarked. Now an upload is displaced only once others have overtaken it, and is not closed for a new connection while it brings 4 kB a second.
+One place judges every upload that the receiver ends (`uploading.rs`). It is a refusal if data was still coming. If its sender had paused for up to 10 s, traces wait for one retry and are not marked. A table that is
+full of uploads counts as a refusal too, as senders wait in the backlog. The pool evicts no more uploads than it needs to.
 
-**Tests.** `cargo test -p etg-receive --lib -- connections:: pool::`.
+**Cost.** Without a token, a flood cannot be told from senders, so traces wait while it lasts, and are marked if uploads must go within half a second. A sender that has the token can do the same, and
+can keep a place with 4 kB a second, where that took 128 kB. A connection that is closed before a request's headers were read is not waited for, as no token has been seen.
+
+**Tests.** `cargo test -p etg-receive --lib -- connections:: pool::`, and `cargo test -p etg --test program evicted_during_a_pause`.

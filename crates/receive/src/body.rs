@@ -8,10 +8,10 @@ use http_body_util::BodyExt;
 use hyper::body::Body;
 use tokio::time::timeout;
 
-use crate::connections::Connection;
 use crate::pool::Pool;
 use crate::refusal::Refusal;
 use crate::route::Protocol;
+use crate::uploading::Uploading;
 
 /// How long a client has to send a body. SDKs give up on a whole export after 10 s.
 const UPLOAD_TIME_MAX: Duration = Duration::from_secs(30);
@@ -29,13 +29,12 @@ pub struct Payload {
 }
 
 /// Where a body is read to.
-#[derive(Clone, Copy)]
 pub struct Destination<'a> {
     pub pool: &'a Pool,
     /// The size of the largest body that is taken.
     pub bytes_max: usize,
-    /// The body's connection, which is told of the upload's progress.
-    pub connection: &'a Connection,
+    /// It is told of the upload's progress.
+    pub uploading: Uploading<'a>,
 }
 
 /// Reads the message in `body`. The headers named `compression`.
@@ -43,17 +42,19 @@ pub async fn read(
     body: &mut (impl Body<Data = Bytes> + Unpin),
     protocol: Protocol,
     compression: Compression,
-    destination: Destination<'_>,
+    mut destination: Destination<'_>,
 ) -> Result<Payload, Refusal> {
     let read = async {
         if protocol == Protocol::Grpc {
-            return read_grpc_message(body, compression, destination).await;
+            return read_grpc_message(body, compression, &mut destination).await;
         }
         let announced_bytes = body.size_hint().exact();
-        let bytes = read_rest(body, Bytes::new(), announced_bytes, destination).await?;
+        let bytes = read_rest(body, Bytes::new(), announced_bytes, &mut destination).await?;
         Ok(Payload { bytes, compression })
     };
-    timeout(UPLOAD_TIME_MAX, read).await.unwrap_or(Err(Refusal::Incomplete))
+    let payload = timeout(UPLOAD_TIME_MAX, read).await.unwrap_or(Err(Refusal::Incomplete));
+    destination.uploading.is_settled = !matches!(payload, Err(Refusal::Incomplete));
+    payload
 }
 
 /// Reads and drops what is left of `body`, and returns whether it has got to the end.
@@ -71,7 +72,7 @@ pub async fn discard(body: &mut (impl Body<Data = Bytes> + Unpin)) -> bool {
 async fn read_grpc_message(
     body: &mut (impl Body<Data = Bytes> + Unpin),
     compression: Compression,
-    destination: Destination<'_>,
+    destination: &mut Destination<'_>,
 ) -> Result<Payload, Refusal> {
     let (mut prefix, mut data) = ([0; GRPC_PREFIX_BYTES], Bytes::new());
     for byte in &mut prefix {
@@ -96,9 +97,9 @@ async fn read_rest(
     body: &mut (impl Body<Data = Bytes> + Unpin),
     first: Bytes,
     announced_bytes: Option<u64>,
-    destination: Destination<'_>,
+    destination: &mut Destination<'_>,
 ) -> Result<Bytes, Refusal> {
-    let Destination { pool, bytes_max, connection } = destination;
+    let Destination { pool, bytes_max, ref mut uploading } = *destination;
     if announced_bytes.is_some_and(|bytes| bytes > bytes_max as u64) {
         return Err(Refusal::TooLarge { bytes_max });
     }
@@ -107,10 +108,10 @@ async fn read_rest(
     // It shares the connection's read buffer, which could not be reused or freed otherwise.
     drop(first);
     while let Some(data) = next_data(body).await? {
-        upload.extend(&data, bytes_max)?;
-        connection.record_received(data.len());
+        upload.extend(&data, bytes_max).inspect_err(|_| uploading.is_evicted = true)?;
+        uploading.record_received(data.len());
     }
-    let bytes = upload.finish()?;
+    let bytes = upload.finish().inspect_err(|_| uploading.is_evicted = true)?;
     if announced_bytes.is_some_and(|announced| announced != bytes.len() as u64) {
         return Err(WRONG_LENGTH);
     }

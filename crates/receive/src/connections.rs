@@ -3,8 +3,9 @@
 //! Every connection takes memory, so there is a hard limit, at which new connections wait in the
 //! kernel's backlog. Once seven eighths of the limit are in use, the least active connections are
 //! asked to close. A connection counts as active when it opens, when one of its requests is
-//! accepted, and each time that it has uploaded another [`PROGRESS_BYTES`]. Trickling bytes do not
-//! count, so slow senders are closed along with idle ones.
+//! accepted, and each time that it has uploaded another [`ACTIVE_BYTES`]. Trickling bytes do not
+//! count, so stalled senders are closed along with idle ones. An upload that stays active is not closed for a new connection,
+//! or a crowd of senders on slow links would keep breaking each other off.
 //!
 //! Anyone can open a connection, even without the token. Therefore connections that have never had a
 //! request accepted are closed first, as long as they take more than a quarter of the limit. A flood
@@ -34,14 +35,15 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::allocator::{resident_bytes, return_freed_pages};
 use crate::limits::Spare;
-use crate::pool::STALL_MIN;
 
-/// Until its first request is accepted, a connection is safe for this long after it was last active.
+/// While it uploads, or has had no request accepted, a connection is safe for this long after it was last active.
 pub const GRACE: Duration = Duration::from_millis(250);
+/// Within the grace, this makes 4 kB a second.
+const ACTIVE_BYTES: usize = 1 << 10;
 const PROGRESS_BYTES: usize = 32 << 10;
 /// Room for a handshake and a small first request.
 const FIRST_REQUEST_BYTES: usize = 16 << 10;
-/// An upload is overtaken once this much has come for each unfinished one, since it was last active.
+/// An upload is overtaken once this much has come since its last progress, for each upload or each assured connection.
 const OVERTAKING_BYTES: u64 = 4 * PROGRESS_BYTES as u64;
 /// How often a full table is searched for connections whose grace has ended.
 const RECHECK_INTERVAL: Duration = Duration::from_millis(25);
@@ -113,8 +115,6 @@ pub struct Eviction {
     /// The time that it gets for that.
     pub grace: Duration,
     pub is_displaced: bool,
-    /// Whether that breaks off an upload whose sender may not have stalled, so that traces must wait for its retry.
-    pub is_refusal: bool,
 }
 
 /// A connection's place in the table, which is freed when this is dropped.
@@ -139,6 +139,14 @@ impl Connections {
     /// Whether more are open than the budget is sure to have room for.
     pub fn has_spare(&self) -> bool {
         self.count() > self.spare.assured_connections
+    }
+
+    /// Whether a new connection must wait for a place, because most are taken by uploads.
+    pub fn is_full_of_uploads(&self) -> bool {
+        let table = self.table.lock().unwrap();
+        let all = table.open.values().map(|it| it.activity());
+        let uploads = all.filter(|it| it.is_uploading && it.last_active.elapsed() < GRACE);
+        table.open.len() >= self.limit && uploads.count() > self.limit / 2
     }
 
     /// The ID and the socket of each connection that has had a request accepted.
@@ -172,7 +180,7 @@ impl Connections {
                     return Place { connections: self.clone(), id, connection };
                 }
                 let excess = if is_affordable { self.limit / 8 } else { table.excess(self.spare) };
-                table.displace(excess);
+                table.displace(excess, self.spare);
             }
             _ = timeout(RECHECK_INTERVAL, closed).await;
         }
@@ -275,7 +283,7 @@ impl Table {
     /// once its grace is over.
     fn make_room(&mut self, spare: Spare) -> bool {
         if !self.is_paused() {
-            self.displace(self.excess(spare));
+            self.displace(self.excess(spare), spare);
             let can_wait = self.displaced > 0 || self.open.values().any(|it| !it.is_proven());
             self.paused_until = can_wait.then(|| Instant::now() + RECHECK_INTERVAL);
         }
@@ -283,19 +291,20 @@ impl Table {
     }
 
     /// Displaces up to `count` connections, the least active first, unless others are still on their way out.
-    fn displace(&mut self, count: usize) {
+    fn displace(&mut self, count: usize, spare: Spare) {
         if self.displaced > 0 {
             return;
         }
         let all = self.open.values().map(|connection| (connection, connection.activity()));
         let mut all = Vec::from_iter(all.filter(|(_, it)| !it.is_evicted && it.appends == 0));
-        let uploads = all.iter().filter(|(_, it)| it.is_uploading).count() as u64;
+        let uploads = all.iter().filter(|(_, it)| it.is_uploading).count();
+        let uploads = uploads.max(spare.assured_connections) as u64;
         let overtaken_before =
             self.uploaded_bytes.load(Relaxed).saturating_sub(uploads * OVERTAKING_BYTES);
         let now = Instant::now();
         all.retain(|(_, it)| {
             it.is_uploading && it.active_at_bytes < overtaken_before
-                || !it.is_proven && now - it.last_active >= GRACE
+                || !it.is_proven && now - it.last_active.max(it.fed_at) >= GRACE
         });
         all.sort_unstable_by_key(|(_, it)| it.last_active);
         for (connection, _) in all.into_iter().take(count) {
@@ -319,7 +328,7 @@ impl Table {
             staying.retain(is_unproven);
         }
         let now = Instant::now();
-        staying.retain(|(_, activity)| activity.is_proven || now - activity.last_active >= GRACE);
+        staying.retain(|(_, it)| it.is_proven && !it.is_uploading || now - it.last_active >= GRACE);
         if excess < staying.len() {
             staying.select_nth_unstable_by_key(excess, |(_, activity)| activity.last_active);
             staying.truncate(excess);
@@ -357,11 +366,10 @@ impl Connection {
     /// Returns when the connection has to close.
     pub async fn evicted(&self) -> Eviction {
         self.evicted.notified().await;
-        let Activity { fed_at, is_uploading, is_proven, is_displaced, .. } = self.activity();
+        let Activity { is_proven, is_displaced, .. } = self.activity();
         Eviction {
             grace: if is_proven && !is_displaced { GRACE } else { Duration::ZERO },
             is_displaced,
-            is_refusal: is_displaced && is_uploading && fed_at.elapsed() <= STALL_MIN,
         }
     }
 
@@ -382,6 +390,12 @@ impl Connection {
         self.activity().is_broken_off
     }
 
+    /// Whether the receiver is closing it, or has.
+    pub fn is_given_up(&self) -> bool {
+        let Activity { is_evicted, is_broken_off, .. } = self.activity();
+        is_evicted || is_broken_off
+    }
+
     /// Records that `bytes` of a body have arrived.
     pub fn record_received(&self, bytes: usize) {
         let mut activity = self.activity.lock().unwrap();
@@ -389,10 +403,13 @@ impl Connection {
         if !std::mem::replace(&mut activity.is_uploading, true) {
             activity.active_at_bytes = uploaded_bytes;
         }
-        (activity.fed_at, activity.received_bytes) =
-            (Instant::now(), activity.received_bytes + bytes);
+        let before = activity.received_bytes;
+        (activity.fed_at, activity.received_bytes) = (Instant::now(), before + bytes);
+        if before / ACTIVE_BYTES < activity.received_bytes / ACTIVE_BYTES {
+            activity.last_active = Instant::now();
+        }
         if activity.received_bytes >= PROGRESS_BYTES {
-            (activity.last_active, activity.received_bytes) = (Instant::now(), 0);
+            activity.received_bytes = 0;
             activity.active_at_bytes = uploaded_bytes + bytes as u64;
         }
     }
@@ -523,7 +540,7 @@ mod tests {
         places[0].connection.record_received(PROGRESS_BYTES);
         assert!(timeout(RECHECK_INTERVAL, connections.admit(drop)).await.is_err());
         assert_eq!(evicted(&places), Vec::from_iter(1..=8));
-        assert!(places[1].connection.evicted().await.is_refusal);
+        assert!(places[1].connection.is_given_up());
 
         assert!(connections.table.lock().unwrap().make_room(NO_SPARE));
         assert!(connections.is_paused(&places[0].connection));
@@ -539,6 +556,17 @@ mod tests {
             places.iter().for_each(|it| it.connection.record_received(20_000));
         }
         assert!(evicted(&places).is_empty());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_crowd_on_slow_links_is_not_closed_for_those_who_come_next() {
+        let (connections, places) = uploading(2_000).await;
+        places.iter().step_by(2).for_each(|it| it.connection.record_accepted());
+        for _ in 0..10 {
+            places.iter().for_each(|it| it.connection.record_received(2_000));
+            assert!(timeout(GRACE / 2, connections.admit(drop)).await.is_err());
+        }
+        assert!(evicted(&places).is_empty() && connections.is_full_of_uploads());
     }
 
     #[tokio::test(start_paused = true)]

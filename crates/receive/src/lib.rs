@@ -40,6 +40,7 @@ mod reply;
 mod route;
 mod server;
 mod split;
+mod uploading;
 mod validate;
 mod wire;
 

@@ -14,6 +14,9 @@
 //! sender that is cut off looks just the same, and its spans must be awaited. A sentinel that stays silent while any
 //! other client is heard is dismissed, so no client can make a fault of a receiver that serves others.
 //!
+//! Such a cut shows only with the next probe. So while there are sentinels, the receiver confirms time only up to when a
+//! client was last heard. That adds about 0.3 s to every trace's wait, and up to 1.4 s while all clients are idle.
+//!
 //! A sender that has no connection cannot be seen, because its handshake never completes. That is the state of
 //! every sender once it has timed out. So replies stay lost until some client is heard to get one, or until
 //! nothing has shown the fault for as long as senders retry.
@@ -40,6 +43,8 @@ const SENTINELS_MAX: usize = 8;
 const SENTINELS_WHILE_LOST_MAX: usize = 64;
 /// A sentinel is probed this often while it is idle, and closed once so many probes have had no answer.
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// By this long after a client was last heard, a probe has been answered or replies are in doubt.
+const UNHEARD_MAX: Duration = Duration::from_secs(2);
 const PROBES_MAX: i32 = 120;
 /// Bare acknowledgements that are this close together answer our probes. A client's own probes are further apart.
 const ANSWER_GAP_MAX: Duration = Duration::from_millis(2500);
@@ -74,6 +79,9 @@ struct Detector {
     /// Each with the time of its last bare segment.
     sentinels: HashMap<u64, Option<Instant>>,
     newest_proven: Option<u64>,
+    looked_at: Option<Instant>,
+    /// Some client has shown after this time that it gets our packets.
+    heard_after: Option<Instant>,
     /// Since when every sentinel has been waiting for an answer.
     unanswered_since: Option<Instant>,
     /// While replies are lost: when that last showed.
@@ -89,6 +97,7 @@ impl Detector {
         newest_proven: Option<u64>,
     ) -> Replies {
         let before = std::mem::take(&mut self.connections);
+        let last_look = self.looked_at.replace(now).unwrap_or(now);
         let mut is_heard =
             std::mem::replace(&mut self.newest_proven, newest_proven) < newest_proven;
         let mut has_fallen_silent = false;
@@ -101,6 +110,9 @@ impl Detector {
             if let Some(at) = self.sentinels.get_mut(&id)
                 && bare.is_some_and(|(count, before)| count != before)
             {
+                if counters.unanswered == 0 {
+                    self.heard_after = Some(last_look);
+                }
                 let previous = at.replace(now).filter(|_| counters.unanswered == 0);
                 let gaps = ANSWER_GAP_MAX / 4..ANSWER_GAP_MAX;
                 is_heard |= previous.is_some_and(|previous| gaps.contains(&(now - previous)));
@@ -132,10 +144,18 @@ impl Detector {
         let has_all_silent = has_fallen_silent && fewest >= UNANSWERED_MIN;
         self.lost_at = self.lost_at.max(overdue_at).max(has_all_silent.then_some(now));
         if is_heard {
+            self.heard_after = Some(last_look);
             self.connections.values_mut().for_each(|(_, repeats)| *repeats = None);
         }
         self.lost_at = self.lost_at.filter(|&at| !is_heard && now - at < RETRY_TIME_MAX);
         self.verdict(now)
+    }
+
+    /// Since when a cut could have gone unnoticed so far.
+    fn unheard_since(&self, now: Instant) -> Option<Instant> {
+        let heard = self.heard_after.filter(|_| !self.sentinels.is_empty())?;
+        // A client that keeps sending, and is owed no reply, gets no probes.
+        Some(if self.unanswered_since.is_some() { heard } else { heard.max(now - UNHEARD_MAX) })
     }
 
     fn verdict(&self, now: Instant) -> Replies {
@@ -177,6 +197,7 @@ pub async fn watch(connections: &Connections, appender: &Appender) -> Infallible
             warn!("senders get no packets from this receiver, so traces wait for them to retry");
         }
         appender.set_replies(replies);
+        appender.set_unheard_since(detector.unheard_since(Instant::now()));
     }
 }
 
@@ -286,6 +307,21 @@ mod tests {
         assert_eq!(verdicts[..6], [Replies::Arriving; 6]);
         assert_eq!(verdicts[6..15], [Replies::InDoubt { since: start - INTERVAL }; 9]);
         assert_eq!(verdicts[15..], [Replies::Lost; 15]);
+    }
+
+    #[test]
+    fn no_time_is_confirmed_beyond_the_last_answer_to_a_probe() {
+        let (mut detector, start) = (Detector::default(), Instant::now() + UNHEARD_MAX);
+        detector.appoint(0);
+        for look in 0..20 {
+            let counters = Counters { bare_segments_in: Some(look / 5), ..Counters::default() };
+            let now = start + INTERVAL * look;
+            detector.observe(now, [(0, counters)].into_iter(), Some(0));
+            let before_answer = start + INTERVAL * (look / 5 * 5).saturating_sub(1);
+            assert_eq!(detector.unheard_since(now), Some(before_answer));
+        }
+        detector.observe(start + INTERVAL * 20, [].into_iter(), Some(0));
+        assert_eq!(detector.unheard_since(start + INTERVAL * 20), None);
     }
 
     #[test]

@@ -13,8 +13,8 @@
 //! the upload itself is refused. Either way the loser is told to retry. A slow sender can therefore
 //! use memory only while no other sender needs it. Complete bodies are never evicted.
 //!
-//! Traces wait for the retry of a request that was refused as overloaded. So an evicted upload whose own sender had
-//! stalled is refused as incomplete instead, or one sender could delay all traces whenever it chose to go on.
+//! A refusal as overloaded is a fault of the receiver. So an evicted upload whose own sender had stalled is refused as
+//! incomplete instead, which [costs other traces less](crate::uploading).
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
@@ -128,13 +128,20 @@ impl State {
                     || self.received_bytes - progressed_at > self.size_bytes as u64 / 4;
                 if available < bytes && is_evictable && !buffer.is_empty() {
                     available += buffer.capacity();
-                    victims.push(id);
+                    victims.push((id, buffer.capacity()));
                 }
             }
             if available < bytes {
                 return Err(Refusal::Overloaded);
             }
-            victims.into_iter().for_each(|id| drop(self.remove(id)));
+            // Each must be sent again, so those are spared that the last one has made needless.
+            for (id, freed_bytes) in victims.into_iter().rev() {
+                if available - freed_bytes >= bytes {
+                    available -= freed_bytes;
+                } else {
+                    self.remove(id);
+                }
+            }
         }
         self.free_bytes -= bytes;
         Ok(())
@@ -240,6 +247,15 @@ mod tests {
         tokio::time::advance(2 * STALL_MIN).await;
         assert!(send(&pool, 60_000, 60_000).is_ok());
         assert_eq!(stalled.extend(&[1], POOL_BYTES), Err(Refusal::Incomplete));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn no_upload_is_evicted_whose_memory_is_not_needed() {
+        let pool = Pool::new(POOL_BYTES);
+        let [small, large] = [100, 60_000].map(|bytes| send(&pool, bytes, bytes).unwrap());
+        tokio::time::advance(2 * GRACE).await;
+        assert!(send(&pool, 60_000, 60_000).is_ok());
+        assert!(small.finish().is_ok() && large.finish().is_err());
     }
 
     #[tokio::test(start_paused = true)]

@@ -6,7 +6,7 @@
 use std::fs;
 use std::io::{Read, Write};
 use std::net::TcpStream;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use etg_harness::Signal;
 use socket2::{SockFilter, SockRef};
@@ -52,10 +52,14 @@ fn post(body: &[u8]) -> Vec<u8> {
 /// A connection on which `receiver` has acknowledged a request with a healthy span.
 fn working_connection(receiver: &Node) -> TcpStream {
     let mut socket = TcpStream::connect(&receiver.addr).unwrap();
-    socket.write_all(&post(&request(99, 1))).unwrap();
+    acknowledged(&mut socket, &request(99, 1));
+    socket
+}
+
+fn acknowledged(socket: &mut TcpStream, body: &[u8]) {
+    socket.write_all(&post(body)).unwrap();
     let mut reply = [0; 1024];
     assert!(socket.read(&mut reply).unwrap() > 0 && reply.starts_with(b"HTTP/1.1 200"));
-    socket
 }
 
 /// Has the kernel drop every packet that comes for `socket`, TCP's acknowledgements among them.
@@ -151,6 +155,59 @@ fn a_span_that_the_only_sender_of_a_receiver_retries_at_another_is_waited_for() 
     assert!(comes_out_whole(&world, &mut up), "an SDK would have dropped that span");
 }
 
+/// The cut shows only with the next probe, by when the trace would be out.
+#[test]
+fn a_cut_just_before_the_reach_runs_out_is_waited_for() {
+    const REACH: Duration = Duration::from_secs(1);
+    // An attempt counts only if this machine was prompt enough for the cut to come within the reach.
+    let (world, mut up, other, _socket) = wait_for("a cut in time", || {
+        let world = World::new(0);
+        let (up, [cut_off, other]) = start(&world, TWO_RECEIVERS);
+        let mut socket = working_connection(&cut_off);
+        linger(1);
+        let started = Instant::now();
+        send_error(&other);
+        std::thread::sleep((REACH * 3 / 4).saturating_sub(started.elapsed()));
+        // This puts the next probe off for as long as can be.
+        acknowledged(&mut socket, &request(98, 1));
+        drop_incoming(&socket);
+        (started.elapsed() < REACH * 9 / 10).then_some((world, up, other, socket))
+    });
+    linger(7);
+    send_other_span(&other);
+    comes_out_whole(&world, &mut up);
+}
+
+/// The sender pauses, as it does when a packet is lost, and meanwhile others need the memory of its upload.
+#[test]
+fn the_retry_of_an_upload_that_was_evicted_during_a_pause_is_waited_for() {
+    let (world, mut up, receiver) = wait_for("an eviction and a retry in time", || {
+        let world = World::new(0);
+        let (up, [receiver]) = start(&world, "--listen-otlp 127.0.0.1:0 --memory 64MiB");
+        let padded =
+            post(&[&request(0, 1)[..], b"\x7a\x80\x80\xc0\x05", &vec![0; 11 << 20]].concat());
+        let (most, rest) = padded.split_at(padded.len() - 1);
+        let mut paused = TcpStream::connect(&receiver.addr).unwrap();
+        paused.write_all(most).unwrap();
+        let paused_at = Instant::now();
+        linger(1);
+        let mut rival = TcpStream::connect(&receiver.addr).unwrap();
+        rival.write_all(most).unwrap();
+        let started = Instant::now();
+        send_error(&receiver);
+        paused.write_all(rest).unwrap();
+        let mut reply = [0; 12];
+        paused.read_exact(&mut reply).unwrap();
+        let is_in_time = started.elapsed().as_secs() < 1 && paused_at.elapsed().as_secs() < 9;
+        (&reply == b"HTTP/1.1 503" && is_in_time).then_some(())?;
+        linger(4);
+        send_other_span(&receiver);
+        (started.elapsed().as_secs() < 7).then_some((world, up, receiver))
+    });
+    assert!(!comes_out_whole(&world, &mut up), "the trace is marked");
+    assert!(is_ready(&receiver));
+}
+
 /// If it were the receiver's only client, it could not be told from a sender that is cut off.
 #[test]
 fn a_client_that_vanishes_or_hears_nothing_beside_an_idle_one_begins_no_outage() {
@@ -173,8 +230,8 @@ fn a_client_that_vanishes_or_hears_nothing_beside_an_idle_one_begins_no_outage()
     let mut deaf = working_connection(&receiver);
     drop_incoming(&deaf);
     deaf.write_all(b"POST").unwrap();
-    let (agent, until) = (agent(), std::time::Instant::now() + Duration::from_secs(5));
-    while std::time::Instant::now() < until {
+    let (agent, until) = (agent(), Instant::now() + Duration::from_secs(5));
+    while Instant::now() < until {
         deliver(&agent, &receiver.addr, &request(97, 1));
     }
     send_other_span(&receiver);
