@@ -1,15 +1,18 @@
 # 51. The densest requests take nodes of 64MiB past their budget
 
-**Status:** open
-**Known issue:** Several requests in a row of some 300,000 tiny failing traces each take a collector or an assembler of 64MiB to as much as 83 MB. They have also taken the assembler of a bare `etg up` to 97 MB of its 96. Give nodes more than that, such as the 512 MB that they have with `--store`, if senders are not trusted.
+**Status:** partly fixed
+**Known issue:** With files or Kafka, records of some 300,000 tiny failing traces each take an assembler of 64MiB to about 80 MB. Give assemblers 128MiB or more if producers are not trusted. Requests to receivers are not affected.
 
 **How it showed.** Six requests of 10 MB, 5 s apart, took the collector to 76 MB and the assembler to 83 MB. One of 16 MiB took the collector to 66.6 MiB.
 
-**Cause.** A heap profile at the peak shows no single excess. The assembler had three such plans decoded (22 MB), one being compressed (8 MB) and one being decompressed (7 MB). The collector had the record (18 MB), its index twice over (29 MB) and a reply with its errors (7 MB). A collector keeps 20 MiB for a record and its index,
-where the receiver lets 32 MiB pass.
+**Cause.** A record is indexed, listed in a plan and taken into the table as a whole, and such a record makes a plan of 7 MB. At its peak an assembler had four such plans as they are stored (26 MB), one being
+decoded (14 MB), its table (11 MB) and the program itself (23 MB).
 
-**Fix.** Such plans are now read two at a time, and not eight, which is not enough. Refusing such requests was rejected, as they are accepted today and would be lost. What is left is to keep only one such plan in flight, and to index a record straight into its block.
+**Fix.** A receiver stores a request with over 8,192 failing spans as records of about 2,048 spans. Each has the same resources and scopes byte for byte, so a retry's spans are still recognised as copies. A first version also
+split every batch of over 8 MiB and left its pieces uncompressed, which an independent check found to fill the log 25 times as fast.
 
-**Cost.** None yet.
+A record in a file or a topic has one position, and can be neither split nor refused. Such plans are read two at a time, which is not enough. What is left to try is to keep only one of them in flight, and to let go of its stored form.
 
-**Tests.** `cargo test -p etg --test program a_backlog_of_the_densest` is a known failure.
+**Cost.** A request that is split has no index in the log, so a collector decompresses it. If it is refused while its pieces are being written, some may be stored, and its retry's copies count once.
+
+**Tests.** `cargo test -p etg --test program a_backlog_of_the_densest`, and `cargo test -p etg-receive --lib -- split validate`. `a_file_of_the_densest` in the first program is a known failure.
