@@ -13,3 +13,5 @@ row have found it, so that a file that is rewritten in place locks nobody out.
 One that cannot be read still keeps the former tokens.
 
 **Tests.** `cargo test -p etg --test program a_token_that_is_removed`.
+
+An independent check found that a file which is not UTF-8 counted as unreadable, and so kept a removed token in force. Its valid lines now count, and no others.

@@ -120,7 +120,9 @@ fn bearer_token(headers: &HeaderMap) -> Option<&str> {
 
 fn read_tokens(file: &Path) -> Result<Vec<String>> {
     let shown = file.display();
-    let text = std::fs::read_to_string(file).with_context(|| format!("cannot read {shown}"))?;
+    let bytes = std::fs::read(file).with_context(|| format!("cannot read {shown}"))?;
+    // To fail on another encoding would keep the former tokens in force.
+    let text = String::from_utf8_lossy(&bytes);
     let lines = text.lines().map(str::trim).filter(|line| !line.is_empty());
     Ok(lines.map(String::from).collect())
 }

@@ -32,6 +32,7 @@ use crate::{Access, Limits, Receiver};
 /// Far below the real limits, so that bombs are cheap to make.
 const REQUEST_BYTES_MAX: usize = 64 << 10;
 const LIMITS: Limits = Limits {
+    lingering_sockets: 0,
     connections: 1,
     spare: crate::Spare { assured_connections: 1, closing_bytes: 0, breaking_bytes: 0 },
     bodies_bytes: 64 * REQUEST_BYTES_MAX,

@@ -30,6 +30,7 @@ mod header_table;
 mod host;
 mod http2;
 mod limits;
+mod lingering;
 mod lost_replies;
 mod metrics;
 mod nap;

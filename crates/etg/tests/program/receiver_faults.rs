@@ -208,6 +208,26 @@ fn the_retry_of_an_upload_that_was_evicted_during_a_pause_is_waited_for() {
     assert!(is_ready(&receiver));
 }
 
+/// Some clients do not look before they send, and any request may cross the closing.
+#[test]
+fn the_retry_of_a_request_on_a_connection_that_was_closed_for_room_is_waited_for() {
+    let (world, mut up) = wait_for("a request and a retry in time", || {
+        let world = World::new(0);
+        let (up, [receiver]) = start(&world, "--listen-otlp 127.0.0.1:0 --memory 64MiB");
+        let mut closed = working_connection(&receiver);
+        let _crowd = [(); 70].map(|()| working_connection(&receiver));
+        assert_eq!(closed.read(&mut [0]).unwrap(), 0);
+        let started = Instant::now();
+        send_error(&receiver);
+        closed.write_all(&post(&request(0, 1))).unwrap();
+        (started.elapsed().as_secs() < 1).then_some(())?;
+        linger(4);
+        send_other_span(&receiver);
+        (started.elapsed().as_secs() < 7).then_some((world, up))
+    });
+    assert!(!comes_out_whole(&world, &mut up), "the trace is marked");
+}
+
 /// If it were the receiver's only client, it could not be told from a sender that is cut off.
 #[test]
 fn a_client_that_vanishes_or_hears_nothing_beside_an_idle_one_begins_no_outage() {

@@ -95,4 +95,6 @@ fn a_token_that_is_removed_stops_working_whatever_else_is_wrong() {
     fs::rename(world.path("new/tls.key"), world.path("tls/tls.key")).unwrap();
     wait_for("the complaint", || receiver.process.stderr().contains("keeping").then_some(()));
     after(TOKENS[1], [401, 200]);
+    fs::write(world.path("token"), b"# r\xe9voqu\xe9").unwrap();
+    wait_for("the token to fail", || (send(&client, &receiver, TOKENS[1])? == 401).then_some(()));
 }
