@@ -326,10 +326,14 @@ runtime and the guarantees, every removed line of a test, and the successors of 
   parent for missing, and so demanded a span that came 16 s later. But the outage had let the lookback reach that parent, so the trace had no open end, and nothing announced that span.
   The checker now counts the older spans that a trace has. They can also announce a span, which it then demands. The checkers of runs with receivers had the same flaw (seed 49041000041).
 - **The simulator did not record a segment that took the number of a lost one** (seeds 226041000023 and 229041000062), and so called its spans lost or never sent. That happens if the newest
-  segment is deleted before any plan has it, and its receiver restarts. The new segment is now recorded, and its spans are demanded. The lost one counts as a gap, as no node can know of it.
-  Using a number again that a plan has read still fails.
-- **After a stall of under 2 s, producers of the twist with short outages rest for no longer than it has lasted** (seed 95000003211). A request that only hangs is answered when
+  segment is deleted before any plan has it, and its receiver restarts. The new segment is now recorded, and its spans are demanded. Only the traces that had a request in the lost one are excused, as no node can know of it.
+  Using a number again that a plan has read still fails. An independent reading found a first version too wide, which excused all earlier traces.
+- **After a stall of under 1.6 s, producers of the twist with short outages rest for no longer than it has lasted** (seed 95000003211). A request that only hangs is answered when
   replication goes on, so a producer that then rests for 4 s breaks its reach by itself. Where requests fail, they still rest for up to a reach.
+  An independent reading found that this eased the test, with a limit of 2 s where the guarantees said 1.2 s. Both now say 1.6 s: a stall is noticed by the next cut, up to 0.4 s after it began.
+- **`parts_are_reproducible` was wrong about the windows after a loss of postings** (seed 8000000085, frozen as `marks_outlast_the_loss_of_postings`). A table that has lost both a block and
+  its postings marks every trace that looks back there, and its checkpoints record that. The checker made those parts again with no checkpoint, and from a topic whose deleted records it
+  had put back, so they had no mark. It now also tries with each such loss that a checkpoint of the run has recorded, as `etg repair` would. The digest must still be the very same.
 - **The two tests on a capture of real services always run.** They needed a file of another project, and were skipped without it. They now use a capture of our own, with 61,597
   spans (64,151 before), 2,691 failing traces (1,258), a record of 5 MB, traces without a root, tied start times, and traces that go on for minutes. Their steps and demands are
   unchanged. The old capture also marked errors by the attribute `error`, which this one does not. `ETG_OTLP_CAPTURE` still runs both tests on the old one.

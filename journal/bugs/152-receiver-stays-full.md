@@ -11,4 +11,4 @@
 
 **Cost.** None yet.
 
-**Tests.** `cargo run -p etg-sim -- --frozen receiver_stays_full_in_a_log_with_room` is a known failure.
+**Tests.** `cargo run -p etg-sim -- --frozen receiver_stays_full_in_a_log_with_room`, which failed when it was frozen. Later changes have moved its timing, so that it passes.

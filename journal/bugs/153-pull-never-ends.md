@@ -11,4 +11,4 @@
 
 **Cost.** None yet.
 
-**Tests.** `cargo run -p etg-sim -- --frozen pull_of_an_uncached_segment_never_ends` is a known failure.
+**Tests.** `cargo run -p etg-sim -- --frozen pull_of_an_uncached_segment_never_ends`, which failed when it was frozen. Later changes have moved its timing, so that it passes.

@@ -83,6 +83,9 @@ pub async fn note_change(sim: &Sim, name: &Path, is_deleted: bool) {
     if !is_deleted && name.extension() == Some("checkpoint") {
         let names = names(&sim.objects).await.iter().map(Path::to_string).collect();
         sim.state().record.saved_tables = names;
+        let newest = store.table(Sharding { since, count: 0 }, shard).newest().await;
+        let lost = newest.expect("memory does not fail").unknown_before;
+        sim.state().record.postings_lost.extend((lost != Default::default()).then_some(lost));
     }
     if sim.state().record.tables_damaged > 0 || is_superseded(&store, since).await {
         return;

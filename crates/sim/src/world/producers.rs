@@ -62,7 +62,8 @@ impl Outage {
     /// it has lasted.
     pub fn retry_after(&self, delay: Duration) -> Duration {
         let length = self.during.end - self.during.start;
-        self.during.end + if length < Duration::from_secs(2) { delay.min(length) } else { delay }
+        self.during.end
+            + if length < Duration::from_millis(1_600) { delay.min(length) } else { delay }
     }
 
     /// Producers of OTLP back off as a Collector does after one of 5 s, and then get a reach. Cuts can make an outage
