@@ -448,6 +448,8 @@ plant new-excuse-releases-nothing as_soon_as_its_open_end \
     'has_changed && verdict.is_some_and(Verdict::excuses)' 'false'
 plant any-lack-excuses 'inside_and_outside' \
     'self.are_most(self.traces - self.answered, was_so)' 'was_so || self.traces - self.answered >= ENOUGH'
+plant excuse-needs-no-confirming that_the_sample_has_missed \
+    'self.drawn < ENOUGH' 'false'
 plant timeouts-show-silence only_ever_timed_out \
     '!self.has_reply' 'false'
 plant sample-does-not-keep-a-parent that_most_healthy_traces_have \
@@ -458,6 +460,8 @@ plant new-leader-forgets-the-sample by_a_new_leader \
 file=cluster/src/assembler/table/sampling.rs
 plant nothing-is-sampled 'only_in_healthy_traces that_most_healthy_traces_have' \
     '(plan.settings.hold.is_some(), Wanted::default())' '(false, Wanted::default())'
+plant quiet-failures-speak-for-busy-times after_the_traffic_has_ebbed \
+    'self.level.max(self.thinnest.0)' 'self.level'
 plant sample-is-not-held as_slow_in_healthy \
     'trace.lacking.is_empty()' 'true'
 
@@ -465,7 +469,7 @@ file=hold/src/open_ends.rs
 plant late-answers-teach-nothing 'a_late_callee_revokes late_parents_revoke' \
     'count == 0 && verdict.is_some_and(Verdict::excuses)' 'false'
 plant rare-parent-is-not-marked that_seldom_comes \
-    'verdict == Some(Verdict::Rare)' 'false'
+    'self.has_doubtful_excuse |= is_doubted(kind, verdict)' 'self.has_doubtful_excuse |= false'
 plant entry-awaits-no-parent whose_parent_usually_comes \
     'entry.is_some() && span.service.is_silent' 'entry.is_some()'
 

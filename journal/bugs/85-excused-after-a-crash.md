@@ -14,7 +14,7 @@ An excused end was neither awaited nor marked.
 - Each table follows a sample of the healthy traces, beside its steps (`cluster/src/assembler/table/sampling.rs`). A peer or a consumer that has answered in it is not
   excused for a day, and a parent is not while over a quarter of the sample have it. The sample can only prevent an excuse.
 - A peer is excused only if some call to it has got a reply. Timeouts alone say nothing about whether it sends spans.
-- If an endpoint has had a parent within a day, and most of its traces still lack one, these are prompt but are marked `parent_not_awaited`. The first late parent brings that about too.
+- If an endpoint has had a parent within a day, and most of its traces still lack one, these are prompt but are marked `not_awaited`. The first late parent brings that about too.
 
 One case cannot be decided. If no span of a caller, or of a peer that replies, has come for a day, then the input is the same whether it sends none or has crashed
 each time. One case demands that traces do not wait and are not marked (bug 69), and the other that they are. So the traces that are due before the first late span is

@@ -26,8 +26,8 @@ pub enum Doubt {
     DeliveredLate,
     /// The reach was shortened while it was under way.
     ReachShortened,
-    /// It lacks a parent span that some traces of its endpoint have, but too few for it to be awaited.
-    ParentNotAwaited,
+    /// It lacks a span that seldom or never comes, and so was not awaited, though it may yet.
+    NotAwaited,
 }
 
 impl Doubt {
@@ -42,7 +42,7 @@ impl Doubt {
         Self::LookbackShortened,
         Self::DeliveredLate,
         Self::ReachShortened,
-        Self::ParentNotAwaited,
+        Self::NotAwaited,
     ];
 
     /// A stable name, for metrics, headers and JSON.
@@ -57,7 +57,7 @@ impl Doubt {
             Self::LookbackShortened => "lookback_shortened",
             Self::DeliveredLate => "delivered_late",
             Self::ReachShortened => "reach_shortened",
-            Self::ParentNotAwaited => "parent_not_awaited",
+            Self::NotAwaited => "not_awaited",
         }
     }
 }
@@ -79,8 +79,8 @@ impl fmt::Display for Doubt {
                 "its error was delivered late, when spans of that time had left the lookback"
             }
             Self::ReachShortened => "the reach was shortened while it was under way",
-            Self::ParentNotAwaited => {
-                "a parent span is missing, and was not awaited as it seldom comes for that endpoint"
+            Self::NotAwaited => {
+                "a span is missing, and was not awaited as earlier failing traces have lacked it too"
             }
         })
     }

@@ -8,7 +8,7 @@
 
 use etg_core::table::{Verdict, Verdicts};
 
-use crate::open_ends::expected;
+use crate::open_ends::{expected, is_doubted};
 use crate::outline::{Exit, ExitKind, Outline};
 use crate::span::SpanId;
 
@@ -33,10 +33,10 @@ const IS_CONSUMED: u64 = 3;
 const IS_LINKED: u64 = 4;
 /// That may be one of its children, which is counted already.
 const HAS_LINKING_CHILD: u64 = 5;
-/// It is the parent of a span. With the number 1, such parents are [rare](Verdict::Rare).
+/// It awaits this number of spans: itself as a parent, a server span, or consumers. With the number 0 it awaits none,
+/// but only by a verdict that is [doubtful](Verdict::is_doubtful).
 const MUST_EXIST: u64 = 6;
 const MUST_BE_SERVED: u64 = 7;
-/// It awaits this number of consumers.
 const MUST_BE_CONSUMED: u64 = 8;
 
 impl Outline {
@@ -55,16 +55,17 @@ impl Outline {
             let verdict = entry.and_then(|it| verdicts.of(it.signature));
             let is_outside =
                 entry.is_some() && self.service.is_silent || verdict == Some(Verdict::Excused);
-            say(parent, MUST_EXIST, (verdict == Some(Verdict::Rare)).into(), !is_outside);
+            say(parent, MUST_EXIST, expected(None, verdict) as u32, !is_outside);
             say(parent, IS_SERVED, 0, entry.is_some() || self.is_request);
             say(parent, IS_PASSED_ON, 0, is_message && entry.is_none());
             say(parent, IS_CONSUMED, entry.map_or(0, |it| it.group), entry.is_some());
             say(parent, HAS_LINKING_CHILD, 0, entry.is_some_and(|it| it.has_links));
         }
         if let Some(Exit { kind, signature, has_silent_peer: false }) = exit {
-            let count = expected(Some(kind), signature.and_then(|it| verdicts.of(it)));
+            let verdict = signature.and_then(|it| verdicts.of(it));
+            let count = expected(Some(kind), verdict);
             let asks = if is_message { MUST_BE_CONSUMED } else { MUST_BE_SERVED };
-            say(id, asks, count as u32, count > 0);
+            say(id, asks, count as u32, count > 0 || is_doubted(Some(kind), verdict));
             say(id, IS_LINKED, 0, is_message && is_linked(id));
         }
         clues
@@ -76,8 +77,8 @@ impl Outline {
 pub struct Reckoning {
     /// Whether the trace has an open end.
     pub has_open_ends: bool,
-    /// As [`Examined::lacks_rare_parent`](crate::Examined::lacks_rare_parent).
-    pub lacks_rare_parent: bool,
+    /// As [`Examined::has_doubtful_excuse`](crate::Examined::has_doubtful_excuse).
+    pub has_doubtful_excuse: bool,
     last: Option<Clue>,
     /// For each kind that gives, how many distinct clues there are about the ID of the last.
     given: [u32; MUST_EXIST as usize],
@@ -92,16 +93,16 @@ impl Reckoning {
             _ => self.given = Default::default(),
         }
         let (given, number) = (|kind: u64| self.given[kind as usize], clue.says as u32);
-        match clue.says >> 32 {
-            MUST_EXIST if number == 1 => self.lacks_rare_parent |= given(EXISTS) == 0,
-            MUST_EXIST => self.has_open_ends |= given(EXISTS) == 0,
-            MUST_BE_SERVED => self.has_open_ends |= given(IS_SERVED) == 0,
+        let answers = match clue.says >> 32 {
+            MUST_EXIST => given(EXISTS),
+            MUST_BE_SERVED => given(IS_SERVED),
+            MUST_BE_CONSUMED if given(IS_PASSED_ON) > 0 => return,
             MUST_BE_CONSUMED => {
-                let linked = given(IS_LINKED).saturating_sub(given(HAS_LINKING_CHILD));
-                self.has_open_ends |=
-                    given(IS_PASSED_ON) == 0 && given(IS_CONSUMED) + linked < number;
+                given(IS_CONSUMED) + given(IS_LINKED).saturating_sub(given(HAS_LINKING_CHILD))
             }
-            kind => self.given[kind as usize] += 1,
-        }
+            kind => return self.given[kind as usize] += 1,
+        };
+        self.has_open_ends |= answers < number;
+        self.has_doubtful_excuse |= (answers, number) == (0, 0);
     }
 }

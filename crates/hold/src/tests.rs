@@ -347,7 +347,7 @@ proptest! {
     fn sorted_clues_show_the_open_ends_that_outlines_do(
         spans in any_trace(),
         linked in 0..5u64,
-        verdicts in vec(select(vec![Verdict::Excused, Verdict::Rare, Verdict::Usual, Verdict::Answered(1), Verdict::Answered(2)]), 0..4),
+        verdicts in vec(select(vec![Verdict::Excused, Verdict::Rare, Verdict::Unconfirmed, Verdict::Usual, Verdict::Answered(1), Verdict::Answered(2)]), 0..4),
     ) {
         let is_below_message = |span: &SpanFacts| {
             !span.is_entry() && spans.iter().any(|it| Some(it.id) == span.parent && it.kind == Producer)
@@ -364,6 +364,6 @@ proptest! {
         clues.into_iter().for_each(|it| reckoning.add(it));
         let examined = examine(outlines, is_linked, &verdicts);
         prop_assert_eq!(reckoning.has_open_ends, !examined.open_ends.is_empty());
-        prop_assert_eq!(reckoning.lacks_rare_parent, examined.lacks_rare_parent);
+        prop_assert_eq!(reckoning.has_doubtful_excuse, examined.has_doubtful_excuse);
     }
 }

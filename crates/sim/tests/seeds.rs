@@ -70,7 +70,7 @@ fn promises_hold_for_held_traces() {
         Doubt::ReceiverOutage,
         Doubt::LookbackShortened,
         Doubt::DeliveredLate,
-        Doubt::ParentNotAwaited,
+        Doubt::NotAwaited,
     ];
     assert!(missing.iter().all(|doubt| rare.contains(doubt)), "{missing:?}");
 }

@@ -787,7 +787,7 @@ func (v *verdict) judgeMarks(l *life, least, most Settings) {
 		switch reason {
 		case "hold_expired":
 			caused = openEnd(l.Trace, l.has) || l.lacksCallee() || v.mayAwaitCaller(l) || l.lastAcked+most.Reach+overReach > l.firstError+least.longest() || l.delayed && l.lastAcked+most.Reach+overReach > l.began+least.longest()
-		case "parent_not_awaited": // no other endpoint has a parent in some traces and lacks it in most
+		case "not_awaited": // no other endpoint has a parent in some traces and lacks it in most
 			caused = l.Spans[0].Orphan
 		case "receiver_outage":
 			caused = outage || v.stalled(l.began-afterFault, l.out) > 4

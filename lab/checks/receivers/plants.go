@@ -126,7 +126,7 @@ var plants = []plant{
 		q.Acked = q.Sent + 9
 		r.FollowedMarks[o.ID] = nil
 	}},
-	{"R19", "a whole trace has parent_not_awaited", func(r *Record, o *Output) { r.FollowedMarks[o.ID] = []string{"parent_not_awaited"} }},
+	{"R19", "a whole trace has not_awaited", func(r *Record, o *Output) { r.FollowedMarks[o.ID] = []string{"not_awaited"} }},
 	{"R20", "a killed caller is excused", func(r *Record, o *Output) { traceOf(r, o).Spans[0].Orphan = true }},
 	{"R20", "the marks are left out", func(r *Record, o *Output) { clear(r.FollowedMarks) }},
 	{"R21", "the hold is 20 s too long", func(r *Record, o *Output) { r.Settings[0].Hold -= 20 }},

@@ -12,6 +12,10 @@
 //! Nor must a crash pass for silence. Failing traces cannot tell the two apart, so a sample of the others is tallied
 //! as well. It can prevent an excuse, but never gives one by itself.
 //!
+//! That the sample has shown no answer means little if it has hardly met the signature, as with a peer that is seldom
+//! called under heavy traffic. So an excuse is [unconfirmed](Verdict::Unconfirmed), and its traces are marked, until the
+//! lack has been seen in enough traces that were drawn at random, failing or not. Under light traffic all are drawn.
+//!
 //! # Invariants
 //!
 //! - A window decides by the verdicts that its plan names, and by nothing else that was learned. So tallies may be lost
@@ -73,12 +77,19 @@ pub enum Verdict {
     Usual,
     /// It is a parent that has come, but that most traces lack. It is not awaited, and a trace without it is marked.
     Rare,
+    /// Its span has not been seen, but the sample may have missed it. It is not awaited, and a trace without it is marked.
+    Unconfirmed,
 }
 
 impl Verdict {
     /// Whether its span is not awaited.
     pub fn excuses(self) -> bool {
-        matches!(self, Self::Excused | Self::Rare)
+        self == Self::Excused || self.is_doubtful()
+    }
+
+    /// Whether its span is not awaited although it may come.
+    pub fn is_doubtful(self) -> bool {
+        matches!(self, Self::Rare | Self::Unconfirmed)
     }
 }
 
@@ -143,6 +154,8 @@ impl Share {
 pub struct Tally {
     /// In those that were released.
     pub released: Share,
+    /// How many of those the sample would have drawn, had they been healthy.
+    pub drawn: u32,
     /// In a sample of the others.
     pub sampled: Share,
     /// The most answers that it had in one.
@@ -164,10 +177,11 @@ impl Tallies {
     }
 
     /// Counts a trace in which `signature` had so many `answers`, in a window that has these `verdicts`.
-    pub fn add(&mut self, signature: Signature, answers: u8, verdicts: &Verdicts) {
+    pub fn add(&mut self, signature: Signature, answers: u8, is_drawn: bool, verdicts: &Verdicts) {
         if self.has_room_for(signature) || verdicts.of(signature).is_some() {
             let tally = self.0.entry(signature).or_default();
             tally.released.add(answers);
+            tally.drawn += u32::from(is_drawn);
             tally.most = tally.most.max(answers);
         }
     }

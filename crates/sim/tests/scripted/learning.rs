@@ -1,6 +1,6 @@
 //! What a store learns about the spans that never come, and about those that always do.
 
-use etg_core::Doubt::{self, HoldExpired, ParentNotAwaited};
+use etg_core::Doubt::{self, HoldExpired, NotAwaited};
 use etg_sim::Fault::Crash;
 use etg_sim::Host::Assembler;
 use etg_sim::Role::{Call, Consumer, Message, Server};
@@ -199,7 +199,7 @@ fn a_trace_without_a_parent_that_seldom_comes_is_prompt_and_marked() {
     let script = taught_by(|at| called(at, (at == 1.0).then_some(at)));
     for script in with_and_without_takeover(script.sdk_trace(&called(75.0, Some(83.0)))) {
         let record = script.check();
-        assert!(marked(&record, ParentNotAwaited).contains(&12));
+        assert!(marked(&record, NotAwaited).contains(&12));
         assert_eq!(record.counts.late_spans, 1);
     }
 }
@@ -238,4 +238,64 @@ fn a_peer_that_the_sample_has_missed_is_awaited_or_marked_after_it_has_crashed()
     let record = (0..12_000).fold(script, |it, n| it.sdk_trace(&other(n))).true_clocks().check();
     let is_marked = record.counts.possibly_incomplete > 0;
     assert!(record.counts.late_spans == 0 || is_marked, "the trace is partial and has no mark");
+}
+
+/// Adds a thousand traces a second that are `healthy`, for the first twelve seconds.
+fn crowded(script: Script, healthy: impl Fn(f64) -> Vec<SdkSpan>) -> Script {
+    (0..12_000).fold(script, |it, n| it.sdk_trace(&healthy(f64::from(n / 500) / 2.0)))
+}
+
+fn unrelated(at: f64) -> Vec<SdkSpan> {
+    vec![SdkSpan::new(Server).enters(0, at)]
+}
+
+fn served_call(at: f64) -> Vec<SdkSpan> {
+    [healthy_call(at), vec![SdkSpan::new(Server).child_of(1).enters(1, at)]].concat()
+}
+
+/// The trace after the first twelve is whole, or has the mark.
+fn assert_whole_or_marked(script: Script) {
+    let record = script.true_clocks().check();
+    let is_marked = marked(&record, NotAwaited).contains(&12);
+    assert!(record.counts.late_spans == 0 || is_marked, "the trace is partial and has no mark");
+}
+
+#[test]
+fn a_caller_that_the_sample_has_missed_is_awaited_or_marked_by_a_new_leader_too() {
+    let served = SdkSpan::new(Server).child_of(0).of_shared_endpoint().enters(0, 5.0);
+    let script = taught_by(|at| called(at, None)).sdk_trace(&called(75.0, Some(83.0)));
+    let script = crowded(script.sdk_trace(&[SdkSpan::new(Server).enters(1, 5.0), served]), unrelated);
+    with_and_without_takeover(script).into_iter().for_each(assert_whole_or_marked);
+}
+
+#[test]
+fn a_consumer_that_the_sample_has_missed_is_awaited_or_marked() {
+    let message = |at| SdkSpan::new(Message).child_of(0).enters(0, at);
+    let consumer = |at| SdkSpan::new(Consumer).child_of(1).enters(1, at);
+    let script = taught_by(|at| vec![failed_root(at), message(at)])
+        .sdk_trace(&[failed_root(60.0), message(60.0), consumer(68.0)])
+        .sdk_trace(&[SdkSpan::new(Server).enters(0, 5.0), message(5.0), consumer(5.0)]);
+    assert_whole_or_marked(crowded(script, unrelated));
+}
+
+#[test]
+fn a_peer_that_crashes_after_the_traffic_has_ebbed_is_awaited_or_marked() {
+    let script = (150..162).fold(store(), |it, at| it.sdk_trace(&replied(at.into())));
+    let script = script.sdk_trace(&overrun(175.0)).sdk_trace(&served_call(5.0));
+    assert_whole_or_marked(busy(crowded(script, unrelated), 180));
+}
+
+#[test]
+fn a_peer_whose_silence_the_sample_has_confirmed_is_neither_awaited_nor_marked() {
+    let script = crowded(taught_by(replied).sdk_trace(&timeout(75.0)), healthy_call);
+    for script in with_and_without_takeover(script) {
+        assert_eq!(script.check().counts.possibly_incomplete, 0);
+    }
+}
+
+/// Of 12,000 healthy calls to the peer, one has a server span.
+#[test]
+fn a_peer_that_hardly_ever_sends_a_span_is_awaited_or_marked() {
+    let script = taught_by(replied).sdk_trace(&overrun(75.0)).sdk_trace(&served_call(5.0));
+    assert_whole_or_marked(busy(crowded(script, healthy_call), 90));
 }

@@ -9,7 +9,8 @@
 //! # Invariants
 //!
 //! - No step waits for the sample, and no part depends on it. What cannot be pulled promptly is left out.
-//! - So a sampled trace may lack spans that it has. Such a lack never excuses anything: it only fails to prevent that.
+//! - So a sampled trace may lack spans that it has. Such a lack never excuses anything. It can only confirm an excuse
+//!   that the failing traces have given.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -28,10 +29,13 @@ use crate::protocol::CallError;
 use crate::watchdog::Watchdog;
 
 /// All shards together pick a trace from a block about once for so many records, within these bounds for a period.
-/// Each pick has a collector open a record or two.
+/// Each pick has a collector open a record or two. So if there are no more records than the fewest picks, further
+/// picks cost nothing, and they take the most.
 const RECORDS_PER_PICK: u64 = 64;
 const PICKS: RangeInclusive<u64> = 32..=512;
 const PERIOD_MILLIS: u64 = 8_000;
+/// After heavy traffic, the share of failing traces that count as drawn doubles once in so many periods.
+const THINNEST_PERIODS: u64 = 75;
 /// A trace with more entries in one block, or in all, is not sampled.
 const BLOCK_ENTRIES_MAX: usize = 128;
 const TRACE_ENTRIES_MAX: usize = 512;
@@ -46,6 +50,8 @@ const QUIET_REACHES: u64 = 3;
 pub struct Picker {
     /// The trailing zeros that a key needs.
     level: u32,
+    /// The highest level of late, and the period since which it has been that.
+    thinnest: (u32, u64),
     /// The current period, and how many records the streams had when it began.
     period: Option<(u64, u64)>,
     /// How many picks that period allows, and how many it has had.
@@ -65,11 +71,23 @@ impl Picker {
         }
         let records: u64 = plan.streams.iter().map(|it| it.totals.positions).sum();
         let before = self.period.replace((period, records)).map_or(records, |it| it.1);
-        let picks =
-            (records.saturating_sub(before) / RECORDS_PER_PICK).clamp(*PICKS.start(), *PICKS.end());
+        let picks = match records.saturating_sub(before) {
+            few if few <= *PICKS.start() => *PICKS.end(),
+            many => (many / RECORDS_PER_PICK).clamp(*PICKS.start(), *PICKS.end()),
+        };
         self.picks_max = picks.div_ceil(plan.shards.max(1).into()).max(4);
+        let (thinnest, since) = self.thinnest;
+        if self.level >= thinnest || period >= since + THINNEST_PERIODS {
+            self.thinnest = (self.level.max(thinnest.saturating_sub(1)), period);
+        }
         let is_idle = std::mem::take(&mut self.picks) < self.picks_max / 4;
         self.level = self.level.saturating_sub(is_idle.into());
+    }
+
+    /// Whether the failing trace with `key` counts as drawn at random. That goes by the thinnest sample of late, or
+    /// the failures of a quiet minute would speak for the healthy traces that were missed in the busy one before.
+    pub fn would_have_drawn(&self, key: TraceKey) -> bool {
+        key.0.trailing_zeros() >= self.level.max(self.thinnest.0)
     }
 
     /// Whether to pull the trace with `key` from a block in which it has so many `entries`.
