@@ -5,12 +5,18 @@
 //! resume at any byte of such a run. A piece is split only if it is the first in its reply and still does not fit.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use etg_core::line::LINE_BYTES_MAX;
 use etg_core::{EntryKind, Filter, Format, Frame};
 use etg_source::{BlockReader, CachedBlock, Change, SourceError, Upcoming};
+use tokio::time::Instant;
 
 use crate::protocol::{Place, Pull, Spans};
+
+/// After this long a reply fetches no further records, and is sent as it is. A call that runs out of its time instead
+/// is made again from its beginning, and so would never end.
+const FETCHING_TIME_MAX: Duration = Duration::from_secs(1);
 
 /// The reply so far.
 pub struct Reply<'a> {
@@ -25,6 +31,7 @@ pub struct Reply<'a> {
     /// The line or record of the last piece that was looked at, and the length of its run so far.
     run: (Option<Place>, u64),
     pub resume: Option<(Place, u64)>,
+    started: Instant,
 }
 
 impl<'a> Reply<'a> {
@@ -40,11 +47,12 @@ impl<'a> Reply<'a> {
             places,
             run,
             resume,
+            started: Instant::now(),
         }
     }
 
     /// Adds the wanted spans of slice number `slice`, or sets [`Self::resume`] where it runs out of
-    /// room. Returns whether that took a fetch. After an error the reply is as it was.
+    /// room or of time. Returns whether that took a fetch. After an error the reply is as it was.
     pub async fn add(
         &mut self,
         slice: usize,
@@ -142,6 +150,10 @@ impl<'a> Reply<'a> {
                 found.iter().all(|it| self.add_frame(place, Frame::Entry(entry(it.1), &[])));
             } else {
                 if opened.len() == 0 {
+                    if has_fetched && self.started.elapsed() > FETCHING_TIME_MAX {
+                        self.resume = Some((place, 0));
+                        break;
+                    }
                     let (records, is_fetched) =
                         reader.open_records(cached, to_open, all, later).await?;
                     (to_open, has_fetched) = (&to_open[records.len()..], has_fetched | is_fetched);
