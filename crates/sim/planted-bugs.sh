@@ -415,7 +415,7 @@ plant further-error-renews-nothing a_chain_of_copies \
 plant early-start-marks-nothing a_trace_whose_start_has_left \
     'findings.has_begun_early' 'false'
 plant links-are-ignored a_consumer_in_another_trace \
-    'self.pulled.may_have(link) || self.ahead.iter().any(|it| it.1 == link)' 'false'
+    'self.pulled.has(link) || self.ahead.iter().any(|it| it.1 == link)' 'false'
 plant every-trace-lacks-a-span 'although_its_time_is_vague would_have_joined_it' \
     'self.ahead.iter().any(|it| it.1.kind() == EntryKind::Undecodable)' 'true'
 plant dropped-spans-mark-nothing 'have_dropped_their_spans longer_than_senders_retry no_unmarked_fragment a_request_hangs_in_a_receiver' \
@@ -450,6 +450,8 @@ plant any-lack-excuses 'inside_and_outside' \
     'self.are_most(self.traces - self.answered, was_so)' 'was_so || self.traces - self.answered >= ENOUGH'
 plant excuse-needs-no-confirming that_the_sample_has_missed \
     'self.drawn < ENOUGH' 'false'
+plant one-answer-is-not-stored that_came_just_once \
+    'Some(Verdict::Seen)' 'None'
 plant timeouts-show-silence only_ever_timed_out \
     '!self.has_reply' 'false'
 plant sample-does-not-keep-a-parent that_most_healthy_traces_have \

@@ -21,7 +21,7 @@ use crate::{LogicalTime, Plan, WindowId};
 /// Counts are kept in fractions of a trace, as older traces fade.
 const ONE_TRACE: u64 = 256;
 const ENOUGH: u64 = 10 * ONE_TRACE;
-/// Many endpoints have an ID in their name, and are seen once. No plan is burdened with those.
+/// Many endpoints have an ID in their name, and are met once. Those are only [seen](Verdict::Seen).
 const RECURRING: u64 = 3 * ONE_TRACE;
 /// Earlier traces fade so that all of them together count as no more than this.
 const RECENT: u64 = 32 * ONE_TRACE;
@@ -31,6 +31,8 @@ const SIGNATURES_MAX: usize = 16 << 10;
 const VERDICTS_MAX: usize = 4 << 10;
 /// Changed verdicts go into a plan no more often than this.
 const PUBLISHING_MILLIS: u64 = 1_000;
+/// If they have only gained signatures that are seen, that takes longer by this for each verdict, up to a minute.
+const SEEN_MILLIS_PER_VERDICT: u64 = 15;
 /// A new excuse has all held traces examined again. For every so many of them, that is put off by a millisecond
 /// after the last time, so that a stream of new endpoints cannot keep the tables at it.
 const HELD_PER_MILLI: u64 = 4;
@@ -41,6 +43,9 @@ pub(super) struct Learner {
     /// The newest plan that has verdicts, and its time.
     published: Option<(WindowId, LogicalTime)>,
     has_changed: bool,
+    /// A signature has come to be seen since that plan, and how many verdicts it has.
+    has_seen: bool,
+    published_count: u64,
     /// A signature has been excused since all held traces were last examined, and when that was.
     has_excused: bool,
     examined_at: LogicalTime,
@@ -91,6 +96,7 @@ impl History {
         let (traces, answered, most) = match verdict {
             Verdict::Excused | Verdict::Unconfirmed => (ENOUGH, 0, 0),
             Verdict::Rare => (ENOUGH, 0, 1),
+            Verdict::Seen => (0, 0, 1),
             Verdict::Answered(most) => (0, 0, most),
             Verdict::Usual => (ENOUGH, ENOUGH, 1),
         };
@@ -124,19 +130,18 @@ impl History {
         let is_lacking = is_enough && released.mostly_lack(was_excused);
         let is_usual =
             is_enough && released.are_most(released.answered, verdict == Some(Verdict::Usual));
-        let is_worth_storing = verdict.is_some()
+        let is_recurring = verdict.is_some_and(|it| it != Verdict::Seen)
             || released.traces + sampled.traces >= RECURRING
             || awaited != Awaited::Parent && released.traces > 0;
         match (awaited, most) {
             (Awaited::Callee, 0) if !self.has_reply => None,
             (_, 0) if self.drawn < ENOUGH => is_lacking.then_some(Verdict::Unconfirmed),
             (_, 0) => is_lacking.then_some(Verdict::Excused),
-            (Awaited::Parent, _) if !sampled.mostly_lack(was_excused) => {
-                is_worth_storing.then_some(Verdict::Usual)
-            }
+            _ if !is_recurring => Some(Verdict::Seen),
+            (Awaited::Parent, _) if !sampled.mostly_lack(was_excused) => Some(Verdict::Usual),
             (Awaited::Parent, _) if is_lacking => Some(Verdict::Rare),
             (Awaited::Callee, _) if is_usual => Some(Verdict::Usual),
-            _ => is_worth_storing.then_some(Verdict::Answered(most)),
+            _ => Some(Verdict::Answered(most)),
         }
     }
 }
@@ -155,19 +160,31 @@ impl Learner {
             history.add(tally, now);
             let verdict = history.judge(signature.awaited());
             let has_changed = std::mem::replace(&mut history.verdict, verdict) != verdict;
-            self.has_changed |= has_changed;
+            match verdict {
+                Some(Verdict::Seen) => self.has_seen |= has_changed,
+                _ => self.has_changed |= has_changed,
+            }
             self.has_excused |= has_changed && verdict.is_some_and(Verdict::excuses);
         }
         if self.signatures.len() > SIGNATURES_MAX {
-            let kept = self.most_valuable(SIGNATURES_MAX / 8 * 7);
+            let kept = self.most_valuable(SIGNATURES_MAX / 8 * 7, |_| true);
             self.signatures = kept.into_iter().collect();
         }
     }
 
-    /// So many signatures: first those with a verdict, then those of released traces, and then the most recently seen.
-    fn most_valuable(&self, count: usize) -> Vec<(Signature, History)> {
-        let mut all = Vec::from_iter(self.signatures.iter().map(|(&it, &history)| (it, history)));
-        let value = |it: &History| (it.verdict.is_some(), it.released.traces > 0, it.seen_at);
+    /// So many signatures: first those with a verdict other than seen, then those of released traces, and then the most
+    /// recently met. All are `wanted`.
+    fn most_valuable(
+        &self,
+        count: usize,
+        wanted: fn(&History) -> bool,
+    ) -> Vec<(Signature, History)> {
+        let all = self.signatures.iter().map(|(&it, &history)| (it, history));
+        let mut all = Vec::from_iter(all.filter(|it| wanted(&it.1)));
+        let value = |it: &History| {
+            let is_weighty = it.verdict.is_some_and(|it| it != Verdict::Seen);
+            (is_weighty, it.released.traces > 0, it.seen_at)
+        };
         all.sort_by_key(|(_, it)| std::cmp::Reverse(value(it)));
         all.truncate(count);
         all
@@ -180,8 +197,10 @@ impl Learner {
 
     /// Names the verdicts in the `table` of `plan`, which is about to be made, and puts them there if need be.
     pub fn fill(&self, table: &mut TablePlan, plan: &Plan) {
-        let is_due = self.published.map_or(self.has_changed, |(window, time)| {
+        let seen_millis = PUBLISHING_MILLIS + SEEN_MILLIS_PER_VERDICT * self.published_count;
+        let is_due = self.published.map_or(self.has_changed || self.has_seen, |(window, time)| {
             window < plan.first_plan_needed
+                || self.has_seen && plan.time.since(time) >= seen_millis
                 || self.has_changed
                     && (table.examines_all || plan.time.since(time) >= PUBLISHING_MILLIS)
         });
@@ -190,7 +209,7 @@ impl Learner {
     }
 
     fn verdicts(&self) -> Verdicts {
-        let signatures = self.most_valuable(VERDICTS_MAX).into_iter();
+        let signatures = self.most_valuable(VERDICTS_MAX, |it| it.verdict.is_some()).into_iter();
         signatures.filter_map(|(signature, it)| Some((signature, it.verdict?))).collect()
     }
 
@@ -198,8 +217,10 @@ impl Learner {
         if plan.table.as_ref().is_some_and(|table| table.examines_all) {
             (self.has_excused, self.examined_at) = (false, plan.indexed_until);
         }
-        if plan.table.as_ref().is_some_and(|table| table.verdicts_in == Some(plan.window)) {
-            (self.published, self.has_changed) = (Some((plan.window, plan.time)), false);
+        if let Some(table) = plan.table.as_ref().filter(|it| it.verdicts_in == Some(plan.window)) {
+            self.published = Some((plan.window, plan.time));
+            self.published_count = table.verdicts.as_slice().len() as u64;
+            (self.has_changed, self.has_seen) = (false, false);
         }
     }
 }

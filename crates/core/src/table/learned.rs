@@ -70,6 +70,8 @@ impl Signature {
 pub enum Verdict {
     /// Its span does not come, and is not awaited.
     Excused,
+    /// It was answered, but has hardly been met. It awaits one span, and only keeps a new leader from excusing that.
+    Seen,
     /// It has been answered by so many services or consumer groups, and awaits as many.
     Answered(u8),
     /// Its peer usually sends a server span, so that is awaited even for a call that got its reply. Or it is a parent

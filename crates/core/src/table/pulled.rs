@@ -41,9 +41,12 @@ pub struct Pulled {
     pub has_overflowed: bool,
     /// The reasons for doubt that pulling has found.
     pub doubts: Doubts,
-    /// The hashes of the entries in order, each with the time by which its first copy had entered.
+    /// The hashes of the entries in order, each with the time by which its first copy had entered. Once it has
+    /// overflowed they are only those of links, since a wrong guess at one would end the wait for a consumer.
     #[serde(with = "packed")]
     hashes: Vec<(EntryHash, LogicalTime)>,
+    /// The links alone have been too many, so `hashes` stays empty.
+    has_lost_links: bool,
     /// Has all entries once it has overflowed.
     bloom: Bloom,
     /// The [`held_bytes`] of the spans that `hashes` has had.
@@ -108,11 +111,11 @@ impl Pulled {
             self.doubts.with(Doubt::UndecodableSpan, hash.kind() == EntryKind::Undecodable);
         let bytes = if hash.kind() == EntryKind::Span { held_bytes(bytes) } else { 0 };
         self.totals = (self.totals.0 + 1, self.totals.1 + bytes);
+        if self.has_overflowed {
+            self.bloom.insert(hash);
+        }
         match self.place_of(hash) {
-            _ if self.has_overflowed => {
-                self.bloom.insert(hash);
-                None
-            }
+            _ if self.has_overflowed && !self.keeps_link(hash) => None,
             Err(place) => Some((place, bytes)),
             Ok(place) => {
                 self.hashes[place].1 = self.hashes[place].1.min(entered.end);
@@ -121,10 +124,17 @@ impl Pulled {
         }
     }
 
+    fn keeps_link(&self, hash: EntryHash) -> bool {
+        hash.kind() == EntryKind::Link && !self.has_lost_links
+    }
+
     fn check_overflow(&mut self) {
         if self.hashes.len() > HASHES_MAX {
-            std::mem::take(&mut self.hashes).into_iter().for_each(|it| self.bloom.insert(it.0));
-            self.has_overflowed = true;
+            let all = std::mem::take(&mut self.hashes);
+            all.iter().for_each(|it| self.bloom.insert(it.0));
+            let links = all.iter().filter(|it| it.0.kind() == EntryKind::Link);
+            (self.has_overflowed, self.has_lost_links) = (true, links.count() > HASHES_MAX);
+            self.hashes = all.iter().copied().filter(|it| self.keeps_link(it.0)).collect();
         }
     }
 
@@ -139,8 +149,8 @@ impl Pulled {
         self.place_of(hash).is_ok()
     }
 
-    /// The same, but if it has overflowed this is true of all its entries, and rarely of others. That may end a wait,
-    /// but must never drop a span.
+    /// The same, but if it has overflowed this is true of all its entries, and rarely of others. That must never
+    /// drop a span, nor close an open end.
     #[inline]
     pub fn may_have(&self, hash: EntryHash) -> bool {
         self.has(hash) || self.bloom.may_contain(hash)

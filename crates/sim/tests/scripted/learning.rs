@@ -264,7 +264,8 @@ fn assert_whole_or_marked(script: Script) {
 fn a_caller_that_the_sample_has_missed_is_awaited_or_marked_by_a_new_leader_too() {
     let served = SdkSpan::new(Server).child_of(0).of_shared_endpoint().enters(0, 5.0);
     let script = taught_by(|at| called(at, None)).sdk_trace(&called(75.0, Some(83.0)));
-    let script = crowded(script.sdk_trace(&[SdkSpan::new(Server).enters(1, 5.0), served]), unrelated);
+    let script =
+        crowded(script.sdk_trace(&[SdkSpan::new(Server).enters(1, 5.0), served]), unrelated);
     with_and_without_takeover(script).into_iter().for_each(assert_whole_or_marked);
 }
 
@@ -298,4 +299,15 @@ fn a_peer_whose_silence_the_sample_has_confirmed_is_neither_awaited_nor_marked()
 fn a_peer_that_hardly_ever_sends_a_span_is_awaited_or_marked() {
     let script = taught_by(replied).sdk_trace(&overrun(75.0)).sdk_trace(&served_call(5.0));
     assert_whole_or_marked(busy(crowded(script, healthy_call), 90));
+}
+
+#[test]
+fn a_span_that_came_just_once_is_remembered_by_a_new_leader() {
+    let after = |first: &[SdkSpan], crashed: fn(f64) -> Vec<SdkSpan>, slow: &[SdkSpan]| {
+        let script = store().lookback_seconds(10.0).fault(20.0.., Crash(Assembler(0)));
+        let script = (30..42).fold(script, |it, at| it.sdk_trace(&crashed(at.into())));
+        assert_whole_or_marked(script.sdk_trace(slow).sdk_trace(first));
+    };
+    after(&served_call(1.0), replied, &overrun(55.0));
+    after(&called(1.0, Some(1.0)), |at| called(at, None), &called(85.0, Some(93.0)));
 }
