@@ -348,3 +348,6 @@ runtime and the guarantees, every removed line of a test, and the successors of 
 - `a_window_of_over_128_mib_is_refused` demanded a refusal, which stopped the output (bug 42). Its replacement demands that the same frames be read, with a file of at most 2 GiB.
 - `nothing_is_read_or_admitted_until_the_uploads_that_have_stalled_longest_are_gone` asked whether an eviction was a refusal. That is now judged when the upload ends, so it
   asks whether the connection was given up, and `the_retry_of_an_upload_that_was_evicted_during_a_pause_is_waited_for` demands the whole trace (bug 49).
+- The checker `a_rare_parent_is_marked_truthfully` is now `a_doubtful_excuse_is_marked_truthfully`, as the mark `not_awaited` (before: `parent_not_awaited`) has a second cause (bug 85). It also allows the mark
+  on a trace that lacks a span which earlier traces can have excused, and a link closes an end only if the store has surely seen it. Scripts still demand that no trace is marked under light traffic, or once the
+  sample has confirmed the excuse. The proptest `sorted_clues_show_the_open_ends_that_outlines_do` draws the new verdict too.

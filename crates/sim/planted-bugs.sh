@@ -467,6 +467,10 @@ plant quiet-failures-speak-for-busy-times after_the_traffic_has_ebbed \
 plant sample-is-not-held as_slow_in_healthy \
     'trace.lacking.is_empty()' 'true'
 
+file=cluster/src/collector/reply.rs
+plant slow-pull-begins-anew longer_than_a_call_goes_on \
+    'self.started.elapsed() > FETCHING_TIME_MAX' 'false'
+
 file=hold/src/open_ends.rs
 plant late-answers-teach-nothing 'a_late_callee_revokes late_parents_revoke' \
     'count == 0 && verdict.is_some_and(Verdict::excuses)' 'false'

@@ -1,7 +1,7 @@
 # 62. Whole traces get marks by clocks, or after a change of settings
 
 **Status:** partly fixed
-**Known issue:** The failing traces of a host whose clock is more than the lookback (5 minutes) behind are marked `delivered_late`, although they are whole. Set that clock. A whole trace that was under way in a long stop of the intake may get `began_before_lookback` beside `receiver_outage`.
+**Known issue:** Whole traces can get a needless mark. They get `delivered_late` if their host's clock is behind by more than the lookback (5 minutes), less the trace's age at its error. They get `receiver_outage` for up to a lookback after a receiver's fault if that receiver's clock is ahead. Set those clocks. A trace that was under way in a long stop of the intake may get `began_before_lookback` beside `receiver_outage`.
 
 **How it showed.** A whole trace was marked `began_before_lookback` after the lookback had grown twice. A root that ran for longer than the lookback was marked `delivered_late` although it was delivered at once. The errors of a host whose clock is more than a lookback behind are all marked `delivered_late`.
 
@@ -13,11 +13,17 @@ Two more causes were found later. For one lookback after that was lengthened, an
 It now goes by the trace's own. And a span is known only to have entered after the cut before it, so a trace that began just after `etg reconfigure` had shortened the reach was marked `reach_shortened`. The command now
 returns only once a plan has a later cut.
 
+A span that entered in the store's first reach was marked `began_before_lookback` once the lookback had been shortened, although its trace still had all that the store had ever got. No time is now
+allowed for delivery where nothing has left the lookback.
+
+A receiver's wall clock says when its fault ended, so that an error which the network has held up is still marked. If that clock is ahead, later traces seem to have begun before then. To prefer the
+collectors' clocks would drop true marks where those are behind.
+
 The mark after a stop of the intake is not fixed. A span's length is real time, and is taken from a logical time that has stood still. To go by the span's own start would drop true marks where its host's clock is ahead.
 
 **Cost.** `etg reconfigure` takes about a second longer to shorten the reach, and up to 15 s in an outage.
 
-**Tests.** The frozen `lookback_grows_twice`, and `cargo test -p etg-sim --test scripted is_not_called_late`. The frozen `clocks_mark_a_whole_trace`, and `cargo test -p etg --test program once_the_reach_is_shortened`. The frozen `slow_clock_marks_a_prompt_error` is a known failure.
+**Tests.** The frozen `lookback_grows_twice`, and `cargo test -p etg-sim --test scripted is_not_called_late`. The frozen `clocks_mark_a_whole_trace`, and `cargo test -p etg --test program once_the_reach_is_shortened`. `cargo test -p etg-core --lib no_span_began_before`. The frozen `slow_clock_marks_a_prompt_error` is a known failure.
 
 **The page.** A clock that was ahead on a third of the failing traces hid all others from the page's first view, because the outliers widened their own tolerance. That is fixed:
 if the newest traces lie in our future while others are from just now, the period covers both, or ends at the present if they are over two hours apart.

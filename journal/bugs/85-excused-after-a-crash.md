@@ -1,7 +1,7 @@
 # 85. After a peer or a caller has crashed, traces whose spans come late are partial and unmarked
 
 **Status:** partly fixed
-**Known issue:** `etg` learns which spans come from the failing traces, and from a sample of 1 to 20 others a second. If a caller, a consumer or a peer that replies is in none of those for a day, or since the start, and its spans are then lost in ten failing traces, it is taken to send none. If they then come more than a reach late, traces lack them and have no mark, until the first is a late record. This concerns what is rarely called under heavy traffic. The spans are in `etg cat --late`.
+**Known issue:** `etg` learns which spans come from the failing traces, and from a sample of the others. If a caller, a consumer or a peer that replies sends its span in only a small share of the traces that could have it, and in no failing one, the sample can miss it: at a share of a tenth, in one case of three. It is then taken to send none. If such a span comes more than a reach late, traces lack it and have no mark, until the first is a late record. The spans are in `etg cat --late`.
 
 **How it showed.** An independent check sent 15 failing traces whose callee never came, and then one a second whose callee came 10 s late: 11 of 60 were partial and
 unmarked. It did the same with parents (25 of 60). For callees this was a regression by the fix of [69](69-needless-holds.md). A hold that was shorter than a callee's delay did the same.
@@ -9,23 +9,33 @@ unmarked. It did the same with parents (25 of 60). For callees this was a regres
 **Cause.** Only failing traces taught. In them, a peer that has crashed looks like one that sends no spans, and a killed caller like one from outside.
 An excused end was neither awaited nor marked.
 
-**Fix.** Three things.
+**Fix.** Five things.
 
 - Each table follows a sample of the healthy traces, beside its steps (`cluster/src/assembler/table/sampling.rs`). A peer or a consumer that has answered in it is not
   excused for a day, and a parent is not while over a quarter of the sample have it. The sample can only prevent an excuse.
 - A peer is excused only if some call to it has got a reply. Timeouts alone say nothing about whether it sends spans.
 - If an endpoint has had a parent within a day, and most of its traces still lack one, these are prompt but are marked `not_awaited`. The first late parent brings that about too.
+- An excuse is unconfirmed until ten traces that were drawn at random have lacked the span, and its traces have that mark too. A failing trace counts as drawn if its key is one that the sample would have taken.
+  So a peer that only failing traces call is confirmed in the end, and at once under light traffic. Without this, an independent check had 11 of 40 traces partial and unmarked, when the sample had missed the one healthy call among 5,000 traces a second.
+- A span that has come just once or twice is stored in the plans too, so that a new leader knows of it. An independent check found that it did not. Such verdicts are stored within a minute, and are the first to go beyond 4,096.
 
 One case cannot be decided. If no span of a caller, or of a peer that replies, has come for a day, then the input is the same whether it sends none or has crashed
 each time. One case demands that traces do not wait and are not marked (bug 69), and the other that they are. So the traces that are due before the first late span is
 read still lack it.
 
-Another could be: the sample may have missed the spans that did come. An independent check showed that with one such call among 5,000 traces a second, in a cluster that had just started (11 of 40 partial). To look at all healthy traces would mean to join all spans, which
-the design exists to avoid. To mark every trace whose excuse the sample has not confirmed would mark for good the whole traces of any silent peer that only failing traces call. That is bug 69 again.
+What is left could be decided, but not by a sample: a span that comes in a share *p* of the traces is missed by ten of them with a chance of (1 − *p*)¹⁰. These were weighed:
+
+| Option | Why not |
+|---|---|
+| Look at every healthy trace that has an excused signature | For an endpoint that browsers call, that is all traffic. It means joining all spans, which the design exists to avoid |
+| A sample for each signature | Every span's attributes would be decoded at intake. It finds rare peers sooner, which the mark now covers, and misses a rare span of a common one just the same |
+| Mark every trace that uses an excuse | Two thirds of the traces in the Java and Go capture would be marked for good, and the mark would say nothing |
 
 **Cost.** Collectors open 4 to 64 more records a second, and an assembler keeps about 1 MB for the sample. A capture of Java and Go services with 3,235 failing traces scores the same before and after: 61 are partial and unmarked, 164 are whole and marked `hold_expired`, none has the new mark, and 91 of the 2,333 after the first 90 s wait over 10 s. The failing traces of a peer that has never replied to anything wait for the hold, however many they are, unless
 it is named with `--silent-peer`. So do those from outside, at an endpoint whose healthy traces come from inside. An endpoint whose callers are mostly outside has all those traces marked, if it also has one inside. Plans have more verdicts, up to the same limit.
-The new mark and verdict raise the store's version to 7 and the protocol's to 10. `a_late_callee_revokes_the_excuse_of_its_peer` now earns its excuse by replies, and not by timeouts.
+Under heavy traffic, the whole traces of a silent peer or of an outside caller are marked until the sample has met ten of their kind. It takes about 20 traces a second at most,
+so that can be hours for a rare one, unless it is named with `--silent-peer`. With under four records a second it takes up to 64 picks a second, as those open no further record.
+Endpoints with an ID in their name can fill a plan's 4,096 verdicts once a minute. The new mark and verdicts raise the store's version to 7 and the protocol's to 10. `a_late_callee_revokes_the_excuse_of_its_peer` now earns its excuse by replies, and not by timeouts.
 
 **Tests.** `cargo test -p etg-sim --test scripted learning::`, and `lab/checks/receivers/run target/release/etg peer-crashes caller-crashes peer-slower-than-hold`.
-`learning::a_peer_that_the_sample_has_missed_…` is a known failure.
+`learning::a_peer_that_hardly_ever_sends_a_span_…` is a known failure.

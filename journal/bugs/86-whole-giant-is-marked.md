@@ -10,7 +10,8 @@
 is not searched, and that has the mark by right.
 
 **Cost.** One more sort for such a trace. It teaches nothing. It awaits two spans in vain that a smaller trace does not, and is then marked `hold_expired`: the parent of a server span behind a proxy, unless that endpoint is excused, and a
-consumer whose parent is the request to the broker. The links to its messages are known by a Bloom filter, so one message in 300 that is still unread passes for consumed among 280,000 spans.
+consumer whose parent is the request to the broker. So does one with links to over 32,768 of its messages.
+At first those links were known by a Bloom filter. An independent reading found that one unread message in 50 to 300 then passed for consumed, and left its trace partial and unmarked. They are now kept exactly, in up to 512 KB more.
 `a_leaked_id_in_a_backlog_…` demanded the false mark of its 480,001 spans, and now demands that they are whole and unmarked.
 
-**Tests.** `cargo test -p etg-sim --test scripted marks::a_whole_trace_of_forty_thousand`, and `cargo test -p etg-hold --lib sorted_clues`.
+**Tests.** `cargo test -p etg-sim --test scripted marks::a_whole_trace_of_forty_thousand`, `cargo test -p etg-hold --lib sorted_clues`, and `cargo test -p etg-core --lib takes_no_message_for_consumed`.

@@ -35,7 +35,7 @@
 //! Work that no span announces, such as a background thread that outlives its request by more than
 //! the reach. A consumer group that no earlier trace has shown, or that only links to a message beside another. And
 //! the late parent of an endpoint whose callers are mostly outside, though its trace is marked if such a parent was ever
-//! seen. Such spans become late records.
+//! seen, or may well have been missed. Such spans become late records.
 //!
 //! # Tour
 //!

@@ -25,6 +25,7 @@ use tokio::sync::{Mutex, mpsc};
 use super::wanted::{Want, Wanted};
 use crate::assembler::Assembler;
 use crate::assembler::fetch::{Fetcher, Reply, Sink, call_length};
+use crate::plan_log::Listing;
 use crate::protocol::CallError;
 use crate::watchdog::Watchdog;
 
@@ -52,9 +53,10 @@ pub struct Picker {
     level: u32,
     /// The highest level of late, and the period since which it has been that.
     thinnest: (u32, u64),
-    /// The current period, and how many records the streams had when it began.
-    period: Option<(u64, u64)>,
-    /// How many picks that period allows, and how many it has had.
+    /// The current period, and how many records were listed in the one before and in this.
+    period: u64,
+    records: [u64; 2],
+    /// How many picks this period allows, and how many it has had.
     picks_max: u64,
     picks: u64,
     is_on: bool,
@@ -62,23 +64,26 @@ pub struct Picker {
 }
 
 impl Picker {
-    /// Gets ready for the blocks that `plan` lists. Until then it picks nothing.
-    pub fn begin_window(&mut self, plan: &Plan) {
+    /// Gets ready for the blocks of `listing`. Until then it picks nothing.
+    pub fn begin_window(&mut self, Listing { plan, blocks, .. }: &Listing) {
         (self.is_on, self.picked) = (plan.settings.hold.is_some(), Wanted::default());
         let period = plan.indexed_until.0 / PERIOD_MILLIS;
-        if self.period.is_some_and(|it| it.0 == period) {
-            return;
+        if std::mem::replace(&mut self.period, period) != period {
+            self.begin_period();
         }
-        let records: u64 = plan.streams.iter().map(|it| it.totals.positions).sum();
-        let before = self.period.replace((period, records)).map_or(records, |it| it.1);
-        let picks = match records.saturating_sub(before) {
-            few if few <= *PICKS.start() => *PICKS.end(),
-            many => (many / RECORDS_PER_PICK).clamp(*PICKS.start(), *PICKS.end()),
+        self.records[1] += blocks.iter().map(|it| it.indexed.block.counts.positions).sum::<u64>();
+        let picks = match self.records.iter().all(|records| records <= PICKS.start()) {
+            true => *PICKS.end(),
+            false => (self.records[0] / RECORDS_PER_PICK).clamp(*PICKS.start(), *PICKS.end()),
         };
         self.picks_max = picks.div_ceil(plan.shards.max(1).into()).max(4);
+    }
+
+    fn begin_period(&mut self) {
+        self.records = [self.records[1], 0];
         let (thinnest, since) = self.thinnest;
-        if self.level >= thinnest || period >= since + THINNEST_PERIODS {
-            self.thinnest = (self.level.max(thinnest.saturating_sub(1)), period);
+        if self.level >= thinnest || self.period >= since + THINNEST_PERIODS {
+            self.thinnest = (self.level.max(thinnest.saturating_sub(1)), self.period);
         }
         let is_idle = std::mem::take(&mut self.picks) < self.picks_max / 4;
         self.level = self.level.saturating_sub(is_idle.into());
