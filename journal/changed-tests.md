@@ -351,3 +351,4 @@ runtime and the guarantees, every removed line of a test, and the successors of 
 - The checker `a_rare_parent_is_marked_truthfully` is now `a_doubtful_excuse_is_marked_truthfully`, as the mark `not_awaited` (before: `parent_not_awaited`) has a second cause (bug 85). It also allows the mark
   on a trace that lacks a span which earlier traces can have excused, and a link closes an end only if the store has surely seen it. Scripts still demand that no trace is marked under light traffic, or once the
   sample has confirmed the excuse. The proptest `sorted_clues_show_the_open_ends_that_outlines_do` draws the new verdict too.
+- `snappy_may_not_claim_more_than_it_could_hold` demanded an error, which stopped the output. It now demands that the same input give nothing (bug 42).

@@ -109,7 +109,7 @@ impl Batch {
         let (buffered, compressed): (_, Box<dyn Read + Send>) = match self.attributes & CODEC_BITS {
             0 => (self.body, Box::new(io::empty())),
             1 => (Bytes::new(), Box::new(flate2::bufread::MultiGzDecoder::new(compressed))),
-            2 => (decompress_snappy(&self.body).unwrap_or_default().into(), Box::new(io::empty())),
+            2 => (decompress_snappy(&self.body).into(), Box::new(io::empty())),
             3 => (Bytes::new(), Box::new(lz4_flex::frame::FrameDecoder::new(compressed))),
             4 => (Bytes::new(), Box::new(Zstd::new(self.body, zstd.clone()))),
             codec => return Err(failure(format!("compression number {codec} is unknown"))),
@@ -123,23 +123,29 @@ impl Batch {
     }
 }
 
-fn decompress_snappy(body: &[u8]) -> io::Result<Vec<u8>> {
+/// As much as can be decompressed.
+fn decompress_snappy(mut body: &[u8]) -> Vec<u8> {
     // Room is taken for the size that a piece claims, before any of it is read.
     let decompress = |piece: &[u8]| {
-        if snap::raw::decompress_len(piece)? / SNAPPY_RATIO_MAX > piece.len() {
-            return Err(malformed());
-        }
-        Ok(snap::raw::Decoder::new().decompress_vec(piece)?)
+        let is_plausible = snap::raw::decompress_len(piece).ok()? / SNAPPY_RATIO_MAX <= piece.len();
+        is_plausible.then(|| snap::raw::Decoder::new().decompress_vec(piece).ok())?
     };
-    let Some(mut framed) = body.strip_prefix(SNAPPY_MAGIC).and_then(|rest| rest.get(8..)) else {
-        return decompress(body);
+    if !body.starts_with(SNAPPY_MAGIC) {
+        return decompress(body).unwrap_or_default();
+    }
+    let mut next_piece = || {
+        // Several streams may follow each other.
+        while let Some(rest) = body.strip_prefix(SNAPPY_MAGIC) {
+            body = rest.get(8..)?;
+        }
+        let bytes = body.try_get_u32().ok()?;
+        decompress(body.split_off(..bytes as usize)?)
     };
     let mut decompressed = Vec::new();
-    while let Ok(bytes) = framed.try_get_u32() {
-        let piece = framed.split_off(..bytes as usize).ok_or_else(malformed)?;
-        decompressed.extend(decompress(piece)?);
+    while let Some(piece) = next_piece() {
+        decompressed.extend(piece);
     }
-    Ok(decompressed)
+    decompressed
 }
 
 /// The values of a batch's records, in order.
@@ -331,11 +337,14 @@ mod tests {
     fn snappy_may_not_claim_more_than_it_could_hold() {
         let zeros = vec![0; 1 << 20];
         let compressed = snap::raw::Encoder::new().compress_vec(&zeros).unwrap();
-        assert!(decompress_snappy(&compressed).unwrap() == zeros);
+        assert!(decompress_snappy(&compressed) == zeros);
         let four_gigabytes = [0xff, 0xff, 0xff, 0xff, 0x0f, 0, 0];
-        assert_eq!(
-            decompress_snappy(&four_gigabytes).unwrap_err().to_string(),
-            malformed().to_string()
-        );
+        assert_eq!(decompress_snappy(&four_gigabytes).capacity(), 0);
+    }
+
+    #[test]
+    fn snappy_may_have_several_streams_and_keeps_what_precedes_a_defect() {
+        let stream = [SNAPPY_MAGIC, &[0; 8], &[0, 0, 0, 3], &[1, 0, b'x']].concat();
+        assert_eq!(decompress_snappy(&[&stream[..], &stream, b"garbage"].concat()), b"xx");
     }
 }
