@@ -4,17 +4,21 @@
 //! and name the object. The commands that mend a store take it for damaged, once the error has shown that it lasts.
 
 use std::error::Error;
+use std::pin::pin;
 use std::time::Duration;
 
 use bytes::Bytes;
 use object_store::path::Path;
 use object_store::{GetOptions, GetRange, ObjectStoreExt};
+use tracing::warn;
 
 use crate::names::MANIFEST;
 use crate::{Store, StoreError};
 
 /// An object counts as damaged once it has given EIO so many times, while the manifest can be read.
 const ATTEMPTS: usize = 3;
+/// Less than a node gets to answer a call.
+const HANG_MIN: Duration = Duration::from_secs(5);
 const PAUSE: Duration = Duration::from_millis(200);
 
 impl Store {
@@ -31,7 +35,10 @@ impl Store {
     ) -> Result<Option<Bytes>, StoreError> {
         for _ in 0..ATTEMPTS {
             let options = GetOptions { range: range.clone(), ..GetOptions::default() };
-            match async { self.objects.get_opts(name, options).await?.bytes().await }.await {
+            let read = async { self.objects.get_opts(name, options).await?.bytes().await };
+            let read =
+                if self.folder.is_some() { named_if_hanging(name, read).await } else { read.await };
+            match read {
                 Ok(bytes) => return Ok(Some(bytes)),
                 Err(object_store::Error::NotFound { .. }) => {
                     return self.absent(name).map(|()| None);
@@ -45,6 +52,19 @@ impl Store {
         // No checksum fits this.
         Ok(Some(Bytes::new()))
     }
+}
+
+/// Awaits a `read` of the file `name`, and warns if it hangs. It is not given up, as a slow disk looks the same.
+pub async fn named_if_hanging<T>(name: &Path, read: impl Future<Output = T>) -> T {
+    let mut read = pin!(read);
+    if let Ok(result) = tokio::time::timeout(HANG_MIN, &mut read).await {
+        return result;
+    }
+    warn!(
+        "the disk does not answer for {name}; if that lasts and other files can be read, move that one \
+         away, run `etg accept-gap`, and restart this process"
+    );
+    read.await
 }
 
 fn unreadable(name: &Path) -> StoreError {

@@ -254,6 +254,32 @@ fn a_segment_that_cannot_be_read_is_given_up() {
     assert_eq!(send_and_await(&world, &mut up, &sender, 4), ["1:1", "3:1", "4:1"]);
 }
 
+/// Opening a named pipe hangs, as it can with one file of a distributed file system.
+#[test]
+fn a_segment_that_hangs_is_named_and_can_be_given_up() {
+    let (world, sender) = (World::new(0), Sender::new());
+    world
+        .etg("init --request-log --store store --reach-time 300ms --lookback 1s --hold 1s")
+        .succeeds();
+    let mut receiver =
+        world.etg(&format!("receiver --store store --listen-otlp {}", sender.address));
+    (1..=3).for_each(|trace| sender.send(&[exception(trace)]));
+    receiver.signal(Signal::TERM);
+    receiver.succeeds();
+    let hanging = segment(&world, 1);
+    fs::remove_file(&hanging).unwrap();
+    assert!(std::process::Command::new("mkfifo").arg(&hanging).status().unwrap().success());
+
+    let up = world.up_receiving(&sender, SHORT);
+    let warning = format!("segments/000/{}; if that", hanging.file_name().unwrap().display());
+    crate::harness::wait_for("the warning", || up.stderr().contains(&warning).then_some(()));
+    fs::rename(&hanging, world.path("away")).unwrap();
+    stop(&world, up);
+    assert!(accept_gap(&world, "").contains("slot-0 has lost segment 1\n"));
+    let mut up = world.up_receiving(&sender, SHORT);
+    assert_eq!(send_and_await(&world, &mut up, &sender, 4), ["1:1", "3:1", "4:1"]);
+}
+
 #[test]
 fn a_trace_whose_first_error_is_given_up_is_not_output_again_for_its_second() {
     let (world, sender) = (World::new(0), Sender::new());
