@@ -19,9 +19,9 @@ One place judges every upload that the receiver ends (`uploading.rs`). It is a r
 full of uploads counts as a refusal too, as senders wait in the backlog. The pool evicts no more uploads than it needs to.
 
 That left 3 of 676 traces partial, whose senders had used an idle connection after it was closed for room. Such a socket now stays open for reading, for a minute, and traces wait for the retry of a request that
-comes on it. Beyond 1,024 such sockets, they wait at every closing.
+comes on it. So does that of a new connection, if the receiver needs no credentials or senders are crowding each other out. Beyond 1,024 such sockets, they wait at every closing.
 
 **Cost.** Without a token, a flood cannot be told from senders, so traces wait while it lasts, and are marked if uploads must go within half a second. A sender that has the token can do the same, and
-can keep a place with 4 kB a second, where that took 128 kB. A new connection that is closed before a request's headers were read is not waited for, as no token has been seen.
+can keep a place with 4 kB a second, where that took 128 kB. Two cases are left, and argued in the guarantees: a new connection that is closed among strangers before it has shown its credentials, and a sender that pauses in its retry too.
 
 **Tests.** `cargo test -p etg-receive --lib -- connections:: pool::`, and `cargo test -p etg --test program -- evicted_during_a_pause closed_for_room`.

@@ -36,6 +36,7 @@ pub struct TlsFiles {
 #[derive(Default)]
 pub struct Credentials {
     tls: Option<Arc<ServerConfig>>,
+    needs_certificate: bool,
     /// If this is set, each request needs one of these, even if there is none.
     tokens: Option<Vec<String>>,
     /// If this is set, the host of each request is checked, and these names pass too.
@@ -48,6 +49,7 @@ impl Credentials {
     pub fn load(tls: Option<&TlsFiles>, token_file: Option<&Path>) -> Result<Self> {
         Ok(Self {
             tls: tls.map(server_config).transpose()?.map(Arc::new),
+            needs_certificate: tls.is_some_and(|it| it.client_authorities.is_some()),
             tokens: token_file.map(read_sound_tokens).transpose()?,
             hosts: None,
         })
@@ -91,6 +93,12 @@ impl Access {
 
     pub(crate) fn needs_token(&self) -> bool {
         self.0.lock().unwrap().tokens.is_some()
+    }
+
+    /// Whether there are no strangers, as whoever can connect may send.
+    pub(crate) fn admits_anyone(&self) -> bool {
+        let Credentials { tokens, needs_certificate, .. } = &*self.0.lock().unwrap();
+        tokens.is_none() && !needs_certificate
     }
 
     pub(crate) fn acceptor(&self) -> Option<TlsAcceptor> {

@@ -45,6 +45,8 @@ const PROGRESS_BYTES: usize = 32 << 10;
 const FIRST_REQUEST_BYTES: usize = 16 << 10;
 /// An upload is overtaken once this much has come since its last progress, for each upload or each assured connection.
 const OVERTAKING_BYTES: u64 = 4 * PROGRESS_BYTES as u64;
+/// A table counts as crowded with senders for this long after one of them had to go.
+const CROWDED_FOR: Duration = Duration::from_secs(10);
 /// How often a full table is searched for connections whose grace has ended.
 const RECHECK_INTERVAL: Duration = Duration::from_millis(25);
 /// The memory is measured again after so many reads or new connections, which cannot add more than 5 MiB.
@@ -65,6 +67,8 @@ struct Table {
     open: HashMap<u64, Arc<Connection>>,
     /// The highest ID of a closed connection that had a request accepted.
     newest_closed_proven: Option<u64>,
+    /// When such a connection was last closed to make room.
+    proven_evicted_at: Option<Instant>,
     /// As last measured, and how much has happened since.
     resident_bytes: usize,
     events: u32,
@@ -441,12 +445,24 @@ impl Drop for Appending<'_> {
     }
 }
 
+impl Place {
+    /// Whether its client has shown that it is no stranger, or the table is so crowded with senders that it likely is none.
+    pub fn may_be_a_sender(&self) -> bool {
+        let Activity { is_proven, has_token, .. } = self.connection.activity();
+        let evicted_at = self.connections.table.lock().unwrap().proven_evicted_at;
+        is_proven || has_token || evicted_at.is_some_and(|it| it.elapsed() < CROWDED_FOR)
+    }
+}
+
 impl Drop for Place {
     fn drop(&mut self) {
         let mut table = self.connections.table.lock().unwrap();
         table.open.remove(&self.id);
         let proven = self.connection.is_proven().then_some(self.id);
         table.newest_closed_proven = table.newest_closed_proven.max(proven);
+        if proven.is_some() && self.connection.is_given_up() {
+            table.proven_evicted_at = Some(Instant::now());
+        }
         if self.connection.activity().is_displaced {
             table.displaced -= 1;
             if table.displaced == 0 && table.open.len() > self.connections.spare.assured_connections
@@ -591,5 +607,17 @@ mod tests {
         let strangers = open(&connections, 10).await;
         assert!(evicted(&clients).is_empty());
         assert_eq!(evicted(&strangers), [6, 7]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_new_connection_is_taken_for_a_sender_only_while_senders_crowd_each_other_out() {
+        let connections = Connections::new(16, NO_SPARE);
+        let mut places = open(&connections, 2).await;
+        places[1].connection.record_accepted();
+        places[1].connection.evict();
+        assert!(!places[0].may_be_a_sender() && places.pop().unwrap().may_be_a_sender());
+        assert!(places[0].may_be_a_sender());
+        tokio::time::advance(CROWDED_FOR).await;
+        assert!(!places[0].may_be_a_sender());
     }
 }

@@ -1,8 +1,9 @@
 //! Notices a request that is sent on a connection which the receiver has closed to make room.
 //!
 //! HTTP/1 has no safe way to close an idle connection. A request may cross the closing, and some clients do not look before they
-//! send. Such a request fails, and traces must wait for its retry. So the socket of a client that has had a request accepted is
-//! closed only for writing at first. That takes a file descriptor, but next to no memory, and so no place in the table.
+//! send. Such a request fails, and traces must wait for its retry. The same holds for a new connection whose first request is slow to come.
+//! So the socket of any client that may be a sender is closed only for writing at first. That takes a file descriptor,
+//! but next to no memory, and so no place in the table.
 
 use std::sync::{Arc, Weak};
 use std::time::Duration;

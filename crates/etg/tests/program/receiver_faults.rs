@@ -211,10 +211,20 @@ fn the_retry_of_an_upload_that_was_evicted_during_a_pause_is_waited_for() {
 /// Some clients do not look before they send, and any request may cross the closing.
 #[test]
 fn the_retry_of_a_request_on_a_connection_that_was_closed_for_room_is_waited_for() {
+    assert_retry_is_waited_for_after_closing(working_connection);
+}
+
+#[test]
+fn so_is_that_of_a_first_request_on_a_connection_that_was_closed_for_room() {
+    assert_retry_is_waited_for_after_closing(|it| TcpStream::connect(&it.addr).unwrap());
+}
+
+fn assert_retry_is_waited_for_after_closing(connect: impl Fn(&Node) -> TcpStream) {
     let (world, mut up) = wait_for("a request and a retry in time", || {
         let world = World::new(0);
         let (up, [receiver]) = start(&world, "--listen-otlp 127.0.0.1:0 --memory 64MiB");
-        let mut closed = working_connection(&receiver);
+        let mut closed = connect(&receiver);
+        linger(1);
         let _crowd = [(); 70].map(|()| working_connection(&receiver));
         assert_eq!(closed.read(&mut [0]).unwrap(), 0);
         let started = Instant::now();
