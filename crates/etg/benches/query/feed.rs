@@ -80,10 +80,11 @@ impl Feed {
     /// Returns the position up to which the cluster has planned.
     fn free_finished(&self) -> Result<u64> {
         let Ok(store) = Store::in_folder(&self.dir.join("store")) else { return Ok(0) };
-        let plans = tokio::runtime::Builder::new_current_thread().build()?.block_on(async {
-            let latest = store.latest_plan().await.ok()??;
-            Some((store.plan(latest.finished_below).await.ok()??, latest))
-        });
+        let plans =
+            tokio::runtime::Builder::new_current_thread().enable_time().build()?.block_on(async {
+                let latest = store.latest_plan().await.ok()??;
+                Some((store.plan(latest.finished_below).await.ok()??, latest))
+            });
         let Some((plan, latest)) = plans else { return Ok(0) };
         let mut files: Vec<_> =
             fs::read_dir(self.dir.join("streams"))?.flatten().map(|file| file.path()).collect();
