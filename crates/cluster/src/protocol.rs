@@ -187,6 +187,8 @@ pub struct Health {
     pub planning: Option<WindowId>,
     /// If it is an assembler: the place in the list of assemblers that it takes for its own.
     pub place: Option<u32>,
+    /// If it is an assembler: how long ago some planner last made a cut, as far as it knows.
+    pub cut_age: Option<Duration>,
 }
 
 impl Health {

@@ -15,8 +15,8 @@ pub struct ReceiverReport {
     pub id: u32,
     /// Chosen at random by each process.
     pub process: u64,
-    /// A hash of the machine's name and of the addresses on which it listens. A process that has the address of an
-    /// earlier one has ended that one's connections, so no request hangs in them any longer.
+    /// A hash of the machine's name, its IP address and the addresses on which it listens. A process that has the address
+    /// of an earlier one has ended that one's connections, so no request hangs in them any longer.
     pub address: u64,
     /// When the process started, in milliseconds on its wall clock. It only serves to tell a quick
     /// restart from a long absence, and which traces began after a fault.

@@ -94,7 +94,7 @@ pub enum Condition {
     ReceiverFailing,
     /// A receiver's fault is over, and traces wait for its senders to retry.
     ReceiverOutage,
-    /// Collectors have found the log of requests slow or out of reach, and traces wait for senders to retry.
+    /// The streams were slow, out of reach or not watched, and traces wait for their producers to retry.
     SourceOutage,
     /// An exporter or an index is some seconds behind the store.
     ReaderBehind,

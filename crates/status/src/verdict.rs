@@ -215,6 +215,12 @@ impl Situation<'_> {
                 Condition::Backlog
                     .because(format!("Catching up on {behind}, with {unread} unread."))
             }
+            _ if is_overdue && self.progress.is_source_outage && !self.progress.outage_left.is_zero() => {
+                Condition::SourceOutage.because(format!(
+                    "Traces wait another {} for producers to retry, as the streams were out of reach or nobody watched them.",
+                    seconds(self.progress.outage_left.as_secs_f64()),
+                ))
+            }
             _ if is_overdue => Condition::Overdue.because(format!(
                 "Output is overdue: the oldest error has waited {}, and the reach is {}.",
                 seconds(self.oldest_error_seconds),

@@ -81,7 +81,7 @@ impl<'a> Driver<'a> {
     }
 
     pub fn handle(&self, event: Event) {
-        let is_news = !matches!(event, Event::Delayed(..) | Event::SourceFailed);
+        let is_news = !matches!(event, Event::Delayed(..));
         self.with_planner(|planner| planner.handle(Instant::now().into_std(), event));
         if is_news {
             self.changed.notify_one();

@@ -1,7 +1,7 @@
 //! Resumes a planner from the store, and then starts each action that it asks for.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use etg_core::planner::{Action, Event, Failure, Pace, Planner, Setup};
 use etg_core::{Plan, Settings, StreamId, WindowId};
@@ -29,10 +29,12 @@ const INTERVALS_PER_STREAM_MAX: usize = 16;
 
 impl Driver<'_> {
     /// Plans on from the window `known`, which was just found to be the newest. It keeps that at the newest window
-    /// that it knows to have a plan. `on_failure` hears why the stored plans cannot be read yet.
+    /// that it knows to have a plan. `on_failure` hears why the stored plans cannot be read yet. The wall clock showed
+    /// `wall_time` at `wall_read_at`.
     pub async fn run(
         &self,
         pace: Pace,
+        (wall_time, wall_read_at): (SystemTime, Instant),
         known: &mut Option<WindowId>,
         on_failure: impl Fn(Failure) + Sync,
     ) -> Result<Outcome, Halt> {
@@ -48,7 +50,13 @@ impl Driver<'_> {
         // A failure counts against this node until the store has let it get further.
         let step = watchdog.step();
         let resume = || self.resume(latest.clone(), settings, pace, started, || step.refresh());
-        *leadership.lock().unwrap() = Some(Some(retry(&on_failure, resume).await?));
+        let mut planner = retry(&on_failure, resume).await?;
+        if manifest.log.is_none() {
+            let wall_time = wall_time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+            let wall_millis = (wall_time + wall_read_at.elapsed()).as_millis() as u64;
+            planner.watch_streams(Instant::now().into_std(), wall_millis, self.assembler.cut_age());
+        }
+        *leadership.lock().unwrap() = Some(Some(planner));
         drop(step);
 
         let mut tasks = FuturesUnordered::new();

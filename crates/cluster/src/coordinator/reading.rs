@@ -90,11 +90,17 @@ impl Driver<'_> {
                 && ends.iter().any(Result::is_ok)
                 && ends.iter().flatten().all(is_possible)
         };
-        let attempt = || async {
-            let answer = self.collectors.ask_each(route, &call, &step, &on_delay).await;
-            if let Err(CallError::Source(_, SourceError::Unavailable(_))) = answer {
+        let on_errors = |errors: &[CallError]| {
+            if errors
+                .iter()
+                .any(|it| matches!(it, CallError::Source(_, SourceError::Unavailable(_))))
+            {
                 self.handle(Event::SourceFailed);
             }
+        };
+        let attempt = || async {
+            let answer = self.collectors.ask_each(route, &call, &step, &on_delay, on_errors).await;
+            let answer = answer.inspect_err(|error| on_errors(std::slice::from_ref(error)));
             match answer.map_err(|error| self.collectors.conclude(route, error))? {
                 (_, Answer::Ends(ends)) if is_sound(&ends) => Ok(ends),
                 _ => Err(StepError::malformed_answer(Cause::Collectors)),

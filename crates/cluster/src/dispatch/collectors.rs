@@ -138,16 +138,20 @@ impl Collectors {
         step: &Step,
         on_delay: impl Fn(Failure) + Send + Sync,
     ) -> Result<(usize, Answer), CallError> {
-        self.ask_each(route, call, step, on_delay).await.map_err(|it| self.conclude(route, it))
+        self.ask_each(route, call, step, on_delay, |_| ())
+            .await
+            .map_err(|it| self.conclude(route, it))
     }
 
-    /// The same, but if all collectors fail, this does with the most telling of their own errors.
+    /// The same, but if all collectors fail, this does with the most telling of their own errors. While only silent
+    /// ones are left to be awaited, `on_exhausted` hears the errors of the others.
     pub async fn ask_each(
         &self,
         route: Route<'_>,
         call: &Call,
         step: &Step,
         on_delay: impl Fn(Failure) + Send + Sync,
+        on_exhausted: impl Fn(&[CallError]) + Send + Sync,
     ) -> Result<(usize, Answer), CallError> {
         let name = || self.manifest.stream_name(route.stream());
         let on_status = |status: CallStatus| {
@@ -161,6 +165,7 @@ impl Collectors {
                     reason: format!("no collector answers for stream {}", name()),
                 },
                 CallStatus::Failed(error) => self.explain(route, error),
+                CallStatus::Exhausted(errors) => return on_exhausted(errors),
             };
             if failure.cause == Cause::Source {
                 step.refresh();

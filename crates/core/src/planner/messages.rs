@@ -125,7 +125,7 @@ pub enum Event {
     LogUnpinned(LogicalTime),
     /// A task is still under way, and this is what it is waiting for.
     Delayed(Task, Failure),
-    /// [`Action::QueryEnds`] is still under way, and a stream has failed every collector that could be asked. A slow
+    /// [`Action::QueryEnds`] is still under way, and a stream has failed every collector that answers. A slow
     /// answer is not that, and nor is a change of the stream's leader.
     SourceFailed,
 }

@@ -1,7 +1,7 @@
 //! `etg assembler`: one assembler, and its coordinator, in one process.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use etg_cluster::{Assembler, AssemblerLimits, Coordinator};
@@ -81,7 +81,14 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
             let (id, assemblers) = membership.assemblers()?;
             let members = membership.members(nodes, &assemblers, credentials.tls.is_some());
             let (pace, retention) = (Pace::within(memory), args.retention.resolve());
-            let coordinator = Coordinator::new(assembler.clone(), id, assemblers, pace, retention);
+            let coordinator = Coordinator::new(
+                assembler.clone(),
+                id,
+                assemblers,
+                pace,
+                retention,
+                SystemTime::now(),
+            );
             tokio::select! {
                 biased;
                 () = &mut terminated => {}

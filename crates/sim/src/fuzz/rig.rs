@@ -85,8 +85,14 @@ pub fn assembler(store: &Store, collector: Arc<dyn Node>) -> Arc<Assembler> {
 pub async fn plan(store: &Store, tap: impl Fn(&Call, &mut Answer) + Send + Sync + 'static) {
     let assembler = assembler(store, Arc::new(Tapped { collector: collector(), tap }));
     let pace = Pace { window_spans_max: 12, block_bytes: 120, shard_bytes: 100, ..Pace::default() };
-    let coordinator =
-        Coordinator::new(assembler.clone(), 0, vec![assembler], pace, Retention::default());
+    let coordinator = Coordinator::new(
+        assembler.clone(),
+        0,
+        vec![assembler],
+        pace,
+        Retention::default(),
+        std::time::UNIX_EPOCH,
+    );
     // Halting is a fine answer to a lie.
     let _ = timeout(PATIENCE, coordinator.run()).await;
 }

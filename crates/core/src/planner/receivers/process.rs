@@ -186,8 +186,15 @@ impl Process {
     }
 
     /// If it has just failed, allows for the requests that the faults of other receivers than the `unused` have sent
-    /// its way. Each may hang until it times out, and its sender has backed off further by then.
-    pub fn hold_up_retries(&mut self, unused: &[u64], times: CutTimes, outages: &mut Outages) {
+    /// its way. Each may hang until it times out or the process is `replaced_at` its address, and its sender has backed
+    /// off further by then.
+    pub fn hold_up_retries(
+        &mut self,
+        unused: &[u64],
+        replaced_at: Option<LogicalTime>,
+        times: CutTimes,
+        outages: &mut Outages,
+    ) {
         let ReceiverHealth::Failed { since } = self.saved.health else { return };
         let is_log_full = self.report.is_some_and(|it| it.state == ReceiverState::LogFull);
         let is_old = times.previous.is_some_and(|it| it.since(since) >= SENDER_TIMEOUT_MILLIS);
@@ -197,7 +204,8 @@ impl Process {
         let ignored = Vec::from_iter(unused.iter().copied().chain(self.address()));
         let retries = || outages.retries_at(since, &ignored, times.reach_millis);
         let Retries { due_since, backed_off_millis } = *self.retries.get_or_insert_with(retries);
-        let failed_at = times.answered.min(since.plus(SENDER_TIMEOUT_MILLIS));
+        let failed_at =
+            replaced_at.unwrap_or(times.answered).clamp(since, since.plus(SENDER_TIMEOUT_MILLIS));
         let caught_up = |millis| failed_at.plus(Backoff::Sender.catch_up_millis(millis));
         if due_since < since {
             let during = due_since..caught_up(backed_off_millis);
@@ -209,7 +217,7 @@ impl Process {
     /// Records that spans may have been lost in the fault that `report` tells of, if it has lasted long enough.
     ///
     /// Senders leave a receiver that is not ready, and have all done so by the end of its failover. After that only
-    /// a refusal or a lost reply shows that it still has any.
+    /// a refusal, a request that waits or a lost reply shows that it still has any.
     fn record_loss(
         &self,
         report: &ReceiverReport,
@@ -223,6 +231,7 @@ impl Process {
             fault.millis.max(report.fault_millis.saturating_sub(self.fault_millis_before));
         let is_in_use = times.requested.since(since) < FAILOVER_MILLIS
             || has_refused
+            || report.behind_millis > 0
             || report.state == ReceiverState::RepliesLost;
         if lasted_millis >= LOSS_MILLIS_MIN && is_in_use {
             let start = since.max(times.requested.minus(FAILOVER_MILLIS));
