@@ -352,3 +352,7 @@ runtime and the guarantees, every removed line of a test, and the successors of 
   on a trace that lacks a span which earlier traces can have excused, and a link closes an end only if the store has surely seen it. Scripts still demand that no trace is marked under light traffic, or once the
   sample has confirmed the excuse. The proptest `sorted_clues_show_the_open_ends_that_outlines_do` draws the new verdict too.
 - `snappy_may_not_claim_more_than_it_could_hold` demanded an error, which stopped the output. It now demands that the same input give nothing (bug 42).
+## Retries of producers of lines
+
+- **`outages_that_keep_recurring_do_not_stop_the_output` demanded a partial trace** ([bug 103](bugs/103-backoff-through-several-faults.md)). Its stream was away for 1.9 s of every 2 s, and the trace had to be out after 25 s,
+  although a producer that retries may not have got through once. That limit now holds for outages that are over a reach apart. With the old ones, which now go on for eight minutes, the trace must be out after five minutes and 25 s.

@@ -20,18 +20,17 @@ plant look-back-from-latest-entry time::spans_that_are \
     'first.entered.start' 'first.entered.end'
 
 file=core/src/planner/cuts.rs
-plant no-outages 'a_leader_that_starts_during seen_while_the_store_is_away' \
+plant no-outages 'a_leader_that_starts_during seen_while_the_store_is_away stays_away_while_no_assembler' \
     'self.outages.open_since.take().or(has_stalled.then_some(self.covered_until))' 'None'
 plant any-hiccup-is-an-outage 'a_change_of_a_partitions_leader neither_an_election' \
-    'slow_for >= OUTAGE_MIN || query.has_failed || query.is_outage_inherited' 'true'
-plant failed-requests-are-a-stall 'rests_after_a_short_outage rests_for_longer_than_a_short' \
+    'slow_for >= OUTAGE_MIN' 'true'
+plant failed-requests-are-a-stall 'rests_after_a_short_outage rests_for_longer_than_a_short beside_a_silent_collector
+    vanishes_in_a_short_outage' \
     'query.has_failed = true' 'query.has_failed = false'
 plant short-outage-is-ignored 'away_for_about_a_second retried_after_a_short_outage' \
     'caught_up(Backoff::Tcp, lasted_millis).min(self.time.plus(reach_millis))' 'since'
-plant second-outage-of-a-topic-is-not-dated-back retries_into_a_second_outage \
+plant second-outage-of-a-topic-is-not-dated-back 'retries_into_a_second_outage runs_into_a_stall' \
     'self.outages.retries_at(since, &[], reach_millis)' 'Retries { due_since: since, backed_off_millis: 0 }'
-plant inherited-outage-is-short stays_away_while_no_assembler \
-    'query.is_outage_inherited && may_back_off' 'false'
 plant open-outage-is-not-inherited just_before_a_broker_returns \
     'self.outages.open_since.is_some()' 'self.outages.open_since.take().is_some() && false'
 plant cut-entered-by-its-request a_cut_that_takes_long \
@@ -329,7 +328,19 @@ file=log/src/writer.rs
 plant probe-writes-no-segment no_segment_can_be_written \
     'self.write(&[Request::padding(bytes.min(PROBE_BYTES_MAX))]).await' 'Ok(())'
 
+file=core/src/planner/watch.rs
+plant unwatched-time-is-no-outage 'a_whole_outage that_nobody_saw while_nobody_watches' \
+    'it >= UNWATCHED_MILLIS_MIN' 'false'
+plant every-takeover-is-long a_quick_takeover_or_restart \
+    'by_plan.into_iter().chain(heard).fold(RETRY_MILLIS_MAX, Ord::min)' 'by_plan.unwrap_or(0)'
+
 file=core/src/planner/receivers/mod.rs
+plant failing-receiver-is-not-absent that_has_long_been_failing \
+    'self.judge_refusing(times, outages)' '()'
+plant any-process-is-a-replacement that_was_replaced_elsewhere \
+    'it.address() == Some(address)' 'it.report.map(|it| it.id) == process.report.map(|it| it.id)'
+plant replaced-process-holds-retries-up a_second_total_outage \
+    'process.hold_up_retries(&unused, replaced_at, times, outages)' 'process.hold_up_retries(&unused, None, times, outages)'
 plant receivers-are-not-awaited 'the_last_moment_of_a_reach one_receiver_is_paused_for_about' \
     'self.accepting().map(|it| it.confirmed).fold(times.requested, Ord::min)' 'times.requested'
 plant time-without-receivers-counts 'all_receivers_are_paused the_only_receiver_drains the_disk_is_full_for_a_minute' \
@@ -360,7 +371,7 @@ plant silent-receiver-is-awaited-for-ever 'a_receiver_is_cut_from a_receiver_is_
     'now.since(self.heard_at) >= ReceiverReport::SILENCE_MILLIS_MAX' 'false'
 plant reported-fault-is-ignored a_receivers_replies_are_lost \
     'new_fault_millis > 0 || is_refusing' 'false'
-plant drain-is-a-fault drain_one_by_one \
+plant drain-is-a-fault 'drain_one_by_one by_a_surge' \
     'self.saved.health = ReceiverHealth::Stopped' 'self.fail(false, outages)'
 
 file=core/src/time.rs

@@ -185,3 +185,21 @@ async fn a_folder_that_was_away_for_a_while_has_no_hole() {
     appender.append(plain("after")).await.unwrap();
     assert_eq!(log.extents().await.unwrap()[0], 0..2);
 }
+
+/// The log keeps its budget of 70%, beside which the large request never fits. An unready receiver gets no other.
+#[tokio::test(start_paused = true)]
+async fn a_receiver_whose_large_request_was_refused_gets_ready_again_if_the_log_has_room() {
+    for (kept_segments, has_room) in [(70, true), (95, false)] {
+        let (log, _) = in_memory().await;
+        let appender = appender(&log, 0, 100 * 4096);
+        for _ in 0..kept_segments {
+            appender.append(plain("a")).await.unwrap();
+        }
+        let large = plain(&"b".repeat(40 * 4096));
+        assert_eq!(appender.append(large).await, Err(AppendError::Full));
+        sleep(Duration::from_secs(50)).await;
+        assert!(appender.reason_not_ready().is_some());
+        sleep(Duration::from_secs(15)).await;
+        assert_eq!(appender.reason_not_ready().is_none(), has_room);
+    }
+}
