@@ -461,6 +461,8 @@ plant any-lack-excuses 'inside_and_outside' \
     'self.are_most(self.traces - self.answered, was_so)' 'was_so || self.traces - self.answered >= ENOUGH'
 plant excuse-needs-no-confirming that_the_sample_has_missed \
     'self.drawn < ENOUGH' 'false'
+plant sample-confirms-nothing the_sample_has_confirmed \
+    'u64::from(tally.sampled.traces)' '0'
 plant one-answer-is-not-stored that_came_just_once \
     'Some(Verdict::Seen)' 'None'
 plant timeouts-show-silence only_ever_timed_out \

@@ -281,7 +281,8 @@ fn a_consumer_that_the_sample_has_missed_is_awaited_or_marked() {
 
 #[test]
 fn a_peer_that_crashes_after_the_traffic_has_ebbed_is_awaited_or_marked() {
-    let script = (150..162).fold(store(), |it, at| it.sdk_trace(&replied(at.into())));
+    let script = store().lookback_seconds(10.0);
+    let script = (150..162).fold(script, |it, at| it.sdk_trace(&replied(at.into())));
     let script = script.sdk_trace(&overrun(175.0)).sdk_trace(&served_call(5.0));
     assert_whole_or_marked(busy(crowded(script, unrelated), 180));
 }
