@@ -356,3 +356,5 @@ runtime and the guarantees, every removed line of a test, and the successors of 
 
 - **`outages_that_keep_recurring_do_not_stop_the_output` demanded a partial trace** ([bug 103](bugs/103-backoff-through-several-faults.md)). Its stream was away for 1.9 s of every 2 s, and the trace had to be out after 25 s,
   although a producer that retries may not have got through once. That limit now holds for outages that are over a reach apart. With the old ones, which now go on for eight minutes, the trace must be out after five minutes and 25 s.
+- The known failure `pace::requests_of_tiny_failing_traces…` sends six requests, as the case that showed bug 36 did, and not three. Its limit is the same. Three now take about 7 s of CPU, which on a fast machine
+  could come near the limit of 4 s, and so pass by chance.

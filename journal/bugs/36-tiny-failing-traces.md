@@ -1,7 +1,7 @@
 # 36. A few requests of tiny failing traces delay all others by a minute
 
 **Status:** partly fixed
-**Known issue:** One request of 290,000 tiny failing traces delays all other traces to 20 s, and six of them to about a minute. Nothing is lost. Limit the size of batches before the receivers if senders are not trusted.
+**Known issue:** An assembler needs about 2 s for a request of 290,000 tiny failing traces, and other traces wait behind it: up to 9 to 12 s on a busy machine if one comes every 8 s, and longer if they come faster. In a file or in Kafka, where it is not split, one such record delays them to 20 s, and six to about a minute. Nothing is lost. Limit the size and the rate of batches if senders are not trusted. More assemblers share that work.
 
 **How it showed.** Each such request cost an assembler of 96 MB about 12 s of CPU, and other traces waited for 53 and 65 s behind six. Three tests with a million traces timed out on a busy machine. Once, one of them found a sound checkpoint "damaged", and once an assembler of 64MiB was at 135 MB.
 
@@ -9,7 +9,10 @@
 
 **Fix.** Plans are kept small enough for their rows to fit. A backlog of 1,250,000 failing traces now takes assemblers of 64MiB 9 s, and not 30 to 55 s. The passes yield to probes, and an assembler whose rows do not fit may be silent for as long as its takeover would take. A checkpoint is no longer blamed for a missing file that it does not list, which a table met when another assembler was ahead of it. The number of plans that are read at once now goes by the largest that is needed, even if the cache is too small for it; that fits the 135 MB, which was not seen again.
 
-A single record cannot be divided among windows, so one with far more failing traces than fit is as slow as before. No other database would gain more than about half. The cure is to admit a block's errors a piece at a time.
+Receivers split a request with over 8,192 failing spans into records of about 2,048 spans, whose rows fit. Three such requests then cost an assembler of 96 MB 6.5 s of CPU together. What is left is 7 µs for each trace,
+with no function above a tenth of it and no use of the database worth naming. Traces are output in the order of their windows, so others wait for that.
+
+A record in a file or in Kafka cannot be divided among windows, so one with far more failing traces than fit is as slow as before. No other database would gain more than about half. The cure is to admit a block's errors a piece at a time.
 
 **Cost.** Assemblers of under 512 MB make more and smaller windows in a backlog. With tens of thousands of held traces beyond its memory, a paused assembler is replaced seconds later.
 

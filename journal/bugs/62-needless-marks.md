@@ -1,7 +1,7 @@
 # 62. Whole traces get marks by clocks, or after a change of settings
 
 **Status:** partly fixed
-**Known issue:** Whole traces can get a needless mark. They get `delivered_late` if their host's clock is behind by more than the lookback (5 minutes), less the trace's age at its error. They get `receiver_outage` for up to a lookback after a receiver's fault if that receiver's clock is ahead. Set those clocks. A trace that was under way in a long stop of the intake may get `began_before_lookback` beside `receiver_outage`.
+**Known issue:** Whole traces can get a needless mark. They get `delivered_late` if their host's clock is behind by more than the lookback (5 minutes), less the trace's age at its error, or rarely if the trace is almost a lookback old. They get `receiver_outage` for up to a lookback after a receiver's fault if that receiver's clock is ahead. Set those clocks. A trace that was under way in a long stop of the intake may get `began_before_lookback` beside `receiver_outage`.
 
 **How it showed.** A whole trace was marked `began_before_lookback` after the lookback had grown twice. A root that ran for longer than the lookback was marked `delivered_late` although it was delivered at once. The errors of a host whose clock is more than a lookback behind are all marked `delivered_late`.
 

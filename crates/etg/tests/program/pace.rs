@@ -58,7 +58,7 @@ fn requests_of_tiny_failing_traces_take_an_assembler_no_longer_than_other_traces
     let assembler = world.nodes().into_iter().find(|node| node.role == ASSEMBLER).unwrap();
     let tiny = |id: u128| failed(Span { trace_id: id.to_be_bytes().into(), ..Span::default() });
     let mut traces = 0;
-    for first in [1, 1 + TRACES, 1 + 2 * TRACES] {
+    for first in (0..6).map(|request| 1 + request * TRACES) {
         let spans = Vec::from_iter((first..first + TRACES).map(tiny));
         // A request that would cost too much may be refused.
         traces += if sender.send_unless_too_large(&spans) { TRACES as u64 } else { 0 };
