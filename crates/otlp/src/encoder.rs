@@ -30,11 +30,16 @@ impl Encoder {
 
     /// Goes on with the rules of the window of `plan`. Returns whether they differ from those so far.
     pub fn follow(&mut self, plan: &Plan) -> bool {
-        let differs = self.rules.added().iter().ne(plan.error_rules());
+        let differs = !self.has_rules_of(plan);
         if differs {
             self.rules = plan.rules();
         }
         differs
+    }
+
+    /// Whether its rules are those of the window of `plan`.
+    pub fn has_rules_of(&self, plan: &Plan) -> bool {
+        self.rules.added().iter().eq(plan.error_rules())
     }
 
     /// Encodes one protobuf request. Consecutive spans with the same resource or scope share it.

@@ -48,6 +48,19 @@ fn no_thread_of_a_reader_is_too_slow_for_the_burst() {
     assert!(slow.is_empty(), "these readers would fall behind {limit:?} of the burst: {slow:?}");
 }
 
+/// Reading the store is the only work that cannot be shared, so that is all that `--format items` does.
+#[test]
+fn json_is_converted_by_other_threads_than_the_one_that_reads_the_store() {
+    if std::thread::available_parallelism().map_or(1, usize::from) < 4 {
+        return etg_harness::skip("it needs four cores");
+    }
+    let (world, _) = generated("otlp-proto", "--spans 100000 --failing 1");
+    let [items, json] = ["items", "otlp-json"].map(|format| {
+        busiest_thread_until_exit(world.etg(&format!("cat --store store --format {format}")))
+    });
+    assert!(json < 5 * items, "one thread takes {json:?} for JSON, and {items:?} to read");
+}
+
 /// Any trace that is sent next waits for this work, and the default reach leaves it 4 s of its 10 s.
 #[test]
 fn requests_of_tiny_failing_traces_take_an_assembler_no_longer_than_other_traces_can_wait() {

@@ -36,8 +36,8 @@ impl Client {
                 builder.identity(Identity::from_pem(&[certificate, &b"\n"[..], key].concat())?);
         }
         let client = builder.build()?;
-        let base = target.endpoint.trim_end_matches('/').trim_end_matches(PATH);
-        let url = client.post(format!("{base}{PATH}")).build()?.url().clone();
+        let mut url = client.post(&target.endpoint).build()?.url().clone();
+        add_path(&mut url);
         Ok(Self { client, url })
     }
 
@@ -56,6 +56,12 @@ impl Client {
         }
         Ok(outcome_of(response.status(), response.headers(), &answer))
     }
+}
+
+/// Makes the path end with that for traces, and keeps the query.
+fn add_path(url: &mut Url) {
+    let path = format!("{}{PATH}", url.path().trim_end_matches('/').trim_end_matches(PATH));
+    url.set_path(&path);
 }
 
 fn outcome_of(status: StatusCode, headers: &HeaderMap, answer: &[u8]) -> Outcome {
@@ -93,6 +99,20 @@ fn retry_after(headers: &HeaderMap) -> Option<Duration> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_path_for_traces_goes_before_the_query() {
+        for (given, posted_to) in [
+            ("http://h:1", "http://h:1/v1/traces"),
+            ("http://h/otlp/", "http://h/otlp/v1/traces"),
+            ("http://h?tenant=a", "http://h/v1/traces?tenant=a"),
+            ("http://h/v1/traces?tenant=a", "http://h/v1/traces?tenant=a"),
+        ] {
+            let mut url = Url::parse(given).unwrap();
+            add_path(&mut url);
+            assert_eq!(url.as_str(), posted_to);
+        }
+    }
 
     #[test]
     fn only_an_answer_about_the_address_or_the_credentials_stops_the_export() {

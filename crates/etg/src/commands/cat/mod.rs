@@ -1,6 +1,7 @@
 //! `etg cat`: prints the traces in a store.
 
 mod late;
+mod parallel;
 mod printer;
 mod retry;
 mod select;
@@ -17,6 +18,7 @@ use etg_store::{History, Manifest, Next, Output, Page, Sections, Store, StoreErr
 use tracing::warn;
 
 use self::late::LateRecords;
+use self::parallel::ParallelPrinter;
 use self::printer::{Lines, Printer, Sink, Verbatim};
 use self::retry::RetryPolicy;
 use self::select::Selection;
@@ -77,9 +79,9 @@ async fn print(args: &Args, store: Store, manifest: Manifest, warnings: Warnings
     let encoder = Encoder::new(input, manifest.rules());
     let mut out: Box<dyn Sink> = match (args.format, input) {
         (Format::Items, _) | (Format::Lines, etg_core::Format::Lines) => Box::new(Verbatim(out)),
-        (Format::Lines, _) => Box::new(Printer { input, encoder, style: Lines, out }),
+        (Format::Lines, _) => Box::new(ParallelPrinter::<Lines, _>::new(input, encoder, out)),
         (Format::OtlpJson, _) => {
-            Box::new(Printer { input, encoder, style: JsonWriter::default(), out })
+            Box::new(ParallelPrinter::<JsonWriter, _>::new(input, encoder, out))
         }
         (Format::Tree, _) => {
             let out = anstream::stdout().lock();
@@ -91,7 +93,9 @@ async fn print(args: &Args, store: Store, manifest: Manifest, warnings: Warnings
     if !args.selection.is_everything() {
         let copy =
             args.selection.copy((store, manifest), sections, args.follow, &mut *out, warnings);
-        return terminal::ignore_closed(copy.await);
+        let copied = copy.await;
+        // The traces before an error are printed too.
+        return terminal::ignore_closed(copied.and(out.flush().map_err(Into::into)));
     }
     // Late records are a small share of their parts, so prefetching would mostly be wasted.
     let parts_ahead = if store.is_billed() && !args.late { PREFETCH_PARTS } else { 0 };
@@ -129,6 +133,9 @@ async fn copy_with_warnings(
     let mut retry = RetryPolicy::new(follow);
     loop {
         let mut next = output.next().await;
+        if !matches!(next, Ok(Next::Page(_))) {
+            out.flush()?;
+        }
         if matches!(next, Ok(Next::Pending)) {
             next = output.check_if_due(retry.check_interval()).await.map(|()| Next::Pending);
         }
@@ -137,9 +144,8 @@ async fn copy_with_warnings(
                 if let Some(warnings) = warnings.filter(|_| output.has_doubts()) {
                     warnings.report(&text, |id| output.doubts(id));
                 }
-                out.follow(output.current_part().0);
+                out.follow(output.current_part().0)?;
                 out.write_all(&text)?;
-                out.flush()?;
                 retry.record_progress();
                 continue;
             }

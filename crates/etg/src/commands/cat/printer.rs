@@ -21,7 +21,9 @@ pub trait Style {
 /// Where `etg cat` writes the pages of a store.
 pub trait Sink: Write {
     /// Says which window the following pages belong to.
-    fn follow(&mut self, _plan: &Plan) {}
+    fn follow(&mut self, _plan: &Plan) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 /// A sink that passes pages on as they are.
@@ -40,9 +42,10 @@ impl<W: Write> Write for Verbatim<W> {
 impl<W: Write> Sink for Verbatim<W> {}
 
 impl<S: Style, W: Write> Sink for Printer<S, W> {
-    fn follow(&mut self, plan: &Plan) {
+    fn follow(&mut self, plan: &Plan) -> io::Result<()> {
         self.encoder.follow(plan);
         self.style.follow(plan);
+        Ok(())
     }
 }
 
@@ -76,6 +79,7 @@ impl<S: Style, W: Write> Write for Printer<S, W> {
 }
 
 /// A line for each span, and an empty one after each trace.
+#[derive(Default)]
 pub struct Lines;
 
 impl Style for Lines {

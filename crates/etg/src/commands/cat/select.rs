@@ -221,7 +221,7 @@ impl TraceFilter {
 
     fn take(&mut self, piece: TracePiece, out: &mut dyn Sink) -> std::io::Result<()> {
         self.decoder.follow(&piece.plan);
-        out.follow(&piece.plan);
+        out.follow(&piece.plan)?;
         self.buffered.extend(&piece.framed);
         if self.passes.is_none() {
             self.passes = self.evaluate(&piece);
