@@ -700,3 +700,20 @@ fn a_store_goes_on_without_the_plans_of_all_windows_that_retention_has_kept() {
     let mut up = world.up_receiving(&sender, SHORT);
     send_and_await(&world, &mut up, &sender, traces + 1);
 }
+
+#[test]
+fn one_run_deals_with_lost_plans_at_both_ends_of_a_store() {
+    let (world, sender) = (World::new(0), Sender::new());
+    let mut up = world.up_receiving(&sender, LONG);
+    (1..=6).for_each(|trace| _ = send_and_await(&world, &mut up, &sender, trace));
+    stop(&world, up);
+    let plans = world.stored("plan");
+    plans[..3].iter().for_each(|plan| fs::remove_file(plan).unwrap());
+    flip_a_bit(&plans[plans.len() - 1], |bytes| bytes / 2);
+    accept_gap(&world, "");
+    let said = accept_gap(&world, "");
+    assert!(said.starts_with("nothing that is needed"), "the first run has left this: {said}");
+    let mut up = world.up_receiving(&sender, LONG);
+    send_and_await(&world, &mut up, &sender, 7);
+    up.runs_until("every trace", || cat(&world, "").0.len() == 7);
+}
