@@ -7,12 +7,14 @@
 use etg_core::Format;
 use etg_core::otlp::protobuf::{Fields, Value};
 
-use crate::schema::{DEPTH_MAX, Kind, Message, REQUEST};
+use crate::schema::{Kind, Message, REQUEST};
 
 /// The approximate stored size of a typical attribute, which is the minimum charged per list
 /// element.
 const ELEMENT_BYTES: usize = 24;
 const FIELD_BYTES: usize = 4;
+/// The decoder goes no deeper. What lies below is kept as one string, which its length accounts for.
+const DECODED_DEPTH_MAX: usize = 100;
 
 /// The length of a typical item that takes as much memory to decode as `item`. The result is never
 /// less than the length of `item`.
@@ -26,9 +28,8 @@ pub fn weighted_bytes(format: Format, item: &[u8]) -> usize {
 }
 
 fn of_message(schema: &Message, protobuf: &[u8], depth: usize) -> usize {
-    if depth == DEPTH_MAX {
-        // Decoders go a little deeper, so the worst is assumed.
-        return ELEMENT_BYTES * protobuf.len() / 2;
+    if depth > DECODED_DEPTH_MAX {
+        return 0;
     }
     let of_field = |(number, value)| {
         let &(_, _, kind) = schema.fields.iter().find(|field| field.0 == number)?;

@@ -22,7 +22,7 @@ impl Search {
         let runs = loop {
             let LostPlans { copied, runs, mut tail } = self.store.lost_plans().await?;
             has_found |= !(copied.is_empty() && runs.is_empty() && tail.is_none());
-            if tail.is_none() {
+            if tail.is_none() && !runs.is_empty() {
                 tail = self.tail_that_saves_traces(&runs).await?;
             }
             match tail {
@@ -95,6 +95,9 @@ impl Search {
              have their spans; readers that have passed there must start again",
             describe(&tail),
             several(traces, "trace")
+        );
+        say!(
+            "the present settings apply, so a trace that only a removed rule has made fail is not output again"
         );
         if traces > 0
             && let Err(error) = self.check_streams_reach(tail.start).await

@@ -123,3 +123,13 @@ fn clients_that_do_not_read_a_large_trace_keep_neither_memory_nor_others_waiting
     let peak_bytes = query.process.peak_memory_bytes();
     assert!(peak_bytes < 256 << 20, "{peak_bytes} bytes");
 }
+
+#[test]
+fn a_large_value_in_deeply_nested_maps_is_indexed_within_the_memory_budget() {
+    for maps in [25, 60] {
+        let pair = |value: Vec<u8>| [field(1, b"key"), field(2, &value)].concat();
+        let text = field(1, &vec![b'a'; 15 << 20]);
+        let value = (0..maps).fold(text, |value, _| field(6, &field(1, &pair(value))));
+        assert_within_budget(&world_with(&field(9, &pair(value))), "otlp-proto", &"a".repeat(32));
+    }
+}
