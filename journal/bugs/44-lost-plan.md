@@ -22,12 +22,13 @@ commands took window 7 for the newest, and the cluster halted.
 A gap, and not just a flag on the stand-in, because an assembler that still has the old plan in its cache then makes the same parts as one that has not.
 The copy alone would not do. A plan of over 256 KB has none, and where a bucket was put back ([8](08-store-replaced.md)) a whole run of windows is gone.
 
-A run through all kinds of damage, with an operator who does only what the status says, and an independent check found four defects in the first fix ([133](133-states-without-a-way-on.md) has the run).
+A run through all kinds of damage, with an operator who does only what the status says, and an independent check found five defects in the first fix ([133](133-states-without-a-way-on.md) has the run).
 
 - Three lost plans near the newest cost up to 4 traces that were not output yet, although the log had their spans. Such windows are now planned anew.
 - Windows whose spans the log no longer had were set aside without `--yes`, because a check at the start of a stream always passed. The command now reads from where the oldest pending error lies.
 - What was set aside could not be read, which lost 17 of 60 output traces. Now `rewound/N` has a manifest and stand-ins (`store/src/rewind.rs`).
-- A paused assembler was taken for a stopped one. Now it is enough that it takes a connection.
+- An assembler that was paused, or that used TLS, was taken for a stopped one. Now it is enough that it takes a connection.
+- After a rewind, the search for the newest plan stopped at another lost one. The command then misjudged what the cluster needs.
 
 **What is left.** Indexing a stretch again for a table was studied and not built. The records in later parts and the saved rows name blocks by their plan and their place in it, and later plans own up to the ends of
 the old blocks. Both are lost with the plans, so new blocks would make copies count as late spans, and spans count as owned too early. And if retention has kept only windows without a plan, the store says nothing of where the streams stood.
@@ -35,7 +36,7 @@ the old blocks. Both are lost with the plans, so new blocks would make copies co
 **Cost.** One listing when a process starts. Plans are twice as large. A stand-in is a new kind of plan object. Files with a reach in time can now have gaps, which costs one small
 request for each part.
 
-**Tests.** `cargo test -p etg --test program -- a_lost_plan_does_not_hide readers_get_every_trace_once plans_ a_cluster_goes_on_once lost_plan_is_marked set_aside planned_anew`.
+**Tests.** `cargo test -p etg --test program -- a_lost_plan_does_not_hide readers_get_every_trace_once plans_ a_cluster_goes_on_once lost_plan_is_marked set_aside planned_anew at_both_ends`.
 `gaps::a_store_goes_on_without_the_plans_of_all_windows_that_retention_has_kept` is a known failure.
 `a_window_whose_plan_was_lost_is_not_planned_anew` demanded the halt at window 8, and now covers only a plan that the cluster needs.
 `the_loss_of_a_finished_stores_last_plan_is_named` demanded that the command fail, and now that the output is the same again after it.

@@ -710,7 +710,8 @@ fn one_run_deals_with_lost_plans_at_both_ends_of_a_store() {
     let plans = world.stored("plan");
     plans[..3].iter().for_each(|plan| fs::remove_file(plan).unwrap());
     flip_a_bit(&plans[plans.len() - 1], |bytes| bytes / 2);
-    accept_gap(&world, "");
+    let said = accept_gap(&world, "");
+    assert!(said.contains("the cluster still needs what was listed there"), "{said}");
     let said = accept_gap(&world, "");
     assert!(said.starts_with("nothing that is needed"), "the first run has left this: {said}");
     let mut up = world.up_receiving(&sender, LONG);

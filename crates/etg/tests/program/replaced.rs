@@ -170,7 +170,7 @@ fn every_node_notices_that_its_bucket_has_lost_its_newest_windows() {
 #[test]
 fn a_saved_table_that_is_newer_than_the_windows_of_a_copy_is_not_believed() {
     let (world, sender) = (World::new(0), Sender::new());
-    let (_receiver, nodes) = start_all(&world, &sender, "");
+    let (mut receiver, nodes) = start_all(&world, &sender, "");
     let checkpoints = || {
         let files = fs::read_dir(world.path("store/tables/0000000000-0")).into_iter().flatten();
         let files = files.map(|it| it.unwrap().path());
@@ -186,11 +186,15 @@ fn a_saved_table_that_is_newer_than_the_windows_of_a_copy_is_not_believed() {
         }
     }
     drop(nodes);
+    // It would exit by itself once it noticed the loss.
+    receiver.signal(Signal::TERM);
+    receiver.exits();
     let first = format!("{copied:010}");
     let stored = ["plan", "part", "page"].map(|it| world.stored(it)).concat();
     let lacking = stored.iter().filter(|it| it.file_name().unwrap() >= first.as_str());
     lacking.for_each(|object| fs::remove_file(object).unwrap());
 
+    let _receiver = start_receiver(&world, &sender);
     let [_collector, assembler] = start_nodes(&world, "");
     add_windows(&world, &sender, next..next + 1);
     assert!(assembler.stderr().contains("is rebuilt from the parts"), "{}", assembler.stderr());
