@@ -787,8 +787,8 @@ func (v *verdict) judgeMarks(l *life, least, most Settings) {
 		switch reason {
 		case "hold_expired":
 			caused = openEnd(l.Trace, l.has) || l.lacksCallee() || v.mayAwaitCaller(l) || l.lastAcked+most.Reach+overReach > l.firstError+least.longest() || l.delayed && l.lastAcked+most.Reach+overReach > l.began+least.longest()
-		case "not_awaited": // no other endpoint has a parent in some traces and lacks it in most
-			caused = l.Spans[0].Orphan
+		case "not_awaited": // no other endpoint has a parent in some traces and lacks it in most. Under heavy traffic, an outside caller's excuse may be unconfirmed
+			caused = l.Spans[0].Orphan || l.Spans[0].Outside && !v.Setup.EdgeNamed && v.Setup.Rate >= 1000
 		case "receiver_outage":
 			caused = outage || v.stalled(l.began-afterFault, l.out) > 4
 		case "lookback_shortened":

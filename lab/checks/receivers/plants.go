@@ -127,6 +127,12 @@ var plants = []plant{
 		r.FollowedMarks[o.ID] = nil
 	}},
 	{"R19", "a whole trace has not_awaited", func(r *Record, o *Output) { r.FollowedMarks[o.ID] = []string{"not_awaited"} }},
+	{"R19", "an outside caller that is named has not_awaited", func(r *Record, o *Output) {
+		traceOf(r, o).Spans[0].Outside, r.Setup.EdgeNamed, r.FollowedMarks[o.ID] = true, true, []string{"not_awaited"}
+	}},
+	{"R19", "an outside caller has not_awaited under light traffic", func(r *Record, o *Output) {
+		traceOf(r, o).Spans[0].Outside, r.Setup.Rate, r.FollowedMarks[o.ID] = true, 40, []string{"not_awaited"}
+	}},
 	{"R20", "a killed caller is excused", func(r *Record, o *Output) { traceOf(r, o).Spans[0].Orphan = true }},
 	{"R20", "the marks are left out", func(r *Record, o *Output) { clear(r.FollowedMarks) }},
 	{"R21", "the hold is 20 s too long", func(r *Record, o *Output) { r.Settings[0].Hold -= 20 }},

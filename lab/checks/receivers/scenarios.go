@@ -299,6 +299,7 @@ func scenarios() (all []Scenario) {
 	add("late-server-parent", "the parent of a server span comes 15 s after it", 30, nothing, only(Mix{"ordinary": 3, "late server parent": 1}))
 	outside := only(Mix{"ordinary": 3, "outside caller": 1})
 	add("outside-caller", "callers that send no spans. That must be learned, and stay learned when the leader is lost", 130, inTurn(0, func(w *World) { w.at(105); kill("leader", 5)(w) }), outside)
+	add("outside-caller-light", "the same under light traffic, in which no later trace may have a mark", 150, inTurn(0, func(w *World) { w.at(115); kill("leader", 5)(w) }), outside, rate(40), func(s *Setup) { s.OneIn = 2 })
 	add("outside-caller-named", "the same, and --silent-peer names their entry service", 30, nothing, outside, func(s *Setup) { s.EdgeNamed = true })
 	add("older-than-lookback", "a job and its consumer take 70% of the lookback each", 70, nothing, lookback(35), only(Mix{"ordinary": 3, "older than lookback": 1}))
 	add("short-timeout", "an HTTP call times out after 20 ms, and its callee comes 15 s later", 30, nothing, only(Mix{"ordinary": 3, "short timeout": 1}))

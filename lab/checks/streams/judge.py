@@ -250,6 +250,16 @@ class Judge:
                   "reach was shortened": shortened(reach)}
         return all(any(phrase in reason and cause for phrase, cause in causes.items()) for reason in self.marks[id].split("; "))
 
+    def backoff(self, first, printed, is_open):
+        """How long producers of OTLP are awaited after faults that may have kept all nodes from the streams for 5 s, which a start makes of 3 s. Those faults use up no hold."""
+        c, stretches = self.c, []
+        for began, end in sorted(it[1:] for it in self.record["faults"] if not re.search("export|query|checkpoint|backend|refuse|damage parts|reconfigure", it[0]) and it[1] < printed):
+            stretches += [(min(began, last[0]), max(end, last[1])) for last in [stretches.pop()]] if stretches and began <= stretches[-1][1] + 2 else [(began, end)]
+        lengths = [end - began for began, end in stretches if end - began >= 3 and end + 45 > first]
+        if c.input == "lines" or not c.reach_time or c.fault_wait or not lengths:
+            return 0
+        return min(45, 7.5 + 1.5 * (sum(lengths) + 2)) + 7 + is_open * c.hold
+
     def wait(self, id, spans, got, owed, sure, printed):
         c, record = self.c, self.record
         if c.reach_time:
@@ -276,7 +286,7 @@ class Judge:
             ends = sorted([min(since, printed), printed] + [it for name, began, end in record["faults"] for it in (began, end) if since < it < printed])
             quiet = [b - a for a, b in zip(ends, ends[1:]) if not any(began <= a and end >= b for _, began, end in record["faults"])]
             electing = any(began < printed and end + 30 > since for began, end in self.outages)  # Kafka may take that long to have leaders again
-            if max(quiet + [0]) - blocked > 15 + c.reach_time + 30 * electing:
+            if max(quiet + [0]) - blocked > max(15 + 30 * electing, self.backoff(first, printed, self.kind(id) == "never")) + c.reach_time:
                 self.broken("S11", f"{text}, {max(quiet):.0f} s of it with no fault", id)
             c.fault_wait and wait - blocked > c.fault_wait and self.broken("S12", f"{text}, with {faults[-2:]}", id)
         elif wait - blocked > 10:

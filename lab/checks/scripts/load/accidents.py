@@ -8,7 +8,7 @@ case=part      Recent parts are destroyed, and repaired or given up. With tables
                Only traces of that time may be missing, and only if `etg accept-gap` says that it gives something up.
 case=plan      One recent plan is destroyed, or with plans=3 as many in a row, and all nodes restart. One alone may cost nothing.
 case=settings  A revision of the settings is damaged, and all nodes restart. It may cost nothing.
-In each case no span may come twice, and every trace that begins after the operator is done must be whole.
+In each case no span may come twice, unless `etg accept-gap` tells readers to start again, and every trace that begins after the operator is done must be whole.
 """
 import heapq, itertools, random, sys
 from collections import Counter
@@ -97,6 +97,9 @@ def give_up_and_restart():
     time.sleep(1)
     restarted = start_cluster()
     until(lambda: restarted.poll() is not None, 5) and finish(1, "the cluster cannot go on, so acknowledged spans are lost: " + problems(1))
+    if "readers that have passed there must start again" in said:  # then what they had read must come again
+        read.update((id, name) for found in (before, late_before) for id, outputs in found.items() for name in sum(outputs, []))
+        before.clear(), late_before.clear()
     return "nothing that is needed" not in said, restarted
 
 
@@ -106,7 +109,7 @@ cluster = start_cluster()
 until(lambda: listens(PORT), 60) or finish(2, "the cluster did not start")
 sending = background(traffic)
 time.sleep(30)
-wrong, gave_up, before, late_before = Counter(), False, {}, {}
+wrong, gave_up, before, late_before, read = Counter(), False, {}, {}, set()
 if CASE == "restored":
     writers = lambda: [bucket.pid] if bucket else pids("receiver", "assembler")
     with paused(*writers()):
@@ -172,6 +175,8 @@ for id, (began, names) in traces.items():
         problem = "never acknowledged"
     elif len(outputs) > 1 or max(spans.values(), default=0) > 1:
         problem = "doubled"
+    elif any((id, name) in read and name not in spans for name in names):
+        problem = "without a span that was read before"
     elif not outputs:
         problem = None if is_near else "missing"
     elif names - {"surprise"} - set(outputs[0]):
