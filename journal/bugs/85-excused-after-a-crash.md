@@ -17,6 +17,7 @@ An excused end was neither awaited nor marked.
 - If an endpoint has had a parent within a day, and most of its traces still lack one, these are prompt but are marked `not_awaited`. The first late parent brings that about too.
 - An excuse is unconfirmed until ten traces that were drawn at random have lacked the span, and its traces have that mark too. A failing trace counts as drawn if its key is one that the sample would have taken.
   So a peer that only failing traces call is confirmed in the end, and at once under light traffic. Without this, an independent check had 11 of 40 traces partial and unmarked, when the sample had missed the one healthy call among 5,000 traces a second.
+  In that case those 11 are now marked. They are still partial, and the first late span makes the other 29 wait and be whole.
 - A span that has come just once or twice is stored in the plans too, so that a new leader knows of it. An independent check found that it did not. Such verdicts are stored within a minute, and are the first to go beyond 4,096.
 
 One case cannot be decided. If no span of a caller, or of a peer that replies, has come for a day, then the input is the same whether it sends none or has crashed

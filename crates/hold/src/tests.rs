@@ -152,6 +152,13 @@ fn a_server_span_behind_a_proxy_awaits_no_parent() {
     assert_eq!(awaited(&trace(5)), parents(&[2]));
     assert_eq!(after(&call, Verdict::Excused, &trace(5)), []);
     assert_eq!(after(&call, Verdict::Excused, &trace(2_000_000_000)), parents(&[2]));
+    let (peer, _) = examined(&call, &Verdicts::NONE).answers[0];
+    for (verdict, is_marked) in [(Verdict::Excused, false), (Verdict::Unconfirmed, true)] {
+        let verdicts = Verdicts::from_iter([(peer, verdict)]);
+        let behind = examined(&trace(5), &verdicts);
+        assert_eq!((behind.open_ends, behind.has_doubtful_excuse), (Vec::new(), is_marked));
+        assert!(!examined(&call, &verdicts).has_doubtful_excuse);
+    }
 }
 
 #[test]
