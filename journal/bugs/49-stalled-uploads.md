@@ -18,10 +18,13 @@ its upload, most of which counted as nothing, so 60 of 268 traces were partial a
 One place judges every upload that the receiver ends (`uploading.rs`). It is a refusal if data was still coming. If its sender had paused for up to 10 s, traces wait for one retry and are not marked. A table that is
 full of uploads counts as a refusal too, as senders wait in the backlog. The pool evicts no more uploads than it needs to.
 
-That left 3 of 676 traces partial, whose senders had used an idle connection after it was closed for room. Such a socket now stays open for reading, for a minute, and traces wait for the retry of a request that
-comes on it. So does that of a new connection, if the receiver needs no credentials or senders are crowding each other out. Beyond 1,024 such sockets, they wait at every closing.
+That left 3 of 676 traces partial, whose senders had used an idle connection after it was closed for room. Such a socket now stays open for reading, for a minute, and a request that
+comes on it counts as a refusal. So does that of a new connection, if the receiver needs no credentials or senders are crowding each other out. Beyond 1,024 such sockets, traces wait at every closing.
+
+Waiting for room caused a bug of its own. While any new connection could still be displaced, nobody was broken off, so thousands of uploads in step took a receiver of 128 MB to 141. That wait now ends 3 MiB above the mark.
+And the library for HTTP/1 does not run during it, as it enlarges its buffer before each read, which added 45 MB that nothing measured.
 
 **Cost.** Without a token, a flood cannot be told from senders, so traces wait while it lasts, and are marked if uploads must go within half a second. A sender that has the token can do the same, and
 can keep a place with 4 kB a second, where that took 128 kB. Two cases are left, and argued in the guarantees: a new connection that is closed among strangers before it has shown its credentials, and a sender that pauses in its retry too.
 
-**Tests.** `cargo test -p etg-receive --lib -- connections:: pool::`, and `cargo test -p etg --test program -- evicted_during_a_pause closed_for_room`.
+**Tests.** `cargo test -p etg-receive --lib -- connections:: pool::`, and `cargo test -p etg --test program -- evicted_during_a_pause closed_for_room swell_in_step`.

@@ -22,6 +22,7 @@
 //! sending outlasts any number that stall. A new connection displaces others too, or a flood would keep it waiting in the
 //! backlog. Those that can be displaced are unproven ones beyond their grace, and uploads that were *overtaken*: they have
 //! made no progress while all uploads made several steps on average. Senders that are merely slow together overtake nobody.
+//! Those that are displaced may hold next to nothing, so all that ends a little above the second mark.
 
 use std::collections::HashMap;
 use std::convert::Infallible;
@@ -51,6 +52,10 @@ const CROWDED_FOR: Duration = Duration::from_secs(10);
 const RECHECK_INTERVAL: Duration = Duration::from_millis(25);
 /// The memory is measured again after so many reads or new connections, which cannot add more than 5 MiB.
 const EVENTS_PER_MEASUREMENT: u32 = 32;
+/// Returning freed pages takes milliseconds, so it waits until the process has grown by this much.
+const UNRETURNED_BYTES_MAX: usize = 1 << 20;
+/// Room is made for a connection only up to this far above the second mark.
+const OVERDRAFT_BYTES_MAX: usize = 3 << 20;
 /// About what closing a busy connection in HTTP/2 gives back.
 const FREED_BYTES: usize = 40 << 10;
 
@@ -72,6 +77,8 @@ struct Table {
     /// As last measured, and how much has happened since.
     resident_bytes: usize,
     events: u32,
+    /// The least that was measured since freed pages were last returned for being above the second mark.
+    least_bytes: usize,
     /// The most that a request has needed and not got, since connections were last closed for memory.
     wanted_bytes: usize,
     /// How many displaced connections have yet to close, and until when at most reading waits for them.
@@ -201,7 +208,9 @@ impl Connections {
         let bytes_max = if is_suspect { self.admitting_bytes() } else { self.spare.breaking_bytes };
         let mut table = self.table.lock().unwrap();
         let may_go_on = table.is_within(self.spare, bytes_max)
-            || (is_uploading || !is_suspect) && table.make_room(self.spare);
+            || (is_uploading || !is_suspect)
+                && table.resident_bytes <= self.spare.breaking_bytes + OVERDRAFT_BYTES_MAX
+                && table.make_room(self.spare);
         connection.activity.lock().unwrap().is_broken_off |= !may_go_on;
         may_go_on
     }
@@ -267,6 +276,15 @@ impl Table {
             return true;
         } else if self.events == 0 {
             self.measure();
+            self.least_bytes = self.least_bytes.min(self.resident_bytes);
+            // A connection is broken off only after a read, which has touched fresh pages. Those must not add up.
+            if self.resident_bytes
+                > spare.breaking_bytes.max(self.least_bytes.saturating_add(UNRETURNED_BYTES_MAX))
+            {
+                return_freed_pages();
+                self.measure();
+                self.least_bytes = self.resident_bytes;
+            }
         }
         self.events = (self.events + 1) % EVENTS_PER_MEASUREMENT;
         self.resident_bytes <= bytes_max

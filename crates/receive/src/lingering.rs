@@ -1,7 +1,7 @@
 //! Notices a request that is sent on a connection which the receiver has closed to make room.
 //!
 //! HTTP/1 has no safe way to close an idle connection. A request may cross the closing, and some clients do not look before they
-//! send. Such a request fails, and traces must wait for its retry. The same holds for a new connection whose first request is slow to come.
+//! send. Such a request fails through our doing, so it is a refusal. The same holds for a new connection whose first request is slow to come.
 //! So the socket of any client that may be a sender is closed only for writing at first. That takes a file descriptor,
 //! but next to no memory, and so no place in the table.
 
@@ -19,7 +19,7 @@ const TIME_MAX: Duration = Duration::from_secs(60);
 /// A client that merely closes its end sends less, even with TLS or HTTP/2.
 const REQUEST_BYTES_MIN: usize = 100;
 
-/// Closes `socket` in that way. If too many are lingering, a request is taken to have failed.
+/// Closes `socket` in that way. If too many are lingering, traces wait for a retry in case a request fails.
 pub fn close(mut socket: TcpStream, receiver: &Arc<Receiver>) {
     let Ok(vacancy) = receiver.lingering.clone().try_acquire_owned() else {
         return receiver.appender.await_retry();
@@ -31,7 +31,7 @@ pub fn close(mut socket: TcpStream, receiver: &Arc<Receiver>) {
         _ = socket.shutdown().await;
         let read = timeout(TIME_MAX, socket.read_exact(&mut request)).await;
         if let (Ok(Ok(_)), Some(receiver)) = (read, Weak::upgrade(&receiver)) {
-            receiver.appender.await_retry();
+            receiver.appender.count_refusal();
         }
     });
 }

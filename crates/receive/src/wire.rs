@@ -21,13 +21,34 @@ const FIRST_READ_BYTES: usize = 8 << 10;
 /// While room is being made, reading is tried again after this long.
 const PAUSE: Duration = Duration::from_millis(1);
 
+/// Waits while room is being made.
+#[derive(Default)]
+pub struct Pause(Option<Pin<Box<Sleep>>>);
+
+impl Pause {
+    /// Ready as soon as `connection` may read.
+    pub fn poll_over(
+        &mut self,
+        context: &mut Context,
+        connections: &Connections,
+        connection: &Connection,
+    ) -> Poll<()> {
+        while connections.is_paused(connection) {
+            ready!(self.0.get_or_insert_with(|| Box::pin(sleep(PAUSE))).poll_unpin(context));
+            self.0 = None;
+        }
+        self.0 = None;
+        Poll::Ready(())
+    }
+}
+
 /// A stream that can take back what was read from it, and that waits or breaks when the receiver is out of memory.
 pub struct Wire<S> {
     stream: S,
     connections: Arc<Connections>,
     connection: Arc<Connection>,
     read_bytes: usize,
-    pause: Option<Pin<Box<Sleep>>>,
+    pause: Pause,
     /// What the next reads return first.
     pub unread: Bytes,
     /// Whether the last attempt to write has had to wait.
@@ -63,11 +84,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Wire<S> {
     }
 
     fn poll_stream(&mut self, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
-        while self.connections.is_paused(&self.connection) {
-            ready!(self.pause.get_or_insert_with(|| Box::pin(sleep(PAUSE))).poll_unpin(context));
-            self.pause = None;
-        }
-        self.pause = None;
+        ready!(self.pause.poll_over(context, &self.connections, &self.connection));
         let before = buffer.filled().len();
         ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
         self.read_bytes = self.read_bytes.saturating_add(buffer.filled().len() - before);

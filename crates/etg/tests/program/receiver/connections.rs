@@ -135,6 +135,39 @@ fn assert_keeps_all(
     assert!(peak_bytes < BUDGET_BYTES, "it took {peak_bytes} bytes");
 }
 
+/// None falls behind, so none can be displaced for the others. New connections can be, but hold nothing.
+#[test]
+fn clients_that_swell_in_step_do_not_break_the_budget() {
+    const CLIENTS: usize = 6_500;
+    let _only = ONE_FLEET.lock();
+    if !can_open(CLIENTS) {
+        return;
+    }
+    let endless_head = "POST /v1/traces HTTP/1.1\r\npadding: ".to_owned();
+    for (start, step_bytes, steps) in [(endless_head, 20_000, 3), (head(9_000_000), 60_000, 4)] {
+        let world = World::new(0);
+        let receiver = Receiver::start(&world, "--memory 256MB");
+        let connect = || std::net::TcpStream::connect(&receiver.address).unwrap();
+        let mut sockets = Vec::from_iter((0..CLIENTS).map(|_| {
+            let mut socket = connect();
+            // The receiver may hang up at any time.
+            _ = socket.write_all(head(0).as_bytes()).and_then(|()| socket.read(&mut [0; 999]));
+            socket.set_nonblocking(true).unwrap();
+            socket
+        }));
+        let (step, mut newcomers) = ("x".repeat(step_bytes), Vec::new());
+        for data in std::iter::once(&start).chain(std::iter::repeat_n(&step, steps)) {
+            sockets.iter_mut().for_each(|socket| _ = socket.write(data.as_bytes()));
+        }
+        for _ in 0..1_000 {
+            newcomers.push(connect());
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        let peak_bytes = receiver.process.peak_memory_bytes();
+        assert!(peak_bytes < 256_000_000, "it took {peak_bytes} bytes in steps of {step_bytes}");
+    }
+}
+
 /// Each is admitted while it is cheap, and then sends as much of a request's head as is buffered.
 #[test]
 fn idle_connections_that_all_swell_at_once_do_not_break_the_budget() {
