@@ -247,6 +247,25 @@ fn a_large_resource_is_not_written_once_for_each_of_its_spans() {
     }
 }
 
+/// The page shows no later trace until it has written all that.
+#[test]
+fn nor_does_the_pages_index_keep_a_large_resource_once_for_each_trace() {
+    const TRACES: u64 = 100;
+    let (world, format) = (World::new(1), Format::OtlpProto);
+    let spans = Vec::from_iter((1..=TRACES).map(|trace| span(trace.into(), 1, "copied", true)));
+    let resource: String = (0..75_000).map(|n| format!("{:016x}", noise(n, 0))).collect();
+    let crafted = framed(format, &request_under(format, &resource, &spans));
+    world.append(0, &crafted);
+    world.up(&format!("--input {format} --collectors 1")).succeeds();
+    let query = crate::query::Query::start(&world, "");
+    query.await_traces(TRACES);
+    let folders = std::fs::read_dir(world.path("cache/etg/query")).unwrap().flatten();
+    let files = folders.flat_map(|folder| std::fs::read_dir(folder.path()).unwrap().flatten());
+    let bytes: u64 = files.filter_map(|file| Some(file.metadata().ok()?.len())).sum();
+    let copies = bytes / crafted.len() as u64;
+    assert!(copies < 20, "the index has room for {copies} copies of the resource");
+}
+
 /// No page has room for both resources, and the spans alternate between them: in one large trace, and in many small ones.
 #[test]
 fn nor_are_large_resources_whose_spans_alternate_in_the_output() {
