@@ -627,6 +627,10 @@ fn a_damaged_manifest_gap_or_id_of_the_log_is_restored() {
         fs::write(&path, damaged).unwrap();
         let complaint = world.up_receiving(&sender, LONG).fails();
         assert!(complaint.contains("`etg accept-gap`"), "no way on is named: {complaint}");
+        let mut status = world.etg("status --store store --json");
+        status.exits();
+        let said = String::from_utf8(status.stdout()).unwrap() + &status.stderr();
+        assert!(said.contains("`etg accept-gap`"), "the status names no way on for {name}: {said}");
         accept_gap(&world, "");
         assert_eq!(fs::read(&path).unwrap(), intact);
     }

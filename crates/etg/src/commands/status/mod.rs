@@ -7,13 +7,13 @@ use std::fmt::Write;
 
 use anyhow::{Result, ensure};
 use etg_status::words::{seconds, several};
-use etg_status::{ClusterStatus, Observer, STORE_TIMEOUT};
+use etg_status::{ClusterStatus, Condition, Observer, STORE_TIMEOUT};
 use etg_store::{Manifest, Store, StoreError};
 use tokio::time::timeout;
 use unicode_width::UnicodeWidthStr;
 
 use self::tables::Table;
-use crate::flags::{StoreFlag, TlsFlags};
+use crate::flags::{StoreFlag, TlsFlags, open_log};
 use crate::terminal::{self, BOLD, DIM, fit, wrap};
 
 /// More rows than this would push the verdict off a screen.
@@ -33,6 +33,15 @@ pub struct ClusterFlags {
 impl ClusterFlags {
     pub fn observer(&self, store: Store, manifest: Manifest) -> Result<Observer> {
         Ok(Observer::new(store, manifest, self.tls.as_deref().map(TlsFlags::read).transpose()?))
+    }
+
+    /// Fails as a node would if the log of requests is kept with the store, and is gone or has a damaged ID.
+    async fn check_own_log(&self) -> Result<()> {
+        let (_, manifest) = self.store.open().await?;
+        if manifest.log.is_some_and(|it| it.is_with_store) {
+            open_log(None, &self.store.location, &manifest).await?;
+        }
+        Ok(())
     }
 
     /// An observer of the store, or else the status of a store that does not answer. The store alone
@@ -71,10 +80,16 @@ pub async fn run(args: Args) -> Result<()> {
         ensure!(store.forget_reader(&name).await?, "no exporter or index is called {name}");
         return terminal::print(&format!("{name} is forgotten, unless it reports again.\n"));
     }
-    let status = match args.cluster.find_cluster().await? {
+    let mut status = match args.cluster.find_cluster().await? {
         Ok(observer) => observer.status().await,
         Err(status) => status,
     };
+    if let Condition::Stopped | Condition::NoPlanner | Condition::NoReceiver =
+        status.verdict.condition
+        && let Ok(Err(error)) = timeout(STORE_TIMEOUT, args.cluster.check_own_log()).await
+    {
+        status.verdict.sentence += &format!(" No node can start as it is: {error:#}.");
+    }
     if args.json {
         return terminal::print_json(&status);
     }
