@@ -345,6 +345,8 @@ runtime and the guarantees, every removed line of a test, and the successors of 
 - `gaps::the_last_window_of_files_is_not_rewound_while_they_are_away_and_is_never_deleted` looked for one file in `rewound/1`. It now demands that `etg cat` read the whole output from there.
 - `replaced::a_saved_table_that_is_newer_than_the_windows_of_a_copy_is_not_believed` left its receiver running while it deleted plans, and passed only if that acknowledged before it noticed the loss and
   rightly exited. The receiver is now restarted with the other nodes. The assertions are the same.
+- `gaps::a_lost_low_watermark_is_written_again`, which is new, demanded the same output after `etg accept-gap`. That command also finishes a window that the stop had interrupted, so the test now demands that
+  the earlier output be a prefix.
 ## Uploads and batches that are no longer given up
 
 - `a_window_of_over_128_mib_is_refused` demanded a refusal, which stopped the output (bug 42). Its replacement demands that the same frames be read, with a file of at most 2 GiB.

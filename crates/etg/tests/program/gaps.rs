@@ -681,7 +681,8 @@ fn a_lost_low_watermark_is_written_again() {
         fs::remove_file(&low_watermarks()[lost]).unwrap();
         assert!(world.etg("cat --store store").fails().contains("`etg accept-gap`"));
         assert!(accept_gap(&world, "").ends_with("nothing had to be given up\n"));
-        assert_eq!(world.cat(), output);
+        // The command also makes a window that the cluster has left unfinished.
+        assert!(world.cat().starts_with(&output));
     }
     let mut up = world.up_receiving(&sender, SHORT);
     send_and_await(&world, &mut up, &sender, traces + 1);
