@@ -362,3 +362,5 @@ runtime and the guarantees, every removed line of a test, and the successors of 
   although a producer that retries may not have got through once. That limit now holds for outages that are over a reach apart. With the old ones, which now go on for eight minutes, the trace must be out after five minutes and 25 s.
 - The known failure `pace::requests_of_tiny_failing_traces…` sends six requests, as the case that showed bug 36 did, and not three. Its limit is the same. Three now take about 7 s of CPU, which on a fast machine
   could come near the limit of 4 s, and so pass by chance.
+- `a_backlog_of_the_densest_requests_fits_the_smallest_budget` had always ended at its check of memory. Since that holds (bug 51) it runs to its end, which takes an assembler 38 s of CPU, and it once ran into
+  the usual 180 s on an overloaded machine. It now waits that long for each request's traces, so **it is more patient**. Its workload, its budget and its count of traces are unchanged. Their speed has a test in `pace`.

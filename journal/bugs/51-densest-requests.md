@@ -1,7 +1,7 @@
 # 51. The densest requests take nodes of 64MiB past their budget
 
 **Status:** partly fixed
-**Known issue:** With files or Kafka, records of some 300,000 tiny failing traces each take an assembler of 64MiB to about 80 MB. Give assemblers 128MiB or more if producers are not trusted. Requests to receivers are not affected.
+**Known issue:** With files or Kafka, records of some 300,000 tiny failing traces each take an assembler of 64MiB to about 80 MB, and a collector just past that budget. Give both 128MiB or more if producers are not trusted. Requests to receivers are not affected.
 
 **How it showed.** Six requests of 10 MB, 5 s apart, took the collector to 76 MB and the assembler to 83 MB. One of 16 MiB took the collector to 66.6 MiB.
 
