@@ -364,3 +364,4 @@ runtime and the guarantees, every removed line of a test, and the successors of 
   could come near the limit of 4 s, and so pass by chance.
 - `a_backlog_of_the_densest_requests_fits_the_smallest_budget` had always ended at its check of memory. Since that holds (bug 51) it runs to its end, which takes an assembler 38 s of CPU, and it once ran into
   the usual 180 s on an overloaded machine. It now waits that long for each request's traces, so **it is more patient**. Its workload, its budget and its count of traces are unchanged. Their speed has a test in `pace`.
+- `learning::a_consumer_that_is_as_slow_in_healthy_traces…` has a lookback of 60 s and not 10 s. With the shorter one its late span made no late record, so it could not fail. It now fails with the planted bug `sample-is-not-held`.

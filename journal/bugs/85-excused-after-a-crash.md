@@ -35,7 +35,7 @@ What is left could be decided, but not by a sample: a span that comes in a share
 **Cost.** Collectors open 4 to 64 more records a second, and an assembler keeps about 1 MB for the sample. A capture of Java and Go services with 3,235 failing traces scores the same before and after: 61 are partial and unmarked, 164 are whole and marked `hold_expired`, none has the new mark, and 91 of the 2,333 after the first 90 s wait over 10 s. The failing traces of a peer that has never replied to anything wait for the hold, however many they are, unless
 it is named with `--silent-peer`. So do those from outside, at an endpoint whose healthy traces come from inside. An endpoint whose callers are mostly outside has all those traces marked, if it also has one inside. Plans have more verdicts, up to the same limit.
 Under heavy traffic, the whole traces of a silent peer or of an outside caller are marked until the sample has met ten of their kind. It takes about 20 traces a second at most,
-so that can be hours for a rare one, unless it is named with `--silent-peer`. With under four records a second it takes up to 64 picks a second, as those open no further record.
+so that can be hours for a rare one, unless it is named with `--silent-peer`. At 3,000 spans a second, an independent check had all 398 failing traces of an outside caller marked. With up to eight records a second it takes up to 64 picks a second, as those open no further record.
 Endpoints with an ID in their name can fill a plan's 4,096 verdicts once a minute. The new mark and verdicts raise the store's version to 7 and the protocol's to 10. `a_late_callee_revokes_the_excuse_of_its_peer` now earns its excuse by replies, and not by timeouts.
 
 **Tests.** `cargo test -p etg-sim --test scripted learning::`, and `lab/checks/receivers/run target/release/etg peer-crashes caller-crashes peer-slower-than-hold`.

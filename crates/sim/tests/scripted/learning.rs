@@ -221,7 +221,7 @@ fn a_parent_that_healthy_traces_had_is_awaited_by_a_new_leader() {
 fn a_consumer_that_is_as_slow_in_healthy_traces_is_awaited_after_it_has_crashed() {
     let message = |at| SdkSpan::new(Message).child_of(0).enters(0, at);
     let consumer = |at| SdkSpan::new(Consumer).child_of(1).enters(1, at + 20.0);
-    let script = taught_by(|at| vec![failed_root(at), message(at)]);
+    let script = taught_by(|at| vec![failed_root(at), message(at)]).lookback_seconds(60.0);
     let healthy = [SdkSpan::new(Server).enters(0, 1.0), message(1.0), consumer(1.0)];
     let script =
         script.sdk_trace(&healthy).sdk_trace(&[failed_root(50.0), message(50.0), consumer(50.0)]);

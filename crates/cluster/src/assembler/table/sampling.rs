@@ -30,11 +30,12 @@ use crate::protocol::CallError;
 use crate::watchdog::Watchdog;
 
 /// All shards together pick a trace from a block about once for so many records, within these bounds for a period.
-/// Each pick has a collector open a record or two. So if there are no more records than the fewest picks, further
-/// picks cost nothing, and they take the most.
+/// Each pick has a collector open a record or two.
 const RECORDS_PER_PICK: u64 = 64;
 const PICKS: RangeInclusive<u64> = 32..=512;
 const PERIOD_MILLIS: u64 = 8_000;
+/// The fewest picks may open so many records. If a period has no more, further picks cost nothing, so it gets the most.
+const FEW_RECORDS: u64 = 2 * *PICKS.start();
 /// After heavy traffic, the share of failing traces that count as drawn doubles once in so many periods.
 const THINNEST_PERIODS: u64 = 75;
 /// A trace with more entries in one block, or in all, is not sampled.
@@ -72,7 +73,7 @@ impl Picker {
             self.begin_period();
         }
         self.records[1] += blocks.iter().map(|it| it.indexed.block.counts.positions).sum::<u64>();
-        let picks = match self.records.iter().all(|records| records <= PICKS.start()) {
+        let picks = match self.records.iter().all(|&records| records <= FEW_RECORDS) {
             true => *PICKS.end(),
             false => (self.records[0] / RECORDS_PER_PICK).clamp(*PICKS.start(), *PICKS.end()),
         };
