@@ -402,6 +402,8 @@ func (v *verdict) judgeReads() {
 		isLast, from := i == len(v.Reads)-1, 0
 		if retains && len(read.Digests) > 0 {
 			from = max(0, slices.Index(followed, read.Digests[0]))
+		} else if isLast && v.Setup.Retain > 0 && !read.Failed {
+			from = len(followed) // then even the newest trace must have reached its age
 		}
 		rest := followed[from:]
 		for _, it := range read.Digests {

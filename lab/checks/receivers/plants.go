@@ -164,6 +164,7 @@ var plants = []plant{
 		last := &r.Reads[len(r.Reads)-1]
 		last.Digests, r.Setup.Retain = last.Digests[5:], 1000
 	}},
+	{"R30", "retention takes everything early", func(r *Record, o *Output) { r.Reads[len(r.Reads)-1].Digests, r.Setup.Retain = nil, 1000 }},
 	{"R13", "work stops while two nodes are away and others are left", func(r *Record, o *Output) {
 		addFault(r, "kill", Takeover, "collector-0", o.At-3, o.At+60)
 		addFault(r, "kill", Takeover, "assembler-0", o.At-3, o.At+60)

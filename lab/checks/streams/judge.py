@@ -64,7 +64,7 @@ class Judge:
         self.outages = []
         for began, end in sorted(it[1:] for it in record["faults"] if " kafka-" in it[0]):
             self.outages += [(min(began, last[0]), max(end, last[1])) for last in [self.outages.pop()]] if self.outages and began <= self.outages[-1][1] else [(began, end)]
-        self.is_framed = c.input == "otlp-proto"
+        self.is_framed, self.blind_times = c.input == "otlp-proto", list(self.find_blind_times())
 
     def broken(self, promise, text, id=None):
         self.found[promise].append(f"{id} ({self.kind(id) if id in self.written else 'unknown'}): {text}" if id else text)
@@ -250,15 +250,24 @@ class Judge:
                   "reach was shortened": shortened(reach)}
         return all(any(phrase in reason and cause for phrase, cause in causes.items()) for reason in self.marks[id].split("; "))
 
-    def backoff(self, first, printed, is_open):
-        """How long producers of OTLP are awaited after faults that may have kept all nodes from the streams for 5 s, which a start makes of 3 s. Those faults use up no hold."""
-        c, stretches = self.c, []
-        for began, end in sorted(it[1:] for it in self.record["faults"] if not re.search("export|query|checkpoint|backend|refuse|damage parts|reconfigure", it[0]) and it[1] < printed):
-            stretches += [(min(began, last[0]), max(end, last[1])) for last in [stretches.pop()]] if stretches and began <= stretches[-1][1] + 2 else [(began, end)]
-        lengths = [end - began for began, end in stretches if end - began >= 3 and end + 45 > first]
+    def find_blind_times(self):
+        """Unbroken stretches of faults that may have kept all nodes from the streams for 5 s, which a start makes of 3 s. Faults of single nodes count only if they hit all of a role."""
+        stretches = []
+        for name, began, end in sorted(self.record["faults"], key=lambda it: it[1]):
+            if not re.search("export|query|checkpoint|backend|refuse|damage parts|reconfigure", name):
+                names, first, last = stretches.pop() if stretches and began <= stretches[-1][2] + 2 else ([], began, end)
+                stretches.append((names + [name], first, max(last, end)))
+        for names, began, end in stretches:
+            sizes, nodes = [it for at, it in self.record["sizes"] if at < began][-1:], {it and it[0] for it in (re.search(r"(collector|assembler)-\d+", name) for name in names)}
+            if end - began >= 3 and (None in nodes or any(sum(role in it for it in nodes) >= count for size in sizes for role, count in size.items())):
+                yield began, end
+
+    def backoff(self, first, printed, is_held):
+        """For how long producers of OTLP are awaited after such times, which use up no hold."""
+        c, lengths = self.c, [end - began for began, end in self.blind_times if began < printed and end + 45 > first]
         if c.input == "lines" or not c.reach_time or c.fault_wait or not lengths:
             return 0
-        return min(45, 7.5 + 1.5 * (sum(lengths) + 2)) + 7 + is_open * c.hold
+        return min(45, 7.5 + 1.5 * (sum(lengths) + 2)) + 7 + is_held * c.hold
 
     def wait(self, id, spans, got, owed, sure, printed):
         c, record = self.c, self.record
@@ -278,6 +287,8 @@ class Judge:
         blocked = max([min(end, printed) - max(began, first) for began, end in record["written"]["transactions"] if began < printed and end > first] + [0])
         blocked += sum(max(0, min(end, printed) - max(began, since)) for began, end in record["stalls"])  # the machine kept the check itself waiting
         faults = [name for name, began, end in record["faults"] if began < printed and end + 20 > first and not re.search("export|query|checkpoint", name)]
+        if (backoff := self.backoff(first, printed, False)) and printed < max(end for began, end in self.blind_times if began < printed) + backoff + c.reach_time:
+            faults = faults or ["producers' backoff"]
         self.waits["faults" if faults else "calm"].append(wait - blocked)
         if record["settings"] or c.flaky or c.copies:
             return

@@ -114,7 +114,7 @@ class Rig:
     def __init__(self, c):
         self.c, self.rng, self.began, self.nodes, self.is_ending, self.is_calm = c, random.Random(c.seed + 2), now(), [], False, threading.Event()
         self.record = {"exits": [], "faults": [], "peaks": {}, "follows": {"output": [], "late": [], "checkpoint": []}, "printed": {}, "snapshots": [], "probes": [],
-                       "received": [], "notes": [], "settings": [], "stalls": [], "verify": [], "began": self.began,
+                       "received": [], "notes": [], "settings": [], "sizes": [], "stalls": [], "verify": [], "began": self.began,
                        "config": {key: it for key, it in vars(c).items() if not callable(it)}}
         self.cuts, self.cut_lock, self.damage_lock, self.restart_lock, self.failure = [], threading.Lock(), threading.Lock(), threading.Lock(), None
         self.is_framed, self.seen, self.is_flaky, self.is_failing, self.ends = c.input == "otlp-proto", [], False, False, []
@@ -263,6 +263,7 @@ class Rig:
         collectors, assemblers, self.memory = collectors or c.collectors, assemblers or c.assemblers, memory or c.memory
         common = ["--streams", c.streams_at, "--store", self.store] + c.log
         follow = ["--stop-file", f"{c.folder}/stop"] if c.kafka else ["--follow"]
+        self.record["sizes"].append((now(), {"collector": collectors, "assembler": assemblers}))
         self.say("starting", collectors, "collectors and", assemblers, "assemblers with", self.memory)
         if c.up:
             shutil.rmtree(f"{c.folder}/run", ignore_errors=True)
