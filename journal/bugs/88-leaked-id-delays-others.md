@@ -11,6 +11,9 @@
 **Fix.** A trace that is over the cap, and has over 32,768 entries ahead, is released without those. The record of its release says so, and they become late records as their blocks are owned. Late spans are taken into their row in bulk, and
 a resource that a page has is compared and not hashed.
 
+**What is left.** One shard's thread pulls, sorts, writes and remembers every late span. On an overloaded machine that took 4 µs a span, or four fifths of a core at 200,000 a second. A fifth of it is copying, and no
+other function has over 6%. The benchmark has not been seen to pass since: in two further runs on that machine its sender fell far behind, so they prove nothing.
+
 **Cost.** Such a trace has up to a reach of spans less, and its late records as many more. It was marked before too. The record of a release has a new field, in version 7 of the store.
 
 **Tests.** `cargo test -p etg-sim --test scripted without_the_reach_of_spans`, `cargo test -p etg-cluster --lib late_spans_are_taken_in_bulk`, and that benchmark.
