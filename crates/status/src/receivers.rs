@@ -1,6 +1,6 @@
 //! The receivers' part of the status: whether spans can get in.
 
-use etg_core::planner::{Progress, ReceiverProgress, Task};
+use etg_core::planner::{LogProgress, Progress, ReceiverProgress, Task};
 use etg_core::{ReceiverHealth, ReceiverReport, ReceiverState as Reported};
 use tokio::time::Instant;
 
@@ -77,8 +77,7 @@ pub fn short_log_warning(kept_seconds: f64) -> String {
 /// The warning for a log of requests that would be full after `headroom_seconds` of a fault, unless that is enough for
 /// a fault of a minute and the wait for its senders.
 pub fn headroom_warning(headroom_seconds: f64) -> Option<String> {
-    const NEEDED_SECONDS: f64 = 60.0 + 55.0;
-    (headroom_seconds < NEEDED_SECONDS).then(|| {
+    (headroom_seconds < LogProgress::AMPLE_HEADROOM.as_secs_f64()).then(|| {
         format!(
             "The log of requests has room for only {} more of the present traffic, so a fault of a minute \
              could stop the intake. Raise or leave out --log-size, or give the log more of its disk.",

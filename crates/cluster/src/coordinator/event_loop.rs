@@ -110,7 +110,9 @@ impl Driver<'_> {
             if let Some(notice) = log.stop_notice().filter(|_| warnings.allows()) {
                 warn!("{notice}");
             }
-            self.retainer.leave_room_for(if origin.is_with_store { log.kept_bytes } else { 0 });
+            if origin.is_with_store {
+                self.retainer.leave_room_for(log);
+            }
             // An outage of the store is reported by the tasks that it delays.
             if log.is_pinned
                 && let Ok(gaps) = store.gaps(manifest).await

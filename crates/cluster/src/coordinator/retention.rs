@@ -8,10 +8,12 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use etg_core::planner::LogProgress;
 use etg_core::{LogicalTime, Plan, WindowId};
-use etg_store::{LowWatermark, Store, StoreError, StoredPlan};
+use etg_store::{Disk, LowWatermark, Store, StoreError, StoredPlan};
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep};
+use tokio::sync::Notify;
+use tokio::time::{Instant, timeout};
 use tracing::{info, warn};
 
 use crate::throttle::Throttle;
@@ -24,6 +26,8 @@ const REMEMBERED_MILLIS: u64 = 24 * 3_600_000;
 const ROOM_INTERVAL: Duration = Duration::from_secs(300);
 /// The low watermark moves in steps of this share of a limit, as each step costs every reader a listing.
 const STEP_DIVISOR: u32 = 32;
+/// At most this share of the disk is kept free for a log of requests to grow.
+const GROWTH_DIVISOR: u64 = 4;
 
 /// How much of the output to keep. The default is all of it.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -43,21 +47,37 @@ pub struct Retainer {
     swept: Mutex<LowWatermark>,
     /// The largest size that the output was seen to have, up to its limit.
     peak_bytes: AtomicU64,
-    /// The size of the log of requests, if that is on the store's disk.
-    log_bytes: AtomicU64,
+    /// How the log of requests is doing, if that is on the store's disk.
+    log: Mutex<LogProgress>,
+    /// Notified while the disk leaves that log too little room to wait for the next regular pass.
+    log_is_tight: Notify,
     warnings: Throttle,
 }
 
 impl Retainer {
     pub fn new(retention: Retention) -> Self {
-        let (newest, swept, peak_bytes, log_bytes) = Default::default();
+        let (newest, swept, peak_bytes, log, log_is_tight) = Default::default();
         let warnings = Throttle::new(1, Duration::from_secs(60));
-        Self { retention, newest, swept, peak_bytes, log_bytes, warnings }
+        Self { retention, newest, swept, peak_bytes, log, log_is_tight, warnings }
     }
 
-    /// Receivers refuse requests unless as much of the disk is free as the log takes, which is `log_bytes`.
-    pub fn leave_room_for(&self, log_bytes: u64) {
-        self.log_bytes.store(log_bytes, Relaxed);
+    /// The `log` of requests shares the store's disk.
+    pub fn leave_room_for(&self, log: LogProgress) {
+        *self.log.lock().unwrap() = log;
+        if log.is_limited_by_disk && log.is_tight() {
+            self.log_is_tight.notify_one();
+        }
+    }
+
+    /// How much of `disk` is to stay free for the log. Receivers refuse requests unless as much is free as it takes.
+    ///
+    /// Room that is made only then comes too late, as a refusal pins the log until it stops. So there is also room for
+    /// it to grow in a fault, which takes each byte twice.
+    fn set_aside_bytes(&self, disk: Disk) -> u64 {
+        let log = *self.log.lock().unwrap();
+        let growth_bytes =
+            log.bytes_per_second.saturating_mul(2 * LogProgress::AMPLE_HEADROOM.as_secs());
+        log.kept_bytes + growth_bytes.min(disk.total_bytes / GROWTH_DIVISOR)
     }
 
     fn is_off(&self) -> bool {
@@ -75,7 +95,7 @@ impl Retainer {
                 _ = store.own_shortage_bytes(0).await;
                 room_due = Instant::now() + ROOM_INTERVAL;
             }
-            sleep(self.retention.interval).await;
+            _ = timeout(self.retention.interval, self.log_is_tight.notified()).await;
             match self.enforce(store).await {
                 // Another node was at it too.
                 Ok(()) | Err(StoreError::Expired { .. }) => {}
@@ -157,12 +177,13 @@ impl Retainer {
         let Some(limit) = self.retention.bytes else { return Ok(None) };
         let within_limit = stored_bytes.min(limit);
         let peak_bytes = self.peak_bytes.fetch_max(within_limit, Relaxed).max(within_limit);
-        let log_bytes = self.log_bytes.load(Relaxed);
-        let shortage_bytes =
-            match store.disk().await?.map_or(0, |it| it.less(log_bytes).shortage_bytes()) {
-                0 => 0,
-                _ => store.own_shortage_bytes(log_bytes).await?,
-            };
+        let disk = store.disk().await?.map(|disk| (disk, self.set_aside_bytes(disk)));
+        let shortage_bytes = match disk {
+            Some((disk, set_aside_bytes)) if disk.less(set_aside_bytes).shortage_bytes() > 0 => {
+                store.own_shortage_bytes(set_aside_bytes).await?
+            }
+            _ => 0,
+        };
         let lowered = stored_bytes.saturating_sub(shortage_bytes).max(peak_bytes / 2);
         if lowered >= within_limit {
             return Ok(Some(limit));

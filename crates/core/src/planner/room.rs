@@ -42,6 +42,8 @@ const RATE_MILLIS: u64 = 60_000;
 pub struct LogProgress {
     /// The size of what it has to keep.
     pub kept_bytes: u64,
+    /// How much it has taken lately.
+    pub bytes_per_second: u64,
     /// For how long it could take the recent traffic without dropping anything, if there was any.
     pub headroom: Option<Duration>,
     /// Whether it is full, and keeps all that the traces of the requests that it refuses may need.
@@ -53,6 +55,9 @@ pub struct LogProgress {
 }
 
 impl LogProgress {
+    /// With this much headroom it rides out a fault of a minute, and the wait for its senders.
+    pub const AMPLE_HEADROOM: Duration = Duration::from_secs(60 + 55);
+
     /// What an operator is told if it has stopped.
     pub fn stop_notice(&self) -> Option<String> {
         let remedy = match self.is_limited_by_disk {
@@ -125,6 +130,7 @@ impl Planner {
         let headroom_millis = free_bytes.saturating_mul(recent_millis).checked_div(recent_bytes);
         LogProgress {
             kept_bytes,
+            bytes_per_second: recent_bytes.saturating_mul(1000) / recent_millis,
             headroom: headroom_millis.map(Duration::from_millis),
             is_pinned: self.cuts.receivers.is_log_pinned(),
             is_stopped: self.cuts.is_log_stopped(self.reach_millis()),

@@ -15,8 +15,12 @@ const FLAGS: &str = "--run-dir store/run --reach-time 300ms --hold 0s";
 
 /// Runs `test` with the store on a disk of 24 MB.
 fn on_a_small_disk(test: impl FnOnce(&World, &Sender)) {
+    on_a_disk_of("24m", test);
+}
+
+fn on_a_disk_of(size: &str, test: impl FnOnce(&World, &Sender)) {
     let world = World::new(0);
-    match Tmpfs::mount(world.path("store"), "24m") {
+    match Tmpfs::mount(world.path("store"), size) {
         Some(_mounted) => test(&world, &Sender::new()),
         None => etg_harness::skip("this user may not mount a tmpfs"),
     }
@@ -115,6 +119,31 @@ fn traces_and_their_index_make_room_for_new_ones_if_their_size_is_limited() {
         (251..=400)
             .for_each(|trace| send_with_an_operator(world, sender, padded(exception(trace))));
         await_trace(world, &mut up, 400);
+    });
+}
+
+/// No operator helps. The sender waits for its traces, so that the log alone never fills the disk.
+#[test]
+fn traces_that_fill_the_disk_leave_room_for_the_log_to_ride_out_a_fault() {
+    on_a_disk_of("64m", |world, sender| {
+        let flags = "--run-dir run --reach-time 300ms --hold 0s --lookback 1s --retain-size 100MB";
+        let (up, mut sent) = (world.up_receiving(sender, flags), 0);
+        let mut send_batch = || {
+            sender.send(&Vec::from_iter((sent..sent + 20).map(|it| padded(exception(it + 1)))));
+            sent += 20;
+            world.await_status("the batch", |status| status["counts"]["traces"] == sent as u64);
+        };
+        while !up.stderr().contains("traces are deleted before they reach --retain-size") {
+            send_batch();
+        }
+        (0..3).for_each(|_| send_batch());
+        let assembler = world.nodes().into_iter().find(|it| it.role == "assembler").unwrap();
+        assembler.signal(Signal::STOP);
+        for trace in 10_000..10_040 {
+            sender.send(&[padded(span(trace, 1, 0, SpanKind::Server))]);
+        }
+        assembler.signal(Signal::CONT);
+        send_batch();
     });
 }
 
