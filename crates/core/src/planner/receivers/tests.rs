@@ -518,3 +518,16 @@ fn refusals_that_are_seconds_apart_are_one_fault() {
         assert_eq!(Rig::new(1).release(refuse).1, is_marked);
     }
 }
+
+/// The write of its last report had hung in a cut network, and arrives when that heals.
+#[test]
+fn a_dead_receivers_report_that_arrives_after_its_replacements_begins_no_absence() {
+    let mut rig = Rig::new(2);
+    rig.kill(0);
+    rig.run(4_000);
+    rig.start(0);
+    rig.run(6_000);
+    rig.report(0).uptime_millis += 500;
+    rig.run(40_000);
+    assert_eq!(rig.release(|_, _| ()), (6_400, false));
+}
