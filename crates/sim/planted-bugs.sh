@@ -246,7 +246,7 @@ plant records-go-with-their-part 'the_saved_tables_are_lost_after keeps_the_part
 
 file=store/src/retention.rs
 plant unfinished-window-goes slow_to_come \
-    'plan.finished_below.min(plan.window)' 'plan.window'
+    'self.finished_below.min(self.window)' 'self.window'
 
 file=store/src/low_watermark.rs
 plant needed-plan-goes created_again_after_retention \
@@ -605,7 +605,7 @@ plant listed-files-are-deleted saved_files_are_merged \
 
 file=store/src/retention.rs
 plant unsaved-records-go the_parts_whose_records_are_not_saved \
-    'saved_below.unwrap_or(plan.window)' 'plan.window'
+    'saved_below.unwrap_or(self.window)' 'self.window'
 
 file=cluster/src/coordinator/retention.rs
 plant records-count-for-ever for_a_day_and_no_longer \

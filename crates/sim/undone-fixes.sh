@@ -187,7 +187,7 @@ plant 20-any-suffix-is-ours a_repair_deletes_no_file \
 
 file=receive/src/receiver.rs
 plant 25-only-old-connections-count a_refusal_counts_also_on_a_connection \
-    'refusal == Refusal::Overloaded' 'refusal == Refusal::Overloaded && connection.is_proven()'
+    'matches!(rejected, Err(Refusal::Overloaded))' 'matches!(rejected, Err(Refusal::Overloaded)) && connection.is_proven()'
 
 file=receive/src/lost_replies.rs
 plant 27-silent-senders-are-idle 'cut_off_from_its_idle_senders cut_off_from_its_only_sender' \
