@@ -20,14 +20,15 @@ plant look-back-from-latest-entry time::spans_that_are \
     'first.entered.start' 'first.entered.end'
 
 file=core/src/planner/cuts.rs
-plant no-outages 'a_leader_that_starts_during seen_while_the_store_is_away stays_away_while_no_assembler' \
+plant no-outages 'a_leader_that_starts_during seen_while_the_store_is_away stays_away_while_no_assembler
+    away_for_about_a_second retried_after_a_short_outage' \
     'self.outages.open_since.take().or(has_stalled.then_some(self.covered_until))' 'None'
 plant any-hiccup-is-an-outage 'a_change_of_a_partitions_leader neither_an_election' \
     'slow_for >= OUTAGE_MIN' 'true'
 plant failed-requests-are-a-stall 'rests_after_a_short_outage rests_for_longer_than_a_short beside_a_silent_collector
     vanishes_in_a_short_outage' \
     'query.has_failed = true' 'query.has_failed = false'
-plant short-outage-is-ignored 'away_for_about_a_second retried_after_a_short_outage' \
+plant short-outage-is-ignored stalls_for_under_a_second \
     'caught_up(Backoff::Tcp, lasted_millis).min(self.time.plus(reach_millis))' 'since'
 plant second-outage-of-a-topic-is-not-dated-back 'retries_into_a_second_outage runs_into_a_stall' \
     'self.outages.retries_at(since, &[], reach_millis)' 'Retries { due_since: since, backed_off_millis: 0 }'
@@ -106,9 +107,9 @@ plant stale-leader-is-a-change does_not_know_of_a_commit \
 
 file=cluster/src/coordinator/leadership.rs
 plant standby-follows-a-stuck-leader 'has_lost_the_store cut_off_from_most_collectors the_leader_is_cut_off' \
-    'self.assemblers.probe(leader).await.filter(Health::is_fit)' 'self.assemblers.probe(leader).await'
+    'self.probe(leader).await.filter(Health::is_fit)' 'self.probe(leader).await'
 plant stuck-standby-is-waited-for the_last_healthy_assembler \
-    'Some((other, self.assemblers.probe(other).await?))' 'Some((other, Health { stuck_for: None, ..self.assemblers.probe(other).await? }))'
+    'Some((other, self.probe(other).await?))' 'Some((other, Health { stuck_for: None, ..self.probe(other).await? }))'
 plant all-standbys-take-over the_first_standby_alone \
     'it.0 < self.id' 'false'
 plant first-assembler-takes-leadership-back not_handed_back \
@@ -284,8 +285,10 @@ plant cuts-ignore-holds just_when_a_hold_expires \
     'self.table.next_due' 'None'
 
 file=log/src/writer.rs
-plant lost-race-counts-as-written 'begin_on_one_slot below_the_floor' \
+plant lost-race-counts-as-written 'begin_on_one_slot wakes_below_the_floor' \
     'winner != self.id' 'false'
+plant floor-is-not-read-after-a-write a_segment_below_the_floor \
+    'at.segment >= self.floors.of(self.slot).segment' 'true'
 plant failed-write-counts-as-written an_unknown_outcome \
     'objects.create(&name, content.clone()).await' \
     'objects.create(&name, content.clone()).await.or(Ok::<_, StoreError>(true))'
@@ -295,7 +298,7 @@ plant newest-segment-is-deleted on_a_drained_log \
     'floors.of(slot).segment.saturating_sub(1)' 'floors.of(slot).segment'
 
 file=log/src/trimming.rs
-plant log-is-never-trimmed 'goes_on_trimming a_full_log_is_trimmed needs_no_help_if' \
+plant log-is-never-trimmed 'goes_on_trimming a_full_log_is_trimmed needs_no_help_if stores_after_the_lookback_makes' \
     'needed == trimmed' 'true'
 
 file=core/src/planner/progress.rs
@@ -405,15 +408,15 @@ plant chatter-outlasts-the-hold each_further_span_restarts \
     'window.has_come(limit)' 'window.has_come(limit) && last_arrival.is_none()'
 plant cut-off-chatter-is-not-marked each_further_span_restarts \
     'last_arrival.is_some() && was_held' 'false'
-plant open-ends-are-ignored 'keeps_its_first_spans reports_refusals a_longer_lookback_marks_no_trace' \
+plant open-ends-are-ignored 'as_slow_in_healthy keeps_its_first_spans reports_refusals a_longer_lookback_marks_no_trace' \
     'findings.has_open_ends && window.plan.settings.hold.is_some()' 'false'
 plant snapshots-are-not-written keeps_its_first_spans \
     'is_awaited && has_more && !findings.is_large' 'false'
 plant snapshots-are-written-again an_outage_that_holds_every \
     'pending.shown.is_none_or(|(_, spans)| spans < findings.spans)' 'true'
-plant large-trace-is-not-marked a_leaked_id_in_a_backlog \
+plant large-trace-is-not-marked a_leaked_id_that_fails_late \
     'is_unsure || !has_expired && !is_whole' 'false'
-plant large-trace-is-not-held a_large_trace_is_held \
+plant large-trace-is-not-held 'a_large_trace_is_held a_leaked_id_in_a_backlog' \
     'self.pulled.is_over_the_cap()' 'self.pulled.is_large()'
 plant leaked-id-has-no-cap a_leaked_id_that_fails_late \
     'self.is_too_large(window) || self.last_limit(window).is_some_and(|it| window.has_come(it))' 'self.last_limit(window).is_some_and(|it| window.has_come(it))'
@@ -441,7 +444,7 @@ plant hurried-trace-is-not-marked a_shorter_reach_marks \
     'self.began_by(Some(changed_at))' 'false'
 plant later-traces-count-as-hurried a_shorter_reach_marks \
     'self.began_by(Some(changed_at))' 'true'
-plant old-start-alone-marks from_a_clock_that_is_behind \
+plant old-start-alone-marks 'from_a_clock_that_is_behind after_the_lookback_was_lengthened' \
     'findings.has_old_start && findings.has_old_error' 'findings.has_old_start'
 plant late-error-is-not-marked marks::an_error_that_is_delivered \
     'findings.has_old_start && findings.has_old_error' 'false'
@@ -457,8 +460,6 @@ plant nothing-is-learned 'a_caller_from_outside a_peer_that_sends_no awaits_a_pe
     'history.judge(signature.awaited())' 'None'
 plant new-excuse-releases-nothing as_soon_as_its_open_end \
     'has_changed && verdict.is_some_and(Verdict::excuses)' 'false'
-plant any-lack-excuses 'inside_and_outside' \
-    'self.are_most(self.traces - self.answered, was_so)' 'was_so || self.traces - self.answered >= ENOUGH'
 plant excuse-needs-no-confirming that_the_sample_has_missed \
     'self.drawn < ENOUGH' 'false'
 plant sample-confirms-nothing the_sample_has_confirmed \
@@ -477,7 +478,7 @@ plant nothing-is-sampled 'only_in_healthy_traces that_most_healthy_traces_have' 
     '(plan.settings.hold.is_some(), Wanted::default())' '(false, Wanted::default())'
 plant quiet-failures-speak-for-busy-times after_the_traffic_has_ebbed \
     'self.level.max(self.thinnest.0)' 'self.level'
-plant sample-is-not-held as_slow_in_healthy \
+plant sample-is-not-held slow_consumer_of_the_sample \
     'trace.lacking.is_empty()' 'true'
 
 file=cluster/src/collector/reply.rs
@@ -489,7 +490,7 @@ plant late-answers-teach-nothing 'a_late_callee_revokes late_parents_revoke' \
     'count == 0 && verdict.is_some_and(Verdict::excuses)' 'false'
 plant rare-parent-is-not-marked that_seldom_comes \
     'self.has_doubtful_excuse |= is_doubted(kind, verdict)' 'self.has_doubtful_excuse |= false'
-plant entry-awaits-no-parent whose_parent_usually_comes \
+plant entry-awaits-no-parent 'whose_parent_usually_comes inside_and_outside' \
     'entry.is_some() && span.service.is_silent' 'entry.is_some()'
 
 file=core/src/table/pulled.rs
@@ -509,11 +510,11 @@ plant silent-peers-are-awaited a_silent_peer_is_not_awaited \
     '&hold.silent_peers' '&hold.silent_peers[..0]'
 plant only-the-errors-start-counts although_it_began_after \
     'start_millis <= forgotten_millis' 'start_millis <= forgotten_millis && Facts::of(self.format, span, Some(&self.window.plan.rules())).is_some_and(|it| it.is_error)'
-plant long-error-counts-as-late is_not_called_late \
+plant long-error-counts-as-late lookback_is_not_called_late \
     '!is_long' 'true'
 
 file=cluster/src/assembler/table/listing.rs
-plant only-the-lookback-is-remembered 'a_copy_after_the_lookback a_further_error_after stores_after_the_lookback_makes hours_of_silence' \
+plant only-the-lookback-is-remembered 'a_copy_after_the_lookback a_further_error_after hours_of_silence' \
     'table_of(plan).records_from..plan.window' 'plan.first_plan_needed..plan.window'
 plant released-traces-are-forgotten turning_the_hold_off \
     'pasts.get_mut(&(key, id))' 'pasts.get_mut(&(key, id)).filter(|_| admitted_by.window < plan.window)'

@@ -25,9 +25,11 @@ file=cluster/src/coordinator/leadership.rs
 plant 46-failing-leader-reads-no-gaps a_gap_is_accepted_while \
     'gaps.0.len() > driver.gaps.lock().unwrap().0.len()' 'false'
 
+# The fix of bug 103 covers this script too, so both are undone.
 file=core/src/time.rs
-plant 13-lookback-follows-one-outage restarts_again_and_again_during \
-    'entered.since(during.start) <= RETRY_MILLIS_MAX' 'false'
+plant 13-each-restart-is-a-new-outage restarts_again_and_again_during \
+    'due <= during.end' 'false'
+plant 13-each-restart-is-a-new-outage '' 'self.retries_at(since, &[], reach_millis).due_since' 'since'
 
 file=core/src/revision.rs
 plant 87-short-hold-is-no-hold although_the_hold_is_no_longer \
@@ -38,6 +40,7 @@ file=store/src/give_up.rs
 plant 106-placeholder-makes-records-up 'held_trace_is_lost_after span_is_doubled_after' \
     'self.salvage_pages((window, shard), evidence, &mut header, &mut records).await?' 'false'
 plant 106-placeholder-makes-records-up '' 'self.salvage_saved(plan, shard, &mut records).await?' 'false'
+plant 106-placeholder-makes-records-up '' 'pending_from <= Some(window)' 'false'
 
 file=log/src/writer.rs
 plant 10-segment-number-is-used-again segment_number_is_used_again \
@@ -55,18 +58,26 @@ plant 01-small-disk-drains a_disk_of_under_a_minute \
     'self.written_off_until.is_none() && !self.room_when_full().is_some_and(|it| it.is_limited_by_disk)'
 plant 06-budget-follows-the-disk-at-once a_disk_that_has_less_room \
     'self.budgets.iter().map(|it| it.1).max()' 'Some(room.budget_bytes.min(LogRoom::budget_within(room.limit_bytes)))'
-plant 07-least-limit-counts one_receivers_small_limit \
+plant 07-least-limit-counts however_long_a_receiver_with_a_small \
     'self.rooms().map(fitting).max()' 'self.rooms().map(fitting).min()'
 
 file=core/src/planner/receivers/mod.rs
 plant 21-senders-can-go-to-a-draining-receiver a_receiver_that_drains_delays_nothing \
     '!it.saved.is_draining' 'true'
 plant 30-any-replacement-ends-a-hang a_quick_replacement_at_another_address \
-    'successor.address != last.address' 'false'
+    'it.address() == Some(address)' 'true'
 
 file=core/src/planner/receivers/process.rs
 plant 22-grpc-channels-never-back-off senders_on_a_grpc_library \
     'report.has_grpc_senders' 'false'
+
+file=core/src/time.rs
+plant 13-lookback-follows-one-outage overlapping_outages_back \
+    'entered.since(during.start) <= RETRY_MILLIS_MAX' 'false'
+
+file=core/src/planner/learning.rs
+plant any-lack-excuses excused_while_most_recent \
+    'self.are_most(self.traces - self.answered, was_so)' 'was_so || self.traces - self.answered >= ENOUGH'
 
 file=core/src/receiver.rs
 plant 30-refusals-are-not-joined refusals_that_are_seconds_apart \
@@ -110,7 +121,7 @@ plant 34-cut-off-brokers-are-believed replicas_are_cut_off_together \
 # Real processes.
 suite=program
 file=store/src/give_up.rs
-plant 106-saved-records-are-not-salvaged a_held_trace_outlives \
+plant 106-saved-records-are-not-salvaged a_held_trace_outlives_a_part \
     '!(checkpoint.records_from..checkpoint.below).contains(&window)' 'true'
 
 file=store/src/lost_plans.rs
@@ -191,7 +202,7 @@ plant 25-only-old-connections-count a_refusal_counts_also_on_a_connection \
 
 file=receive/src/lost_replies.rs
 plant 27-silent-senders-are-idle 'cut_off_from_its_idle_senders cut_off_from_its_only_sender' \
-    'has_fallen_silent && fewest >= UNANSWERED_MIN' 'false'
+    'self.sentinels.keys().filter_map(unanswered).min().unwrap_or(0)' '0'
 
 file=cluster/src/assembler/table/examining.rs
 plant 32-giant-is-not-remembered no_copy_of_a_giant_trace \
@@ -224,11 +235,6 @@ plant 92-part-is-not-fetched-again before_it_has_read_a_part_that_was_put_back \
     '!self.app.has_caught_up()' 'false'
 
 # Bugs that no scripted scenario reaches.
-suite=log
-file=log/src/writer.rs
-plant floor-is-not-read-after-a-write wakes_below_the_floor \
-    'at.segment >= self.floors.of(self.slot).segment' 'true'
-
 suite=etg_cluster
 file=cluster/src/dispatch/peers.rs
 plant parts-are-hedged a_long_part_is_not_made_twice \

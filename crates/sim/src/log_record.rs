@@ -22,9 +22,9 @@ pub struct LogRecord {
     pub dropped: BTreeMap<RequestId, Duration>,
     /// The segments that hold requests.
     pub segments: BTreeMap<SegmentId, Segment>,
-    /// The requests of deleted segments whose number was taken again before any plan had read them. Nothing shows any
-    /// more that those were ever written.
-    pub overwritten: Vec<RequestId>,
+    /// The requests of segments that were deleted from the end of a slot before any plan had read them, and beyond
+    /// which their receiver has not written. Nothing shows any more that those ever existed.
+    pub vanished: Vec<RequestId>,
     /// For each receiver, each time that it became ready or ceased to be.
     pub readiness: BTreeMap<usize, Vec<(Duration, bool)>>,
     /// Each time that the operator found the log stopped for a lack of room, and acted.

@@ -250,6 +250,14 @@ fn one_receivers_small_limit_neither_lowers_the_budget_nor_pins_the_log() {
 }
 
 #[test]
+fn the_budget_stays_however_long_a_receiver_with_a_small_limit_runs() {
+    let mut rig = Rig::new(2);
+    rig.report(0).room = LogRoom { budget_bytes: 7, limit_bytes: 10, is_limited_by_disk: false };
+    rig.run(120_000);
+    assert_eq!(rig.receivers.room().map(|it| it.budget_bytes), Some(70));
+}
+
+#[test]
 fn a_restart_of_the_receiver_with_the_largest_size_does_not_lower_the_budget() {
     let mut rig = Rig::new(2);
     rig.report(0).room =
