@@ -122,6 +122,8 @@ plant standby-rushes-in-after-the-store the_leader_goes_on \
     'asked.elapsed() > YIELD_INTERVAL' 'false'
 plant standby-ignores-new-plans yields_to_its_plans \
     'latest > seen' 'false'
+plant lagging-leader-halts wakes_up_alone \
+    'self.latest_window().await? > known' 'false'
 plant newer-plan-goes-unnoticed with_nothing_to_plan \
     'latest >= planner.next_window()' 'false'
 plant silent-leader-is-probed-again waited_for_only_once \
@@ -346,7 +348,8 @@ plant replaced-process-holds-retries-up a_second_total_outage \
     'process.hold_up_retries(&unused, replaced_at, times, outages)' 'process.hold_up_retries(&unused, None, times, outages)'
 plant receivers-are-not-awaited 'the_last_moment_of_a_reach one_receiver_is_paused_for_about' \
     'self.accepting().map(|it| it.confirmed).fold(times.requested, Ord::min)' 'times.requested'
-plant time-without-receivers-counts 'all_receivers_are_paused the_only_receiver_drains the_disk_is_full_for_a_minute' \
+plant time-without-receivers-counts 'restarts_again_and_again_during
+    all_receivers_are_paused the_only_receiver_drains the_disk_is_full_for_a_minute' \
     'self.judge_interruption(&departures, is_log_full, times, outages)' '()'
 plant planner-forgets-receivers an_old_fault_of_a_receiver \
     'known.collect()' 'BTreeMap::new()'
@@ -408,7 +411,7 @@ plant chatter-outlasts-the-hold each_further_span_restarts \
     'window.has_come(limit)' 'window.has_come(limit) && last_arrival.is_none()'
 plant cut-off-chatter-is-not-marked each_further_span_restarts \
     'last_arrival.is_some() && was_held' 'false'
-plant open-ends-are-ignored 'as_slow_in_healthy keeps_its_first_spans reports_refusals a_longer_lookback_marks_no_trace' \
+plant open-ends-are-ignored 'a_slow_callee_is_awaited keeps_its_first_spans reports_refusals a_longer_lookback_marks_no_trace' \
     'findings.has_open_ends && window.plan.settings.hold.is_some()' 'false'
 plant snapshots-are-not-written keeps_its_first_spans \
     'is_awaited && has_more && !findings.is_large' 'false'
@@ -416,7 +419,7 @@ plant snapshots-are-written-again an_outage_that_holds_every \
     'pending.shown.is_none_or(|(_, spans)| spans < findings.spans)' 'true'
 plant large-trace-is-not-marked a_leaked_id_that_fails_late \
     'is_unsure || !has_expired && !is_whole' 'false'
-plant large-trace-is-not-held 'a_large_trace_is_held a_leaked_id_in_a_backlog' \
+plant large-trace-is-not-held a_large_trace_is_held \
     'self.pulled.is_over_the_cap()' 'self.pulled.is_large()'
 plant leaked-id-has-no-cap a_leaked_id_that_fails_late \
     'self.is_too_large(window) || self.last_limit(window).is_some_and(|it| window.has_come(it))' 'self.last_limit(window).is_some_and(|it| window.has_come(it))'
@@ -456,7 +459,7 @@ plant released-trace-is-not-watched a_span_within_the_lookback \
     'self.active_in > self.released_in.filter(|_| plan.settings.bounds.lookback.is_none())' 'false'
 
 file=core/src/planner/learning.rs
-plant nothing-is-learned 'a_caller_from_outside a_peer_that_sends_no awaits_a_peer_whose second_consumer_group' \
+plant nothing-is-learned 'silence_the_sample_has_confirmed a_caller_from_outside a_peer_that_sends_no awaits_a_peer_whose second_consumer_group' \
     'history.judge(signature.awaited())' 'None'
 plant new-excuse-releases-nothing as_soon_as_its_open_end \
     'has_changed && verdict.is_some_and(Verdict::excuses)' 'false'
@@ -478,7 +481,7 @@ plant nothing-is-sampled 'only_in_healthy_traces that_most_healthy_traces_have' 
     '(plan.settings.hold.is_some(), Wanted::default())' '(false, Wanted::default())'
 plant quiet-failures-speak-for-busy-times after_the_traffic_has_ebbed \
     'self.level.max(self.thinnest.0)' 'self.level'
-plant sample-is-not-held slow_consumer_of_the_sample \
+plant sample-is-not-held as_slow_in_healthy \
     'trace.lacking.is_empty()' 'true'
 
 file=cluster/src/collector/reply.rs
@@ -490,7 +493,7 @@ plant late-answers-teach-nothing 'a_late_callee_revokes late_parents_revoke' \
     'count == 0 && verdict.is_some_and(Verdict::excuses)' 'false'
 plant rare-parent-is-not-marked that_seldom_comes \
     'self.has_doubtful_excuse |= is_doubted(kind, verdict)' 'self.has_doubtful_excuse |= false'
-plant entry-awaits-no-parent 'whose_parent_usually_comes inside_and_outside' \
+plant entry-awaits-no-parent 'whose_parent_usually_comes inside_and_outside a_slow_parent_is_awaited' \
     'entry.is_some() && span.service.is_silent' 'entry.is_some()'
 
 file=core/src/table/pulled.rs

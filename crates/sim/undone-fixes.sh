@@ -25,11 +25,13 @@ file=cluster/src/coordinator/leadership.rs
 plant 46-failing-leader-reads-no-gaps a_gap_is_accepted_while \
     'gaps.0.len() > driver.gaps.lock().unwrap().0.len()' 'false'
 
-# The fix of bug 103 covers this script too, so both are undone.
-file=core/src/time.rs
-plant 13-each-restart-is-a-new-outage restarts_again_and_again_during \
-    'due <= during.end' 'false'
-plant 13-each-restart-is-a-new-outage '' 'self.retries_at(since, &[], reach_millis).due_since' 'since'
+file=core/src/table/pulled.rs
+plant 04-large-trace-is-cut a_leaked_id_in_a_backlog \
+    'self.totals.0 > HELD_ENTRIES_MAX' 'true'
+
+file=core/src/table/row.rs
+plant 86-whole-giant-is-marked a_whole_trace_of_forty_thousand \
+    'findings.is_unsearched' 'findings.is_large'
 
 file=core/src/revision.rs
 plant 87-short-hold-is-no-hold although_the_hold_is_no_longer \
@@ -244,11 +246,6 @@ suite=etg_core
 file=core/src/planner/receivers/process.rs
 plant later-refusals-mark-nothing for_as_long_as_senders_are_refused \
     'last_report.is_none_or(|it| it.refused_requests < report.refused_requests)' 'false'
-
-suite=frozen
-file=cluster/src/coordinator/leadership.rs
-plant lagging-leader-halts leader_wakes_up_alone \
-    'self.latest_window().await? > known' 'false'
 
 suite=frozen
 file=core/src/plan.rs

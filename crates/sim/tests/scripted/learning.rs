@@ -228,18 +228,6 @@ fn a_consumer_that_is_as_slow_in_healthy_traces_is_awaited_after_it_has_crashed(
     assert_eq!(script.true_clocks().check().counts.late_spans, 0);
 }
 
-/// The same beside other traffic, whose windows would let the sample forget the message.
-#[test]
-fn a_slow_consumer_of_the_sample_is_awaited_after_it_has_crashed() {
-    let message = |at| SdkSpan::new(Message).child_of(0).enters(0, at);
-    let consumer = |at| SdkSpan::new(Consumer).child_of(1).enters(1, at + 25.0);
-    let script = taught_by(|at| vec![failed_root(at), message(at)]);
-    let healthy = [SdkSpan::new(Server).enters(0, 1.0), message(1.0), consumer(1.0)];
-    let script =
-        script.sdk_trace(&healthy).sdk_trace(&[failed_root(50.0), message(50.0), consumer(50.0)]);
-    assert_eq!(busy(script, 60).true_clocks().check().counts.late_spans, 0);
-}
-
 /// Just one of the healthy traces calls the peer.
 #[test]
 fn a_peer_that_the_sample_has_missed_is_awaited_or_marked_after_it_has_crashed() {
