@@ -72,6 +72,8 @@ was doing other work too. Every answer was right.
 ## Checking and measuring
 
 - [Simulation and fuzzing](simulation.md): the real nodes from a seed, on tokio's paused clock.
+- [Fresh seeds](fresh-seeds.md): each sweep of all kinds and twists, and what it found.
+- [Undoing the fixes](undoing-the-fixes.md): each fix of lost data was switched off, and its test had to fail.
 - [The default deployment in the simulator](simulated-deployment.md): real receivers and a real log, senders that retry, and checkers on cost.
 - [Realistic traffic](realistic-traffic.md): generated OTLP comes from simulated SDKs, and matches real captures in size and batching.
 - [A span's CPU](cpu-a-span.md): where it goes, what made it less, and what did not.

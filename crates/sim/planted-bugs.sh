@@ -214,7 +214,7 @@ plant trust-the-fingerprint the_same_fingerprint \
     'evidence.is_output()' '(evidence.is_output() || evidence == Evidence::NONE)'
 
 file=cluster/src/assembler/sorter.rs
-plant spilled-runs-are-lost more_trace_ids_than_fit \
+plant spilled-runs-are-lost 'more_trace_ids_than_fit a_leaked_id_in_a_backlog' \
     '!self.runs.is_empty()' 'false'
 
 file=cluster/src/assembler/fetch.rs

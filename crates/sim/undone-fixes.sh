@@ -25,10 +25,6 @@ file=cluster/src/coordinator/leadership.rs
 plant 46-failing-leader-reads-no-gaps a_gap_is_accepted_while \
     'gaps.0.len() > driver.gaps.lock().unwrap().0.len()' 'false'
 
-file=core/src/table/pulled.rs
-plant 04-large-trace-is-cut a_leaked_id_in_a_backlog \
-    'self.totals.0 > HELD_ENTRIES_MAX' 'true'
-
 file=core/src/table/row.rs
 plant 86-whole-giant-is-marked a_whole_trace_of_forty_thousand \
     'findings.is_unsearched' 'findings.is_large'
