@@ -12,7 +12,8 @@
 a resource that a page has is compared and not hashed.
 
 **What is left.** One shard's thread pulls, sorts, writes and remembers every late span. On an overloaded machine that took 4 µs a span, or four fifths of a core at 200,000 a second. A fifth of it is copying, and no
-other function has over 6%. The benchmark has not been seen to pass since: in two further runs on that machine its sender fell far behind, so they prove nothing.
+other function has over 6%. Since the fix, that benchmark has passed once, with a longest wait of 9.0 s, as the trace was released, and under 8 s afterwards. That was the only run of six on a shared machine whose sender
+kept its pace. Three others fell 15 to 169 s behind and failed, which proves nothing, and two were cut off. It has not been run for longer than 15 s, nor on a quiet machine.
 
 **Cost.** Such a trace has up to a reach of spans less, and its late records as many more. It was marked before too. The record of a release has a new field, in version 7 of the store.
 
