@@ -56,6 +56,11 @@ pub struct Pulled {
 }
 
 impl Pulled {
+    /// The [`held_bytes`] of all its entries, copies included.
+    pub fn total_bytes(&self) -> u64 {
+        self.totals.1
+    }
+
     /// Takes in an entry of `block`, which entered at these times. A span has so many `bytes`.
     pub fn add(
         &mut self,

@@ -147,6 +147,20 @@ fn traces_that_fill_the_disk_leave_room_for_the_log_to_ride_out_a_fault() {
     });
 }
 
+/// The first trace lacks a parent. The others come to more than the log may take, and the sender waits for each.
+#[test]
+fn a_held_trace_does_not_keep_the_log_on_a_small_disk_from_being_trimmed() {
+    on_a_disk_of("64m", |world, sender| {
+        let flags = "--reach-time 300ms --hold 10m --lookback 10m --retain-size 5MB";
+        let _up = world.up_receiving(sender, &format!("--run-dir run {flags}"));
+        sender.send(&[exception(1_000), span(1_000, 2, 9, SpanKind::Server)]);
+        for sent in (5..=300).step_by(5) {
+            sender.send(&Vec::from_iter((sent - 5..sent).map(|it| padded(exception(it + 1)))));
+            world.await_status("the batch", |status| status["counts"]["traces"] == sent as u64);
+        }
+    });
+}
+
 #[test]
 fn without_a_limit_by_size_no_trace_is_deleted_and_all_that_was_acknowledged_comes_out() {
     on_a_small_disk(|world, sender| {

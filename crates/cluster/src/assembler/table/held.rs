@@ -106,7 +106,9 @@ impl Table<'_> {
         if !(is_due || begins_in_parts || table.is_log_tight) {
             return Ok(());
         }
-        if !has_room_for_copies(&self.assembler.store, self.spans.kept_bytes(), plan).await {
+        // While one trace is held, the arena also keeps the spans of all that were released after it.
+        let bytes = self.spans.kept_bytes().min(self.rows.pending_bytes().unwrap_or(u64::MAX));
+        if !has_room_for_copies(&self.assembler.store, bytes, plan).await {
             self.rows_saved.at = plan.indexed_until;
             return Ok(());
         }

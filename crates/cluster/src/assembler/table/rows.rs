@@ -251,6 +251,14 @@ impl Rows {
         Ok((keys, next))
     }
 
+    /// The size of the spans of all pending rows, unless some rows are not in memory.
+    pub fn pending_bytes(&self) -> Option<u64> {
+        let rows = self.slots.values().flat_map(|slot| &slot.rows);
+        let pending = rows.filter(|it| it.row.as_pending().is_some());
+        let is_in_memory = self.overflow.as_ref().is_none_or(|it| it.count == 0);
+        is_in_memory.then(|| pending.map(|it| it.row.pulled.total_bytes()).sum())
+    }
+
     /// Moves the least recently used rows into the database, until an eighth of the memory is free.
     #[cold]
     fn evict(&mut self) -> rusqlite::Result<()> {
