@@ -271,6 +271,17 @@ impl Store {
         Ok(())
     }
 
+    /// A stand-in lists blanks for what no window needed when it was written, and after a rewind one may. This deletes those
+    /// that the `oldest` unfinished window needs, so that they count as lost and are dealt with anew.
+    pub async fn delete_stand_ins_needed_by(&self, oldest: &Plan) -> Result<(), StoreError> {
+        for window in (oldest.first_plan_needed.0..oldest.window.0).rev().map(WindowId) {
+            if self.intact_plan(window).await?.is_some_and(|it| it.is_stand_in()) {
+                self.delete(&plan_name(window)).await?;
+            }
+        }
+        Ok(())
+    }
+
     /// Makes `plan` stand in for the lost one from which the parts of its window were made.
     pub(crate) async fn write_stand_in(
         &self,

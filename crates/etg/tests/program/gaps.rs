@@ -723,3 +723,50 @@ fn one_run_deals_with_lost_plans_at_both_ends_of_a_store() {
     send_and_await(&world, &mut up, &sender, 7);
     up.runs_until("every trace", || cat(&world, "").0.len() == 7);
 }
+
+/// The first stand-ins list nothing, as no window needs them any more. One that is planned anew does.
+#[test]
+fn stand_ins_that_a_rewind_makes_needed_again_cost_no_trace() {
+    let (world, flags) = (World::new(1), "--collectors 1 --reach 100");
+    let mut up = world.up_live(flags);
+    let mut plans_by_round = Vec::new();
+    for round in 1..=14 {
+        let plans = world.stored("plan").len();
+        plans_by_round.push(plans);
+        world.append(0, line(&round.to_string(), 1, "op", "error=1") + &"\n".repeat(59));
+        up.runs_until("a plan", || world.stored("plan").len() > plans);
+        world.await_status("all parts", |status| status["counts"]["windows_open"] == 0);
+    }
+    world.kill_everything();
+    let (plans, later) = (world.stored("plan"), plans_by_round[6]);
+    for lost in [&plans[1..later], &plans[later..]] {
+        lost.iter().for_each(|plan| flip_a_bit(plan, |bytes| bytes / 2));
+        assert!(!accept_gap(&world, "--streams streams").contains("also gives up"));
+    }
+    world.assert_completes(&mut world.up(flags));
+}
+
+#[test]
+fn files_can_be_planned_anew_from_before_the_gap_of_earlier_lost_plans() {
+    let (world, flags) = (World::new(1), "--collectors 1 --reach-time 300ms --lookback 1h");
+    let mut up = world.up_live(flags);
+    let mut plans_by_round = Vec::new();
+    for round in 1..=8_u64 {
+        world.append(0, line(&round.to_string(), 1, "op", "error=1"));
+        world.await_status("the trace", |status| status["counts"]["traces"] == round);
+        plans_by_round.push(world.stored("plan").len());
+    }
+    up.runs_until("a checkpoint", || world.path("store/tables").exists());
+    world.kill_everything();
+    let (plans, [first, second, last]) =
+        (world.stored("plan"), [0, 1, 4].map(|it| plans_by_round[it]));
+    let lose = |lost: &[PathBuf]| {
+        lost.iter().for_each(|plan| flip_a_bit(plan, |bytes| bytes / 2));
+        accept_gap(&world, "--streams streams")
+    };
+    assert!(lose(&plans[second..last]).contains("also gives up those spans"));
+    lose(&plans[first..]);
+    world.end_streams();
+    let mut up = world.up(flags);
+    assert!(up.exits().success(), "the cluster halts at the old gap: {}", up.stderr());
+}

@@ -17,7 +17,7 @@ use crate::terminal::say;
 
 impl Search {
     pub(super) async fn give_up_plans(&self) -> Result<bool> {
-        let mut has_found = false;
+        let (mut has_found, mut has_rewound) = (false, false);
         // Each step changes what is known: a plan that becomes the newest knows of fewer finished windows.
         let runs = loop {
             let LostPlans { copied, runs, mut tail } = self.store.lost_plans().await?;
@@ -26,9 +26,20 @@ impl Search {
                 tail = self.tail_that_saves_traces(&runs).await?;
             }
             match tail {
-                Some(tail) => self.rewind(tail).await?,
-                None if copied.is_empty() => break runs,
-                None => self.restore(copied).await?,
+                Some(tail) => {
+                    self.rewind(tail).await?;
+                    has_rewound = true;
+                }
+                None if !copied.is_empty() => self.restore(copied).await?,
+                None if std::mem::take(&mut has_rewound) => {
+                    // That can lead to a further rewind, which must not pass a gap.
+                    if self.store.gaps(&self.manifest).await?.0.is_empty()
+                        && let Some(oldest) = self.oldest_unfinished().await?
+                    {
+                        self.store.delete_stand_ins_needed_by(&oldest).await?;
+                    }
+                }
+                None => break runs,
             }
             if self.args.dry_run {
                 return Ok(true);
