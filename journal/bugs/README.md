@@ -47,16 +47,16 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | 39 | [Idle connections use up the file descriptors](39-descriptors-used-up.md) | fixed |
 | 40 | [A token that was removed can go on working](40-removed-token.md) | fixed |
 | 41 | [One valid request stalls a receiver, and can stop all output](41-slow-request.md) | fixed |
-| 42 | [One small Kafka batch stops all output](42-costly-kafka-batches.md) | partly fixed |
+| 42 | [One small Kafka batch stops all output](42-costly-kafka-batches.md) | fixed |
 | 43 | [After a moment of stale DNS, no assembler ever leads](43-no-assembler-leads.md) | fixed |
-| 44 | [A damaged or lost plan blocked readers for good, or made the store seem to end there](44-lost-plan.md) | fixed |
+| 44 | [A damaged or lost plan blocked readers for good, or made the store seem to end there](44-lost-plan.md) | partly fixed |
 | 45 | [A segment that gives EIO stops all output, and cannot be given up](45-unreadable-segment.md) | fixed |
 | 46 | [`etg accept-gap` does not restart the output while half the collectors are down](46-gap-does-not-restart.md) | fixed |
 | 47 | [A stranger takes a small collector or assembler past its budget](47-stranger-swells-a-node.md) | fixed |
 | 48 | [A stranger's empty connections fail a healthy node's probes](48-probes-kept-out.md) | fixed |
 | 49 | [Stalled uploads break other senders' requests, and get every trace marked](49-stalled-uploads.md) | fixed |
 | 50 | [An assembler passes its budget with many late spans, or with many shards](50-assembler-passes-its-budget.md) | fixed |
-| 51 | [The densest requests take nodes of 64MiB past their budget](51-densest-requests.md) | open |
+| 51 | [The densest requests take nodes of 64MiB past their budget](51-densest-requests.md) | partly fixed |
 | 52 | [`etg query` took up to four times its budget](52-query-memory.md) | fixed |
 | 53 | [Two commands aborted on a closed pipe, and a node that was still starting died of SIGTERM](53-closed-pipe-and-early-sigterm.md) | fixed |
 | 54 | [`etg show` called failing traces healthy, and failed on a trimmed topic](54-show-false-answers.md) | fixed |
@@ -82,7 +82,7 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | 74 | [A new page and `etg show` are slow on an old store in a bucket](74-old-store-is-slow.md) | fixed |
 | 75 | [A hundred long-lived failing traces delayed every trace on the page](75-long-jobs-delay-the-page.md) | fixed |
 | 76 | [At 2M spans/s, bursts of timeouts or late errors wait far over 10 s](76-bursts-wait-too-long.md) | open |
-| 77 | [In the burst, the page, the OTLP exporter and JSON output fall behind](77-readers-fall-behind.md) | open |
+| 77 | [In the burst, the page, the OTLP exporter and JSON output fall behind](77-readers-fall-behind.md) | partly fixed |
 | 80 | [The logical clock gains a millisecond at each change of the leader](80-clock-gains-at-a-takeover.md) | fixed |
 | 85 | [After a peer or a caller has crashed, traces whose spans come late are partial and unmarked](85-excused-after-a-crash.md) | partly fixed |
 | 86 | [A whole trace of over 32,768 spans is marked `too_large_to_hold`](86-whole-giant-is-marked.md) | fixed |
@@ -92,7 +92,7 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | 90 | [Good traces that are output with a burst of refused ones reach the OTLP backend late](90-good-traces-among-refused.md) | fixed |
 | 91 | [Without a lookback, `etg verify` calls traces misordered that were sent again](91-verify-misorders-copies.md) | fixed |
 | 92 | [The page calls itself ready just after a lost part is put back](92-ready-too-early.md) | fixed |
-| 95 | [One record with many spans under a huge resource stops all output](95-huge-resource-stops-output.md) | fixed |
+| 95 | [One record with many spans under a huge resource stops all output](95-huge-resource-stops-output.md) | partly fixed |
 | 100 | [A quiet sender that backs off is not waited for when it runs into a lost receiver](100-backoff-after-a-lost-receiver.md) | fixed |
 | 101 | [While a receiver is absent, the log is trimmed a few seconds late](101-absence-keeps-the-log-longer.md) | fixed |
 | 102 | [A span can be output twice after a part is given up](102-doubled-after-a-given-up-part.md) | fixed |
@@ -101,7 +101,21 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | 105 | [Calm traffic can stop a log of a very small size](105-calm-traffic-stops-a-small-log.md) | partly fixed |
 | 106 | [A held trace can be lost if a part is destroyed while the saved table is damaged](106-held-trace-is-lost.md) | fixed |
 | 110 | [After a change of leader, the status calls dead receivers accepting](110-dead-receiver-shown-as-accepting.md) | fixed |
+| 111 | [An outage of files or Kafka that begins while no cut is made cuts traces short](111-outage-that-nobody-sees.md) | fixed |
+| 112 | [A replacement on another machine ends the wait for a lost receiver's quiet senders](112-replaced-elsewhere.md) | fixed |
+| 113 | [A quiet sender is not waited for at a receiver that fails and goes on reporting](113-failing-but-not-silent.md) | fixed |
+| 114 | [A disk that the traces have filled stops the intake, although their size is limited](114-traces-leave-the-log-no-room.md) | fixed |
+| 115 | [A dead receiver's late report makes its replacement count for nothing](115-late-report-of-a-dead-receiver.md) | fixed |
+| 116 | [On a small disk, a held trace keeps the log from being trimmed until it stops](116-held-trace-stops-the-trimming.md) | fixed |
 | 130 | [A damaged revision of the settings stopped the cluster for good](130-damaged-settings.md) | fixed |
 | 131 | [`etg verify` called a sound store wrong once the start of a file was freed](131-verify-after-a-hole.md) | fixed |
 | 132 | [A store that was slow for all assemblers could change the leader](132-needless-takeover.md) | fixed |
+| 133 | [One damaged object could stop a store for good](133-states-without-a-way-on.md) | fixed |
+| 134 | [The exporter put its path after the query of a URL](134-url-with-a-query.md) | fixed |
+| 135 | [The index left out a large span with deeply nested maps](135-deeply-nested-span.md) | fixed |
 | 151 | [Beside a lost collector, records that Kafka has deleted stop the output without a word of them](151-gap-is-never-named.md) | fixed |
+| 152 | [A receiver can call a very small log full for good](152-receiver-stays-full.md) | fixed |
+| 153 | [A pull that takes longer than its timeout is begun anew for ever](153-pull-never-ends.md) | fixed |
+| 170 | [A short outage of files or Kafka within a takeover cuts traces short](170-outage-within-a-takeover.md) | open |
+| 171 | [After a restart of everything, a clock that is behind cuts traces short](171-restart-with-a-clock-that-is-behind.md) | open |
+| 180 | [Files that are planned anew from before an earlier gap halt the cluster](180-rewind-beyond-a-gap.md) | open |
