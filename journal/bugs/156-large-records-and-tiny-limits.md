@@ -1,0 +1,14 @@
+# 156. With records of 1 MB and tiny limits, the simulated cluster all but stands still
+
+**Status:** open
+**Known issue:** In the simulation, records of 1 MB hold the output up for over 30 s if collectors can keep only 2 kB of indexes. That is far below the smallest budget, and it has not been seen with real nodes. If the log says "the call took too long" again and again, give the collectors more memory.
+
+**How it showed.** In the [fresh seeds](../fresh-seeds.md) 108052000018 and 108053000025. In the first, takeovers took 15 s and a call timed out. The second went on, but by one offset a second.
+
+**Cause.** Such a collector reads about ten of those records again for one call. The simulator charges that at 1 MB/s, and only after the call, so the collector does not see the time pass after which a real one answers in part. It may thus be the simulator's flaw alone. That has not been shown.
+
+**Fix.** Not tried. The simulator could charge the time as the records are read.
+
+**Cost.** None yet.
+
+**Tests.** `cargo run -p etg-sim -- --frozen large_records_outgrow_a_tiny_index_cache` is a known failure.
