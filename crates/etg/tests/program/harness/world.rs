@@ -245,6 +245,11 @@ impl World {
             pids.iter().for_each(|&pid| send(pid, Signal::KILL));
             pids.is_empty().then_some(())
         });
+        let mut dying = entries(Path::new("/proc"));
+        wait_for("killed processes to close their files", || {
+            dying.retain(|process| is_dying(process));
+            dying.is_empty().then_some(())
+        });
     }
 
     fn show_logs(&self) {
@@ -257,6 +262,14 @@ impl World {
             log.lines().skip(skipped).for_each(|line| eprintln!("{}: {line:.300}", path.display()));
         }
     }
+}
+
+/// Whether this folder of `/proc` is that of an `etg` which may still hold ports and locks, although its memory is gone,
+/// and with it the variable by which its world knows it.
+fn is_dying(process: &Path) -> bool {
+    let status = fs::read_to_string(process.join("status")).unwrap_or_default();
+    let is_dead = status.contains("State:\tZ") && status.contains("Threads:\t1\n");
+    status.starts_with("Name:\tetg\n") && !status.contains("VmSize") && !is_dead
 }
 
 impl Drop for World {
