@@ -25,7 +25,7 @@ The copy alone would not do. A plan of over 256 KB has none, and where a bucket 
 A run through all kinds of damage, with an operator who does only what the status says, and an independent check found five defects in the first fix ([133](133-states-without-a-way-on.md) has the run).
 
 - Three lost plans near the newest cost up to 4 traces that were not output yet, although the log had their spans. Such windows are now planned anew.
-- Windows whose spans the log no longer had were set aside without `--yes`, because a check at the start of a stream always passed. The command now reads from where the oldest pending error lies.
+- Windows whose spans the log no longer had were set aside without `--yes`, because a check at the start of a stream always passed. The command now reads from where the oldest pending error lies, and compares that with the log's floor, as trimming that was interrupted can leave the first segment and not the next.
 - What was set aside could not be read, which lost 17 of 60 output traces. Now `rewound/N` has a manifest and stand-ins (`store/src/rewind.rs`).
 - An assembler that was paused, or that used TLS, was taken for a stopped one. Now it is enough that it takes a connection.
 - After a rewind, the search for the newest plan stopped at another lost one. The command then misjudged what the cluster needs.

@@ -577,12 +577,17 @@ fn a_held_trace_is_not_lost_with_a_run_of_plans() {
 
 #[test]
 fn traces_that_the_log_no_longer_has_are_set_aside_only_with_yes_and_stay_readable() {
-    for kept in [0, 1] {
+    for (kept, is_half_trimmed) in [(0, false), (1, false), (0, true)] {
         let (world, sender) = (World::new(0), Sender::new());
         let mut up = world.up_receiving(&sender, SHORT);
+        sender.send(&[exception(1)]);
+        let first = fs::read(segment(&world, 0)).unwrap();
         (1..=3).for_each(|trace| _ = send_and_await(&world, &mut up, &sender, trace));
         up.runs_until("the log to be trimmed", || !segment(&world, 1).exists());
         stop(&world, up);
+        if is_half_trimmed {
+            fs::write(segment(&world, 0), first).unwrap();
+        }
         let (parts, output) = (world.stored("part"), world.cat());
         world.stored("plan")[kept..].iter().for_each(|plan| flip_a_bit(plan, |bytes| bytes / 2));
         assert!(world.etg("accept-gap --store store").fails().contains("add --yes"));

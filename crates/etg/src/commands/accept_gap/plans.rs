@@ -5,6 +5,7 @@ use std::ops::Range;
 use anyhow::{Context, Result, bail, ensure};
 use etg_cluster::Repair;
 use etg_core::{BlockEntry, Cursor, Gap, Interval, StreamId, StreamPlan, WindowId};
+use etg_log::Log;
 use etg_source::{Files, open_one};
 use etg_status::Observer;
 use etg_status::words::several;
@@ -12,7 +13,7 @@ use etg_store::{LostPlans, LostRun, StoredPlan, Stretch};
 
 use super::Search;
 use crate::commands::repair;
-use crate::flags::{EndFlags, Source};
+use crate::flags::{EndFlags, Source, log_location};
 use crate::terminal::say;
 
 impl Search {
@@ -143,7 +144,16 @@ impl Search {
         let (location, end) = (&args.store.location, EndFlags::default());
         let source =
             args.streams.open(location, manifest, &end, repair::MEMORY_BYTES_PER_ROLE).await?;
+        let extents = match manifest.log {
+            Some(_) => {
+                Log::open(&log_location(args.streams.source.as_ref(), location)?)?.extents().await?
+            }
+            None => Vec::new(),
+        };
         for (stream, from) in (0..).map(StreamId).zip(self.pending_from(window).await?) {
+            // Trimming keeps one segment below the floor. If it was interrupted, any of the older ones may be left.
+            let floor = extents.get(stream.index()).map_or(0, |it| it.start);
+            ensure!(floor <= from.offset + 1, "stream {} is trimmed", manifest.stream_name(stream));
             // A check of the cursor alone would pass at the start of a log whose first segments are deleted.
             let read = async {
                 let until = source.ends(&[stream]).await?.ends.remove(0)?.max(from.end());
