@@ -12,6 +12,7 @@ requests as retryable, and goes on by itself once `etg accept-gap` has closed th
 running at the time of the loss writes beyond a hole, which readers have always noticed.
 
 **Cost.** A receiver's start takes a search for the newest plan, about 30 requests in a bucket. Its refusals are an outage, so the first traces after
-`etg accept-gap` wait up to 55 s. Segments that were indexed but in no plan yet, which is at most the last second's, are not covered.
+`etg accept-gap` wait up to 55 s. Segments that were indexed but in no plan yet, which is at most the last second's, are not covered: see
+[bug 162](162-cached-segment-hides-its-replacement.md).
 
 **Tests.** `cargo test -p etg --test program replaced::a_receiver_does_not_write`, and the frozen scenario `segment_number_is_used_again`.
