@@ -1,36 +1,41 @@
 # What the fixes have cost
 
-Each [bug's entry](bugs/README.md) has its own cost. These are the ones that a user meets.
+Each [bug's entry](bugs/README.md) has its own cost. These are the ones that a user meets. Many of the shorter waits at bfd119b gave partial traces.
 
-| | At bfd119b | Now | Bug |
+| | At bfd119b | Now | Bugs |
 |---|---|---|---|
-| The store's format, and the protocol | 5 and 8 | 6 and 9. An older store is refused | |
+| The versions of the store and the protocol | 5 and 8 | 7 and 10. An older store is refused | 37, 85, 88, 95 |
+| The wait with receivers and no fault | 6.8 s | 7.0 s in the benchmark below (medians), and 7.6 s in an independent check. Up to 1.4 s more than before while all of a receiver's clients are idle | 27 |
 | The wait after all receivers were away | 9 to 17 s | 15 to 52 s, and up to 196 s with gRPC senders | 22 |
-| The wait while a lost receiver is not replaced | 16 s | 24 s | 100 |
+| The wait while faults follow each other closely | 35 or 55 s | Until they end, and about six minutes at most | 103 |
+| The wait while a receiver is lost or keeps failing | 16 or 20 s | 24 s. A replacement at another address does not end it, so it lasts ten minutes, with marks | 100, 112, 113 |
+| The only client of the only receiver vanishes without closing its connection | No wait | Output stops until another client is heard, or for five minutes, and traces are marked | 27 |
+| A restart with files or Kafka and a reach in time, or any 5 s in which the streams' ends are not queried | No further wait | With lines, up to 10 s. With OTLP, up to 45 s and a reach: an independent check saw output resume after up to 48 s | 28, 111 |
+| Kafka with too few replicas in sync | It cuts traces short | Output waits | 2 |
 | Stopping a receiver | At once | 10 s, which `docker stop` cuts short unless it is given more | 21 |
+| Ending a bucket that was followed | At once | After 12 s | 34 |
+| Traces with a caller from outside | Prompt | The first ten, or the first minute of them, wait for the hold and are marked. Under heavy traffic, later ones can be marked `not_awaited` for hours. `--silent-peer` avoids both | 23, 85 |
+| A failing trace that keeps growing | Cut at the hold | Held for up to a lookback | 4, 87 |
+| Traces after a gap, with a reach in lines | Marked near the gap | All are marked | 34 |
 | A fault that fills a given `--log-size` | It costs spans | It stops the intake until an operator acts | 1 |
 | The log of a bare `etg up` | At most 2 GB | Up to a sixth of the free disk, and more in a fault | 1 |
-| The first traces of an endpoint with callers from outside | Prompt | They wait for the hold, unless `--silent-peer` names it | 23 |
-| Kafka with too few replicas in sync | It cuts traces short | Output waits | 2 |
-| Ending a bucket that was followed | At once | After 12 s | 34 |
+| A `--retain-size` that does not fit the disk | Traces take the log's room | Up to a quarter of the disk less of traces | 114 |
+| `etg cat` | | Up to 60 MB more memory, and a tenth more CPU time | 77 |
 
 ## Benchmarks
 
-The commands are in [docs/performance.md](../docs/performance.md). These are medians of three alternating runs on an idle machine of 32 cores.
+**At 2M spans a second, CPU time has risen by 2 to 9%, and the longest waits are still under 10 s.** These are medians of three alternating runs on an idle machine of 32 cores,
+with their range where it is wide. All 30 runs passed: every answer was right, and no trace was marked but the leaked one.
 
-| Scenario | Figure | bfd119b | 0216790 |
-|---|---|---|---|
-| `sale` | Longest wait | 0.43 s | 0.43 s |
-| | CPU a span | 268 ns (259 to 285) | 287 ns (265 to 297) |
-| `burst` | Longest wait | 0.67 s | 0.67 s |
-| | CPU a span | 718 ns (712 to 720) | 732 ns (710 to 734) |
-| `real-sale` | Longest wait | 7.4 s | 61.2 s, with 334 traces marked |
-| | CPU a span | 1,871 ns | 2,007 ns |
-| `real-burst` | Longest wait | 9.4 s | 62.1 s, with 922 traces marked |
-| | CPU a span | 4,640 ns | 5,259 ns |
-| `real-leaked-id` | Longest wait | 8.0 s | 61.2 s, with 310 other traces marked |
-| | CPU a span | 2,811 ns | 3,435 ns |
+| Scenario | Longest wait, bfd119b | Longest wait, b13376e | CPU a span, bfd119b | CPU a span, b13376e |
+|---|---|---|---|---|
+| `sale` | 0.43 s | 0.43 s | 260 ns (257 to 265) | 283 ns (277 to 286) |
+| `burst` | 0.65 s (0.64 to 0.81) | 0.65 s (0.63 to 0.67) | 672 ns (615 to 673) | 683 ns (682 to 708) |
+| `real-sale` | 7.4 s | 7.7 s (7.4 to 7.8) | 1,631 ns (1,567 to 1,634) | 1,733 ns (1,690 to 1,771) |
+| `real-burst` | 8.5 s | 8.3 s (8.3 to 8.8) | 4,189 ns (4,101 to 4,288) | 4,324 ns (4,304 to 4,433) |
+| `real-leaked-id` | 7.9 s (7.9 to 9.8) | 9.0 s (9.0 to 9.6) | 2,641 ns (2,436 to 3,315) | 2,709 ns (2,705 to 2,762) |
 
-At 0216790 the lab's `--silent-peer` matched no service, so the `real-*` runs failed, and show what learning the callers from outside costs a new cluster. The traffic was shorter
-than the hold, so they do not show the time after that. With the name corrected, single runs on another machine of that kind waited at most 7.3 s, 8.3 s and 18.7 s. The last is
-[bug 88](bugs/88-leaked-id-delays-others.md).
+The commands are in [docs/performance.md](../docs/performance.md). The traffic lasted 10 s from files and 15 s through receivers, so these runs say nothing about longer loads.
+
+At b13376e the `real-*` scenarios name their callers from outside with `--silent-peer`, which bfd119b did not need. Without that, at 0216790, the longest waits were 61 to 62 s, and 310 to 922
+traces were marked. That is what learning those callers costs a new cluster.

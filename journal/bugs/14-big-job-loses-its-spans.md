@@ -8,6 +8,6 @@
 
 **Fix.** The rule is gone, and so is the one that sent its listed spans to late records. Every trace gets its whole lookback.
 
-**Cost.** The window that pulls and writes such a trace delays the others, by about 2 s for a million small spans, and by 10 s for a leaked ID at the full rate ([88](88-leaked-id-delays-others.md)). `a_leaked_id_that_fails_late_takes_only_a_reach_of_its_past` demanded the loss, and was replaced.
+**Cost.** The window that pulls and writes such a trace delays the others, by about 2 s for a million small spans. For a leaked ID at the full rate that was 10 s, until bug [88](88-leaked-id-delays-others.md) was fixed. `a_leaked_id_that_fails_late_takes_only_a_reach_of_its_past` demanded the loss, and was replaced.
 
 **Tests.** `cargo test -p etg-sim --test scripted marks::a_leaked_id_that_fails_late`

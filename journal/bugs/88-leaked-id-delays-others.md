@@ -1,7 +1,6 @@
 # 88. A leaked ID at the full rate delays other traces
 
-**Status:** partly fixed
-**Known issue:** If one failing trace ID is on 200,000 spans a second, one assembler's thread is nearly busy with it, and other traces can wait over 10 s. Nothing is lost. Mend the service that leaks the ID.
+**Status:** fixed
 
 **How it showed.** `etg-lab bench real-leaked-id --seconds 15` waited 18.7 s and 20.1 s in two runs. At bfd119b it waited 8.0 s. The fixes of bugs 4 and 14 caused it, and are kept because those lost spans.
 
@@ -11,9 +10,9 @@
 **Fix.** A trace that is over the cap, and has over 32,768 entries ahead, is released without those. The record of its release says so, and they become late records as their blocks are owned. Late spans are taken into their row in bulk, and
 a resource that a page has is compared and not hashed.
 
-**What is left.** One shard's thread pulls, sorts, writes and remembers every late span. On an overloaded machine that took 4 µs a span, or four fifths of a core at 200,000 a second. A fifth of it is copying, and no
-other function has over 6%. Since the fix, that benchmark has passed once, with a longest wait of 9.0 s, as the trace was released, and under 8 s afterwards. That was the only run of six on a shared machine whose sender
-kept its pace. Three others fell 15 to 169 s behind and failed, which proves nothing, and two were cut off. It has not been run for longer than 15 s, nor on a quiet machine.
+**Measured.** At b13376e that benchmark passed three runs of three on an idle machine of 32 cores, with longest waits of 9.6, 9.0 and 9.0 s. Between them, bfd119b waited 9.8, 7.9 and 7.9 s.
+There is little to spare, and it has not been run for longer than 15 s. One shard's thread pulls, sorts, writes and remembers every late span. On an overloaded machine that took 4 µs a span, or four fifths of a core at 200,000 a second.
+Of six earlier runs on a shared machine, one passed. In three the sender fell 15 to 169 s behind, which proves nothing, and two were cut off.
 
 **Cost.** Such a trace has up to a reach of spans less, and its late records as many more. It was marked before too. The record of a release has a new field, in version 7 of the store.
 

@@ -87,7 +87,7 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | 85 | [After a peer or a caller has crashed, traces whose spans come late are partial and unmarked](85-excused-after-a-crash.md) | partly fixed |
 | 86 | [A whole trace of over 32,768 spans is marked `too_large_to_hold`](86-whole-giant-is-marked.md) | fixed |
 | 87 | [A hold that is no longer than the reach cuts a growing trace](87-hold-within-the-reach.md) | fixed |
-| 88 | [A leaked ID at the full rate delays other traces](88-leaked-id-delays-others.md) | partly fixed |
+| 88 | [A leaked ID at the full rate delays other traces](88-leaked-id-delays-others.md) | fixed |
 | 89 | [With a million held traces, an assembler of 64MiB can pass its budget](89-held-traces-pass-the-budget.md) | fixed |
 | 90 | [Good traces that are output with a burst of refused ones reach the OTLP backend late](90-good-traces-among-refused.md) | fixed |
 | 91 | [Without a lookback, `etg verify` calls traces misordered that were sent again](91-verify-misorders-copies.md) | fixed |
