@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use etg_core::planner::{Capacity, Cause, Failure, IndexOutcome, IndexRequest};
+use etg_core::planner::{Availability, Capacity, Cause, Failure, IndexOutcome, IndexRequest};
 use etg_core::table::Tallies;
 use etg_core::{Block, DecodeError, PartSummary, Rule, StreamId, WindowId};
 use etg_source::{Ends, SourceError};
@@ -65,12 +65,15 @@ pub enum Call {
     /// Planner to collector: the traces in this encoded [`etg_core::Filter`] have failed. It is only a hint for
     /// the collector's cache. Answered with [`Answer::Pinged`].
     Expect(Bytes),
+    /// Planner to collector: how available were the streams in this period, which ends now? Answered with
+    /// [`Answer::Recalled`].
+    Recall(Duration),
 }
 
 impl Call {
     /// Whether it must be answered even while the node is busy with as much work as it takes.
     pub fn is_control(&self) -> bool {
-        matches!(self, Self::Probe { .. } | Self::Report { .. } | Self::Ping(_))
+        matches!(self, Self::Probe { .. } | Self::Report { .. } | Self::Ping(_) | Self::Recall(_))
     }
 }
 
@@ -172,6 +175,8 @@ pub enum Answer {
     Entries(Entries),
     /// The collector's source has answered, or there was nothing to ask it.
     Pinged,
+    /// What the collector has seen of each stream that it watches.
+    Recalled(Vec<(StreamId, Availability)>),
 }
 
 /// How a node is.

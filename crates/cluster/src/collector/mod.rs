@@ -3,6 +3,7 @@
 //! It is only a cache. It keeps nothing on disk, and can answer for any block by reading it again.
 
 mod cache;
+mod lookout;
 mod node;
 mod reply;
 

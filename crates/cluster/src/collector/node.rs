@@ -4,6 +4,7 @@
 //! It fails only if it gets nowhere. The caller asks again for the rest, of this or another collector,
 //! so one slow or missing stream does not hold up the others.
 
+use std::convert::Infallible;
 use std::ops::ControlFlow;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
@@ -21,6 +22,7 @@ use futures::FutureExt;
 use tokio::time::{Instant, sleep};
 
 use super::cache::Cache;
+use super::lookout::Lookout;
 use super::reply::Reply;
 use crate::limits::CollectorLimits;
 use crate::protocol::{
@@ -48,6 +50,8 @@ pub struct Collector {
     /// Whether the reach is in time.
     has_table: bool,
     cache: Mutex<Cache>,
+    /// Set if the reach is in time, and the streams are no log of requests.
+    lookout: Option<Lookout>,
     /// When it started, on the wall clock in milliseconds and on the monotonic one.
     started: (u64, Instant),
     /// One of these is held while a block is read again. Several parts may want the same block, and then wait
@@ -71,10 +75,12 @@ impl Collector {
         started_millis: u64,
     ) -> Self {
         let (indexed, is_leaving, blocks_served) = Default::default();
+        let has_table = manifest.settings.bounds.reach.millis.is_some();
         Self {
             reader: BlockReader::new(source, manifest.input, manifest.secret(), limits.reading),
             limits,
-            has_table: manifest.settings.bounds.reach.millis.is_some(),
+            has_table,
+            lookout: (has_table && manifest.log.is_none()).then(Lookout::default),
             cache: Mutex::new(Cache::new(limits.index_bytes)),
             started: (started_millis, Instant::now()),
             rereading: (0..limits.reading.readers).map(|_| Default::default()).collect(),
@@ -82,6 +88,12 @@ impl Collector {
             is_leaving,
             blocks_served,
         }
+    }
+
+    /// Watches the streams for outages, also while no planner asks for their ends. Run it beside the calls.
+    pub async fn watch_streams(&self) -> Infallible {
+        let Some(lookout) = &self.lookout else { return std::future::pending().await };
+        lookout.watch(self.reader.source()).await
     }
 
     /// Leaves new blocks to others, and returns once its own are no longer asked about. No one then
@@ -121,6 +133,10 @@ impl Collector {
         let first = *streams.first().ok_or(DecodeError("request"))?;
         let ends = self.reader.source().ends(streams).await;
         let ends = ends.map_err(|error| CallError::Source(first, error))?;
+        if let Some(lookout) = &self.lookout {
+            let found = streams.iter().zip(&ends.ends).filter(|(_, end)| end.is_ok());
+            lookout.on_asked(found.map(|(&stream, _)| stream));
+        }
         match &ends.ends[..] {
             [Err(error), others @ ..] if others.iter().all(Result::is_err) => {
                 Err(CallError::Source(first, error.clone()))
@@ -392,6 +408,9 @@ impl Node for Collector {
                 Ok(Answer::Pinged)
             }
             Call::Ends(streams) => self.ends(&streams).await,
+            Call::Recall(period) => {
+                Ok(Answer::Recalled(self.lookout.iter().flat_map(|it| it.recall(period)).collect()))
+            }
             Call::Index(index) => self.index(index).await,
             Call::ListEntries(list) => self.list_entries(list).await,
             Call::ListSpans(list) => self.list_spans(list).await,

@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use etg_core::planner::{Capacity, Cause, Event, IndexOutcome, IndexRequest, Stop, Task};
+use etg_core::planner::{
+    Availability, Capacity, Cause, Event, IndexOutcome, IndexRequest, Stop, Task,
+};
 use etg_core::{BlockEntry, Filter, Interval, Plan, StreamEnd, StreamId};
 use etg_source::{Ends, SourceError};
 use futures::future::try_join_all;
@@ -63,8 +65,20 @@ impl Driver<'_> {
         if started.elapsed() >= SLOW_QUERY_MIN && self.assembler.manifest.log.is_none() {
             *self.slow_query.lock().unwrap() = Some((query, Instant::now()));
         }
+        self.account_for_gap(&found).await;
         self.handle(Event::Ends(found, reports));
         Ok(None)
+    }
+
+    /// Tells the planner how available the streams have been since its last cut. If that is long ago, collectors are asked.
+    async fn account_for_gap(&self, ends: &[(StreamId, StreamEnd)]) {
+        let until = Instant::now().into_std();
+        let open = ends.iter().filter(|(_, end)| !end.is_final).map(|&(stream, _)| stream);
+        let availability = match self.with_planner(|planner| planner.gap_in_cuts(until)) {
+            Some(gap) => self.collectors.recall(open, gap).await,
+            None => Availability::Steady,
+        };
+        self.handle(Event::Watched { until, availability });
     }
 
     /// The number of the next query, which says whose turn it is. A slow query passes for a stall of the streams, but may

@@ -1,13 +1,17 @@
 //! The collectors as an assembler sees them: which one to ask, and what a failure means.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use etg_core::planner::{Cause, Failure};
+use etg_core::planner::{Availability, Cause, Failure};
 use etg_core::{Block, NodeIncarnation, StreamId};
 use etg_source::SourceError;
 use etg_store::Manifest;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::time::timeout;
 
 use super::lost_source;
 use super::peers::{CallStatus, Peers};
@@ -82,6 +86,31 @@ impl Collectors {
             lost_source::give_up_on(&self.peers, node);
             self.peers.found_slow.notify_one();
         }
+    }
+
+    /// How available the worst of `streams` has been in the last `period`. For each stream the best report counts, as
+    /// any other may be due to that collector alone.
+    pub async fn recall(
+        &self,
+        streams: impl Iterator<Item = StreamId>,
+        period: Duration,
+    ) -> Availability {
+        let mut best = BTreeMap::from_iter(streams.map(|stream| (stream, Availability::InDoubt)));
+        let ask = |node| {
+            // An answer that is missed can cost traces a reach, which is worth some patience.
+            let limit = self.peers.silence() * if self.peers.is_suspect(node) { 1 } else { 3 };
+            timeout(limit, self.peers.node(node).call(Call::Recall(period)))
+        };
+        let mut answers = FuturesUnordered::from_iter((0..self.peers.count()).map(ask));
+        while best.values().any(|&it| it != Availability::Steady)
+            && let Some(answer) = answers.next().await
+        {
+            let Ok(Ok(Answer::Recalled(reports))) = answer else { continue };
+            for (stream, reported) in reports {
+                best.entry(stream).and_modify(|it| *it = reported.max(*it));
+            }
+        }
+        best.into_values().min().unwrap_or(Availability::Steady)
     }
 
     /// The collector that is preferred above all for `route`, if there is one, and the key for the

@@ -90,6 +90,17 @@ pub struct Capacity {
     pub pullable_spans: u64,
 }
 
+/// Whether producers could write to a stream throughout some time, from worst to best.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Availability {
+    /// The stream has failed, or was not watched all the time.
+    InDoubt,
+    /// It was slow for a moment, or had no leader, but no request has failed.
+    Stalled,
+    /// Every query for its end was answered promptly.
+    Steady,
+}
+
 /// Something that has happened.
 #[derive(Debug)]
 #[allow(clippy::large_enum_variant, reason = "events are handled at once, and never stored")]
@@ -97,6 +108,13 @@ pub enum Event {
     /// The answer to [`Action::QueryEnds`]. Each end was read after that action was issued, and so
     /// were the receivers' reports, of which there is one for each process.
     Ends(Vec<(StreamId, StreamEnd)>, Vec<ReceiverReport>),
+    /// Precedes [`Event::Ends`], if the planner [watches](super::Planner::watch_streams) the streams.
+    Watched {
+        /// This is about the time from the last cut until then.
+        until: Instant,
+        /// What collectors have seen in the [gap](super::Planner::gap_in_cuts). It is steady if there was none.
+        availability: Availability,
+    },
     /// The answer to the [`IndexRequest`] for this interval.
     Indexed(Interval, IndexOutcome),
     /// The latest estimate of what all collectors together can keep.

@@ -7,7 +7,7 @@
 //! 1. **Cut** (`cuts`). Every few hundred milliseconds the planner asks where all streams end. That
 //!    reads no span, so it goes on however far behind indexing is. Cuts are the only source of time
 //!    (`clock`). With a log of requests, each also shows whether senders could deliver (`receivers`).
-//!    With other streams, a long time without a cut may have hidden an outage (`watch`).
+//!    With other streams, collectors say whether a gap in the cuts has hidden an outage (`watch`).
 //! 2. **Index** (`intervals`). Collectors index what lies between one cut and the next, in immutable
 //!    blocks. The planner adds up their counts, which gives each block its positions (`history`).
 //! 3. **Plan** (`windows`). The watermark is the point up to which every trace is known to be whole.
@@ -46,7 +46,8 @@ mod watch;
 mod windows;
 
 pub use self::messages::{
-    Action, Capacity, Cause, Event, Failure, IndexOutcome, IndexRequest, Stop, Task, Wait,
+    Action, Availability, Capacity, Cause, Event, Failure, IndexOutcome, IndexRequest, Stop, Task,
+    Wait,
 };
 pub use self::pace::Pace;
 pub use self::progress::{Progress, StreamProgress};

@@ -62,5 +62,6 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
     tokio::select! {
         served = args.node.serve(monitor.serve(collector.clone()), Role::Collector, &store, &manifest) => served,
         () = leave => Ok(()),
+        never = collector.watch_streams() => match never {},
     }
 }

@@ -1,0 +1,139 @@
+//! A collector's own watch of the streams, for the times in which the planner makes no cut.
+//!
+//! A collector that was asked where some streams end goes on asking its source that by itself, as often as cuts are
+//! made. It thereby outlasts a change of leader or a cut from the assemblers, and can say afterwards whether the streams
+//! were available. See the planner's module `watch` for what becomes of that.
+//!
+//! Only four collectors take turns at the planner's queries, so in a cluster of any size only four keep watch. One that
+//! has stood in for them stops after [`WATCHED_FOR`].
+//!
+//! # Invariant
+//!
+//! A collector vouches only for a time in which it has looked without a gap, and no look has failed. So its own pause,
+//! restart or loss of the source never hides an outage. Nor does that make one up, as another collector can vouch.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::Mutex;
+use std::time::Duration;
+
+use etg_core::planner::Availability;
+use etg_core::{StreamEnd, StreamId};
+use etg_source::{Source, SourceError};
+use tokio::time::{Instant, sleep_until};
+
+/// The time from one look to the next. A look that takes this long has found a stall.
+const INTERVAL: Duration = Duration::from_millis(400);
+/// The same while a partition has no leader, so that the election is not taken for longer than it is.
+const ELECTION_INTERVAL: Duration = Duration::from_millis(100);
+/// A longer time between two looks is a gap. It allows for a timer that is late on a busy machine.
+const PAUSE_MAX: Duration = Duration::from_millis(800);
+/// A stall of this length is an outage, as it is in the planner's own query.
+const OUTAGE_MIN: Duration = Duration::from_millis(1300);
+/// A stream is watched for this long after the planner was last told its end.
+const WATCHED_FOR: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub struct Lookout {
+    streams: Mutex<BTreeMap<StreamId, Watched>>,
+}
+
+/// What is known of one stream.
+struct Watched {
+    asked_at: Instant,
+    /// When a look last returned.
+    seen_at: Instant,
+    /// When the first look began that is under way, or has found an election.
+    awaited_since: Option<Instant>,
+    /// When the last failure or gap ended, or else when the watch began.
+    vouches_from: Instant,
+    /// When the last stall ended.
+    stalled_at: Option<Instant>,
+}
+
+impl Watched {
+    /// Takes note of a gap or a stall that has lasted until `now`.
+    fn advance(&mut self, now: Instant) {
+        match self.awaited_since.map(|since| now - since) {
+            None if now - self.seen_at > PAUSE_MAX => self.vouches_from = now,
+            Some(awaited) if awaited >= OUTAGE_MIN => self.vouches_from = now,
+            Some(awaited) if awaited >= INTERVAL => self.stalled_at = Some(now),
+            _ => {}
+        }
+    }
+
+    fn on_look(&mut self, now: Instant, end: Result<&StreamEnd, &SourceError>) {
+        self.advance(now);
+        self.seen_at = now;
+        match end {
+            Ok(_) => self.awaited_since = None,
+            Err(SourceError::Election(_)) => {}
+            Err(_) => (self.awaited_since, self.vouches_from) = (None, now),
+        }
+    }
+
+    fn availability(&mut self, now: Instant, period: Duration) -> Availability {
+        self.advance(now);
+        if now - self.vouches_from < period {
+            Availability::InDoubt
+        } else if self.stalled_at.is_some_and(|at| now - at < period) {
+            Availability::Stalled
+        } else {
+            Availability::Steady
+        }
+    }
+}
+
+impl Lookout {
+    /// The planner is being told where these `streams` end.
+    pub fn on_asked(&self, streams: impl Iterator<Item = StreamId>) {
+        let (now, mut watched) = (Instant::now(), self.streams.lock().unwrap());
+        for stream in streams {
+            let new = Watched {
+                asked_at: now,
+                seen_at: now,
+                awaited_since: None,
+                vouches_from: now,
+                stalled_at: None,
+            };
+            watched.entry(stream).or_insert(new).asked_at = now;
+        }
+    }
+
+    /// How available each stream that it watches has been in the last `period`.
+    pub fn recall(&self, period: Duration) -> Vec<(StreamId, Availability)> {
+        let (now, mut watched) = (Instant::now(), self.streams.lock().unwrap());
+        watched.iter_mut().map(|(&stream, it)| (stream, it.availability(now, period))).collect()
+    }
+
+    pub async fn watch(&self, source: &dyn Source) -> Infallible {
+        loop {
+            let started = Instant::now();
+            let streams = self.begin_look(started);
+            let has_election = !streams.is_empty() && self.look(source, &streams).await;
+            sleep_until(started + if has_election { ELECTION_INTERVAL } else { INTERVAL }).await;
+        }
+    }
+
+    /// Returns the streams to look at.
+    fn begin_look(&self, now: Instant) -> Vec<StreamId> {
+        let mut watched = self.streams.lock().unwrap();
+        watched.retain(|_, it| now - it.asked_at < WATCHED_FOR);
+        for it in watched.values_mut() {
+            it.advance(now);
+            it.awaited_since.get_or_insert(now);
+        }
+        watched.keys().copied().collect()
+    }
+
+    /// Returns whether one of `streams` has no leader.
+    async fn look(&self, source: &dyn Source, streams: &[StreamId]) -> bool {
+        let ends = source.ends(streams).await;
+        let (now, mut watched) = (Instant::now(), self.streams.lock().unwrap());
+        for (place, stream) in streams.iter().enumerate() {
+            let end = ends.as_ref().and_then(|it| it.ends[place].as_ref());
+            watched.entry(*stream).and_modify(|it| it.on_look(now, end));
+        }
+        watched.values().any(|it| it.awaited_since.is_some())
+    }
+}
