@@ -365,3 +365,9 @@ runtime and the guarantees, every removed line of a test, and the successors of 
 - `a_backlog_of_the_densest_requests_fits_the_smallest_budget` had always ended at its check of memory. Since that holds (bug 51) it runs to its end, which takes an assembler 38 s of CPU, and it once ran into
   the usual 180 s on an overloaded machine. It now waits that long for each request's traces, so **it is more patient**. Its workload, its budget and its count of traces are unchanged. Their speed has a test in `pace`.
 - `learning::a_consumer_that_is_as_slow_in_healthy_traces…` has a lookback of 60 s and not 10 s. With the shorter one its late span made no late record, so it could not fail. It now fails with the planted bug `sample-is-not-held`.
+
+## A restart of all nodes
+
+- **The second half of `a_quick_takeover_or_restart_is_no_outage` demanded a partial trace** ([bug 170](bugs/170-outage-within-a-takeover.md)). It restarted all nodes for 1 s, and allowed traces 10 s. An outage of the broker
+  in that second looks the same, and its retry may come later than that. It now restarts all assemblers, with the same times and the same 10 s. The restart of all nodes has moved to `a_quick_restart_of_all_nodes_costs_one_reach_…`,
+  which **allows 11.5 s**, and also demands the whole trace if there was such an outage.
