@@ -24,7 +24,7 @@ use std::time::{Duration, Instant};
 
 use super::messages::Availability;
 use crate::time::{LOSS_MILLIS_MIN, RETRY_MILLIS_MAX};
-use crate::{LogicalTime, Plan};
+use crate::{LogicalTime, Outages};
 
 /// Cuts are up to 500 ms apart when all is well. A longer time without one is a gap.
 const GAP_MILLIS_MIN: u64 = 600;
@@ -44,19 +44,19 @@ pub struct Watch {
 }
 
 impl Watch {
-    /// Goes on from the `last` plan. The wall clock shows `wall_millis`, and some planner was `heard` to have made a cut
+    /// Goes on from the outages of the `last` plan. The wall clock shows `wall_millis`, and some planner was `heard` to have made a cut
     /// so long ago.
     pub fn resume(
-        last: Option<&Plan>,
+        last: Option<&Outages>,
         now: Instant,
         wall_millis: u64,
         heard: Option<Duration>,
     ) -> Self {
-        let by_plan = last.map_or(Some(0), |plan| {
+        let by_plan = last.map_or(Some(0), |outages| {
             // A clock that is far behind that of the last planner says nothing.
-            let cut_at = plan.outages.cut_at_millis;
-            let cut_at = cut_at.filter(|&it| it < wall_millis + SKEW_MILLIS_MAX)?;
-            Some(wall_millis.saturating_sub(cut_at))
+            let cut_at = outages.cut_at_millis.filter(|&it| it < wall_millis + SKEW_MILLIS_MAX)?;
+            // One that is a little behind must not hide that there was a gap at all.
+            Some(wall_millis.saturating_sub(cut_at).max(GAP_MILLIS_MIN))
         });
         let heard = heard.map(|it| it.as_millis() as u64);
         let by_plan = by_plan.filter(|&age| heard.is_none_or(|it| age + SKEW_MILLIS_MAX < it));
@@ -106,5 +106,20 @@ impl Watch {
     /// A plan that was made at `time` is stored.
     pub fn on_stored(&mut self, time: LogicalTime) {
         self.unsaved.take_if(|it| it.0 < time);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[allow(clippy::disallowed_methods, reason = "any instant will do")]
+    fn a_wall_clock_that_is_a_little_behind_hides_no_gap() {
+        let (now, mut outages) = (Instant::now(), Outages::default());
+        outages.cut_at_millis = Some(1_000_000);
+        let gap = |heard| Watch::resume(Some(&outages), now, 999_000, heard).gap(now);
+        assert_eq!(gap(Some(Duration::from_secs(2))), Some(Duration::from_secs(2)));
+        assert!(gap(None).is_some());
     }
 }
