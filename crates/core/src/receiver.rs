@@ -5,8 +5,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::LogicalTime;
 use crate::time::BACKOFF_MILLIS_FIRST;
+use crate::{BootTime, LogicalTime};
 
 /// What a receiver writes into the log of requests, a few times a second.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,9 +18,11 @@ pub struct ReceiverReport {
     /// A hash of the machine's name, its IP address and the addresses on which it listens. A process that has the address
     /// of an earlier one has ended that one's connections, so no request hangs in them any longer.
     pub address: u64,
-    /// When the process started, in milliseconds on its wall clock. It only serves to tell a quick
-    /// restart from a long absence, and which traces began after a fault.
+    /// When the process started, in milliseconds on its wall clock. It tells which traces began after a fault, and can
+    /// make an absence count as longer.
     pub started_at: u64,
+    /// The same moment, counted from its machine's boot. It tells a quick restart from a long absence.
+    pub started: BootTime,
     /// How long the process had run when it made this report. Each report has a higher value.
     pub uptime_millis: u64,
     /// Whether it takes requests.
@@ -107,6 +109,11 @@ impl ReceiverReport {
     pub fn made_at(&self) -> u64 {
         self.started_at.saturating_add(self.uptime_millis)
     }
+
+    /// The time since its machine's boot at which the receiver's wall clock showed `at_millis`.
+    pub(crate) fn boot_time(&self, at_millis: u64) -> BootTime {
+        self.started.plus(at_millis.saturating_sub(self.started_at))
+    }
 }
 
 /// What a plan records of the receivers, so that the next planner notices what has happened since.
@@ -153,6 +160,10 @@ pub struct Interruption {
     pub left: Moment,
     /// The real time that planners have seen pass in it.
     pub seen_millis: u64,
+    /// So much more may have passed in it while no planner made cuts.
+    pub unwatched_millis: u64,
+    /// How long it may have lasted with that, by the clocks that cannot be set. Known once some receiver is back.
+    pub bound_millis: u64,
     /// For how long senders had already been backing off when it began.
     pub earlier_millis: u64,
     /// When some receiver was accepting again, if one has been.
@@ -164,7 +175,7 @@ pub struct Interruption {
 pub struct Moment {
     /// As the planner saw it: no earlier than a beginning, and no later than an end.
     pub time: LogicalTime,
-    /// In milliseconds on the receiver's wall clock. Nothing else measures a time in which no planner ran.
+    /// In milliseconds on the receiver's wall clock.
     pub at_millis: u64,
 }
 
@@ -185,6 +196,10 @@ pub struct KnownReceiver {
     pub health: ReceiverHealth,
     /// Since when it has been accepting without a break, if it is.
     pub arrived: Moment,
+    /// When it was last known to be accepting.
+    pub accepted_at: BootTime,
+    /// So much time may have passed since then while no planner made cuts.
+    pub unwatched_millis: u64,
     /// When its first report was found.
     pub found_at: LogicalTime,
     /// The number of the cut that found its first report.

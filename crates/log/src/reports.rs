@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 
 use etg_core::planner::ReceiverProgress;
-use etg_core::{Delay, LogRoom, ReceiverReport, ReceiverState};
+use etg_core::{BootTime, Delay, LogRoom, ReceiverReport, ReceiverState};
 use etg_store::StoreError;
 
 use crate::log::Log;
@@ -84,6 +84,8 @@ fn name(report: &ReceiverReport) -> String {
         report.room.budget_bytes,
         report.room.limit_bytes,
         report.room.is_limited_by_disk.into(),
+        report.started.boot,
+        report.started.millis,
     ];
     let numbers = numbers.map(|it| it.to_string()).join("-");
     format!("{id:03}-{process:016x}-{uptime_millis:013}-{state}-{address:x}-{numbers}")
@@ -112,5 +114,6 @@ fn parse(name: &str) -> Option<ReceiverReport> {
             limit_bytes: number()?,
             is_limited_by_disk: number()? > 0,
         },
+        started: BootTime { boot: number()?, millis: number()? },
     })
 }

@@ -1,10 +1,10 @@
 //! Resumes a planner from the store, and then starts each action that it asks for.
 
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use etg_core::planner::{Action, Event, Failure, Pace, Planner, Setup};
-use etg_core::{Plan, Settings, StreamId, WindowId};
+use etg_core::{BootTime, Plan, Settings, StreamId, WindowId};
 use etg_store::StoreError;
 use futures::future::{BoxFuture, OptionFuture};
 use futures::stream::FuturesUnordered;
@@ -29,12 +29,12 @@ const INTERVALS_PER_STREAM_MAX: usize = 16;
 
 impl Driver<'_> {
     /// Plans on from the window `known`, which was just found to be the newest. It keeps that at the newest window
-    /// that it knows to have a plan. `on_failure` hears why the stored plans cannot be read yet. The wall clock showed
-    /// `wall_time` at `wall_read_at`.
+    /// that it knows to have a plan. `on_failure` hears why the stored plans cannot be read yet. It was
+    /// `boot_time` at `read_at`.
     pub async fn run(
         &self,
         pace: Pace,
-        (wall_time, wall_read_at): (SystemTime, Instant),
+        (boot_time, read_at): (BootTime, Instant),
         known: &mut Option<WindowId>,
         on_failure: impl Fn(Failure) + Sync,
     ) -> Result<Outcome, Halt> {
@@ -52,9 +52,8 @@ impl Driver<'_> {
         let resume = || self.resume(latest.clone(), settings, pace, started, || step.refresh());
         let mut planner = retry(&on_failure, resume).await?;
         if manifest.log.is_none() {
-            let wall_time = wall_time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
-            let wall_millis = (wall_time + wall_read_at.elapsed()).as_millis() as u64;
-            planner.watch_streams(Instant::now().into_std(), wall_millis, self.assembler.cut_age());
+            let boot_time = boot_time.plus(read_at.elapsed().as_millis() as u64);
+            planner.watch_streams(Instant::now().into_std(), boot_time, self.assembler.cut_age());
         }
         *leadership.lock().unwrap() = Some(Some(planner));
         drop(step);

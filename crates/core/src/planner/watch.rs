@@ -10,11 +10,11 @@
 //! stream answer throughout those 2 s, traces wait no longer. If a broker was away for a second, or all collectors were
 //! restarted, none has, and producers get a reach from 12 s on.
 //!
-//! A new planner has two sources for when the last cut was made, and takes the first unless the second is clearly later:
+//! A new planner has two sources for when the last cut was made, and takes the later. With neither, it assumes the longest outage.
 //!
-//! - **The other assemblers** pass its age on in their answers to probes. That takes no wall clock, and works on idle
+//! - **The other assemblers** pass its age on in their answers to probes. That works on idle
 //!   streams, which have no new plans.
-//! - **The newest plan** has it on its planner's wall clock. Nothing else measures a time in which all were down.
+//! - **The newest plan** has it as a [`BootTime`]. That measures a time in which all were down, if their machine was not.
 //!
 //! # Invariant
 //!
@@ -24,17 +24,15 @@ use std::time::{Duration, Instant};
 
 use super::messages::Availability;
 use crate::time::{LOSS_MILLIS_MIN, RETRY_MILLIS_MAX};
-use crate::{LogicalTime, Outages};
+use crate::{BootTime, LogicalTime, Outages};
 
 /// Cuts are up to 500 ms apart when all is well. A longer time without one is a gap.
 const GAP_MILLIS_MIN: u64 = 600;
-/// The wall clocks of two assemblers are expected to differ by less than this.
-const SKEW_MILLIS_MAX: u64 = 5_000;
 
 #[derive(Debug)]
 pub struct Watch {
-    /// The wall clock showed the first of these, in milliseconds, at the second.
-    origin: (u64, Instant),
+    /// The clock showed the first of these at the second.
+    origin: (BootTime, Instant),
     /// When the newest cut was answered, on that clock.
     cut_at_millis: u64,
     /// There is no plan, and this planner has made no cut.
@@ -44,25 +42,23 @@ pub struct Watch {
 }
 
 impl Watch {
-    /// Goes on from the outages of the `last` plan. The wall clock shows `wall_millis`, and some planner was `heard` to have made a cut
+    /// Goes on from the outages of the `last` plan. It is `boot_time`, and some planner was `heard` to have made a cut
     /// so long ago.
     pub fn resume(
         last: Option<&Outages>,
         now: Instant,
-        wall_millis: u64,
+        boot_time: BootTime,
         heard: Option<Duration>,
     ) -> Self {
+        // Shifted, so that a cut before this machine's boot has a time too.
+        let boot_time = boot_time.plus(RETRY_MILLIS_MAX);
         let by_plan = last.map_or(Some(0), |outages| {
-            // A clock that is far behind that of the last planner says nothing.
-            let cut_at = outages.cut_at_millis.filter(|&it| it < wall_millis + SKEW_MILLIS_MAX)?;
-            // One that is a little behind must not hide that there was a gap at all.
-            Some(wall_millis.saturating_sub(cut_at).max(GAP_MILLIS_MIN))
+            boot_time.since(outages.cut_at.filter(|it| it.millis <= boot_time.millis)?)
         });
         let heard = heard.map(|it| it.as_millis() as u64);
-        let by_plan = by_plan.filter(|&age| heard.is_none_or(|it| age + SKEW_MILLIS_MAX < it));
         let age_millis = by_plan.into_iter().chain(heard).fold(RETRY_MILLIS_MAX, Ord::min);
-        let cut_at_millis = wall_millis.saturating_sub(age_millis);
-        Self { origin: (wall_millis, now), cut_at_millis, is_first: last.is_none(), unsaved: None }
+        let cut_at_millis = boot_time.millis - age_millis;
+        Self { origin: (boot_time, now), cut_at_millis, is_first: last.is_none(), unsaved: None }
     }
 
     /// What the other assemblers are told about the age of the last cut.
@@ -72,11 +68,11 @@ impl Watch {
     }
 
     fn millis_at(&self, now: Instant) -> u64 {
-        self.origin.0 + now.saturating_duration_since(self.origin.1).as_millis() as u64
+        self.origin.0.millis + now.saturating_duration_since(self.origin.1).as_millis() as u64
     }
 
-    pub fn cut_at_millis(&self) -> u64 {
-        self.cut_at_millis
+    pub fn cut_at(&self) -> BootTime {
+        BootTime { millis: self.cut_at_millis, ..self.origin.0 }
     }
 
     /// How long there has been no cut, if that is a gap.
@@ -115,11 +111,23 @@ mod tests {
 
     #[test]
     #[allow(clippy::disallowed_methods, reason = "any instant will do")]
-    fn a_wall_clock_that_is_a_little_behind_hides_no_gap() {
+    fn a_clock_that_is_a_little_behind_hides_no_gap() {
         let (now, mut outages) = (Instant::now(), Outages::default());
-        outages.cut_at_millis = Some(1_000_000);
-        let gap = |heard| Watch::resume(Some(&outages), now, 999_000, heard).gap(now);
+        let at = |boot, millis| BootTime { boot, millis };
+        outages.cut_at = Some(Watch::resume(None, now, at(1, 1_000_000), None).cut_at());
+        let gap = |heard| Watch::resume(Some(&outages), now, at(2, 999_000), heard).gap(now);
         assert_eq!(gap(Some(Duration::from_secs(2))), Some(Duration::from_secs(2)));
         assert!(gap(None).is_some());
+    }
+
+    #[test]
+    #[allow(clippy::disallowed_methods, reason = "any instant will do")]
+    fn only_a_clock_that_has_run_all_along_shows_that_a_gap_was_short() {
+        let (now, mut outages) = (Instant::now(), Outages::default());
+        let at = |boot, millis| BootTime { boot, millis };
+        outages.cut_at = Some(Watch::resume(None, now, at(1, 9_000), None).cut_at());
+        let gap = |time| Watch::resume(Some(&outages), now, time, None).gap(now);
+        assert_eq!(gap(at(1, 11_000)), Some(Duration::from_secs(2)));
+        assert_eq!(gap(at(2, 11_000)), Some(Duration::from_millis(RETRY_MILLIS_MAX)));
     }
 }

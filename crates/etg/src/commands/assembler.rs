@@ -15,6 +15,7 @@ use tracing::warn;
 
 use super::init;
 use crate::flags::{KafkaConfigFlag, RetentionFlags, Source, memory_after_connections, open_log};
+use crate::node::boot_time;
 use crate::node::members::{MemberFlags, Membership};
 use crate::node::{NodeFlags, identity, terminated, topic};
 
@@ -87,7 +88,7 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
                 assemblers,
                 pace,
                 retention,
-                SystemTime::now(),
+                boot_time::now(),
             );
             tokio::select! {
                 biased;

@@ -1,6 +1,7 @@
 //! What the process of a collector and that of an assembler have in common: starting, serving calls
 //! and metrics, finding the others, and stopping.
 
+pub mod boot_time;
 pub mod certificates;
 pub mod ending;
 pub mod following;

@@ -91,7 +91,7 @@ pub async fn plan(store: &Store, tap: impl Fn(&Call, &mut Answer) + Send + Sync 
         vec![assembler],
         pace,
         Retention::default(),
-        std::time::UNIX_EPOCH,
+        etg_core::BootTime::default(),
     );
     // Halting is a fine answer to a lie.
     let _ = timeout(PATIENCE, coordinator.run()).await;

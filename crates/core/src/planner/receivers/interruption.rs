@@ -1,11 +1,14 @@
 //! A time in which no receiver was accepting, or the log was full: how long it was, and how long its outage therefore lasts.
 //!
-//! The logical clock stands still in it, so its length is the longer of two other measures. One is the real time that
-//! planners have seen pass. The other is by the receivers' wall clocks, as no planner may have been running. A wrong
-//! clock can thus lengthen the wait, but cannot shorten it below what a planner has seen.
+//! The logical clock stands still in it, so its length is the longest of three other measures:
+//!
+//! - The real time that planners have seen pass.
+//! - That, with the most that can have passed while none made cuts. After a change of planner, that is the longest
+//!   outage, unless some machine has had a receiver before and after, in one [boot](crate::BootTime).
+//! - The receivers' wall clocks. A wrong one can lengthen the wait, but cannot shorten it.
 
 use super::process::CutTimes;
-use crate::time::{Backoff, LOSS_MILLIS_MIN, OutageKind, SENDER_TIMEOUT_MILLIS};
+use crate::time::{Backoff, LOSS_MILLIS_MIN, OutageKind, RETRY_MILLIS_MAX, SENDER_TIMEOUT_MILLIS};
 use crate::{Interruption, Moment, Outages};
 
 impl Moment {
@@ -18,16 +21,17 @@ impl Moment {
     }
 
     /// Whether one receiver left at this moment before another was `back`. If one cut has found both, as after a
-    /// rolling restart with no planner, only their clocks can show that they overlapped.
-    pub(super) fn is_before(self, back: Self) -> bool {
-        self.time < back.time && self.at_millis < back.at_millis
+    /// rolling restart with no planner, only their clocks can show that they overlapped. They are not
+    /// believed if `unwatched_millis` may lie between the two.
+    pub(super) fn is_before(self, back: Self, unwatched_millis: u64) -> bool {
+        self.time < back.time && (self.at_millis < back.at_millis || unwatched_millis > 0)
     }
 }
 
 impl Interruption {
     /// The last receiver has `left`. Senders that had not caught up after the `last` interruption go on backing off.
     pub(super) fn begin(
-        left: Moment,
+        (left, unwatched_millis): (Moment, u64),
         (is_log_full, has_grpc_senders): (bool, bool),
         last: Option<Self>,
         times: CutTimes,
@@ -50,17 +54,19 @@ impl Interruption {
             start,
             left,
             seen_millis: 0,
+            unwatched_millis,
+            bound_millis: 0,
             earlier_millis,
             back: None,
         }
     }
 
     /// Takes in a cut that may have found some receiver `back`, and prolongs the outage. Senders have been
-    /// catching up for `unseen_millis` before that.
+    /// catching up for `unseen_millis` before that. Some machine was without a receiver for only `away_millis`.
     pub(super) fn go_on(
         &mut self,
         back: Option<Moment>,
-        unseen_millis: u64,
+        (unseen_millis, away_millis): (u64, u64),
         times: CutTimes,
         outages: &mut Outages,
     ) {
@@ -69,6 +75,10 @@ impl Interruption {
         let elapsed_millis = if until == times.answered { times.elapsed_millis } else { 0 };
         self.seen_millis = (self.seen_millis + elapsed_millis).max(until.since(self.left.time));
         self.back = back;
+        if back.is_some() && self.unwatched_millis > 0 {
+            self.bound_millis =
+                self.seen_millis.saturating_add(self.unwatched_millis).min(away_millis);
+        }
         let retried_millis = self.left.time.since(self.start) + self.lasted_millis();
         let catch_up_millis =
             self.backoff().catch_up_millis(self.backed_off_millis().max(retried_millis));
@@ -83,7 +93,13 @@ impl Interruption {
         }
         if let Some(back) = back.filter(|_| self.backed_off_millis() >= LOSS_MILLIS_MIN) {
             let since = self.left.time.minus(self.earlier_millis).max(self.start);
-            outages.record_loss(since..until.plus(SENDER_TIMEOUT_MILLIS), back.at_millis);
+            let during = since..until.plus(SENDER_TIMEOUT_MILLIS);
+            match self.by_wall_clocks().saturating_add(LOSS_MILLIS_MIN)
+                <= self.bound_millis.min(RETRY_MILLIS_MAX)
+            {
+                true => outages.record_undated_loss(since..during.end.max(end), back.at_millis),
+                false => outages.record_loss(during, back.at_millis),
+            }
         }
     }
 
@@ -96,9 +112,12 @@ impl Interruption {
         }
     }
 
+    fn by_wall_clocks(&self) -> u64 {
+        self.back.map_or(0, |back| back.at_millis.saturating_sub(self.left.at_millis))
+    }
+
     fn lasted_millis(&self) -> u64 {
-        let by_clocks = self.back.map(|back| back.at_millis.saturating_sub(self.left.at_millis));
-        self.seen_millis.max(by_clocks.unwrap_or(0))
+        self.seen_millis.max(self.bound_millis).max(self.by_wall_clocks())
     }
 
     fn backed_off_millis(&self) -> u64 {

@@ -1,8 +1,8 @@
 //! One receiver's process: what each of its reports, or its silence, means for its own senders.
 
 use crate::time::{
-    Backoff, FAILOVER_MILLIS, FailedReceiver, LOSS_MILLIS_MIN, OutageKind, Retries,
-    SENDER_TIMEOUT_MILLIS,
+    Backoff, FAILOVER_MILLIS, FailedReceiver, LOSS_MILLIS_MIN, OutageKind, RETRY_MILLIS_MAX,
+    Retries, SENDER_TIMEOUT_MILLIS,
 };
 use crate::{
     KnownReceiver, LogicalTime, Moment, Outages, ReceiverHealth, ReceiverReport, ReceiverState,
@@ -19,6 +19,18 @@ pub struct CutTimes {
     pub elapsed_millis: u64,
     /// The reach, in which senders work off their queues after an outage.
     pub reach_millis: u64,
+}
+
+impl CutTimes {
+    /// How long there may have been no cut before this one, if a receiver can have come or gone unseen in that time.
+    /// A new planner cannot know, and takes the time after which senders back off no further.
+    pub fn unwatched_millis(&self) -> u64 {
+        match self.previous {
+            None => RETRY_MILLIS_MAX,
+            Some(_) if self.elapsed_millis < ReceiverReport::SILENCE_MILLIS_MAX => 0,
+            Some(_) => self.elapsed_millis,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -57,6 +69,8 @@ impl Process {
             is_draining: false,
             health: ReceiverHealth::Accepting,
             arrived: Moment { time: times.answered, at_millis: report.started_at },
+            accepted_at: report.started,
+            unwatched_millis: 0,
             found_at: times.answered,
             first_cut: cut,
             last_cut: cut,
@@ -88,6 +102,11 @@ impl Process {
         let Moment { time, at_millis } = self.saved.arrived;
         let accepting_millis = self.report.map_or(0, |it| it.made_at().saturating_sub(at_millis));
         accepting_millis.saturating_sub(times.answered.since(time) + CUT_MILLIS_MAX)
+    }
+
+    /// How long after it was last accepting the `next` began to, if both have run in one boot of one machine.
+    pub fn millis_until(&self, next: &Self) -> Option<u64> {
+        next.report?.boot_time(next.saved.arrived.at_millis).since(self.saved.accepted_at)
     }
 
     /// It has made no report for too long. Returns when it was last accepting, if that is news.
@@ -162,6 +181,10 @@ impl Process {
             },
             false => Moment { time: self.confirmed, at_millis: report.made_at() },
         };
+        if was_accepting && !last.is_draining {
+            self.saved.accepted_at = report.boot_time(left.at_millis);
+            self.saved.unwatched_millis = if had_break { last.unwatched_millis } else { 0 };
+        }
         if had_break || !was_accepting {
             self.saved.arrived = Moment { time: times.answered, at_millis: recovered_at };
         }

@@ -1,7 +1,7 @@
 //! Receivers as the planner sees them, with a cut every 400 ms and a reach of 6 s.
 
 use super::*;
-use crate::{Delay, LogRoom, ReceiverState, UnderWay};
+use crate::{BootTime, Delay, LogRoom, ReceiverState, UnderWay};
 
 const CUT_MILLIS: u64 = 400;
 const REACH_MILLIS: u64 = 6_000;
@@ -35,6 +35,7 @@ impl Rig {
             process: self.processes.len() as u64,
             address: id.into(),
             started_at: self.wall_millis,
+            started: BootTime { boot: 0, millis: self.wall_millis },
             uptime_millis: 0,
             state: ReceiverState::Ready,
             fault_millis: 0,
@@ -460,6 +461,57 @@ fn a_rolling_restart_that_no_planner_saw_costs_nothing() {
     rig.drain(0);
     rig.change_planner();
     assert_eq!(rig.release(|_, _| ()), (6_400, false));
+}
+
+/// The only receiver is away for `millis`, as is the planner. The next runs in `boot`, and its wall clock has stood still.
+fn restart_with_a_stopped_clock(millis: u64, boot: u64, stop: fn(&mut Rig, usize)) -> Rig {
+    let mut rig = Rig::new(1);
+    stop(&mut rig, 0);
+    rig.pass(millis);
+    rig.start(0);
+    rig.report(1).started_at -= millis;
+    rig.report(1).started.boot = boot;
+    rig.change_planner();
+    rig
+}
+
+#[test]
+fn a_wall_clock_that_has_stood_still_shortens_no_outage() {
+    for stop in [Rig::kill, Rig::drain] {
+        for (millis, boot) in [(60_000, 0), (60_000, 1), (1_000, 1)] {
+            let (waited, is_marked) =
+                restart_with_a_stopped_clock(millis, boot, stop).release(|_, _| ());
+            assert!(
+                waited >= 45_000 + REACH_MILLIS && is_marked,
+                "{waited} after {millis} in boot {boot}"
+            );
+        }
+        let (waited, is_marked) = restart_with_a_stopped_clock(1_000, 0, stop).release(|_, _| ());
+        assert!(waited < 30_000 && !is_marked, "{waited} after a quick restart");
+    }
+}
+
+/// The trace began in the outage, 30 s after its end by the receiver's clock. A sender's retry brings its error.
+#[test]
+fn a_wall_clock_that_has_stood_still_clears_no_trace() {
+    for boot in [0, 1] {
+        let mut rig = restart_with_a_stopped_clock(60_000, boot, Rig::kill);
+        rig.run(40_000);
+        let during = rig.time.minus(REACH_MILLIS)..rig.time;
+        let trace = UnderWay { during, began_at_millis: Some(40_000), do_clocks_agree: true };
+        assert!(rig.outages.may_have_lost(&trace));
+    }
+}
+
+#[test]
+fn an_unseen_absence_beside_a_healthy_receiver_marks_traces_whatever_the_wall_clock_says() {
+    let mut rig = Rig::new(2);
+    rig.kill(0);
+    rig.pass(60_000);
+    rig.start(0);
+    rig.report(2).started_at -= 60_000;
+    rig.change_planner();
+    assert!(rig.release(|_, _| ()).1);
 }
 
 #[test]

@@ -1,0 +1,35 @@
+//! Reads the clock that counts from this machine's boot.
+
+use std::hash::{BuildHasher, RandomState};
+use std::sync::LazyLock;
+use std::time::Instant;
+
+use etg_core::BootTime;
+
+/// The present time. If the system does not name its boot, each process counts as a boot of its own.
+pub fn now() -> BootTime {
+    static PROCESS: LazyLock<(u64, Instant)> =
+        LazyLock::new(|| (RandomState::new().hash_one(()), Instant::now()));
+    let (boot, started) = *PROCESS;
+    of_the_system().unwrap_or(BootTime { boot, millis: started.elapsed().as_millis() as u64 })
+}
+
+#[cfg(target_os = "linux")]
+fn of_the_system() -> Option<BootTime> {
+    use rustix::time::{ClockId, clock_gettime};
+
+    let id = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
+    let id = u128::from_str_radix(&id.trim().replace('-', ""), 16).ok()?;
+    // A container can have a time namespace, in which the clock is shifted.
+    let offsets = std::fs::read_to_string("/proc/self/timens_offsets").unwrap_or_default();
+    let offset = offsets.lines().find_map(|it| it.strip_prefix("boottime"));
+    let offset: i64 = offset.map_or(Some(0), |it| it.split_whitespace().next()?.parse().ok())?;
+    let time = clock_gettime(ClockId::Boottime);
+    let millis = (time.tv_sec - offset) * 1_000 + time.tv_nsec as i64 / 1_000_000;
+    Some(BootTime { boot: (id >> 64) as u64 ^ id as u64, millis: millis.try_into().ok()? })
+}
+
+#[cfg(not(target_os = "linux"))]
+fn of_the_system() -> Option<BootTime> {
+    None
+}
