@@ -371,3 +371,9 @@ runtime and the guarantees, every removed line of a test, and the successors of 
 - **The second half of `a_quick_takeover_or_restart_is_no_outage` demanded a partial trace** ([bug 170](bugs/170-outage-within-a-takeover.md)). It restarted all nodes for 1 s, and allowed traces 10 s. An outage of the broker
   in that second looks the same, and its retry may come later than that. It now restarts all assemblers, with the same times and the same 10 s. The restart of all nodes has moved to `a_quick_restart_of_all_nodes_costs_one_reach_…`,
   which **allows 11.5 s**, and also demands the whole trace if there was such an outage.
+
+## Clocks that count from boot
+
+- `a_wall_clock_that_is_a_little_behind_hides_no_gap` is now `a_clock_that_is_a_little_behind_hides_no_gap`, as the planner reads no wall clock any more ([bug 171](bugs/171-restart-with-a-clock-that-is-behind.md)). Its two readings are
+  those of two machines' boots, with the same times and the same assertions.
+- The simulator's nodes read such a clock too. Each host is a machine of its own, which stays up unless a script sets `reboots`. No existing script or generator does.

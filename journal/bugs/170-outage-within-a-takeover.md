@@ -6,7 +6,7 @@
 
 **Cause.** Only a query for the streams' ends shows an outage, and only the leader made those. A time without one counted as an outage only from 5 s on, as waiting for a reach after every takeover would break the 10 s.
 
-**Fix.** Collectors outlive a change of leader, so those that the planner asks for the ends now also query them by themselves, every 0.4 s (`cluster/src/collector/lookout.rs`). The cut that ends a gap of 0.6 s or more first asks all collectors what they have seen in it. The gap is an outage unless, for each stream, some collector has watched throughout and seen no failure (`core/src/planner/watch.rs`). That replaces the threshold of 5 s. A failure and a lack of witnesses are treated alike, and one collector's own trouble counts for nothing while another can vouch. A new leader now prefers the other assemblers' word on the last cut to the plan's wall-clock time, as a clock that is a second behind would hide such a gap.
+**Fix.** Collectors outlive a change of leader, so those that the planner asks for the ends now also query them by themselves, every 0.4 s (`cluster/src/collector/lookout.rs`). The cut that ends a gap of 0.6 s or more first asks all collectors what they have seen in it. The gap is an outage unless, for each stream, some collector has watched throughout and seen no failure (`core/src/planner/watch.rs`). That replaces the threshold of 5 s. A failure and a lack of witnesses are treated alike, and one collector's own trouble counts for nothing while another can vouch. A wall clock that is a second behind would hide such a gap, so none measures it any more ([171](171-restart-with-a-clock-that-is-behind.md)).
 
 **Cost.** With a reach in time on files or Kafka:
 
@@ -16,6 +16,6 @@
 
 In return, a time of 5 s to a minute without a leader no longer makes traces wait for producers, if the collectors have seen no outage.
 
-An outage that falls between two queries is still not seen, as the guarantees say. And if no other assembler is left to ask, a wall clock that is behind that of the last leader still hides as much of the gap, but for its last 0.6 s ([171](171-restart-with-a-clock-that-is-behind.md)).
+An outage that falls between two queries is still not seen, as the guarantees say.
 
-**Tests.** `cargo test -p etg-sim --test scripted delayed::` (`a_short_outage_falls_within_a_short_time_without_a_cut`, the four `a_short_outage_passes_while_…`, and `a_time_without_a_leader_is_no_outage_…`). `a_wall_clock_that_is_a_little_behind_hides_no_gap` is in `etg-core`. Half of `a_quick_takeover_or_restart_is_no_outage` was [replaced](../changed-tests.md).
+**Tests.** `cargo test -p etg-sim --test scripted delayed::` (`a_short_outage_falls_within_a_short_time_without_a_cut`, the four `a_short_outage_passes_while_…`, and `a_time_without_a_leader_is_no_outage_…`). `a_clock_that_is_a_little_behind_hides_no_gap` is in `etg-core`. Half of `a_quick_takeover_or_restart_is_no_outage` was [replaced](../changed-tests.md).

@@ -1,7 +1,7 @@
 //! `etg assembler`: one assembler, and its coordinator, in one process.
 
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use anyhow::Result;
 use etg_cluster::{Assembler, AssemblerLimits, Coordinator};
@@ -15,9 +15,8 @@ use tracing::warn;
 
 use super::init;
 use crate::flags::{KafkaConfigFlag, RetentionFlags, Source, memory_after_connections, open_log};
-use crate::node::boot_time;
 use crate::node::members::{MemberFlags, Membership};
-use crate::node::{NodeFlags, identity, terminated, topic};
+use crate::node::{NodeFlags, boot_time, identity, terminated, topic};
 
 const PROOF_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 

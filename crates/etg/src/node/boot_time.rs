@@ -33,3 +33,15 @@ fn of_the_system() -> Option<BootTime> {
 fn of_the_system() -> Option<BootTime> {
     None
 }
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn linux_names_its_boot() {
+        let earlier = of_the_system().expect("the boot has an ID");
+        std::thread::sleep(std::time::Duration::from_millis(20));
+        assert!(now().since(earlier) >= Some(20));
+    }
+}

@@ -491,6 +491,19 @@ fn a_wall_clock_that_has_stood_still_shortens_no_outage() {
     }
 }
 
+#[test]
+fn a_quick_restart_before_the_first_plan_is_no_long_outage() {
+    let mut rig = Rig::new(0);
+    rig.start(0);
+    rig.pass(500);
+    rig.kill(0);
+    rig.pass(1_000);
+    rig.start(0);
+    rig.change_planner();
+    let (waited, is_marked) = rig.release(|_, _| ());
+    assert!(waited < 30_000 && !is_marked, "{waited}");
+}
+
 /// The trace began in the outage, 30 s after its end by the receiver's clock. A sender's retry brings its error.
 #[test]
 fn a_wall_clock_that_has_stood_still_clears_no_trace() {
