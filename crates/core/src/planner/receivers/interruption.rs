@@ -44,7 +44,10 @@ impl Interruption {
                 .then_some(lasted_millis + between_millis)
         });
         let start = match is_log_full {
-            true => outages.held_up_since(left.time),
+            true => {
+                let retries = outages.retries_at(left.time, &[], times.reach_millis);
+                outages.held_up_since(left.time).min(retries.due_since)
+            }
             false => outages.begin_total(left.time, times.reach_millis),
         };
         let earlier_millis = earlier_millis.unwrap_or(0);

@@ -113,6 +113,7 @@ impl Rig {
         }
         let trace = UnderWay {
             during: entered..self.confirmed,
+            error_after: entered,
             began_at_millis: None,
             do_clocks_agree: true,
         };
@@ -511,7 +512,8 @@ fn a_wall_clock_that_has_stood_still_clears_no_trace() {
         let mut rig = restart_with_a_stopped_clock(60_000, boot, Rig::kill);
         rig.run(40_000);
         let during = rig.time.minus(REACH_MILLIS)..rig.time;
-        let trace = UnderWay { during, began_at_millis: Some(40_000), do_clocks_agree: true };
+        let (error_after, began_at_millis) = (during.start, Some(40_000));
+        let trace = UnderWay { during, error_after, began_at_millis, do_clocks_agree: true };
         assert!(rig.outages.may_have_lost(&trace));
     }
 }
