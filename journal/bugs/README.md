@@ -116,6 +116,16 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | 151 | [Beside a lost collector, records that Kafka has deleted stop the output without a word of them](151-gap-is-never-named.md) | fixed |
 | 152 | [A receiver can call a very small log full for good](152-receiver-stays-full.md) | fixed |
 | 153 | [A pull that takes longer than its timeout is begun anew for ever](153-pull-never-ends.md) | fixed |
-| 170 | [A short outage of files or Kafka within a takeover cuts traces short](170-outage-within-a-takeover.md) | open |
-| 171 | [After a restart of everything, a clock that is behind cuts traces short](171-restart-with-a-clock-that-is-behind.md) | open |
+| 154 | [After a receiver's replies were lost, output waits five minutes if no sender is left](154-no-sender-is-left.md) | open |
+| 155 | [An idle leader that cannot write does not hand over, so the log is not trimmed](155-idle-leader-cannot-trim.md) | open |
+| 156 | [With records of 1 MB and tiny limits, the simulated cluster all but stands still](156-large-records-and-tiny-limits.md) | open |
+| 157 | [Beside a lost receiver, some waits pass their limits by a few seconds](157-waits-add-up.md) | open |
+| 158 | [A clock that is far ahead can keep the mark from a trace whose spans were dropped in an outage](158-fast-clock-hides-an-outage.md) | fixed |
+| 159 | [A retry after a lost receiver is not waited for if it runs into a full log](159-retry-meets-a-full-log.md) | fixed |
+| 160 | [On a slow bucket, a store whose streams have ended can take half a minute to end](160-store-ends-late.md) | open |
+| 161 | [While a receiver drains, a held trace can be shown a second late](161-snapshot-is-late-in-a-drain.md) | open |
+| 162 | [After a brand-new segment is lost, the next request with its number can be lost too](162-cached-segment-hides-its-replacement.md) | open |
+| 163 | [If senders can reach only a receiver that refuses, the lookback runs on](163-only-a-refusing-receiver-is-reached.md) | open |
+| 170 | [A short outage of files or Kafka within a takeover cuts traces short](170-outage-within-a-takeover.md) | fixed |
+| 171 | [After a restart of everything, a clock that is behind cuts traces short](171-restart-with-a-clock-that-is-behind.md) | fixed |
 | 180 | [Files that are planned anew from before an earlier gap halt the cluster](180-rewind-beyond-a-gap.md) | open |
