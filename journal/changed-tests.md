@@ -377,3 +377,7 @@ runtime and the guarantees, every removed line of a test, and the successors of 
 - `a_wall_clock_that_is_a_little_behind_hides_no_gap` is now `a_clock_that_is_a_little_behind_hides_no_gap`, as the planner reads no wall clock any more ([bug 171](bugs/171-restart-with-a-clock-that-is-behind.md)). Its two readings are
   those of two machines' boots, with the same times and the same assertions.
 - The simulator's nodes read such a clock too. Each host is a machine of its own, which stays up unless a script sets `reboots`. No existing script or generator does.
+
+## Windows that are planned anew from before a gap
+
+- `gaps::files_can_be_planned_anew_from_before_the_gap_of_earlier_lost_plans` was a known failure that demanded only that the run end (bug 180). It now also demands the right output, no mark, and that `etg verify` pass.

@@ -1,16 +1,19 @@
-# 180. Files that are planned anew from before an earlier gap halt the cluster
+# 180. Windows that were planned anew from before an earlier gap halted the cluster, or skipped intact spans
 
-**Status:** open
-**Known issue:** If `etg accept-gap` has given up spans of files for lost plans, and plans are lost again so that it must plan anew from near or before that place, the cluster can halt with "was replaced or rewritten" although the files are intact. Restore the plans from a backup, or start a new store on the same files.
+**Status:** fixed
 
-**How it showed.** An independent check lost random plans of one store twice, and ran `etg accept-gap` after each loss.
+**How it showed.** An independent check lost random plans of one store twice, and ran `etg accept-gap` after each loss. The cluster then halted with "was replaced or rewritten", although
+the files were intact. With a log of requests it went on, which was worse: 3 of 8 traces that had been output did not come again, although the log had their spans.
 
-**Cause.** Inferred, and not traced. The gap was recorded for blocks that the plans had listed. After the rewind those bytes are indexed anew, and a file cannot be resumed beyond a
-gap, as no checksum is known there.
+**Cause.** The first loss made a gap of the stretch that the lost plans had listed. The second set those windows aside, but the gap outlived them. So the leader skipped the stretch when it planned them
+anew (`coordinator/gaps.rs`). The cursor after a gap has no checksum, and a file refuses such a cursor.
 
-**Fix.** Only a related case is fixed: in a store without gaps, the stand-ins that a rewind makes needed count as lost again ([44](44-lost-plan.md)). Doing that in a store with gaps was
-tried, and led to this halt. Withdrawing the gap was not tried, as gaps are numbered and never deleted.
+**Fix.** A gap for lost plans records the last of their windows. Once the store has nothing from that window on, `etg accept-gap` withdraws the gap, by a further entry in the log of gaps.
+That log still only grows, so a part is still made again under the gaps that it was first made under. If the streams have lost that stretch meanwhile, the same run finds that, and proposes a gap of the usual kind.
+Such gaps also no longer keep the command from dealing anew with the stand-ins that a rewind makes needed ([44](44-lost-plan.md)).
 
-**Cost.** None yet.
+Letting files accept a cursor without a checksum would have ended the halt, but lost the traces as the log did.
 
-**Tests.** `cargo test -p etg --test program gaps::files_can_be_planned_anew` is a known failure.
+**Cost.** Two more fields in a gap. The withdrawal follows the rewind, so a command that is interrupted between them must be run again before the cluster is started.
+
+**Tests.** `cargo test -p etg --test program -- gaps::files_can_be_planned_anew such_a_gap`. None uses Kafka.

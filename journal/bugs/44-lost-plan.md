@@ -31,7 +31,7 @@ A run through all kinds of damage, with an operator who does only what the statu
 - After a rewind, the search for the newest plan stopped at another lost one. The command then misjudged what the cluster needs.
 
 A later check lost plans twice over. The second time, windows were planned anew that needed the stand-ins of the first, which listed only blanks. The cluster halted, and each
-window had to be given up. After a rewind, such stand-ins now count as lost again (`gaps::stand_ins_that_a_rewind`), unless the store has a gap ([180](180-rewind-beyond-a-gap.md)).
+window had to be given up. After a rewind, such stand-ins now count as lost again (`gaps::stand_ins_that_a_rewind`), unless the streams themselves have a gap. See also [180](180-rewind-beyond-a-gap.md).
 
 **What is left.** Indexing a stretch again for a table was studied and not built. The records in later parts and the saved rows name blocks by their plan and their place in it, and later plans own up to the ends of
 the old blocks. Both are lost with the plans, so new blocks would make copies count as late spans, and spans count as owned too early. And if retention has kept only windows without a plan, the store says nothing of where the streams stood.

@@ -13,6 +13,8 @@
 //!    were made before it had every span, and rightly have no mark.
 //! 3. The plans keep the error IDs of a block that is given up, but such an error starts no trace. A trace
 //!    that was output for it is not output again.
+//! 4. A gap for lost plans holds only as long as their stand-ins do. The streams may well have those ranges, so once the
+//!    windows are set aside to be planned anew, a further entry of the log [withdraws](Gap::withdraws) it.
 
 use std::ops::Range;
 
@@ -37,6 +39,12 @@ pub struct Gap {
     /// Whether a full log of requests may drop what it keeps for the requests that it was refusing at `time`.
     #[serde(default)]
     pub unpins_log: bool,
+    /// If only the plans that listed the ranges were lost, the last of their windows.
+    #[serde(default)]
+    pub lost_plan: Option<WindowId>,
+    /// If this is set, the entry is no gap itself. It undoes the one at that place in [`Gaps`].
+    #[serde(default)]
+    pub withdraws: Option<usize>,
 }
 
 /// All gaps of a store, oldest first.
@@ -44,9 +52,16 @@ pub struct Gap {
 pub struct Gaps(pub Vec<Gap>);
 
 impl Gaps {
+    /// The gaps that are not withdrawn, with their places.
+    pub fn in_force(&self) -> impl Iterator<Item = (usize, &Gap)> {
+        let is_withdrawn = |place| self.0.iter().any(|it| it.withdraws == Some(place));
+        let gaps = self.0.iter().enumerate();
+        gaps.filter(move |&(place, gap)| gap.withdraws.is_none() && !is_withdrawn(place))
+    }
+
     /// The ranges of `stream` that are given up, in no particular order.
     pub fn of(&self, stream: StreamId) -> impl Iterator<Item = Range<Offset>> {
-        let lost = self.0.iter().flat_map(|gap| &gap.lost);
+        let lost = self.in_force().flat_map(|(_, gap)| &gap.lost);
         lost.filter(move |(of, _)| *of == stream).map(|(_, range)| range.clone())
     }
 
@@ -96,7 +111,8 @@ impl Gaps {
     pub fn are_near(&self, plan: &Plan) -> bool {
         let reach = plan.settings.bounds.reach;
         let reads_from = plan.table.as_ref().map_or(plan.reads_from, |it| it.remembers_from);
-        self.0.iter().filter(|gap| !gap.was_indexed && gap.window <= plan.window).any(|gap| {
+        let gaps = self.in_force().map(|(_, gap)| gap);
+        gaps.filter(|gap| !gap.was_indexed && gap.window <= plan.window).any(|gap| {
             // Lost records take no positions, so a gap shifts a stream against the others for good. One at the
             // very start only sets where positions are counted from.
             let is_near_in_lines = gap.position > Position(0)
@@ -119,5 +135,14 @@ mod tests {
         assert_eq!(gaps.outside(StreamId(0), 1..12), [4..6, 9..12]);
         assert_eq!(gaps.outside(StreamId(0), 6..9), []);
         assert!(gaps.overlap(StreamId(1), &(3..5)) && !gaps.overlap(StreamId(1), &(5..6)));
+    }
+
+    #[test]
+    fn a_range_can_be_given_up_again_after_its_gap_was_withdrawn() {
+        let gap = |range| Gap { lost: vec![(StreamId(0), range)], ..Gap::default() };
+        let withdrawal = Gap { withdraws: Some(1), ..Gap::default() };
+        let gaps = Gaps(vec![gap(1..2), gap(3..8), withdrawal, gap(5..6)]);
+        assert_eq!(gaps.outside(StreamId(0), 0..9), [0..1, 2..5, 6..9]);
+        assert_eq!(gaps.in_force().count(), 2);
     }
 }

@@ -98,6 +98,19 @@ impl Store {
         Ok(latest.window.next())
     }
 
+    /// The places of the gaps for lost plans whose windows the store no longer has, as after a [rewind](Self::rewind).
+    /// They must be [withdrawn](Gap::withdraws), or the cluster would skip those ranges when it plans them anew.
+    pub async fn obsolete_gaps(&self, manifest: &Manifest) -> Result<Vec<usize>, StoreError> {
+        let (gaps, mut obsolete) = (self.gaps(manifest).await?, Vec::new());
+        let of_plans = gaps.in_force().filter_map(|(place, gap)| Some((place, gap.lost_plan?)));
+        for (place, window) in Vec::from_iter(of_plans) {
+            if self.names_of(&(window..WindowId(u64::MAX))).await?.is_empty() {
+                obsolete.push(place);
+            }
+        }
+        Ok(obsolete)
+    }
+
     /// Records `gap`, for good.
     pub async fn accept_gap(&self, gap: &Gap) -> Result<(), StoreError> {
         let object = Envelope::of_json(gap);

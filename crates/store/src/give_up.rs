@@ -264,8 +264,8 @@ impl Store {
     /// Whether an operator has ever given up spans or traces, by a gap or by a placeholder.
     pub async fn has_given_up(&self, manifest: &Manifest) -> Result<bool, StoreError> {
         // Where a store began in a topic counts as a gap, but nothing was given up there.
-        let has_gaps =
-            self.gaps(manifest).await?.0.len() > usize::from(manifest.begins_in_mid_stream());
+        let has_gaps = self.gaps(manifest).await?.in_force().count()
+            > usize::from(manifest.begins_in_mid_stream());
         Ok(has_gaps || self.has_placeholders().await?)
     }
 

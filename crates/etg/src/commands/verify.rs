@@ -87,7 +87,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         have_rules_changed,
         windows_deleted: store.low_watermark().await?.window.0,
         // Where a store began in a topic counts as a gap, but nothing was given up there.
-        has_gaps: gaps.0.len() > usize::from(manifest.begins_in_mid_stream()),
+        has_gaps: gaps.in_force().count() > usize::from(manifest.begins_in_mid_stream()),
         parts_given_up,
     };
     let code = limits.conclude(report, &mut out)?;
@@ -221,7 +221,7 @@ async fn copy_log(
         extents = extents.iter().zip(ends).map(|(extent, end)| extent.start..end).collect();
     }
     let (folder, source) = (TempDir::new()?, log.source(Ending::Never));
-    let mut is_trimmed = !gaps.0.is_empty();
+    let mut is_trimmed = gaps.in_force().next().is_some();
     for (slot, mut extent) in (0..).map(StreamId).zip(extents) {
         let path = folder.path().join(format!("{:03}.log", slot.0));
         loop {

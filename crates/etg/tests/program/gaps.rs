@@ -774,4 +774,52 @@ fn files_can_be_planned_anew_from_before_the_gap_of_earlier_lost_plans() {
     world.end_streams();
     let mut up = world.up(flags);
     assert!(up.exits().success(), "the cluster halts at the old gap: {}", up.stderr());
+    world.assert_completes(&mut up);
+    assert_eq!(world.etg("cat --store store").succeeds().stderr(), "");
+    world.etg("verify --store store --streams streams").succeeds();
+}
+
+/// The second loss begins before the gap of the first if `is_before_gap`. Returns what `etg cat` prints in the end.
+fn lose_plans_of_a_log_twice(is_before_gap: bool) -> (Vec<String>, String) {
+    let (world, sender) = (World::new(0), Sender::new());
+    let mut up = world.up_receiving(&sender, LONG);
+    let mut plans_by_round = Vec::new();
+    for trace in 1..=8 {
+        if trace == 4 {
+            sender.send(&[span(9, 2, 1, SpanKind::Internal)]);
+        }
+        send_and_await(&world, &mut up, &sender, trace);
+        plans_by_round.push(world.stored("plan").len());
+    }
+    up.runs_until("a checkpoint", || world.path("store/tables").exists());
+    stop(&world, up);
+    let plans = world.stored("plan");
+    let lose = |lost: &[PathBuf]| {
+        lost.iter().for_each(|plan| flip_a_bit(plan, |bytes| bytes / 2));
+        accept_gap(&world, "")
+    };
+    assert!(lose(&plans[plans_by_round[1]..plans_by_round[4]]).contains("also gives up those"));
+    lose(&plans[plans_by_round[if is_before_gap { 0 } else { 6 }]..]);
+    assert!(accept_gap(&world, "").starts_with("nothing that is needed"));
+
+    let mut up = world.up_receiving(&sender, LONG);
+    sender.send(&[exception(9)]);
+    up.runs_until("trace 9", || cat(&world, "").0.iter().any(|it| it.starts_with("9:")));
+    let (mut traces, warnings) = cat(&world, "");
+    traces.sort();
+    (traces, warnings)
+}
+
+#[test]
+fn a_log_that_is_planned_anew_from_before_such_a_gap_gives_every_trace_whole() {
+    let (traces, warnings) = lose_plans_of_a_log_twice(true);
+    assert_eq!(traces, ["1:1", "2:1", "3:1", "4:1", "5:1", "6:1", "7:1", "8:1", "9:1,2"]);
+    assert_eq!(warnings, "");
+}
+
+#[test]
+fn such_a_gap_stays_if_only_later_windows_are_planned_anew() {
+    let (traces, warnings) = lose_plans_of_a_log_twice(false);
+    assert_eq!(traces, ["1:1", "2:1", "3:1", "4:1", "5:1", "6:1", "7:1", "8:1", "9:1"]);
+    assert!(warnings.contains("09 is possibly incomplete"), "{warnings}");
 }

@@ -33,8 +33,9 @@ impl Search {
                 }
                 None if !copied.is_empty() => self.restore(copied).await?,
                 None if std::mem::take(&mut has_rewound) => {
-                    // That can lead to a further rewind, which must not pass a gap.
-                    if self.store.gaps(&self.manifest).await?.0.is_empty()
+                    // That can lead to a further rewind, which must not pass what the streams have lost.
+                    let gaps = self.store.gaps(&self.manifest).await?;
+                    if gaps.in_force().all(|(_, gap)| gap.lost_plan.is_some())
                         && let Some(oldest) = self.oldest_unfinished().await?
                     {
                         self.store.delete_stand_ins_needed_by(&oldest).await?;
@@ -46,12 +47,26 @@ impl Search {
                 return Ok(true);
             }
         };
+        has_found |= self.withdraw_gaps().await?;
         let oldest = self.oldest_unfinished().await?;
         for windows in runs.into_iter().rev() {
             let needed_by = oldest.as_ref().filter(|it| it.first_plan_needed < windows.end);
             self.give_up_run(self.store.lost_run(windows).await?, needed_by).await?;
         }
         Ok(has_found)
+    }
+
+    /// This goes by the store alone, so it also completes a run that was interrupted after its rewind.
+    async fn withdraw_gaps(&self) -> Result<bool> {
+        let obsolete = self.store.obsolete_gaps(&self.manifest).await?;
+        for &place in &obsolete {
+            say!("an earlier gap was for lost plans of windows that are now planned anew");
+            if !self.args.dry_run {
+                self.store.accept_gap(&Gap { withdraws: Some(place), ..Gap::default() }).await?;
+                say!("withdrew it, so its spans are read again");
+            }
+        }
+        Ok(!obsolete.is_empty())
     }
 
     /// The plan of the oldest window that may be unfinished. No later one needs more.
@@ -224,9 +239,9 @@ impl Search {
         }
         if let Some(plan) = needed_by.filter(|_| !lost.is_empty()) {
             let (window, time) = (plan.window, plan.time);
-            self.store
-                .accept_gap(&Gap { lost, was_indexed: true, window, time, ..Gap::default() })
-                .await?;
+            let lost_plan = Some(WindowId(run.windows.end.0 - 1));
+            let gap = Gap { lost, was_indexed: true, window, time, lost_plan, ..Gap::default() };
+            self.store.accept_gap(&gap).await?;
         }
         self.store.give_up_plans(&run, &blocks).await?;
         say!("accepted: the cluster and readers can go on");
