@@ -24,7 +24,11 @@ comes on it counts as a refusal. So does that of a new connection, if the receiv
 Waiting for room caused a bug of its own. While any new connection could still be displaced, nobody was broken off, so thousands of uploads in step took a receiver of 128 MB to 141. That wait now ends 3 MiB above the mark.
 And the library for HTTP/1 does not run during it, as it enlarges its buffer before each read, which added 45 MB that nothing measured.
 
-**Cost.** Without a token, a flood cannot be told from senders, so traces wait while it lasts, and are marked if uploads must go within half a second. A sender that has the token can do the same, and
-can keep a place with 4 kB a second, where that took 128 kB. Two cases are left, and argued in the guarantees: a new connection that is closed among strangers before it has shown its credentials, and a sender that pauses in its retry too.
+A sender that paused in its retry too, and was evicted again, still left a partial trace without a mark. That had been called unavoidable, which is true only if it cannot be told from a stranger. Now an upload
+with credentials that is broken off is a refusal, unless it had been silent for over 10 s. Traces then wait 20 s, which covers a third try, at any receiver. A pause adds to the time between tries, so two such refusals by one receiver count as one
+fault from up to 21 s apart, and mark the traces. Marking only when a retry is broken off was tried first. It gave no whole trace, and missed a retry that went to another receiver.
 
-**Tests.** `cargo test -p etg-receive --lib -- connections:: pool::`, and `cargo test -p etg --test program -- evicted_during_a_pause closed_for_room swell_in_step`.
+**Cost.** Without a token, a flood cannot be told from senders, so traces wait while it lasts, and are marked if uploads must go within half a second. A sender that has the token can do the same, now also with uploads that
+stall for up to 10 s, so that part of the first fix is given up for whole traces. Two unrelated uploads that are broken off 5 to 21 s apart cause needless marks. Such a sender can also keep a place with 4 kB a second, where that took 128 kB. Two cases are left, and argued in the guarantees: a new connection that is closed among strangers before it has shown its credentials, and, on a receiver that needs no credentials, a sender that pauses in its retry too.
+
+**Tests.** `cargo test -p etg-receive --lib -- connections:: pool::`, and `cargo test -p etg --test program -- evicted_during_a_pause closed_for_room swell_in_step is_evicted_too evicts_that_retry two_evictions stalling_again`.

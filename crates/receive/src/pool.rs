@@ -14,7 +14,7 @@
 //! use memory only while no other sender needs it. Complete bodies are never evicted.
 //!
 //! A refusal as overloaded is a fault of the receiver. So an evicted upload whose own sender had stalled is refused as
-//! incomplete instead, which [costs other traces less](crate::uploading).
+//! incomplete instead, which [can cost other traces less](crate::uploading).
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};

@@ -6,7 +6,7 @@
 //! | Silent for | Traces |
 //! |---|---|
 //! | Up to [`STALL_MIN`] | Wait as for any refusal, and are marked if that goes on |
-//! | Up to [`SENDER_TIMEOUT`] | Wait for one retry |
+//! | Up to [`SENDER_TIMEOUT`] | The same if it has shown credentials. Otherwise it may be a stranger, and they wait for one retry |
 //! | Longer | Do not wait, as the sender would have given this attempt up anyway |
 
 use std::time::Duration;
@@ -23,6 +23,7 @@ const SENDER_TIMEOUT: Duration = Duration::from_secs(10);
 pub struct Uploading<'a> {
     appender: &'a Appender,
     connection: &'a Connection,
+    has_credentials: bool,
     began_at: Instant,
     fed_at: Option<Instant>,
     /// Whether the pool has evicted it.
@@ -32,9 +33,9 @@ pub struct Uploading<'a> {
 }
 
 impl<'a> Uploading<'a> {
-    pub fn new(appender: &'a Appender, connection: &'a Connection) -> Self {
+    pub fn new(appender: &'a Appender, connection: &'a Connection, has_credentials: bool) -> Self {
         let (began_at, (fed_at, is_evicted, is_settled)) = (Instant::now(), Default::default());
-        Self { appender, connection, began_at, fed_at, is_evicted, is_settled }
+        Self { appender, connection, has_credentials, began_at, fed_at, is_evicted, is_settled }
     }
 
     /// Records that `bytes` of the body have arrived.
@@ -49,11 +50,14 @@ impl Drop for Uploading<'_> {
         if self.is_settled || !(self.is_evicted || self.connection.is_given_up()) {
             return;
         }
-        if self.connection.is_broken_off()
+        let has_timed_out = self.fed_at.unwrap_or(self.began_at).elapsed() > SENDER_TIMEOUT;
+        if self.has_credentials && !has_timed_out {
+            self.appender.count_broken_off();
+        } else if self.connection.is_broken_off()
             || self.fed_at.is_some_and(|it| it.elapsed() <= STALL_MIN)
         {
             self.appender.count_refusal();
-        } else if self.fed_at.unwrap_or(self.began_at).elapsed() <= SENDER_TIMEOUT {
+        } else if !has_timed_out {
             self.appender.await_retry();
         }
     }

@@ -208,6 +208,90 @@ fn the_retry_of_an_upload_that_was_evicted_during_a_pause_is_waited_for() {
     assert!(is_ready(&receiver));
 }
 
+#[test]
+fn a_sender_with_a_token_is_waited_for_if_its_retry_is_evicted_too() {
+    let (world, mut up) = evict_twice("--otlp-token-file token", 0, 2, true);
+    comes_out_whole(&world, &mut up);
+}
+
+#[test]
+fn so_it_is_if_another_receiver_evicts_that_retry() {
+    let (world, mut up) = evict_twice("--otlp-token-file token", 1, 2, true);
+    comes_out_whole(&world, &mut up);
+}
+
+/// The rest and the pause together are longer than any first backoff.
+#[test]
+fn two_evictions_that_are_far_apart_mark_the_trace() {
+    let (world, mut up) = evict_twice("--otlp-token-file token", 0, 8, false);
+    assert!(comes_out_marked(&world, &mut up), "the trace is partial and has no mark");
+}
+
+#[test]
+fn a_stranger_gets_no_trace_marked_by_stalling_again() {
+    let (world, mut up) = evict_twice("", 0, 2, false);
+    assert!(!comes_out_marked(&world, &mut up));
+}
+
+fn comes_out_marked(world: &World, up: &mut Process) -> bool {
+    up.runs_until("the trace", || world.json("status")["counts"]["traces"] == 1);
+    world.etg("cat --store store").succeeds().stderr().contains("a receiver was unavailable")
+}
+
+/// An upload with a span of the trace is evicted during a pause by the first of two receivers, and its retry by the one at
+/// `retried_at`. If there is a third try, it follows a Collector's second backoff, and is accepted.
+fn evict_twice(
+    flags: &str,
+    retried_at: usize,
+    rest_seconds: u64,
+    has_third_try: bool,
+) -> (World, Process) {
+    const TOKEN: &str = "correct-horse-battery-staple";
+    let post = |body: &[u8]| {
+        let (post, header) = (post(body), format!("\r\nauthorization: Bearer {TOKEN}"));
+        let (line, rest) = post.split_at(post.iter().position(|&it| it == b'\r').unwrap());
+        [line, header.as_bytes(), rest].concat()
+    };
+    let begin = |receiver: &Node, bytes: &[u8]| {
+        let mut socket = TcpStream::connect(&receiver.addr).unwrap();
+        socket.write_all(bytes).ok().map(|()| socket)
+    };
+    let has_status = |mut socket: TcpStream, status: &str| {
+        let mut reply = [0; 12];
+        socket.read_exact(&mut reply).ok().filter(|()| reply.ends_with(status.as_bytes()))
+    };
+    let padded = post(&[&request(0, 1)[..], b"\x7a\x80\x80\xc0\x05", &vec![0; 11 << 20]].concat());
+    let (most, rest) = padded.split_at(padded.len() - 1);
+    let pause = |receiver: &Node| {
+        let paused = begin(receiver, most)?;
+        linger(1);
+        Some((paused, begin(receiver, most)?))
+    };
+    let is_evicted = |(mut paused, _rival): (TcpStream, TcpStream)| {
+        paused.write_all(rest).ok()?;
+        has_status(paused, "503")
+    };
+    wait_for("two evictions in time", || {
+        let world = World::new(0);
+        fs::write(world.path("token"), TOKEN).unwrap();
+        let (up, receivers) =
+            start::<2>(&world, &format!("{TWO_RECEIVERS} --memory 64MiB {flags}"));
+        let began = Instant::now();
+        let first = pause(&receivers[0])?;
+        let started = Instant::now();
+        has_status(begin(&receivers[0], &post(&request(0, 2)))?, "200")?;
+        is_evicted(first)?;
+        (started.elapsed().as_secs() < 1 && began.elapsed().as_secs() < 9).then_some(())?;
+        linger(rest_seconds);
+        is_evicted(pause(&receivers[retried_at])?)?;
+        if has_third_try {
+            linger(9);
+            has_status(begin(&receivers[0], &post(&request(0, 1)))?, "200")?;
+        }
+        (started.elapsed().as_secs() < 19).then_some((world, up))
+    })
+}
+
 /// Some clients do not look before they send, and any request may cross the closing.
 #[test]
 fn the_retry_of_a_request_on_a_connection_that_was_closed_for_room_is_waited_for() {
