@@ -10,7 +10,7 @@
 //! Headers are kept apart and for much longer, because finding a body without its header takes a round more.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::{Range, RangeBounds};
+use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
@@ -110,7 +110,10 @@ impl<K: Copy + Ord, V> Fifo<K, V> {
         }
     }
 
-    fn remove(&mut self, keys: impl RangeBounds<K>) {
+    fn remove(&mut self, keys: Range<K>) {
+        if keys.is_empty() || self.values.range(keys.clone()).next().is_none() {
+            return;
+        }
         self.by_age.retain(|key| !keys.contains(key));
         self.bytes -= self.values.extract_if(keys, |_, _| true).map(|it| it.1.1).sum::<usize>();
     }
@@ -284,11 +287,17 @@ impl SegmentCache {
     }
 
     /// Forgets a segment that was found damaged, so that it is read anew once it has been restored.
-    pub fn damaged(&self, segment: SegmentId) -> SourceError {
-        let mut state = self.state.lock().unwrap();
-        state.headers.remove(segment..=segment);
-        state.extents.remove((segment, 0, 0)..=(segment, u32::MAX, u32::MAX));
+    pub fn damaged(&self, (slot, segment): SegmentId) -> SourceError {
+        self.forget(slot, segment..segment.saturating_add(1));
         Change::Replaced.into()
+    }
+
+    /// Forgets these `segments` of `slot`.
+    pub fn forget(&self, slot: u32, segments: Range<Offset>) {
+        let (first, end) = ((slot, segments.start), (slot, segments.end));
+        let mut state = self.state.lock().unwrap();
+        state.headers.remove(first..end);
+        state.extents.remove((first, 0, 0)..(end, 0, 0));
     }
 
     /// Says why a segment that is known to have existed cannot be read.

@@ -114,6 +114,11 @@ impl Source for LogSource {
         Some(bytes)
     }
 
+    fn forget(&self, interval: &Interval) -> bool {
+        self.cache.forget(interval.stream.0, interval.from.offset..interval.until.offset);
+        true
+    }
+
     async fn prefetch_indexes(&self, intervals: &[Interval]) -> usize {
         self.cache.prefetch_indexes(intervals).await
     }

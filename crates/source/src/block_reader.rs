@@ -141,6 +141,10 @@ impl BlockReader {
         let bytes_max = |request: &IndexRequest| request.bytes_max.min(bytes_limit).max(1);
         let intervals: Vec<Interval> = requests.iter().map(|request| request.interval).collect();
         let mut turn = self.turn().await;
+        // No plan has these records yet. So if they were lost since they were fetched, others may have their offsets.
+        for interval in &intervals {
+            self.source.forget(interval);
+        }
         let mut tools = self.tools(Some(rules), &mut turn.0);
         let mut readers =
             self.source.open(&intervals, requests.iter().map(bytes_max).max().unwrap_or(1));
@@ -177,6 +181,16 @@ impl BlockReader {
 
     /// Indexes a block that some collector has indexed before, and checks that it has not changed.
     pub async fn index_again(&self, block: Block) -> Result<CachedBlock, SourceError> {
+        match self.index_as_cached(block).await {
+            // What has changed may be only the source's own copy, if that is older than the block.
+            Err(SourceError::Changed(_)) if self.source.forget(&block.interval()) => {
+                self.index_as_cached(block).await
+            }
+            result => result,
+        }
+    }
+
+    async fn index_as_cached(&self, block: Block) -> Result<CachedBlock, SourceError> {
         let (mut turn, interval) = (self.turn().await, [block.interval()]);
         let reader = open_one(&*self.source, &interval, block.counts.bytes as usize).await;
         let (mut reader, mut tools) =

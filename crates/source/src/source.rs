@@ -44,6 +44,12 @@ pub trait Source: Send + Sync {
         None
     }
 
+    /// Drops what that cache has of `interval`, so that it is read from the stream itself. Returns whether
+    /// there is such a cache.
+    fn forget(&self, _interval: &Interval) -> bool {
+        false
+    }
+
     /// Fetches at once the stored indexes of the first few of `intervals`, and returns of how many.
     async fn prefetch_indexes(&self, _intervals: &[Interval]) -> usize {
         0

@@ -149,3 +149,27 @@ async fn a_damaged_index_is_found_and_is_read_anew_once_it_is_restored() {
     std::fs::write(&file, intact).unwrap();
     assert_eq!(index(&reader, 1, &rules).await.unwrap().cached.block.counts.spans, 2);
 }
+
+/// A collector that has indexed a segment of two spans, whose number a segment of three spans has now.
+async fn reader_of_a_replaced_segment() -> (BlockReader, Log, tempfile::TempDir) {
+    let ((log, root), mut rng) = (in_folder().await, Rng::with_seed(6));
+    appender(&log, 0, u64::MAX).append(request(&mut rng, 2, Compression::None)).await.unwrap();
+    let reader = reader_of(&log);
+    assert_eq!(index(&reader, 1, &Rules::new(&[])).await.unwrap().cached.block.counts.spans, 2);
+    std::fs::remove_file(root.path().join("segments/000/000000000000")).unwrap();
+    appender(&log, 0, u64::MAX).append(request(&mut rng, 3, Compression::None)).await.unwrap();
+    (reader, log, root)
+}
+
+#[tokio::test]
+async fn a_new_block_is_not_made_of_a_deleted_segment_that_had_its_number() {
+    let (reader, _, _root) = reader_of_a_replaced_segment().await;
+    assert_eq!(index(&reader, 1, &Rules::new(&[])).await.unwrap().cached.block.counts.spans, 3);
+}
+
+#[tokio::test]
+async fn a_stand_in_does_not_take_a_block_for_changed_by_a_deleted_segment_that_had_its_number() {
+    let (stand_in, log, _root) = reader_of_a_replaced_segment().await;
+    let block = index(&reader_of(&log), 1, &Rules::new(&[])).await.unwrap().cached.block;
+    assert_eq!(stand_in.index_again(block).await.unwrap().block, block);
+}

@@ -46,6 +46,10 @@ impl Source for EndingSource {
         self.source.make_own_cache(bytes)
     }
 
+    fn forget(&self, interval: &Interval) -> bool {
+        self.source.forget(interval)
+    }
+
     async fn prefetch_indexes(&self, intervals: &[Interval]) -> usize {
         self.source.prefetch_indexes(intervals).await
     }
