@@ -381,3 +381,9 @@ runtime and the guarantees, every removed line of a test, and the successors of 
 ## Windows that are planned anew from before a gap
 
 - `gaps::files_can_be_planned_anew_from_before_the_gap_of_earlier_lost_plans` was a known failure that demanded only that the run end (bug 180). It now also demands the right output, no mark, and that `etg verify` pass.
+
+## Senders that may be stranded
+
+- **The checker `the_log_is_trimmed` demanded the loss of acknowledged spans in one case** ([bug 163](bugs/163-only-a-refusing-receiver-is-reached.md)): one of several receivers stays failed, and no request is acknowledged afterwards. To `etg`,
+  that is the same as senders that can reach no other receiver, and `no_acknowledged_span_is_lost` demands that their errors still find their traces. In that case alone the checker **allows five minutes more**, which is how long senders
+  retry. It goes by the faults and the senders' tries, not by what `etg` reports. Of the seeds and scripts that existed, only the seed 6000000019 needs that. `the_log_is_kept_for_stranded_senders_…` demands that the log is kept for that long.
