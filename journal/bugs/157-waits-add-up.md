@@ -1,11 +1,11 @@
-# 157. Beside a lost receiver, some waits pass their limits by a few seconds
+# 157. Beside failed receivers, some waits pass their limits
 
 **Status:** open
-**Known issue:** When a receiver is lost while a trace is held, or soon after all receivers were restarted, traces can wait a second or so longer than the guarantees' limits, and the log of requests can be trimmed some seconds late. They are whole. Replace a lost receiver at its address.
+**Known issue:** While one receiver is ready, no trace should wait over 35 s for the others. But if receivers fail one after another, each while senders are still retrying after the last, traces wait for those retries, for up to about six minutes. When a receiver is lost while a trace is held, or soon after all were restarted, traces can also wait a second or so longer than the guarantees' limits, and the log of requests can be trimmed some seconds late. The traces are whole. Replace a lost receiver at its address, and leave a minute between faults that you cause.
 
-**How it showed.** In [fresh seeds](../fresh-seeds.md). In 16051000004 a held trace came 0.4 s after its limit, in 229051000013 a trace came 56 s after the last fault where 55 s are allowed, and in 109051000014 a segment went 5 s late.
+**How it showed.** In [fresh seeds](../fresh-seeds.md). In 16051000004 a held trace came 0.4 s after its limit, in 229051000013 a trace came 56 s after the last fault where 55 s are allowed, and in 109051000014 a segment went 5 s late. With faults every minute or so, an independent check saw no output for up to 5.5 minutes, where its promise [R14](../../lab/checks/PROMISES-receivers.md) allows 35 s.
 
-**Cause.** Not traced in detail. Each has a receiver that stays silent, so the wait of [bug 71](71-receiver-not-replaced.md) comes on top of a hold or of the wait for earlier retries.
+**Cause.** Not traced in detail. Each has a receiver that stays silent, so the wait of [bug 71](71-receiver-not-replaced.md) comes on top of a hold or of the wait for earlier retries. The waits of minutes are what the fix of [bug 103](103-backoff-through-several-faults.md) costs.
 
 **Fix.** Not tried. Those waits keep traces whole, and the limits were not raised for them.
 
