@@ -342,6 +342,9 @@ plant every-takeover-is-long a_quick_takeover_or_restart \
 file=core/src/planner/receivers/mod.rs
 plant failing-receiver-is-not-absent that_has_long_been_failing \
     'self.judge_refusing(times, outages)' '()'
+plant stranded-senders-use-up-the-lookback 'that_goes_on_refusing_uses nor_does_one_that_cannot_report
+    kept_for_stranded_senders' \
+    'self.judge_stranded(times, outages)' '()'
 plant any-process-is-a-replacement that_was_replaced_elsewhere \
     'it.address() == Some(address)' 'it.report.map(|it| it.id) == process.report.map(|it| it.id)'
 plant replaced-process-holds-retries-up a_second_total_outage \
@@ -396,6 +399,8 @@ plant absence-looks-back-no-further a_quiet_senders_timeout \
     'it.during.start.max(entered.minus(it.delay_millis_max()))' 'entered'
 plant every-trace-may-have-lost-spans prompt_and_unmarked \
     'self.losses.iter().any(may_have_cost_a_span)' 'true'
+plant clock-clears-an-error-of-the-fault clears_no_error_that_enters_during \
+    '*ended_by < trace.error_after' 'during.start < trace.error_after'
 plant backlog-is-marked-by-its-logical-time begin_after_a_fault \
     'trace.do_clocks_agree' 'false'
 
@@ -626,7 +631,7 @@ plant due-trace-makes-no-window a_hold_expires_on_silent_streams \
 plant old-lookback-is-not-searched a_shorter_lookback_marks \
     'self.revision.searched_millis(owed_from)' '0'
 plant shorter-lookback-frees-nothing a_mistyped_lookback \
-    'errors_due.minus(lookback).max(looks_back_from)' 'LogicalTime(0)'
+    'errors_sent.minus(lookback).max(looks_back_from)' 'LogicalTime(0)'
 plant short-log-keeps-the-lookback 'a_short_log_marks too_small_for_the_lookback a_short_log_keeps_held' \
     'self.affordable_from(owed_from, wanted_from.min(needs.searches_from))' 'None::<LogicalTime>'
 plant nothing-is-forgotten is_delivered_after_the_lookback_is_marked \

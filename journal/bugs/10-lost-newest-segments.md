@@ -13,6 +13,6 @@ running at the time of the loss writes beyond a hole, which readers have always 
 
 **Cost.** A receiver's start takes a search for the newest plan, about 30 requests in a bucket. Its refusals are an outage, so the first traces after
 `etg accept-gap` wait up to 55 s. Segments that were indexed but in no plan yet, which is at most the last second's, are not covered: see
-[bug 162](162-cached-segment-hides-its-replacement.md).
+bugs [162](162-cached-segment-hides-its-replacement.md) and [190](190-number-is-used-again-before-its-plan.md).
 
 **Tests.** `cargo test -p etg --test program replaced::a_receiver_does_not_write`, and the frozen scenario `segment_number_is_used_again`.

@@ -6,8 +6,8 @@
 
 **Cause.** The error's host was 90 s ahead, and the backlog was indexed so late that this seemed plausible. By [bug 58](58-marks-long-after-a-fault.md), a trace that began over 10 s after a fault by its own clocks is not marked.
 
-**Fix.** The clocks can clear a trace only if a cut was made between the fault's start and the error's entry.
+**Fix.** The clocks can clear a trace only if a cut had seen the fault end before the error entered. At first a cut after the fault's start was enough, and an independent check lost the mark of an error that entered during the fault.
 
-**Cost.** If no cut is made from before a fault until long after it, as when the assemblers are down too, all traces of that backlog are marked.
+**Cost.** If no cut is made from before a fault's end until long after it, as when the assemblers are down too, all traces of that backlog are marked. An error that enters after the fault's end and is indexed late is still judged by its clocks, as in bug 58. Plans have a new field.
 
-**Tests.** `cargo run -p etg-sim -- --frozen fast_clock_hides_a_bucket_outage`.
+**Tests.** `cargo run -p etg-sim -- --frozen fast_clock_hides_a_bucket_outage`, and `cargo test -p etg-sim --test scripted clears_no_error_that_enters_during`.

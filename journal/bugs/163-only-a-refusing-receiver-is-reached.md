@@ -1,14 +1,19 @@
 # 163. If senders can reach only a receiver that refuses, the lookback runs on
 
-**Status:** open
-**Known issue:** If senders can reach only receivers that refuse, while others that they cannot reach seem healthy, time goes on. An error that is delayed by that for longer than the lookback (5 minutes) is output without its trace's earlier spans, which are lost. The trace is marked `receiver_outage`. Stop receivers that senders cannot reach.
+**Status:** fixed
 
 **How it showed.** In the [fresh seed](../fresh-seeds.md) 196055000009, with a lookback of 20 s. For 101 s, one receiver was dead, one was cut off from the bucket, and the packets of two reached no sender. An error was refused 99 times, and its trace lost four acknowledged spans.
 
-**Cause.** A receiver whose packets are lost notices that only by senders that are sending to it. So the planner saw one that was accepting, and allowed only for a failover. The guarantees admit that for the wait. But the refusals were reported all along, so the lookback could have allowed for them.
+**Cause.** A receiver whose packets are lost notices that only by senders that are sending to it. So the planner saw one that was accepting, and allowed only for a failover. The guarantees admit that for the wait. The refusing receiver could not report either, so it looked like a dead one.
 
-**Fix.** Not tried. The lookback could go back to when a failed receiver began to refuse, for as long as it goes on doing so, at the cost of a longer log.
+**Fix.** A receiver's report now counts the requests that it has accepted. A failed receiver's senders count as *stranded* until another receiver has accepted a request, and again whenever the failed one reports a refusal. Nothing waits for them, but the lookback of new errors counts from the failure, by up to the five minutes in which senders retry. Three other ways were tried:
 
-**Cost.** None yet.
+- To follow only reported refusals misses this case, as none is reported.
+- To look further back whenever a receiver is silent keeps five more minutes of traffic after every loss of one, which is [bug 101](101-absence-keeps-the-log-longer.md) again.
+- To take the log's growth as the sign that senders get through fails, as a receiver whose replies are lost still appends.
 
-**Tests.** `cargo run -p etg-sim -- --frozen senders_can_reach_only_a_refusing_receiver` is a known failure.
+A sender that stays with a silent receiver while others are served is not covered. It looks exactly like one with nothing to send, and the guarantees ask it to retry elsewhere.
+
+**Cost.** While senders count as stranded, and for their backoff after that, the log is trimmed up to five minutes later, within its budget. That takes little room if no request is accepted. But beside a failed receiver that keeps refusing requests, the log can hold five more minutes of traffic. The checker of trimming was [changed](../changed-tests.md) for that. Reports and plans have new fields, so the store's format is now 8 and the protocol 11.
+
+**Tests.** `cargo test -p etg-sim --test frozen senders_can_reach_only_a_refusing_receiver`, and in `--test scripted`, `a_receiver_that_goes_on_refusing_uses_up_none_of_the_lookback`, `nor_does_one_that_cannot_report_its_refusals` and `the_log_is_kept_for_stranded_senders_…`.

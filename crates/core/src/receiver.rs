@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::time::BACKOFF_MILLIS_FIRST;
-use crate::{BootTime, LogicalTime};
+use crate::{BootTime, LogicalTime, Moment};
 
 /// What a receiver writes into the log of requests, a few times a second.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,6 +37,8 @@ pub struct ReceiverReport {
     pub last_stall: Delay,
     /// How many requests it has told their senders to retry, through no fault of theirs.
     pub refused_requests: u64,
+    /// How many requests it has appended to the log.
+    pub accepted_requests: u64,
     /// How much longer than usual its oldest unanswered request has been waiting for the log, or for how
     /// long its replies may have been lost.
     pub behind_millis: u64,
@@ -170,15 +172,6 @@ pub struct Interruption {
     pub back: Option<Moment>,
 }
 
-/// When a receiver began or ceased to accept.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Moment {
-    /// As the planner saw it: no earlier than a beginning, and no later than an end.
-    pub time: LogicalTime,
-    /// In milliseconds on the receiver's wall clock.
-    pub at_millis: u64,
-}
-
 /// What a plan records of one receiver.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KnownReceiver {
@@ -194,6 +187,9 @@ pub struct KnownReceiver {
     pub is_draining: bool,
     /// What the planner takes it for.
     pub health: ReceiverHealth,
+    /// Whether another has accepted a request since it failed, and since it last refused a request.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_relieved: bool,
     /// Since when it has been accepting without a break, if it is.
     pub arrived: Moment,
     /// When it was last known to be accepting.

@@ -86,6 +86,7 @@ fn name(report: &ReceiverReport) -> String {
         report.room.is_limited_by_disk.into(),
         report.started.boot,
         report.started.millis,
+        report.accepted_requests,
     ];
     let numbers = numbers.map(|it| it.to_string()).join("-");
     format!("{id:03}-{process:016x}-{uptime_millis:013}-{state}-{address:x}-{numbers}")
@@ -115,5 +116,6 @@ fn parse(name: &str) -> Option<ReceiverReport> {
             is_limited_by_disk: number()? > 0,
         },
         started: BootTime { boot: number()?, millis: number()? },
+        accepted_requests: number()?,
     })
 }

@@ -193,6 +193,36 @@ fn traces_are_marked_for_as_long_as_a_receiver_reports_refusals() {
     assert!(script.check().log.dropped.values().any(|at| at.as_secs() > 120));
 }
 
+/// Senders hear only the first receiver, which has this `fault`. The error is due within the lookback of its trace's
+/// other span, and is refused for much longer than that.
+#[track_caller]
+fn an_error_is_stranded(fault: fn(Vec<Host>) -> Fault) {
+    let root = SdkSpan::new(Role::Server).failed().enters(0, 25.0);
+    let child = SdkSpan::new(Role::Internal).child_of(0).enters(1, 10.0);
+    let script = Script::receivers(3).hold_seconds(25.0).lookback_seconds(40.0);
+    let script = script.sdk_trace(&[root, child]).fault(20.0..140.0, fault(vec![Receiver(0)]));
+    script.fault_of_each(20.0..140.0, Fault::RepliesLost, &RECEIVERS[1..]).check();
+}
+
+#[test]
+fn a_receiver_that_goes_on_refusing_uses_up_none_of_the_lookback() {
+    an_error_is_stranded(Fault::StoreRepliesLost);
+}
+
+#[test]
+fn nor_does_one_that_cannot_report_its_refusals() {
+    an_error_is_stranded(Fault::StoreCut);
+}
+
+/// No request follows the loss of the receiver. Senders that can reach no other would look the same.
+#[test]
+fn the_log_is_kept_for_stranded_senders_only_while_they_can_be_retrying() {
+    let script = Script::receivers(2).lookback_seconds(20.0);
+    let script = script.sdk_trace(&[SdkSpan::new(Role::Server).enters(0, 15.0)]);
+    let record = script.fault(20.0.., Fault::Vanish(Receiver(0))).check();
+    assert!(record.log.segments.values().all(|it| it.trimmed > Some(etg_sim::seconds(320.0))));
+}
+
 /// The first sender exports nothing until its receiver has been gone for a minute.
 #[test]
 fn a_quiet_sender_meets_a_lost_receiver_long_after_the_outage() {

@@ -4,7 +4,7 @@ use super::Receivers;
 use super::process::{CutTimes, Process};
 use crate::time::{Backoff, FAILOVER_MILLIS, OutageKind, RETRY_MILLIS_MAX};
 use crate::{
-    Backlog, LogRoom, LogicalTime, Outages, ReceiverHealth, ReceiverReport, ReceiverState,
+    Backlog, LogRoom, LogicalTime, Moment, Outages, ReceiverHealth, ReceiverReport, ReceiverState,
 };
 
 /// A cut has found a backlog if some receiver has run for this much longer than the clock since the cut before.
@@ -133,7 +133,8 @@ impl Receivers {
         let until = *self.written_off_until.insert(self.now.plus(catch_up_millis));
         outages.unite(OutageKind::WrittenOff, outages.refused_since(self.confirmed)..until);
         let made_at = self.known.values().filter_map(|it| Some(it.report?.made_at())).max();
-        outages.record_loss(self.confirmed..until, made_at.unwrap_or(0) + catch_up_millis);
+        let ended = Moment { time: until, at_millis: made_at.unwrap_or(0) + catch_up_millis };
+        outages.record_loss(self.confirmed..until, ended);
     }
 
     /// An operator has given up what the log keeps for the requests that it was refusing at `time`.

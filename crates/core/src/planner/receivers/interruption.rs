@@ -100,8 +100,8 @@ impl Interruption {
             match self.by_wall_clocks().saturating_add(LOSS_MILLIS_MIN)
                 <= self.bound_millis.min(RETRY_MILLIS_MAX)
             {
-                true => outages.record_undated_loss(since..during.end.max(end), back.at_millis),
-                false => outages.record_loss(during, back.at_millis),
+                true => outages.record_undated_loss(since..during.end.max(end), back),
+                false => outages.record_loss(during, back),
             }
         }
     }

@@ -67,6 +67,7 @@ impl Process {
             fault_millis: 0,
             has_grpc_senders: false,
             is_draining: false,
+            is_relieved: false,
             health: ReceiverHealth::Accepting,
             arrived: Moment { time: times.answered, at_millis: report.started_at },
             accepted_at: report.started,
@@ -121,7 +122,7 @@ impl Process {
     fn fail(&mut self, is_log_full: bool, outages: &mut Outages) {
         if self.is_accepting() {
             self.saved.health = ReceiverHealth::Failed { since: self.confirmed };
-            self.retries = None;
+            (self.retries, self.saved.is_relieved) = (None, false);
             if !is_log_full {
                 outages.begin_failover(self.confirmed, self.culprit(0));
             }
@@ -153,6 +154,7 @@ impl Process {
         if new_fault_millis > 0 || is_refusing {
             self.fail(report.state == ReceiverState::LogFull, outages);
             self.record_loss(&report, has_refused, times, outages);
+            self.saved.is_relieved &= !has_refused;
         } else {
             self.fault_millis_before = report.fault_millis;
         }
@@ -237,6 +239,19 @@ impl Process {
         outages.prolong_refusals(since..caught_up(since.since(outages.refused_since(since))));
     }
 
+    /// A time after which it has accepted a request, if its next `report` shows one and no fault.
+    pub fn accepted_after(&self, report: &ReceiverReport) -> Option<LogicalTime> {
+        let has_accepted = self.report?.accepted_requests < report.accepted_requests;
+        (has_accepted && report.state == ReceiverState::Ready).then_some(self.confirmed)
+    }
+
+    /// Notes that a request was accepted after `time`. If it had surely failed by then, senders can reach another receiver.
+    pub fn note_traffic(&mut self, time: LogicalTime) {
+        if let ReceiverHealth::Failed { since } = self.saved.health {
+            self.saved.is_relieved |= time.since(since) >= ReceiverReport::SILENCE_MILLIS_MAX;
+        }
+    }
+
     /// Records that spans may have been lost in the fault that `report` tells of, if it has lasted long enough.
     ///
     /// Senders leave a receiver that is not ready, and have all done so by the end of its failover. After that only
@@ -259,7 +274,8 @@ impl Process {
         if lasted_millis >= LOSS_MILLIS_MIN && is_in_use {
             let start = since.max(times.requested.minus(FAILOVER_MILLIS));
             let end = times.answered.plus(SENDER_TIMEOUT_MILLIS);
-            outages.record_loss(start..end, report.started_at + fault.until_millis);
+            let at_millis = report.started_at + fault.until_millis;
+            outages.record_loss(start..end, Moment { time: times.answered, at_millis });
         }
     }
 }

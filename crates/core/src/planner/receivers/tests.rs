@@ -42,6 +42,7 @@ impl Rig {
             last_fault: Delay::default(),
             last_stall: Delay::default(),
             refused_requests: 0,
+            accepted_requests: 0,
             behind_millis: 0,
             has_grpc_senders: false,
             is_draining: false,
