@@ -1,18 +1,27 @@
 # 51. The densest requests take nodes of 64MiB past their budget
 
-**Status:** partly fixed
-**Known issue:** With files or Kafka, records of some 300,000 tiny failing traces each take an assembler of 64MiB to about 80 MB, and a collector just past that budget. Give both 128MiB or more if producers are not trusted. Requests to receivers are not affected.
+**Status:** fixed
 
-**How it showed.** Six requests of 10 MB, 5 s apart, took the collector to 76 MB and the assembler to 83 MB. One of 16 MiB took the collector to 66.6 MiB.
+**How it showed.** Six requests of 10 MB, 5 s apart, took the collector to 76 MB and the assembler to 83 MB. One of 16 MiB took the collector to 66.6 MiB. Such records in a file took an assembler to 81 MB,
+and one that started after eight of them to 92 MB.
 
 **Cause.** A record is indexed, listed in a plan and taken into the table as a whole, and such a record makes a plan of 7 MB. At its peak an assembler had four such plans as they are stored (26 MB), one being
-decoded (14 MB), its table (11 MB) and the program itself (23 MB).
+decoded (14 MB), its table (11 MB) and the program itself (23 MB). A collector had the record (16 MB), its index and its errors twice each (23 MB), and what other calls held meanwhile (12 MB).
 
-**Fix.** A receiver stores a request with over 8,192 failing spans as records of about 2,048 spans. Each has the same resources and scopes byte for byte, so a retry's spans are still recognised as copies. A first version also
+**Fix for receivers.** A receiver stores a request with over 8,192 failing spans as records of about 2,048 spans. Each has the same resources and scopes byte for byte, so a retry's spans are still recognised as copies. A first version also
 split every batch of over 8 MiB and left its pieces uncompressed, which an independent check found to fill the log 25 times as fast.
 
-A record in a file or a topic has one position, and can be neither split nor refused. Such plans are read two at a time, which is not enough. What is left to try is to keep only one of them in flight, and to let go of its stored form.
+**Fix for files and topics.** A record there has one position, and can be neither split nor refused. So it is handled alone, and with fewer copies:
+
+- The planner asks for a block whose error spans exceed its memory for them only between two windows (`planner/indexing.rs`).
+- An assembler reads plans that exceed its cache one at a time, even before it knows their size, and frees the stored form at once. It caches them without their error spans, and its table's spans give way to them (`plan_log.rs`).
+- A collector frees a record's own index while it copies that into the block's, and only measures a list of errors that it will not send. A filter has at most 1 MB of buckets.
+
+In six runs of the test with a debug build, the assembler peaked at 56 to 59 MB and the collector at 57 to 58 MB, of 67.1 MB. Topics share this code, but were not measured.
 
 **Cost.** A request that is split has no index in the log, so a collector decompresses it. If it is refused while its pieces are being written, some may be stored, and its retry's copies count once.
 
-**Tests.** `cargo test -p etg --test program a_backlog_of_the_densest`, and `cargo test -p etg-receive --lib -- split validate`. `a_file_of_the_densest` in the first program is a known failure.
+While such a record in a file or a topic waits for its turn, windows are assembled one at a time. For as long as its plan is needed, other plans that are not cached are read one at a time, and the table keeps its spans in temporary files.
+A filter of over 131,072 traces has several in a bucket. The effect of these on speed was not measured.
+
+**Tests.** `cargo test -p etg --test program the_densest`, and `cargo test -p etg-receive --lib -- split validate`.

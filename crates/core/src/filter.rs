@@ -11,6 +11,8 @@ use crate::{DecodeError, Fingerprint};
 
 /// Keeps a message from making its reader use much memory.
 const COUNT_MAX: usize = 1 << 20;
+/// These take 1 MB. The traces of the densest record would otherwise get 4 MB.
+const BUCKETS_MAX: usize = 1 << 17;
 /// A small filter has a table with an entry for each value of a fingerprint's top 16 bits.
 const PREFIXES: usize = 1 << 16;
 /// With more values than this, the table would rule out less than the buckets' hints do.
@@ -25,7 +27,7 @@ pub struct Filter {
     bits: u32,
     /// Sorted, and with the dropped bits zero.
     values: Vec<u32>,
-    /// The values are in buckets by their top bits, about one to a bucket.
+    /// The values are in buckets by their top bits, about one to a bucket unless they are very many.
     buckets: Vec<Bucket>,
     /// In a small filter, whether any fingerprint with these top bits passes. Looking that up takes
     /// two instructions, where a bucket's hints take about ten.
@@ -71,7 +73,8 @@ impl Filter {
     /// The filter in a message made by [`Self::encode`].
     pub fn decode(message: &[u8]) -> Result<Self, DecodeError> {
         let (bits, values) = decode_values(message).ok_or(MALFORMED)?;
-        let mut buckets = vec![Bucket::default(); values.len().next_power_of_two()];
+        let mut buckets =
+            vec![Bucket::default(); values.len().next_power_of_two().min(BUCKETS_MAX)];
         for (index, &value) in values.iter().enumerate().rev() {
             let (bucket, hint) = place(value, buckets.len());
             buckets[bucket] = Bucket { hints: buckets[bucket].hints | hint, first: index as u32 };

@@ -170,7 +170,7 @@ async fn index(log: &Log, secret: Secret) -> BlockIndex {
     assert_eq!(walked.feed(&records, &rules), records.len());
     reader.seek(Cursor::at(0), 0);
     while let Some(record) = reader.take_index(Some(&rules)).await.unwrap() {
-        stored.push_indexed(&record.index, record.bytes);
+        stored.push_indexed(record.index.clone(), record.bytes);
     }
     assert_eq!(stored, walked);
     walked

@@ -48,8 +48,10 @@ pub struct NewBlock {
     pub cached: CachedBlock,
     /// Why it ends where it does.
     pub stop: Stop,
-    /// Its error spans.
+    /// Its error spans. Some may be missing if `error_bytes` is more than the request has allowed.
     pub errors: ErrorSpans,
+    /// The size of the list of all its error spans.
+    pub error_bytes: usize,
     /// Its first few malformed lines.
     pub malformed: Vec<MalformedLine>,
 }
@@ -157,8 +159,9 @@ impl BlockReader {
                 let (mut cached, stop) =
                     indexer.index(bytes_max(request), request.error_bytes_max).await?;
                 tools.release_giant();
+                let error_bytes = cached.index.error_bytes();
                 let (errors, malformed) = cached.index.finish();
-                Ok(NewBlock { cached, stop, errors, malformed })
+                Ok(NewBlock { cached, stop, errors, error_bytes, malformed })
             };
             let block = block.await;
             if block.is_ok() {

@@ -29,6 +29,8 @@ const CACHE_LINE_BYTES: usize = 64;
 const SCRATCH_BYTES: usize = LINE_BYTES_MAX + STEP_BYTES + CACHE_LINE_BYTES;
 /// A record that needs more scratch memory than this counts as a giant.
 pub const GIANT_BYTES_MIN: usize = 4 << 20;
+/// A list of error spans that exceeds both this and its allowance is only measured.
+const LISTED_ERROR_BYTES_MIN: usize = 1 << 20;
 
 /// Records whose index the source has stored are not read, so a block may have this many times more of them.
 const UNREAD_BYTES_FACTOR: usize = 8;
@@ -92,6 +94,7 @@ impl<'a, 'b> Indexer<'a, 'b> {
         bytes_max: usize,
         error_bytes_max: usize,
     ) -> Result<(CachedBlock, Stop), SourceError> {
+        self.index.limit_errors(error_bytes_max.max(LISTED_ERROR_BYTES_MIN));
         let stop = loop {
             let wanted_bytes = bytes_max.saturating_sub(self.read_bytes() - self.unread_bytes);
             let more = self.step(STEP_BYTES.min(bytes_max), wanted_bytes).await?;
@@ -129,6 +132,7 @@ impl<'a, 'b> Indexer<'a, 'b> {
     /// Indexes `block` again, and checks that this gives what it gave the first time.
     pub async fn index_again(mut self, block: Block) -> Result<CachedBlock, SourceError> {
         let bytes = block.counts.bytes as usize;
+        self.index.limit_errors(0);
         while self.read_bytes() < bytes {
             let left_bytes = bytes - self.read_bytes();
             let more = self.step(STEP_BYTES.min(left_bytes), left_bytes).await?;
@@ -163,7 +167,7 @@ impl<'a, 'b> Indexer<'a, 'b> {
             && let Some(IndexedRecord { index, bytes, more }) =
                 self.reader.take_index(self.tools.rules).await?
         {
-            self.index.push_indexed(&index, bytes);
+            self.index.push_indexed(index, bytes);
             self.unread_bytes += bytes;
             return self.add_chunk(bytes, ByteCache::NOWHERE).map(|()| more);
         }

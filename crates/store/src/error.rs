@@ -40,6 +40,9 @@ pub enum StoreError {
         /// This program's.
         known: u32,
     },
+    /// The object is larger than this [handle](crate::Store::reading_up_to) reads. Ask one without that limit.
+    #[error("an object in the store is larger than expected")]
+    TooLarge,
     /// The location or its configuration is unsuitable for a store. An operator has to change it.
     #[error("{0}")]
     Unsuitable(&'static str),

@@ -35,11 +35,17 @@ impl Store {
     ) -> Result<Option<Bytes>, StoreError> {
         for _ in 0..ATTEMPTS {
             let options = GetOptions { range: range.clone(), ..GetOptions::default() };
-            let read = async { self.objects.get_opts(name, options).await?.bytes().await };
+            let read = async {
+                let object = self.objects.get_opts(name, options).await?;
+                if object.meta.size > self.object_bytes_max {
+                    return Ok(None);
+                }
+                object.bytes().await.map(Some)
+            };
             let read =
                 if self.folder.is_some() { named_if_hanging(name, read).await } else { read.await };
             match read {
-                Ok(bytes) => return Ok(Some(bytes)),
+                Ok(bytes) => return bytes.map(Some).ok_or(StoreError::TooLarge),
                 Err(object_store::Error::NotFound { .. }) => {
                     return self.absent(name).map(|()| None);
                 }

@@ -53,7 +53,7 @@ impl Cache {
     /// Keeps a block. It stays until the next is inserted, even if it alone is over the limit.
     pub fn insert(&mut self, listed_in: WindowId, cached: Arc<CachedBlock>) {
         let (key, bytes) = (key(&cached.block), Self::bytes_of(&cached));
-        self.evict(self.bytes_max.saturating_sub(bytes), WindowId(0));
+        self.make_room(bytes);
         self.bytes += bytes;
         match self.blocks.insert(key, (listed_in, cached)) {
             Some((_, replaced)) => self.bytes -= Self::bytes_of(&replaced),
@@ -74,6 +74,11 @@ impl Cache {
     /// Drops the oldest blocks while only plans before `first_plan_needed` list them, and any excess over the limit.
     pub fn forget_before(&mut self, first_plan_needed: WindowId) {
         self.evict(self.bytes_max, first_plan_needed);
+    }
+
+    /// Drops any excess over the limit, and what must go for `bytes` more to fit.
+    pub fn make_room(&mut self, bytes: usize) {
+        self.evict(self.bytes_max.saturating_sub(bytes), WindowId(0));
     }
 
     fn evict(&mut self, bytes_max: usize, first_plan_needed: WindowId) {

@@ -37,6 +37,8 @@ const DAY_MILLIS: u64 = 24 * 3_600_000;
 const REREAD_TIME_MAX: Duration = Duration::from_millis(50);
 /// The blocks that are read again together take no more than the memory for indexes divided by this.
 const REREAD_DIVISOR: usize = 8;
+/// Only a very dense record makes a larger index. The cache gives way to that before the record is read again.
+const GIANT_INDEX_BYTES_MIN: usize = 2 << 20;
 /// A leaving collector is no longer needed after this long without a question. That is longer than the
 /// time between two windows.
 const UNASKED_FOR: Duration = Duration::from_millis(1500);
@@ -154,8 +156,8 @@ impl Collector {
         let mut failure = CallError::from(DecodeError("request"));
         let take = |place: usize, block: Result<NewBlock, SourceError>| {
             match block {
-                Ok(block) if block.errors.bytes() > requests[place].error_bytes_max => {
-                    outcomes[place] = IndexOutcome::TooManyErrors(block.errors.bytes());
+                Ok(block) if block.error_bytes > requests[place].error_bytes_max => {
+                    outcomes[place] = IndexOutcome::TooManyErrors(block.error_bytes);
                 }
                 Ok(block) => {
                     error_bytes += block.errors.bytes();
@@ -178,7 +180,7 @@ impl Collector {
     }
 
     fn keep(&self, block: NewBlock, listed_in: WindowId) -> IndexOutcome {
-        let NewBlock { cached, stop, errors, malformed } = block;
+        let NewBlock { cached, stop, errors, malformed, .. } = block;
         // Only the planner knows this collector's place in its list.
         let indexed_by = NodeIncarnation { node: 0, incarnation: self.started.0 };
         let indexed_at_millis = self.started.0 + self.started.1.elapsed().as_millis() as u64;
@@ -298,7 +300,9 @@ impl Collector {
         if let Some(cached) = self.held(slice) {
             return Ok(cached);
         }
-        self.cache.lock().unwrap().forget_before(WindowId(0));
+        let bytes = Cache::estimate(&slice.block);
+        let is_giant = self.reader.format() != Format::Lines && bytes > GIANT_INDEX_BYTES_MIN;
+        self.cache.lock().unwrap().make_room(if is_giant { bytes } else { 0 });
         tracing::debug!(
             "the block of stream {} at offset {} is read again",
             slice.block.stream.0,

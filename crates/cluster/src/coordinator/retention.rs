@@ -132,12 +132,15 @@ impl Retainer {
         store: &Store,
         low_watermark: WindowId,
     ) -> Result<Option<(StoredPlan, bool)>, StoreError> {
-        let Some(latest) = store.latest_plan().await? else { return Ok(None) };
+        // Their blocks are not kept, as they may take megabytes.
+        let Some(latest) = store.latest_plan().await?.map(|it| it.shared()) else {
+            return Ok(None);
+        };
         let idle = self.idle_since(latest.window).elapsed();
         let age =
             |plan: &Plan| Duration::from_millis(latest.time.since(plan.time)).saturating_add(idle);
         let bytes_since = |plan: &Plan| latest.stored_bytes.saturating_sub(plan.stored_bytes);
-        let oldest = store.existing_plan(low_watermark).await?;
+        let oldest = store.existing_plan(low_watermark).await?.shared();
         let (mut witness, mut is_early) = (None, false);
         // Nothing goes before its age, and a size is not exceeded for long: so the step is taken
         // late for the one, and in advance for the other.

@@ -40,6 +40,9 @@ pub struct BlockIndex {
     pub(super) records: Vec<RecordSummary>,
     /// The packed [`ErrorSpans`], until they are taken.
     errors: Vec<u8>,
+    /// See [`Self::limit_errors`].
+    error_bytes_max: usize,
+    dropped_error_bytes: usize,
     malformed: Vec<MalformedLine>,
 }
 
@@ -70,8 +73,15 @@ impl BlockIndex {
             folds: Folds::default(),
             records,
             errors,
+            error_bytes_max: usize::MAX,
+            dropped_error_bytes: 0,
             malformed,
         }
+    }
+
+    /// Says that a list of error spans of over `bytes_max` is of no use. It is then cut short, and only measured.
+    pub fn limit_errors(&mut self, bytes_max: usize) {
+        self.error_bytes_max = bytes_max;
     }
 
     /// What was indexed so far.
@@ -104,9 +114,9 @@ impl BlockIndex {
             + self.folds.bytes()
     }
 
-    /// The size of the list that [`Self::finish`] will return.
+    /// The size of the list that [`Self::finish`] will return, unless it is [cut short](Self::limit_errors).
     pub fn error_bytes(&self) -> usize {
-        self.errors.len()
+        self.errors.len() + self.dropped_error_bytes
     }
 
     /// Ends indexing, and gives back all spare memory. Returns the block's error spans and its first few
@@ -117,6 +127,7 @@ impl BlockIndex {
         self.hashes.shrink_to_fit();
         self.line_ends.shrink_to_fit();
         self.records.shrink_to_fit();
+        (self.error_bytes_max, self.dropped_error_bytes) = (usize::MAX, 0);
         let errors = ErrorSpans::from_packed(std::mem::take(&mut self.errors));
         (errors, std::mem::take(&mut self.malformed))
     }
@@ -241,7 +252,12 @@ impl BlockIndex {
 
     /// Records an error span in the line or record that is being indexed.
     pub(super) fn record_error(&mut self, id: TraceId) {
+        let kept_bytes = self.errors.len();
         ErrorSpan::append(&mut self.errors, self.counts.positions as u32, id);
+        if kept_bytes > self.error_bytes_max {
+            self.dropped_error_bytes += self.errors.len() - kept_bytes;
+            self.errors.truncate(kept_bytes);
+        }
         self.counts.errors += 1;
     }
 

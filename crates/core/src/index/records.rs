@@ -3,10 +3,12 @@
 use super::block_index::{BlockIndex, RecordSummary};
 use super::record_index::RecordIndex;
 use crate::otlp::RECORD_BYTES_MAX;
-use crate::{Format, Framing, Malformed, Rules};
+use crate::{Format, Framing, Malformed, Rules, TraceId};
 
 /// The size of the length before each protobuf record.
 const LENGTH_BYTES: usize = 4;
+/// A large record's own index is freed in steps of this size.
+const CONSUMED_BYTES: usize = 512 << 10;
 
 impl BlockIndex {
     /// As [`Self::feed`].
@@ -79,35 +81,47 @@ impl BlockIndex {
         rules: &Rules,
     ) {
         match record.and_then(|record| RecordIndex::of(self.format, record, rules, self.secret)) {
-            Ok(index) => self.push_indexed(&index, stream_bytes),
+            Ok(index) => self.push_indexed(index, stream_bytes),
             Err(defect) => {
                 self.record_malformed(defect);
-                self.push_indexed(&RecordIndex::default(), stream_bytes);
+                self.push_indexed(RecordIndex::default(), stream_bytes);
             }
         }
     }
 
     /// Adds the next record, which takes `stream_bytes` with its framing, by an index that was made with
     /// this block's secret. That has the same effect as feeding the record itself.
-    pub fn push_indexed(&mut self, record: &RecordIndex, stream_bytes: usize) {
+    pub fn push_indexed(&mut self, record: RecordIndex, stream_bytes: usize) {
         // Only a large record is worth an allocation of its own, which leaves no spare capacity.
         if record.entries.len() > self.fingerprints.len() {
-            self.reserve_exact(record);
+            self.reserve_exact(&record);
         }
-        for entry in &record.entries {
+        record.defects().for_each(|defect| self.record_malformed(defect));
+        self.counts.spans += record.spans() as u64;
+        let RecordIndex { entries, errors, ended } = record;
+        consume(entries, |entry| {
             self.digest = (self.digest.rotate_left(7) ^ entry.key.0).wrapping_add(entry.hash.0);
             self.push_key(entry.key);
             self.hashes.push(entry.hash);
-        }
-        record.errors.iter().for_each(|&id| self.record_error(id));
-        record.defects().for_each(|defect| self.record_malformed(defect));
-        self.counts.spans += record.spans() as u64;
+        });
+        consume(errors, |id| self.record_error(TraceId::of_otlp(id).expect("it was an ID")));
         self.counts.positions += 1;
         self.counts.bytes += stream_bytes as u64;
         self.framing = Framing::LineStart;
         self.digest = self.digest.rotate_left(7).wrapping_add(self.counts.bytes << 32);
         self.line_ends.push(self.counts.bytes as u32);
-        let (entries_end, ended) = (self.fingerprints.len() as u32, record.ended.clone());
+        let entries_end = self.fingerprints.len() as u32;
         self.records.push(RecordSummary { entries_end, ended });
     }
+}
+
+/// Gives `take` the `items` in order, and frees their memory on the way. A collector has no room for the index of
+/// the densest record twice.
+fn consume<T>(mut items: Vec<T>, mut take: impl FnMut(T)) {
+    let step = CONSUMED_BYTES / size_of::<T>();
+    while items.len() > step {
+        items.drain(..step).for_each(&mut take);
+        items.shrink_to_fit();
+    }
+    items.into_iter().for_each(take);
 }

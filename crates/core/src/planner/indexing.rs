@@ -1,5 +1,11 @@
 //! The planner's second step: requesting blocks within the memory for their error spans, and giving
 //! each block that comes back its positions and its times.
+//!
+//! A record cannot be divided, and its error spans may exceed that memory: 290,000 take 7 MB, where an assembler of
+//! 64MiB has 2 MB. The request for such a *giant* block is made alone. Receiving and storing the list takes twice its
+//! size, and so does assembling a window near an earlier giant, so the request also waits until all windows are
+//! finished, and no window is planned until it is answered. The giant's window is then the only open one, as a call for
+//! a later window could overtake its own, and the assembler would read its plan for both.
 
 use std::time::Instant;
 
@@ -12,8 +18,23 @@ use crate::{BlockEntry, Cursor, IndexedBlock, Interval, StreamEnd, StreamId};
 const CUTS_AHEAD_MAX: usize = 16;
 /// A block is first given no more memory for error spans than this, which holds about 2,600.
 const ERROR_BYTES_USUAL: usize = 64 << 10;
+/// A request that needs no more memory for error spans than this is no giant, whatever the budget.
+const GIANT_BYTES_MIN: usize = 2 << 20;
 
 impl Planner {
+    pub(super) fn is_giant(&self, error_bytes: usize) -> bool {
+        error_bytes > self.setup.pace.error_bytes_max.max(GIANT_BYTES_MIN)
+    }
+
+    /// Whether the next block of some stream is known to be a giant.
+    pub(super) fn awaits_giant(&self) -> bool {
+        self.intervals.iter().any(|it| self.is_giant(it.error_bytes_needed()))
+    }
+
+    pub(super) fn is_giant_requested(&self) -> bool {
+        self.intervals.iter().any(|it| self.is_giant(it.error_bytes_requested()))
+    }
+
     pub(super) fn poll_index(&mut self, now: Instant) -> Option<Action> {
         if self.is_plan_full() {
             return None;
@@ -51,8 +72,10 @@ impl Planner {
                 if (self.requests_under_way + requests.len()) as u64 >= requests_max {
                     return false;
                 }
-                let is_idle =
-                    self.requests_under_way + requests.len() == 0 && self.storing.is_none();
+                let is_giant = self.is_giant(self.intervals[stream.index()].error_bytes_needed());
+                let is_idle = self.requests_under_way + requests.len() == 0
+                    && self.storing.is_none()
+                    && (!is_giant || self.open_windows.is_empty());
                 let reserve = |bytes| {
                     error_bytes += bytes;
                     is_out_of_memory |= error_bytes > pace.error_bytes_max && !is_idle;

@@ -137,6 +137,17 @@ impl Intervals {
         (self.total_bytes / 4).clamp(bytes.div_ceil(64), bytes)
     }
 
+    /// The memory for error spans that the next request needs, as far as that is known.
+    pub fn error_bytes_needed(&self) -> usize {
+        self.error_bytes
+    }
+
+    /// The most memory for error spans that any request under way was given.
+    pub fn error_bytes_requested(&self) -> usize {
+        let reserved = |work: &Work| if let State::Requested(it) = work.state { it } else { 0 };
+        self.works.iter().map(reserved).max().unwrap_or(0)
+    }
+
     /// The memory for error spans that this stream has set aside or is holding.
     pub fn error_bytes_held(&self) -> usize {
         let held = self.works.iter().map(|work| {

@@ -95,6 +95,8 @@ pub struct Planner {
     pub(super) is_in_lockstep: bool,
     /// The last plan was full, so the next has more of the same backlog, if only its remainder.
     pub(super) was_plan_full: bool,
+    /// The last plan lists a [giant](super::indexing) block.
+    pub(super) was_plan_giant: bool,
     /// With a table of traces: the plans of the newest finished window, and of those before it whose records are in no
     /// checkpoint. A takeover needs their parts, so the streams must keep what it takes to repair them.
     pub(super) repairable: VecDeque<Arc<Plan>>,
@@ -145,6 +147,7 @@ impl Planner {
             open_windows: VecDeque::new(),
             is_in_lockstep: false,
             was_plan_full: false,
+            was_plan_giant: false,
             finished_parts: Vec::new(),
             quiet_windows: stored.as_ref().map_or(0, |it| it.quiet_windows),
             table: stored

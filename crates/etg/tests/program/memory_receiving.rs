@@ -91,6 +91,42 @@ fn a_file_of_the_densest_records_fits_the_smallest_budget() {
     }
 }
 
+/// It reads the plans of all these records again, and does not know beforehand how large they are.
+#[test]
+fn so_does_an_assembler_that_starts_after_the_densest_records() {
+    const TRACES: u64 = 290_000;
+    let world = World::new(1);
+    let nodes = "--collectors 1 --assemblers 1 --memory 64MiB --assembler-memory 64MiB";
+    let flags = format!("--input otlp-proto --reach 1000 --no-restart {nodes}");
+    let await_positions = |positions: u64| {
+        world.await_status("all records to be indexed", |status| {
+            for node in world.nodes() {
+                let (role, peak) = (&node.role, node.peak_memory_bytes().unwrap());
+                assert!(peak <= SMALL_BUDGET_BYTES, "{role} has {peak} bytes");
+            }
+            status["streams"][0]["position"] == positions
+        });
+    };
+    let mut up = world.up_live(&flags);
+    for number in 0..8 {
+        let record = request(1 + number * TRACES, TRACES, 0, 0);
+        world.append(0, [&(record.len() as u32).to_be_bytes()[..], &record].concat());
+        await_positions(number + 1);
+    }
+    world.append(0, [0; 4]);
+    let store = etg_store::Store::in_folder(&world.path("store")).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    up.runs_until("a small plan, which is the first that it will read", || {
+        let plan = runtime.block_on(store.latest_plan()).unwrap();
+        plan.is_some_and(|plan| plan.streams[0].totals.positions == 9)
+    });
+    up.signal(Signal::INT);
+    up.exits();
+    let _up = world.up_live(&flags);
+    world.append(0, [0; 4]);
+    await_positions(10);
+}
+
 /// Each request is as large as any may be, and as dense. They are all in the log when the other nodes start.
 #[test]
 fn a_backlog_of_the_densest_requests_fits_the_smallest_budget() {

@@ -148,7 +148,7 @@ impl<'a> Table<'a> {
     pub async fn step(&mut self, stored: StoredPlan) -> Result<PartWriter<'a>, CallError> {
         let mut part = self.assembler.new_part(&stored, self.shard, &self.gaps);
         let listing = self.assembler.plans.remember(stored)?;
-        let plan = &*listing.plan;
+        let (plan, has_blocks) = (&*listing.plan.clone(), !listing.blocks.is_empty());
         part.set_part_doubts(Doubts::default().with(Doubt::NearGap, self.is_near_gap(plan)));
         self.read_verdicts(plan).await?;
         self.divide_memory();
@@ -158,7 +158,7 @@ impl<'a> Table<'a> {
         self.add_blocks(&listing);
         let owned = self.pass_owned(plan);
         let is_search_due = self.take_turns(plan).await?;
-        self.add_errors(plan, std::slice::from_ref(&listing)).await?;
+        self.add_errors(plan, &[listing]).await?;
         self.add_entries(plan.window..plan.window.next(), plan.window, |_, _| true).await?;
         self.pull_owned(plan, &owned).await?;
         if is_search_due {
@@ -168,7 +168,7 @@ impl<'a> Table<'a> {
 
         self.save_rows(plan, &mut part).await?;
         self.next = plan.window.next();
-        if !listing.blocks.is_empty() {
+        if has_blocks {
             self.listed_below = self.next;
         }
         let first_listed = self.listed.keys().next().map(|block| block.window());
@@ -183,7 +183,7 @@ impl<'a> Table<'a> {
         let window = table_of(plan).verdicts_in;
         self.verdicts_in.take_if(|it| Some(it.window) != window);
         if let Some(window) = window.filter(|_| self.verdicts_in.is_none()) {
-            self.verdicts_in = Some(self.assembler.plans.read(window).await?.plan.clone());
+            self.verdicts_in = Some(self.assembler.plans.outline(window).await?.plan.clone());
         }
         Ok(())
     }
@@ -198,14 +198,15 @@ impl<'a> Table<'a> {
             })
     }
 
-    /// The tables of one assembler share its memory equally. In each, spans get what rows and filters leave.
+    /// The tables of one assembler share its memory equally. In each, spans get what rows, filters and giant plans leave.
     fn divide_memory(&mut self) {
         let bytes = self.share(self.assembler.limits.table_bytes);
         self.rows.set_memory(bytes / 2);
         self.indexes.set_memory(bytes / 3, bytes / 10);
-        self.spans.set_memory(
-            bytes.saturating_sub(self.rows.bytes() + self.indexes.bytes() + bytes / 16),
-        );
+        let taken_bytes = self.rows.bytes()
+            + self.indexes.bytes()
+            + self.share(self.assembler.plans.giant_bytes());
+        self.spans.set_memory(bytes.saturating_sub(taken_bytes + bytes / 16));
     }
 
     /// Frees what only a step needs. Few tables step at once, but an assembler that stands in may have many.

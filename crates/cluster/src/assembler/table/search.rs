@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::{ControlFlow, Range};
 
 use etg_core::table::{BlockId, IndexKind, Needs, Posting, Row, State};
-use etg_core::{BlockEntry, Doubt, IndexedBlock, LogicalTime, Plan, TraceId, TraceKey, WindowId};
+use etg_core::{BlockEntry, Doubt, LogicalTime, Plan, TraceId, TraceKey, WindowId};
 use futures::TryStreamExt;
 
 use super::indexes::Additions;
@@ -23,7 +23,7 @@ use super::rows::Kept;
 use super::wanted::Wanted;
 use super::{Table, table_of};
 use crate::assembler::sorter::SpillError;
-use crate::plan_log::at_odds;
+use crate::plan_log::{at_odds, without_errors};
 use crate::protocol::CallError;
 
 /// The pairs of a row and a block are pulled as soon as they are found if, in all shards together, they are no more
@@ -245,7 +245,7 @@ impl Table<'_> {
     ) -> Result<BTreeMap<BlockId, BlockEntry>, CallError> {
         let windows = BTreeSet::from_iter(blocks.iter().map(|block| block.window()));
         let (mut listings, mut entries) =
-            (self.assembler.plans.read_all(windows.into_iter()), BTreeMap::new());
+            (self.assembler.plans.outlines(windows.into_iter()), BTreeMap::new());
         while let Some(listing) = listings.try_next().await? {
             if listing.is_stand_in {
                 continue;
@@ -267,10 +267,4 @@ fn lost(id: TraceId) -> CallError {
     CallError::Declined(format!(
         "the log no longer has the spans of the held trace {id}, and both saved copies of them are lost"
     ))
-}
-
-pub fn without_errors(entry: &BlockEntry) -> BlockEntry {
-    let indexed =
-        IndexedBlock { errors: Default::default(), malformed: Vec::new(), ..entry.indexed };
-    BlockEntry { indexed, first: entry.first, entered: entry.entered.clone() }
 }
