@@ -1,5 +1,7 @@
 //! Streams of OTLP records, in protobuf and in JSON.
 
+use std::collections::BTreeSet;
+
 use etg_core::Format;
 use etg_harness::proc;
 use etg_otlp::ExportTraceServiceRequest;
@@ -264,6 +266,54 @@ fn nor_does_the_pages_index_keep_a_large_resource_once_for_each_trace() {
     let bytes: u64 = files.filter_map(|file| Some(file.metadata().ok()?.len())).sum();
     let copies = bytes / crafted.len() as u64;
     assert!(copies < 20, "the index has room for {copies} copies of the resource");
+}
+
+/// The page decodes all that it is given before it shows a later trace.
+#[tokio::test]
+async fn nor_is_a_reader_given_a_large_resource_once_for_each_trace() {
+    let (world, format) = (World::new(1), Format::OtlpProto);
+    let spans = Vec::from_iter((1..=100).map(|trace| span(trace, 1, "copied", true)));
+    let crafted = framed(format, &request_under(format, &"r".repeat(1_000_000), &spans));
+    world.append(0, &crafted);
+    world.up(&format!("--input {format} --collectors 1")).succeeds();
+    let store = etg_store::Store::in_folder(&world.path("store")).unwrap();
+    let (mut traces, mut bytes) = (etg_store::Traces::new(store, format, Default::default()), 0);
+    while let etg_store::NextTrace::Trace(piece) = traces.next().await.unwrap() {
+        bytes += piece.framed.len();
+    }
+    let copies = bytes / crafted.len();
+    assert!((1..20).contains(&copies), "a reader is given {copies} copies of the resource");
+}
+
+/// Each trace has a resource of its own, and two spans under one that all share. The index must drop the oldest traces.
+#[test]
+fn the_page_gives_large_resources_back_for_as_long_as_it_has_their_traces() {
+    const TRACES: u64 = 200;
+    let resource =
+        |seed| String::from_iter((0..20_000).map(|n| format!("{:016x}", noise(n, seed))));
+    let shared = resource(0);
+    for format in BOTH {
+        let world = World::new(1);
+        for trace in 1..=TRACES {
+            let spans = [1, 2, 3, 4].map(|start| span(trace.into(), start, "copied", true));
+            let resources = [&shared, &resource(trace), "small", &shared];
+            let under =
+                |(resource, span)| framed(format, &request_under(format, resource, &[span]));
+            world.append(0, Vec::from_iter(resources.into_iter().zip(spans).flat_map(under)));
+        }
+        world.up(&format!("--input {format} --collectors 1")).succeeds();
+        let query = crate::query::Query::start(&world, "--index-size 16MiB");
+        query.await_end();
+        let kept = query.search("");
+        assert!((1..TRACES as usize / 2).contains(&kept.len()), "it has kept {}", kept.len());
+        for id in kept {
+            let trace = query.get(&format!("/api/v3/traces/{id}"));
+            let groups = trace["result"]["resourceSpans"].as_array().unwrap().iter();
+            let found = BTreeSet::from_iter(groups.map(|it| it["schemaUrl"].as_str().unwrap()));
+            let own = resource(u64::from_str_radix(&id, 16).unwrap());
+            assert!(found == BTreeSet::from([&shared, &own, "small"]), "trace {id} in {format}");
+        }
+    }
 }
 
 /// No page has room for both resources, and the spans alternate between them: in one large trace, and in many small ones.

@@ -1,18 +1,20 @@
 //! Prepares batches of traces for the index. This is all the work that needs no database: decoding,
 //! grouping, computing search terms and compressing.
 
+use std::collections::hash_map::Entry;
 use std::mem;
 use std::sync::Arc;
 
 use anyhow::Result;
-use etg_core::{Hold, Plan, Rule};
+use etg_core::{Format, Hold, Plan, Rule};
 use etg_store::{Checkpoint, StoredPlan, TracePiece};
 use etg_trace::{Completeness, Decoder, Span, Trace, without_ids};
 use foldhash::HashSet;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::contexts::large_contexts;
 use super::database::Index;
-use super::rows::{Batch, Row};
+use super::rows::{Batch, Contexts, Row};
 use super::schema::{CALLS_SLOT_NANOS, IndexProgress, signed, weight};
 use super::terms::{Fact, Terms};
 
@@ -49,6 +51,8 @@ pub struct Batcher {
     error_rules: Option<Vec<Rule>>,
     pending: PendingTrace,
     copy: Vec<u8>,
+    /// Those of the last batch, so that they need not be compressed again.
+    recent_contexts: Contexts,
     compressor: zstd::bulk::Compressor<'static>,
     batch: Batch,
 }
@@ -68,6 +72,7 @@ impl Batcher {
             error_rules: None,
             pending,
             copy,
+            recent_contexts: Contexts::default(),
             compressor,
             batch,
         })
@@ -119,7 +124,7 @@ impl Batcher {
             }
             (row.spans, row.errors) = (row.spans + left_out.0, row.errors + left_out.1);
             (row.copy_offset, row.copy_bytes) = (self.copy.len(), framed.len());
-            self.copy.extend(&framed);
+            self.add_to_copy(row.number, piece.format, &framed)?;
             self.batch.bytes += ENTRY_BYTES + row.terms.len() + row.message.len();
             self.batch.bytes += row.silent_peers.as_ref().map_or(0, String::len)
                 + ENTRY_BYTES * row.unanswered_peers.len();
@@ -134,6 +139,7 @@ impl Batcher {
     pub fn take(&mut self) -> Result<Option<Batch>> {
         let Some(plan) = self.plan.take() else { return Ok(None) };
         self.close_copy()?;
+        self.recent_contexts = self.batch.contexts.clone();
         self.progress.plan_hash = IndexProgress::hash_of(&plan);
         Ok(Some(Batch { progress: self.progress, ..mem::take(&mut self.batch) }))
     }
@@ -147,10 +153,31 @@ impl Batcher {
         }
     }
 
+    /// Adds the spans of `row` to the current run, but for their large contexts.
+    fn add_to_copy(&mut self, row: i64, format: Format, framed: &[u8]) -> Result<()> {
+        let mut copied = 0;
+        for cut in large_contexts(format, framed) {
+            let fields = &framed[cut.clone()];
+            let hash = self.terms.hash_of_context(fields);
+            if let Entry::Vacant(entry) = self.batch.contexts.entry(hash) {
+                let context = match self.recent_contexts.remove(&hash) {
+                    Some(context) => context,
+                    None => (fields.len(), compress(&mut self.compressor, fields)?.into()),
+                };
+                self.batch.bytes += ENTRY_BYTES + entry.insert(context).1.len();
+            }
+            self.batch.cuts.push((row, cut.start, hash));
+            self.batch.bytes += ENTRY_BYTES;
+            self.copy.extend(&framed[copied..cut.start]);
+            copied = cut.end;
+        }
+        self.copy.extend(&framed[copied..]);
+        Ok(())
+    }
+
     fn close_copy(&mut self) -> Result<()> {
         if !self.copy.is_empty() {
-            let mut compressed = self.compressor.compress(&self.copy)?;
-            compressed.shrink_to_fit();
+            let compressed = compress(&mut self.compressor, &self.copy)?;
             self.batch.bytes += compressed.len();
             self.batch.copies.push((self.progress.rows, self.copy.len(), compressed));
             self.copy.clear();
@@ -222,6 +249,12 @@ impl Batcher {
             }
         }
     }
+}
+
+fn compress(compressor: &mut zstd::bulk::Compressor, bytes: &[u8]) -> Result<Vec<u8>> {
+    let mut compressed = compressor.compress(bytes)?;
+    compressed.shrink_to_fit();
+    Ok(compressed)
 }
 
 /// The ID, the service and the operation of the group for a failure that began in `origin`, if the index has so

@@ -11,7 +11,7 @@ use super::reader::Reader;
 use super::schema::VERSION;
 use super::terms::Terms;
 use super::write::Writer;
-use super::{folder, load};
+use super::{folder, rows};
 
 /// An index that this process alone uses.
 pub struct Index {
@@ -76,7 +76,7 @@ impl Index {
     pub fn discard_if_damaged(&self, error: &anyhow::Error) {
         let code = error.downcast_ref().and_then(rusqlite::Error::sqlite_error_code);
         let is_damaged = matches!(code, Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase));
-        if is_damaged || error.is::<load::DamagedCopy>() || !self.file.exists() {
+        if is_damaged || error.is::<rows::DamagedCopy>() || !self.file.exists() {
             self.discard();
         }
     }

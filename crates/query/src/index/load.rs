@@ -1,7 +1,6 @@
 //! Loads a trace's spans from the index's own compressed copy.
 
 use std::collections::BTreeSet;
-use std::fmt;
 use std::ops::Range;
 
 use anyhow::{Context, Result};
@@ -11,6 +10,7 @@ use etg_store::Checkpoint;
 use etg_trace::{Completeness, Decoder};
 
 use super::reader::Reader;
+use super::rows::DamagedCopy;
 use super::schema::weight;
 use super::terms::Fact;
 
@@ -51,7 +51,7 @@ pub struct Stored {
     silent_peers: Option<Vec<String>>,
     /// The number of spans in the store. For a very large trace, `framed` holds fewer.
     pub spans: usize,
-    /// Where its spans lie in their row of the table `copies`.
+    /// Where its spans start in their row of the table `copies`, and their size with all their contexts.
     pub(super) copy: Range<usize>,
     pub framed: Vec<u8>,
 }
@@ -105,15 +105,6 @@ impl Loaded {
     pub fn spans_left_out(&self, format: Format) -> usize {
         let spans: usize = self.records.iter().map(|record| record.spans).sum();
         (spans + self.further.spans).saturating_sub(self.items(format).count())
-    }
-}
-
-#[derive(Debug)]
-pub struct DamagedCopy;
-
-impl fmt::Display for DamagedCopy {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("the index is damaged, and is being rebuilt")
     }
 }
 
@@ -214,7 +205,7 @@ impl Reader {
         let (all_bytes, compressed): (usize, Vec<u8>) =
             self.rows(query, [row])?.pop().context(DamagedCopy)?;
         let all = zstd::bulk::decompress(&compressed, all_bytes).context(DamagedCopy)?;
-        Ok(all.get(range).context(DamagedCopy)?.into())
+        self.with_contexts(row, range.len(), all.get(range.start..).context(DamagedCopy)?)
     }
 }
 

@@ -8,6 +8,7 @@
 //! counts. So at no moment is a trace listed or counted twice.
 
 mod batch;
+mod contexts;
 mod database;
 mod folder;
 mod groups;

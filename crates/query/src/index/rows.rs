@@ -1,6 +1,8 @@
 //! The data that one transaction adds to the index.
 
 use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::Arc;
 
 use etg_core::{Doubts, TraceId};
 use etg_store::Checkpoint;
@@ -30,6 +32,20 @@ pub struct Row {
     pub terms: String,
 }
 
+/// Identifies a large resource or scope.
+pub type ContextHash = [u8; 16];
+/// Large resources and scopes, each with its size and its compressed bytes.
+pub type Contexts = HashMap<ContextHash, (usize, Arc<Vec<u8>>)>;
+
+#[derive(Debug)]
+pub struct DamagedCopy;
+
+impl fmt::Display for DamagedCopy {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("the index is damaged, and is being rebuilt")
+    }
+}
+
 /// What one transaction adds.
 #[derive(Default)]
 pub struct Batch {
@@ -40,6 +56,10 @@ pub struct Batch {
     /// Runs of spans: the number of the run's last row, its uncompressed size, and its compressed
     /// bytes.
     pub copies: Vec<(i64, usize, Vec<u8>)>,
+    /// New rows of the table `cuts`.
+    pub cuts: Vec<(i64, usize, ContextHash)>,
+    /// All that those refer to, even if the index has it already.
+    pub contexts: Contexts,
     /// The service and the operation of each group, by the group's ID.
     pub groups: BTreeMap<i64, (String, String)>,
     /// Service, operation and kind, by their hash.

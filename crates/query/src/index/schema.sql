@@ -44,6 +44,16 @@ CREATE TABLE unanswered_peers (row INTEGER, peer TEXT, PRIMARY KEY (row, peer)) 
 -- The spans of consecutive rows, compressed together.
 CREATE TABLE copies (last_row INTEGER PRIMARY KEY, bytes INTEGER NOT NULL, zstd BLOB NOT NULL);
 
+-- Each large resource or scope, compressed. No row after `last_row` has it.
+CREATE TABLE contexts (
+    hash BLOB PRIMARY KEY, last_row INTEGER NOT NULL, bytes INTEGER NOT NULL, zstd BLOB NOT NULL
+);
+
+-- The contexts that are left out of `copies`, and the byte of the row's whole spans at which each starts.
+CREATE TABLE cuts (
+    row INTEGER, start INTEGER, hash BLOB NOT NULL, PRIMARY KEY (row, start)
+) WITHOUT ROWID;
+
 -- Which rows have which search terms.
 CREATE VIRTUAL TABLE terms USING fts5(
     text, content = '', contentless_delete = 1, detail = none, tokenize = ascii

@@ -6,7 +6,9 @@ use std::ops::RangeInclusive;
 
 use etg_core::TraceId;
 use etg_trace::Trace;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128_with_seed};
+
+use super::rows::ContextHash;
 
 /// A term has 55 bits. Among a billion terms, one search in 36 million hits a hash collision.
 const TERM_LETTERS: u32 = 11;
@@ -60,6 +62,10 @@ impl Terms {
             Fact::DurationClass(class) => one(8, &class.to_le_bytes()),
             Fact::ServiceDurationClass(service, class) => one(9 + class, service.as_bytes()),
         }
+    }
+
+    pub fn hash_of_context(self, fields: &[u8]) -> ContextHash {
+        xxh3_128_with_seed(fields, self.seed).to_le_bytes()
     }
 
     /// The terms of some facts, each once, with a space after each.

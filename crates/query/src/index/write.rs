@@ -10,6 +10,7 @@ use etg_core::WindowId;
 use etg_store::Disk;
 use rusqlite::{Connection, OptionalExtension, Transaction, params};
 
+use super::contexts::add_contexts;
 use super::rows::Batch;
 use super::schema::{COUNT_WIDTHS, NANOS_PER_SECOND, TIME_RANGE_NANOS, signed};
 use super::terms::{Fact, Terms};
@@ -79,6 +80,7 @@ impl Writer {
     pub fn add(&mut self, batch: &Batch) -> Result<()> {
         let sql = self.sql.transaction()?;
         add_rows(&sql, batch)?;
+        add_contexts(&sql, batch)?;
         for (window, rules) in &batch.error_rules {
             sql.execute("REPLACE INTO error_rules VALUES (?, ?)", params![window.0, rules])?;
         }
@@ -157,10 +159,10 @@ impl Writer {
             let Some(&(_, last_row, ..)) = rows.last() else { return Ok(()) };
             count(&sql, rows.iter().filter_map(|&(.., group, start)| Some((group?, start))), -1)?;
             sql.execute("DELETE FROM groups WHERE traces = 0", [])?;
-            for table in ["copies", "time_ranges", "operations", "calls"] {
+            for table in ["copies", "contexts", "time_ranges", "operations", "calls"] {
                 sql.execute(&format!("DELETE FROM {table} WHERE last_row <= ?"), [last_row])?;
             }
-            for table in ["traces", "arriving", "unanswered_peers", "unmerged"] {
+            for table in ["traces", "cuts", "arriving", "unanswered_peers", "unmerged"] {
                 sql.execute(&format!("DELETE FROM {table} WHERE row <= ?"), [last_row])?;
             }
             let mut delete = sql.prepare_cached("DELETE FROM terms WHERE rowid = ?")?;

@@ -46,7 +46,7 @@ impl Query {
         query
     }
 
-    fn await_end(&self) {
+    pub fn await_end(&self) {
         let has_ended = || get(&self.url, "/api/etg/status").1["index"]["has_ended"] == true;
         wait_for("the index to reach the end", || has_ended().then_some(()));
     }
@@ -61,7 +61,7 @@ impl Query {
     }
 
     #[track_caller]
-    fn get(&self, path: &str) -> Value {
+    pub fn get(&self, path: &str) -> Value {
         let (status, json) = get(&self.url, path);
         assert_eq!(status, 200, "{path}: {json}");
         json
