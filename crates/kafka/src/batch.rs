@@ -212,7 +212,7 @@ impl Values {
     }
 
     fn find_record(&mut self) -> io::Result<(u64, usize)> {
-        let (body, Progress { record_end, is_malformed, .. }) =
+        let (body, Progress { records_left, next_offset, record_end, is_malformed }) =
             (&mut self.body, &mut self.progress);
         let rest = record_end.checked_sub(body.taken_bytes).filter(|_| !*is_malformed);
         body.skip(rest.ok_or_else(malformed)?)?;
@@ -220,8 +220,11 @@ impl Values {
         let (_attributes, _timestamp, delta) = (body.byte()?, body.number()?, body.length()?);
         let key_bytes = body.length()?;
         body.skip(key_bytes)?;
-        let offset = self.offsets.start.checked_add(delta).filter(|it| self.offsets.contains(it));
-        Ok((offset.ok_or_else(malformed)?, body.length()? as usize))
+        // Brokers do not check the deltas of an uncompressed batch. So a record gets the nearest offset that leaves one
+        // for each of the others. Unless the batch was compacted, that numbers them in order.
+        let last_possible = self.offsets.end.saturating_sub(u64::from(*records_left) + 1);
+        let offset = self.offsets.start.saturating_add(delta).min(last_possible).max(*next_offset);
+        Ok((offset, body.length()? as usize))
     }
 
     /// Fills `buffer` with more of the current value.

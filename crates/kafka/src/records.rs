@@ -296,23 +296,33 @@ mod tests {
     }
 
     fn batch_with(values: &[&[u8]], codec: u8, compress: impl Fn(&[u8]) -> Vec<u8>) -> Bytes {
-        let number = |out: &mut Vec<u8>, number: usize| {
-            let mut zigzag = 2 * number;
+        batch_over(values.len() as u32, (0..).zip(values.iter().copied()), codec, compress)
+    }
+
+    /// A batch that takes up so many `offsets`. Each of `values` comes with its offset delta.
+    fn batch_over<'a>(
+        offsets: u32,
+        values: impl Iterator<Item = (i64, &'a [u8])>,
+        codec: u8,
+        compress: impl Fn(&[u8]) -> Vec<u8>,
+    ) -> Bytes {
+        let number = |out: &mut Vec<u8>, number: i64| {
+            let mut zigzag = (number << 1) ^ (number >> 63);
             while zigzag >= 0x80 {
                 out.push(zigzag as u8 | 0x80);
                 zigzag >>= 7;
             }
             out.push(zigzag as u8);
         };
-        let mut records = Vec::new();
-        for (delta, value) in values.iter().enumerate() {
+        let (mut records, values) = (Vec::new(), Vec::from_iter(values));
+        for &(delta, value) in &values {
             let mut head = vec![0, 0];
-            [delta, 0, value.len()].into_iter().for_each(|it| number(&mut head, it));
-            number(&mut records, head.len() + value.len() + 1);
+            [delta, 0, value.len() as i64].into_iter().for_each(|it| number(&mut head, it));
+            number(&mut records, (head.len() + value.len() + 1) as i64);
             [&head[..], value, &[0]].into_iter().for_each(|it| records.extend_from_slice(it));
         }
         let (mut checked, mut batch) = (vec![0, codec], vec![0; 8]);
-        checked.put_u32(values.len() as u32 - 1);
+        checked.put_u32(offsets - 1);
         checked.put_bytes(0, 30);
         checked.put_u32(values.len() as u32);
         checked.extend(compress(&records));
@@ -333,6 +343,25 @@ mod tests {
             output.extend_from_slice(&buffer[..bytes]);
         }
         output
+    }
+
+    /// Brokers do not check these unless the batch is compressed.
+    #[test]
+    fn wrong_offset_deltas_cost_no_record() {
+        for deltas in [[0, 0, 0], [2, 1, 0], [1, 2, 3], [-2, -1, 0], [9, 0, 1]] {
+            let values = deltas.into_iter().zip([&b"a"[..], b"b", b"c"]);
+            let batch = batch_over(3, values, 0, <[u8]>::to_vec);
+            assert_eq!(read_all(batch, 3, 8 << 20), b"a\nb\nc\n", "with {deltas:?}");
+        }
+    }
+
+    #[test]
+    fn the_records_that_compaction_has_left_keep_their_offsets() {
+        let values = [1, 4, 6].into_iter().zip([&b"a"[..], b"b", b"c"]);
+        let batch = batch_over(7, values, 0, <[u8]>::to_vec);
+        for (until, lines) in [(1, ""), (4, "a\n"), (5, "a\nb\n"), (7, "a\nb\nc\n")] {
+            assert_eq!(read_all(batch.clone(), until, 8 << 20), lines.as_bytes());
+        }
     }
 
     /// Java's decoder ignores it, so brokers accept such a batch.
