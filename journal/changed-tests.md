@@ -347,6 +347,7 @@ runtime and the guarantees, every removed line of a test, and the successors of 
   rightly exited. The receiver is now restarted with the other nodes. The assertions are the same.
 - `gaps::a_lost_low_watermark_is_written_again`, which is new, demanded the same output after `etg accept-gap`. That command also finishes a window that the stop had interrupted, so the test now demands that
   the earlier output be a prefix.
+
 ## Uploads and batches that are no longer given up
 
 - `a_window_of_over_128_mib_is_refused` demanded a refusal, which stopped the output (bug 42). Its replacement demands that the same frames be read, with a file of at most 2 GiB.
@@ -356,6 +357,7 @@ runtime and the guarantees, every removed line of a test, and the successors of 
   on a trace that lacks a span which earlier traces can have excused, and a link closes an end only if the store has surely seen it. Scripts still demand that no trace is marked under light traffic, or once the
   sample has confirmed the excuse. The proptest `sorted_clues_show_the_open_ends_that_outlines_do` draws the new verdict too.
 - `snappy_may_not_claim_more_than_it_could_hold` demanded an error, which stopped the output. It now demands that the same input give nothing (bug 42).
+
 ## Retries of producers of lines
 
 - **`outages_that_keep_recurring_do_not_stop_the_output` demanded a partial trace** ([bug 103](bugs/103-backoff-through-several-faults.md)). Its stream was away for 1.9 s of every 2 s, and the trace had to be out after 25 s,
@@ -381,6 +383,27 @@ runtime and the guarantees, every removed line of a test, and the successors of 
 ## Windows that are planned anew from before a gap
 
 - `gaps::files_can_be_planned_anew_from_before_the_gap_of_earlier_lost_plans` was a known failure that demanded only that the run end (bug 180). It now also demands the right output, no mark, and that `etg verify` pass.
+
+## A reading of all changes to tests from 41f1fe3 to d832f1c2
+
+Someone who had written none of it read every assertion, limit and fault that was removed or changed, and the successors of the tests whose names are gone. Where it says so, the old test was also run.
+**Four tests were eased**, of which the first two had not been recorded.
+
+| Change | Finding | What was done |
+|---|---|---|
+| c206514e gave `traces_and_their_index_make_room_…` an operator who accepts gaps, and `a_disk_that_the_log_has_filled_drains_by_itself` became `…_drains_once_a_gap_is_accepted` | Eased. No node fails in the first, but its sender is a burst that fills the log, and the operator had to act in six runs of six. Going on unaided is what the fix of [bug 1](bugs/01-fault-on-a-small-log.md) gives up | It stays, as a cost of that fix. `traces_that_fill_the_disk_leave_room_…` has no operator, and a sender that waits for its traces |
+| b7ce4874 replaced the broker that is down for 0.9 s in `a_change_of_a_partitions_leader_is_no_outage` by an election | Eased. The old limit of 6 s demanded a partial trace ([bug 26](bugs/26-short-faults.md)), but that fault was left without any limit | It is back beside the election, with a limit of 10 s |
+| 667baac6 gives `a_backlog_of_the_densest_requests_…` 180 s for each of its six requests, and not for all | Eased, after it had failed. That limit is the harness's guard against hangs, and no promise. Memory is checked as often, and the count is still exact | It stays. The speed is the known failure of [bug 36](bugs/36-tiny-failing-traces.md) |
+| b99762cd lets `a_lost_low_watermark_is_written_again` accept a longer output | Equality was wrong, but a prefix alone would accept traces that are output twice | Reported to its author |
+| af2668f6 allows the log five more minutes if senders may be stranded | Weaker in that case, and rightly so, as no program can meet both checkers there. The run is lengthened by as much, so the check is not empty | Nothing |
+| 6b201818 left a takeover only two assemblers | Harder, as none sees the outage. The old case passes too | Both are played |
+| 92c6ba23 has the second receiver of `a_receiver_is_replaced_by_a_surge_…` shut down at first, and not crash | The old script fails, and was wrong: a crash is a fault that may cost 20 s and a mark, and it stood for a receiver that had not been started | Nothing |
+| 58c71bc9 waits through the 503 of an index that is being made again | As strict. It then awaits the index's end, and demands the same answer | Nothing |
+| 368d37dc waits until killed processes have closed their files | It changes no demand. It waits only for processes that are already dying | Nothing |
+| 6d25de12, e1bceaca and 67fa26b4 in `gaps` | New cases and assertions. The request that the first adds leaves less of the log trimmed, which is harder | Nothing |
+| 4901011c adds a field to two unit tests | It is set to where the trace begins, and the assertions are the same | Nothing |
+| 6b06fbf0 counts the low watermarks that were seen, and 2 inodes for 5 | Stricter, as old ones are now deleted | Nothing |
+| 5d3d40d9 has one silent client count as a fault, where a unit test demanded the opposite | That is the fix of [bug 27](bugs/27-cut-off-from-senders.md) | Nothing |
 
 ## Senders that may be stranded
 
