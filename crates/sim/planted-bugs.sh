@@ -299,6 +299,10 @@ file=log/src/log.rs
 plant newest-segment-is-deleted on_a_drained_log \
     'floors.of(slot).segment.saturating_sub(1)' 'floors.of(slot).segment'
 
+file=log/src/source.rs
+plant lost-end-is-remembered read_to_its_true_end \
+    'self.cache.take_shrunk()' 'std::collections::BTreeSet::new()'
+
 file=log/src/trimming.rs
 plant log-is-never-trimmed 'goes_on_trimming a_full_log_is_trimmed needs_no_help_if stores_after_the_lookback_makes' \
     'needed == trimmed' 'true'
@@ -345,6 +349,8 @@ plant failing-receiver-is-not-absent that_has_long_been_failing \
 plant stranded-senders-use-up-the-lookback 'that_goes_on_refusing_uses nor_does_one_that_cannot_report
     kept_for_stranded_senders' \
     'self.judge_stranded(times, outages)' '()'
+plant refusals-are-not-awaited while_one_receiver_refuses \
+    'is_none_served && goes_on_refusing' 'false'
 plant any-process-is-a-replacement that_was_replaced_elsewhere \
     'it.address() == Some(address)' 'it.report.map(|it| it.id) == process.report.map(|it| it.id)'
 plant replaced-process-holds-retries-up a_second_total_outage \

@@ -127,6 +127,8 @@ pub struct KnownReceivers {
     pub cuts: u64,
     /// The newest report of the accepting receiver whose wall clock is furthest behind was made at this time on it.
     pub reported_at: u64,
+    /// Some receiver that was ready has accepted a request after this time.
+    pub accepted_after: LogicalTime,
     /// The last time in which senders had nowhere to go.
     pub interruption: Option<Interruption>,
     /// Until this time a full log holds nothing back for the requests that it refuses.
@@ -187,9 +189,8 @@ pub struct KnownReceiver {
     pub is_draining: bool,
     /// What the planner takes it for.
     pub health: ReceiverHealth,
-    /// Whether another has accepted a request since it failed, and since it last refused a request.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_relieved: bool,
+    /// When a cut last found that it had refused a request.
+    pub refused_at: LogicalTime,
     /// Since when it has been accepting without a break, if it is.
     pub arrived: Moment,
     /// When it was last known to be accepting.

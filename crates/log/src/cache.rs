@@ -9,7 +9,7 @@
 //! While many traces fail, a pull from a bucket also *reads ahead*: it fetches the segments that were indexed next.
 //! Headers are kept apart and for much longer, because finding a body without its header takes a round more.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
@@ -69,6 +69,8 @@ pub struct SegmentCache {
     /// One permit for each byte that is being prefetched.
     prefetching: Semaphore,
     state: Mutex<State>,
+    /// The slots in which a segment was found missing, and whose ends have not been looked for since.
+    shrunk: Mutex<BTreeSet<u32>>,
 }
 
 #[derive(Debug)]
@@ -152,7 +154,7 @@ impl SegmentCache {
             read_ahead_of: None,
         };
         let prefetching = Semaphore::new(FETCH_BYTES_MAX.max(bytes_max / 4));
-        Self { log, bytes_max, prefetching, state: state.into() }
+        Self { log, bytes_max, prefetching, state: state.into(), shrunk: Mutex::default() }
     }
 
     /// The most that the readers of one call fetch at once, all together.
@@ -304,9 +306,17 @@ impl SegmentCache {
     pub async fn explain_missing(&self, (slot, segment): SegmentId) -> SourceError {
         match Floors::read(&self.log.objects).await.map(|floors| floors.of(slot).segment) {
             Ok(floor) if segment < floor => Change::Trimmed(segment..floor).into(),
-            Ok(_) => Change::Shrunk.into(),
+            Ok(_) => {
+                self.shrunk.lock().unwrap().insert(slot);
+                Change::Shrunk.into()
+            }
             Err(error) => unavailable(error),
         }
+    }
+
+    /// The slots in which a segment was found missing since the last call.
+    pub fn take_shrunk(&self) -> BTreeSet<u32> {
+        std::mem::take(&mut self.shrunk.lock().unwrap())
     }
 
     /// As [`Source::prefetch_indexes`](etg_source::Source::prefetch_indexes).

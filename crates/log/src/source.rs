@@ -135,6 +135,11 @@ impl Source for LogSource {
         if is_final && !was_sealed {
             Floors::seal(&self.log.objects).await.map_err(unavailable)?;
         }
+        // A slot may have lost its newest segments. If no plan has those, the next planner must get its true end.
+        for slot in self.cache.take_shrunk().into_iter().filter(|&it| it < SLOTS_MAX) {
+            self.known_ends[slot as usize].store(0, Relaxed);
+            self.seen.lock().unwrap()[slot as usize] = Seen::default();
+        }
         let known = |stream: &StreamId| match self.known_ends.get(stream.index()) {
             Some(end) => Ok((stream.0, end.load(Relaxed))),
             None => Err(SourceError::Unavailable(format!("a log has no slot {}", stream.0))),

@@ -214,6 +214,35 @@ fn nor_does_one_that_cannot_report_its_refusals() {
     an_error_is_stranded(Fault::StoreCut);
 }
 
+/// The other receiver accepts one more request after the first is lost, and only then gets out of the senders' reach.
+#[test]
+fn senders_are_stranded_only_after_another_receiver_has_served_one() {
+    let root = SdkSpan::new(Role::Server).failed().enters(0, 31.8);
+    let child = SdkSpan::new(Role::Internal).child_of(0).enters(1, 4.5);
+    Script::receivers(2)
+        .hold_seconds(10.0)
+        .lookback_seconds(30.0)
+        .sdk_trace(&[root, child])
+        .sdk_trace(&[SdkSpan::new(Role::Server).enters(1, 38.7)])
+        .true_clocks()
+        .fault(30.0..130.0, Fault::Vanish(Receiver(0)))
+        .fault(39.0..130.0, Fault::RepliesLost(Receiver(1)))
+        .check();
+}
+
+/// The other receivers seem ready, but the refusals show that senders cannot reach them.
+#[test]
+fn traces_wait_while_one_receiver_refuses_and_no_other_accepts_anything() {
+    let root = SdkSpan::new(Role::Server).failed().enters(1, 19.0);
+    let child = SdkSpan::new(Role::Internal).child_of(0).enters(0, 21.0);
+    Script::receivers(3)
+        .sdk_trace(&[root, child])
+        .fault(20.0..110.0, Fault::SegmentsRefused(vec![Receiver(0)]))
+        .fault_of_each(20.0..110.0, Fault::RepliesLost, &RECEIVERS[1..])
+        .limits(|limits| limits.wholeness = Wholeness::Whole)
+        .check();
+}
+
 /// No request follows the loss of the receiver. Senders that can reach no other would look the same.
 #[test]
 fn the_log_is_kept_for_stranded_senders_only_while_they_can_be_retrying() {

@@ -67,7 +67,7 @@ impl Process {
             fault_millis: 0,
             has_grpc_senders: false,
             is_draining: false,
-            is_relieved: false,
+            refused_at: LogicalTime(0),
             health: ReceiverHealth::Accepting,
             arrived: Moment { time: times.answered, at_millis: report.started_at },
             accepted_at: report.started,
@@ -122,7 +122,7 @@ impl Process {
     fn fail(&mut self, is_log_full: bool, outages: &mut Outages) {
         if self.is_accepting() {
             self.saved.health = ReceiverHealth::Failed { since: self.confirmed };
-            (self.retries, self.saved.is_relieved) = (None, false);
+            self.retries = None;
             if !is_log_full {
                 outages.begin_failover(self.confirmed, self.culprit(0));
             }
@@ -147,6 +147,9 @@ impl Process {
         let last_report = self.report.replace(report);
         let has_refused =
             last_report.is_none_or(|it| it.refused_requests < report.refused_requests);
+        if has_refused && last_report.is_some() {
+            self.saved.refused_at = times.requested;
+        }
         if report.last_stall.until_millis > last.uptime_millis {
             let end = times.answered.plus(Backoff::Tcp.catch_up_millis(report.last_stall.millis));
             outages.record(OutageKind::Stall, self.confirmed..end);
@@ -154,7 +157,6 @@ impl Process {
         if new_fault_millis > 0 || is_refusing {
             self.fail(report.state == ReceiverState::LogFull, outages);
             self.record_loss(&report, has_refused, times, outages);
-            self.saved.is_relieved &= !has_refused;
         } else {
             self.fault_millis_before = report.fault_millis;
         }
@@ -243,13 +245,6 @@ impl Process {
     pub fn accepted_after(&self, report: &ReceiverReport) -> Option<LogicalTime> {
         let has_accepted = self.report?.accepted_requests < report.accepted_requests;
         (has_accepted && report.state == ReceiverState::Ready).then_some(self.confirmed)
-    }
-
-    /// Notes that a request was accepted after `time`. If it had surely failed by then, senders can reach another receiver.
-    pub fn note_traffic(&mut self, time: LogicalTime) {
-        if let ReceiverHealth::Failed { since } = self.saved.health {
-            self.saved.is_relieved |= time.since(since) >= ReceiverReport::SILENCE_MILLIS_MAX;
-        }
     }
 
     /// Records that spans may have been lost in the fault that `report` tells of, if it has lasted long enough.
