@@ -79,7 +79,7 @@ def pids(*roles):
 
 
 def by_age(pattern):
-    return sorted(objects.glob(pattern), key=lambda it: it.stat().st_mtime)
+    return sorted((it for it in objects.glob(pattern) if "#" not in it.name), key=lambda it: it.stat().st_mtime)
 
 
 def cut_short(paths):

@@ -1,4 +1,4 @@
-"""What the three scripts `rules_of_*.py` share. Each tries many short promises, and names those that are broken."""
+"""What the scripts `rules_of_*.py` share. Each tries many short promises, and names those that are broken."""
 import hpack, ssl
 from common import *
 
