@@ -194,15 +194,24 @@ impl Client {
         Ok(self.adopt(&answers))
     }
 
-    /// New metadata, and whether it is [current](crate::in_touch).
-    pub(crate) async fn current_metadata(&self) -> io::Result<(Arc<Metadata>, bool)> {
+    /// New metadata. Unless it is [current](crate::in_touch), also why not, for an operator.
+    pub(crate) async fn current_metadata(&self) -> io::Result<(Arc<Metadata>, Option<String>)> {
         let (mut answers, mut is_current) = self.survey(Wait::Briefly, true).await?;
         // An advance takes two recent answers, and the last call may have been long ago.
         if !is_current && Metadata::agreed_in(&answers).is_some() {
             tokio::time::sleep(in_touch::INTERVAL).await;
             (answers, is_current) = self.survey(Wait::Briefly, true).await?;
         }
-        Ok((self.adopt(&answers), is_current))
+        let listed = BTreeSet::from_iter(answers.iter().flat_map(|(_, it)| &it.brokers));
+        let mut silent = listed.into_iter().filter(|&it| answers.iter().all(|(by, _)| by != it));
+        let doubt = (!is_current).then(|| {
+            let silent = silent.next().map_or("a broker".into(), |it| format!("broker {it}"));
+            format!(
+                "{silent} does not answer, and the others may be cut off from the controller; start or resume that \
+                 broker or the controller, which `kafka-metadata-quorum.sh describe --status` checks"
+            )
+        });
+        Ok((self.adopt(&answers), doubt))
     }
 
     /// Asks brokers until a quorum has answered, and one that is in touch too if it `needs_current`. Returns at least

@@ -164,7 +164,10 @@ impl Situation<'_> {
             (streams(StreamState::Unreadable), streams(StreamState::HeldBack));
         let (condition, summary) = match (cause, wait.task) {
             (Cause::OpenTransaction, _) => {
-                let sentence = format!("A producer's open transaction holds back {held_back}.");
+                let sentence = format!(
+                    "A producer's open transaction holds back {held_back}. Have it commit, or end the transaction with \
+                     `kafka-transactions.sh forceTerminateTransaction`."
+                );
                 return Some(Condition::OpenTransaction.because(sentence));
             }
             (Cause::Store, _) => {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use etg_core::planner::{Availability, Cause, Failure};
@@ -11,7 +11,7 @@ use etg_source::SourceError;
 use etg_store::Manifest;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::lost_source;
 use super::peers::{CallStatus, Peers};
@@ -21,12 +21,16 @@ use crate::watchdog::Step;
 
 /// Ten times what a call takes at peak load, and a tenth of the wait that a fault may cost.
 const SILENCE_MIN: Duration = Duration::from_millis(300);
+/// For so long, a call that is merely slow is put down to the source's last failure. It is most likely the next try.
+const FAILURE_KEPT: Duration = Duration::from_secs(10);
 
 /// One list of collectors. It is replaced as a whole when collectors are added or removed.
 pub struct Collectors {
     pub peers: Peers,
     placement: Placement,
     manifest: Arc<Manifest>,
+    /// When the source was last found unavailable, and why.
+    last_failure: Mutex<Option<(Instant, String)>>,
 }
 
 /// What decides the order in which collectors are asked.
@@ -61,7 +65,7 @@ impl Collectors {
         let placement = Placement::new(manifest.streams.len(), &readable);
         let mut peers = Peers::new("collector", nodes, SILENCE_MIN);
         peers.share_their_streams = manifest.topic.is_some() || manifest.log.is_some();
-        Self { peers, placement, manifest }
+        Self { peers, placement, manifest, last_failure: Mutex::default() }
     }
 
     /// Looks for collectors that have lost their source, and gives suspects their work back.
@@ -185,10 +189,13 @@ impl Collectors {
         let name = || self.manifest.stream_name(route.stream());
         let on_status = |status: CallStatus| {
             let failure = match status {
-                CallStatus::Working => Failure {
-                    cause: Cause::Source,
-                    reason: format!("stream {} is slow to be read", name()),
-                },
+                CallStatus::Working => {
+                    let reason = match &*self.last_failure.lock().unwrap() {
+                        Some((at, reason)) if at.elapsed() < FAILURE_KEPT => reason.clone(),
+                        _ => format!("stream {} is slow to be read", name()),
+                    };
+                    Failure { cause: Cause::Source, reason }
+                }
                 CallStatus::Silent => Failure {
                     cause: Cause::Collectors,
                     reason: format!("no collector answers for stream {}", name()),
@@ -226,6 +233,10 @@ impl Collectors {
             _ => (Cause::Collectors, route.stream()),
         };
         let name = self.manifest.stream_name(stream);
-        Failure { cause, reason: format!("no collector can read stream {name} ({error})") }
+        let reason = format!("no collector can read stream {name} ({error})");
+        if matches!(error, CallError::Source(_, SourceError::Unavailable(_))) {
+            *self.last_failure.lock().unwrap() = Some((Instant::now(), reason.clone()));
+        }
+        Failure { cause, reason }
     }
 }

@@ -3,11 +3,12 @@
 //! It is first in the address, so it is the one that every reader asks first.
 
 use std::fs;
+use std::time::Duration;
 
 use etg_harness::KafkaOptions;
 use rdkafka::metadata::MetadataPartition;
 use rdkafka::producer::Producer;
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, kill_process};
 
 use super::{PATIENCE, Site, TOPIC};
 use crate::harness::{span, wait_for};
@@ -73,4 +74,28 @@ fn traces_stay_whole_and_keep_coming_also_from_a_new_partition() {
     site.add_partition();
     round(&mut site, "c3");
     site.finish(&mut up);
+}
+
+/// The last broker is the only controller, so no other takes its partitions.
+#[test]
+fn the_status_keeps_naming_a_paused_controller_and_what_to_do() {
+    let mut site = Site::separable(3);
+    let mut up = site.up_live("--reach-time 1s --lookback 0 --collectors 2");
+    site.send_trace("a1");
+    site.world.await_traces(&mut up, 1);
+    let (controller, bootstrap) = (site.kafka.pids()[2], site.kafka.bootstrap());
+    let signal = |signal| kill_process(Pid::from_raw(controller as i32).unwrap(), signal).unwrap();
+    let culprit = format!("broker {} does not answer", bootstrap.rsplit_once(',').unwrap().1);
+    signal(Signal::STOP);
+    let mut in_a_row = 0;
+    wait_for("the cause and its remedy, five times in a row", || {
+        std::thread::sleep(Duration::from_millis(500));
+        let status = site.world.json("status");
+        let sentence = status["verdict"]["sentence"].as_str().unwrap();
+        let is_named = sentence.contains(&culprit) && sentence.contains("or the controller");
+        in_a_row = if is_named { in_a_row + 1 } else { 0 };
+        (in_a_row == 5).then_some(())
+    });
+    signal(Signal::CONT);
+    site.world.await_condition("flowing");
 }
