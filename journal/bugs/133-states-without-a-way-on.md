@@ -11,8 +11,8 @@ low watermark, which a copy of a live store can lack as well. The same held for 
 **Fix.** `etg init`, `etg up` and `etg accept-gap` keep a spare copy of the manifest and of each gap (`store/src/spares.rs`), and the last restores from it. The log has its ID twice. `etg accept-gap` also writes
 the first low watermark again, and derives the newest from the oldest part. The errors and the status name the command, and the verdict for a halt says that the cluster must then be started again.
 
-Two things are as they were. If a node refuses to start for its streams, the status says only that the cluster is stopped and how to start it, and the node's error names the remedy. And damage to an old part or plan does not show in the
-status unless an exporter or an index has stopped at it. `etg cat` names it, with its remedy.
+If a node refuses to start for its streams, the status says only that the cluster is stopped and how to start it, and the node's error names the remedy. Damage to an old part or plan shows in the
+status once a reader has stopped at it ([184](184-old-damage-is-not-in-the-status.md)).
 
 **Cost.** A few small requests at each `etg init` and `etg up`. The store has a folder `spares/`, and the ID of the log has another format.
 

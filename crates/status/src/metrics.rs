@@ -158,7 +158,7 @@ fn add_ends(scrape: &mut Scrape, detail @ Detail { receivers, readers, .. }: &De
     });
     scrape.gauges("etg_receivers", "Receivers by what their reports show", in_state);
     let by_kind = |of: fn(&ReaderStatus) -> f64, combine: fn(f64, f64) -> f64| {
-        [ReaderKind::Exporter, ReaderKind::Index].map(|kind| {
+        [ReaderKind::Exporter, ReaderKind::Index, ReaderKind::Command].map(|kind| {
             let values = readers.iter().filter(|reader| reader.kind == kind).map(of);
             (label("kind", kind.name()), values.fold(0.0, combine))
         })

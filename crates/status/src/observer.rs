@@ -21,7 +21,7 @@ use crate::snapshot::{
 use crate::stored::StoredProgress;
 use crate::verdict::malformed_input;
 use crate::words::{bytes, sanitize};
-use crate::{nodes, receivers};
+use crate::{nodes, readers, receivers};
 
 /// A store that leaves one request unanswered for this long is reported as unavailable.
 pub const STORE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -166,7 +166,8 @@ impl Observer {
             && detail.suspected_collectors.len() == state.addresses.collectors.len();
         nodes::blame_collectors(&mut status, suspects_all);
         let faults = nodes::faults(&status.nodes);
-        nodes::explain(&mut status.verdict, &faults, detail.store_seconds);
+        let causes = receivers::warning(&detail.receivers).into_iter().chain(faults.clone());
+        nodes::explain(&mut status.verdict, &Vec::from_iter(causes), detail.store_seconds);
         status.warnings.extend(faults);
         status
     }
@@ -198,9 +199,10 @@ impl Observer {
         no_tls: bool,
     ) {
         let is_running = status.nodes.iter().any(|node| node.state != NodeState::Unreachable);
-        let (stored, halt) = tokio::join!(
+        let (stored, halt, damage) = tokio::join!(
             timeout(PROGRESS_TIMEOUT, StoredProgress::read(&self.store, &self.manifest)),
-            timeout(STORE_TIMEOUT, self.store.halt())
+            timeout(STORE_TIMEOUT, self.store.halt()),
+            timeout(STORE_TIMEOUT, self.store.reported_damage())
         );
         let stored = match stored {
             Ok(stored) => stored.map_err(|error| error.to_string()),
@@ -228,6 +230,13 @@ impl Observer {
                 // Whoever gets the cluster going again should learn that this alone will not help.
                 Some(malformed) => status.verdict.sentence += &format!(" {}", malformed.sentence),
                 None => {}
+            }
+        }
+        if let Ok(Ok(Some(report))) = damage {
+            let sentence = readers::damage(&report.name, &report.health);
+            match status.verdict.condition {
+                Condition::Done => status.verdict = Condition::ReaderFailing.because(sentence),
+                _ => status.warnings.push(sentence),
             }
         }
         if !is_running {

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use etg_store::{ReaderKind, ReaderReport};
+use etg_store::{ReaderHealth, ReaderKind, ReaderReport};
 use tokio::time::Instant;
 
 use crate::snapshot::{Condition, ReaderState, ReaderStatus, Verdict};
@@ -15,7 +15,7 @@ const MISSED_REPORTS_MAX: u32 = 4;
 /// A reader is behind if it has not been up to date for this long.
 const BEHIND_SECONDS: f64 = 4.0;
 /// An absent index is forgotten after this long, as people start `etg query` on their own machines and
-/// close the lid. An absent exporter is missed until an operator says otherwise.
+/// close the lid. So is a command's report. An absent exporter is missed until an operator says otherwise.
 const INDEX_KEPT: Duration = Duration::from_secs(300);
 
 /// The readers' reports as the leader has seen them, each with the time at which it was first seen.
@@ -36,7 +36,7 @@ impl Readers {
     /// The names of the readers whose reports should be deleted.
     pub fn obsolete(&self) -> Vec<String> {
         let is_obsolete = |(report, _, silence): &&(ReaderReport, _, Duration)| {
-            report.kind == ReaderKind::Index && *silence >= INDEX_KEPT
+            report.kind != ReaderKind::Exporter && *silence >= INDEX_KEPT
         };
         self.0.values().filter(is_obsolete).map(|(report, ..)| report.name.clone()).collect()
     }
@@ -76,6 +76,9 @@ impl ReaderStatus {
             trouble.map_or("is dead, paused or cut off".into(), |it| format!("fails: {it}"));
         let failing = format!("Traces reach the store, but the {title} {problem}.");
         Some(match self.state {
+            _ if self.kind == ReaderKind::Command => {
+                Condition::ReaderFailing.because(damage(&self.name, &self.health))
+            }
             ReaderState::Current => return None,
             ReaderState::Behind => Condition::ReaderBehind
                 .because(format!("The {title} is {behind} behind the store.")),
@@ -86,6 +89,14 @@ impl ReaderStatus {
             )),
         })
     }
+}
+
+/// A sentence about the damage that the command of this `name` has reported.
+pub fn damage(name: &str, health: &ReaderHealth) -> String {
+    format!(
+        "`etg cat` has stopped at damage: {}. If that is mended already, run `etg status --forget {name}`.",
+        health.trouble.as_deref().unwrap_or_default()
+    )
 }
 
 /// The verdict, if traces do not reach some reader in time.

@@ -136,7 +136,7 @@ pub fn verdict(progress: &Progress) -> Option<Verdict> {
 pub fn warning(receivers: &[ReceiverStatus]) -> Option<String> {
     let absent = receivers.iter().filter(|it| it.state == ReceiverState::Absent);
     Some(format!(
-        "Senders must go elsewhere: {}. Until one starts at its address, and for at most 10 minutes, \
+        "Senders must go elsewhere: {}. Until `etg receiver` runs at its address, and for at most 10 minutes, \
          traces wait 18 s longer and are marked.",
         problems(absent)?
     ))

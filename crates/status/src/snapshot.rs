@@ -98,7 +98,7 @@ pub enum Condition {
     SourceOutage,
     /// An exporter or an index is some seconds behind the store.
     ReaderBehind,
-    /// An exporter or an index reports an error, or has stopped reporting.
+    /// An exporter or an index reports an error, or has stopped reporting. Or `etg cat` has met damage.
     ReaderFailing,
     /// Nodes are running, but none is planning.
     NoPlanner,

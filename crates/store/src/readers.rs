@@ -11,6 +11,8 @@ use crate::envelope::Envelope;
 use crate::{Store, StoreError};
 
 const READERS: &str = "readers";
+/// The name of the reader in a [report of damage](Store::report_damage).
+const COMMAND: &str = "etg-cat";
 /// More reports than this are not read.
 const READERS_MAX: usize = 64;
 
@@ -22,6 +24,8 @@ pub enum ReaderKind {
     Exporter,
     /// It is the index behind the page and the query API.
     Index,
+    /// It is `etg cat`, which reports only [damage](Store::report_damage).
+    Command,
 }
 
 impl ReaderKind {
@@ -30,6 +34,7 @@ impl ReaderKind {
         match self {
             Self::Exporter => "exporter",
             Self::Index => "index",
+            Self::Command => "command",
         }
     }
 }
@@ -80,6 +85,23 @@ impl Store {
     /// Replaces a reader's report.
     pub async fn write_reader_report(&self, report: &ReaderReport) -> Result<(), StoreError> {
         self.replace(&report_name(&report.name), &Envelope::of_json(report)).await
+    }
+
+    /// Records that `etg cat` has stopped at `damage`. Only a reading of the whole store could find that otherwise.
+    pub async fn report_damage(&self, damage: &StoreError, nonce: u64) -> Result<(), StoreError> {
+        let health = ReaderHealth { trouble: Some(damage.to_string()), ..ReaderHealth::default() };
+        let (name, kind) = (COMMAND.into(), ReaderKind::Command);
+        self.write_reader_report(&ReaderReport { name, kind, nonce, health }).await
+    }
+
+    /// The last [report of damage](Self::report_damage), unless it is forgotten.
+    pub async fn reported_damage(&self) -> Result<Option<ReaderReport>, StoreError> {
+        self.get_if_intact(&report_name(COMMAND)).await
+    }
+
+    /// Deletes that report, once the damage is dealt with.
+    pub async fn forget_damage(&self) -> Result<(), StoreError> {
+        self.forget_reader(COMMAND).await.map(drop)
     }
 
     /// Deletes a reader's report, and returns whether there was one.

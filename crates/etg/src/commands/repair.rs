@@ -37,7 +37,7 @@ pub async fn run(args: Args) -> Result<()> {
         log::fatal(&format!("error: cannot rebuild {part}: {reason}"));
     }
     match not_rebuilt.iter().filter(|(_, reason)| reason.is_lasting()).count() as u64 {
-        0 if not_rebuilt.is_empty() => Ok(()),
+        0 if not_rebuilt.is_empty() => Ok(store.forget_damage().await?),
         0 => bail!("try again once the streams and the store can be read"),
         lost => bail!(
             "{} cannot be rebuilt from the streams as they are; `etg accept-gap` gives up what is \

@@ -92,6 +92,27 @@ fn a_span_that_is_retried_at_another_receiver_after_a_timeout_is_waited_for() {
     }
 }
 
+#[test]
+fn output_that_is_overdue_for_an_absent_receiver_is_put_down_to_it() {
+    let world = World::new(0);
+    let (_up, [absent, other]) = start(&world, TWO_RECEIVERS);
+    world.await_status("both", |status| status["receivers"][1]["state"] == "accepting");
+    absent.signal(Signal::KILL);
+    let mut trace = 0;
+    let status = wait_for("overdue output", || {
+        trace += 1;
+        deliver(&agent(), &other.addr, &request(trace, 2));
+        let status = world.json("status");
+        let is_absent = status["receivers"][0]["state"] == "absent";
+        (status["verdict"]["condition"] == "overdue" && is_absent).then_some(status)
+    });
+    let sentence = status["verdict"]["sentence"].as_str().unwrap();
+    assert!(
+        sentence.contains("receiver 0 is dead") && sentence.contains("`etg receiver`"),
+        "{sentence}"
+    );
+}
+
 /// The receiver gets only the beginning of the request, as it does of any that exceeds TCP's window.
 #[test]
 fn a_span_that_is_retried_because_a_receivers_replies_are_lost_is_waited_for() {

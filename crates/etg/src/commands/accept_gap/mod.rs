@@ -64,6 +64,9 @@ pub async fn run(args: Args) -> Result<()> {
     if !search.args.dry_run {
         // It fails on a full disk, and the next run makes up for that.
         _ = search.store.keep_spares().await;
+        if searched.is_ok() && search.args.window.is_none() {
+            search.store.forget_damage().await?;
+        }
     }
     searched
 }
@@ -163,7 +166,7 @@ impl Search {
         let lost = self.store.lost_settings(&self.manifest).await?;
         for (revision, settings) in &lost {
             say!(
-                "revision {revision} of the settings is damaged; this gives up what it requested and the \
+                "revision {revision} of the settings is damaged or missing; this gives up what it requested and the \
                  cluster has not put in force, and loses no trace"
             );
             if self.is_confirmed()? {

@@ -13,8 +13,10 @@ use std::io::Write;
 use anyhow::Result;
 use etg_core::OutputCounts;
 use etg_otlp::{Encoder, JsonWriter};
+use etg_status::STORE_TIMEOUT;
 use etg_status::words::several;
 use etg_store::{History, Manifest, Next, Output, Page, Sections, Store, StoreError};
+use tokio::time::timeout;
 use tracing::warn;
 
 use self::late::LateRecords;
@@ -63,9 +65,20 @@ pub async fn run(args: Args) -> Result<()> {
     log::start("cat".into());
     let (store, manifest) =
         if args.follow { args.store.wait().await? } else { args.store.open().await? };
+    let printed = print_all(&args, store.clone(), manifest).await;
+    if let Some(damage @ StoreError::Damaged { .. }) =
+        printed.as_ref().err().and_then(|error| error.downcast_ref())
+    {
+        // A reader need not be allowed to write.
+        _ = timeout(STORE_TIMEOUT, store.report_damage(damage, fastrand::u64(..))).await;
+    }
+    printed
+}
+
+async fn print_all(args: &Args, store: Store, manifest: Manifest) -> Result<()> {
     let is_drawn = matches!(args.format, Format::Tree);
     let warnings = Warnings::new(manifest.input, is_drawn);
-    let printing = print(&args, store.clone(), manifest.clone(), warnings.clone());
+    let printing = print(args, store.clone(), manifest.clone(), warnings.clone());
     // Only the tree says whether a trace is complete, and only a reach in time makes late records.
     if !is_drawn || args.late || manifest.settings.bounds.reach.millis.is_none() {
         return printing.await;
