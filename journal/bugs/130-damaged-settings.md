@@ -10,6 +10,8 @@ said that nothing was damaged. It said the same right after it had mended the lo
 **Fix.** The status names the object. `etg accept-gap` replaces it by the settings in force, and says what it has mended. The verdicts for a missing assembler,
 collector or receiver now name the command that starts one.
 
+A later check deleted a revision. The command took that for the end of the log, and `etg reconfigure` refused for good. Now every revision counts up to the one that the newest plan has adopted, or the highest that exists.
+
 **Cost.** One more request for the status of a cluster without a leader.
 
-**Tests.** `cargo test -p etg --test program gaps::damaged_settings`.
+**Tests.** `cargo test -p etg --test program -- gaps::damaged_settings a_deleted_revision`.

@@ -6,6 +6,9 @@ use object_store::path::Path;
 use crate::envelope::Envelope;
 use crate::{Manifest, Store, StoreError};
 
+/// A file whose name is a number further beyond the revision in force is taken to be none of ours.
+const UNADOPTED_MAX: u64 = 1_000;
+
 fn settings_name(revision: u64) -> Path {
     format!("settings/{revision:06}").into()
 }
@@ -41,20 +44,23 @@ impl Store {
         self.create(&settings_name(revision), &Envelope::of_json(settings)).await
     }
 
-    /// The damaged revisions, each with the best that can take its place: the settings of the newest plan if that
+    /// The revisions that are damaged or missing, each with the best that can take its place: the settings of the newest plan if that
     /// has adopted it, and otherwise those of the revision before.
     pub async fn lost_settings(
         &self,
         manifest: &Manifest,
     ) -> Result<Vec<(u64, Settings)>, StoreError> {
         let (mut lost, mut last) = (Vec::new(), manifest.settings.clone());
-        for revision in 1.. {
+        let (latest, names) =
+            (self.latest_plan().await?, self.list_beside(&settings_name(1)).await?);
+        let listed = names.iter().filter_map(|name| name.filename()?.parse().ok());
+        let planned = latest.as_ref().map_or(0, |it| it.revision.number);
+        let newest = listed.filter(|&it| it <= planned + UNADOPTED_MAX).fold(planned, Ord::max);
+        for revision in 1..=newest {
             match self.settings(revision).await {
                 Ok(Some(settings)) => last = settings,
-                Ok(None) => break,
-                Err(StoreError::Damaged { .. }) => {
-                    let plan =
-                        self.latest_plan().await?.filter(|it| it.revision.number >= revision);
+                Ok(None) | Err(StoreError::Damaged { .. }) => {
+                    let plan = latest.as_ref().filter(|it| it.revision.number >= revision);
                     last = plan.map_or(last, |it| it.settings.clone());
                     lost.push((revision, last.clone()));
                 }

@@ -97,7 +97,8 @@ async fn request(
         let (revision, current) = (log.len() as u64, &log[log.len() - 1]);
         ensure!(
             planned < revision,
-            "the store has lost revision {revision} of its settings; restore settings/ from a backup"
+            "the store has lost revision {revision} of its settings; restore settings/ from a backup, or go on \
+             without it with `etg accept-gap`"
         );
         let wanted = args.apply(manifest, configured.unwrap_or(current))?;
         let (old, new) = (bounds::all_flags(current), bounds::all_flags(&wanted));
