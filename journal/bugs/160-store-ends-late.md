@@ -1,14 +1,15 @@
-# 160. On a slow bucket, a store whose streams have ended can take half a minute to end
+# 160. On a slow bucket, a store whose streams had ended took half a minute to end
 
-**Status:** open
-**Known issue:** With very short retention on a slow bucket, a run that is being ended can take half a minute longer, while its assemblers take the lead from each other. No trace is affected. Wait for it.
+**Status:** fixed
 
 **How it showed.** In the [fresh seed](../fresh-seeds.md) 136054000021, with a retention of 1 ms and a bucket of 100 ms. All traces were output, but 30 s after the last progress the reader had not seen the store's end.
 
-**Cause.** Not traced. Three assemblers took each other for stuck until retention had finished deleting some hundred objects.
+**Cause.** Before it records the end, the leader makes a last pass of retention. The watchdog timed that whole pass as one step, so the leader counted as stuck, and each of its successors began the pass again.
+After it came up to 10 s for deleting the saved tables.
 
-**Fix.** Not tried.
+**Fix.** During the pass the watchdog times only a probe of the store, twice a second. The tables are deleted meanwhile (`cluster/src/coordinator/writing.rs`). The end still waits for the pass, which in
+this seed takes 24 s, as the simulated bucket deletes one object at a time.
 
-**Cost.** None yet.
+**Cost.** Two small requests a second while a store ends.
 
-**Tests.** `cargo run -p etg-sim -- --frozen store_ends_late_on_a_slow_bucket` is a known failure.
+**Tests.** `cargo run -p etg-sim -- --frozen store_ends_late_on_a_slow_bucket`.

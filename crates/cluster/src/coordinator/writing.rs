@@ -7,6 +7,7 @@ use std::time::Duration;
 use etg_core::planner::{Cause, Event, Failure, Task};
 use etg_core::{BlockEntry, Format, PartSummary, Plan, Shard, WindowId};
 use etg_store::PartStatus;
+use futures::future::join;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{debug, warn};
@@ -21,6 +22,8 @@ use crate::protocol::{Answer, Call, CallError};
 const PLACEHOLDER_POLL_INTERVAL: Duration = Duration::from_secs(5);
 /// At the end, the saved tables are deleted if that takes no longer than this.
 const TIDYING_TIME_MAX: Duration = Duration::from_secs(10);
+/// While retention makes its last pass, the leader checks this often that it still reaches the store.
+const STORE_PROBE_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Whoever takes a shard over in a backlog must read much of that again, which takes seconds and slows all others.
 /// So its assembler is first given this long, in which a busy machine or disk usually recovers.
@@ -181,9 +184,22 @@ impl Driver<'_> {
     pub async fn finish(&self, last: WindowId, part_summaries: Vec<PartSummary>) -> Performed {
         let Assembler { store, manifest, watchdog, .. } = self.assembler;
         // Best effort, and before the end is recorded, at which the nodes stop.
-        _ = watchdog.during(self.retainer.enforce(store)).await;
-        if manifest.settings.bounds.reach.millis.is_some() {
-            _ = timeout(TIDYING_TIME_MAX, store.delete_tables_before(last.next())).await;
+        // A pass can take many requests. As one step it would count as stuck, and each new leader would begin it again.
+        let watch_store = async {
+            loop {
+                sleep(STORE_PROBE_INTERVAL).await;
+                _ = watchdog.during(store.has_ended()).await;
+            }
+        };
+        let delete_tables = async {
+            if manifest.settings.bounds.reach.millis.is_some() {
+                _ = timeout(TIDYING_TIME_MAX, store.delete_tables_before(last.next())).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            _ = join(self.retainer.enforce(store), delete_tables) => {}
+            () = watch_store => {}
         }
         self.with_store(Task::CreatePlan, || store.end(last, &part_summaries)).await?;
         Ok(Some(Outcome::AllDone))
