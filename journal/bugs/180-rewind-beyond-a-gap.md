@@ -10,6 +10,7 @@ anew (`coordinator/gaps.rs`). The cursor after a gap has no checksum, and a file
 
 **Fix.** A gap for lost plans records the last of their windows. Once the store has nothing from that window on, `etg accept-gap` withdraws the gap, by a further entry in the log of gaps.
 That log still only grows, so a part is still made again under the gaps that it was first made under. If the streams have lost that stretch meanwhile, the same run finds that, and proposes a gap of the usual kind.
+The consent to unpin a full log is withdrawn in the same way, as the logical clock will pass its time again.
 Such gaps also no longer keep the command from dealing anew with the stand-ins that a rewind makes needed ([44](44-lost-plan.md)).
 
 Letting files accept a cursor without a checksum would have ended the halt, but lost the traces as the log did.

@@ -143,6 +143,11 @@ impl BlockEntry {
         self.first..self.first + self.indexed.block.counts.positions
     }
 
+    /// Whether it only takes up its positions, in the stand-in for a lost plan. No collector can read it.
+    pub fn is_blank(&self) -> bool {
+        self.indexed.block.digest == 0 && self.indexed.block.counts.spans == 0
+    }
+
     /// Which of the block's lines or records, numbered from 0, lie at `positions`, if any do.
     pub fn lines_at(&self, positions: &Positions) -> Option<Range<u32>> {
         self.indexed.block.lines_at(self.first, positions)

@@ -99,10 +99,12 @@ impl Store {
     }
 
     /// The places of the gaps for lost plans whose windows the store no longer has, as after a [rewind](Self::rewind).
-    /// They must be [withdrawn](Gap::withdraws), or the cluster would skip those ranges when it plans them anew.
+    /// They must be [withdrawn](Gap::withdraws), or the cluster would skip those ranges when it plans them anew. The same
+    /// goes for a gap that has unpinned the log in such a window, as the logical clock will pass its time again.
     pub async fn obsolete_gaps(&self, manifest: &Manifest) -> Result<Vec<usize>, StoreError> {
         let (gaps, mut obsolete) = (self.gaps(manifest).await?, Vec::new());
-        let of_plans = gaps.in_force().filter_map(|(place, gap)| Some((place, gap.lost_plan?)));
+        let window_of = |gap: &Gap| gap.lost_plan.or(gap.unpins_log.then_some(gap.window));
+        let of_plans = gaps.in_force().filter_map(|(place, gap)| Some((place, window_of(gap)?)));
         for (place, window) in Vec::from_iter(of_plans) {
             if self.names_of(&(window..WindowId(u64::MAX))).await?.is_empty() {
                 obsolete.push(place);
@@ -116,5 +118,24 @@ impl Store {
         let object = Envelope::of_json(gap);
         while !self.create(&gap_name(self.accepted_gaps().await?.len()), &object).await? {}
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use etg_core::{Bounds, Distance, Settings};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn consent_to_unpin_the_log_does_not_outlive_its_window() {
+        let store = Store::new(std::sync::Arc::new(object_store::memory::InMemory::new()));
+        let bounds = Bounds { reach: Distance::millis(1_000), lookback: None };
+        let manifest = Manifest::new(1, Vec::new(), Settings::new(bounds, Vec::new()));
+        store.create(&crate::store::plan_name(WindowId(3)), &Envelope::of_json(&())).await.unwrap();
+        for window in [3, 4].map(WindowId) {
+            store.accept_gap(&Gap { window, unpins_log: true, ..Gap::default() }).await.unwrap();
+        }
+        assert_eq!(store.obsolete_gaps(&manifest).await.unwrap(), [1]);
     }
 }

@@ -5,9 +5,10 @@
 //! **A finished window gets a stand-in.** Its traces are in its parts, and a reader needs little of the plan: how many
 //! parts there are, the checksum by which they name their plan, and the settings. The parts and the later plans still
 //! have all of that. The cluster also needs the blocks that the plan listed. The plans on either side show which
-//! [`Stretch`] of each stream those were, so the last stand-in of a run lists the stretches again. With a reach in
-//! lines it can list new blocks, as nothing else refers to the old ones. A table of traces does refer to them, so there
-//! it lists [blanks](Stretch::blanks), and the stretches become a gap.
+//! [`Stretch`] of each stream those were, so one stand-in of the run lists the stretches again, as new blocks. With a reach
+//! in lines nothing else refers to the old ones. The saved tables of traces do, so they are deleted, and the assemblers rebuild
+//! them. But later plans own up to the ends of the old blocks, so all of those must be owned already. Where that is not
+//! so, or the stream has lost its stretch, the stand-in lists [blanks](Stretch::blanks), and the stretch becomes a gap.
 //!
 //! **The newest windows are planned anew.** Nothing can stand in for a plan whose parts are yet to be made, or for the
 //! one from which a leader must resume. So the store is *rewound*: that window and all later ones are set aside, which
@@ -104,6 +105,16 @@ pub struct LostRun {
     previous: Option<StoredPlan>,
     /// For its windows that have parts, how many.
     shards: BTreeMap<WindowId, u32>,
+}
+
+/// How the last stand-in of a run admits the errors of traces that are not output yet. When those errors came is unknown, so
+/// the traces get as long a lookback as any can have.
+#[derive(Clone, Copy)]
+struct Pending {
+    /// No earlier plan lists such an error.
+    from: WindowId,
+    looks_back_from: LogicalTime,
+    searches_from: LogicalTime,
 }
 
 impl Store {
@@ -251,21 +262,37 @@ impl Store {
         Ok(LostRun { windows, next, stretches, traces_lost, previous, shards })
     }
 
-    /// Puts stand-ins in the place of the plans of `run`. The last lists `blocks`, which must cover the stretches.
+    /// Puts stand-ins in the place of the plans of `run`. One lists `blocks`, which must cover the stretches. The run
+    /// is `needed_by` that plan of the oldest unfinished window, if by any.
     ///
-    /// That one is written first, so a run that is left by an interruption has no stretches.
+    /// The last is written first, so a run that is left by an interruption has stretches only if no stand-in lists them.
     pub async fn give_up_plans(
         &self,
         run: &LostRun,
         blocks: &[BlockEntry],
+        needed_by: Option<&Plan>,
     ) -> Result<(), StoreError> {
+        let last = WindowId(run.windows.end.0 - 1);
+        // The newest plan has the tightest bounds that hold for all unfinished windows.
+        let latest = if needed_by.is_some() { self.latest_plan().await? } else { None };
+        let latest =
+            latest.as_ref().and_then(|it| Some((it.first_plan_needed, it.table.as_ref()?)));
+        let pending = needed_by.filter(|it| run.may_list_pending_errors(it)).and_then(|plan| {
+            let (from, looks_back_from) =
+                (latest?.1.pending_from, plan.table.as_ref()?.remembers_from);
+            Some(Pending { from, looks_back_from, searches_from: plan.reads_from })
+        });
+        // A released trace gets late records only while the plan of its window is needed. So with a table, the blocks go
+        // into the oldest plan that every unfinished window reads for them.
+        let read_from = pending.map(|it| it.from).or(latest.map(|it| it.0));
+        let listed_in = read_from.map_or(last, |it| it.clamp(run.windows.start, last));
         if run.traces_lost > 0 {
             self.note_given_up().await?;
         }
         for window in (run.windows.start.0..run.windows.end.0).rev().map(WindowId) {
-            let (plan, is_last) = (run.stand_in(window), window.next() == run.windows.end);
-            let (blocks, traces_lost) =
-                if is_last { (blocks, run.traces_lost) } else { (&[][..], 0) };
+            let plan = run.stand_in(window, listed_in, pending);
+            let blocks = if window == listed_in { blocks } else { &[] };
+            let traces_lost = if window == last { run.traces_lost } else { 0 };
             self.write_stand_in(&plan, blocks, traces_lost).await?;
         }
         Ok(())
@@ -307,13 +334,20 @@ impl Store {
 }
 
 impl LostRun {
-    /// A plan for `window` with the settings of the next one, which claims to have read nothing.
-    fn stand_in(&self, window: WindowId) -> Plan {
+    /// Whether its plans may have listed the first error of a trace that is not output before the window of `plan`.
+    pub fn may_list_pending_errors(&self, plan: &Plan) -> bool {
+        plan.table.as_ref().is_some_and(|it| it.pending_from < self.windows.end)
+    }
+
+    /// A plan for `window` with the settings of the next one, which claims to have read nothing. The blocks of the run are
+    /// `listed_in` that stand-in.
+    fn stand_in(&self, window: WindowId, listed_in: WindowId, pending: Option<Pending>) -> Plan {
         let (next, is_last) = (&*self.next, window.next() == self.windows.end);
         let (previous, shards) =
             (self.previous.as_deref(), self.shards.get(&window).copied().unwrap_or(0));
         let stream = |(stretch, next_stream): (&Stretch, &StreamPlan)| {
-            let (position, indexed) = if is_last { stretch.until } else { stretch.from };
+            let (position, indexed) =
+                if window >= listed_in { stretch.until } else { stretch.from };
             // A placeholder for one of its parts must know which errors were owned by then.
             let owned = next.table.as_ref().map_or(Position(0), |_| next_stream.owned.start);
             let owned = owned.min(position)..owned.min(position);
@@ -339,6 +373,13 @@ impl LostRun {
             let from = earlier.map_or(window, |it| it.admits.end.min(window));
             let until = if is_last { table.admits.start.clamp(from, window.next()) } else { from };
             (table.admits, table.earlier_sharding) = (from..until, None);
+            if let Some(pending) = pending.filter(|_| is_last) {
+                let admitted_until = earlier.map_or(WindowId(0), |it| it.admits.end);
+                table.admits.start = admitted_until.max(pending.from).min(until);
+                (table.looks_back_from, table.searches_from) =
+                    (pending.looks_back_from, pending.searches_from);
+            }
+            let from = table.admits.start;
             (table.verdicts_in, table.verdicts) = Default::default();
             table.sharding.count = if shards > 0 { shards } else { table.sharding.count };
             table.sharding.since = table.sharding.since.min(window);

@@ -2,6 +2,9 @@
 //!
 //! The streams may no longer have all their spans. So they are moved into a folder that is a store itself, as far as a
 //! reader needs one: it has the manifest, a low watermark at the first window, and a stand-in for each lost plan.
+//!
+//! If retention has kept no earlier window, nothing says where the streams stood. The store then *starts over* at window 0,
+//! as a new one would, but it keeps its ID, its settings and its log of requests.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -28,19 +31,17 @@ impl Store {
     }
 
     /// Moves the window `first` and all later ones into a new folder, and returns its name. No assembler may be running.
+    /// Unless the store [can be rewound](Self::can_rewind) to there, it starts over.
     ///
     /// The oldest go last, so what an interruption leaves is again a [tail](crate::LostPlans::tail).
     pub async fn rewind(&self, manifest: &Manifest, first: WindowId) -> Result<Path, StoreError> {
-        if !self.can_rewind(first).await? {
-            return Err(StoreError::Unsuitable(
-                "retention has kept no earlier window to go on from; start a new store",
-            ));
-        }
+        let starts_over = !self.can_rewind(first).await?;
+        let first = if starts_over { self.settle_low_watermark().await?.window } else { first };
         let earlier =
             self.objects.list_with_delimiter(Some(&REWOUND.into())).await?.common_prefixes;
         let numbers = earlier.iter().filter_map(|it| it.filename()?.parse::<u64>().ok());
         let aside = Path::from(format!("{REWOUND}/{}", numbers.max().unwrap_or(0) + 1));
-        self.delete_tables_beyond(first).await?;
+        self.delete_tables_beyond(if starts_over { WindowId(0) } else { first }).await?;
         self.delete(&END.into()).await?;
         let mut names = self.names_of(&(first..WindowId(u64::MAX))).await?;
         names.sort();
@@ -58,7 +59,28 @@ impl Store {
         let settings = settings.as_ref().map_or(&manifest.settings, |it| &it.settings);
         let store = Self::new(Arc::new(PrefixStore::new(self.objects.clone(), aside.clone())));
         store.make_readable(manifest, settings, first, &names).await?;
+        if starts_over {
+            self.forget_retention(first).await?;
+        }
         Ok(aside)
+    }
+
+    /// Deletes what is left below the low watermark, which is at `window`, and then the low watermarks. The first can be
+    /// [mended](Self::mend_low_watermarks) if this is interrupted, so it goes before the other.
+    async fn forget_retention(&self, window: WindowId) -> Result<(), StoreError> {
+        let expired = self.names_of(&(WindowId(0)..window)).await?;
+        let mut names = Vec::from_iter(expired.into_iter().map(|it| it.1));
+        self.delete_all(names.clone()).await?;
+        names.dedup_by_key(|name| name.parent());
+        for name in &names {
+            self.make_durable(name).await?;
+        }
+        for name in [WindowId(0), window].map(low_watermark_name) {
+            self.delete(&name).await?;
+            self.make_durable(&name).await?;
+        }
+        self.forget_plans();
+        Ok(())
     }
 
     /// Completes a store that has only the objects with these `names`, of the windows from `first` on.

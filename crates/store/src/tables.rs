@@ -123,7 +123,7 @@ impl Store {
     }
 
     /// Deletes the folders that have anything of `window` or a later one.
-    pub(crate) async fn delete_tables_beyond(&self, window: WindowId) -> Result<(), StoreError> {
+    pub async fn delete_tables_beyond(&self, window: WindowId) -> Result<(), StoreError> {
         let folders = self.objects.list_with_delimiter(Some(&TABLES.into())).await?.common_prefixes;
         for folder in &folders {
             let table = TableFolder { store: self.clone(), path: folder.to_string() };

@@ -115,7 +115,7 @@ impl Driver<'_> {
             // An outage of the store is reported by the tasks that it delays.
             if log.is_pinned
                 && let Ok(gaps) = store.gaps(manifest).await
-                && let Some(gap) = gaps.0.iter().rfind(|gap| gap.unpins_log)
+                && let Some((_, gap)) = gaps.in_force().filter(|it| it.1.unpins_log).last()
             {
                 self.handle(Event::LogUnpinned(gap.time));
             }

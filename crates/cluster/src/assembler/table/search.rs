@@ -237,7 +237,7 @@ impl Table<'_> {
         Ok(())
     }
 
-    /// The entries of `blocks` in their plans, without their errors. Those of lost plans lie in a gap, and have none.
+    /// The entries of `blocks` in their plans, without their errors. Those of lost plans have none, unless they were indexed again.
     async fn describe(
         &mut self,
         plan: &Plan,
@@ -247,15 +247,12 @@ impl Table<'_> {
         let (mut listings, mut entries) =
             (self.assembler.plans.outlines(windows.into_iter()), BTreeMap::new());
         while let Some(listing) = listings.try_next().await? {
-            if listing.is_stand_in {
-                continue;
-            }
             let window = listing.plan.window;
             for &block in blocks.range(BlockId::new(window, 0)..BlockId::new(window.next(), 0)) {
-                entries.insert(
-                    block,
-                    without_errors(listing.blocks.get(block.place()).ok_or_else(|| at_odds(plan))?),
-                );
+                let entry = listing.blocks.get(block.place());
+                if !listing.is_stand_in || entry.is_some_and(|it| !it.is_blank()) {
+                    entries.insert(block, without_errors(entry.ok_or_else(|| at_odds(plan))?));
+                }
             }
         }
         Ok(entries)

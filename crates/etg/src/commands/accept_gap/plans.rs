@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use anyhow::{Context, Result, bail, ensure};
 use etg_cluster::Repair;
-use etg_core::{BlockEntry, Cursor, Gap, Interval, StreamId, StreamPlan, WindowId};
+use etg_core::{BlockEntry, Cursor, Gap, Gaps, Interval, StreamId, StreamPlan, WindowId};
 use etg_log::Log;
 use etg_source::{Files, open_one};
 use etg_status::Observer;
@@ -60,10 +60,10 @@ impl Search {
     async fn withdraw_gaps(&self) -> Result<bool> {
         let obsolete = self.store.obsolete_gaps(&self.manifest).await?;
         for &place in &obsolete {
-            say!("an earlier gap was for lost plans of windows that are now planned anew");
+            say!("an earlier gap was only for windows that are now planned anew");
             if !self.args.dry_run {
                 self.store.accept_gap(&Gap { withdraws: Some(place), ..Gap::default() }).await?;
-                say!("withdrew it, so its spans are read again");
+                say!("withdrew it, so its spans are read again if the streams have them");
             }
         }
         Ok(!obsolete.is_empty())
@@ -80,7 +80,8 @@ impl Search {
     }
 
     /// The windows from the first of `runs` that a table of traces still needs, and whose stand-ins would cost traces
-    /// that the streams still have. Those are the traces that may be pending since then, and those of lost parts.
+    /// that the streams still have. Those are the traces that may be pending since then, those with spans in blocks that are not
+    /// owned yet, and those of lost parts.
     async fn tail_that_saves_traces(
         &self,
         runs: &[Range<WindowId>],
@@ -88,7 +89,7 @@ impl Search {
         let Some(oldest) = self.oldest_unfinished().await? else { return Ok(None) };
         let Some(table) = &oldest.table else { return Ok(None) };
         for run in runs.iter().filter(|it| oldest.first_plan_needed < it.end) {
-            let costs_traces = table.pending_from < run.end
+            let costs_traces = table.pending_from.min(table.unowned_from) < run.end
                 || self.store.lost_run(run.clone()).await?.traces_lost > 0;
             if costs_traces
                 && self.store.can_rewind(run.start).await?
@@ -126,7 +127,17 @@ impl Search {
         say!(
             "the present settings apply, so a trace that only a removed rule has made fail is not output again"
         );
-        if traces > 0
+        let starts_over = !self.store.can_rewind(tail.start).await?;
+        if starts_over {
+            say!(
+                "retention has kept no earlier window to go on from, so the cluster starts over with the oldest \
+                 spans that the streams have, and may also output traces again that retention has deleted"
+            );
+            ensure!(
+                self.args.dry_run || self.args.yes,
+                "nothing was given up; restore the plans from a backup, or add --yes"
+            );
+        } else if traces > 0
             && let Err(error) = self.check_streams_reach(tail.start).await
         {
             say!(
@@ -137,19 +148,24 @@ impl Search {
                 "nothing was given up; if the streams are gone for good, add --yes"
             );
         }
-        let observer = Observer::new(self.store.clone(), self.manifest.clone(), None);
-        ensure!(
-            self.args.dry_run || !observer.without_collectors().finds_an_assembler().await,
-            "nothing was given up; stop the assemblers first"
-        );
+        self.check_assemblers_are_stopped().await?;
         if self.is_confirmed()? {
             let aside = self.store.rewind(&self.manifest, tail.start).await?;
             say!(
                 "accepted: the cluster can go on from window {}; what was there is in {aside}/, which \
                  `etg cat` and `etg export` take as a --store",
-                tail.start
+                if starts_over { WindowId(0) } else { tail.start }
             );
         }
+        Ok(())
+    }
+
+    async fn check_assemblers_are_stopped(&self) -> Result<()> {
+        let observer = Observer::new(self.store.clone(), self.manifest.clone(), None);
+        ensure!(
+            self.args.dry_run || !observer.without_collectors().finds_an_assembler().await,
+            "nothing was given up; stop the assemblers first"
+        );
         Ok(())
     }
 
@@ -159,23 +175,32 @@ impl Search {
         let (location, end) = (&args.store.location, EndFlags::default());
         let source =
             args.streams.open(location, manifest, &end, repair::MEMORY_BYTES_PER_ROLE).await?;
-        let extents = match manifest.log {
+        let damage = match manifest.log {
             Some(_) => {
-                Log::open(&log_location(args.streams.source.as_ref(), location)?)?.extents().await?
+                let log = Log::open(&log_location(args.streams.source.as_ref(), location)?)?;
+                log.find_damage(&[]).await?
             }
             None => Vec::new(),
         };
+        let gaps = self.store.gaps(manifest).await?;
+        let gaps = gaps.in_force().map(|it| it.1.clone()).filter(|it| it.lost_plan.is_none());
+        let gaps = Gaps(gaps.collect());
         for (stream, from) in (0..).map(StreamId).zip(self.pending_from(window).await?) {
             // Trimming keeps one segment below the floor. If it was interrupted, any of the older ones may be left.
-            let floor = extents.get(stream.index()).map_or(0, |it| it.start);
-            ensure!(floor <= from.offset + 1, "stream {} is trimmed", manifest.stream_name(stream));
+            let (damage, name) = (damage.get(stream.index()), manifest.stream_name(stream));
+            ensure!(
+                damage.is_none_or(|it| it.floor <= from.offset + 1),
+                "stream {name} is trimmed"
+            );
+            let mut lost = damage.into_iter().flat_map(|it| it.lost.clone()).chain(gaps.of(stream));
+            ensure!(lost.all(|it| it.end <= from.offset), "stream {name} has a gap");
             // A check of the cursor alone would pass at the start of a log whose first segments are deleted.
             let read = async {
                 let until = source.ends(&[stream]).await?.ends.remove(0)?.max(from.end());
                 let interval = [Interval { stream, from, until }];
                 open_one(&*source, &interval, 1).await?.read(&mut [0], 1).await
             };
-            read.await.with_context(|| format!("stream {}", manifest.stream_name(stream)))?;
+            read.await.with_context(|| format!("stream {name}"))?;
         }
         Ok(())
     }
@@ -218,9 +243,9 @@ impl Search {
         }
         let (mut blocks, mut lost) = (Vec::new(), Vec::new());
         for &stretch in &run.stretches {
-            let indexed = match needed_by {
-                Some(plan) if plan.table.is_none() => self.index_again(stretch, plan, &run).await?,
-                _ => None,
+            let indexed = match needed_by.filter(|plan| can_index_again(&run, plan)) {
+                Some(plan) => self.index_again(stretch, plan, &run).await?,
+                None => None,
             };
             if needed_by.is_some() && indexed.is_none() && stretch.from.0 < stretch.until.0 {
                 lost.push((stretch.stream, stretch.from.1.offset..stretch.until.1.end().offset));
@@ -234,8 +259,19 @@ impl Search {
                  lookback reaches there are marked as possibly incomplete"
             );
         }
+        let rebuilds_tables = run.next.table.is_some() && blocks.iter().any(|it| !it.is_blank());
+        if rebuilds_tables {
+            say!(
+                "the streams still have spans that were listed there, so they are listed again, and the \
+                 assemblers will rebuild their saved tables"
+            );
+            self.check_assemblers_are_stopped().await?;
+        }
         if !self.is_confirmed()? {
             return Ok(());
+        }
+        if rebuilds_tables {
+            self.store.delete_tables_beyond(WindowId(0)).await?;
         }
         if let Some(plan) = needed_by.filter(|_| !lost.is_empty()) {
             let (window, time) = (plan.window, plan.time);
@@ -243,7 +279,7 @@ impl Search {
             let gap = Gap { lost, was_indexed: true, window, time, lost_plan, ..Gap::default() };
             self.store.accept_gap(&gap).await?;
         }
-        self.store.give_up_plans(&run, &blocks).await?;
+        self.store.give_up_plans(&run, &blocks, needed_by.map(|it| &**it)).await?;
         say!("accepted: the cluster and readers can go on");
         Ok(())
     }
@@ -256,23 +292,43 @@ impl Search {
         run: &LostRun,
     ) -> Result<Option<Vec<BlockEntry>>> {
         let Self { args, store, manifest, .. } = self;
-        let [passed, mut needed] = stretch.split(plan.streams[stretch.stream.index()].needed_from);
+        let [mut passed, mut needed] =
+            stretch.split(plan.streams[stretch.stream.index()].needed_from);
+        if plan.table.is_some() {
+            passed.entered = passed.entered.min(plan.reads_from.minus(1));
+        }
         // No plan has the checksum by which a collector recognises a file in the middle of the stretch.
         if let Some(Source::Folder(folder)) =
             args.streams.source.as_ref().filter(|_| manifest.log.is_none())
             && needed.from.1.check == 0
         {
             let files = Files::new(folder, &manifest.streams, false);
-            needed.from.1 = files.cursor_at(stretch.stream, needed.from.1.offset)?;
+            needed.from.1 = match files.cursor_at(stretch.stream, needed.from.1.offset) {
+                Err(_) if plan.table.is_some() => return self.check_files().await.map(|()| None),
+                cursor => cursor?,
+            };
         }
         let assembler =
             &repair::assembler(&args.streams, &args.store.location, store, manifest).await?;
         match (Repair { assembler, trusts_streams: false }).index_again(needed, &run.next).await {
             Ok(blocks) => Ok(Some(passed.blanks().chain(blocks).collect())),
             Err(reason) if reason.is_lasting() && manifest.has_record_offsets() => Ok(None),
+            Err(reason) if reason.is_lasting() && plan.table.is_some() => {
+                self.check_files().await.map(|()| None)
+            }
             Err(reason) => bail!("cannot list the blocks of that plan again: {reason}"),
         }
     }
+}
+
+/// Whether new blocks can take the place of those that `run` has listed, for the window of `plan` and the later ones.
+fn can_index_again(run: &LostRun, plan: &StoredPlan) -> bool {
+    // Only the saved tables know which traces a lost part has released. And a short log drops the errors of held traces.
+    plan.table.as_ref().is_none_or(|table| {
+        table.unowned_from >= run.windows.end
+            && run.traces_lost == 0
+            && !(run.may_list_pending_errors(plan) && table.kept_millis.is_some())
+    })
 }
 
 fn describe(windows: &Range<WindowId>) -> String {
