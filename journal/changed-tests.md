@@ -410,3 +410,15 @@ Someone who had written none of it read every assertion, limit and fault that wa
 - **The checker `the_log_is_trimmed` demanded the loss of acknowledged spans in one case** ([bug 163](bugs/163-only-a-refusing-receiver-is-reached.md)): one of several receivers stays failed, and no request is acknowledged afterwards. To `etg`,
   that is the same as senders that can reach no other receiver, and `no_acknowledged_span_is_lost` demands that their errors still find their traces. In that case alone the checker **allows five minutes more**, which is how long senders
   retry. It goes by the faults and the senders' tries, not by what `etg` reports. Of the seeds and scripts that existed, only the seed 6000000019 needs that. `the_log_is_kept_for_stranded_senders_…` demands that the log is kept for that long.
+
+## Lost plans whose spans the streams still have
+
+These demanded a loss that [bug 44](bugs/44-lost-plan.md) no longer causes.
+
+- `gaps::a_trace_that_looks_back_into_a_lost_plan_is_marked_and_none_comes_twice` is now two tests. `…is_whole_and_none_comes_twice` has the same damage, and demands the whole trace without a mark. `…is_marked_if_the_log_has_lost_that_too`
+  also damages the segment, and has all the old assertions.
+- The three tests of [bug 180](bugs/180-rewind-beyond-a-gap.md) need a gap from their first loss. The stream is now unreadable during that one command, and intact again after it. Their assertions are unchanged.
+- `gaps::one_run_deals_with_lost_plans_at_both_ends_of_a_store` looks for the sentence that the spans are listed again, and not for the one that gives them up.
+- `gaps::a_store_goes_on_without_the_plans_of_all_windows_that_retention_has_kept` passes now, and also demands a refusal without `--yes`, and the last trace from before the loss.
+
+An independent check found that `gaps::a_lost_low_watermark_is_written_again` would accept any output that was appended. It now also demands that no trace comes twice, or is one that was not sent.

@@ -2,8 +2,10 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use etg_harness::{Node, Signal};
+use etg_otlp::proto::trace::v1::Span;
 use etg_otlp::proto::trace::v1::span::SpanKind;
 
 use crate::harness::{Process, Sender, World, linger, long_span, span as line, wait_for};
@@ -121,6 +123,34 @@ fn every_reader_passes_a_part_that_can_no_longer_be_rebuilt_once_it_is_given_up(
         world.etg(&format!("export otlp --store store --to http://{}", to_backend.address));
     backend_up.runs_until("the exported traces", || cat(&backend, "").0.len() == 4);
     assert!(is_warning(export.stderr()));
+}
+
+#[test]
+fn the_status_names_an_old_part_or_plan_at_which_a_reader_has_stopped_until_it_is_mended() {
+    let (world, flags) = (World::new(1), "--collectors 1 --reach 0");
+    let mut up = world.up_live(flags);
+    for trace in 1..=4_u64 {
+        world.append(0, line(&trace.to_string(), 1, "op", "error=1"));
+        world.await_status("the trace", |status| status["counts"]["traces"] == trace);
+    }
+    let damage_and_mend = |kind: &str, command: &str, usual: &str| {
+        let object = world.stored(kind).remove(0);
+        flip_a_bit(&object, |bytes| bytes / 2);
+        world.etg("cat --store store").fails();
+        let status = world.await_condition("reader_failing");
+        let sentence = status["verdict"]["sentence"].as_str().unwrap();
+        let name = object.file_name().unwrap().to_str().unwrap();
+        assert!(
+            sentence.contains(name) && sentence.contains(&format!("`etg {command}`")),
+            "{sentence}"
+        );
+        world.etg(&format!("{command} --store store --streams streams")).succeeds();
+        world.await_condition(usual);
+    };
+    damage_and_mend("plan", "accept-gap", "flowing");
+    world.end_streams();
+    world.assert_completes(&mut up);
+    damage_and_mend("part", "repair", "done");
 }
 
 #[test]
@@ -406,8 +436,8 @@ fn a_cluster_goes_on_once_a_plan_within_its_lookback_is_given_up() {
     });
 }
 
-#[test]
-fn a_trace_that_looks_back_into_a_lost_plan_is_marked_and_none_comes_twice() {
+/// Returns all traces, and the warnings of `etg cat`. Trace 7 has its second span in the first segment.
+fn look_back_into_lost_plans(is_segment_lost: bool) -> (Vec<String>, String) {
     let (world, sender) = (World::new(0), Sender::new());
     let mut up = world.up_receiving(&sender, LONG);
     sender.send(&[span(7, 2, 1, SpanKind::Internal)]);
@@ -419,15 +449,115 @@ fn a_trace_that_looks_back_into_a_lost_plan_is_marked_and_none_comes_twice() {
     up.runs_until("a checkpoint", || world.path("store/tables").exists());
     stop(&world, up);
     plans.iter().for_each(|plan| fs::remove_file(plan).unwrap());
-    assert!(accept_gap(&world, "").contains("also gives up those spans"));
+    if is_segment_lost {
+        flip_a_bit(&segment(&world, 0), |_| 0);
+    }
+    assert_eq!(accept_gap(&world, "").contains("also gives up those spans"), is_segment_lost);
     assert!(accept_gap(&world, "").starts_with("nothing that is needed"));
 
     let mut up = world.up_receiving(&sender, LONG);
     sender.send(&[exception(7), failed(span(1, 2, 1, SpanKind::Internal))]);
-    let traces = send_and_await(&world, &mut up, &sender, 8);
-    assert_eq!(traces, ["1:1", "2:1", "3:1", "4:1", "5:1", "6:1", "7:1,3", "8:1"]);
-    assert!(cat(&world, "").1.contains("07 is possibly incomplete"));
+    send_and_await(&world, &mut up, &sender, 8);
     assert_eq!(cat(&world, "--late").0, ["1:2"]);
+    cat(&world, "")
+}
+
+#[test]
+fn a_trace_that_looks_back_into_a_lost_plan_is_whole_and_none_comes_twice() {
+    let (traces, warnings) = look_back_into_lost_plans(false);
+    assert_eq!(traces, ["1:1", "2:1", "3:1", "4:1", "5:1", "6:1", "7:1,2,3", "8:1"]);
+    assert!(!warnings.contains("incomplete"), "{warnings}");
+}
+
+#[test]
+fn a_trace_that_looks_back_into_a_lost_plan_is_marked_if_the_log_has_lost_that_too() {
+    let (traces, warnings) = look_back_into_lost_plans(true);
+    assert_eq!(traces, ["1:1", "2:1", "3:1", "4:1", "5:1", "6:1", "7:1,3", "8:1"]);
+    assert!(warnings.contains("07 is possibly incomplete"));
+}
+
+#[test]
+fn a_trace_that_was_output_in_a_window_whose_plan_is_lost_still_gets_late_records() {
+    let (world, sender) = world_with_damaged_plans(LONG);
+    accept_gap(&world, "");
+    let mut up = world.up_receiving(&sender, LONG);
+    // A span that ended long ago would be looked up among all records.
+    let ended = SystemTime::now() + Duration::from_secs(600);
+    let end_time_unix_nano = ended.duration_since(UNIX_EPOCH).unwrap().as_nanos() as u64;
+    sender.send(&[Span { end_time_unix_nano, ..span(1, 2, 1, SpanKind::Internal) }]);
+    send_and_await(&world, &mut up, &sender, 7);
+    assert_eq!(cat(&world, "--late").0, ["1:2"]);
+}
+
+#[test]
+fn spans_are_not_listed_again_beside_an_assembler() {
+    let (world, sender) = (World::new(0), Sender::new());
+    let mut up = world.up_receiving(&sender, LONG);
+    (1..=2).for_each(|trace| _ = send_and_await(&world, &mut up, &sender, trace));
+    let plans = world.stored("plan");
+    (3..=6).for_each(|trace| _ = send_and_await(&world, &mut up, &sender, trace));
+    up.runs_until("the cluster info", || world.path("store/cluster-info").exists());
+    world.assemblers().iter().for_each(Node::pause);
+    plans.iter().for_each(|plan| flip_a_bit(plan, |bytes| bytes / 2));
+    assert!(world.etg("accept-gap --store store").fails().contains("stop the assemblers"));
+}
+
+/// Retention has kept no window from which those of the lost plans could be planned anew.
+#[test]
+fn a_held_trace_is_not_lost_with_all_plans_up_to_its_own() {
+    let (world, sender) = (World::new(0), Sender::new());
+    let mut up = world.up_receiving(&sender, &format!("{LONG} --retain 1s"));
+    sender.send(&[span(99, 4, 1, SpanKind::Internal)]);
+    let mut output = 0;
+    let mut output_one = || {
+        output += 1;
+        sender.send(&[exception(output)]);
+        world.await_status("a trace", |status| status["counts"]["traces"] == output as u64);
+    };
+    up.runs_until("retention", || {
+        output_one();
+        world.path("store/low-watermarks/0000000000").exists()
+    });
+    sender.send(&timeout(99, "seats"));
+    (0..2).for_each(|_| output_one());
+    let lost = world.stored("plan");
+    (0..3).for_each(|_| output_one());
+    stop(&world, up);
+    lost.iter().for_each(|plan| flip_a_bit(plan, |bytes| bytes / 2));
+    accept_gap(&world, "");
+    let (before, _) = cat(&world, "");
+
+    let mut up = world.up_receiving(&sender, LONG);
+    send_and_await(&world, &mut up, &sender, 100);
+    sender.send(&[callee(99)]);
+    let traces = send_and_await(&world, &mut up, &sender, 101);
+    assert_eq!(traces[before.len()..], ["100:1", "99:1,2,3,4", "101:1"]);
+    assert_eq!((cat(&world, "").1, cat(&world, "--late").0), Default::default());
+}
+
+/// As above, but the lost plans also list blocks that no window owns yet.
+#[test]
+fn no_span_is_lost_with_all_plans_up_to_less_than_a_reach_ago() {
+    let (world, flags) = (World::new(1), "--collectors 1 --reach-time 1h");
+    let mut up = world.up_live(&format!("{flags} --retain 1s"));
+    let add_a_window = |up: &mut Process| {
+        let newest = world.stored("plan").pop();
+        world.append(0, line("a", 1, "op", &format!("n={}", world.streams_bytes())));
+        up.runs_until("a plan", || world.stored("plan").pop() > newest);
+        world.await_status("all parts", |status| status["counts"]["windows_open"] == 0);
+    };
+    wait_for("retention", || {
+        add_a_window(&mut up);
+        world.path("store/low-watermarks/0000000000").exists().then_some(())
+    });
+    let lost = world.stored("plan");
+    (0..4).for_each(|_| add_a_window(&mut up));
+    world.kill_everything();
+    lost.iter().for_each(|plan| flip_a_bit(plan, |bytes| bytes / 2));
+    let said = accept_gap(&world, "--streams streams");
+    assert!(!said.contains("also gives up"), "spans that the stream has are given up: {said}");
+    world.append(0, line("a", 2, "op", "error=1"));
+    world.assert_completes(&mut world.up(flags));
 }
 
 #[test]
@@ -485,6 +615,32 @@ fn damaged_settings_are_named_and_given_up_and_what_is_mended_is_said() {
     assert_eq!(accept_gap(&world, ""), "mended the log of requests\nnothing had to be given up\n");
     let mut up = world.up_receiving(&sender, LONG);
     assert_eq!(send_and_await(&world, &mut up, &sender, 2), ["1:1", "2:1"]);
+}
+
+#[test]
+fn a_deleted_revision_of_the_settings_is_given_up_like_a_damaged_one() {
+    let (world, flags) = (World::new(1), "--collectors 1 --reach-time 300ms");
+    let mut up = world.up_live(flags);
+    let mut rules = String::new();
+    for code in 1..=2_u64 {
+        rules += &format!(" --error-rule code={code}");
+        world.etg(&format!("reconfigure --store store {rules}")).succeeds();
+        up.runs_until("a trace by that rule", || {
+            let id = format!("{:x}", world.streams_bytes());
+            world.append(0, line(&id, 1, "op", &format!("code={code}")));
+            String::from_utf8(world.cat()).unwrap().contains(&format!("code={code}"))
+        });
+    }
+    world.kill_everything();
+    for revision in 1..=2 {
+        fs::remove_file(world.path(format!("store/settings/{revision:06}"))).unwrap();
+        let reconfigure = format!("reconfigure --store store {rules}");
+        assert!(world.etg(&reconfigure).fails().contains("`etg accept-gap`"));
+        let said = accept_gap(&world, "--streams streams");
+        assert!(said.contains(&format!("revision {revision} of the settings")), "{said}");
+        let said = String::from_utf8(world.etg(&reconfigure).succeeds().stdout()).unwrap();
+        assert!(said.starts_with("nothing changes"), "{said}");
+    }
 }
 
 #[test]
@@ -601,6 +757,22 @@ fn traces_that_the_log_no_longer_has_are_set_aside_only_with_yes_and_stay_readab
 }
 
 #[test]
+fn so_are_traces_whose_segment_is_lost_in_the_middle_of_the_log() {
+    for is_given_up_first in [false, true] {
+        let (world, sender) = (World::new(0), Sender::new());
+        let mut up = world.up_receiving(&sender, LONG);
+        (1..=4).for_each(|trace| _ = send_and_await(&world, &mut up, &sender, trace));
+        stop(&world, up);
+        fs::remove_file(segment(&world, 2)).unwrap();
+        if is_given_up_first {
+            accept_gap(&world, "");
+        }
+        world.stored("plan").iter().for_each(|plan| flip_a_bit(plan, |bytes| bytes / 2));
+        assert!(world.etg("accept-gap --store store").fails().contains("add --yes"));
+    }
+}
+
+#[test]
 fn readers_are_warned_of_lost_windows_whose_spans_the_log_no_longer_has() {
     let (world, sender) = (World::new(0), Sender::new());
     let mut up = world.up_receiving(&sender, SHORT);
@@ -681,13 +853,21 @@ fn a_lost_low_watermark_is_written_again() {
     });
     stop(&world, up);
     world.etg("repair --store store").succeeds();
-    let output = world.cat();
+    let (output, mut mended) = (world.cat(), None);
     for lost in [0, 1] {
         fs::remove_file(&low_watermarks()[lost]).unwrap();
         assert!(world.etg("cat --store store").fails().contains("`etg accept-gap`"));
         assert!(accept_gap(&world, "").ends_with("nothing had to be given up\n"));
         // The command also makes a window that the cluster has left unfinished.
         assert!(world.cat().starts_with(&output));
+        let numbers = cat(&world, "").0.into_iter().map(|it| it.strip_suffix(":1")?.parse().ok());
+        let mut numbers: Vec<u128> = numbers.collect::<Option<_>>().unwrap();
+        numbers.sort();
+        assert!(
+            numbers.is_sorted_by(|a, b| a < b) && numbers.last() <= Some(&traces),
+            "{numbers:?}"
+        );
+        assert!(world.cat().starts_with(&mended.replace(world.cat()).unwrap_or_default()));
     }
     let mut up = world.up_receiving(&sender, SHORT);
     send_and_await(&world, &mut up, &sender, traces + 1);
@@ -705,10 +885,36 @@ fn a_store_goes_on_without_the_plans_of_all_windows_that_retention_has_kept() {
     });
     stop(&world, up);
     world.stored("plan").iter().for_each(|plan| flip_a_bit(plan, |bytes| bytes / 2));
+    assert!(world.etg("accept-gap --store store").fails().contains("add --yes"));
     let mut command = world.etg("accept-gap --store store --yes");
     assert!(command.exits().success(), "there is no way on: {}", command.stderr());
+    assert!(accept_gap(&world, "").starts_with("nothing that is needed"));
     let mut up = world.up_receiving(&sender, SHORT);
-    send_and_await(&world, &mut up, &sender, traces + 1);
+    let output = send_and_await(&world, &mut up, &sender, traces + 1);
+    assert!(output.contains(&format!("{traces}:1")), "the log had this trace: {output:?}");
+}
+
+#[test]
+fn a_store_that_starts_over_keeps_its_traces_readable_and_tells_its_readers() {
+    let (world, flags) = (World::new(1), "--collectors 1 --reach-time 300ms --lookback 1s");
+    let mut up = world.up_live(&format!("{flags} --retain 2s"));
+    let mut output = 0_u64;
+    up.runs_until("retention", || {
+        output += 1;
+        world.append(0, line(&output.to_string(), 1, "op", "error=1"));
+        world.await_status("a trace", |status| status["counts"]["traces"] == output);
+        world.path("store/low-watermarks/0000000000").exists()
+    });
+    world.kill_everything();
+    let kept = world.cat();
+    world.etg("cat --store store --checkpoint reader").succeeds();
+    world.stored("plan").iter().for_each(|plan| fs::remove_file(plan).unwrap());
+    assert!(accept_gap(&world, "--streams streams --yes").contains("go on from window 0;"));
+    let aside = world.etg("cat --format lines --store ./store/rewound/1").succeeds().stdout();
+    assert_eq!(aside, kept);
+    world.assert_completes(&mut world.up(flags));
+    let complaint = world.etg("cat --store store --checkpoint reader").fails();
+    assert!(complaint.contains("put back"), "{complaint}");
 }
 
 #[test]
@@ -721,7 +927,7 @@ fn one_run_deals_with_lost_plans_at_both_ends_of_a_store() {
     plans[..3].iter().for_each(|plan| fs::remove_file(plan).unwrap());
     flip_a_bit(&plans[plans.len() - 1], |bytes| bytes / 2);
     let said = accept_gap(&world, "");
-    assert!(said.contains("the cluster still needs what was listed there"), "{said}");
+    assert!(said.contains("so they are listed again"), "{said}");
     let said = accept_gap(&world, "");
     assert!(said.starts_with("nothing that is needed"), "the first run has left this: {said}");
     let mut up = world.up_receiving(&sender, LONG);
@@ -769,7 +975,15 @@ fn files_can_be_planned_anew_from_before_the_gap_of_earlier_lost_plans() {
         lost.iter().for_each(|plan| flip_a_bit(plan, |bytes| bytes / 2));
         accept_gap(&world, "--streams streams")
     };
+    // The stream is empty for a while, so that the first loss makes a gap. No window may need it then.
+    wait_for("all windows", || {
+        accept_gap(&world, "--streams streams");
+        (world.json("status")["counts"]["windows_open"] == 0).then_some(())
+    });
+    let lines = fs::read(world.stream(0)).unwrap();
+    fs::write(world.stream(0), "").unwrap();
     assert!(lose(&plans[second..last]).contains("also gives up those spans"));
+    fs::write(world.stream(0), lines).unwrap();
     lose(&plans[first..]);
     world.end_streams();
     let mut up = world.up(flags);
@@ -798,7 +1012,11 @@ fn lose_plans_of_a_log_twice(is_before_gap: bool) -> (Vec<String>, String) {
         lost.iter().for_each(|plan| flip_a_bit(plan, |bytes| bytes / 2));
         accept_gap(&world, "")
     };
+    // A segment cannot be read for a while, so that the first loss makes a gap.
+    let intact = fs::read(segment(&world, 2)).unwrap();
+    flip_a_bit(&segment(&world, 2), |_| 0);
     assert!(lose(&plans[plans_by_round[1]..plans_by_round[4]]).contains("also gives up those"));
+    fs::write(segment(&world, 2), intact).unwrap();
     lose(&plans[plans_by_round[if is_before_gap { 0 } else { 6 }]..]);
     assert!(accept_gap(&world, "").starts_with("nothing that is needed"));
 
