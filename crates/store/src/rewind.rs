@@ -14,14 +14,30 @@ use etg_core::{Plan, Settings, StreamPlan, WindowId};
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
+use serde::{Deserialize, Serialize};
 
 use crate::envelope::Envelope;
 use crate::lost_plans::shard_of;
-use crate::names::{MANIFEST, low_watermark_name};
+use crate::names::{LOW_WATERMARKS, MANIFEST, low_watermark_name};
 use crate::store::END;
 use crate::{LowWatermark, Manifest, Store, StoreError};
 
 const REWOUND: &str = "rewound";
+/// Holds a [`Rewind`], from before the first object is moved until it is [finished](Store::finish_rewind).
+const UNFINISHED: &str = "rewound/unfinished";
+
+/// The windows from `first` on go into the folder of this `number`.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Rewind {
+    number: u64,
+    first: WindowId,
+}
+
+impl Rewind {
+    fn folder(self) -> Path {
+        format!("{REWOUND}/{}", self.number).into()
+    }
+}
 
 impl Store {
     /// Whether retention has kept a window before `first`, if there was one.
@@ -30,21 +46,22 @@ impl Store {
         Ok(kept_from == WindowId(0) || kept_from < first)
     }
 
-    /// Moves the window `first` and all later ones into a new folder, and returns its name. No assembler may be running.
+    /// Moves the window `first` and all later ones into a folder, and returns its name. No assembler may be running.
     /// Unless the store [can be rewound](Self::can_rewind) to there, it starts over.
     ///
-    /// The oldest go last, so what an interruption leaves is again a [tail](crate::LostPlans::tail).
+    /// The oldest go last, so what an interruption leaves is again a [tail](crate::LostPlans::tail), and joins
+    /// the same folder.
     pub async fn rewind(&self, manifest: &Manifest, first: WindowId) -> Result<Path, StoreError> {
         let starts_over = !self.can_rewind(first).await?;
         let first = if starts_over { self.settle_low_watermark().await?.window } else { first };
-        let earlier =
-            self.objects.list_with_delimiter(Some(&REWOUND.into())).await?.common_prefixes;
-        let numbers = earlier.iter().filter_map(|it| it.filename()?.parse::<u64>().ok());
-        let aside = Path::from(format!("{REWOUND}/{}", numbers.max().unwrap_or(0) + 1));
-        self.delete_tables_beyond(if starts_over { WindowId(0) } else { first }).await?;
-        self.delete(&END.into()).await?;
         let mut names = self.names_of(&(first..WindowId(u64::MAX))).await?;
         names.sort();
+        let rewind = Rewind { number: self.folder_for(first, &names).await?, first };
+        let aside = rewind.folder();
+        self.replace(&UNFINISHED.into(), &Envelope::of_json(&rewind)).await?;
+        self.make_durable(&UNFINISHED.into()).await?;
+        self.delete_tables_beyond(if starts_over { WindowId(0) } else { first }).await?;
+        self.delete(&END.into()).await?;
         for (_, name) in names.iter().rev() {
             let kept = Path::from(format!("{aside}/{name}"));
             self.objects.rename(name, &kept).await?;
@@ -52,17 +69,60 @@ impl Store {
             self.make_durable(name).await?;
         }
         self.forget_plans();
-        let settings = match first.0.checked_sub(1) {
-            Some(before) => self.intact_plan(WindowId(before)).await?,
-            None => None,
-        };
-        let settings = settings.as_ref().map_or(&manifest.settings, |it| &it.settings);
-        let store = Self::new(Arc::new(PrefixStore::new(self.objects.clone(), aside.clone())));
-        store.make_readable(manifest, settings, first, &names).await?;
+        self.complete_folder(manifest, rewind).await?;
         if starts_over {
             self.forget_retention(first).await?;
         }
         Ok(aside)
+    }
+
+    /// The number of the folder for the objects with these `names`. It is that of an unfinished rewind, if they can join it.
+    async fn folder_for(
+        &self,
+        first: WindowId,
+        names: &[(WindowId, Path)],
+    ) -> Result<u64, StoreError> {
+        if let Some(rewind) = self.unfinished_rewind().await?.filter(|it| first <= it.first) {
+            let moved = self.set_aside(rewind).names_of(&(first..WindowId(u64::MAX))).await?;
+            if moved.iter().all(|it| names.binary_search(it).is_err()) {
+                return Ok(rewind.number);
+            }
+        }
+        let earlier =
+            self.objects.list_with_delimiter(Some(&REWOUND.into())).await?.common_prefixes;
+        let numbers = earlier.iter().filter_map(|it| it.filename()?.parse::<u64>().ok());
+        Ok(numbers.max().unwrap_or(0) + 1)
+    }
+
+    async fn unfinished_rewind(&self) -> Result<Option<Rewind>, StoreError> {
+        self.get_if_intact(&UNFINISHED.into()).await
+    }
+
+    /// Whether a rewind has begun, and is not [finished](Self::finish_rewind).
+    pub async fn is_being_rewound(&self) -> Result<bool, StoreError> {
+        self.is_visible(&UNFINISHED.into()).await
+    }
+
+    /// Records that all is done that must follow a rewind. If that was interrupted, it first makes its folder readable.
+    pub async fn finish_rewind(&self, manifest: &Manifest) -> Result<(), StoreError> {
+        if let Some(rewind) = self.unfinished_rewind().await? {
+            self.complete_folder(manifest, rewind).await?;
+        }
+        self.delete(&UNFINISHED.into()).await
+    }
+
+    fn set_aside(&self, rewind: Rewind) -> Self {
+        let objects = Arc::new(PrefixStore::new(self.objects.clone(), rewind.folder()));
+        Self { gives_up_bad_sectors: self.gives_up_bad_sectors, ..Self::new(objects) }
+    }
+
+    async fn complete_folder(&self, manifest: &Manifest, rewind: Rewind) -> Result<(), StoreError> {
+        let before = match rewind.first.0.checked_sub(1) {
+            Some(before) => self.intact_plan(WindowId(before)).await?,
+            None => None,
+        };
+        let settings = before.as_ref().map_or(&manifest.settings, |it| &it.settings);
+        self.set_aside(rewind).make_readable(manifest, settings, rewind.first).await
     }
 
     /// Deletes what is left below the low watermark, which is at `window`, and then the low watermarks. The first can be
@@ -83,28 +143,30 @@ impl Store {
         Ok(())
     }
 
-    /// Completes a store that has only the objects with these `names`, of the windows from `first` on.
+    /// Completes a store that has only the objects of the windows from `first` on.
     async fn make_readable(
         &self,
         manifest: &Manifest,
         settings: &Settings,
         first: WindowId,
-        names: &[(WindowId, Path)],
     ) -> Result<(), StoreError> {
         self.create(&MANIFEST.into(), &Envelope::of_json(manifest)).await?;
+        // Earlier windows may have joined it.
+        self.delete_all(self.list(Some(&LOW_WATERMARKS.into())).await?).await?;
         if first > WindowId(0) {
             let (window, plans_from, held_from) = (first, first, first);
             let start = LowWatermark { window, plans_from, held_from, is_early: false };
             self.create(&low_watermark_name(first), &Envelope::of_json(&start)).await?;
             self.settle_low_watermark().await?;
         }
+        let names = self.names_of(&(first..WindowId(u64::MAX))).await?;
         let parts = names.iter().filter(|(_, name)| name.extension() == Some("part"));
         let mut shards = BTreeMap::<_, u32>::new();
         for (window, shard) in parts.filter_map(|(window, name)| Some((*window, shard_of(name)?))) {
             let count = shards.entry(window).or_default();
             *count = shard.index().saturating_add(1).max(*count);
         }
-        let last = names.last().map_or(first, |it| it.0);
+        let last = names.iter().map(|it| it.0).fold(first, Ord::max);
         for window in (first.0..=last.0).map(WindowId) {
             if self.intact_plan(window).await?.is_none() {
                 let shards = shards.get(&window).copied().unwrap_or(0);

@@ -938,6 +938,15 @@ fn one_run_deals_with_lost_plans_at_both_ends_of_a_store() {
 /// The first stand-ins list nothing, as no window needs them any more. One that is planned anew does.
 #[test]
 fn stand_ins_that_a_rewind_makes_needed_again_cost_no_trace() {
+    rewind_into_stand_ins(false);
+}
+
+#[test]
+fn nor_do_they_if_the_rewind_is_interrupted_and_what_it_has_set_aside_is_readable() {
+    rewind_into_stand_ins(true);
+}
+
+fn rewind_into_stand_ins(is_interrupted: bool) {
     let (world, flags) = (World::new(1), "--collectors 1 --reach 100");
     let mut up = world.up_live(flags);
     let mut plans_by_round = Vec::new();
@@ -950,10 +959,27 @@ fn stand_ins_that_a_rewind_makes_needed_again_cost_no_trace() {
     }
     world.kill_everything();
     let (plans, later) = (world.stored("plan"), plans_by_round[6]);
+    let (output, aside) = (world.cat(), world.path("store/rewound/1"));
     for lost in [&plans[1..later], &plans[later..]] {
         lost.iter().for_each(|plan| flip_a_bit(plan, |bytes| bytes / 2));
+        if is_interrupted && lost[0] == plans[later] {
+            // Something that is in the way stops the command: before the renames, among them, and after them.
+            let fail = || world.etg("accept-gap --store store --streams streams").fails();
+            fs::create_dir(world.path("store/rewound")).unwrap();
+            fs::write(&aside, "").unwrap();
+            fail();
+            fs::remove_file(&aside).unwrap();
+            let plan = plans[later + 2].strip_prefix(world.path("store")).unwrap();
+            for obstacle in [aside.join(plan), aside.join("manifest")] {
+                fs::create_dir_all(&obstacle).unwrap();
+                fail();
+                fs::remove_dir(&obstacle).unwrap();
+            }
+        }
         assert!(!accept_gap(&world, "--streams streams").contains("also gives up"));
     }
+    let aside = world.etg("cat --format lines --store ./store/rewound/1").succeeds().stdout();
+    assert_eq!([world.cat(), aside].concat(), output);
     world.assert_completes(&mut world.up(flags));
 }
 

@@ -18,7 +18,10 @@ use crate::terminal::say;
 
 impl Search {
     pub(super) async fn give_up_plans(&self) -> Result<bool> {
-        let (mut has_found, mut has_rewound) = (false, false);
+        let mut has_found = self.store.is_being_rewound().await?;
+        if has_found {
+            say!("an earlier run has not finished setting windows aside");
+        }
         // Each step changes what is known: a plan that becomes the newest knows of fewer finished windows.
         let runs = loop {
             let LostPlans { copied, runs, mut tail } = self.store.lost_plans().await?;
@@ -27,20 +30,9 @@ impl Search {
                 tail = self.tail_that_saves_traces(&runs).await?;
             }
             match tail {
-                Some(tail) => {
-                    self.rewind(tail).await?;
-                    has_rewound = true;
-                }
+                Some(tail) => self.rewind(tail).await?,
                 None if !copied.is_empty() => self.restore(copied).await?,
-                None if std::mem::take(&mut has_rewound) => {
-                    // That can lead to a further rewind, which must not pass what the streams have lost.
-                    let gaps = self.store.gaps(&self.manifest).await?;
-                    if gaps.in_force().all(|(_, gap)| gap.lost_plan.is_some())
-                        && let Some(oldest) = self.oldest_unfinished().await?
-                    {
-                        self.store.delete_stand_ins_needed_by(&oldest).await?;
-                    }
-                }
+                None if self.store.is_being_rewound().await? => self.finish_rewind().await?,
                 None => break runs,
             }
             if self.args.dry_run {
@@ -54,6 +46,21 @@ impl Search {
             self.give_up_run(self.store.lost_run(windows).await?, needed_by).await?;
         }
         Ok(has_found)
+    }
+
+    async fn finish_rewind(&self) -> Result<()> {
+        if self.args.dry_run {
+            return Ok(());
+        }
+        self.check_assemblers_are_stopped().await?;
+        // That can lead to a further rewind, which must not pass what the streams have lost.
+        let gaps = self.store.gaps(&self.manifest).await?;
+        if gaps.in_force().all(|(_, gap)| gap.lost_plan.is_some())
+            && let Some(oldest) = self.oldest_unfinished().await?
+        {
+            self.store.delete_stand_ins_needed_by(&oldest).await?;
+        }
+        Ok(self.store.finish_rewind(&self.manifest).await?)
     }
 
     /// This goes by the store alone, so it also completes a run that was interrupted after its rewind.
