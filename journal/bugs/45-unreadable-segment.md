@@ -10,9 +10,11 @@ store is unavailable".
 **Fix.** The error names the segment and the command. `etg accept-gap` counts a segment as damaged if it gives EIO three times while the log's ID can
 be read. Collectors still only wait, as the error may pass.
 
-The store's objects are treated alike. The error names the object, and `etg repair` and `etg accept-gap` count it as damaged. A file whose read hangs cannot be told from a slow disk, so it is never given up
+Parts and plans are treated alike. The error names the object, and `etg repair` and `etg accept-gap` count it as damaged. For any other object, such as the manifest or a saved table, the error says to put an empty file in its place.
+A file that cannot even be opened is named too, and must be moved away. An independent check found that ext4 and XFS report corruption as EBADMSG or EUCLEAN, so those count as EIO does.
+A file whose read hangs cannot be told from a slow disk, so it is never given up
 unasked. After 5 s the log names it, and says to move it away.
 
 **Cost.** None.
 
-**Tests.** `cargo test -p etg --test program -- a_segment_that_cannot_be_read a_segment_that_hangs the_disk_cannot_read`.
+**Tests.** `cargo test -p etg --test program -- a_segment_that_cannot_be_read a_segment_that_hangs the_disk_cannot_read`, and `cargo test -p etg-store finds_a_file_corrupt`.

@@ -4,6 +4,7 @@
 //! and name the object. The commands that mend a store take it for damaged, once the error has shown that it lasts.
 
 use std::error::Error;
+use std::io;
 use std::pin::pin;
 use std::time::Duration;
 
@@ -49,7 +50,7 @@ impl Store {
                 Err(object_store::Error::NotFound { .. }) => {
                     return self.absent(name).map(|()| None);
                 }
-                Err(error) if !is_of_the_medium(&error) => return Err(error.into()),
+                Err(error) if !is_caused_by_the_medium(&error) => return Err(error.into()),
                 Err(_) if self.gives_up_bad_sectors => tokio::time::sleep(PAUSE).await,
                 Err(_) => return Err(unreadable(name)),
             }
@@ -82,8 +83,33 @@ fn unreadable(name: &Path) -> StoreError {
     StoreError::Unavailable(format!("its disk cannot read {name}; if that lasts, {remedy}"))
 }
 
-fn is_of_the_medium(error: &object_store::Error) -> bool {
+/// Whether `error` is that of a bad sector, or of a file system that has found its own data corrupt.
+pub fn is_of_the_medium(error: &io::Error) -> bool {
     const EIO: i32 = 5;
+    /// ext4 and XFS report a failed checksum as EBADMSG, and a corrupt structure as EUCLEAN.
+    const OF_LINUX: [i32; 2] = [74, 117];
+    error
+        .raw_os_error()
+        .is_some_and(|it| it == EIO || cfg!(target_os = "linux") && OF_LINUX.contains(&it))
+}
+
+fn is_caused_by_the_medium(error: &object_store::Error) -> bool {
     let mut causes = std::iter::successors(error.source(), |&cause| cause.source());
-    causes.any(|it| it.downcast_ref().and_then(std::io::Error::raw_os_error) == Some(EIO))
+    causes.any(|it| it.downcast_ref().is_some_and(is_of_the_medium))
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use rustix::io::Errno;
+
+    use super::*;
+
+    #[test]
+    fn a_file_system_that_finds_a_file_corrupt_is_like_a_bad_sector() {
+        let is_so = |errno: Errno| is_of_the_medium(&errno.into());
+        assert_eq!(
+            [Errno::IO, Errno::BADMSG, Errno::UCLEAN, Errno::STALE].map(is_so),
+            [true, true, true, false]
+        );
+    }
 }
