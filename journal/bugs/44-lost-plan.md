@@ -35,7 +35,7 @@ A run through all kinds of damage, with an operator who does only what the statu
 A later check lost plans twice over. The second time, windows were planned anew that needed the stand-ins of the first, which listed only blanks. The cluster halted, and each
 window had to be given up. After a rewind, such stand-ins now count as lost again (`gaps::stand_ins_that_a_rewind`), unless the streams themselves have a gap. See also [180](180-rewind-beyond-a-gap.md).
 
-A further check found that a rewind still dropped an output trace without `--yes`, if its segment was lost in the middle of the log. The command now looks for lost segments and gaps from the oldest pending error on.
+A further check found that a rewind still dropped an output trace without `--yes`, if its segment was lost in the middle of the log. The command now looks for lost segments and gaps from the oldest pending error on. If that error's plan is lost too, it goes by the nearest intact one before, where it used to blame the streams.
 It also killed the command at each of its writes. The next run did not know that stand-ins were still to be dealt with, so the cluster halted, and what was set aside was left in two folders, of which one could not be read.
 An object `rewound/unfinished` now records a rewind until all that is done.
 
@@ -53,7 +53,7 @@ and one that may have the errors of held traces while the log is short. If a str
 request for each part. With a reach in time, lost plans within the lookback can no longer be dealt with beside a running cluster, and the next start reads the lookback and up to a day of records again. Plans that
 are lost within a reach of the newest now cause a rewind, where they caused marks. Each check for a rewind reads the whole log.
 
-**Tests.** `cargo test -p etg --test program -- a_lost_plan_does_not_hide readers_get_every_trace_once plans_ a_cluster_goes_on_once into_a_lost_plan still_gets_late_records set_aside planned_anew at_both_ends starts_over middle_of_the_log rewind_is_interrupted`.
+**Tests.** `cargo test -p etg --test program -- a_lost_plan_does_not_hide readers_get_every_trace_once plans_ a_cluster_goes_on_once into_a_lost_plan still_gets_late_records set_aside planned_anew at_both_ends starts_over middle_of_the_log rewind_is_interrupted takes_no_yes`.
 `gaps::no_span_is_lost_with_all_plans_up_to_less_than_a_reach_ago` is a known failure.
 `a_window_whose_plan_was_lost_is_not_planned_anew` demanded the halt at window 8, and now covers only a plan that the cluster needs.
 `the_loss_of_a_finished_stores_last_plan_is_named` demanded that the command fail, and now that the output is the same again after it.

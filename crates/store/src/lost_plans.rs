@@ -197,10 +197,8 @@ impl Store {
         self.existing_plan(window).await.map(drop)
     }
 
-    pub(crate) async fn intact_plan(
-        &self,
-        window: WindowId,
-    ) -> Result<Option<StoredPlan>, StoreError> {
+    /// The plan of `window`, unless it is damaged or missing.
+    pub async fn intact_plan(&self, window: WindowId) -> Result<Option<StoredPlan>, StoreError> {
         match self.plan(window).await {
             Err(StoreError::Damaged { .. }) => Ok(None),
             plan => plan,

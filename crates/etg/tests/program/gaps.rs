@@ -710,15 +710,27 @@ fn single_plans_are_restored_from_the_next_without_any_loss() {
 
 #[test]
 fn a_held_trace_is_not_lost_with_a_run_of_plans() {
+    lose_the_plans_of_a_held_trace(false);
+}
+
+#[test]
+fn nor_is_it_if_the_newest_plans_are_lost_too_and_that_takes_no_yes() {
+    lose_the_plans_of_a_held_trace(true);
+}
+
+fn lose_the_plans_of_a_held_trace(are_newest_lost: bool) {
     let (world, sender) = (World::new(0), Sender::new());
     let mut up = world.up_receiving(&sender, LONG);
     send_and_await(&world, &mut up, &sender, 1);
     let first = world.stored("plan").len() - 1;
     sender.send(&timeout(9, "seats"));
     (2..=3).for_each(|trace| _ = send_and_await(&world, &mut up, &sender, trace));
-    let lost = world.stored("plan").split_off(first);
-    (4..=6).for_each(|trace| _ = send_and_await(&world, &mut up, &sender, trace));
+    let mut lost = world.stored("plan").split_off(first);
+    (4..=5).for_each(|trace| _ = send_and_await(&world, &mut up, &sender, trace));
+    let newest = world.stored("plan").len();
+    send_and_await(&world, &mut up, &sender, 6);
     stop(&world, up);
+    lost.extend(world.stored("plan").drain(newest..).filter(|_| are_newest_lost));
     lost.iter().for_each(|plan| flip_a_bit(plan, |bytes| bytes / 2));
     accept_gap(&world, "");
 

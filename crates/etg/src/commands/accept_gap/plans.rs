@@ -215,11 +215,10 @@ impl Search {
     /// For each stream, where those errors begin.
     async fn pending_from(&self, window: WindowId) -> Result<Vec<Cursor>> {
         let Self { store, manifest, .. } = self;
-        let Some(before) = window.0.checked_sub(1) else {
-            let starts = manifest.topic.iter().flat_map(|it| it.start_offsets.iter().copied());
-            let starts = starts.chain(std::iter::repeat(0)).take(manifest.streams.len());
-            return Ok(starts.map(Cursor::at).collect());
-        };
+        let starts = manifest.topic.iter().flat_map(|it| it.start_offsets.iter().copied());
+        let starts = starts.chain(std::iter::repeat(0)).take(manifest.streams.len());
+        let starts = Vec::from_iter(starts.map(Cursor::at));
+        let Some(before) = window.0.checked_sub(1) else { return Ok(starts) };
         let plan = store.existing_plan(WindowId(before)).await?;
         let Some(table) = &plan.table else {
             let cursor = |it: &StreamPlan| match manifest.has_record_offsets() {
@@ -228,7 +227,15 @@ impl Search {
             };
             return Ok(plan.streams.iter().map(cursor).collect());
         };
-        let first = store.existing_plan(table.pending_from).await?;
+        let Some(first) = store.intact_plan(table.pending_from).await? else {
+            let kept = store.low_watermark().await?.plans_from.0..table.pending_from.0;
+            for earlier in kept.rev().map(WindowId) {
+                if let Some(plan) = store.intact_plan(earlier).await? {
+                    return Ok(plan.streams.iter().map(|it| it.indexed).collect());
+                }
+            }
+            return Ok(starts);
+        };
         let blocks = first.blocks()?;
         let cursor = |(stream, planned): (StreamId, &StreamPlan)| {
             let block = blocks.iter().map(|it| &it.indexed.block).find(|it| it.stream == stream);
