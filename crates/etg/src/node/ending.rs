@@ -7,6 +7,7 @@ use async_trait::async_trait;
 use etg_cluster::protocol::{Answer, Call};
 use etg_cluster::{CallError, Node};
 use etg_core::WindowId;
+use etg_core::planner::IndexOutcome;
 use etg_store::Store;
 use tokio::time::{Instant, sleep};
 
@@ -68,11 +69,17 @@ impl Node for Watched {
             *self.called.lock().unwrap() = Instant::now();
         }
         // The plan just before that window may still be on its way to the store.
-        if let Call::Index(index) = &call
-            && let Some(planned) = index.window.0.checked_sub(2)
+        let planned = match &call {
+            Call::Index(index) => index.window.0.checked_sub(2),
+            _ => None,
+        };
+        let answer = self.node.call(call).await?;
+        // A node exits if the store lacks such a plan, so only a call that made sense is believed.
+        if let (Some(planned), Answer::Indexed(outcomes, _)) = (planned, &answer)
+            && outcomes.iter().any(|it| matches!(it, IndexOutcome::Block(..)))
         {
             self.store.note_plan(WindowId(planned));
         }
-        self.node.call(call).await
+        Ok(answer)
     }
 }

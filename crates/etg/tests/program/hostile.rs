@@ -212,6 +212,8 @@ fn well_framed_garbage() {
             }
             assert!(answered > 0, "the attack never reached the node");
         });
+        // Every 2 s a node looks whether the store has the plans that its calls have implied.
+        linger(3);
     });
 }
 
