@@ -14,7 +14,7 @@ Each [bug's entry](bugs/README.md) has its own cost. These are the ones that a u
 | Kafka with too few replicas in sync | It cuts traces short | Output waits | 2 |
 | Stopping a receiver | At once | 10 s, which `docker stop` cuts short unless it is given more | 21 |
 | Ending a bucket that was followed | At once | After 12 s | 34 |
-| Traces with a caller from outside | Prompt | The first ten, or the first minute of them, wait for the hold and are marked. Under heavy traffic, later ones can be marked `not_awaited` for hours. `--silent-peer` avoids both | 23, 85 |
+| Traces with a caller from outside | Prompt | The first ten, or the first minute of them, wait for the hold and are marked. Under heavy traffic, later ones can be marked `not_awaited` for hours or days. `--silent-peer` avoids both | 23, 85 |
 | A failing trace that keeps growing | Cut at the hold | Held for up to a lookback | 4, 87 |
 | Traces after a gap, with a reach in lines | Marked near the gap | All are marked | 34 |
 | A fault that fills a given `--log-size` | It costs spans | It stops the intake until an operator acts | 1 |

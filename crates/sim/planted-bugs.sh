@@ -475,9 +475,7 @@ plant nothing-is-learned 'silence_the_sample_has_confirmed a_caller_from_outside
 plant new-excuse-releases-nothing as_soon_as_its_open_end \
     'has_changed && verdict.is_some_and(Verdict::excuses)' 'false'
 plant excuse-needs-no-confirming that_the_sample_has_missed \
-    'self.drawn < ENOUGH' 'false'
-plant sample-confirms-nothing the_sample_has_confirmed \
-    'u64::from(tally.sampled.traces)' '0'
+    'self.drawn < Draw::CONFIRMING_WEIGHT' 'false'
 plant one-answer-is-not-stored that_came_just_once \
     'Some(Verdict::Seen)' 'None'
 plant timeouts-show-silence only_ever_timed_out \
@@ -492,8 +490,18 @@ plant nothing-is-sampled 'only_in_healthy_traces that_most_healthy_traces_have' 
     '(plan.settings.hold.is_some(), Wanted::default())' '(false, Wanted::default())'
 plant quiet-failures-speak-for-busy-times after_the_traffic_has_ebbed \
     'self.level.max(self.thinnest.0)' 'self.level'
+plant sample-confirms-nothing the_sample_has_confirmed \
+    'is_over && !trace.is_dropped' 'false'
+plant thin-sample-counts-as-exhaustive in_a_small_share \
+    'self.recent_level == 0' 'true'
+plant new-table-counts-as-exhaustive ebbed_and_the_assemblers \
+    'all.sum::<u64>() > listed' 'false'
+plant large-traces-are-not-missed too_large_for_the_sample \
+    'self.thinnest.max((1, self.period))' 'self.thinnest'
+plant full-sample-follows-nothing fill_the_sample \
+    'u128::from(indexed_until.since(listed_at)) << 64 >> key.0.trailing_zeros()' 'indexed_until.since(listed_at).into()'
 plant sample-is-not-held as_slow_in_healthy \
-    'trace.lacking.is_empty()' 'true'
+    'if trace.lacking.is_empty() { kept_millis } else { hold_millis }' 'kept_millis'
 
 file=cluster/src/collector/reply.rs
 plant slow-pull-begins-anew longer_than_a_call_goes_on \

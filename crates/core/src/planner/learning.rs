@@ -6,7 +6,7 @@
 //! - A **callee** or a **consumer** is excused after ten traces, and only if none has come for a day, in the sample
 //!   either. One answer revokes the excuse, even a late one. A peer must also have replied to some call: one that only
 //!   ever times out may be down, which says nothing about whether it sends spans.
-//! - An excuse without any answer is unconfirmed until ten traces that were drawn at random have lacked the span.
+//! - An excuse without any answer is unconfirmed until enough traces that were [drawn](Draw) at random have lacked the span.
 //! - A message awaits as many consumers as its destination has had within a day.
 //! - A call that got its reply awaits its server span if three quarters of at least ten recent traces had one.
 //!
@@ -15,7 +15,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::table::{Awaited, Share, Signature, TablePlan, Tallies, Tally, Verdict, Verdicts};
+use crate::table::{Awaited, Draw, Share, Signature, TablePlan, Tallies, Tally, Verdict, Verdicts};
 use crate::{LogicalTime, Plan, WindowId};
 
 /// Counts are kept in fractions of a trace, as older traces fade.
@@ -55,8 +55,8 @@ pub(super) struct Learner {
 struct History {
     released: Recent,
     sampled: Recent,
-    /// The traces that were drawn at random since the last answer, failing or not.
-    drawn: u64,
+    /// The weight of the traces that were drawn at random since the last answer, failing or not.
+    drawn: u32,
     /// The most answers in one trace, and when that was last so.
     most: (u8, LogicalTime),
     has_reply: bool,
@@ -103,7 +103,7 @@ impl History {
         Self {
             released: Recent { traces, answered },
             sampled: Recent { traces: answered, answered },
-            drawn: if verdict == Verdict::Excused { ENOUGH } else { 0 },
+            drawn: if verdict == Verdict::Excused { Draw::CONFIRMING_WEIGHT } else { 0 },
             most: (most, now),
             has_reply: verdict.excuses(),
             seen_at: now,
@@ -114,8 +114,7 @@ impl History {
     fn add(&mut self, tally: Tally, now: LogicalTime) {
         self.released.add(tally.released);
         self.sampled.add(tally.sampled);
-        let drawn = (u64::from(tally.drawn) + u64::from(tally.sampled.traces)) * ONE_TRACE;
-        self.drawn = if tally.most == 0 { ENOUGH.min(self.drawn + drawn) } else { 0 };
+        self.drawn = if tally.most == 0 { self.drawn.saturating_add(tally.drawn) } else { 0 };
         if tally.most >= self.most.0 || now.since(self.most.1) > ANSWERS_COUNT_MILLIS {
             self.most = (tally.most, now);
         }
@@ -135,7 +134,9 @@ impl History {
             || awaited != Awaited::Parent && released.traces > 0;
         match (awaited, most) {
             (Awaited::Callee, 0) if !self.has_reply => None,
-            (_, 0) if self.drawn < ENOUGH => is_lacking.then_some(Verdict::Unconfirmed),
+            (_, 0) if self.drawn < Draw::CONFIRMING_WEIGHT => {
+                is_lacking.then_some(Verdict::Unconfirmed)
+            }
             (_, 0) => is_lacking.then_some(Verdict::Excused),
             _ if !is_recurring => Some(Verdict::Seen),
             (Awaited::Parent, _) if !sampled.mostly_lack(was_excused) => Some(Verdict::Usual),
@@ -234,7 +235,7 @@ mod tests {
         let (signature, mut learner) = (Signature::new(awaited, [b"a", b"b"]), Learner::default());
         for (number, answers) in (0..).zip(answers.concat()) {
             let mut tallies = Tallies::default();
-            tallies.add(signature, answers, true, &Verdicts::NONE);
+            tallies.add(signature, answers, Draw::Exhaustive, &Verdicts::NONE);
             tallies.add_reply(signature);
             learner.add(tallies, LogicalTime(number * seconds * 1_000));
         }
@@ -273,7 +274,7 @@ mod tests {
         let signature = |n: u32| Signature::new(Awaited::Parent, [&n.to_le_bytes(), b""]);
         let (mut learner, tally) = (Learner::default(), |traces| Tally {
             released: Share { traces, answered: 0 },
-            drawn: traces,
+            drawn: Draw::CONFIRMING_WEIGHT,
             ..Tally::default()
         });
         for n in 0..3 * SIGNATURES_MAX as u32 {

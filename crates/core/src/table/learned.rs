@@ -14,7 +14,7 @@
 //!
 //! That the sample has shown no answer means little if it has hardly met the signature, as with a peer that is seldom
 //! called under heavy traffic. So an excuse is [unconfirmed](Verdict::Unconfirmed), and its traces are marked, until the
-//! lack has been seen in enough traces that were drawn at random, failing or not. Under light traffic all are drawn.
+//! lack has been seen in enough traces that were [drawn](Draw) at random, failing or not.
 //!
 //! # Invariants
 //!
@@ -135,6 +135,34 @@ pub struct Excuse {
     pub span_id: [u8; 8],
 }
 
+/// How a trace came to be looked at, which decides what its lack of a span says about the traces that were not.
+///
+/// A sample of `n` traces misses a span that comes in a share `p` of them with a chance of `(1 - p)^n`. So it takes
+/// hundreds to confirm an excuse: 300 miss a share of a hundredth once in twenty times, and a thirtieth all but never.
+/// Under light traffic the sample takes every trace and has missed nothing, so ten will do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Draw {
+    /// It is not part of a random sample, or was not followed to its end.
+    Biased,
+    /// It is one of a random sample.
+    Random,
+    /// All other traces of its time are looked at too.
+    Exhaustive,
+}
+
+impl Draw {
+    /// The weight of the lacks that confirm an excuse.
+    pub const CONFIRMING_WEIGHT: u32 = 300;
+
+    fn weight(self) -> u32 {
+        match self {
+            Self::Biased => 0,
+            Self::Random => 1,
+            Self::Exhaustive => Self::CONFIRMING_WEIGHT / 10,
+        }
+    }
+}
+
 /// So many traces that had one signature.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Share {
@@ -156,7 +184,7 @@ impl Share {
 pub struct Tally {
     /// In those that were released.
     pub released: Share,
-    /// How many of those the sample would have drawn, had they been healthy.
+    /// The weight of the [draws](Draw) of all these traces, released or sampled.
     pub drawn: u32,
     /// In a sample of the others.
     pub sampled: Share,
@@ -179,20 +207,21 @@ impl Tallies {
     }
 
     /// Counts a trace in which `signature` had so many `answers`, in a window that has these `verdicts`.
-    pub fn add(&mut self, signature: Signature, answers: u8, is_drawn: bool, verdicts: &Verdicts) {
+    pub fn add(&mut self, signature: Signature, answers: u8, draw: Draw, verdicts: &Verdicts) {
         if self.has_room_for(signature) || verdicts.of(signature).is_some() {
             let tally = self.0.entry(signature).or_default();
             tally.released.add(answers);
-            tally.drawn += u32::from(is_drawn);
+            tally.drawn = tally.drawn.saturating_add(draw.weight());
             tally.most = tally.most.max(answers);
         }
     }
 
     /// The same for a trace of the sample, of which it only counts whether it had any.
-    pub fn add_sampled(&mut self, signature: Signature, answers: u8) {
+    pub fn add_sampled(&mut self, signature: Signature, answers: u8, draw: Draw) {
         if self.has_room_for(signature) {
             let tally = self.0.entry(signature).or_default();
             tally.sampled.add(answers);
+            tally.drawn = tally.drawn.saturating_add(draw.weight());
             tally.most = tally.most.max(answers.min(1));
         }
     }
@@ -207,9 +236,10 @@ impl Tallies {
     /// These tallies of released traces, together with those of a `sample`.
     #[must_use]
     pub fn and(mut self, sample: Self) -> Self {
-        for (signature, Tally { sampled, most, has_reply, .. }) in sample.0 {
+        for (signature, Tally { drawn, sampled, most, has_reply, .. }) in sample.0 {
             let tally = self.0.entry(signature).or_default();
             (tally.sampled, tally.most) = (sampled, tally.most.max(most));
+            tally.drawn = tally.drawn.saturating_add(drawn);
             tally.has_reply |= has_reply;
         }
         self

@@ -3,7 +3,7 @@
 use etg_core::Doubt::{self, HoldExpired, NotAwaited};
 use etg_sim::Fault::Crash;
 use etg_sim::Host::Assembler;
-use etg_sim::Role::{Call, Consumer, Message, Server};
+use etg_sim::Role::{Call, Consumer, Internal, Message, Server};
 use etg_sim::{Script, SdkSpan, seconds};
 
 use crate::hold::{busy, failed_root, store, timeout, with_short_retention};
@@ -288,11 +288,62 @@ fn a_peer_that_crashes_after_the_traffic_has_ebbed_is_awaited_or_marked() {
 }
 
 #[test]
+fn a_peer_that_crashes_after_the_traffic_has_ebbed_and_the_assemblers_have_restarted_is_marked() {
+    let script = store().lookback_seconds(10.0).nodes(2, 1).fault(20.0..23.0, Crash(Assembler(0)));
+    let script = (30..42).fold(script, |it, at| it.sdk_trace(&replied(at.into())));
+    let script = script.sdk_trace(&overrun(55.0)).sdk_trace(&served_call(5.0));
+    assert_whole_or_marked(busy(crowded(script, unrelated), 60));
+}
+
+#[test]
 fn a_peer_whose_silence_the_sample_has_confirmed_is_neither_awaited_nor_marked() {
     let script = crowded(taught_by(replied).sdk_trace(&timeout(75.0)), healthy_call);
     for script in with_and_without_takeover(script) {
         assert_eq!(script.check().counts.possibly_incomplete, 0);
     }
+}
+
+/// Beside other traffic, 800 healthy traces call the peer, and one in 40 of them has its server span. The sample meets
+/// a few dozen of the calls. Which those are depends on the traces' IDs, so each run has others.
+#[test]
+fn a_peer_that_sends_a_span_in_a_small_share_of_its_calls_is_awaited_or_marked() {
+    for first in 0..8 {
+        let script = taught_by(replied).sdk_trace(&overrun(75.0));
+        let script = (0..12_000).fold(script, |script, n| {
+            let healthy = match n + first {
+                n if n % 600 == 0 => served_call,
+                n if n % 15 == 0 => healthy_call,
+                _ => unrelated,
+            };
+            script.sdk_trace(&healthy(f64::from(n / 500) / 2.0))
+        });
+        assert_whole_or_marked(busy(script, 90));
+    }
+}
+
+#[test]
+fn a_peer_whose_healthy_traces_are_too_large_for_the_sample_is_awaited_or_marked() {
+    let steps = vec![SdkSpan::new(Internal).child_of(0).enters(0, 0.5); 200];
+    let callee = SdkSpan::new(Server).child_of(1).enters(0, 0.5);
+    let large = [healthy_call(0.5), vec![callee], steps].concat();
+    let script = taught_by(replied).sdk_trace(&overrun(75.0));
+    let script = script.sdk_trace(&large).nodes(2, 1);
+    assert_whole_or_marked(script.layout(|layout| layout.pace.block_bytes = 1 << 20));
+}
+
+/// The sample has room for about 12 s of the healthy traces, and their consumers take 25 s.
+#[test]
+fn a_slow_consumer_is_awaited_after_it_has_crashed_although_large_traces_fill_the_sample() {
+    let message = |at| SdkSpan::new(Message).child_of(0).enters(0, at);
+    let consumer = |at| SdkSpan::new(Consumer).child_of(1).enters(1, at + 25.0);
+    let script = taught_by(|at| vec![failed_root(at), message(at)]).lookback_seconds(60.0);
+    let script = script.sdk_trace(&[failed_root(60.0), message(60.0), consumer(60.0)]);
+    let script = (1..400).map(|n| f64::from(n) / 5.0).fold(script, |script, at| {
+        let steps = vec![SdkSpan::new(Internal).child_of(0).enters(0, at); 100];
+        script.sdk_trace(&[unrelated(at), vec![message(at), consumer(at)], steps].concat())
+    });
+    let script = script.layout(|layout| layout.pace.block_bytes = 1 << 20);
+    assert_eq!(script.ends_at(120.0).true_clocks().check().counts.late_spans, 0);
 }
 
 /// Of 12,000 healthy calls to the peer, one has a server span.

@@ -153,7 +153,7 @@ impl<'a> Table<'a> {
         self.read_verdicts(plan).await?;
         self.divide_memory();
         self.spans.begin_window(plan.window);
-        self.picker.begin_window(&listing);
+        self.picker.begin_window(&listing, verdicts_of(self.verdicts_in.as_deref()));
 
         self.add_blocks(&listing);
         let owned = self.pass_owned(plan);

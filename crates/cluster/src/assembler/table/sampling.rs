@@ -10,14 +10,15 @@
 //!
 //! - No step waits for the sample, and no part depends on it. What cannot be pulled promptly is left out.
 //! - So a sampled trace may lack spans that it has. Such a lack never excuses anything. It can only confirm an excuse
-//!   that the failing traces have given.
+//!   that the failing traces have given, and only if the trace was followed for the whole hold: see [`Draw`].
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use etg_core::table::{Signature, Tallies, Verdicts};
+use etg_core::table::{Draw, Signature, Tallies, Verdict, Verdicts};
 use etg_core::{EntryHash, EntryKind, Filter, Format, LogicalTime, Plan, TraceKey};
 use etg_hold::{Outline, Service, SpanFacts, SpanId, examine};
 use tokio::sync::{Mutex, mpsc};
@@ -36,6 +37,9 @@ const PICKS: RangeInclusive<u64> = 32..=512;
 const PERIOD_MILLIS: u64 = 8_000;
 /// The fewest picks may open so many records. If a period has no more, further picks cost nothing, so it gets the most.
 const FEW_RECORDS: u64 = 2 * *PICKS.start();
+/// It also gets the most while an excuse awaits confirmation, and in a store's first minute once the sample has met a
+/// lack. The first excuses are given after that minute, and so need not wait.
+const YOUTH_MILLIS: u64 = 60_000;
 /// After heavy traffic, the share of failing traces that count as drawn doubles once in so many periods.
 const THINNEST_PERIODS: u64 = 75;
 /// A trace with more entries in one block, or in all, is not sampled.
@@ -46,6 +50,35 @@ const ENTRIES_MAX: usize = 8 << 10;
 const REPLY_BYTES: usize = 64 << 10;
 /// A sampled trace is kept for at least so many reaches after its last span was listed.
 const QUIET_REACHES: u64 = 3;
+
+/// How thin the sample is, by the trailing zeros that a key needs.
+#[derive(Clone, Copy, Default)]
+pub struct Thinning {
+    /// Those that it needs now.
+    level: u32,
+    /// The most that it has needed of late.
+    recent_level: u32,
+}
+
+impl Thinning {
+    /// How the failing trace with `key` counts. That goes by the thinnest sample of late, or the failures of a quiet
+    /// minute would speak for the healthy traces that were missed in the busy one before.
+    pub fn draw(self, key: TraceKey) -> Draw {
+        if key.0.trailing_zeros() < self.recent_level { Draw::Biased } else { self.sampled() }
+    }
+
+    /// How a sampled trace counts that was followed to its end.
+    fn sampled(self) -> Draw {
+        if self.recent_level == 0 { Draw::Exhaustive } else { Draw::Random }
+    }
+}
+
+/// What was picked in the window of `plan`.
+pub struct Picked {
+    plan: Arc<Plan>,
+    wanted: Wanted,
+    thinning: Thinning,
+}
 
 /// Chooses the sample from the entries that a shard is told of.
 #[derive(Default)]
@@ -61,23 +94,43 @@ pub struct Picker {
     picks_max: u64,
     picks: u64,
     is_on: bool,
+    /// As [`Sample::has_lack`].
+    pub has_met_lack: bool,
+    /// It gets the most picks for the sake of an excuse.
+    is_learning: bool,
     pub picked: Wanted,
 }
 
 impl Picker {
     /// Gets ready for the blocks of `listing`. Until then it picks nothing.
-    pub fn begin_window(&mut self, Listing { plan, blocks, .. }: &Listing) {
+    pub fn begin_window(&mut self, Listing { plan, blocks, .. }: &Listing, verdicts: &Verdicts) {
         (self.is_on, self.picked) = (plan.settings.hold.is_some(), Wanted::default());
         let period = plan.indexed_until.0 / PERIOD_MILLIS;
         if std::mem::replace(&mut self.period, period) != period {
             self.begin_period();
         }
-        self.records[1] += blocks.iter().map(|it| it.indexed.block.counts.positions).sum::<u64>();
-        let picks = match self.records.iter().all(|&records| records <= FEW_RECORDS) {
+        let listed = blocks.iter().map(|it| it.indexed.block.counts.positions).sum::<u64>();
+        self.records[1] += listed;
+        let (is_first, all) =
+            (self.picks_max == 0, plan.streams.iter().map(|it| it.totals.positions));
+        if is_first && all.sum::<u64>() > listed {
+            // Nothing says how thinly another table has sampled the earlier records.
+            self.thinnest = (1, period);
+        }
+        let is_learning = self.has_met_lack && plan.indexed_until.0 < YOUTH_MILLIS
+            || verdicts.as_slice().iter().any(|it| it.1 == Verdict::Unconfirmed);
+        let picks = match is_learning || self.records.iter().all(|&it| it <= FEW_RECORDS) {
             true => *PICKS.end(),
             false => (self.records[0] / RECORDS_PER_PICK).clamp(*PICKS.start(), *PICKS.end()),
         };
-        self.picks_max = picks.div_ceil(plan.shards.max(1).into()).max(4);
+        let picks_max = picks.div_ceil(plan.shards.max(1).into()).max(4);
+        if is_learning && !self.is_learning {
+            // By itself, the level would fall by only one in a period.
+            let doublings = (picks_max / self.picks_max.max(1)).max(1).ilog2();
+            self.thinnest = self.thinnest.max((self.level, period));
+            self.level = self.level.saturating_sub(doublings);
+        }
+        (self.picks_max, self.is_learning) = (picks_max, is_learning);
     }
 
     fn begin_period(&mut self) {
@@ -90,16 +143,25 @@ impl Picker {
         self.level = self.level.saturating_sub(is_idle.into());
     }
 
-    /// Whether the failing trace with `key` counts as drawn at random. That goes by the thinnest sample of late, or
-    /// the failures of a quiet minute would speak for the healthy traces that were missed in the busy one before.
-    pub fn would_have_drawn(&self, key: TraceKey) -> bool {
-        key.0.trailing_zeros() >= self.level.max(self.thinnest.0)
+    pub fn thinning(&self) -> Thinning {
+        Thinning { level: self.level, recent_level: self.level.max(self.thinnest.0) }
+    }
+
+    /// Takes what it has picked in the window of `plan`.
+    pub fn take(&mut self, plan: &Arc<Plan>) -> Picked {
+        let wanted = std::mem::take(&mut self.picked);
+        Picked { plan: plan.clone(), wanted, thinning: self.thinning() }
     }
 
     /// Whether to pull the trace with `key` from a block in which it has so many `entries`.
     #[inline]
     pub fn picks(&mut self, key: TraceKey, entries: usize) -> bool {
-        if key.0.trailing_zeros() < self.level || entries > BLOCK_ENTRIES_MAX || !self.is_on {
+        if key.0.trailing_zeros() < self.level || !self.is_on {
+            return false;
+        }
+        if entries > BLOCK_ENTRIES_MAX {
+            // The sample is no longer exhaustive.
+            self.thinnest = self.thinnest.max((1, self.period));
             return false;
         }
         self.picks += 1;
@@ -108,6 +170,15 @@ impl Picker {
         }
         true
     }
+}
+
+/// What a [`Sampler`] has found.
+#[derive(Default)]
+pub struct Sample {
+    /// Since they were last taken.
+    pub tallies: Tallies,
+    /// Some trace has lacked a span, if only for a time.
+    pub has_lack: bool,
 }
 
 /// The sampled traces of one shard that are not over yet.
@@ -126,6 +197,8 @@ struct Sampled {
     listed_at: LogicalTime,
     /// It has gained entries since it was last examined.
     has_grown: bool,
+    /// The sample has thinned since it was picked, and has left its further spans out.
+    is_dropped: bool,
     /// Its signatures that have an answer, and those that have none yet.
     answered: Vec<Signature>,
     lacking: Vec<Signature>,
@@ -147,7 +220,7 @@ impl Sampled {
                 0 => self.lacking.push(signature),
                 _ => {
                     self.answered.push(signature);
-                    tallies.add_sampled(signature, answers);
+                    tallies.add_sampled(signature, answers, Draw::Biased);
                 }
             }
         }
@@ -156,14 +229,14 @@ impl Sampled {
 }
 
 impl Sampler {
-    /// Pulls what was `picked` in each window, and adds what it shows to `tallies`.
+    /// Pulls what was `picked` in each window, and adds what it shows to `sample`.
     pub async fn run(
         assembler: &Assembler,
-        mut picked: mpsc::Receiver<(Arc<Plan>, Wanted)>,
-        tallies: &std::sync::Mutex<Tallies>,
+        mut picked: mpsc::Receiver<Picked>,
+        sample: &std::sync::Mutex<Sample>,
     ) -> Infallible {
         let (format, mut sampler) = (assembler.manifest.input, None);
-        while let Some((plan, wanted)) = picked.recv().await {
+        while let Some(Picked { plan, wanted, thinning }) = picked.recv().await {
             let sampler = sampler.get_or_insert_with(|| Self {
                 format,
                 traces: BTreeMap::new(),
@@ -172,7 +245,7 @@ impl Sampler {
             });
             sampler.plan = plan;
             sampler.pull(assembler, wanted).await;
-            sampler.tally(&mut tallies.lock().unwrap());
+            sampler.tally(thinning, &mut sample.lock().unwrap());
         }
         std::future::pending().await
     }
@@ -190,23 +263,33 @@ impl Sampler {
         }
     }
 
-    /// Examines the traces that have grown, and takes out those that are over. Room is made by taking out the oldest.
-    fn tally(&mut self, tallies: &mut Tallies) {
+    /// Examines the traces that have grown, and takes out those that are over.
+    ///
+    /// Room is made by taking out the oldest, but each trailing zero of a key halves its trace's age for that. So
+    /// however short the room is, a random share of the traces stays for the whole hold, and shows the slow spans.
+    fn tally(&mut self, thinning: Thinning, Sample { tallies, has_lack }: &mut Sample) {
         let Plan { settings, indexed_until, .. } = &*self.plan;
         let kept_millis = QUIET_REACHES * settings.bounds.reach.millis.unwrap_or(0);
         let hold_millis = settings.hold.as_ref().map_or(0, |it| it.millis).max(kept_millis);
         let mut by_age = Vec::from_iter(self.traces.iter().map(|(&key, it)| (it.listed_at, key)));
-        by_age.sort_unstable();
+        by_age.sort_by_key(|&(listed_at, key)| {
+            Reverse(u128::from(indexed_until.since(listed_at)) << 64 >> key.0.trailing_zeros())
+        });
         let entries_max = self.entries_max() / 4 * 3;
         for (listed_at, key) in by_age {
             let trace = self.traces.get_mut(&key).expect("it was listed");
             if std::mem::take(&mut trace.has_grown) {
                 trace.examine(tallies);
+                *has_lack |= !trace.lacking.is_empty();
             }
             let millis = if trace.lacking.is_empty() { kept_millis } else { hold_millis };
-            if indexed_until.since(listed_at) > millis || self.entries > entries_max {
+            let is_over = indexed_until.since(listed_at) > millis;
+            trace.is_dropped |= key.0.trailing_zeros() < thinning.level;
+            if is_over || self.entries > entries_max {
                 self.entries -= trace.entries();
-                trace.lacking.iter().for_each(|&it| tallies.add_sampled(it, 0));
+                let is_followed = is_over && !trace.is_dropped;
+                let draw = if is_followed { thinning.sampled() } else { Draw::Biased };
+                trace.lacking.iter().for_each(|&it| tallies.add_sampled(it, 0, draw));
                 self.traces.remove(&key);
             }
         }

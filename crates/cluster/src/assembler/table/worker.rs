@@ -25,9 +25,8 @@ use tokio::time::Instant;
 use tracing::{info, warn};
 
 use super::indexes::{Indexes, RowsSaved};
-use super::sampling::Sampler;
+use super::sampling::{Picked, Sample, Sampler};
 use super::saving::Saver;
-use super::wanted::Wanted;
 use super::{Table, table_of};
 use crate::assembler::Assembler;
 use crate::assembler::queues::{Reply, Request, Worker};
@@ -37,10 +36,10 @@ use crate::throttle::Throttle;
 /// The sampler may fall behind by so many windows. Further ones go without a sample.
 const SAMPLED_WINDOWS_MAX: usize = 4;
 
-/// The way to a shard's sampler, and what that has tallied since the last part.
+/// The way to a shard's sampler, and what that has found.
 struct Sampling {
-    picked: mpsc::Sender<(Arc<Plan>, Wanted)>,
-    tallies: Mutex<Tallies>,
+    picked: mpsc::Sender<Picked>,
+    sample: Mutex<Sample>,
 }
 
 /// What the publisher is to do next, and who waits for it.
@@ -61,12 +60,14 @@ struct Published(Arc<Indexes>, Arc<Plan>, RowsSaved);
 impl Sampling {
     /// Hands on what `table` has picked in the window of `plan`.
     fn offer(&self, table: &mut Table, plan: &Arc<Plan>) {
-        _ = self.picked.try_send((plan.clone(), std::mem::take(&mut table.picker.picked)));
+        table.picker.has_met_lack = self.sample.lock().unwrap().has_lack;
+        _ = self.picked.try_send(table.picker.take(plan));
     }
 
     /// Takes the sample's tallies together with those of `table`.
     fn with_tallies_of(&self, table: &mut Table) -> Tallies {
-        std::mem::take(&mut table.tallies).and(std::mem::take(&mut self.tallies.lock().unwrap()))
+        let sampled = std::mem::take(&mut self.sample.lock().unwrap().tallies);
+        std::mem::take(&mut table.tallies).and(sampled)
     }
 }
 
@@ -90,11 +91,11 @@ impl Assembler {
 impl Worker {
     async fn run(self, assembler: &Assembler, requests: mpsc::UnboundedReceiver<Request>) {
         let (picked, to_sample) = mpsc::channel(SAMPLED_WINDOWS_MAX);
-        let sampling = Sampling { picked, tallies: Mutex::default() };
+        let sampling = Sampling { picked, sample: Mutex::default() };
         tokio::select! {
             biased;
             () = self.keep_table(assembler, requests, &sampling) => {}
-            never = Sampler::run(assembler, to_sample, &sampling.tallies) => match never {},
+            never = Sampler::run(assembler, to_sample, &sampling.sample) => match never {},
         }
     }
 
