@@ -1,9 +1,9 @@
 # 190. If a segment is lost while its plan is being stored, the next request with its number is lost too
 
 **Status:** open
-**Known issue:** If something other than `etg` deletes a slot's newest segments while the leader cannot store the plan that lists them, and their receiver restarts in that time, as many of the slot's next segments are acknowledged and never output. Nothing reports it. After any loss in the log of requests, restart the assemblers and collectors before the receivers.
+**Known issue:** If something other than `etg` deletes a slot's newest segments while the leader cannot store the plan that lists them, and their receiver restarts in that time, as many of the slot's next segments are acknowledged and never output. Nothing reports it. Rarely, the work halts instead, and `etg accept-gap` finds nothing to give up. After any loss in the log of requests, restart the assemblers and collectors before the receivers.
 
-**How it showed.** In a script that was written against the fix of [bug 162](162-cached-segment-hides-its-replacement.md). The assemblers were cut off from the store for 10 s. In that time a segment was indexed and deleted, and its receiver restarted and used its number for a failing trace.
+**How it showed.** In a script that was written against the fix of [bug 162](162-cached-segment-hides-its-replacement.md). The assemblers were cut off from the store for 10 s. In that time a segment was indexed and deleted, and its receiver restarted and used its number for a failing trace. An independent check of such losses also saw that halt, in 2 of 300 scripts. Both had a collector paused while a new leader started. It was not traced, and has no test of its own.
 
 **Cause.** The receiver goes by the newest stored plan ([bug 10](10-lost-newest-segments.md)). The plan that is stored afterwards lists the deleted segment, which its collector still has. Nobody reads that number again.
 
