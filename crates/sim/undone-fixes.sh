@@ -34,6 +34,10 @@ plant 87-short-hold-is-no-hold although_the_hold_is_no_longer \
     'hold.max(self.bounds.behind().millis)' 'hold'
 
 suite=frozen
+file=core/src/table/allowance.rs
+plant 161-eight-errors-are-pulled-ahead snapshot_is_late_during_a_drain \
+    'traces * u64::from(is_small)' 'traces.min(8) * u64::from(is_small)'
+
 file=store/src/give_up.rs
 plant 106-placeholder-makes-records-up 'held_trace_is_lost_after span_is_doubled_after' \
     'self.salvage_pages((window, shard), evidence, &mut header, &mut records).await?' 'false'

@@ -9,7 +9,7 @@ use super::row::Row;
 use crate::{Counts, Plan};
 
 /// One part pulls ahead for so many traces whose first error its window owns, and for so many others.
-const TRACES_MAX: [u64; 2] = [8, 4];
+const TRACES_MAX: [u64; 2] = [64, 4];
 /// All parts of a window together have about so many spans decompressed for each of those two kinds.
 const SPANS_MAX: u64 = 16 << 10;
 
