@@ -5,9 +5,9 @@
 
 **How it showed.** In the [fresh seeds](../fresh-seeds.md) 108052000018 and 108053000025. In the first, takeovers took 15 s and a call timed out. The second went on, but by one offset a second.
 
-**Cause.** Such a collector reads about ten of those records again for one call. The simulator charges that at 1 MB/s, and only after the call, so the collector does not see the time pass after which a real one answers in part. It may thus be the simulator's flaw alone. That has not been shown.
+**Cause.** Such a collector reads about ten of those records again for one call. The simulator charges that at 1 MB/s, and only after the call, so the collector does not see the time pass after which a real one answers in part.
 
-**Fix.** Not tried. The simulator could charge the time as the records are read.
+**Fix.** None. A simulator that charges the time as the records are read was tried, and the scenario fails with the same message. So the late charge is not the whole cause, and the rest was not traced.
 
 **Cost.** None yet.
 

@@ -17,13 +17,16 @@ A span that entered in the store's first reach was marked `began_before_lookback
 allowed for delivery where nothing has left the lookback.
 
 A receiver's wall clock says when its fault ended, so that an error which the network has held up is still marked. If that clock is ahead, later traces seem to have begun before then. To prefer the
-collectors' clocks would drop true marks where those are behind.
+collectors' clocks would drop true marks where those are behind. Take a receiver that is two minutes ahead, and a prompt trace from two minutes after its fault. Then take a run in which only the collectors' clock is wrong, by two minutes
+behind, and a trace from within the fault whose error was held up for two minutes. But for the date, every clock and every byte is the same, and only the second trace may have lost spans. One of the two gets the wrong answer, and a needless mark is the lesser harm.
 
 The mark after a stop of the intake is not fixed. A span's length is real time, and is taken from a logical time that has stood still. To go by the span's own start would drop true marks where its host's clock is ahead.
+Nor can the stop's length be taken off the span's. A span that enters just after a stop may have lasted through it, or have ended before it and waited in its sender's queue, and then its first children are really gone. Only its host's clock tells which.
+Such a trace is possibly incomplete in any case, so the second mark changes no verdict.
 
 **Cost.** `etg reconfigure` takes about a second longer to shorten the reach, and up to 15 s in an outage.
 
-**Tests.** The frozen `lookback_grows_twice`, and `cargo test -p etg-sim --test scripted is_not_called_late`. The frozen `clocks_mark_a_whole_trace`, and `cargo test -p etg --test program once_the_reach_is_shortened`. `cargo test -p etg-core --lib no_span_began_before`. The frozen `slow_clock_marks_a_prompt_error` is a known failure.
+**Tests.** The frozen `lookback_grows_twice`, and `cargo test -p etg-sim --test scripted is_not_called_late`. The frozen `clocks_mark_a_whole_trace`, and `cargo test -p etg --test program once_the_reach_is_shortened`. `cargo test -p etg-core --lib no_span_began_before`. The frozen `slow_clock_marks_a_prompt_error`, and the scripts `marks::a_receivers_clock_that_is_ahead_…` and `marks::a_stop_of_the_intake_…`, are known failures.
 
 **The page.** A clock that was ahead on a third of the failing traces hid all others from the page's first view, because the outliers widened their own tolerance. That is fixed:
 if the newest traces lie in our future while others are from just now, the period covers both, or ends at the present if they are over two hours apart.

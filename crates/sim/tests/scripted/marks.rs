@@ -6,9 +6,9 @@ use std::time::Duration;
 use etg_core::Doubt::{self, *};
 use etg_core::table::HELD_ENTRIES_MAX;
 use etg_sim::Fault::{Assemblers, Crash, Pause, StoreRepliesLost, Tables};
-use etg_sim::Host::{Assembler, Collector};
+use etg_sim::Host::{Assembler, Collector, Receiver};
 use etg_sim::Role::{Call, Internal, Server, Timeout};
-use etg_sim::{ReceiverFlags, Record, Script, SdkSpan, TableDamage, run};
+use etg_sim::{ReceiverFlags, Record, Scenario, Script, SdkSpan, TableDamage, run, seconds};
 
 use crate::hold::{busy, failed_root, store, with_short_retention};
 
@@ -337,6 +337,35 @@ fn a_prompt_error_that_lasted_longer_than_the_lookback_is_not_called_late() {
         [BeganBeforeLookback, DeliveredLate].map(|it| marked(&record, it)),
         [vec![0], vec![]]
     );
+}
+
+/// The trace begins two minutes after the receiver is back. Each seed gives that another clock.
+#[test]
+fn a_receivers_clock_that_is_ahead_marks_no_trace_long_after_its_fault() {
+    let script =
+        Script::receivers(1).sdk_trace(&[failed_root(5.0)]).sdk_trace(&[failed_root(150.0)]);
+    let script = script.true_clocks().fault(20.0..30.0, Crash(Receiver(0)));
+    assert_eq!(script.check().counts.possibly_incomplete, 0);
+    let scenario = script.layout(|it| it.clock_skew = seconds(600.0)).scenario();
+    for seed in 0..4 {
+        let record = run(&Scenario { seed, ..scenario.clone() });
+        assert_eq!(record.counts.traces, 2);
+        assert!(
+            marked(&record, ReceiverOutage).is_empty(),
+            "the receiver's clock marks a whole trace"
+        );
+    }
+}
+
+/// The root lasts 70 s, of which the stop takes 60 s. That uses up no lookback, so the trace has its first span.
+#[test]
+fn a_stop_of_the_intake_does_not_make_a_trace_begin_before_the_lookback() {
+    let step = SdkSpan::new(Internal).child_of(0).enters(1, 36.0);
+    let script = Script::receivers(1).lookback_seconds(30.0);
+    let script = script.sdk_trace(&[failed_root(105.0).lasts(70.0), step]).true_clocks();
+    let record = script.fault(40.0..100.0, Crash(Receiver(0))).keeps_traces_whole().check();
+    assert_eq!(marked(&record, ReceiverOutage), [0]);
+    assert!(marked(&record, BeganBeforeLookback).is_empty(), "a whole trace has a second mark");
 }
 
 /// The usual checkers take too long for such traces. The second shows that it will not do just to drop the mark.
