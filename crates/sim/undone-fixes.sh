@@ -50,6 +50,10 @@ plant 10-segment-number-is-used-again segment_number_is_used_again \
 
 # Unit tests.
 suite=etg_core
+file=core/src/planner/history.rs
+plant 201-summaries-double takes_little_more_memory \
+    'self.summaries.len() == self.summaries.capacity()' 'false'
+
 file=core/src/planner/receivers/full_log.rs
 plant 01-one-receivers-room-releases-all until_all_receivers_of_a_full_log \
     'self.now.since(since) < RETRY_MILLIS_MAX' 'false'

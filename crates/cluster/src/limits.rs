@@ -19,6 +19,11 @@ const FETCH_BYTES: usize = 6 << 20;
 /// With such a reach, a topic's lines have left the cache by the time that they are pulled.
 const LONG_REACH_MILLIS: u64 = 60_000;
 
+/// About what an assembler keeps of one busy stream's blocks, in its tables and in its planner.
+const STREAM_BYTES: usize = 24 << 10;
+/// The slack of any budget covers that for so many streams.
+const FEW_STREAMS: usize = 128;
+
 /// What a budget leaves for data, after the program itself, its connections, the messages on their
 /// way, and the allocator's waste.
 fn data_bytes(memory_bytes: u64) -> usize {
@@ -126,8 +131,10 @@ impl AssemblerLimits {
         if manifest.settings.bounds.reach.millis.is_none() {
             return limits;
         }
+        let streams_bytes = manifest.streams.len().saturating_sub(FEW_STREAMS) * STREAM_BYTES;
         // A step of a table sorts little, and its sets and replies are small beside what stays in the table.
         Self {
+            table_bytes: limits.table_bytes - streams_bytes.min(limits.table_bytes / 2),
             replies_bytes: limits.replies_bytes / 4 * 3,
             sort_bytes: limits.sort_bytes / 3,
             page_bytes: limits.page_bytes / 2,
@@ -141,6 +148,17 @@ mod tests {
     use etg_core::{Bounds, Distance, Settings};
 
     use super::*;
+
+    #[test]
+    fn the_tables_leave_room_for_the_blocks_of_many_streams() {
+        let bounds = Bounds { reach: Distance::millis(3_000), lookback: None };
+        let [few, many] = [16, 500].map(|streams| {
+            let (streams, settings) =
+                (vec![String::new(); streams], Settings::new(bounds, Vec::new()));
+            AssemblerLimits::for_store(MEMORY_BYTES_MIN, &Manifest::new(1, streams, settings))
+        });
+        assert!(many.table_bytes + (4 << 20) <= few.table_bytes);
+    }
 
     #[test]
     fn the_default_budget_holds_a_reach_of_five_minutes_of_a_sale_for_two_collectors() {

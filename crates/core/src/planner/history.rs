@@ -112,6 +112,10 @@ impl History {
         totals.end += block.counts;
         let mut errors = entry.indexed.errors.iter().map(|span| entry.first + span.line.into());
         let errors = errors.next().map(|first| first..errors.last().unwrap_or(first) + 1);
+        // Doubling would waste megabytes over hundreds of streams.
+        if self.summaries.len() == self.summaries.capacity() {
+            self.summaries.reserve_exact(self.summaries.len() / 8 + 1);
+        }
         self.summaries.push_back(Summary {
             positions: entry.positions(),
             offsets: block.start.offset..block.end.offset,
@@ -228,5 +232,45 @@ impl History {
             malformed: 0,
             stored_bytes: between(|counts| counts.stored_bytes),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::state::SUMMARIES_MAX;
+    use super::*;
+    use crate::{Block, IndexedBlock, StreamId};
+
+    /// The memory for the histories of so many `streams`, each with so many `blocks` in the lookback.
+    fn bytes(streams: usize, blocks: u64) -> usize {
+        let mut history = History::after(&StreamPlan::default());
+        for number in 0..blocks {
+            let (start, end) = (Cursor::at(number), Cursor::at(number + 1));
+            let counts = Counts { positions: 1, ..Counts::default() };
+            let indexed = IndexedBlock {
+                block: Block { stream: StreamId(0), start, end, counts, digest: 0 },
+                errors: Default::default(),
+                malformed: Vec::new(),
+                indexed_by: Default::default(),
+                indexed_at_millis: 0,
+                ended_millis: 0,
+            };
+            let entered = LogicalTime(number)..LogicalTime(number + 1);
+            let entry = BlockEntry { indexed, first: Position(number), entered };
+            history.add(&entry, WindowId(number), None, SUMMARIES_MAX / streams);
+        }
+        streams * history.summaries.capacity() * size_of::<Summary>()
+    }
+
+    #[test]
+    fn a_history_takes_little_more_memory_than_its_summaries() {
+        assert!(bytes(500, 65) <= 500 * 75 * size_of::<Summary>());
+    }
+
+    /// The smallest budget has 24 MiB for all of an assembler's data.
+    #[test]
+    fn the_histories_of_two_thousand_streams_fit_the_smallest_budget() {
+        let bytes = bytes(2_000, 1_000);
+        assert!(bytes <= 24 << 20, "the histories take {bytes} bytes");
     }
 }

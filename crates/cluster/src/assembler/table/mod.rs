@@ -84,8 +84,8 @@ pub struct Table<'a> {
     rows: Rows,
     spans: Spans,
     indexes: Arc<Indexes>,
-    /// The blocks that are listed and not pulled yet.
-    listed: BTreeMap<BlockId, Listed>,
+    /// The blocks that are listed and not pulled yet. They are boxed, as the map's nodes stay half empty.
+    listed: BTreeMap<BlockId, Box<Listed>>,
     /// When those of them entered that the current window does not own.
     unowned: Arc<BTreeMap<BlockId, Range<LogicalTime>>>,
     /// The plans that list the first error of some pending row, and of how many.
