@@ -364,8 +364,6 @@ runtime and the guarantees, every removed line of a test, and the successors of 
   although a producer that retries may not have got through once. That limit now holds for outages that are over a reach apart. With the old ones, which now go on for eight minutes, the trace must be out after five minutes and 25 s.
 - The known failure `pace::requests_of_tiny_failing_traces…` sends six requests, as the case that showed bug 36 did, and not three. Its limit is the same. Three now take about 7 s of CPU, which on a fast machine
   could come near the limit of 4 s, and so pass by chance.
-- `a_backlog_of_the_densest_requests_fits_the_smallest_budget` had always ended at its check of memory. Since that holds (bug 51) it runs to its end, which takes an assembler 38 s of CPU, and it once ran into
-  the usual 180 s on an overloaded machine. It now waits that long for each request's traces, so **it is more patient**. Its workload, its budget and its count of traces are unchanged. Their speed has a test in `pace`.
 - `learning::a_consumer_that_is_as_slow_in_healthy_traces…` has a lookback of 60 s and not 10 s. With the shorter one its late span made no late record, so it could not fail. It now fails with the planted bug `sample-is-not-held`.
 
 ## A restart of all nodes
@@ -393,7 +391,7 @@ Someone who had written none of it read every assertion, limit and fault that wa
 |---|---|---|
 | c206514e gave `traces_and_their_index_make_room_…` an operator who accepts gaps, and `a_disk_that_the_log_has_filled_drains_by_itself` became `…_drains_once_a_gap_is_accepted` | Eased. No node fails in the first, but its sender is a burst that fills the log, and the operator had to act in six runs of six. Going on unaided is what the fix of [bug 1](bugs/01-fault-on-a-small-log.md) gives up | It stays, as a cost of that fix. `traces_that_fill_the_disk_leave_room_…` has no operator, and a sender that waits for its traces |
 | b7ce4874 replaced the broker that is down for 0.9 s in `a_change_of_a_partitions_leader_is_no_outage` by an election | Eased. The old limit of 6 s demanded a partial trace ([bug 26](bugs/26-short-faults.md)), but that fault was left without any limit | It is back beside the election, with a limit of 10 s |
-| 667baac6 gives `a_backlog_of_the_densest_requests_…` 180 s for each of its six requests, and not for all | Eased, after it had failed. That limit is the harness's guard against hangs, and no promise. Memory is checked as often, and the count is still exact | It stays. The speed is the known failure of [bug 36](bugs/36-tiny-failing-traces.md) |
+| 667baac6 gives `a_backlog_of_the_densest_requests_…` 180 s for each of its six requests, and not for all | Eased, after it had failed. That limit is the harness's guard against hangs, and no promise. Memory is checked as often, and the count is still exact | Undone. All six have 180 s again, which an overloaded machine can miss ([bug 36](bugs/36-tiny-failing-traces.md)) |
 | b99762cd lets `a_lost_low_watermark_is_written_again` accept a longer output | Equality was wrong, but a prefix alone would accept traces that are output twice | Reported to its author |
 | af2668f6 allows the log five more minutes if senders may be stranded | Weaker in that case, and rightly so, as no program can meet both checkers there. The run is lengthened by as much, so the check is not empty | Nothing |
 | 6b201818 left a takeover only two assemblers | Harder, as none sees the outage. The old case passes too | Both are played |

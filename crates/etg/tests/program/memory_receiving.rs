@@ -153,17 +153,11 @@ fn a_backlog_of_the_densest_requests_fits_the_smallest_budget() {
         "--run-dir run --reach-time 1s --no-restart --memory 64MiB --assembler-memory 64MiB";
     let mut up = world.up_receiving(&sender, flags);
     up.runs_until("nodes.json", || world.path("run/nodes.json").exists());
-    for wanted in (TRACES..=traces).step_by(TRACES as usize) {
-        world.await_status("the traces of a request", |status| {
-            for node in world.nodes() {
-                let (role, peak) = (&node.role, node.peak_memory_bytes().unwrap());
-                assert!(
-                    peak <= SMALL_BUDGET_BYTES,
-                    "a node is past its budget: {role}, {peak} bytes"
-                );
-            }
-            status["counts"]["traces"].as_u64() >= Some(wanted)
-        });
-    }
-    assert_eq!(world.json("status")["counts"]["traces"], traces);
+    world.await_status("every trace", |status| {
+        for node in world.nodes() {
+            let (role, peak) = (&node.role, node.peak_memory_bytes().unwrap());
+            assert!(peak <= SMALL_BUDGET_BYTES, "a node is past its budget: {role}, {peak} bytes");
+        }
+        status["counts"]["traces"] == traces
+    });
 }
