@@ -56,7 +56,7 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | 48 | [A stranger's empty connections fail a healthy node's probes](48-probes-kept-out.md) | fixed |
 | 49 | [Stalled uploads break other senders' requests, and get every trace marked](49-stalled-uploads.md) | fixed |
 | 50 | [An assembler passes its budget with many late spans, or with many shards](50-assembler-passes-its-budget.md) | fixed |
-| 51 | [The densest requests take nodes of 64MiB past their budget](51-densest-requests.md) | partly fixed |
+| 51 | [The densest requests take nodes of 64MiB past their budget](51-densest-requests.md) | fixed |
 | 52 | [`etg query` took up to four times its budget](52-query-memory.md) | fixed |
 | 53 | [Two commands aborted on a closed pipe, and a node that was still starting died of SIGTERM](53-closed-pipe-and-early-sigterm.md) | fixed |
 | 54 | [`etg show` called failing traces healthy, and failed on a trimmed topic](54-show-false-answers.md) | fixed |
@@ -119,13 +119,26 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | 154 | [After a receiver's replies were lost, output waits five minutes if no sender is left](154-no-sender-is-left.md) | open |
 | 155 | [An idle leader that cannot write does not hand over, so the log is not trimmed](155-idle-leader-cannot-trim.md) | open |
 | 156 | [With records of 1 MB and tiny limits, the simulated cluster all but stands still](156-large-records-and-tiny-limits.md) | open |
-| 157 | [Beside a lost receiver, some waits pass their limits by a few seconds](157-waits-add-up.md) | open |
+| 157 | [Beside failed receivers, some waits pass their limits](157-waits-add-up.md) | open |
 | 158 | [A clock that is far ahead can keep the mark from a trace whose spans were dropped in an outage](158-fast-clock-hides-an-outage.md) | fixed |
 | 159 | [A retry after a lost receiver is not waited for if it runs into a full log](159-retry-meets-a-full-log.md) | fixed |
-| 160 | [On a slow bucket, a store whose streams have ended can take half a minute to end](160-store-ends-late.md) | open |
-| 161 | [While a receiver drains, a held trace can be shown a second late](161-snapshot-is-late-in-a-drain.md) | open |
-| 162 | [After a brand-new segment is lost, the next request with its number can be lost too](162-cached-segment-hides-its-replacement.md) | open |
-| 163 | [If senders can reach only a receiver that refuses, the lookback runs on](163-only-a-refusing-receiver-is-reached.md) | open |
+| 160 | [On a slow bucket, a store whose streams had ended took half a minute to end](160-store-ends-late.md) | fixed |
+| 161 | [With more than eight errors in a window, a held trace could be shown late](161-snapshot-is-late-in-a-drain.md) | fixed |
+| 162 | [After a brand-new segment is lost, the next request with its number can be lost too](162-cached-segment-hides-its-replacement.md) | fixed |
+| 163 | [If senders can reach only a receiver that refuses, the lookback runs on](163-only-a-refusing-receiver-is-reached.md) | partly fixed |
 | 170 | [A short outage of files or Kafka within a takeover cuts traces short](170-outage-within-a-takeover.md) | fixed |
 | 171 | [After a restart of everything, a clock that is behind cuts traces short](171-restart-with-a-clock-that-is-behind.md) | fixed |
-| 180 | [Files that are planned anew from before an earlier gap halt the cluster](180-rewind-beyond-a-gap.md) | open |
+| 180 | [Windows that were planned anew from before an earlier gap halted the cluster, or skipped intact spans](180-rewind-beyond-a-gap.md) | fixed |
+| 181 | [A collector that stands in for another reads whole blocks for single old spans](181-whole-old-blocks-are-read.md) | open |
+| 182 | [With Kafka's controller paused and a broker down, the status said only that a stream was slow](182-status-of-a-paused-controller.md) | fixed |
+| 183 | [Output that waited for an absent receiver was called overdue, and put down to overload](183-overdue-without-a-culprit.md) | fixed |
+| 184 | [The status had a tick while `etg cat` could not get past an old damaged part or plan](184-old-damage-is-not-in-the-status.md) | fixed |
+| 185 | [A senseless call made a node exit, saying that the store had lost plans](185-garbage-names-a-plan.md) | fixed |
+| 190 | [If a segment is lost while its plan is being stored, the next request with its number is lost too](190-number-is-used-again-before-its-plan.md) | open |
+| 191 | [Traces do not wait for senders that only one receiver hears, and refuses](191-refusals-show-that-senders-are-stranded.md) | fixed |
+| 192 | [Restarts within an outage of all receivers make whole traces be marked for longer](192-restarts-prolong-the-marks.md) | open |
+| 200 | [Beyond 2.6 MB/s of held traces for each assembler, the page shows them late](200-many-held-traces-are-shown-late.md) | open |
+| 201 | [With hundreds of busy streams, a small assembler passes its budget](201-many-streams-swell-an-assembler.md) | partly fixed |
+| 210 | [Records with wrong offset deltas are dropped, and not counted](210-offset-deltas.md) | fixed |
+| 220 | [A request that hangs at the machine of a stopped receiver is not waited for](220-sender-hangs-at-a-stopped-receiver.md) | no fix is possible |
+| 221 | [A partition that is added during a takeover makes traces wait for a reach more](221-new-stream-in-a-takeover.md) | open |
