@@ -5,7 +5,7 @@
 
 use std::error::Error;
 use std::io;
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -64,7 +64,7 @@ impl Store {
 /// Awaits a `read` of the file `name`, and warns if it hangs. It is not given up, as a slow disk looks the same.
 pub async fn named_if_hanging<T>(name: &Path, read: impl Future<Output = T>) -> T {
     let mut read = pin!(read);
-    if let Ok(result) = tokio::time::timeout(HANG_MIN, &mut read).await {
+    if let Some(result) = unless_hanging(read.as_mut()).await {
         return result;
     }
     warn!(
@@ -72,6 +72,17 @@ pub async fn named_if_hanging<T>(name: &Path, read: impl Future<Output = T>) -> 
          away, run `etg accept-gap`, and restart this process"
     );
     read.await
+}
+
+/// A read ahead gets no further while its caller is busy. So the time is counted in ticks, of which that takes only one.
+async fn unless_hanging<T>(mut read: Pin<&mut impl Future<Output = T>>) -> Option<T> {
+    const TICKS: u32 = 10;
+    for _ in 0..TICKS {
+        if let Ok(result) = tokio::time::timeout(HANG_MIN / TICKS, &mut read).await {
+            return Some(result);
+        }
+    }
+    None
 }
 
 fn unreadable(name: &Path) -> StoreError {
@@ -100,6 +111,9 @@ fn is_caused_by_the_medium(error: &object_store::Error) -> bool {
 
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
+    use futures::FutureExt;
+    use tokio::time::{Instant, sleep};
+
     use rustix::io::Errno;
 
     use super::*;
@@ -111,5 +125,18 @@ mod tests {
             [Errno::IO, Errno::BADMSG, Errno::UCLEAN, Errno::STALE].map(is_so),
             [true, true, true, false]
         );
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_read_does_not_hang_while_its_caller_is_busy() {
+        let read = pin!(sleep(PAUSE).then(|()| sleep(PAUSE)));
+        let mut watched = pin!(unless_hanging(read));
+        assert!((&mut watched).now_or_never().is_none());
+        sleep(10 * HANG_MIN).await;
+        assert!(watched.await.is_some(), "the disk is blamed");
+
+        let started = Instant::now();
+        assert!(unless_hanging(pin!(std::future::pending::<()>())).await.is_none());
+        assert_eq!(started.elapsed(), HANG_MIN);
     }
 }
