@@ -59,6 +59,13 @@ fn the_chart_gives_valid_manifests_and_a_configuration_that_etg_accepts() {
 }
 
 #[test]
+fn a_number_among_an_exporters_arguments_becomes_a_string() {
+    let values = "{store: s3://bucket/prefix, exporters: {k: [kafka, --record-size, 2000000]}}";
+    let rendered = render_and_check(values);
+    assert!(rendered.contains(r#"args: ["export","kafka","--record-size","2000000"]"#));
+}
+
+#[test]
 fn with_only_a_bucket_the_chart_has_receivers_behind_a_service() {
     let rendered = render_and_check("store: s3://bucket/prefix");
     let receivers = || rendered.split("\n---").filter(|one| one.contains("name: sale-receiver"));

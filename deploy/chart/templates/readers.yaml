@@ -53,6 +53,10 @@ spec:
       {{- include "etg.pod" $context | nindent 6 }}
       containers:
         - name: export
-          args: {{ prepend $arguments "export" | toJson }}
+          {{- $words := list "export" }}
+          {{- range $arguments }}
+          {{- $words = append $words (kindIs "string" . | ternary . (toJson .)) }}
+          {{- end }}
+          args: {{ toJson $words }}
           {{- include "etg.container" $context | nindent 10 }}
 {{- end }}
