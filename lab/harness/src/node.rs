@@ -54,7 +54,18 @@ impl Node {
 
     /// Sends it `signal`, if it still exists.
     pub fn signal(&self, signal: Signal) {
-        send_signal(self.pid, signal);
+        if !self.is_id_reused() {
+            send_signal(self.pid, signal);
+        }
+    }
+
+    /// Whether its process ID is another program's by now, or that of one of its threads. Where there are only 32,768,
+    /// tests that run side by side use them up in seconds.
+    fn is_id_reused(&self) -> bool {
+        // This is empty for a zombie, and for a moment after the start.
+        let words = fs::read_to_string(format!("/proc/{}/cmdline", self.pid)).unwrap_or_default();
+        let words = Vec::from_iter(words.split_terminator('\0'));
+        !words.is_empty() && !self.argv.is_empty() && words != self.argv
     }
 
     /// Sends it `signal`, and fails if it is gone: a fault that strikes nothing proves nothing.
@@ -82,7 +93,7 @@ impl Node {
 
     /// `VmHWM`, which a dead process no longer has.
     pub fn peak_memory_bytes(&self) -> Option<u64> {
-        proc::peak_bytes(self.pid)
+        proc::peak_bytes(self.pid).filter(|_| !self.is_id_reused())
     }
 
     /// How much the node has read from files and sockets. It must be alive.
@@ -94,5 +105,35 @@ impl Node {
     pub fn metric(&self, series: &str) -> Option<f64> {
         let (_, page) = http_get(&self.metrics, "/metrics")?;
         page.lines().find_map(|line| line.strip_prefix(series)?.strip_prefix(' ')?.parse().ok())
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::process::Command;
+
+    use super::*;
+    use crate::Process;
+
+    #[test]
+    fn a_process_that_has_the_id_of_a_dead_node_is_not_taken_for_it() {
+        let mut other = Process::spawn("sleep", Command::new("sleep").arg("600")).unwrap();
+        let node = |argv: [&str; 2]| Node {
+            pid: other.pid(),
+            argv: argv.map(String::from).into(),
+            ..Node::default()
+        };
+        let (dead, itself) = (node(["etg", "collector"]), node(["sleep", "600"]));
+        let has_started =
+            || fs::read(format!("/proc/{}/cmdline", dead.pid)).unwrap().ends_with(b"600\0");
+        assert!(wait_until(KILL_TIMEOUT, has_started));
+        assert!(!dead.is_alive() && itself.is_alive());
+        dead.signal(Signal::KILL);
+        itself.signal(Signal::TERM);
+        let status = other.wait_for_exit(KILL_TIMEOUT).unwrap().unwrap().status;
+        assert_eq!(
+            std::os::unix::process::ExitStatusExt::signal(&status),
+            Some(Signal::TERM.as_raw())
+        );
     }
 }

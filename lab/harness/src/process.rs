@@ -147,6 +147,6 @@ pub fn try_send_signal(pid: u32, signal: Signal) -> io::Result<()> {
 pub fn run(command: &mut Command) -> Result<String> {
     let output = command.output().with_context(|| format!("cannot run {command:?}"))?;
     let [stdout, stderr] = [&output.stdout, &output.stderr].map(|out| String::from_utf8_lossy(out));
-    ensure!(output.status.success(), "{command:?} failed: {stdout}{stderr}");
+    ensure!(output.status.success(), "{command:?} failed ({}): {stdout}{stderr}", output.status);
     Ok(stdout.into_owned())
 }
