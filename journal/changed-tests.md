@@ -420,3 +420,13 @@ These demanded a loss that [bug 44](bugs/44-lost-plan.md) no longer causes.
 - `gaps::a_store_goes_on_without_the_plans_of_all_windows_that_retention_has_kept` passes now, and also demands a refusal without `--yes`, and the last trace from before the loss.
 
 An independent check found that `gaps::a_lost_low_watermark_is_written_again` would accept any output that was appended. It now also demands that no trace comes twice, or is one that was not sent.
+
+## Races on a busy machine
+
+The first two were reproduced on one core that eight busy loops shared with the test.
+
+- `machines::one_file_runs_a_cluster_on_mutual_tls_…` read the first assembler's log once, as soon as one trace was out. That trace need not wait for the stranger's handshake ([bug 213](bugs/213-wrong-certificate-is-not-logged.md)),
+  and the other assembler may lead. It now waits for the warning in the log of either, and demands both of its words in one line.
+- `bucket::readers_that_are_behind_fetch_many_windows_at_once` made 60 windows without output. A reader may leap over those, and then rightly fetches only five plans at once. Its windows now have traces. It demands the same eight.
+- `status::the_log_suggests_the_input_flag_once_…` demanded one hint from both assemblers together, although each gives it once when it leads. It now allows the second assembler one if, and only if, that has led.
+- The harness no longer signals, or measures, a process that has got the ID of a dead node. A tool of Kafka once ended without a word while tests ran side by side. That this was the cause is not proven, so the error now has the exit status.

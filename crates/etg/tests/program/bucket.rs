@@ -252,8 +252,11 @@ fn readers_that_are_behind_fetch_many_windows_at_once() {
     let (is_slow, most) = counts;
     let mut up = world.up_live("--collectors 1 --reach-time 100ms");
     world.append(0, long_span("a", 100, "error=1"));
+    let mut trace = 0xb00;
     up.runs_until("many windows", || {
-        world.append(0, long_span("b", 100, ""));
+        // A reader would leap over a run of windows without output, instead of fetching them.
+        trace += 1;
+        world.append(0, long_span(&format!("{trace:x}"), 100, "error=1"));
         world.stored("plan").len() > 60
     });
     world.append(0, long_span("c", 100, "error=1"));

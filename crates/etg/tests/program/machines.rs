@@ -64,8 +64,12 @@ fn one_file_runs_a_cluster_on_mutual_tls_that_refuses_other_certificates() {
     let mut assemblers = site.assemblers();
     Traffic::SMALL.append(&site.world, 0..20_000);
     site.world.await_traces(&mut assemblers[0], 1);
-    let log = assemblers[0].stderr();
-    assert!(log.contains("collector 0") && log.contains("certificate"), "{log}");
+    wait_for("a log to say what is wrong with the stranger", || {
+        let logs = String::from_iter(assemblers.iter().map(Process::stderr));
+        logs.lines()
+            .any(|it| it.contains("collector 0") && it.contains("certificate"))
+            .then_some(())
+    });
 
     // A caller with no certificate gets nothing either.
     let (host, peers) = (&site.host, format!("--assemblers {}:7600", site.host));
