@@ -11,6 +11,8 @@ use crate::{
 
 /// The newest summaries are never merged, so that those within the reach keep their exact times.
 const UNMERGED: usize = 64;
+/// However many streams there are, each has room for so many older ones.
+const OLDER_MIN: usize = 16;
 
 /// One block, or several consecutive ones.
 #[derive(Clone, Debug)]
@@ -131,18 +133,22 @@ impl History {
                 .max(self.summaries.back().map_or(0, |it| it.ended_millis)),
             blocks: 1,
         });
-        if self.summaries.len() >= summaries_max.max(2 * UNMERGED) {
-            self.merge_older();
+        let mut older = self.summaries.len().saturating_sub(UNMERGED);
+        // Among hundreds of streams there is no room to spare those that are owned, for whose times no window waits.
+        if summaries_max < 2 * UNMERGED {
+            older = older.max(self.place_of(self.owned_until));
+        }
+        if older >= summaries_max.saturating_sub(UNMERGED).max(OLDER_MIN) {
+            self.merge_older(older);
         }
     }
 
-    /// Merges all but the newest summaries into at most two thirds as many, of about equal size.
+    /// Merges the first `older` summaries into at most two thirds as many, of about equal size.
     ///
     /// A summary is forgotten only once all of it has left the lookback. If the oldest were merged
     /// with its neighbour every time, its end would move forward faster than a long lookback does,
     /// and windows would go on reading from its start for ever.
-    fn merge_older(&mut self) {
-        let older = self.summaries.len() - UNMERGED;
+    fn merge_older(&mut self, older: usize) {
         let blocks: usize = self.summaries.range(..older).map(|summary| summary.blocks).sum();
         let blocks_max = (3 * blocks).div_ceil(older);
         let mut last = 0;
@@ -243,6 +249,11 @@ mod tests {
 
     /// The memory for the histories of so many `streams`, each with so many `blocks` in the lookback.
     fn bytes(streams: usize, blocks: u64) -> usize {
+        bytes_with_unowned(streams, blocks, blocks)
+    }
+
+    /// The same if all but the newest `unowned` blocks are owned.
+    fn bytes_with_unowned(streams: usize, blocks: u64, unowned: u64) -> usize {
         let mut history = History::after(&StreamPlan::default());
         for number in 0..blocks {
             let (start, end) = (Cursor::at(number), Cursor::at(number + 1));
@@ -257,7 +268,11 @@ mod tests {
             };
             let entered = LogicalTime(number)..LogicalTime(number + 1);
             let entry = BlockEntry { indexed, first: Position(number), entered };
+            history.owned_until = Position(number.saturating_sub(unowned));
             history.add(&entry, WindowId(number), None, SUMMARIES_MAX / streams);
+            let waiting = history.summaries.range(history.place_of(history.owned_until)..);
+            let is_exact = waiting.rev().take(UNMERGED).all(|it| it.blocks == 1);
+            assert!(is_exact, "a window would wait for later blocks");
         }
         streams * history.summaries.capacity() * size_of::<Summary>()
     }
@@ -265,6 +280,15 @@ mod tests {
     #[test]
     fn a_history_takes_little_more_memory_than_its_summaries() {
         assert!(bytes(500, 65) <= 500 * 75 * size_of::<Summary>());
+    }
+
+    /// That is with a reach of 6 s and a lookback of 5 minutes.
+    #[test]
+    fn the_histories_of_hundreds_of_streams_take_a_third_of_the_smallest_budget_at_most() {
+        for streams in [300, 500, 900] {
+            let bytes = bytes_with_unowned(streams, 750, 15);
+            assert!(bytes <= 8 << 20, "{streams} streams take {bytes} bytes");
+        }
     }
 
     /// The smallest budget has 24 MiB for all of an assembler's data.

@@ -142,3 +142,22 @@ fn one_stream_stalled_while_another_runs_far_ahead() {
     Traffic { span_bytes: 0, ..traffic }.append_to(&world, 1, 0..800_000);
     finish_within_budget(&world, &mut up);
 }
+
+/// Each cut makes a block of each stream. The leader remembers those of the lookback, and the table those of the reach.
+#[test]
+fn hundreds_of_streams_that_all_keep_growing() {
+    const STREAMS: u64 = 500;
+    let world = World::new(STREAMS);
+    let mut up = world.up_live(&format!("{FLAGS} --collectors 2 --assemblers 1 --reach-time 15s"));
+    let mut round = 0;
+    up.runs_until("the cuts of a lookback", || {
+        round += 1;
+        for stream in 0..STREAMS {
+            let tags = if stream == round % STREAMS { "error=1" } else { "" };
+            world.append(stream, span(&format!("{round:x}{stream:03x}"), 1, "step", tags));
+        }
+        std::thread::sleep(std::time::Duration::from_millis(100));
+        world.stored("plan").len() > 100
+    });
+    finish_within_budget(&world, &mut up);
+}
