@@ -13,15 +13,15 @@ split every batch of over 8 MiB and left its pieces uncompressed, which an indep
 
 **Fix for files and topics.** A record there has one position, and can be neither split nor refused. So it is handled alone, and with fewer copies:
 
-- The planner asks for a block whose error spans exceed its memory for them only between two windows (`planner/indexing.rs`).
+- The planner asks for a block whose error spans exceed its memory for them only between two windows, and finishes its window before it plans the next (`planner/indexing.rs`).
 - An assembler reads plans that exceed its cache one at a time, even before it knows their size, and frees the stored form at once. It caches them without their error spans, and its table's spans give way to them (`plan_log.rs`).
 - A collector frees a record's own index while it copies that into the block's, and only measures a list of errors that it will not send. A filter has at most 1 MB of buckets.
 
-In six runs of the test with a debug build, the assembler peaked at 56 to 59 MB and the collector at 57 to 58 MB, of 67.1 MB. Topics share this code, but were not measured.
+In five runs on four such records with a debug build, the assembler peaked at 58 to 60 MB and the collector at 60 to 62 MB, of 67.1 MB. Before, it was 85 and 77 MB, and the records took as long. Topics share this code, but were not measured.
 
 **Cost.** A request that is split has no index in the log, so a collector decompresses it. If it is refused while its pieces are being written, some may be stored, and its retry's copies count once.
 
-While such a record in a file or a topic waits for its turn, windows are assembled one at a time. For as long as its plan is needed, other plans that are not cached are read one at a time, and the table keeps its spans in temporary files.
+While such a record in a file or a topic waits for its turn or is being listed, windows are assembled one at a time. For as long as its plan is needed, other plans that are not cached are read one at a time, and the table keeps its spans in temporary files.
 A filter of over 131,072 traces has several in a bucket. The effect of these on speed was not measured.
 
 **Tests.** `cargo test -p etg --test program the_densest`, and `cargo test -p etg-receive --lib -- split validate`.
