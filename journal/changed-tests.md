@@ -392,7 +392,7 @@ Someone who had written none of it read every assertion, limit and fault that wa
 | c206514e gave `traces_and_their_index_make_room_…` an operator who accepts gaps, and `a_disk_that_the_log_has_filled_drains_by_itself` became `…_drains_once_a_gap_is_accepted` | Eased. No node fails in the first, but its sender is a burst that fills the log, and the operator had to act in six runs of six. Going on unaided is what the fix of [bug 1](bugs/01-fault-on-a-small-log.md) gives up | It stays, as a cost of that fix. `traces_that_fill_the_disk_leave_room_…` has no operator, and a sender that waits for its traces |
 | b7ce4874 replaced the broker that is down for 0.9 s in `a_change_of_a_partitions_leader_is_no_outage` by an election | Eased. The old limit of 6 s demanded a partial trace ([bug 26](bugs/26-short-faults.md)), but that fault was left without any limit | It is back beside the election, with a limit of 10 s |
 | 667baac6 gives `a_backlog_of_the_densest_requests_…` 180 s for each of its six requests, and not for all | Eased, after it had failed. That limit is the harness's guard against hangs, and no promise. Memory is checked as often, and the count is still exact | Undone. All six have 180 s again, which an overloaded machine can miss ([bug 36](bugs/36-tiny-failing-traces.md)) |
-| b99762cd lets `a_lost_low_watermark_is_written_again` accept a longer output | Equality was wrong, but a prefix alone would accept traces that are output twice | Reported to its author |
+| b99762cd lets `a_lost_low_watermark_is_written_again` accept a longer output | Equality was wrong, but a prefix alone would accept traces that are output twice | It now also demands each trace once, and none that was not sent |
 | af2668f6 allows the log five more minutes if senders may be stranded | Weaker in that case, and rightly so, as no program can meet both checkers there. The run is lengthened by as much, so the check is not empty | Nothing |
 | 6b201818 left a takeover only two assemblers | Harder, as none sees the outage. The old case passes too | Both are played |
 | 92c6ba23 has the second receiver of `a_receiver_is_replaced_by_a_surge_…` shut down at first, and not crash | The old script fails, and was wrong: a crash is a fault that may cost 20 s and a mark, and it stood for a receiver that had not been started | Nothing |
@@ -430,3 +430,6 @@ The first two were reproduced on one core that eight busy loops shared with the 
 - `bucket::readers_that_are_behind_fetch_many_windows_at_once` made 60 windows without output. A reader may leap over those, and then rightly fetches only five plans at once. Its windows now have traces. It demands the same eight.
 - `status::the_log_suggests_the_input_flag_once_…` demanded one hint from both assemblers together, although each gives it once when it leads. It now allows the second assembler one if, and only if, that has led.
 - The harness no longer signals, or measures, a process that has got the ID of a dead node. A tool of Kafka once ended without a word while tests ran side by side. That this was the cause is not proven, so the error now has the exit status.
+
+An independent reading covered this section and the one on lost plans, and found the replacements as strict. It objected once: the change to the readers' test had also been applied to
+`a_reader_need_not_fetch_every_plan_of_a_quiet_store`, whose store was then no longer quiet. That was undone.
