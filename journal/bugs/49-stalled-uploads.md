@@ -28,6 +28,9 @@ A sender that paused in its retry too, and was evicted again, still left a parti
 with credentials that is broken off is a refusal, unless it had been silent for over 10 s. Traces then wait 20 s, which covers a third try, at any receiver. A pause adds to the time between tries, so two such refusals by one receiver count as one
 fault from up to 21 s apart, and mark the traces. Marking only when a retry is broken off was tried first. It gave no whole trace, and missed a retry that went to another receiver.
 
+An independent check then held 5,000 idle connections without the token. First uploads that had shown it, and paused, were closed among those, so 15 of 199 tries failed and all traces were marked. While connections
+without a token are over a quarter of all, only they are now closed for being silent.
+
 **Cost.** Without a token, a flood cannot be told from senders, so traces wait while it lasts, and are marked if uploads must go within half a second. A sender that has the token can do the same, now also with uploads that
 stall for up to 10 s, so that part of the first fix is given up for whole traces. Two unrelated uploads that are broken off 5 to 21 s apart cause needless marks. Such a sender can also keep a place with 4 kB a second, where that took 128 kB. Two cases are left, and argued in the guarantees: a new connection that is closed among strangers before it has shown its credentials, and, on a receiver that needs no credentials, a sender that pauses in its retry too.
 

@@ -91,10 +91,6 @@ impl Access {
         tokens
     }
 
-    pub(crate) fn needs_token(&self) -> bool {
-        self.0.lock().unwrap().tokens.is_some()
-    }
-
     /// Whether there are no strangers, as whoever can connect may send.
     pub(crate) fn admits_anyone(&self) -> bool {
         let Credentials { tokens, needs_certificate, .. } = &*self.0.lock().unwrap();

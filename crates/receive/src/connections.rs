@@ -9,7 +9,8 @@
 //!
 //! Anyone can open a connection, even without the token. Therefore connections that have never had a
 //! request accepted are closed first, as long as they take more than a quarter of the limit. A flood
-//! of them then cannot displace the clients that are at work, while a new client still gets a place.
+//! of them then cannot displace the clients that are at work, while a new client still gets a place. Among them,
+//! *strangers*, which have shown no credentials either, go first by the same rule.
 //!
 //! The limit counts on most connections being idle. What they really take is up to their clients and to the
 //! libraries, so beyond an assured number it is measured, as the process's resident memory. [`Spare`] has two
@@ -111,7 +112,7 @@ struct Activity {
     fed_at: Instant,
     /// Whether one of its requests has been accepted.
     is_proven: bool,
-    /// Whether one has had a valid token.
+    /// Whether one has had a valid token or client certificate.
     has_token: bool,
     /// Whether it was broken off for the receiver's lack of memory.
     is_broken_off: bool,
@@ -119,6 +120,13 @@ struct Activity {
     appends: usize,
     is_evicted: bool,
     is_displaced: bool,
+}
+
+impl Activity {
+    /// Whether it has neither had a request accepted, nor shown credentials.
+    fn is_stranger(&self) -> bool {
+        !self.is_proven && !self.has_token
+    }
 }
 
 /// How a connection has to close.
@@ -317,6 +325,9 @@ impl Table {
         if self.displaced > 0 {
             return;
         }
+        let strangers = self.open.values().filter(|it| it.activity().is_stranger()).count();
+        let is_flooded = strangers > self.open.len() / 4;
+        let may_go = |it: &Activity| if is_flooded { it.is_stranger() } else { !it.is_proven };
         let all = self.open.values().map(|connection| (connection, connection.activity()));
         let mut all = Vec::from_iter(all.filter(|(_, it)| !it.is_evicted && it.appends == 0));
         let uploads = all.iter().filter(|(_, it)| it.is_uploading).count();
@@ -326,7 +337,7 @@ impl Table {
         let now = Instant::now();
         all.retain(|(_, it)| {
             it.is_uploading && it.active_at_bytes < overtaken_before
-                || !it.is_proven && now - it.last_active.max(it.fed_at) >= GRACE
+                || may_go(it) && now - it.last_active.max(it.fed_at) >= GRACE
         });
         all.sort_unstable_by_key(|(_, it)| it.last_active);
         for (connection, _) in all.into_iter().take(count) {
@@ -346,7 +357,9 @@ impl Table {
         let mut staying: Vec<_> = all.filter(|(_, activity)| !activity.is_evicted).collect();
         let excess = staying.len().saturating_sub(target);
         let is_unproven = |(_, activity): &(_, Activity)| !activity.is_proven;
-        if staying.iter().filter(|entry| is_unproven(entry)).count() > limit / 4 {
+        if staying.iter().filter(|(_, it)| it.is_stranger()).count() > limit / 4 {
+            staying.retain(|(_, it)| it.is_stranger());
+        } else if staying.iter().filter(|entry| is_unproven(entry)).count() > limit / 4 {
             staying.retain(is_unproven);
         }
         let now = Instant::now();
@@ -402,7 +415,7 @@ impl Connection {
         (activity.is_uploading, activity.is_proven) = (false, true);
     }
 
-    /// Records that a request has had a valid token.
+    /// Records that a request has had a valid token or client certificate.
     pub fn record_token(&self) {
         self.activity.lock().unwrap().has_token = true;
     }
@@ -625,6 +638,18 @@ mod tests {
         let strangers = open(&connections, 10).await;
         assert!(evicted(&clients).is_empty());
         assert_eq!(evicted(&strangers), [6, 7]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn nor_does_it_cost_a_first_upload_that_has_shown_the_token_and_pauses() {
+        let connections = Connections::new(16, NO_SPARE);
+        let sender = open(&connections, 1).await;
+        sender[0].connection.record_token();
+        sender[0].connection.record_received(1);
+        let strangers = open(&connections, 15).await;
+        assert_eq!((evicted(&sender), evicted(&strangers)), (vec![], vec![1, 2]));
+        connections.table.lock().unwrap().displace(16, NO_SPARE);
+        assert!(evicted(&sender).is_empty() && evicted(&strangers).len() == 15);
     }
 
     #[tokio::test(start_paused = true)]
