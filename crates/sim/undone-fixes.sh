@@ -136,7 +136,7 @@ plant 44-copy-of-a-plan-is-not-used single_plans_are_restored \
 
 file=log/src/objects.rs
 plant 45-bad-sector-passes a_segment_that_cannot_be_read \
-    'error.raw_os_error() == Some(EIO)' 'false'
+    'read.is_err_and(|error| etg_store::is_of_the_medium(&error))' 'false'
 
 file=export/src/otlp/delivery.rs
 plant 03-refused-trace-is-given-up 'a_trace_that_alone_fails calls_everything_invalid fails_two_requests_in_three' \

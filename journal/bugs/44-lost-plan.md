@@ -1,7 +1,7 @@
 # 44. A damaged or lost plan blocked readers for good, or made the store seem to end there
 
 **Status:** partly fixed
-**Known issue:** With a reach in time, `etg accept-gap` can give up spans that the streams still have, if several plans in a row are lost and their windows cannot be planned anew, as when retention has kept none before them. That is so if the lost plans reach to within one reach of the newest, or if their parts or some of their segments are lost too, or if the log is too small for the traces that were held then. The command says so, and traces that look back there are marked. Restore plans from a backup if you can.
+**Known issue:** With a reach in time, `etg accept-gap` can give up spans that the streams still have, if several plans in a row are lost and their windows cannot be planned anew, as when retention has kept none before them. That is so if the lost plans reach to within one reach of the newest, or if their parts or some of their segments are lost too, or if the log is too small for the traces that were held then. The command says so, and traces that look back there are marked. And if all plans are lost after the start of a file was freed, the command refuses, and only a new store on new files helps. Restore plans from a backup if you can.
 
 **How it showed.** One flipped bit in an old plan hid all later traces from readers, and no command helped. With the plan of window 8 lost,
 commands took window 7 for the newest, and the cluster halted.
@@ -49,11 +49,14 @@ An object `rewound/unfinished` now records a rewind until all that is done.
 To index up to a position and not an offset was not built, so blocks that are not owned yet still become a gap if no rewind is possible. So does a run whose parts are lost too, as only the saved tables then keep those traces from coming twice,
 and one that may have the errors of held traces while the log is short. If a stream has lost some of a stretch, all of that stretch is given up.
 
+Starting over was tried on a file whose start was freed. The hole passed for a malformed line, and the trace at its edge came out partial and without a mark, so the command now refuses. To go on would take a gap from
+which a file can be resumed, and that needs the checksum that only a plan has ([180](180-rewind-beyond-a-gap.md)). That was not built.
+
 **Cost.** One listing when a process starts. Plans are twice as large. A stand-in is a new kind of plan object. Files with a reach in time can now have gaps, which costs one small
 request for each part. With a reach in time, lost plans within the lookback can no longer be dealt with beside a running cluster, and the next start reads the lookback and up to a day of records again. Plans that
 are lost within a reach of the newest now cause a rewind, where they caused marks. Each check for a rewind reads the whole log.
 
-**Tests.** `cargo test -p etg --test program -- a_lost_plan_does_not_hide readers_get_every_trace_once plans_ a_cluster_goes_on_once into_a_lost_plan still_gets_late_records set_aside planned_anew at_both_ends starts_over middle_of_the_log rewind_is_interrupted takes_no_yes`.
-`gaps::no_span_is_lost_with_all_plans_up_to_less_than_a_reach_ago` is a known failure.
+**Tests.** `cargo test -p etg --test program -- a_lost_plan_does_not_hide readers_get_every_trace_once plans_ a_cluster_goes_on_once into_a_lost_plan still_gets_late_records set_aside planned_anew at_both_ends starts_over middle_of_the_log rewind_is_interrupted takes_no_yes start_was_freed`.
+`gaps::no_span_is_lost_with_all_plans_up_to_less_than_a_reach_ago` and `gaps::a_store_goes_on_without_all_its_plans_and_the_start_of_a_file` are known failures.
 `a_window_whose_plan_was_lost_is_not_planned_anew` demanded the halt at window 8, and now covers only a plan that the cluster needs.
 `the_loss_of_a_finished_stores_last_plan_is_named` demanded that the command fail, and now that the output is the same again after it.

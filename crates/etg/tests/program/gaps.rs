@@ -929,6 +929,43 @@ fn a_store_that_starts_over_keeps_its_traces_readable_and_tells_its_readers() {
     assert!(complaint.contains("put back"), "{complaint}");
 }
 
+/// Trace a has a span in the start of the file, which is freed. Returns the command, once it has met the loss of all plans.
+fn lose_all_plans_and_the_start_of_a_file(world: &World) -> Process {
+    let mut up = world.up_live("--collectors 1 --reach-time 300ms --lookback 1h");
+    let first = line("a", 1, "op", "n=1");
+    world.append(
+        0,
+        [first.clone(), line("b", 1, "op", "n=2"), line("a", 2, "op", "error=1")].concat(),
+    );
+    world.await_traces(&mut up, 1);
+    world.kill_everything();
+    let mut lines = fs::read(world.stream(0)).unwrap();
+    lines[..first.len()].fill(0);
+    fs::write(world.stream(0), lines).unwrap();
+    world.stored("plan").iter().for_each(|plan| flip_a_bit(plan, |bytes| bytes / 2));
+    world.etg("accept-gap --store store --streams streams --yes")
+}
+
+#[test]
+fn a_file_whose_start_was_freed_is_not_read_from_there_again() {
+    let world = World::new(1);
+    let complaint = lose_all_plans_and_the_start_of_a_file(&world).fails();
+    assert!(
+        complaint.contains("was freed") && !world.path("store/rewound").exists(),
+        "{complaint}"
+    );
+}
+
+#[test]
+fn a_store_goes_on_without_all_its_plans_and_the_start_of_a_file() {
+    let world = World::new(1);
+    let mut command = lose_all_plans_and_the_start_of_a_file(&world);
+    assert!(command.exits().success(), "there is no way on: {}", command.stderr());
+    let mut up = world.up_live("--collectors 1 --reach-time 300ms --lookback 1h");
+    world.await_traces(&mut up, 1);
+    assert!(world.etg("cat --store store").succeeds().stderr().contains("possibly incomplete"));
+}
+
 #[test]
 fn one_run_deals_with_lost_plans_at_both_ends_of_a_store() {
     let (world, sender) = (World::new(0), Sender::new());

@@ -1,5 +1,7 @@
 //! Gives up plans that are damaged or missing. `etg_store::LostPlans` explains the two ways.
 
+use std::fs::File;
+use std::io::Read;
 use std::ops::Range;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -135,6 +137,10 @@ impl Search {
             "the present settings apply, so a trace that only a removed rule has made fail is not output again"
         );
         let starts_over = !self.store.can_rewind(tail.start).await?;
+        if starts_over || tail.start == WindowId(0) {
+            self.check_files_have_their_start()
+                .context("nothing was given up; restore the plans from a backup")?;
+        }
         if starts_over {
             say!(
                 "retention has kept no earlier window to go on from, so the cluster starts over with the oldest \
@@ -176,12 +182,30 @@ impl Search {
         Ok(())
     }
 
+    /// Fails if the start of a file was freed. The hole would be read as a line, and cut the traces at its edge without a mark.
+    fn check_files_have_their_start(&self) -> Result<()> {
+        let source = self.args.streams.source.as_ref().filter(|_| self.manifest.log.is_none());
+        let Some(Source::Folder(folder)) = source else { return Ok(()) };
+        for name in &self.manifest.streams {
+            let mut start = [1; 8];
+            let read = File::open(folder.join(name)).and_then(|mut it| it.read_exact(&mut start));
+            ensure!(
+                read.is_err() || start != [0; 8],
+                "the start of stream {name} was freed, so it cannot be read from there"
+            );
+        }
+        Ok(())
+    }
+
     /// Fails unless the streams still have the errors of all traces that were not output before `window`.
     async fn check_streams_reach(&self, window: WindowId) -> Result<()> {
         let Self { args, manifest, .. } = self;
         let (location, end) = (&args.store.location, EndFlags::default());
         let source =
             args.streams.open(location, manifest, &end, repair::MEMORY_BYTES_PER_ROLE).await?;
+        if window == WindowId(0) {
+            self.check_files_have_their_start()?;
+        }
         let damage = match manifest.log {
             Some(_) => {
                 let log = Log::open(&log_location(args.streams.source.as_ref(), location)?)?;
