@@ -339,7 +339,7 @@ plant probe-writes-no-segment no_segment_can_be_written \
 
 file=core/src/planner/watch.rs
 plant unwatched-time-is-no-outage 'a_whole_outage that_nobody_saw while_nobody_watches' \
-    'it >= UNWATCHED_MILLIS_MIN' 'false'
+    'availability == Availability::InDoubt' 'false'
 plant every-takeover-is-long a_quick_takeover_or_restart \
     'by_plan.into_iter().chain(heard).fold(RETRY_MILLIS_MAX, Ord::min)' 'by_plan.unwrap_or(0)'
 
