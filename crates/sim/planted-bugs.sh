@@ -294,6 +294,10 @@ plant floor-is-not-read-after-a-write a_segment_below_the_floor \
 plant failed-write-counts-as-written an_unknown_outcome \
     'objects.create(&name, content.clone()).await' \
     'objects.create(&name, content.clone()).await.or(Ok::<_, StoreError>(true))'
+plant reported-number-is-used-again 'number_is_used_again_while the_last_report_shows_in_part' \
+    'end.segment < reported' 'false'
+plant unreported-number-is-used-again the_last_report_shows_in_part \
+    'reported.saturating_add(UNREPORTED_SEGMENTS_MAX)' 'reported'
 
 file=log/src/log.rs
 plant newest-segment-is-deleted on_a_drained_log \

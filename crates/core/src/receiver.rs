@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::time::BACKOFF_MILLIS_FIRST;
-use crate::{BootTime, LogicalTime, Moment};
+use crate::{BootTime, LogicalTime, Moment, Offset};
 
 /// What a receiver writes into the log of requests, a few times a second.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,6 +46,19 @@ pub struct ReceiverReport {
     pub has_grpc_senders: bool,
     /// How large it lets the log be.
     pub room: LogRoom,
+    /// How far its slot has been written. No later process uses those numbers again, even if their segments are lost.
+    pub written: SlotEnd,
+}
+
+/// A number that a slot of a log of requests has reached.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SlotEnd {
+    /// The low bits of the log's ID, or 0 if that is unknown. A report can stray into a log that has replaced its own.
+    pub log: u16,
+    /// The slot.
+    pub slot: u32,
+    /// All numbers below this have been used.
+    pub end: Offset,
 }
 
 /// The two sizes of a log of requests. The planner's module `room` explains them.

@@ -8,9 +8,10 @@
 use std::collections::BTreeMap;
 
 use etg_core::planner::ReceiverProgress;
-use etg_core::{BootTime, Delay, LogRoom, ReceiverReport, ReceiverState};
+use etg_core::{BootTime, Delay, LogRoom, Offset, ReceiverReport, ReceiverState, SlotEnd};
 use etg_store::StoreError;
 
+use crate::floors::SLOTS_MAX;
 use crate::log::Log;
 
 const DIRECTORY: &str = "receivers";
@@ -34,6 +35,22 @@ impl Log {
         reports.sort_by_key(|report| report.uptime_millis);
         let newest = BTreeMap::from_iter(reports.into_iter().map(|it| (it.process, it)));
         Ok(newest.into_values().collect())
+    }
+
+    /// For the first slots, how far receivers say that they have been written.
+    pub async fn reported_ends(&self) -> Result<Vec<Offset>, StoreError> {
+        let id = match self.id().await {
+            Err(error @ StoreError::Unavailable(_)) => return Err(error),
+            id => id.ok().flatten().unwrap_or(0),
+        };
+        let mut ends = Vec::new();
+        for SlotEnd { log, slot, end } in self.reports().await?.iter().map(|it| it.written) {
+            if end > 0 && [0, id as u16].contains(&log) {
+                ends.resize(ends.len().max(slot as usize + 1), 0);
+                ends[slot as usize] = end.max(ends[slot as usize]);
+            }
+        }
+        Ok(ends)
     }
 
     pub(crate) async fn write_report(&self, report: &ReceiverReport) -> Result<(), StoreError> {
@@ -87,6 +104,9 @@ fn name(report: &ReceiverReport) -> String {
         report.started.boot,
         report.started.millis,
         report.accepted_requests,
+        report.written.log.into(),
+        report.written.slot.into(),
+        report.written.end,
     ];
     let numbers = numbers.map(|it| it.to_string()).join("-");
     format!("{id:03}-{process:016x}-{uptime_millis:013}-{state}-{address:x}-{numbers}")
@@ -117,5 +137,10 @@ fn parse(name: &str) -> Option<ReceiverReport> {
         },
         started: BootTime { boot: number()?, millis: number()? },
         accepted_requests: number()?,
+        written: SlotEnd {
+            log: number()?.try_into().ok()?,
+            slot: number()?.try_into().ok().filter(|&it| it < SLOTS_MAX)?,
+            end: number()?,
+        },
     })
 }
