@@ -408,6 +408,9 @@ Someone who had written none of it read every assertion, limit and fault that wa
 - **The checker `the_log_is_trimmed` demanded the loss of acknowledged spans in one case** ([bug 163](bugs/163-only-a-refusing-receiver-is-reached.md)): one of several receivers stays failed, and no request is acknowledged afterwards. To `etg`,
   that is the same as senders that can reach no other receiver, and `no_acknowledged_span_is_lost` demands that their errors still find their traces. In that case alone the checker **allows five minutes more**, which is how long senders
   retry. It goes by the faults and the senders' tries, not by what `etg` reports. Of the seeds and scripts that existed, only the seed 6000000019 needs that. `the_log_is_kept_for_stranded_senders_…` demands that the log is kept for that long.
+- **It demanded the same loss if the senders lose their way only after another receiver has served one.** So a segment also gets those five minutes if one of several receivers stays failed, and **no request is acknowledged for 4 s** before the
+  segment is due. One that falls due amid traffic keeps its limit. This is weaker: it excuses the last segments of every run with a lost receiver, which ten scripts and the frozen `absence_keeps_the_log_longer` need, and it makes
+  the known failure `log_is_trimmed_late_beside_a_lost_receiver` pass. `a_lost_receiver_keeps_the_log_no_longer_…` is new, and fails if the fix of bug 101 is undone. An independent check accepted the rule.
 
 ## Lost plans whose spans the streams still have
 

@@ -640,6 +640,8 @@ plant records-count-for-ever for_a_day_and_no_longer \
 
 # Its bounds in the plans.
 file=core/src/planner/table.rs
+plant absence-counts-twice no_longer_while_another_accepts \
+    'windows.earliest_error_due(admits.start)' 'owed_from'
 plant no-lookback a_span_within_the_lookback \
     'self.setup.settings.bounds.behind().millis.unwrap_or(0)' 'self.setup.settings.bounds.reach.millis.unwrap_or(0)'
 plant unfinished-windows-need-nothing the_plans_are_ahead_of_the_parts \

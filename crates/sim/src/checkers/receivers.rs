@@ -171,8 +171,8 @@ fn only_a_fault_stops_the_log(Evidence { scenario, log, .. }: &Evidence) -> Resu
 
 fn the_log_is_trimmed(evidence: &Evidence) -> Result<(), String> {
     evidence.log.segments.iter().try_for_each(|(id, segment)| {
-        let due = segment.created.max(evidence.faults_end)
-            + evidence.scenario.trimmed_within(evidence.log);
+        let from = segment.created.max(evidence.faults_end);
+        let due = from + evidence.scenario.trimmed_within(evidence.log, from);
         ensure(segment.trimmed.is_some_and(|trimmed| trimmed <= due), || {
             let (created, trimmed) = (segment.created, segment.trimmed);
             format!("the segment {id:?} of {created:?} was due at {due:?}, and went at {trimmed:?}")

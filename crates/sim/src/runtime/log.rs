@@ -91,8 +91,9 @@ pub async fn watch_and_end(sim: Arc<Sim>) {
             continue;
         }
         let quiet_for = sim.now() - *quiet_since.get_or_insert(sim.now());
+        let now = sim.now();
         let log = &sim.state().record.log;
-        let is_overdue = quiet_for > scenario.trimmed_within(log) + LATE_WRITE_MAX;
+        let is_overdue = quiet_for > scenario.trimmed_within(log, now) + LATE_WRITE_MAX;
         if is_overdue || is_trimmed && quiet_for > scenario.output_within(log) {
             break;
         }

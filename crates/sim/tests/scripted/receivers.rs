@@ -252,6 +252,19 @@ fn the_log_is_kept_for_stranded_senders_only_while_they_can_be_retrying() {
     assert!(record.log.segments.values().all(|it| it.trimmed > Some(etg_sim::seconds(320.0))));
 }
 
+/// Requests keep coming until long after the first segments are due, so nobody counts as stranded.
+#[test]
+fn a_lost_receiver_keeps_the_log_no_longer_while_another_accepts_requests() {
+    let healthy =
+        |it: Script, at: u32| it.sdk_trace(&[SdkSpan::new(Role::Server).enters(1, at.into())]);
+    let script = Script::receivers(2).hold_seconds(10.0).lookback_seconds(20.0);
+    let script = (1..240).step_by(2).fold(script, healthy);
+    let record = script.fault(20.0.., Fault::Vanish(Receiver(0))).check();
+    let early = record.log.segments.values().filter(|it| it.created < etg_sim::seconds(120.0));
+    let kept_for = early.map(|it| it.trimmed.unwrap() - it.created).max().unwrap();
+    assert!(kept_for < etg_sim::seconds(80.0), "a segment is kept for {kept_for:?}");
+}
+
 /// The first sender exports nothing until its receiver has been gone for a minute.
 #[test]
 fn a_quiet_sender_meets_a_lost_receiver_long_after_the_outage() {
