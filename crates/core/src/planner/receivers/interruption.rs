@@ -65,11 +65,13 @@ impl Interruption {
     }
 
     /// Takes in a cut that may have found some receiver `back`, and prolongs the outage. Senders have been
-    /// catching up for `unseen_millis` before that. Some machine was without a receiver for only `away_millis`.
+    /// catching up for `unseen_millis` before that. Some machine was without a receiver for only `away_millis`, from
+    /// `left_at_millis` on the wall clocks. That is before [`Self::left`] if later processes have seemed ready for a moment.
     pub(super) fn go_on(
         &mut self,
         back: Option<Moment>,
-        (unseen_millis, away_millis): (u64, u64),
+        unseen_millis: u64,
+        (away_millis, left_at_millis): (u64, Option<u64>),
         times: CutTimes,
         outages: &mut Outages,
     ) {
@@ -97,7 +99,8 @@ impl Interruption {
         if let Some(back) = back.filter(|_| self.backed_off_millis() >= LOSS_MILLIS_MIN) {
             let since = self.left.time.minus(self.earlier_millis).max(self.start);
             let during = since..until.plus(SENDER_TIMEOUT_MILLIS);
-            match self.by_wall_clocks().saturating_add(LOSS_MILLIS_MIN)
+            let wall_millis = left_at_millis.map_or(0, |it| back.at_millis.saturating_sub(it));
+            match wall_millis.max(self.by_wall_clocks()).saturating_add(LOSS_MILLIS_MIN)
                 <= self.bound_millis.min(RETRY_MILLIS_MAX)
             {
                 true => outages.record_undated_loss(since..during.end.max(end), back),

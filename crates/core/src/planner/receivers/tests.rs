@@ -608,3 +608,29 @@ fn a_dead_receivers_report_that_arrives_after_its_replacements_begins_no_absence
     rig.run(40_000);
     assert_eq!(rig.release(|_, _| ()), (6_400, false));
 }
+
+/// No planner runs. A second process starts 48 s after the first was killed, and fails for 20 s more.
+#[test]
+fn a_restart_within_an_outage_lets_only_a_clock_that_has_kept_time_clear_a_mark() {
+    let is_marked = |behind_millis: u64, began_millis: u64| {
+        let mut rig = Rig::new(1);
+        rig.kill(0);
+        rig.pass(48_000);
+        rig.start(0);
+        rig.report(1).started_at -= behind_millis;
+        rig.report(1).state = ReceiverState::LogUnavailable;
+        rig.pass(18_000);
+        rig.change_planner();
+        rig.run(2_000);
+        rig.report(1).state = ReceiverState::Ready;
+        rig.run(20_000);
+        rig.outages.may_have_lost(&UnderWay {
+            during: rig.time..rig.time.plus(REACH_MILLIS),
+            error_after: rig.time,
+            began_at_millis: Some(began_millis),
+            do_clocks_agree: true,
+        })
+    };
+    assert!(!is_marked(0, 95_000), "a trace is marked that began 17 s after the fault");
+    assert!(is_marked(0, 75_000) && is_marked(30_000, 75_000), "a mark is missing");
+}
