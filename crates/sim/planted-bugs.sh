@@ -353,6 +353,12 @@ plant failing-receiver-is-not-absent that_has_long_been_failing \
 plant stranded-senders-use-up-the-lookback 'that_goes_on_refusing_uses nor_does_one_that_cannot_report
     kept_for_stranded_senders' \
     'self.judge_stranded(times, outages)' '()'
+plant one-request-relieves-for-good stranded_only_after_another \
+    'times.requested.since(self.accepted_after) >= LULL_MILLIS_MIN' 'false'
+plant no-request-relieves no_longer_while_another_accepts \
+    '!is_none_served && refused_at <= self.accepted_after' 'false'
+plant restarts-cast-doubt-on-the-clocks restarts_within_a_fault_mark \
+    'self.left_at(it.time)' 'None'
 plant refusals-are-not-awaited while_one_receiver_refuses \
     'is_none_served && goes_on_refusing' 'false'
 plant any-process-is-a-replacement that_was_replaced_elsewhere \
