@@ -9,7 +9,7 @@ use crate::harness::{SMALL_BUDGET_BYTES, Sender, World, noise, wait_for};
 
 /// A request of `count` failing traces from `first` on. Each is one span with `span_bytes` in its name,
 /// under a resource of `resource_bytes`.
-fn request(first: u64, count: u64, span_bytes: u64, resource_bytes: u64) -> Vec<u8> {
+pub fn request(first: u64, count: u64, span_bytes: u64, resource_bytes: u64) -> Vec<u8> {
     let text = |bytes: u64, seed| -> String {
         (0..bytes).map(|it| char::from(noise(it, seed) as u8 & 0x7f)).collect()
     };

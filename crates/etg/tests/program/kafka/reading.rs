@@ -94,6 +94,29 @@ fn a_zstd_window_is_filled_only_as_far_as_the_budget_allows() {
     site.finish(&mut up);
 }
 
+/// A compressed batch comes so near the budget that it passes it only in some runs. This one is not compressed.
+#[test]
+fn a_topic_of_the_densest_records_fits_the_smallest_budget() {
+    const TRACES: u64 = 290_000;
+    let site = Site::new(1);
+    site.kafka.configure("--topic", TOPIC, "max.message.bytes=20000000").unwrap();
+    let producer = site.producer(&[("message.max.bytes", "20000000")]);
+    for first in (0..3).map(|number| 1 + number * TRACES) {
+        put(&producer, 0, &crate::memory_receiving::request(first, TRACES, 28, 0));
+    }
+    producer.flush(PATIENCE).unwrap();
+    let nodes = "--collectors 1 --assemblers 1 --memory 64MiB --no-restart";
+    let mut up = site.etg(&format!("up --run-dir run --reach-time 1s {nodes}"));
+    up.runs_until("nodes.json", || site.world.path("run/nodes.json").exists());
+    for records in 1..=3 {
+        site.world.await_status("the traces of a record", |status| {
+            let peak = site.world.collectors()[0].peak_memory_bytes().unwrap();
+            assert!(peak <= SMALL_BUDGET_BYTES, "the collector is past its budget: {peak} bytes");
+            status["counts"]["traces"].as_u64() >= Some(records * TRACES)
+        });
+    }
+}
+
 #[test]
 fn aborted_records_are_left_out_and_take_no_position() {
     let mut site = Site::new(2);
