@@ -4,13 +4,18 @@ Each [bug's entry](bugs/README.md) has its own cost. These are the ones that a u
 
 | | At bfd119b | Now | Bugs |
 |---|---|---|---|
-| The versions of the store and the protocol | 5 and 8 | 7 and 10. An older store is refused | 37, 85, 88, 95 |
+| The versions of the store and the protocol | 5 and 8 | 8 and 11. An older store is refused | 37, 85, 88, 95, 163 |
 | The wait with receivers and no fault | 6.8 s | 7.0 s in the benchmark below (medians), and 7.6 s in an independent check. Up to 1.4 s more than before while all of a receiver's clients are idle | 27 |
 | The wait after all receivers were away | 9 to 17 s | 15 to 52 s, and up to 196 s with gRPC senders | 22 |
 | The wait while faults follow each other closely | 35 or 55 s | Until they end, and about six minutes at most | 103 |
 | The wait while a receiver is lost or keeps failing | 16 or 20 s | 24 s. A replacement at another address does not end it, so it lasts ten minutes, with marks | 100, 112, 113 |
 | The only client of the only receiver vanishes without closing its connection | No wait | Output stops until another client is heard, or for five minutes, and traces are marked | 27 |
-| A restart with files or Kafka and a reach in time, or any 5 s in which the streams' ends are not queried | No further wait | With lines, up to 10 s. With OTLP, up to 45 s and a reach: an independent check saw output resume after up to 48 s | 28, 111 |
+| A restart with files or Kafka and a reach in time, or any second in which neither a leader nor a collector queries the streams' ends | No further wait | With lines, up to 10 s. With OTLP, up to 45 s and a reach: an independent check saw output resume after up to 48 s | 28, 111, 170 |
+| Queries for the ends of files or partitions, with a reach in time | 2.5 a second | Up to five times as many | 170 |
+| A restart of all receivers and the leader, with a reboot or on other machines | By the wall clocks | It counts as the longest outage: 45 s and a reach, or 189 s and a reach with gRPC senders, and those traces are marked | 171 |
+| One receiver keeps refusing, and no other accepts anything | The usual wait | Up to five minutes, and the senders' backoff | 191 |
+| The log beside a failed receiver, while no request is accepted or it keeps refusing | Trimmed as usual | Trimmed up to five minutes later | 163 |
+| A slot's newest segments are lost | Their numbers are used again | The work halts until `etg accept-gap` | 10, 190 |
 | Kafka with too few replicas in sync | It cuts traces short | Output waits | 2 |
 | Stopping a receiver | At once | 10 s, which `docker stop` cuts short unless it is given more | 21 |
 | Ending a bucket that was followed | At once | After 12 s | 34 |

@@ -56,7 +56,7 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | 48 | [A stranger's empty connections fail a healthy node's probes](48-probes-kept-out.md) | fixed |
 | 49 | [Stalled uploads break other senders' requests, and get every trace marked](49-stalled-uploads.md) | fixed |
 | 50 | [An assembler passes its budget with many late spans, or with many shards](50-assembler-passes-its-budget.md) | fixed |
-| 51 | [The densest requests take nodes of 64MiB past their budget](51-densest-requests.md) | fixed |
+| 51 | [The densest requests take nodes of 64MiB past their budget](51-densest-requests.md) | partly fixed |
 | 52 | [`etg query` took up to four times its budget](52-query-memory.md) | fixed |
 | 53 | [Two commands aborted on a closed pipe, and a node that was still starting died of SIGTERM](53-closed-pipe-and-early-sigterm.md) | fixed |
 | 54 | [`etg show` called failing traces healthy, and failed on a trimmed topic](54-show-false-answers.md) | fixed |
@@ -125,7 +125,7 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | 160 | [On a slow bucket, a store whose streams had ended took half a minute to end](160-store-ends-late.md) | fixed |
 | 161 | [With more than eight errors in a window, a held trace could be shown late](161-snapshot-is-late-in-a-drain.md) | fixed |
 | 162 | [After a brand-new segment is lost, the next request with its number can be lost too](162-cached-segment-hides-its-replacement.md) | fixed |
-| 163 | [If senders can reach only a receiver that refuses, the lookback runs on](163-only-a-refusing-receiver-is-reached.md) | partly fixed |
+| 163 | [If senders can reach only a receiver that refuses, the lookback runs on](163-only-a-refusing-receiver-is-reached.md) | fixed |
 | 170 | [A short outage of files or Kafka within a takeover cuts traces short](170-outage-within-a-takeover.md) | fixed |
 | 171 | [After a restart of everything, a clock that is behind cuts traces short](171-restart-with-a-clock-that-is-behind.md) | fixed |
 | 180 | [Windows that were planned anew from before an earlier gap halted the cluster, or skipped intact spans](180-rewind-beyond-a-gap.md) | fixed |
@@ -134,11 +134,15 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | 183 | [Output that waited for an absent receiver was called overdue, and put down to overload](183-overdue-without-a-culprit.md) | fixed |
 | 184 | [The status had a tick while `etg cat` could not get past an old damaged part or plan](184-old-damage-is-not-in-the-status.md) | fixed |
 | 185 | [A senseless call made a node exit, saying that the store had lost plans](185-garbage-names-a-plan.md) | fixed |
-| 190 | [If a segment is lost while its plan is being stored, the next request with its number is lost too](190-number-is-used-again-before-its-plan.md) | open |
+| 190 | [If a segment is lost while its plan is being stored, the next request with its number is lost too](190-number-is-used-again-before-its-plan.md) | partly fixed |
 | 191 | [Traces do not wait for senders that only one receiver hears, and refuses](191-refusals-show-that-senders-are-stranded.md) | fixed |
-| 192 | [Restarts within an outage of all receivers make whole traces be marked for longer](192-restarts-prolong-the-marks.md) | open |
+| 192 | [Restarts within an outage of all receivers make whole traces be marked for longer](192-restarts-prolong-the-marks.md) | fixed |
 | 200 | [Beyond 2.6 MB/s of held traces for each assembler, the page shows them late](200-many-held-traces-are-shown-late.md) | open |
 | 201 | [With hundreds of busy streams, a small assembler passes its budget](201-many-streams-swell-an-assembler.md) | partly fixed |
 | 210 | [Records with wrong offset deltas are dropped, and not counted](210-offset-deltas.md) | fixed |
+| 211 | [A busy assembler takes itself for stuck, and blames the disk](211-busy-assembler-takes-itself-for-stuck.md) | fixed |
+| 213 | [No log says that a collector has the wrong certificate](213-wrong-certificate-is-not-logged.md) | fixed |
+| 214 | [The chart renders a number among an exporter's arguments as a number](214-number-in-exporter-arguments.md) | fixed |
 | 220 | [A request that hangs at the machine of a stopped receiver is not waited for](220-sender-hangs-at-a-stopped-receiver.md) | no fix is possible |
 | 221 | [A partition that is added during a takeover makes traces wait for a reach more](221-new-stream-in-a-takeover.md) | open |
+| 222 | [While half the collectors are silent, records that Kafka has deleted are not named](222-gap-beside-half-the-collectors.md) | open |
