@@ -44,12 +44,12 @@ plant 106-placeholder-makes-records-up 'held_trace_is_lost_after span_is_doubled
 plant 106-placeholder-makes-records-up '' 'self.salvage_saved(plan, shard, &mut records).await?' 'false'
 plant 106-placeholder-makes-records-up '' 'pending_from <= Some(window)' 'false'
 
-file=log/src/writer.rs
-plant 10-segment-number-is-used-again segment_number_is_used_again \
-    'self.log.read_until(self.slot)' '0'
 
 # Unit tests.
 suite=etg_core
+file=core/src/planner/receivers/interruption.rs
+plant 192-any-clock-clears-a-mark a_restart_within_an_outage \
+    'wall_millis.max(self.by_wall_clocks())' 'u64::MAX'
 file=core/src/planner/history.rs
 plant 201-summaries-double takes_little_more_memory \
     'self.summaries.len() == self.summaries.capacity()' 'false'
@@ -126,6 +126,12 @@ plant 34-cut-off-brokers-are-believed replicas_are_cut_off_together \
 
 # Real processes.
 suite=program
+file=log/src/writer.rs
+plant 10-segment-number-is-used-again where_the_plans_have_read_already \
+    'self.log.read_until(self.slot)' '0'
+file=log/src/log.rs
+plant 190-reports-are-not-heeded where_the_last_one_says_it_has \
+    'reported_ends.into()' 'Default::default()'
 file=store/src/give_up.rs
 plant 106-saved-records-are-not-salvaged a_held_trace_outlives_a_part \
     '!(checkpoint.records_from..checkpoint.below).contains(&window)' 'true'

@@ -18,4 +18,4 @@ What is left is a loss that no report shows. The log is then exactly as if those
 
 **Cost.** A receiver's start takes two more requests to the log. After such a loss the work halts even if collectors still have the segments, and `etg accept-gap` names a run of over 10,000 numbers, most of which were never used. Reports have three new fields.
 
-**Tests.** `cargo test -p etg-sim --test scripted number_is_used_again`. `nor_after_a_loss_that_no_report_shows` is a known failure. The fix has no test with real processes.
+**Tests.** `cargo test -p etg-sim --test scripted number_is_used_again`. `nor_after_a_loss_that_no_report_shows` is a known failure. With real processes: `cargo test -p etg --test program where_the_last_one_says`.

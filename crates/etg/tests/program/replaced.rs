@@ -81,6 +81,35 @@ fn a_receiver_does_not_write_where_the_plans_have_read_already() {
     await_trace(&world, 4);
 }
 
+/// No plan has the lost segment, but the last report of its receiver does.
+#[test]
+fn a_receiver_does_not_write_where_the_last_one_says_it_has() {
+    let (world, sender) = (World::new(0), Sender::new());
+    world.etg(&format!("init {SETTINGS} --store store")).succeeds();
+    let mut receiver = start_receiver(&world, &sender);
+    [2, 3].into_iter().for_each(|trace| sender.send(&[exception(trace)]));
+    let names = |folder| {
+        let entries = fs::read_dir(world.path("store/log").join(folder)).into_iter().flatten();
+        entries.flatten().map(|entry| entry.file_name().to_string_lossy().into_owned())
+    };
+    let newest = names("segments/000").filter(|name| !name.contains('#')).max().unwrap();
+    let end = format!("-{}", newest.parse::<u64>().unwrap() + 1);
+    wait_for("its report", || names("receivers").find(|name| name.ends_with(&end)));
+    receiver.signal(Signal::TERM);
+    receiver.exits();
+    let newest = world.path("store/log/segments/000").join(newest);
+    fs::remove_file(&newest).unwrap();
+
+    let _receiver = start_receiver(&world, &sender);
+    sender.send(&[exception(4)]);
+    assert!(!newest.exists(), "the number is used again");
+    let given_up = world.etg("accept-gap --store store --yes").succeeds().stdout();
+    let given_up = String::from_utf8_lossy(&given_up);
+    assert!(given_up.contains("has lost segments"), "{given_up}");
+    let _nodes = start_nodes(&world, "");
+    await_trace(&world, 4);
+}
+
 #[test]
 fn a_store_is_not_ended_beside_a_receiver_that_reports() {
     let (world, sender) = (World::new(0), Sender::new());
