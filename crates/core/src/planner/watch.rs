@@ -52,7 +52,8 @@ impl Watch {
     ) -> Self {
         // Shifted, so that a cut before this machine's boot has a time too.
         let boot_time = boot_time.plus(RETRY_MILLIS_MAX);
-        let by_plan = last.map_or(Some(0), |outages| {
+        // Only the very first planner has nothing to wait for. An earlier one may have been unable to make any plan.
+        let by_plan = last.map_or(heard.is_none().then_some(0), |outages| {
             boot_time.since(outages.cut_at.filter(|it| it.millis <= boot_time.millis)?)
         });
         let heard = heard.map(|it| it.as_millis() as u64);
