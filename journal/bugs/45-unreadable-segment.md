@@ -11,6 +11,7 @@ store is unavailable".
 be read. Collectors still only wait, as the error may pass.
 
 Parts and plans are treated alike. The error names the object, and `etg repair` and `etg accept-gap` count it as damaged. For any other object, such as the manifest or a saved table, the error says to put an empty file in its place.
+That step is by hand, and output waits for it. Before it, `etg accept-gap` fails on such a manifest, and finds nothing wrong with such a table. After it, the command restores the manifest from its spare copy, and the cluster rebuilds the table.
 A file that cannot even be opened is named too, and must be moved away. An independent check found that ext4 and XFS report corruption as EBADMSG or EUCLEAN, so those count as EIO does.
 A file whose read hangs cannot be told from a slow disk, so it is never given up
 unasked. After 5 s the log names it, and says to move it away.

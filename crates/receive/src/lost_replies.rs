@@ -203,8 +203,7 @@ pub async fn watch(connections: &Connections, appender: &Appender) -> Infallible
 
 #[cfg(target_os = "linux")]
 #[allow(unsafe_code, reason = "TCP_INFO has no safe interface")]
-fn counters(socket: RawFd) -> Option<Counters> {
-    const ESTABLISHED: u8 = 1;
+fn tcp_info(socket: RawFd) -> Option<libc::tcp_info> {
     let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
     // SAFETY: `tcp_info` consists of integers, and the kernel writes at most `length` bytes of it. A
     // descriptor that has just been closed or reused gives an error or another socket's counters.
@@ -213,7 +212,20 @@ fn counters(socket: RawFd) -> Option<Counters> {
         let (level, name) = (libc::IPPROTO_TCP, libc::TCP_INFO);
         (libc::getsockopt(socket, level, name, (&raw mut info).cast(), &raw mut length), info)
     };
-    (result == 0).then_some(Counters {
+    (result == 0).then_some(info)
+}
+
+/// For how long a `socket` on which nothing has been sent has been open, its time in the backlog included.
+#[cfg(target_os = "linux")]
+pub fn age(socket: RawFd) -> Option<Duration> {
+    Some(Duration::from_millis(tcp_info(socket)?.tcpi_last_data_sent.into()))
+}
+
+#[cfg(target_os = "linux")]
+fn counters(socket: RawFd) -> Option<Counters> {
+    const ESTABLISHED: u8 = 1;
+    let info = tcp_info(socket)?;
+    Some(Counters {
         data_segments_in: info.tcpi_data_segs_in,
         bare_segments_in: (info.tcpi_state == ESTABLISHED)
             .then_some(info.tcpi_segs_in.wrapping_sub(info.tcpi_data_segs_in)),
@@ -241,6 +253,11 @@ fn keep_alive(socket: RawFd) {
 
 #[cfg(not(target_os = "linux"))]
 fn keep_alive(_: RawFd) {}
+
+#[cfg(not(target_os = "linux"))]
+pub fn age(_: RawFd) -> Option<Duration> {
+    None
+}
 
 #[cfg(not(target_os = "linux"))]
 fn counters(_: RawFd) -> Option<Counters> {

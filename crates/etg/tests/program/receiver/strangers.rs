@@ -2,9 +2,11 @@
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use etg_harness::Signal;
+use etg_log::Log;
+use etg_store::Location;
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 
 use super::connections::{ONE_FLEET, can_open};
@@ -91,6 +93,54 @@ fn idle_connections_leave_file_descriptors_for_the_log() {
         request.body(protobuf(failure(1))).send().ok().filter(|it| it.status() == 200)
     });
     assert!(receiver.metric("etg_receiver_connections_max") < files as f64);
+}
+
+/// For how long a request with the token waits behind so many `strangers`. The receiver has 76 places, and each
+/// stranger keeps one for 250 ms. The request is empty, so that a slow disk cannot get it refused.
+fn wait_behind(strangers: usize, world: &World) -> (Receiver, Duration) {
+    const TOKEN: &str = "correct-horse-battery-staple";
+    std::fs::write(world.path("token"), TOKEN).unwrap();
+    let receiver = Receiver::start(world, "--memory 64MiB --otlp-token-file token");
+    receiver.process.signal(Signal::STOP);
+    let _idle = connect(&receiver.address, strangers);
+    let mut sender = TcpStream::connect(&receiver.address).unwrap();
+    let head = format!(
+        "POST /v1/traces HTTP/1.1\r\nhost: etg\r\nauthorization: Bearer {TOKEN}\r\n\
+         content-type: {PROTOBUF}\r\ncontent-length: 0\r\n\r\n"
+    );
+    sender.write_all(head.as_bytes()).unwrap();
+    let (started, mut reply) = (Instant::now(), [0; 12]);
+    receiver.process.signal(Signal::CONT);
+    sender.read_exact(&mut reply).unwrap();
+    assert!(reply.starts_with(b"HTTP/1.1 "));
+    (receiver, started.elapsed())
+}
+
+#[test]
+fn a_sender_that_is_kept_in_the_backlog_counts_as_refused_and_the_strangers_before_it_do_not() {
+    let _only = ONE_FLEET.lock();
+    if !can_open(0) {
+        return;
+    }
+    let world = World::new(0);
+    let _receiver = wait_behind(1_200, &world);
+    let log = Log::open(&Location::Folder(world.path("store/log"))).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let refused = wait_for("a report of the refusal", || {
+        let reports = runtime.block_on(log.reports()).unwrap();
+        reports.iter().map(|it| it.refused_requests).find(|&it| it > 0)
+    });
+    assert_eq!(refused, 1);
+}
+
+/// Nothing makes traces wait for this request until it is read.
+#[test]
+fn strangers_do_not_keep_a_sender_in_the_backlog_until_it_times_out() {
+    let _only = ONE_FLEET.lock();
+    assert!(can_open(0));
+    let world = World::new(0);
+    let (_receiver, waited) = wait_behind(3_500, &world);
+    assert!(waited < Duration::from_secs(10), "the sender has timed out unseen");
 }
 
 #[test]
