@@ -12,3 +12,5 @@
 **Cost.** None yet.
 
 **Tests.** The frozen scenarios `held_trace_waits_for_a_lost_receiver`, `wait_is_long_after_several_faults` and `receiver_is_lost_soon_after_all_have_restarted` are known failures: `cargo run -p etg-sim -- --frozen NAME`. `log_is_trimmed_late_beside_a_lost_receiver` passes, but not by a fix: that segment is now kept on purpose, for bug 163, and [the checker allows it](../changed-tests.md#senders-that-may-be-stranded).
+
+In the known failure `log_is_kept_beside_a_receiver_whose_disk_is_full` (seed 7081000054), a segment is kept 60 s past its limit for the same reason. That is within the five minutes that the documents allow beside a failed receiver, but the checker does not count a full disk among the faults that can strand senders.
