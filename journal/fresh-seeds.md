@@ -8,3 +8,26 @@ pair of a twist and a kind in turn:
     cargo run -p etg-sim -- --all-kinds --from 51000000 --seeds 20000 --failures 100
 
 What they led to in the tests is in [changed-tests.md](changed-tests.md#changes-that-fresh-seeds-led-to).
+
+## The last sweep
+
+28,000 seeds were run in batches of 2,000, with `--from` 61000000, 61001000 and so on up to 61013000. Each batch had the newest commit of its time, and 78 seeds failed.
+
+| Commit | Seeds | Failed | Causes, by the bug's number |
+|---|---|---|---|
+| 4901011c | 12,000 | 27 | 157 (10), 105 (8), 161 (2), **220** (2), **221**, 62, 70, 154, a repair at the first trim |
+| d832f1c2 | 6,000 | 18 | Late trimming (7), 105 (4), **221**, **222**, 62, 70, 157, 160, 161 |
+| 2c014f4c | 6,000 | 12 | Late trimming (4), 105 (3), a repair at the first trim (2), 160, 190, **221** |
+| 6d14224f | 4,000 | 21 | Late trimming (13), 105 (3), 157 (2), 160, **221**, an unacknowledged error in a gap |
+
+Those in bold were new. No seed doubled a span, or lost an acknowledged one for good. Two traces were partial and had no mark, both by [bug 220](bugs/220-sender-hangs-at-a-stopped-receiver.md). Two seeds stalled until the end of their run:
+one by [bug 222](bugs/222-gap-beside-half-the-collectors.md), and 229061010008 by the halt of [bug 190](bugs/190-number-is-used-again-before-its-plan.md), which passes since that was fixed. Waits, stops of a small log and needless marks were
+matched with their entries by the faults and the message, and were not traced one by one. Four causes have no entry of their own:
+
+- **Late trimming** is the cost of the fix of [bug 163](bugs/163-only-a-refusing-receiver-is-reached.md): beside a failed receiver, an idle log is kept for five minutes more. The checker allows that only for some kinds of lasting fault. It
+  does not for a receiver whose disk stays full (166061012003), or that is killed in its drain and stays away (249061009015). Not all of those seeds were looked into.
+- **A store can still take over 30 s to end** on a bucket of 100 ms (68061013009). The last pass of retention is at work all that time, as the simulated bucket deletes one object after another ([bug 160](bugs/160-store-ends-late.md)).
+- **A repair at the first trim** (39061000016) seems to be a flaw of the checker. A repair may refuse a part if the saved tables are damaged and a short log has been trimmed. The checker trims its own copy of the log,
+  but asks whether the real one has been, which happens under a second later.
+- **An unacknowledged error in a gap** (226061012003). A request was written into a run of segments that an operator had just given up. Its receiver noticed that and refused it, and its sender dropped it. `every_error_trace` demands
+  the trace nonetheless, as the request is in the log.
