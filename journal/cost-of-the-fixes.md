@@ -25,6 +25,8 @@ Each [bug's entry](bugs/README.md) has its own cost. These are the ones that a u
 | A fault that fills a given `--log-size` | It costs spans | It stops the intake until an operator acts | 1 |
 | The log of a bare `etg up` | At most 2 GB | Up to a sixth of the free disk, and more in a fault | 1 |
 | A `--retain-size` that does not fit the disk | Traces take the log's room | Up to a quarter of the disk less of traces | 114 |
+| An index at its `--index-size` | | It holds a fifth fewer traces | 232 |
+| A flood of connections that keeps senders waiting for 2 s | Partial traces without a mark | All traces wait, and are marked | 230 |
 | `etg cat` | | Up to 60 MB more memory, and a tenth more CPU time | 77 |
 
 ## Benchmarks

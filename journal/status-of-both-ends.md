@@ -38,7 +38,7 @@ the export. So does a trace that the backend always answers with 503. The status
 
 - Retention counts each object in blocks of 4 KiB, in a bucket too, so that a plan means the same everywhere.
 - Low watermarks can never be deleted, because their numbers must have no gaps. In a folder the old ones are now emptied.
-- The index has a limit of its own, and drops its oldest traces at five eighths of it. Making it smaller is the better cure, and is still to be done.
+- The index has a limit of its own, and drops its oldest traces at half of it. Making it smaller is the better cure, and is still to be done.
 
 ## Naming the right culprit
 

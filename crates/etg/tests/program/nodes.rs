@@ -141,7 +141,10 @@ fn with_no_node_left_work_waits_for_two_run_by_hand() {
 #[test]
 fn a_node_run_by_hand_after_the_end_exits() {
     let (world, mut up) = working_cluster("");
-    let output = world.finish(&mut up);
+    world.end_streams();
+    up.exits();
+    let _ports = world.reserve_ports();
+    let output = world.assert_completes(&mut up);
     world.nodes().iter().for_each(|node| _ = world.start_by_hand(node).succeeds());
     assert!(world.cat() == output);
 }

@@ -164,6 +164,7 @@ fn nor_does_it_beside_nodes_that_were_started_by_hand() {
     let world = World::new(2);
     drop(world.up_live("--collectors 2 --reach 100"));
     world.kill_everything();
+    let _ports = world.reserve_ports();
     let mut nodes: Vec<_> = world.nodes().iter().map(|node| world.start_by_hand(node)).collect();
     Traffic::SMALL.append(&world, 0..1_000);
     world.await_condition("flowing");

@@ -222,6 +222,7 @@ fn a_halt_outlasts_a_successor_but_not_its_remedy() {
     Traffic::SMALL.append(&world, 0..1000);
     world.await_traces(&mut world.up_live("--collectors 1 --assemblers 2 --reach 100"), 1);
     world.kill_everything();
+    let _ports = world.reserve_ports();
     let (nodes, whole) = (world.nodes(), fs::read(world.stream(1)).unwrap());
     world.truncate(1, 10);
     let collector = world.start_by_hand(&nodes[0]);

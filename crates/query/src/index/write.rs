@@ -1,6 +1,7 @@
 //! The transactions that change the index.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
 use std::ops::RangeInclusive;
 use std::path::Path;
 use std::time::Instant;
@@ -126,12 +127,13 @@ impl Writer {
 
     /// Forgets the oldest traces if the index is near its limit, and returns whether it did.
     ///
-    /// The pages in use are kept to five eighths of the limit. The rest is for the write-ahead log, and for
-    /// the search terms, which are copied whenever SQLite merges them.
+    /// The pages in use are kept to half of the limit. The rest is for the write-ahead log, and for
+    /// the search terms, which are copied to both files whenever SQLite merges them.
     pub fn make_room(&mut self) -> Result<bool> {
+        self.limit_journal()?;
         let pages = |pragma| self.sql.pragma_query_value(None, pragma, |row| row.get::<_, u64>(0));
         let used_bytes = (pages("page_count")? - pages("freelist_count")?) * PAGE_BYTES;
-        let Some(excess_bytes) = used_bytes.checked_sub(self.bytes_max / 8 * 5) else {
+        let Some(excess_bytes) = used_bytes.checked_sub(self.bytes_max / 2) else {
             return Ok(false);
         };
         let range = "SELECT (SELECT min(row) FROM traces), (SELECT max(row) FROM traces)";
@@ -141,7 +143,18 @@ impl Writer {
         let share = (excess_bytes as f64 / used_bytes as f64).clamp(1.0 / 64.0, 0.5);
         let last_dropped = first + ((last - first) as f64 * share) as i64;
         self.drop_oldest(|_, row| row <= last_dropped)?;
+        self.limit_journal()?;
         Ok(true)
+    }
+
+    /// Empties the write-ahead log if it has outgrown its share of the limit. SQLite starts it anew only at a moment
+    /// without a reader, which a busy page may never have. This waits for the readers, for a few seconds at most.
+    fn limit_journal(&self) -> Result<()> {
+        let journal = fs::metadata(format!("{}-wal", self.sql.path().unwrap_or_default()));
+        if journal.is_ok_and(|it| it.len() > self.bytes_max / 8) {
+            self.sql.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)")?;
+        }
+        Ok(())
     }
 
     /// Forgets the oldest traces, for as long as their window and their row pass `is_unwanted`.
@@ -363,4 +376,30 @@ pub(super) fn count(
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::index::Index;
+
+    #[test]
+    fn a_journal_that_has_grown_beside_a_reader_is_cut_back() {
+        const LIMIT_BYTES: u64 = 16_000_000;
+        let root = tempfile::tempdir().unwrap();
+        let index = Index::open(root.path(), 1).unwrap();
+        let mut writer = index.writer(1 << 20, LIMIT_BYTES).unwrap();
+        let journal_bytes = || index.path().with_extension("sqlite-wal").metadata().unwrap().len();
+        writer.sql.execute_batch("CREATE TABLE filler (bytes)").unwrap();
+
+        let reader = index.reader().unwrap();
+        reader.sql.query_row("SELECT count(*) FROM filler", [], |_| Ok(())).unwrap();
+        for _ in 0..10 {
+            writer.sql.execute_batch("INSERT INTO filler VALUES (zeroblob(500000))").unwrap();
+        }
+        drop(reader);
+        assert!(journal_bytes() > LIMIT_BYTES / 4);
+
+        assert!(!writer.make_room().unwrap());
+        assert!(journal_bytes() <= LIMIT_BYTES / 8, "it has {} bytes", journal_bytes());
+    }
 }

@@ -3,11 +3,13 @@
 use std::cell::Cell;
 use std::fs::{self, File};
 use std::io::Write;
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use etg_reference::{Expected, Report, Rules};
 use rustix::process::Signal;
+use socket2::{Domain, Socket, Type};
 use tempfile::TempDir;
 
 use super::{Node, Process, count_traces, padding, send, wait_for};
@@ -133,6 +135,22 @@ impl World {
                 .current_dir("/")
                 .env(MARK, self.root.path()),
         )
+    }
+
+    /// Takes over the ports that an `etg up` had reserved for its nodes, once it and they have ended. The system
+    /// would otherwise hand them to other tests. Nodes can still listen on them.
+    pub fn reserve_ports(&self) -> Vec<Socket> {
+        let reserve = |address: &String| {
+            let address: SocketAddr = address.parse().ok().filter(|_| cfg!(target_os = "linux"))?;
+            let socket = Socket::new(Domain::for_address(address), Type::STREAM, None).ok()?;
+            socket.set_reuse_address(true).and_then(|()| socket.bind(&address.into())).ok()?;
+            Some(socket)
+        };
+        self.nodes()
+            .iter()
+            .flat_map(|node| [&node.addr, &node.metrics])
+            .filter_map(reserve)
+            .collect()
     }
 
     pub fn up(&self, flags: &str) -> Process {
