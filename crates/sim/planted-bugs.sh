@@ -344,7 +344,7 @@ plant probe-writes-no-segment no_segment_can_be_written \
 file=core/src/planner/watch.rs
 plant unwatched-time-is-no-outage 'a_whole_outage that_nobody_saw while_nobody_watches' \
     'availability == Availability::InDoubt' 'false'
-plant outage-before-the-first-plan-is-forgotten the_leader_changes_in_an_outage_before \
+plant outage-before-the-first-plan-is-forgotten no_first_plan_can_be_stored \
     'heard.is_none().then_some(0)' 'Some(0)'
 plant every-takeover-is-long a_quick_takeover_or_restart \
     'by_plan.into_iter().chain(heard).fold(RETRY_MILLIS_MAX, Ord::min)' 'by_plan.unwrap_or(0)'

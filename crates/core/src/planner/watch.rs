@@ -16,6 +16,9 @@
 //!   streams, which have no new plans.
 //! - **The newest plan** has it as a [`BootTime`]. That measures a time in which all were down, if their machine was not.
 //!
+//! A store without any plan is taken to have just begun, unless another assembler knows better. So the first plan is stored
+//! after a second at the latest, even if there is nothing to plan.
+//!
 //! # Invariant
 //!
 //! Neither source tells of a cut that has ended such an outage before a stored plan has that outage.
