@@ -86,6 +86,12 @@ pub fn explain(verdict: &mut Verdict, faults: &[String], store_seconds: f64) {
         let guess = "The cluster is recovering from a fault, or is overloaded.";
         verdict.sentence += &format!(" {}", cause.as_deref().unwrap_or(guess));
     }
+    // Receivers stall on a slow bucket, also at times when the collectors' queries are just quick enough.
+    if verdict.condition == Condition::ReceiverOutage
+        && let Some(slow) = store_warning(store_seconds)
+    {
+        *verdict = Condition::SourceOutage.because(format!("{} {slow}", verdict.sentence));
+    }
 }
 
 #[cfg(test)]
@@ -110,6 +116,17 @@ mod tests {
         let dead = "Collector 0 is dead, paused or out of reach.".to_owned();
         assert_eq!(judge(Unreachable), (Condition::NoCollector, vec![dead]));
         assert_eq!((judge(Serving).0, judge(Serving).1.len()), (Condition::Backlog, 2));
+    }
+
+    #[test]
+    fn a_receivers_stall_is_put_down_to_a_slow_store() {
+        let condition = |store_seconds| {
+            let mut verdict = Condition::ReceiverOutage.because("");
+            explain(&mut verdict, &[], store_seconds);
+            verdict.condition
+        };
+        assert_eq!(condition(0.1), Condition::ReceiverOutage);
+        assert_eq!(condition(0.7), Condition::SourceOutage);
     }
 
     #[test]
