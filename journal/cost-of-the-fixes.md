@@ -11,6 +11,7 @@ Each [bug's entry](bugs/README.md) has its own cost. These are the ones that a u
 | The wait while a receiver is lost or keeps failing | 16 or 20 s | 24 s. A replacement at another address does not end it, so it lasts ten minutes, with marks | 100, 112, 113 |
 | The only client of the only receiver vanishes without closing its connection | No wait | Output stops until another client is heard, or for five minutes, and traces are marked | 27 |
 | A restart with files or Kafka and a reach in time, or any second in which neither a leader nor a collector queries the streams' ends | No further wait | With lines, up to 10 s. With OTLP, up to 45 s and a reach: an independent check saw output resume after up to 48 s | 28, 111, 170 |
+| A restart of all assemblers of a new store that has read nothing | No further wait | As any other restart | 193 |
 | Queries for the ends of files or partitions, with a reach in time | 2.5 a second | Up to five times as many | 170 |
 | A restart of all receivers and the leader, with a reboot or on other machines | By the wall clocks | It counts as the longest outage: 45 s and a reach, or 189 s and a reach with gRPC senders, and those traces are marked | 171 |
 | One receiver keeps refusing, and no other accepts anything | The usual wait | Up to five minutes, and the senders' backoff | 191 |
@@ -46,3 +47,9 @@ The commands are in [docs/performance.md](../docs/performance.md). The traffic l
 
 At b13376e the `real-*` scenarios name their callers from outside with `--silent-peer`, which bfd119b did not need. Without that, at 0216790, the longest waits were 61 to 62 s, and 310 to 922
 traces were marked. That is what learning those callers costs a new cluster.
+
+The same runs were repeated at 7e64fc1, and all passed. The longest waits were 0.42, 0.62, 7.7, 8.4 and 9.0 s, in the table's order. CPU time was between 2% less and 5% more than at bfd119b, whose own runs
+varied by more than that. Later commits were not measured.
+
+**With faults**, all 41 scenarios of `etg-lab bench faults --seed 1` passed at 2M spans a second, on both sides: 37 at 217b146 and four at 7e64fc1. Each ran once. The median of their longest waits is 0.68 s
+before and after, and only `half-paused` (2.6 to 2.9 s) and `stream-away` (0.44 to 0.62 s) rose by more than 0.06 s. CPU time rose by a median of 9%, and by 38% in `store-full`, which was not looked into.
