@@ -3,7 +3,7 @@
 **Status:** open
 **Known issue:** If the only receiver's replies were lost, and no sender sends anything afterwards, output stays stopped for up to five minutes. Nothing is lost. Any request that the receiver accepts ends that, as does a second receiver.
 
-**How it showed.** In [fresh seeds](../fresh-seeds.md) such as 246053000009. The replies were lost for 90 s, in which the senders gave up all that they had left. Their earlier traces were still waiting three minutes later, when the run ended.
+**How it showed.** In [fresh seeds](../fresh-seeds.md) such as 246053000009 and 9081000079. In the first, the replies were lost for 90 s, in which the senders gave up all that they had left. Their earlier traces were still waiting three minutes later, when the run ended.
 
 **Cause.** Since [bug 12](12-replies-lost-for-long.md), the fault lasts until a client is seen to hear the receiver, or until a Collector would have given up. The guarantees say so. The simulator demands output within 55 s and a hold of a fault's end.
 

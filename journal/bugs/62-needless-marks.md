@@ -1,7 +1,7 @@
 # 62. Whole traces get marks by clocks, or after a change of settings
 
 **Status:** partly fixed
-**Known issue:** Whole traces can get a needless mark. They get `delivered_late` if their host's clock is behind by more than the lookback (5 minutes), less the trace's age at its error, or rarely if the trace is almost a lookback old. They get `receiver_outage` for up to a lookback after a receiver's fault if that receiver's clock is ahead. Set those clocks. A trace that was under way in a long stop of the intake may get `began_before_lookback` beside `receiver_outage`.
+**Known issue:** Whole traces can get a needless mark. They get `delivered_late` if their host's clock is behind by more than the lookback (5 minutes), less the trace's age at its error, or rarely if the trace is almost a lookback old. The slow clock may also be a healthy span's, if the error takes longer than the reach to arrive. They get `receiver_outage` for up to a lookback after a receiver's fault if that receiver's clock is ahead. Set those clocks. A trace that was under way in a long stop of the intake may get `began_before_lookback` beside `receiver_outage`. After `etg accept-gap`, all traces get `near_gap` for as long as one from near the gap is held, also those that lie far from it.
 
 **How it showed.** A whole trace was marked `began_before_lookback` after the lookback had grown twice. A root that ran for longer than the lookback was marked `delivered_late` although it was delivered at once. The errors of a host whose clock is more than a lookback behind are all marked `delivered_late`.
 
@@ -24,9 +24,15 @@ The mark after a stop of the intake is not fixed. A span's length is real time, 
 Nor can the stop's length be taken off the span's. A span that enters just after a stop may have lasted through it, or have ended before it and waited in its sender's queue, and then its first children are really gone. Only its host's clock tells which.
 Such a trace is possibly incomplete in any case, so the second mark changes no verdict.
 
+Two more are not fixed, and no fix was tried. `delivered_late` needs an old start and a late error, which need not be of one span. In the seed 9081000096, a healthy span's clock is an hour behind, and the error enters 21 s after its end, with a lookback of 40 s.
+
+And `near_gap` is decided for a whole window, which looks back as far as its oldest held trace does. So the mark is true by [the store's rule](../../docs/store.md), but not by the guarantees, which say that the gap is near the trace. An independent
+check saw it on errors that came 50 to 67 s after `etg accept-gap`, with a lookback of 14 s, a hold of 12 s and all nodes down for 12 s in between (`lab/checks/streams/run ETG kafka-gap seed=313771`). Those traces were not followed one by one, so the
+outage may have had a part too.
+
 **Cost.** `etg reconfigure` takes about a second longer to shorten the reach, and up to 15 s in an outage.
 
-**Tests.** The frozen `lookback_grows_twice`, and `cargo test -p etg-sim --test scripted is_not_called_late`. The frozen `clocks_mark_a_whole_trace`, and `cargo test -p etg --test program once_the_reach_is_shortened`. `cargo test -p etg-core --lib no_span_began_before`. The frozen `slow_clock_marks_a_prompt_error`, and the scripts `marks::a_receivers_clock_that_is_ahead_…` and `marks::a_stop_of_the_intake_…`, are known failures.
+**Tests.** The frozen `lookback_grows_twice`, and `cargo test -p etg-sim --test scripted is_not_called_late`. The frozen `clocks_mark_a_whole_trace`, and `cargo test -p etg --test program once_the_reach_is_shortened`. `cargo test -p etg-core --lib no_span_began_before`. The frozen `slow_clock_marks_a_prompt_error` and `slow_clock_and_a_delayed_error_mark_a_whole_trace`, and the scripts `marks::a_receivers_clock_that_is_ahead_…`, `marks::a_stop_of_the_intake_…` and `marks::a_trace_that_is_held_near_a_gap_…`, are known failures.
 
 **The page.** A clock that was ahead on a third of the failing traces hid all others from the page's first view, because the outliers widened their own tolerance. That is fixed:
 if the newest traces lie in our future while others are from just now, the period covers both, or ends at the present if they are over two hours apart.

@@ -1,7 +1,7 @@
 # 95. One record with many spans under a huge resource stops all output
 
 **Status:** partly fixed
-**Known issue:** With files or Kafka, one record of 3,000 failing traces under a resource of 4 MB delays later traces on the page by about 40 s. Nothing is lost. Keep resources small. Receivers refuse such a request.
+**Known issue:** With files or Kafka, one record of 3,000 failing traces under a resource of 4 MB delays later traces on the page by about 40 s. Behind one trace of 3,000 spans under such a resource, `etg cat --follow --service` showed other traces 10.4 to 11.6 s after they were written. Nothing is lost. Keep resources small. Receivers refuse such a request.
 
 **How it showed.** An independent check of the fix of [15](15-record-skipped-for-its-expansion.md) wrote a record to a file that had 3,000 failing spans
 under a resource of 4 MB. All output stopped for over 100 s, where 10 s are promised.
@@ -19,5 +19,6 @@ pulls it again. Readers still give each span with its resource, as the output's 
 once (`query/src/index/contexts.rs`). The same case takes 11 MB, and the next trace is shown after 37 s, with a debug build on a busy machine. The index's version is 9, so an older index is rebuilt.
 
 **What is left.** The page is still given the resource with each trace, and decodes it each time. Each of its attributes is also a search term of each trace. A fix needs a reader of the store that passes a resource on by reference, which was not tried.
+The wait of `etg cat` was seen in four runs of `lab/checks/streams/run ETG huge-resource`, on a busy machine and with a reach of 6 s. It too is given the resource with each span, which is the likely cause, but that was not measured.
 
 **Tests.** `cargo test -p etg --test program large_resource`. They count the bytes that an assembler writes, with either kind of reach, and demand every span. Two are on the page's index, and `nor_is_a_reader_given` is a known failure.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use etg_core::Doubt::{self, *};
 use etg_core::table::HELD_ENTRIES_MAX;
-use etg_sim::Fault::{Assemblers, Crash, Pause, StoreRepliesLost, Tables};
+use etg_sim::Fault::{Assemblers, Crash, Pause, RecordsDeleted, StoreRepliesLost, Tables};
 use etg_sim::Host::{Assembler, Collector, Receiver};
 use etg_sim::Role::{Call, Internal, Server, Timeout};
 use etg_sim::{ReceiverFlags, Record, Scenario, Script, SdkSpan, TableDamage, run, seconds};
@@ -388,4 +388,24 @@ fn a_whole_trace_of_forty_thousand_spans_has_no_mark() {
     assert!(spans(1) == 40_003 || is_marked(1), "a partial trace has no mark");
     assert!(!is_marked(0), "a whole trace is marked");
     assert_eq!((spans(1), is_marked(1)), (40_003, false), "its callee is not awaited");
+}
+
+/// Kafka deletes an unread record at 5.5 s. The last trace fails three lookbacks later, and `others` come before it.
+fn is_marked_long_after_a_gap(others: &[&[SdkSpan]]) -> bool {
+    let script = Script::topic(2).reach_seconds(2.0).hold_seconds(30.0).lookback_seconds(10.0);
+    let script = script.sdk_trace(&[failed_root(1.0)]).sdk_trace(&[failed_root(5.2)]);
+    let script = (0..3).fold(script, |script, it| script.fault(5.0..6.0, Crash(Collector(it))));
+    let script = others.iter().fold(script, |script, spans| script.sdk_trace(spans));
+    let script = script.fault(5.5..5.5, RecordsDeleted(0)).sdk_trace(&[failed_root(35.5)]);
+    let record = script.true_clocks().check();
+    assert!(matches!(record.gaps_accepted[..], [at] if at < seconds(10.0)));
+    marked(&record, NearGap).contains(&(2 + others.len()))
+}
+
+/// The held trace does lie near the gap, but is output in a later window than the other.
+#[test]
+fn a_trace_that_is_held_near_a_gap_marks_no_other() {
+    let held = [SdkSpan::new(Timeout).failed().enters(1, 12.0)];
+    assert!(!is_marked_long_after_a_gap(&[]));
+    assert!(!is_marked_long_after_a_gap(&[&held]), "a trace far from the gap is marked");
 }
