@@ -81,6 +81,11 @@ impl Broker {
         self.progress.lock().unwrap().is_in_touch(Instant::now().into_std())
     }
 
+    /// Whether a request has failed, and none has been answered since.
+    pub fn has_failed(&self) -> bool {
+        self.health.lock().unwrap().backoff.is_some()
+    }
+
     pub async fn ask<R>(
         self: Arc<Self>,
         request: R,

@@ -23,6 +23,7 @@ use kafka_protocol::messages::{
 
 use crate::broker::{BACKOFF_MIN, Broker, Wait};
 use crate::connection::check;
+use crate::deposed::HungWrites;
 use crate::metadata::{BrokerAddress, Metadata, host_and_port};
 use crate::offsets::{Answer, Answers};
 use crate::security::Security;
@@ -66,14 +67,17 @@ pub struct Client {
     brokers: Mutex<HashMap<BrokerAddress, Arc<Broker>>>,
     metadata: Mutex<Option<Arc<Metadata>>>,
     rotation: AtomicUsize,
+    /// Where each node ID was listed last. A broker that is taken for dead is listed no more.
+    addresses: Mutex<HashMap<i32, BrokerAddress>>,
+    pub(crate) hung_writes: Mutex<HungWrites>,
 }
 
 impl Client {
     /// A client that has yet to connect. Fails only if `properties` are wrong.
     pub fn new(address: Address, properties: &Properties) -> io::Result<Self> {
         let security = Arc::new(Security::new(properties)?);
-        let (brokers, metadata, rotation) = Default::default();
-        Ok(Self { address, security, brokers, metadata, rotation })
+        let (brokers, metadata, rotation, addresses, hung_writes) = Default::default();
+        Ok(Self { address, security, brokers, metadata, rotation, addresses, hung_writes })
     }
 
     /// The topic as it is now.
@@ -172,6 +176,10 @@ impl Client {
         self.brokers.lock().unwrap().entry(address.clone()).or_insert_with(new).clone()
     }
 
+    pub(crate) fn address_of(&self, node_id: i32) -> Option<BrokerAddress> {
+        self.addresses.lock().unwrap().get(&node_id).cloned()
+    }
+
     /// The bootstrap brokers and the live ones. Each call starts with another, so that no stale or
     /// hanging broker is always asked.
     fn known_brokers(&self) -> Vec<BrokerAddress> {
@@ -268,12 +276,20 @@ impl Client {
         cached.insert(Arc::new(merged)).clone()
     }
 
-    async fn metadata_by(&self, broker: &BrokerAddress, wait: Wait) -> io::Result<Metadata> {
+    pub(crate) async fn metadata_by(
+        &self,
+        broker: &BrokerAddress,
+        wait: Wait,
+    ) -> io::Result<Metadata> {
         let topic = MetadataRequestTopic::default().with_name(Some(self.topic_name()));
         let request = MetadataRequest::default()
             .with_topics(Some(vec![topic]))
             .with_allow_auto_topic_creation(false);
-        Metadata::new(&self.address.topic, self.broker(broker).ask(request, 12, wait).await?)
+        let reply = self.broker(broker).ask(request, 12, wait).await?;
+        let listed =
+            reply.brokers.iter().map(|it| (it.node_id.0, host_and_port(&it.host, it.port)));
+        self.addresses.lock().unwrap().extend(listed);
+        Metadata::new(&self.address.topic, reply)
     }
 
     /// An offset of each of `partitions`, confirmed as [`crate::offsets`] explains. Each broker gets
@@ -309,7 +325,7 @@ impl Client {
         }
     }
 
-    async fn ask_replica(
+    pub(crate) async fn ask_replica(
         &self,
         broker: &BrokerAddress,
         metadata: &Metadata,

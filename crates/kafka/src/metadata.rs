@@ -37,6 +37,8 @@ pub struct Partition {
     pub in_sync: Vec<BrokerAddress>,
     /// The other live followers.
     pub lagging: Vec<BrokerAddress>,
+    /// The node IDs of the replicas that the controller takes for dead.
+    pub dead_ids: Vec<i32>,
     /// With the leader, and with those that are dead.
     pub replica_count: usize,
 }
@@ -59,11 +61,13 @@ impl Metadata {
                 let chosen = others.filter(|id| partition.isr_nodes.contains(id) == is_in_sync);
                 chosen.filter_map(|id| brokers.get(id).cloned()).collect()
             };
+            let dead = partition.replica_nodes.iter().filter(|&id| !brokers.contains_key(id));
             Partition {
                 leader: brokers.get(&partition.leader_id).cloned(),
                 leader_epoch: partition.leader_epoch,
                 in_sync: followers(true),
                 lagging: followers(false),
+                dead_ids: dead.map(|id| id.0).collect(),
                 replica_count: partition.replica_nodes.len(),
             }
         });

@@ -86,6 +86,7 @@ mod tests {
             leader_epoch: 0,
             in_sync: brokers[1..=in_sync].into(),
             lagging: brokers[in_sync + 1..].into(),
+            dead_ids: Vec::new(),
             replica_count: 3,
         };
         let answers = brokers.iter().zip(answers).filter_map(|(broker, answer)| {

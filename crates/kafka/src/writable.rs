@@ -2,22 +2,23 @@
 //!
 //! To a consumer such a partition looks idle, as its high watermark stands still. If that were believed, time
 //! would pass for its traces while their producers are stuck. So it has no end, just like a partition whose
-//! broker is down, and the planner waits out an outage. There are two such states:
+//! broker is down, and the planner waits out an outage. There are three such states:
 //!
 //! - **Replication is stalled.** The leader has appended records that some follower in sync does not fetch, and
 //!   Kafka tolerates that for 30 s by default. So an end counts only once the high watermark has reached the
 //!   leader's log end as of the start of the call. That normally takes milliseconds. It is awaited for as long as
 //!   the high watermark keeps moving, up to [`CATCH_UP_MAX`].
 //! - **Too few replicas are in sync**, by `min.insync.replicas`, so the leader refuses writes.
+//! - **Writes hang at a deposed leader**, which [`crate::deposed`] finds.
 //!
-//! Nothing is remembered between calls, as each may go to another collector. An open transaction is neither state,
+//! No state depends on an earlier call to be found, as each may go to another collector. An open transaction is none of them,
 //! since it holds back the last stable offset and not the high watermark.
 
 use std::collections::HashMap;
 use std::io;
 use std::time::{Duration, Instant};
 
-use futures::future::{join, join_all};
+use futures::future::{join_all, join3};
 use kafka_protocol::messages::OffsetForLeaderEpochRequest;
 use kafka_protocol::messages::offset_for_leader_epoch_request::{
     OffsetForLeaderPartition, OffsetForLeaderTopic,
@@ -54,7 +55,9 @@ impl Client {
         partitions: &[u32],
     ) -> Vec<io::Result<u64>> {
         let listed = self.list_offsets(metadata, partitions, Edge::HighWatermark, Wait::Briefly);
-        let (listed, log_ends) = join(listed, self.log_ends(metadata, partitions)).await;
+        let hung = self.hung_partitions(metadata, partitions);
+        let (listed, log_ends, hung) =
+            join3(listed, self.log_ends(metadata, partitions), hung).await;
         let (mut ends, mut replicating) = (HashMap::new(), Vec::new());
         for (&partition, listed) in partitions.iter().zip(listed) {
             let log_end = || match log_ends.get(&partition) {
@@ -70,6 +73,7 @@ impl Client {
             }
         }
         ends.extend(self.await_replication(metadata, replicating).await);
+        ends.extend(hung.into_iter().map(|(partition, reason)| (partition, Err(reason))));
         let take = |it| ends.remove(it).unwrap_or_else(|| Err(failure("it was asked for twice")));
         partitions.iter().map(take).collect()
     }
@@ -115,7 +119,7 @@ impl Client {
         join_all(by_leader.into_iter().map(ask)).await.into_iter().flatten().collect()
     }
 
-    async fn log_ends_at(
+    pub(crate) async fn log_ends_at(
         &self,
         leader: &BrokerAddress,
         led: &[(u32, &Partition)],

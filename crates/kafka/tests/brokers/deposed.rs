@@ -1,11 +1,11 @@
 //! A broker that has lost the controller. It never hears that it was deposed, and goes on answering.
 
 use etg_core::Cursor;
-use etg_harness::KafkaOptions;
+use etg_harness::{Kafka, KafkaOptions};
 use etg_kafka::{Ending, Properties};
 use etg_source::{BlockReader, SourceError};
 use rdkafka::metadata::MetadataPartition;
-use rdkafka::producer::Producer;
+use rdkafka::producer::{BaseRecord, Producer};
 
 use crate::{
     PATIENCE, Site, TOPIC, answer, client_of, end, ends, index, interval, only_if, reader_of, send,
@@ -109,6 +109,36 @@ async fn a_reader_that_knew_the_old_leader_sees_no_shrunken_log_and_no_old_end()
         assert_eq!(rest.0.counts.positions, 1);
         assert_eq!(answer(async || end(&reader, stream).await).await.offset, 3);
     }
+}
+
+/// The old leader takes a record that no follower will fetch. With `acks=all` its producer would be stuck.
+#[tokio::test]
+async fn a_partition_has_no_end_while_writes_hang_at_its_old_leader() {
+    let options = KafkaOptions { brokers: 3, is_separable: true, ..KafkaOptions::default() };
+    let mut site = Site { kafka: Kafka::start_with(&options).unwrap() };
+    let create = ["--create", "--topic", TOPIC, "--replica-assignment", "0:1:2"];
+    site.kafka.tool("TopicCommand", &create).unwrap();
+    send(&site.producer(&[]), 0..1, 0..1);
+    let reader = site.open(Ending::Never).await;
+    assert_eq!(answer(async || end(&reader, 0).await).await.offset, 1);
+    site.depose_first().await;
+    assert_eq!(answer(async || end(&reader, 0).await).await.offset, 1, "nothing hangs yet");
+
+    let bootstrap = site.kafka.bootstrap();
+    let deposed = bootstrap.split(',').next().unwrap();
+    let settings = [("bootstrap.servers", deposed), ("enable.idempotence", "false"), ("acks", "1")];
+    answer(async || {
+        // A new one each time, as an old one may have heard of the new leader.
+        let producer = site.producer(&settings);
+        producer.send(BaseRecord::<(), _>::to(TOPIC).partition(0).payload("x")).unwrap();
+        producer.flush(PATIENCE).unwrap();
+        let reason = end(&reader, 0).await.err().map(|it| it.to_string());
+        only_if(reason.is_some_and(|it| it.contains(&format!("hang at broker {deposed}"))))
+    })
+    .await;
+
+    site.kafka.kill(0);
+    answer(async || end(&reader, 0).await).await;
 }
 
 /// The two confirm each other, and are a majority of the brokers. A producer that asks the third finds no leader and
