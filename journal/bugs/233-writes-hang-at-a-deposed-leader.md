@@ -1,0 +1,28 @@
+# 233. While writes hang at a deposed leader, traces come out partial
+
+**Status:** partly fixed
+
+**Known issue:** A Kafka broker that loses the controller but stays reachable makes its producers' writes hang. Traces wait for those writes, but only if
+the collectors know that broker and reach it, and for at most five minutes after the last new write to it. Otherwise they can lack the delayed spans and have no mark. A collector that
+starts after the broker was cut off may not know it. Stop such a broker, or reconnect it.
+
+**How it showed.** In an independent check, `lab/checks/streams/run ETG kafka-brokers seed=203392`. One of three brokers was cut off from the controller only. Some
+9 s later the producer's writes hung, until that broker was back. The output went on meanwhile, and 21 traces lacked a span, 8 of them without a mark.
+
+**Cause.** The controller gives the broker's partitions to others, but the broker never hears of that, and goes on taking records. Its followers have left, so it
+acknowledges none. Collectors asked only the new leader, which was healthy and looked idle.
+
+**Fix.** While the controller takes a replica for dead, each query for the partitions' ends also asks that replica. If it claims to lead a partition under an older
+epoch, and its log goes on beyond its high watermark, the partition has no end, and the planner waits out an outage (`kafka/src/deposed.rs`). The claim alone
+is not enough, as that would stop the output for as long as a broker is cut off that no producer uses. The records stay in its log after their producers have moved
+on, so they count for five minutes after a collector has last seen more of them, which is how long librdkafka tries by default.
+
+**What is left.** Brokers do not name one that is taken for dead. So a collector that starts later learns its address only if it is in `--streams`, and once its answer is among
+the first to a query. Nothing shows a producer that tries for more than five minutes without appending, nor one that hangs at a broker which collectors cannot reach.
+Not found either is a deposed leader that refuses writes, as it had too few replicas in sync.
+
+**Cost.** Nothing while all replicas are alive. Under traffic, a broker that is cut off from the controller now stops all output until it is reconnected or stopped, or
+for five minutes after the last write to it, although producers may have moved on much sooner. A collector that restarts counts those minutes anew. The status names
+the broker. A replica that is really dead is not awaited once a request to it has failed, so it can delay one query of each collector by a second.
+
+**Tests.** `cargo test -p etg-kafka --test brokers writes_hang_at_its_old_leader` (real brokers), and `cargo test -p etg-kafka --lib deposed`.
