@@ -1,10 +1,6 @@
 # 233. While writes hang at a deposed leader, traces come out partial
 
-**Status:** partly fixed
-
-**Known issue:** A Kafka broker that loses the controller but stays reachable makes its producers' writes hang. Traces wait for those writes, but only if
-the collectors know that broker and reach it, and for at most five minutes after the last new write to it. Otherwise they can lack the delayed spans and have no mark. A collector that
-starts after the broker was cut off may not know it. Stop such a broker, or reconnect it.
+**Status:** fixed
 
 **How it showed.** In an independent check, `lab/checks/streams/run ETG kafka-brokers seed=203392`. One of three brokers was cut off from the controller only. Some
 9 s later the producer's writes hung, until that broker was back. The output went on meanwhile, and 21 traces lacked a span, 8 of them without a mark.
@@ -17,12 +13,12 @@ epoch, and its log goes on beyond its high watermark, the partition has no end, 
 is not enough, as that would stop the output for as long as a broker is cut off that no producer uses. The records stay in its log after their producers have moved
 on, so they count for five minutes after a collector has last seen more of them, which is how long librdkafka tries by default.
 
-**What is left.** Brokers do not name one that is taken for dead. So a collector that starts later learns its address only if it is in `--streams`, and once its answer is among
-the first to a query. Nothing shows a producer that tries for more than five minutes without appending, nor one that hangs at a broker which collectors cannot reach.
-Not found either is a deposed leader that refuses writes, as it had too few replicas in sync.
+The same goes for one that refuses writes, as it had too few replicas in sync. Metadata does not name a broker that is taken for dead, so a collector that
+starts later asks for its address with `DescribeCluster`. That takes Kafka 4.0. With an older one, such a collector finds the broker only if it is in `--streams`.
+A deposed leader that collectors cannot reach is under [what no design can fix](../../docs/guarantees.md#what-no-design-can-fix).
 
 **Cost.** Nothing while all replicas are alive. Under traffic, a broker that is cut off from the controller now stops all output until it is reconnected or stopped, or
 for five minutes after the last write to it, although producers may have moved on much sooner. A collector that restarts counts those minutes anew. The status names
 the broker. A replica that is really dead is not awaited once a request to it has failed, so it can delay one query of each collector by a second.
 
-**Tests.** `cargo test -p etg-kafka --test brokers writes_hang_at_its_old_leader` (real brokers), and `cargo test -p etg-kafka --lib deposed`.
+**Tests.** `cargo test -p etg-kafka --test brokers writes_hang_at_its_old_leader` (real brokers), and `cargo test -p etg-kafka --lib deposed`. A deposed leader that refuses writes has no test.

@@ -17,9 +17,10 @@ use kafka_protocol::messages::offset_commit_request::{
     OffsetCommitRequestPartition, OffsetCommitRequestTopic,
 };
 use kafka_protocol::messages::{
-    DescribeConfigsRequest, FindCoordinatorRequest, GroupId, ListOffsetsRequest, MetadataRequest,
-    OffsetCommitRequest, TopicName,
+    ApiVersionsRequest, DescribeClusterRequest, DescribeConfigsRequest, FindCoordinatorRequest,
+    GroupId, ListOffsetsRequest, MetadataRequest, OffsetCommitRequest, TopicName,
 };
+use kafka_protocol::protocol::Request;
 
 use crate::broker::{BACKOFF_MIN, Broker, Wait};
 use crate::connection::check;
@@ -176,8 +177,29 @@ impl Client {
         self.brokers.lock().unwrap().entry(address.clone()).or_insert_with(new).clone()
     }
 
-    pub(crate) fn address_of(&self, node_id: i32) -> Option<BrokerAddress> {
-        self.addresses.lock().unwrap().get(&node_id).cloned()
+    /// Where a broker is, even one that is taken for dead. If that is not known, `informant` is asked, which can tell
+    /// from Kafka 4.0 on (KIP-1073).
+    pub(crate) async fn address_of(
+        &self,
+        node_id: i32,
+        informant: Option<&BrokerAddress>,
+    ) -> Option<BrokerAddress> {
+        let known = || self.addresses.lock().unwrap().get(&node_id).cloned();
+        if let Some(address) = known() {
+            return Some(address);
+        }
+        let informant = self.broker(informant?);
+        // A request that it does not know would count as its failure.
+        let versions = informant.clone().ask(ApiVersionsRequest::default(), 0, Wait::Briefly);
+        let versions = versions.await.ok()?.api_keys;
+        versions
+            .iter()
+            .find(|it| it.api_key == DescribeClusterRequest::KEY && it.max_version >= 2)?;
+        let request = DescribeClusterRequest::default().with_include_fenced_brokers(true);
+        let listed = informant.ask(request, 2, Wait::Briefly).await.ok()?.brokers;
+        let listed = listed.iter().map(|it| (it.broker_id.0, host_and_port(&it.host, it.port)));
+        self.addresses.lock().unwrap().extend(listed);
+        known()
     }
 
     /// The bootstrap brokers and the live ones. Each call starts with another, so that no stale or

@@ -3,14 +3,14 @@
 //! A broker that has lost the controller goes on taking records for the partitions that it led. Its followers have
 //! left for the new leader, so it acknowledges none of them, and their producers wait until a request times out. The
 //! new leader is healthy and looks idle. So a partition has no end while a replica that the controller takes for dead
-//! claims to lead it, and has records beyond its high watermark.
+//! claims to lead it, and has records beyond its high watermark, or refuses them for too few replicas in sync.
 //!
 //! Those records stay there after their producers have moved on, and nothing shows when they have. So they count for
 //! [`RETRIES_MAX`] after this client has last seen more of them.
 //!
 //! A replica that is really dead must cost no wait. So one that has failed to answer is not awaited until it answers again.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 use std::io;
 use std::time::{Duration, Instant};
 
@@ -18,9 +18,9 @@ use futures::future::{join, join_all};
 
 use crate::broker::Wait;
 use crate::client::{Client, Edge};
-use crate::failure;
 use crate::metadata::{BrokerAddress, Metadata};
 use crate::offsets::Answer;
+use crate::{ELECTION, failure};
 
 /// How long producers go on trying by default: librdkafka's limit, which is longer than that of Java's client.
 const RETRIES_MAX: Duration = Duration::from_secs(300);
@@ -48,8 +48,12 @@ impl Client {
         partitions: &[u32],
     ) -> HashMap<u32, io::Error> {
         let listed = partitions.iter().filter_map(|&it| metadata.partitions.get(it as usize));
-        let dead = listed.flat_map(|it| &it.dead_ids).filter_map(|&id| self.address_of(id));
-        let ask = async |broker: BrokerAddress| {
+        let dead = listed.flat_map(|it| it.dead_ids.iter().map(|&id| (id, it.leader.clone())));
+        let dead = HashMap::<_, _>::from_iter(dead);
+        let ask = async |(node_id, leader): (i32, Option<BrokerAddress>)| {
+            let Some(broker) = self.address_of(node_id, leader.as_ref()).await else {
+                return Vec::new();
+            };
             let hung = self.hung_at(&broker, metadata).await.unwrap_or_default();
             Vec::from_iter(hung.into_iter().map(|partition| {
                 let reason = format!(
@@ -59,7 +63,7 @@ impl Client {
                 (partition, failure(reason))
             }))
         };
-        let hung = join_all(BTreeSet::from_iter(dead).into_iter().map(ask)).await;
+        let hung = join_all(dead.into_iter().map(ask)).await;
         hung.into_iter().flatten().collect()
     }
 
@@ -86,13 +90,17 @@ impl Client {
 
         let mut hung_writes = self.hung_writes.lock().unwrap();
         let hung = claimed.into_iter().filter(|(number, partition)| {
-            match (listed.get(number), log_ends.get(number)) {
-                (Some(Answer::Offset(high_watermark)), Some(Ok(end))) if high_watermark < end => {
-                    let end = (partition.leader_epoch, *end);
-                    hung_writes.note((broker.clone(), *number), end, Instant::now())
-                }
-                _ => false,
-            }
+            let Some(&Answer::Offset(high_watermark)) = listed.get(number) else { return false };
+            let end = match log_ends.get(number) {
+                Some(&Ok(end)) if high_watermark < end => end,
+                Some(Err(refusal)) if refusal.kind() != ELECTION => high_watermark,
+                _ => return false,
+            };
+            hung_writes.note(
+                (broker.clone(), *number),
+                (partition.leader_epoch, end),
+                Instant::now(),
+            )
         });
         Ok(hung.map(|it| it.0).collect())
     }

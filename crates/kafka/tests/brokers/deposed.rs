@@ -126,16 +126,25 @@ async fn a_partition_has_no_end_while_writes_hang_at_its_old_leader() {
 
     let bootstrap = site.kafka.bootstrap();
     let deposed = bootstrap.split(',').next().unwrap();
+    let sees_the_hang = async |reader: &BlockReader| {
+        let reason = end(reader, 0).await.err().map(|it| it.to_string());
+        only_if(reason.is_some_and(|it| it.contains(&format!("hang at broker {deposed}"))))
+    };
     let settings = [("bootstrap.servers", deposed), ("enable.idempotence", "false"), ("acks", "1")];
     answer(async || {
         // A new one each time, as an old one may have heard of the new leader.
         let producer = site.producer(&settings);
         producer.send(BaseRecord::<(), _>::to(TOPIC).partition(0).payload("x")).unwrap();
         producer.flush(PATIENCE).unwrap();
-        let reason = end(&reader, 0).await.err().map(|it| it.to_string());
-        only_if(reason.is_some_and(|it| it.contains(&format!("hang at broker {deposed}"))))
+        sees_the_hang(&reader).await
     })
     .await;
+
+    // To one that starts now, no metadata names the old leader.
+    let client = client_of(&site.kafka.bootstrap_in_touch(), &Properties::default());
+    let id = answer(async || Ok(client.describe().await?)).await.id;
+    let new_reader = reader_of(client, id, Ending::Never);
+    answer(async || sees_the_hang(&new_reader).await).await;
 
     site.kafka.kill(0);
     answer(async || end(&reader, 0).await).await;
