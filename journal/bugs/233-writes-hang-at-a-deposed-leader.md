@@ -19,6 +19,7 @@ A deposed leader that collectors cannot reach is under [what no design can fix](
 
 **Cost.** Nothing while all replicas are alive. Under traffic, a broker that is cut off from the controller now stops all output until it is reconnected or stopped, or
 for five minutes after the last write to it, although producers may have moved on much sooner. A collector that restarts counts those minutes anew. The status names
-the broker. A replica that is really dead is not awaited once a request to it has failed, so it can delay one query of each collector by a second.
+the broker. A replica that is really dead is not awaited once a request to it has failed, so it can delay one query of each collector by a second. In the run above, which has 35 faults,
+the longest wait rose from 97 s to 125 s.
 
 **Tests.** `cargo test -p etg-kafka --test brokers writes_hang_at_its_old_leader` (real brokers), and `cargo test -p etg-kafka --lib deposed`. A deposed leader that refuses writes has no test.
