@@ -437,4 +437,4 @@ The first two were reproduced on one core that eight busy loops shared with the 
 An independent reading covered this section and the one on lost plans, and found the replacements as strict. It objected once: the change to the readers' test had also been applied to
 `a_reader_need_not_fetch_every_plan_of_a_quiet_store`, whose store was then no longer quiet. That was undone.
 
-Three tests start nodes by hand on the ports of an `etg up` that has ended, and one failed because another test had got such a port. They now reserve those ports as soon as it has ended. Their demands are unchanged.
+Three tests start nodes by hand on the ports of an `etg up` that has ended, and one failed because another test had got such a port. They now reserve those ports as soon as it has ended. Their demands are unchanged, as an independent reading confirmed.

@@ -18,6 +18,7 @@ Each [bug's entry](bugs/README.md) has its own cost. These are the ones that a u
 | The log beside a failed receiver, while no request is accepted or it keeps refusing | Trimmed as usual | Trimmed up to five minutes later | 163 |
 | A slot's newest segments are lost | Their numbers are used again | The work halts until `etg accept-gap` | 10, 190 |
 | Kafka with too few replicas in sync | It cuts traces short | Output waits | 2 |
+| A broker that is cut off from its controller, and still takes writes | It cuts traces short | Output waits until it is reconnected or stopped, or for five minutes after the last write to it | 233 |
 | Stopping a receiver | At once | 10 s, which `docker stop` cuts short unless it is given more | 21 |
 | Ending a bucket that was followed | At once | After 12 s | 34 |
 | Traces with a caller from outside | Prompt | The first ten, or the first minute of them, wait for the hold and are marked. Under heavy traffic, later ones can be marked `not_awaited` for hours or days. `--silent-peer` avoids both | 23, 85 |

@@ -12,7 +12,7 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | 4 | [A trace that is still growing is cut, and its end is later dropped](04-growing-trace-is-cut.md) | fixed |
 | 5 | [`etg up --forward-to` exited with 0 before it had forwarded](05-forwarding-ends-early.md) | fixed |
 | 6 | [Another program borrows the disk for 3 s, and the lookback is gone](06-borrowed-disk.md) | fixed |
-| 7 | [A dead receiver's old `--log-size` makes a new leader drop the lookback](07-stale-log-size.md) | fixed |
+| 7 | [A dead receiver's old `--log-size` makes a new leader drop the lookback](07-stale-log-size.md) | partly fixed |
 | 8 | [A receiver acknowledges into a store that was replaced](08-store-replaced.md) | fixed |
 | 9 | [Readers skipped the start of a new store in silence](09-readers-of-another-store.md) | fixed |
 | 10 | [After a log loses its newest segments, new requests are acknowledged and never read](10-lost-newest-segments.md) | fixed |
@@ -122,7 +122,7 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | 157 | [Beside failed receivers, some waits pass their limits](157-waits-add-up.md) | open |
 | 158 | [A clock that is far ahead can keep the mark from a trace whose spans were dropped in an outage](158-fast-clock-hides-an-outage.md) | fixed |
 | 159 | [A retry after a lost receiver is not waited for if it runs into a full log](159-retry-meets-a-full-log.md) | fixed |
-| 160 | [On a slow bucket, a store whose streams had ended took half a minute to end](160-store-ends-late.md) | fixed |
+| 160 | [On a slow bucket, a store whose streams had ended took half a minute to end](160-store-ends-late.md) | partly fixed |
 | 161 | [With more than eight errors in a window, a held trace could be shown late](161-snapshot-is-late-in-a-drain.md) | fixed |
 | 162 | [After a brand-new segment is lost, the next request with its number can be lost too](162-cached-segment-hides-its-replacement.md) | fixed |
 | 163 | [If senders can reach only a receiver that refuses, the lookback runs on](163-only-a-refusing-receiver-is-reached.md) | fixed |
@@ -137,6 +137,7 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | 190 | [If a segment is lost while its plan is being stored, the next request with its number is lost too](190-number-is-used-again-before-its-plan.md) | partly fixed |
 | 191 | [Traces do not wait for senders that only one receiver hears, and refuses](191-refusals-show-that-senders-are-stranded.md) | fixed |
 | 192 | [Restarts within an outage of all receivers make whole traces be marked for longer](192-restarts-prolong-the-marks.md) | fixed |
+| 193 | [An outage before a new store's first plan is forgotten if the leader changes](193-outage-before-the-first-plan.md) | partly fixed |
 | 200 | [Beyond 2.6 MB/s of held traces for each assembler, the page shows them late](200-many-held-traces-are-shown-late.md) | open |
 | 201 | [With hundreds of busy streams, a small assembler passes its budget](201-many-streams-swell-an-assembler.md) | partly fixed |
 | 210 | [Records with wrong offset deltas are dropped, and not counted](210-offset-deltas.md) | fixed |
@@ -146,3 +147,7 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | 220 | [A request that hangs at the machine of a stopped receiver is not waited for](220-sender-hangs-at-a-stopped-receiver.md) | no fix is possible |
 | 221 | [A partition that is added during a takeover makes traces wait for a reach more](221-new-stream-in-a-takeover.md) | open |
 | 222 | [While half the collectors are silent, records that Kafka has deleted are not named](222-gap-beside-half-the-collectors.md) | open |
+| 230 | [A sender's new connection waits behind strangers, and its trace is partial without a mark](230-sender-waits-behind-strangers.md) | partly fixed |
+| 231 | [On a slow bucket, the status sometimes blames a receiver](231-slow-bucket-blames-a-receiver.md) | fixed |
+| 232 | [The page's index passes `--index-size` while the page is busy](232-index-passes-its-size.md) | partly fixed |
+| 233 | [While writes hang at a deposed leader, traces come out partial](233-writes-hang-at-a-deposed-leader.md) | fixed |

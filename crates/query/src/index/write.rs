@@ -382,9 +382,10 @@ pub(super) fn count(
 mod tests {
     use crate::index::Index;
 
-    #[test]
-    fn a_journal_that_has_grown_beside_a_reader_is_cut_back() {
-        const LIMIT_BYTES: u64 = 16_000_000;
+    const LIMIT_BYTES: u64 = 16_000_000;
+
+    /// The size of the write-ahead log after ten writes of 0.5 MB beside one reader, and then the making of room.
+    fn journal_bytes_after(is_search_over: bool) -> u64 {
         let root = tempfile::tempdir().unwrap();
         let index = Index::open(root.path(), 1).unwrap();
         let mut writer = index.writer(1 << 20, LIMIT_BYTES).unwrap();
@@ -396,10 +397,20 @@ mod tests {
         for _ in 0..10 {
             writer.sql.execute_batch("INSERT INTO filler VALUES (zeroblob(500000))").unwrap();
         }
-        drop(reader);
+        let _reader = Some(reader).filter(|_| !is_search_over);
         assert!(journal_bytes() > LIMIT_BYTES / 4);
 
         assert!(!writer.make_room().unwrap());
-        assert!(journal_bytes() <= LIMIT_BYTES / 8, "it has {} bytes", journal_bytes());
+        journal_bytes()
+    }
+
+    #[test]
+    fn a_journal_that_has_grown_beside_a_reader_is_cut_back() {
+        assert!(journal_bytes_after(true) <= LIMIT_BYTES / 8);
+    }
+
+    #[test]
+    fn the_journal_keeps_to_its_share_beside_a_search_that_goes_on() {
+        assert!(journal_bytes_after(false) <= LIMIT_BYTES / 8, "the journal is over its share");
     }
 }
