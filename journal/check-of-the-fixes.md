@@ -5,7 +5,7 @@ The [saved lists of promises](../lab/checks/README.md) were held against the pro
 **The last full check was of 6d14224f. One scenario of 272 gave partial traces**, beside a deposed Kafka broker. No other lost a span that was owed, cut a trace short, doubled or missed one, left a mark out, crashed, or passed a budget.
 
 That is bug 233. **08df3bb2 has its fix, and got only a short check**, of 28 runs. None gave a wrong answer, and one had the waits of bug 157.
-`kafka-brokers` held twice with the seed that had failed twice, and with three fresh ones. Its longest waits rose from 62 to 97 s to about 150 s. Later commits were not checked.
+`kafka-brokers` held twice with the seed that had failed twice, and with three fresh ones. Its longest wait with that seed rose to 151 s, from at most 97 s. Later commits were not checked.
 
 | Commit | Check | Seed | Scenarios | Broke a promise | Faults | Traces | Most memory |
 |---|---|---|---|---|---|---|---|
