@@ -24,7 +24,7 @@ use kafka_protocol::protocol::Request;
 
 use crate::broker::{BACKOFF_MIN, Broker, Wait};
 use crate::connection::check;
-use crate::deposed::HungWrites;
+use crate::hung_writes::HungWrites;
 use crate::metadata::{BrokerAddress, Metadata, host_and_port};
 use crate::offsets::{Answer, Answers};
 use crate::security::Security;

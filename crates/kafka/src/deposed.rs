@@ -6,13 +6,13 @@
 //! claims to lead it, and has records beyond its high watermark, or refuses them for too few replicas in sync.
 //!
 //! Those records stay there after their producers have moved on, and nothing shows when they have. So they count for
-//! [`RETRIES_MAX`] after this client has last seen more of them.
+//! [five minutes](crate::hung_writes) after this client has last seen more of them.
 //!
 //! A replica that is really dead must cost no wait. So one that has failed to answer is not awaited until it answers again.
 
 use std::collections::HashMap;
 use std::io;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use futures::future::{join, join_all};
 
@@ -21,24 +21,6 @@ use crate::client::{Client, Edge};
 use crate::metadata::{BrokerAddress, Metadata};
 use crate::offsets::Answer;
 use crate::{ELECTION, failure};
-
-/// How long producers go on trying by default: librdkafka's limit, which is longer than that of Java's client.
-const RETRIES_MAX: Duration = Duration::from_secs(300);
-
-/// The leader epoch and the log end that each deposed leader of a partition had last, and since when.
-#[derive(Default)]
-pub struct HungWrites(HashMap<(BrokerAddress, u32), ((i32, u64), Instant)>);
-
-impl HungWrites {
-    /// Notes where a log with unacknowledged records ends. Returns whether their producers may still be waiting.
-    fn note(&mut self, replica: (BrokerAddress, u32), end: (i32, u64), now: Instant) -> bool {
-        let last = self.0.entry(replica).or_insert((end, now));
-        if last.0 != end {
-            *last = (end, now);
-        }
-        now.saturating_duration_since(last.1) < RETRIES_MAX
-    }
-}
 
 impl Client {
     /// Those of `partitions` whose writes hang at a deposed leader, each with the reason.
@@ -103,20 +85,5 @@ impl Client {
             )
         });
         Ok(hung.map(|it| it.0).collect())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn writes_hang_until_producers_have_given_up_on_the_last_of_them() {
-        let (start, mut writes) = (Instant::now(), HungWrites::default());
-        let mut hang =
-            |second, end| writes.note(("a".into(), 0), end, start + Duration::from_secs(second));
-        assert!(hang(0, (0, 5)) && hang(100, (0, 6)) && hang(399, (0, 6)));
-        assert!(!hang(400, (0, 6)) && !hang(900, (0, 6)));
-        assert!(hang(901, (2, 6)), "it was deposed anew");
     }
 }

@@ -13,7 +13,7 @@
 //!   transactions. `batch` and `unzstd` decode one batch.
 //! - [`Client`] keeps the topic's `metadata`, and lists offsets that the replicas have confirmed.
 //!   `writable` tells an idle partition from one that takes no writes, and `in_touch` a broker that hears from the
-//!   controller from one that is cut off. `deposed` finds the writes that hang at such a broker.
+//!   controller from one that is cut off. `deposed` finds the writes that hang at such a broker, and `hung_writes` times them.
 //! - `broker` pools the connections to one broker and backs off from it. Each `connection` logs in as
 //!   `security` and `oauth` say.
 //! - [`Address`] and [`Properties`] are what the user gives.
@@ -24,6 +24,7 @@ mod client;
 mod connection;
 mod deposed;
 mod fetch_size;
+mod hung_writes;
 mod in_touch;
 mod metadata;
 mod oauth;
