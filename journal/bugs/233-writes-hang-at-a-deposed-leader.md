@@ -22,4 +22,4 @@ for five minutes after the last write to it, although producers may have moved o
 the broker. A replica that is really dead is not awaited once a request to it has failed, so it can delay one query of each collector by a second. In the run above, which has 35 faults,
 the longest wait rose from 97 s to 125 s.
 
-**Tests.** `cargo test -p etg-kafka --test brokers writes_hang_at_its_old_leader` (real brokers), and `cargo test -p etg-kafka --lib deposed`. A deposed leader that refuses writes has no test.
+**Tests.** `cargo test -p etg-kafka --test brokers writes_hang_at_its_old_leader` (real brokers), and `cargo test -p etg-kafka --lib hung_writes`. A deposed leader that refuses writes has no test.
