@@ -327,7 +327,7 @@ runtime and the guarantees, every removed line of a test, and the successors of 
   The checker now counts the older spans that a trace has. They can also announce a span, which it then demands. The checkers of runs with receivers had the same flaw (seed 49041000041).
 - **The simulator did not record a segment that took the number of a lost one** (seeds 226041000023 and 229041000062), and so called its spans lost or never sent. That happens if the newest
   segment is deleted before any plan has it, and its receiver restarts. The new segment is now recorded, and its spans are demanded. Only the traces that had a request in the lost one are excused, as no node can know of it.
-  Using a number again that a plan has read still fails. An independent reading found a first version too wide, which excused all earlier traces. The same holds if nothing is written to that slot again (seed 229052000009).
+  Using a number again that a plan has read still fails. An independent reading found a first version too wide, which excused all earlier traces. The excuse was later widened to a slot to which nothing is written again (d6459123, seed 229052000009). **A later independent reading did not accept that as equally strict**: since the fix of [bug 190](bugs/190-number-is-used-again-before-its-plan.md), a receiver's report can show such a loss, so only segments that no report covers should be excused. The wider excuse is still in place.
 - **After a stall of under 1.6 s, producers of the twist with short outages rest for no longer than it has lasted** (seed 95000003211). A request that only hangs is answered when
   replication goes on, so a producer that then rests for 4 s breaks its reach by itself. Where requests fail, they still rest for up to a reach.
   An independent reading found that this eased the test, with a limit of 2 s where the guarantees said 1.2 s. Both now say 1.6 s: a stall is noticed by the next cut, up to 0.4 s after it began.
