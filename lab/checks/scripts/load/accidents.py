@@ -7,6 +7,7 @@ case=segment   A segment that has not been read is damaged, and given up. A trac
 case=part      Recent parts are destroyed, and repaired or given up. With tables=lost the saved tables go too, and with log=damaged the segments of that time.
                Only traces of that time may be missing, and only if `etg accept-gap` says that it gives something up.
 case=plan      One recent plan is destroyed, or with plans=3 as many in a row, and all nodes restart. One alone may cost nothing.
+               With back=N the first is the Nth newest. Then none may cost anything, as the log still has every span.
 case=settings  A revision of the settings is damaged, and all nodes restart. It may cost nothing.
 In each case no span may come twice, unless `etg accept-gap` tells readers to start again, and every trace that begins after the operator is done must be whole.
 """
@@ -138,13 +139,13 @@ elif CASE in ("plan", "settings"):
     CASE == "plan" or etg("reconfigure", "--hold", "50s")[0] == 0 or finish(2, "the settings could not be changed")
     with paused(*pids("assembler")):
         struck, (before, _), late_before = now(), output(), output("--late")[0]
-        plans, first = sorted(objects.glob("windows/*/*.plan"), key=lambda it: it.name), random.randint(5, 30)
+        plans, first = sorted(objects.glob("windows/*/*.plan"), key=lambda it: it.name), option("back", 0) or random.randint(5, 30)
         cut_short(plans[-first:][:option("plans", 1)] if CASE == "plan" else by_age("settings/*")[-1:])
     stop(cluster), time.sleep(1)
     cluster = start_cluster()
     time.sleep(10)
     gave_up, cluster = give_up_and_restart()
-    gave_up, done = gave_up and option("plans", 1) > 1, now()
+    gave_up, done = gave_up and option("plans", 1) > 1 and not option("back", 0), now()
 else:
     with paused(*pids("assembler")):
         struck, (before, _), late_before = now(), output(), output("--late")[0]
