@@ -438,3 +438,9 @@ An independent reading covered this section and the one on lost plans, and found
 `a_reader_need_not_fetch_every_plan_of_a_quiet_store`, whose store was then no longer quiet. That was undone.
 
 Three tests start nodes by hand on the ports of an `etg up` that has ended, and one failed because another test had got such a port. They now reserve those ports as soon as it has ended. Their demands are unchanged, as an independent reading confirmed.
+
+## Connections that wait in the backlog
+
+`receiver::strangers::a_sender_that_is_kept_in_the_backlog_counts_as_refused_and_the_strangers_before_it_do_not` demanded exactly one refusal for a sender behind 1,200 silent strangers. That was the cause of
+[bug 230](bugs/230-sender-waits-behind-strangers.md): nothing counted until the sender was read. Silent strangers no longer keep anyone waiting, and the others must count. It is replaced by
+`connections_that_are_kept_in_the_backlog_count_as_refused`, which demands a refusal before any sender is read, and by `a_trace_waits_for_a_span_that_is_in_the_backlog_behind_strangers`, which demands the whole trace.

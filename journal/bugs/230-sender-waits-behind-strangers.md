@@ -1,19 +1,19 @@
 # 230. A sender's new connection waits behind strangers, and its trace is partial without a mark
 
-**Status:** partly fixed
-**Known issue:** A flood of idle connections can keep a sender's new connection to a small receiver waiting for over 10 s. Traces wait for such senders only once one of them has been let in after 2 s or more. Until then, or if none is, a trace can be output without their spans and without a mark. Give receivers that strangers can reach 128MB or more and several thousand file descriptors, or put a proxy before them.
+**Status:** fixed
 
 **How it showed.** An independent check flooded a receiver that had a token and 300 descriptors. One request timed out after 10 s, and its trace, of 73, was partial and unmarked. With 64MiB, 1,000 idle connections a second, errors on an old connection and the other spans on new ones, it was 9 of 86, also with 8,192 descriptors.
 
-**Cause.** No descriptor was lacking ([bug 39](39-descriptors-used-up.md)). A receiver of 64MiB has 76 places, and one with 300 descriptors at most 141. A stranger keeps its place for 250 ms, so the first admits 300 connections a second at best. The kernel's backlog of 4,096 filled, and senders waited in it for longer than the reach. That counted as a refusal only if the places were full of uploads ([bug 49](49-stalled-uploads.md)). The limits in the guarantees do not cover this: the sender did connect, and was not closed.
+**Cause.** No descriptor was lacking ([bug 39](39-descriptors-used-up.md)). A receiver of 64MiB has 76 places, and one with 300 descriptors at most 141. A stranger kept its place for 250 ms, so the first admitted 300 connections a second at best. The kernel's backlog of 4,096 filled, and senders waited in it for longer than the reach. That counted as a refusal only if the places were full of uploads ([bug 49](49-stalled-uploads.md)). The limits in the guarantees do not cover this: the sender did connect, and was not closed.
 
-**Fix.** On Linux, the kernel tells how long a new connection has waited. If that is 2 s or more, and places were short in that time, its first request with valid credentials counts as a refusal. Traces then wait, as in any outage. In three such floods, none of 270 traces was partial.
+**Fix.** On Linux, the kernel tells how long a new connection has waited, whether it has sent anything, and whether the backlog is full (`receive/src/backlog.rs`).
 
-What is left is the time before such a request is read, as when the backlog fills at once or new connections are rare. These were considered and not built:
+- A connection that waits for a place counts as a request that waits for the log, whoever has opened it. So the receiver confirms no time after its opening, and from 0.5 s on it reports a stall. A wait of 2 s counts as a refusal, and so does a full backlog.
+- A connection that has sent nothing has its 250 ms from its opening, and not from its admission. So a flood of silent ones is shed as fast as it comes.
 
-- Counting every long wait would close it. But any stranger with some hundred connections could then delay and mark all traces, even if no sender suffered.
-- A connection could lose its 250 ms by waiting in the backlog. That would get rid of silent strangers quickly, but not of those that begin a TLS handshake, which needs a round trip from senders too.
+A first fix counted a wait only once that connection had shown valid credentials, so that strangers could not delay traces. But traces were released until then, or if the sender never got in. It also counted the wait whenever that first request came, be it hours later.
 
-**Cost.** While a flood keeps senders waiting like that, all traces wait and are marked `receiver_outage`, also the whole ones. If a receiver needs no credentials, the flood's own requests can cause that. Once places have been short, each new connection takes one more system call.
+**Cost.** Strangers can now delay and mark all traces, without the token and even if no sender suffers. That takes more connections that send something than the receiver can admit, which at 64MiB is 300 a second, or enough of any kind to fill the backlog. Traces then wait as beside a receiver that goes on refusing, and are marked `receiver_outage`.
+A sender that connects and stays silent while places are short is closed sooner. Each new connection takes two or three more system calls.
 
-**Tests.** `cargo test -p etg --test program in_the_backlog`. `strangers_do_not_keep_a_sender_in_the_backlog_until_it_times_out` is a known failure.
+**Tests.** `cargo test -p etg --test program backlog`.

@@ -114,8 +114,6 @@ struct Activity {
     is_proven: bool,
     /// Whether one has had a valid token or client certificate.
     has_token: bool,
-    /// Whether it has waited long for its place, and no request has shown yet that it is a sender's.
-    was_kept_waiting: bool,
     /// Whether it was broken off for the receiver's lack of memory.
     is_broken_off: bool,
     /// How many of its requests are waiting for the log.
@@ -385,7 +383,6 @@ impl Connection {
             fed_at: Instant::now(),
             is_proven: false,
             has_token: false,
-            was_kept_waiting: false,
             is_broken_off: false,
             appends: 0,
             is_evicted: false,
@@ -423,14 +420,10 @@ impl Connection {
         self.activity.lock().unwrap().has_token = true;
     }
 
-    /// Records that it has waited long for its place.
-    pub fn record_kept_waiting(&self) {
-        self.activity.lock().unwrap().was_kept_waiting = true;
-    }
-
-    /// Whether that was recorded since the last call.
-    pub fn take_kept_waiting(&self) -> bool {
-        std::mem::take(&mut self.activity.lock().unwrap().was_kept_waiting)
+    /// Records that it has sent nothing since it was `opened_at`, which was before it got its place.
+    pub fn record_silent_since(&self, opened_at: Instant) {
+        let mut activity = self.activity.lock().unwrap();
+        (activity.last_active, activity.fed_at) = (opened_at, opened_at);
     }
 
     /// Whether [`Connections::may_go_on`] has said no.

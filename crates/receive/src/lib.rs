@@ -5,7 +5,7 @@
 //! [`Access`] rules, and give both to [`serve`]. A request then passes through these modules:
 //!
 //! 1. `server` accepts its connection, and `connections` keeps their number and their memory bounded.
-//!    `http2` lets an idle connection do without the library's buffers.
+//!    `http2` lets an idle connection do without the library's buffers. `backlog` has traces wait for those that have no place yet.
 //! 2. `access` checks the client's certificate or token. Without those, `host` keeps web sites out.
 //! 3. `route` tells from the headers which of OTLP's three protocols the client speaks.
 //! 4. `body` reads the body into memory that `pool` accounts for.
@@ -21,6 +21,7 @@
 
 mod access;
 mod allocator;
+mod backlog;
 mod body;
 mod connections;
 mod decompress;
@@ -41,6 +42,7 @@ mod reply;
 mod route;
 mod server;
 mod split;
+mod tcp;
 mod uploading;
 mod validate;
 mod wire;

@@ -202,29 +202,9 @@ pub async fn watch(connections: &Connections, appender: &Appender) -> Infallible
 }
 
 #[cfg(target_os = "linux")]
-#[allow(unsafe_code, reason = "TCP_INFO has no safe interface")]
-fn tcp_info(socket: RawFd) -> Option<libc::tcp_info> {
-    let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
-    // SAFETY: `tcp_info` consists of integers, and the kernel writes at most `length` bytes of it. A
-    // descriptor that has just been closed or reused gives an error or another socket's counters.
-    let (result, info) = unsafe {
-        let mut info: libc::tcp_info = std::mem::zeroed();
-        let (level, name) = (libc::IPPROTO_TCP, libc::TCP_INFO);
-        (libc::getsockopt(socket, level, name, (&raw mut info).cast(), &raw mut length), info)
-    };
-    (result == 0).then_some(info)
-}
-
-/// For how long a `socket` on which nothing has been sent has been open, its time in the backlog included.
-#[cfg(target_os = "linux")]
-pub fn age(socket: RawFd) -> Option<Duration> {
-    Some(Duration::from_millis(tcp_info(socket)?.tcpi_last_data_sent.into()))
-}
-
-#[cfg(target_os = "linux")]
 fn counters(socket: RawFd) -> Option<Counters> {
     const ESTABLISHED: u8 = 1;
-    let info = tcp_info(socket)?;
+    let info = crate::tcp::info(socket)?;
     Some(Counters {
         data_segments_in: info.tcpi_data_segs_in,
         bare_segments_in: (info.tcpi_state == ESTABLISHED)
@@ -253,11 +233,6 @@ fn keep_alive(socket: RawFd) {
 
 #[cfg(not(target_os = "linux"))]
 fn keep_alive(_: RawFd) {}
-
-#[cfg(not(target_os = "linux"))]
-pub fn age(_: RawFd) -> Option<Duration> {
-    None
-}
 
 #[cfg(not(target_os = "linux"))]
 fn counters(_: RawFd) -> Option<Counters> {

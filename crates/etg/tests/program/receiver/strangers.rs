@@ -12,6 +12,7 @@ use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use super::connections::{ONE_FLEET, can_open};
 use super::{PROTOBUF, Receiver, TLS_FLAGS, failure, protobuf};
 use crate::harness::{SMALL_BUDGET_BYTES, World, linger, wait_for};
+use crate::up_receiving::{assert_exactly_once, receivers, request, up};
 
 fn connect(address: &str, count: usize) -> Vec<TcpStream> {
     let sockets = Vec::from_iter((0..count).map(|_| TcpStream::connect(address).unwrap()));
@@ -95,20 +96,26 @@ fn idle_connections_leave_file_descriptors_for_the_log() {
     assert!(receiver.metric("etg_receiver_connections_max") < files as f64);
 }
 
-/// For how long a request with the token waits behind so many `strangers`. The receiver has 76 places, and each
-/// stranger keeps one for 250 ms. The request is empty, so that a slow disk cannot get it refused.
+const TOKEN: &str = "correct-horse-battery-staple";
+
+fn post_with_token(socket: &mut TcpStream, body: &[u8]) {
+    let head = format!(
+        "POST /v1/traces HTTP/1.1\r\nhost: etg\r\nauthorization: Bearer {TOKEN}\r\n\
+         content-type: {PROTOBUF}\r\ncontent-length: {}\r\n\r\n",
+        body.len()
+    );
+    socket.write_all(&[head.as_bytes(), body].concat()).unwrap();
+}
+
+/// For how long a request with the token waits behind so many silent `strangers`. The receiver has 76 places. The
+/// request is empty, so that a slow disk cannot get it refused.
 fn wait_behind(strangers: usize, world: &World) -> (Receiver, Duration) {
-    const TOKEN: &str = "correct-horse-battery-staple";
     std::fs::write(world.path("token"), TOKEN).unwrap();
     let receiver = Receiver::start(world, "--memory 64MiB --otlp-token-file token");
     receiver.process.signal(Signal::STOP);
     let _idle = connect(&receiver.address, strangers);
     let mut sender = TcpStream::connect(&receiver.address).unwrap();
-    let head = format!(
-        "POST /v1/traces HTTP/1.1\r\nhost: etg\r\nauthorization: Bearer {TOKEN}\r\n\
-         content-type: {PROTOBUF}\r\ncontent-length: 0\r\n\r\n"
-    );
-    sender.write_all(head.as_bytes()).unwrap();
+    post_with_token(&mut sender, b"");
     let (started, mut reply) = (Instant::now(), [0; 12]);
     receiver.process.signal(Signal::CONT);
     sender.read_exact(&mut reply).unwrap();
@@ -116,24 +123,49 @@ fn wait_behind(strangers: usize, world: &World) -> (Receiver, Duration) {
     (receiver, started.elapsed())
 }
 
+fn await_refusal(world: &World) {
+    let log = Log::open(&Location::Folder(world.path("store/log"))).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    wait_for("a report of a refusal", || {
+        let reports = runtime.block_on(log.reports()).unwrap();
+        reports.iter().any(|it| it.refused_requests > 0).then_some(())
+    });
+}
+
+/// Each has begun a request, and so keeps its place for 250 ms. Any of them may be a sender, until it is read.
 #[test]
-fn a_sender_that_is_kept_in_the_backlog_counts_as_refused_and_the_strangers_before_it_do_not() {
+fn connections_that_are_kept_in_the_backlog_count_as_refused() {
     let _only = ONE_FLEET.lock();
     if !can_open(0) {
         return;
     }
     let world = World::new(0);
-    let _receiver = wait_behind(1_200, &world);
-    let log = Log::open(&Location::Folder(world.path("store/log"))).unwrap();
-    let runtime = tokio::runtime::Runtime::new().unwrap();
-    let refused = wait_for("a report of the refusal", || {
-        let reports = runtime.block_on(log.reports()).unwrap();
-        reports.iter().map(|it| it.refused_requests).find(|&it| it > 0)
-    });
-    assert_eq!(refused, 1);
+    std::fs::write(world.path("token"), TOKEN).unwrap();
+    let receiver = Receiver::start(&world, "--memory 64MiB --otlp-token-file token");
+    receiver.process.signal(Signal::STOP);
+    let mut waiting = connect(&receiver.address, 1_200);
+    send(&mut waiting, b"P");
+    receiver.process.signal(Signal::CONT);
+    await_refusal(&world);
 }
 
-/// Nothing makes traces wait for this request until it is read.
+/// The receiver has places for all that the backlog holds.
+#[test]
+fn a_connection_that_finds_the_backlog_full_counts_as_refused() {
+    let _only = ONE_FLEET.lock();
+    if !can_open(4_100) {
+        return;
+    }
+    let world = World::new(0);
+    let receiver = Receiver::start(&world, "");
+    receiver.process.signal(Signal::STOP);
+    let address = receiver.address.parse().unwrap();
+    let connect = |_| TcpStream::connect_timeout(&address, Duration::from_secs(1)).ok();
+    let _waiting = Vec::from_iter((0..4_100).map_while(connect));
+    receiver.process.signal(Signal::CONT);
+    await_refusal(&world);
+}
+
 #[test]
 fn strangers_do_not_keep_a_sender_in_the_backlog_until_it_times_out() {
     let _only = ONE_FLEET.lock();
@@ -141,6 +173,45 @@ fn strangers_do_not_keep_a_sender_in_the_backlog_until_it_times_out() {
     let world = World::new(0);
     let (_receiver, waited) = wait_behind(3_500, &world);
     assert!(waited < Duration::from_secs(10), "the sender has timed out unseen");
+}
+
+/// The error comes on an old connection. The other span is due at once, but waits for several reaches.
+#[test]
+fn a_trace_waits_for_a_span_that_is_in_the_backlog_behind_strangers() {
+    let _only = ONE_FLEET.lock();
+    if !can_open(0) {
+        return;
+    }
+    let world = World::new(0);
+    std::fs::write(world.path("token"), TOKEN).unwrap();
+    let mut up = up(&world, "--listen-otlp 127.0.0.1:0 --memory 64MiB --otlp-token-file token");
+    let address = &receivers(&world)[0].addr;
+    let open = || TcpStream::connect(address).unwrap();
+    let is_accepted = |socket: &mut TcpStream| {
+        let mut reply = [0; 1024];
+        socket.read(&mut reply).is_ok() && reply.starts_with(b"HTTP/1.1 200")
+    };
+    let deliver = |body: &[u8]| {
+        wait_for("an acknowledgement", || {
+            let mut socket = open();
+            post_with_token(&mut socket, body);
+            is_accepted(&mut socket).then_some(socket)
+        })
+    };
+    world.await_status("the receiver", |it| it["receivers"][0]["state"] == "accepting");
+    let mut old = deliver(&request(99, 1));
+    let stranger = |_| Some(open()).inspect(|mut it| _ = it.write_all(b"P"));
+    let _strangers = Vec::from_iter((0..1_500).map(stranger));
+    let mut new = open();
+    post_with_token(&mut new, &request(0, 1));
+    post_with_token(&mut old, &request(0, 2));
+    // A busy machine's disk can get either refused.
+    for (mut socket, number) in [(old, 2), (new, 1)] {
+        if !is_accepted(&mut socket) {
+            deliver(&request(0, number));
+        }
+    }
+    assert_exactly_once(&world, &mut up, 1);
 }
 
 #[test]
