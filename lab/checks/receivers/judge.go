@@ -733,6 +733,29 @@ func (v *verdict) callerLearned() float64 {
 	return times[9] + 3
 }
 
+// consumerSeemsSilent says whether a trace lacks its message's consumer, ten others were out without theirs, and no consumer had been out for 3 s, even in a late record.
+func (v *verdict) consumerSeemsSilent(l *life) bool {
+	lacking, lacks := 0, false
+	for _, t := range v.Traces {
+		sent := slices.IndexFunc(t.Spans, func(s Span) bool { return s.Awaits })
+		if t.Shape != "message" || len(v.printed[t.ID]) == 0 {
+			continue
+		}
+		consumer := t.Spans[slices.IndexFunc(t.Spans, func(s Span) bool { return s.Parent == sent })].Sum
+		for n, o := range slices.Concat(v.printed[t.ID][:1], v.late[t.ID]) {
+			switch has := slices.Contains(o.Sums, consumer); {
+			case has && o.At < l.out-3:
+				return false
+			case !has && n == 0 && t == l.Trace:
+				lacks = true
+			case !has && n == 0 && o.At < l.out+margin:
+				lacking++
+			}
+		}
+	}
+	return lacks && lacking >= 10
+}
+
 // lookbackAt gives the least lookback between two times. One that was raised grows only as the cluster works.
 func (v *verdict) lookbackAt(from, to float64) float64 {
 	least := cmp.Or(v.Setup.LogHolds, math.Inf(1))
@@ -790,7 +813,7 @@ func (v *verdict) judgeMarks(l *life, least, most Settings) {
 		case "hold_expired":
 			caused = openEnd(l.Trace, l.has) || l.lacksCallee() || v.mayAwaitCaller(l) || l.lastAcked+most.Reach+overReach > l.firstError+least.longest() || l.delayed && l.lastAcked+most.Reach+overReach > l.began+least.longest()
 		case "not_awaited": // no other endpoint has a parent in some traces and lacks it in most. Under heavy traffic, an outside caller's excuse may be unconfirmed
-			caused = l.Spans[0].Orphan || l.Spans[0].Outside && !v.Setup.EdgeNamed && v.Setup.Rate >= 1000
+			caused = l.Spans[0].Orphan || (l.Spans[0].Outside && !v.Setup.EdgeNamed || v.consumerSeemsSilent(l)) && v.Setup.Rate >= 1000
 		case "receiver_outage":
 			caused = outage || v.stalled(l.began-afterFault, l.out) > 4
 		case "lookback_shortened":

@@ -37,6 +37,24 @@ func dropSpan(r *Record, o *Output, late bool) {
 	o.Sums, o.Starts = slices.Delete(o.Sums, at, at+1), slices.Delete(o.Starts, at, at+1)
 }
 
+// excuseConsumer has all traces with a message out without their consumers. The one that is marked comes after so many others, and so long after the first late consumer.
+func excuseConsumer(r *Record, others int, after float64) {
+	n := 0
+	for i := range r.Followed {
+		o := &r.Followed[i]
+		if t := traceOf(r, o); t.Shape == "message" {
+			sent := slices.IndexFunc(t.Spans, func(s Span) bool { return s.Awaits })
+			consumer := t.Spans[slices.IndexFunc(t.Spans, func(s Span) bool { return s.Parent == sent })].Sum
+			at := slices.Index(o.Sums, consumer)
+			o.Sums, o.Starts, o.At = slices.Delete(o.Sums, at, at+1), slices.Delete(o.Starts, at, at+1), 100+float64(n)
+			r.FollowedLate = append(r.FollowedLate, Output{o.ID, 100 + float64(others) - after, []uint64{consumer}, []uint64{0}, false})
+			if n++; n == others+1 {
+				r.FollowedMarks[o.ID] = []string{"not_awaited"}
+			}
+		}
+	}
+}
+
 func addFault(r *Record, how string, effect Effect, node string, from, to float64) {
 	r.Faults = append(r.Faults, Fault{From: from, To: to, How: how, Effect: effect, Nodes: []string{node}, NoLog: how == "cut"})
 }
@@ -133,6 +151,9 @@ var plants = []plant{
 	{"R19", "an outside caller has not_awaited under light traffic", func(r *Record, o *Output) {
 		traceOf(r, o).Spans[0].Outside, r.Setup.Rate, r.FollowedMarks[o.ID] = true, 40, []string{"not_awaited"}
 	}},
+	{"R19", "a consumer is not awaited after only nine traces", func(r *Record, o *Output) { excuseConsumer(r, 9, 0) }},
+	{"R19", "a consumer is not awaited 3.1 s after a late record of it", func(r *Record, o *Output) { excuseConsumer(r, 10, 3.1) }},
+	{"R19", "a consumer has not_awaited under light traffic", func(r *Record, o *Output) { excuseConsumer(r, 10, 0); r.Setup.Rate = 40 }},
 	{"R20", "a killed caller is excused", func(r *Record, o *Output) { traceOf(r, o).Spans[0].Orphan = true }},
 	{"R20", "the marks are left out", func(r *Record, o *Output) { clear(r.FollowedMarks) }},
 	{"R21", "the hold is 20 s too long", func(r *Record, o *Output) { r.Settings[0].Hold -= 20 }},
@@ -240,6 +261,11 @@ func plantAll(good *Record) int {
 		if named := v.promises(); !slices.Contains(named, p.promise) && (p.promise != "" || len(v.gaps) == 0) {
 			check(fmt.Errorf("the judge missed that %s: it named %v, not %s", p.name, named, p.promise))
 		}
+	}
+	// The plants on consumers lie just beyond this, which is allowed.
+	allowed := decode(bytes.NewReader(encoded.Bytes()))
+	if excuseConsumer(allowed, 10, 2.9); slices.Contains(judge(allowed).promises(), "R19") {
+		check(fmt.Errorf("the judge objects to a consumer's documented excuse"))
 	}
 	judge(good).print()
 	fmt.Printf("held: the record was good, and the judge found each of %d planted faults\n", len(plants))

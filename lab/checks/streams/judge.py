@@ -231,6 +231,15 @@ class Judge:
             return False
         return sum(self.kind(it) == "never" and printed(it) <= printed(id) for it in self.marks.keys() & self.written.keys()) >= 10
 
+    def consumer_seems_silent(self, id):
+        """Whether it lacks its message's consumer, ten others were out without theirs, and no consumer had been out for 3 s, even in a late record."""
+        printed, has = lambda it: self.record["printed"].get(it, FOREVER), lambda trace, span: any(it[2] == span.body for it in trace)
+        consumers = {it: next(span for span in self.written[it] if span.awaited) for it in self.by_id.keys() & self.written.keys() if self.kind(it) == "message"}
+        lacking = {it for it, span in consumers.items() if not has(self.by_id[it], span)}
+        answers = [printed(it) for it in consumers.keys() - lacking]
+        answers += [max(printed(it), indexed_by(self.c, self.record, acked(consumers[it]))) for it in lacking if has(self.late_by_id.get(it, []), consumers[it])]
+        return id in lacking and sum(printed(it) < printed(id) + 0.3 for it in lacking - {id}) >= 10 and printed(id) <= min(answers + [FOREVER]) + 3
+
     def has_cause(self, id, spans, bodies, maybe):
         """Whether each reason of a mark can be true. A reason that is not known here is not."""
         c, record, begun, error = self.c, self.record, min(map(sent, spans)), min(map(sent, maybe))
@@ -243,6 +252,7 @@ class Judge:
         delivered = max(at[4] for it in maybe for at in it.at) if record.get("deleted") else max(map(acked, maybe))  # after a gap, a copy may be the first that is read
         causes = {"hold ran out": is_open or is_near_gap or max(map(acked, kept or spans)) + max(reach) + 2 > error + max(min(hold), min(lookback) * (min(hold) > 0)),
                   "near a gap": is_near_gap,
+                  "was not awaited": "was not awaited" in self.marks[id] and c.rate >= 1000 and self.consumer_seems_silent(id),
                   "too large": sum(len(it.body) for it in spans) > 3_000_000,
                   "delivered late": delivered - begun > min(lookback) - max(reach),
                   "began before": max(map(acked, spans)) - begun > min(lookback) - max(reach),
