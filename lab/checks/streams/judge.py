@@ -111,7 +111,8 @@ class Judge:
                  "no fault was applied": record["faults"] or not c.faults,
                  "the nodes were not weighed": {"collector", "assembler"} <= {name.split("-")[0] for name, _ in record["peaks"]},
                  "nothing was trimmed": c.trim is not True or any(record.get("trimmed", {}).values()),
-                 "the query server never answered while nodes ran": "query" not in c.readers or any(it[3] == 200 for it in record["probes"]) and record["answers"],
+                 "the query server never answered while nodes ran": "query" not in c.readers or any(it[3] == 200 for it in record["probes"]) and
+                 (record["answers"] or record.get("deleted_answers") and sum(it[3] == 200 for it in record["probes"]) >= 100),
                  "no run of cat --checkpoint printed anything": "checkpoint" not in c.readers or any(record["follows"]["checkpoint"]),
                  "nothing was exported": ("kafka" not in c.readers or any(record["consumed"])) and (not {"http", "grpc"} & set(c.readers) or record["received"]),
                  "the check got no CPU for over 10 s": sum(b - a for a, b in record["stalls"]) < 10}
@@ -431,6 +432,11 @@ class Judge:
                 self.broken("S34", text, id)
             elif status == 404 and not c.retain and record["printed"][id] < started:
                 self.broken("S35", text, id)
+        if deleted := record.get("deleted_answers"):
+            newest = max(min(map(sent, self.written[id])) + c.reach_time for id in self.by_id.keys() & self.written.keys())  # it was not output before this
+            if c.retain[0] == "--retain-size" or record["read"] - newest < float(c.retain[1].rstrip("s")):
+                self.broken("S60", f"the store is empty, though its newest trace is at most {record['read'] - newest:.1f} s old")
+            [self.broken("S59", f"retention has deleted it, and the query server answers {status}", id) for id, _, _, status, *_ in deleted if status != 404]
         kept = {it[0][0] for it in self.traces(record["final"][1])} if c.retain else self.by_id
         has_rare = lambda id: {it.id for it in self.written.get(id, []) if it.service == "rare"} & {it[1] for it in self.by_id.get(id, []) + self.late_by_id.get(id, [])}
         status, body = record["search"]

@@ -750,7 +750,7 @@ class Rig:
 
     def read_back(self):
         c, record = self.c, self.record
-        record["final"], record["final_late"] = self.cat(), self.cat("--late")
+        record["final"], record["read"], record["final_late"] = self.cat(), now(), self.cat("--late")
         record["logs"] = {Path(it).stem: Path(it).read_text(errors="replace") for it in glob.glob(f"{c.folder}/*.log") if not Path(it).name.startswith("kafka")}
         record["follows"] = {name: [b"".join(it) for it in runs] for name, runs in record["follows"].items()}
         if "kafka" in c.readers:
@@ -761,6 +761,9 @@ class Rig:
             time.sleep(3)
             special = [it for it in kept if record["written"]["traces"].get(it, {}).get("kind") != "plain"]
             record["answers"] = [self.ask(it) for some in (kept, special) for it in self.rng.sample(some, min(700, len(some)))]
+            if c.retain and not kept and self.seen:  # retention has emptied the store, and the index must follow
+                until(lambda: self.ask(self.seen[-1][1])[3] == 404, 30, 0.5)
+                record["deleted_answers"] = [self.ask(id) for _, id in self.seen[-700:]]
             status, body, _ = get(QUERY, "/api/traces?service=rare&limit=5000", 60)
             record["search"] = status, json.loads(body) if status == 200 else None
         if c.verify:
