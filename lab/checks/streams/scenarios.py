@@ -257,6 +257,7 @@ SCENARIOS = {
     "late-consumer": dict(program=("S21", "late_answers.py", "span=consumer"), cores=1),
     "late-callee": dict(program=("S21", "late_answers.py", "span=callee"), cores=1),
     "late-parent": dict(program=("S21", "late_answers.py", "span=parent"), cores=1),
+    "late-group": dict(program=("S21", "late_answers.py", "span=group", "down=0"), cores=1),
     "verify-hole": dict(program=("S37", "verify_hole.py"), cores=1),
     "kafka-sasl-ssl": dict(program=("S62", "secured_kafka.py")),
     "empty-lines": dict(program=("S61", "costly_batch.py", "case=newlines")),
