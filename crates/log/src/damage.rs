@@ -7,7 +7,8 @@
 //!
 //! A slot that has lost all its segments no longer shows where it ended, and a receiver may still be
 //! writing there. Its floor is therefore raised beyond any number that it can have reached. By the
-//! log's fifth invariant, that receiver then finds itself below the floor, and joins the slot anew.
+//! log's fifth invariant, that receiver then finds itself below the floor, and joins the slot anew. All numbers up to there
+//! are given up, so receivers are [fenced off](Log::fence) from before that is recorded until the floor has risen.
 
 use std::ops::Range;
 
@@ -19,6 +20,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use crate::cache::{FETCH_BYTES_MAX, SegmentCache};
 use crate::floors::{Floors, Mark};
 use crate::log::Log;
+use crate::objects::ID;
 use crate::reader::SlotReader;
 use crate::segment;
 
@@ -37,6 +39,17 @@ pub struct SlotDamage {
     pub lost: Vec<Range<Offset>>,
     /// The slot has no segment left, so the end of its one run is a guess that errs on the high side.
     pub is_wiped: bool,
+}
+
+impl SlotDamage {
+    /// Takes in that all segments below `end` are given up. If that was for a wiped slot, an interrupted run may have left
+    /// the floor far below, where nobody would read what receivers write.
+    pub fn give_up_below(&mut self, end: Offset) {
+        if end.saturating_sub(self.floor) > LEAP_SEGMENTS / 2 {
+            self.lost.retain(|run| run.end > end);
+            self.lost.insert(0, self.floor..end);
+        }
+    }
 }
 
 impl Log {
@@ -114,6 +127,28 @@ impl Log {
             Err(SourceError::Unavailable(reason)) => Err(StoreError::Unavailable(reason)),
             read => Ok(read.is_ok()),
         }
+    }
+
+    /// If `damage` has a wiped slot, keeps receivers from acknowledging anything until the log is [mended](Self::mend).
+    /// Returns false, and lets them go on, if such a slot has got a segment since, so that `damage` is out of date.
+    ///
+    /// The fence is an unreadable ID, as by the log's seventh invariant a writer reads that after each segment.
+    pub async fn fence(&self, id: u64, damage: &[SlotDamage]) -> Result<bool, StoreError> {
+        let mut wiped = (0..).zip(damage).filter(|it| it.1.is_wiped).peekable();
+        if wiped.peek().is_none() {
+            return Ok(true);
+        }
+        let had_id = matches!(self.id().await, Ok(Some(_)));
+        self.objects.replace(&ID.into(), "being mended\n".into()).await?;
+        for (slot, SlotDamage { floor, .. }) in wiped {
+            if !self.segments_from(slot, floor.saturating_sub(1)).await?.is_empty() {
+                if had_id {
+                    self.record_id(id).await?;
+                }
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// Lets receivers and the leader go on in spite of `damage`, and gives the log the ID `id` if it has

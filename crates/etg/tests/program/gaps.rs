@@ -376,6 +376,33 @@ fn a_deleted_log_is_begun_anew_under_a_running_receiver_or_before_a_restart() {
 }
 
 #[test]
+fn nothing_is_acknowledged_into_the_gap_of_a_wiped_slot_if_the_command_is_interrupted() {
+    let (world, sender) = (World::new(0), Sender::new());
+    let mut up = world.up_receiving(&sender, LONG);
+    send_and_await(&world, &mut up, &sender, 1);
+    // The receiver alone runs on.
+    world.collectors().iter().chain(&world.assemblers()).for_each(Node::pause);
+    let segments = fs::read_dir(world.path("store/log/segments/000")).unwrap().count() as u64;
+    (0..segments).for_each(|number| fs::remove_file(segment(&world, number)).unwrap());
+    // The command gets as far as the header that is to end the gap.
+    let obstacles = Vec::from_iter((0..segments).map(|it| segment(&world, 1_000_000_000 + it)));
+    obstacles.iter().for_each(|it| fs::create_dir(it).unwrap());
+    world.etg("accept-gap --store store").fails();
+    assert!(world.path("store/gaps/000000").exists());
+    obstacles.iter().for_each(|it| fs::remove_dir(it).unwrap());
+    let is_acknowledged = sender.try_send(&[exception(2)]);
+    // In a bucket, a receiver finds the fence only after it has written a segment.
+    world.kill_everything();
+    if !segment(&world, segments).exists() {
+        fs::write(segment(&world, segments), "never acknowledged").unwrap();
+    }
+    accept_gap(&world, "");
+    assert!(!is_acknowledged, "nobody will read that request");
+    let mut up = world.up_receiving(&sender, LONG);
+    assert_eq!(send_and_await(&world, &mut up, &sender, 3), ["1:1", "3:1"]);
+}
+
+#[test]
 fn a_window_that_cannot_be_made_is_given_up_and_later_ones_come_out() {
     for names_the_window in [false, true] {
         let world = World::new(1);

@@ -203,3 +203,22 @@ async fn a_receiver_whose_large_request_was_refused_gets_ready_again_if_the_log_
         assert_eq!(appender.reason_not_ready().is_none(), has_room);
     }
 }
+
+#[tokio::test]
+async fn a_wiped_slot_is_given_up_only_behind_a_fence_and_only_if_it_is_still_empty() {
+    let (log, root) = in_folder().await;
+    let writer = appender(&log.clone().expecting(1), 0, UNLIMITED);
+    let wipe = async |segment: u64| {
+        std::fs::remove_file(root.path().join(format!("segments/000/{segment:012}"))).unwrap();
+        log.find_damage(&[segment + 1]).await.unwrap()
+    };
+    writer.append(plain("lost")).await.unwrap();
+    let damage = wipe(0).await;
+    writer.append(plain("while the operator thinks")).await.unwrap();
+    assert!(!log.fence(1, &damage).await.unwrap());
+    assert_eq!(log.id().await.unwrap(), Some(1));
+
+    let damage = wipe(1).await;
+    assert!(log.fence(1, &damage).await.unwrap());
+    writer.append(plain("into the gap")).await.unwrap_err();
+}

@@ -15,9 +15,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use etg_cluster::{PartId, RebuildError, Repair};
-use etg_core::{Offset, Shard, StreamId, WindowId};
+use etg_core::{Gap, Gaps, Offset, Shard, StreamId, WindowId};
 use etg_kafka::{Address, Edge};
-use etg_log::Log;
+use etg_log::{Log, SlotDamage};
 use etg_source::{Files, check_cursor};
 use etg_status::words::several;
 use etg_store::{LogOrigin, Manifest, Placeholder, ProposedGap, Store, StoreError, StoredPlan};
@@ -186,10 +186,16 @@ impl Search {
         }
         let oldest = client.offsets(Edge::Start).await.with_context(unreadable)?;
         let deleted = (0..).map(StreamId).zip(oldest.into_iter().map(|oldest| 0..oldest));
-        self.give_up_ranges(deleted.collect(), |partition, Range { start, end }| {
+        let describe = |partition: StreamId, Range { start, end }| {
             format!("partition {} has lost offsets {start} to {}", partition.0, end - 1)
-        })
-        .await
+        };
+        let Some(gap) = self.propose_gap(deleted.collect(), describe).await? else {
+            return Ok(false);
+        };
+        if self.is_confirmed()? {
+            self.accept_gap(&gap).await?;
+        }
+        Ok(true)
     }
 
     async fn give_up_segments(&self, origin: LogOrigin) -> Result<bool> {
@@ -216,6 +222,37 @@ impl Search {
             Ok(_) | Err(StoreError::Damaged { .. }) => {}
             Err(error) => return Err(error.into()),
         }
+        let (mut damage, has_gap) = loop {
+            let (damage, gap) = self.find_lost_segments(&log).await?;
+            // A log is not begun anew without asking, even if the plans need nothing of the old one.
+            let must_ask = is_gone || gap.is_some();
+            if self.args.dry_run || must_ask && !self.is_confirmed()? {
+                return Ok(gap.is_some());
+            }
+            if log.fence(origin.id, &damage).await? {
+                if let Some(gap) = &gap {
+                    self.accept_gap(gap).await?;
+                }
+                break (damage, gap.is_some());
+            }
+            say!("the log has taken new requests meanwhile, so less is given up");
+        };
+        // A gap for lost plans may be withdrawn, so its segments must stay.
+        let gaps = self.store.gaps(&self.manifest).await?;
+        let gaps = gaps.in_force().map(|it| it.1.clone()).filter(|it| it.lost_plan.is_none());
+        let gaps = Gaps(gaps.collect());
+        for (slot, damage) in (0..).map(StreamId).zip(&mut damage) {
+            damage.give_up_below(gaps.resume_at(slot));
+        }
+        if log.mend(origin.id, &damage).await? && !has_gap {
+            say!("mended the log of requests");
+            self.has_mended.store(true, Relaxed);
+        }
+        Ok(has_gap)
+    }
+
+    /// The damage of each slot, and the gap that it calls for.
+    async fn find_lost_segments(&self, log: &Log) -> Result<(Vec<SlotDamage>, Option<Gap>)> {
         let latest = self.store.latest_plan().await?;
         let reached = latest.iter().flat_map(|plan| &plan.streams);
         let reached = Vec::from_iter(reached.map(|stream| stream.indexed.end().offset));
@@ -232,17 +269,8 @@ impl Search {
             };
             format!("{} has lost {segments}", self.manifest.stream_name(slot))
         };
-        let has_gap = self.give_up_ranges(missing.collect(), describe).await?;
-        // A log is not begun anew without asking, even if the plans need nothing of the old one.
-        let must_ask = is_gone && !has_gap;
-        if !self.args.dry_run && (!must_ask || self.is_confirmed()?) {
-            let has_mended = log.mend(origin.id, &damage).await? && !has_gap;
-            if has_mended {
-                say!("mended the log of requests");
-                self.has_mended.store(true, Relaxed);
-            }
-        }
-        Ok(has_gap)
+        let gap = self.propose_gap(missing.collect(), describe).await?;
+        Ok((damage, gap))
     }
 
     async fn unpin_log(&self) -> Result<bool> {
@@ -263,25 +291,28 @@ impl Search {
         Ok(true)
     }
 
-    async fn give_up_ranges(
+    /// Says what the gap for the `missing` ranges gives up, if any of them is needed.
+    async fn propose_gap(
         &self,
         missing: Vec<(StreamId, Range<Offset>)>,
         describe: impl Fn(StreamId, Range<Offset>) -> String,
-    ) -> Result<bool> {
+    ) -> Result<Option<Gap>> {
         let proposed = self.store.propose_gap(&self.manifest, missing).await?;
-        let Some(ProposedGap { gap, needed }) = proposed else { return Ok(false) };
+        let Some(ProposedGap { gap, needed }) = proposed else { return Ok(None) };
         needed.into_iter().for_each(|(stream, range)| say!("{}", describe(stream, range)));
         say!(
             "this gives up the spans in there and in the blocks around them, and the traces whose \
              first error is among those, unless they are output already"
         );
-        if self.is_confirmed()? {
-            self.store.accept_gap(&gap).await?;
-            say!(
-                "accepted: the cluster can go on, and marks traces near the gap as possibly incomplete"
-            );
-        }
-        Ok(true)
+        Ok(Some(gap))
+    }
+
+    async fn accept_gap(&self, gap: &Gap) -> Result<()> {
+        self.store.accept_gap(gap).await?;
+        say!(
+            "accepted: the cluster can go on, and marks traces near the gap as possibly incomplete"
+        );
+        Ok(())
     }
 
     async fn give_up_parts(&self, repair: Repair<'_>) -> Result<bool> {
