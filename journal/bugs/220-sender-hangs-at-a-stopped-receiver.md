@@ -7,7 +7,13 @@
 
 **Cause.** A receiver that says it has stopped begins no outage, as a closed port sends a sender elsewhere at once. The fault began after its last report.
 
-**Fix.** None. Take that run, and one in which the quiet sender has nothing to send. No process of `etg` sees any difference until the retry, which comes more than 10 s after the trace's other spans. The second run is an ordinary drain, whose traces must be prompt and unmarked. To treat every stop as the loss of a machine would make all traces wait 24 s and be marked for ten minutes after each one ([71](71-receiver-not-replaced.md)).
+**Fix.** None. Each of two faults has a twin, in which the quiet sender has moved on or has nothing to send.
+
+- Only the senders have lost the machine, as in those seeds. The twin is an ordinary drain. A probe of the receiver's address is refused in both, and a receiver that lingered before it says that it has stopped would only move the moment.
+- The machine is switched off. A probe of its address then times out, so this can be told from a drain whose machine stays up. But not from one after which the address is removed, as in every rolling restart on Kubernetes and every scaling down.
+
+No process of `etg` can see a difference between a run and its twin until the retry, which comes more than 10 s after the trace's other spans. In the twin no node has failed, so its traces must be prompt and unmarked. To treat every stop, or every
+one whose address falls silent, as the loss of a machine would make all traces wait 24 s and be marked for ten minutes after each such restart ([71](71-receiver-not-replaced.md)).
 
 **Cost.** None.
 
