@@ -246,6 +246,251 @@ file=query/src/follow.rs
 plant 92-part-is-not-fetched-again before_it_has_read_a_part_that_was_put_back \
     '!self.app.has_caught_up()' 'false'
 
+# The later fixes of lost data.
+suite=scripted
+file=cluster/src/coordinator/reading.rs
+plant 170-short-gap-is-no-outage 'a_short_outage_falls_within a_short_outage_passes_while' \
+    'self.collectors.recall(open, gap).await' \
+    'if gap.as_secs() < 5 { Availability::Steady } else { Availability::InDoubt }'
+plant 170-no-collector-vouches a_time_without_a_leader_is_no_outage \
+    'self.collectors.recall(open, gap).await' 'Availability::InDoubt'
+
+file=cluster/src/collector/lookout.rs
+plant 170-collectors-vouch-for-anything a_short_outage_passes_while \
+    'now - self.vouches_from < period' 'false'
+
+file=core/src/time.rs
+plant 171-clocks-of-two-boots-are-compared 'no_wall_clock_shortens all_machines_reboot' \
+    'self.boot == earlier.boot' 'true'
+
+file=core/src/planner/receivers/process.rs
+plant 171-wall-clocks-measure-an-interruption 'is_restarted_with_a_clock_that_is_behind no_wall_clock_shortens' \
+    'match self.previous {
+            None => RETRY_MILLIS_MAX,
+            Some(_) if self.elapsed_millis < ReceiverReport::SILENCE_MILLIS_MAX => 0,
+            Some(_) => self.elapsed_millis,
+        }' '0'
+
+file=core/src/planner/planning.rs
+plant 193-first-plan-needs-a-span 'no_collector_answers_before_the_first_plan is_down_that_has_read_nothing' \
+    'self.is_first_plan_due(now)' 'false'
+plant 193-failure-makes-no-first-plan 'all_assemblers_restart_in_an_outage_before_the_first_plan
+    all_nodes_are_restarted_in_an_outage_before_the_first_plan' \
+    'self.stored.as_ref().is_none_or(|it| it.outages.open_since.is_none())' \
+    'self.stored.as_ref().is_some_and(|it| it.outages.open_since.is_none())'
+plant 193-failure-makes-no-first-plan '' 'self.is_first_plan_due(now)' 'false'
+
+suite=frozen
+file=core/src/planner/receivers/interruption.rs
+plant 159-full-log-is-not-dated-back retry_after_a_lost_receiver_meets_a_full_log \
+    'retries.due_since' 'left.time'
+
+file=core/src/time.rs
+plant 158-any-clock-clears-an-error fast_clock_hides_a_bucket_outage \
+    '*ended_by < trace.error_after' 'true'
+
+file=core/src/planner/receivers/mod.rs
+plant 163-no-sender-is-stranded senders_can_reach_only_a_refusing_receiver \
+    'self.judge_stranded(times, outages)' '()'
+
+suite=log
+file=source/src/block_reader.rs
+plant 162-new-block-is-made-of-a-copy a_new_block_is_not_made_of_a_deleted \
+    'self.source.forget(interval)' 'false'
+plant 162-copy-makes-a-block-seem-changed does_not_take_a_block_for_changed \
+    'self.source.forget(&block.interval())' 'false'
+
+suite=etg_core
+file=core/src/planner/receivers/mod.rs
+plant 171-unseen-absence-marks-nothing an_unseen_absence_beside \
+    'bound_millis >= LOSS_MILLIS_MIN' 'false'
+
+suite=etg_kafka
+file=kafka/src/batch.rs
+plant 210-offset-deltas-are-believed wrong_offset_deltas \
+    'self.offsets.start.saturating_add(delta).min(last_possible).max(*next_offset)' \
+    'self.offsets.start.checked_add(delta).filter(|it| self.offsets.contains(it)).ok_or_else(malformed)?'
+
+file=kafka/src/hung_writes.rs
+plant 233-further-writes-do-not-count writes_hang_until \
+    'last.0 != end' 'false'
+
+suite=brokers
+file=kafka/src/deposed.rs
+plant 233-deposed-leader-is-not-asked writes_hang_at_its_old_leader \
+    'self.hung_at(&broker, metadata).await.unwrap_or_default()' 'Vec::new()'
+
+file=kafka/src/client.rs
+plant 233-new-collector-finds-no-dead-broker writes_hang_at_its_old_leader \
+    'DescribeClusterRequest::default().with_include_fenced_brokers(true)' 'DescribeClusterRequest::default()'
+
+suite=program
+file=etg/src/commands/accept_gap/plans.rs
+plant 44-pending-traces-are-given-up a_held_trace_is_not_lost_with_a_run_of_plans \
+    'self.tail_that_saves_traces(&runs).await?' 'None'
+plant 44-table-needs-a-gap 'looks_back_into_a_lost_plan_is_whole with_all_plans_up_to_its_own' \
+    'table.unowned_from >= run.windows.end' 'false'
+plant 44-old-tables-are-kept looks_back_into_a_lost_plan_is_whole \
+    'self.store.delete_tables_beyond(WindowId(0)).await?' '()'
+plant 44-trimmed-log-passes set_aside_only_with_yes \
+    'self.check_streams_reach(tail.start).await' 'anyhow::Ok(())'
+plant 44-lost-segment-passes segment_is_lost_in_the_middle_of_the_log \
+    'lost.all(|it| it.end <= from.offset)' 'true'
+plant 44-running-assembler-passes 'not_listed_again_beside_an_assembler beside_an_assembler_that_uses_tls' \
+    'observer.without_collectors().finds_an_assembler().await' 'false'
+plant 44-old-stand-ins-are-kept stand_ins_that_a_rewind_makes_needed \
+    'self.store.delete_stand_ins_needed_by(&oldest).await?' '()'
+plant 44-freed-start-is-read a_file_whose_start_was_freed \
+    'start != [0; 8]' 'true'
+plant 44-lost-plan-blames-the-streams takes_no_yes \
+    'store.intact_plan(table.pending_from).await?' 'Some(store.existing_plan(table.pending_from).await?)'
+plant 180-gap-outlives-its-windows 'files_can_be_planned_anew from_before_such_a_gap' \
+    'self.withdraw_gaps().await?' 'false'
+
+file=store/src/gaps.rs
+plant 180-any-gap-is-withdrawn such_a_gap_stays \
+    'self.names_of(&(window..WindowId(u64::MAX))).await?.is_empty()' 'true'
+
+file=store/src/lost_plans.rs
+plant 44-last-stand-in-lists-the-blocks still_gets_late_records \
+    'read_from.map_or(last, |it| it.clamp(run.windows.start, last))' 'last'
+
+file=store/src/rewind.rs
+plant 44-rewound-windows-are-unreadable 'set_aside_only_with_yes starts_over_keeps_its_traces' \
+    'self.complete_folder(manifest, rewind).await?' 'self.delete(&UNFINISHED.into()).await?'
+plant 44-interrupted-rewind-is-forgotten if_the_rewind_is_interrupted \
+    'self.unfinished_rewind().await?.filter(|it| first <= it.first)' 'None::<Rewind>'
+
+file=receive/src/receiver.rs
+plant 230-backlog-is-no-refusal kept_in_the_backlog_counts_as_refused \
+    'connection.take_kept_waiting()' 'false'
+
+file=receive/src/uploading.rs
+plant 49-paused-sender-is-a-stranger 'is_evicted_too evicts_that_retry' \
+    'self.has_credentials && !has_timed_out' 'false'
+plant 49-eviction-awaits-no-retry evicted_during_a_pause \
+    'self.appender.await_retry()' '()'
+
+file=log/src/reporter.rs
+plant 49-two-evictions-are-not-joined two_evictions_that_are_far_apart \
+    'millis(notes.broken_off_for)' '0'
+
+file=receive/src/server.rs
+plant 49-closed-connection-is-not-watched closed_for_room \
+    'lingering::close(socket, &receiver)' '()'
+
+# The fixes of wrong answers.
+file=etg/src/commands/show/absence.rs
+plant 54-passed-position-is-proof show_calls_no_trace_healthy \
+    'found.is_passed && reach.is_some()' 'found.is_passed'
+plant 54-new-rules-apply-to-old-spans show_calls_no_trace_healthy \
+    'lasting_rules(store, manifest, progress).await?' 'None::<Vec<Rule>>'
+plant 54-deleted-error-is-no-error show_does_not_call \
+    'found.is_trimmed && !has_all_output' 'false'
+
+file=etg/src/commands/show/in_streams.rs
+plant 54-topic-is-searched-from-zero show_searches_what \
+    'flags.config.client(address)?.offsets(Edge::Start).await?' 'Vec::new()'
+
+file=etg/src/commands/cat/mod.rs
+plant 56-tree-ignores-late-records cat_calls_no_trace_complete \
+    '!is_drawn || args.late' 'true'
+plant 184-reader-reports-no-damage the_status_names_an_old \
+    'timeout(STORE_TIMEOUT, store.report_damage(damage, fastrand::u64(..))).await' 'Ok(Ok(()))'
+
+file=trace/src/span.rs
+plant 57-fields-are-not-searched every_tag_that_jaegers \
+    '&self.fields' '&self.fields[..0]'
+
+file=query/src/index/late.rs
+plant 57-trace-stays-in-its-group a_late_error_moves \
+    'regroup(sql, row, &trace)?' 'sql.query_row("SELECT grp FROM traces WHERE row = ?", [row], |it| it.get(0))?'
+
+file=query/src/index/load.rs
+plant 57-any-padding-is-the-same-id an_id_of_lines \
+    'format != Format::Lines' 'true'
+plant 61-further-records-are-not-counted any_number_of_late_records \
+    'self.further(id, &records)?' 'Further::default()'
+
+file=etg/src/commands/verify.rs
+plant 131-hole-is-no-trimming not_called_wrong_once_the_start \
+    'has_freed_start(folder, manifest)?' 'false'
+
+file=etg/src/commands/accept_gap/mod.rs
+plant 130-lost-settings-are-not-found 'gaps::damaged_settings a_deleted_revision' \
+    'search.give_up_settings().await?' 'false'
+plant 133-spares-are-not-used a_damaged_manifest_gap \
+    'store.restorable().await?' 'Vec::new()'
+plant 133-low-watermark-is-not-mended a_lost_low_watermark \
+    'search.store.mend_low_watermarks().await?' 'false'
+
+file=status/src/observer.rs
+plant 63-finished-store-has-lost-nothing the_status_of_a_finished_store_says \
+    'stored.has_given_up' 'false'
+
+file=etg/src/commands/reconfigure.rs
+plant 65-absent-setting-is-kept what_is_taken_out_of_the_file \
+    'configured.unwrap_or(current)' 'current'
+
+file=otlp/src/weight.rs
+plant 135-estimate-stops-early deeply_nested_maps \
+    'of_message(inner, bytes, depth + 1)' \
+    'if depth + 1 == crate::schema::DEPTH_MAX { ELEMENT_BYTES * bytes.len() / 2 } else { of_message(inner, bytes, depth + 1) }'
+
+file=etg/src/node/ending.rs
+plant 185-any-call-is-believed well_framed_garbage \
+    'self.node.call(call).await?' \
+    '{ planned.inspect(|&it| self.store.note_plan(WindowId(it))); self.node.call(call).await? }'
+
+suite=etg_trace
+file=trace/src/origin.rs
+plant 55-handled-error-is-the-origin a_handled_error_is_not_the_origin \
+    'has_succeeded || is_handled' 'false'
+
+suite=planner
+file=core/src/planner/clock.rs
+plant 80-clock-runs-on-at-once the_clock_gains_no_time \
+    'time.0.min(1)' '0'
+
+suite=reference
+file=reference/src/check.rs
+plant 91-only-the-first-copy-counts identical_otlp_spans_count_once \
+    'self.expected.has_reach_in_time' 'false'
+
+suite=etg_core
+file=core/src/planner/receivers/process.rs
+plant 110-old-report-is-fresh although_the_clock_stands_still \
+    'report.uptime_millis <= last.uptime_millis' 'false'
+
+file=core/src/planner/receivers/mod.rs
+plant 115-late-report-undoes-a-replacement arrives_after_its_replacements \
+    'it.0.started_at > made_at' 'false'
+
+suite=etg_export
+file=export/src/otlp/http.rs
+plant 134-path-follows-the-query the_path_for_traces \
+    'url.set_path(&path)' '*url = Url::parse(&format!("{}{PATH}", url.as_str().trim_end_matches("/").trim_end_matches(PATH))).unwrap()'
+
+suite=etg_cluster
+file=cluster/src/dispatch/peers.rs
+plant 151-silent-minority-is-awaited a_silent_minority \
+    'is_change_confirmed(&errors, attempts.len())' 'false'
+
+file=cluster/src/plan_log.rs
+plant 211-read-ahead-is-timed an_assembler_stalls_while \
+    'store.existing_plan(window).await' 'self.watchdog.during(store.existing_plan(window)).await'
+
+suite=etg_store
+file=store/src/reading.rs
+plant 211-busy-caller-blames-the-disk a_read_does_not_hang \
+    'tokio::time::timeout(HANG_MIN / TICKS, &mut read).await' \
+    'match tokio::time::timeout(HANG_MIN, &mut read).await { Err(_) => return None, read => read }'
+
+suite=etg_status
+file=status/src/nodes.rs
+plant 231-receiver-is-blamed put_down_to_a_slow_store \
+    'verdict.condition == Condition::ReceiverOutage' 'false'
+
 # Bugs that no scripted scenario reaches.
 suite=etg_cluster
 file=cluster/src/dispatch/peers.rs
