@@ -20,20 +20,17 @@ plant look-back-from-latest-entry time::spans_that_are \
     'first.entered.start' 'first.entered.end'
 
 file=core/src/planner/cuts.rs
-plant no-outages 'a_leader_that_starts_during seen_while_the_store_is_away stays_away_while_no_assembler
-    away_for_about_a_second retried_after_a_short_outage' \
+plant no-outages 'a_leader_that_starts_during seen_while_the_store_is_away stays_away_while_no_assembler away_for_about_a_second
+    retried_after_a_short_outage no_first_plan_can_be_stored the_leader_changes_in_an_outage_before near_the_end_of_an_outage_before' \
     'self.outages.open_since.take().or(has_stalled.then_some(self.covered_until))' 'None'
 plant any-hiccup-is-an-outage 'a_change_of_a_partitions_leader neither_an_election' \
     'slow_for >= OUTAGE_MIN' 'true'
-plant failed-requests-are-a-stall 'rests_after_a_short_outage rests_for_longer_than_a_short beside_a_silent_collector
-    vanishes_in_a_short_outage' \
-    'query.has_failed = true' 'query.has_failed = false'
 plant short-outage-is-ignored stalls_for_under_a_second \
     'caught_up(Backoff::Tcp, lasted_millis).min(self.time.plus(reach_millis))' 'since'
 plant second-outage-of-a-topic-is-not-dated-back 'retries_into_a_second_outage runs_into_a_stall' \
     'self.outages.retries_at(since, &[], reach_millis)' 'Retries { due_since: since, backed_off_millis: 0 }'
-plant open-outage-is-not-inherited just_before_a_broker_returns \
-    'self.outages.open_since.is_some()' 'self.outages.open_since.take().is_some() && false'
+plant every-producer-backs-off is_down_for_as_long_costs \
+    'may_back_off && failed_millis >= LOSS_MILLIS_MIN' 'true'
 plant cut-entered-by-its-request a_cut_that_takes_long \
     'Cut { ends: found.ends, covers_until: self.covered_until, answered_at: self.time }' 'Cut { ends: found.ends, covers_until: self.covered_until, answered_at: requested }'
 plant cuts-ignore-deadlines a_cut_is_made_just_when \
@@ -54,9 +51,9 @@ plant any-delay-is-an-outage records_no_outage \
     'failure.cause == Cause::Source' 'true'
 
 file=core/src/planner/planning.rs
-plant outages-are-not-saved passed_on_to_the_next_leader \
+plant outages-are-not-saved 'passed_on_to_the_next_leader is_added_just_after_a_long_outage' \
     'self.cuts.outages.clone()' 'Default::default()'
-plant silence-is-not-saved time_that_passed_in_silence \
+plant silence-is-not-saved a_silence_of_almost_a_minute \
     'is_waiting && last.indexed_until < plan.indexed_until' 'false'
 plant plan-has-time-of-last-cut retention_counts \
     'self.cuts.time_at(now)' 'self.cuts.entered_by(crate::StreamId(0), crate::StreamEnd { offset: u64::MAX, is_final: true })'
@@ -106,7 +103,7 @@ plant stale-leader-is-a-change does_not_know_of_a_commit \
     'SourceError::Unavailable("its server does not have all of it yet".into())' 'Change::Replaced.into()'
 
 file=cluster/src/coordinator/leadership.rs
-plant standby-follows-a-stuck-leader 'has_lost_the_store cut_off_from_most_collectors the_leader_is_cut_off' \
+plant standby-follows-a-stuck-leader 'has_lost_the_store cut_off_from_most_collectors receivers::the_leader_is_cut_off' \
     'self.probe(leader).await.filter(Health::is_fit)' 'self.probe(leader).await'
 plant stuck-standby-is-waited-for the_last_healthy_assembler \
     'Some((other, self.probe(other).await?))' 'Some((other, Health { stuck_for: None, ..self.probe(other).await? }))'
@@ -122,7 +119,7 @@ plant standby-rushes-in-after-the-store the_leader_goes_on \
     'asked.elapsed() > YIELD_INTERVAL' 'false'
 plant standby-ignores-new-plans yields_to_its_plans \
     'latest > seen' 'false'
-plant lagging-leader-halts wakes_up_alone \
+plant lagging-leader-halts wakes_up_to_deleted_records \
     'self.latest_window().await? > known' 'false'
 plant newer-plan-goes-unnoticed with_nothing_to_plan \
     'latest >= planner.next_window()' 'false'
@@ -166,8 +163,6 @@ plant cut-off-caller-never-backs-off does_not_call_every_collector \
     'newest.started.elapsed() >= backoff' 'true'
 plant hedge-is-not-probed-at-once several_silent_collectors \
     '!attempts.is_empty()' 'false'
-plant hedges-have-no-budget many_slow_calls \
-    'Throttle::new(8 + nodes.len() / 2, HEDGE_INTERVAL)' 'Throttle::new(1 << 30, HEDGE_INTERVAL)'
 plant answers-earn-no-hedges second_mass_failure \
     'self.hedges.credit(HEDGES_PER_ANSWER)' '()'
 plant silent-copy-is-outvoted two_short_copies \
@@ -228,7 +223,7 @@ plant resume-skips-a-line 'collector_dies collector_vanishes' \
     'targets[0].slice.lines.start = place.line' 'targets[0].slice.lines.start = place.line + 1'
 
 file=store/src/store.rs
-plant overwrite 'wakes_long_after one_chain_of_checkpoints a_part_that_retention_has_deleted has_fallen_behind' \
+plant overwrite 'wakes_long_after one_chain_of_checkpoints a_part_that_retention_has_deleted has_fallen_behind wakes_up_alone' \
     'PutMode::Create' 'PutMode::Overwrite'
 plant loser-keeps-its-plan writes_whose_outcome_is_unknown \
     'self.get_as(&name, is_same).await? == Some(true)' 'true'
@@ -308,7 +303,8 @@ plant lost-end-is-remembered read_to_its_true_end \
     'self.cache.take_shrunk()' 'std::collections::BTreeSet::new()'
 
 file=log/src/trimming.rs
-plant log-is-never-trimmed 'goes_on_trimming a_full_log_is_trimmed needs_no_help_if stores_after_the_lookback_makes' \
+plant log-is-never-trimmed 'goes_on_trimming a_full_log_is_trimmed needs_no_help_if stores_after_the_lookback_makes
+    a_few_seconds_more_than_its_lookback' \
     'needed == trimmed' 'true'
 
 file=core/src/planner/progress.rs
@@ -329,10 +325,6 @@ plant refusing-receiver-is-ready a_receiver_gets_no_replies \
 plant receiver-stays-unready 'a_receiver_gets_no_replies the_bucket_is_killed' \
     'outcome.clone().err()' 'None'
 
-file=core/src/planner/clock.rs
-plant short-pause-counts all_nodes_are_paused_for_two_seconds \
-    'since > 2 * TICK' 'false'
-
 file=log/src/reporter.rs
 plant hung-request-is-no-fault hangs_for_seven_seconds \
     'behind.max(notes.longest_wait.saturating_sub(self.appender.write_interval))' 'Duration::ZERO'
@@ -344,10 +336,8 @@ plant probe-writes-no-segment no_segment_can_be_written \
 file=core/src/planner/watch.rs
 plant unwatched-time-is-no-outage 'a_whole_outage that_nobody_saw while_nobody_watches' \
     'availability == Availability::InDoubt' 'false'
-plant outage-before-the-first-plan-is-forgotten no_first_plan_can_be_stored \
-    'heard.is_none().then_some(0)' 'Some(0)'
-plant every-takeover-is-long a_quick_takeover_or_restart \
-    'by_plan.into_iter().chain(heard).fold(RETRY_MILLIS_MAX, Ord::min)' 'by_plan.unwrap_or(0)'
+plant first-start-is-an-outage a_first_start_is_no_outage \
+    'heard.is_none().then_some(0)' 'None'
 
 file=core/src/planner/receivers/mod.rs
 plant failing-receiver-is-not-absent that_has_long_been_failing \
@@ -369,12 +359,11 @@ plant replaced-process-holds-retries-up a_second_total_outage \
     'process.hold_up_retries(&unused, replaced_at, times, outages)' 'process.hold_up_retries(&unused, None, times, outages)'
 plant receivers-are-not-awaited 'the_last_moment_of_a_reach one_receiver_is_paused_for_about' \
     'self.accepting().map(|it| it.confirmed).fold(times.requested, Ord::min)' 'times.requested'
-plant time-without-receivers-counts 'restarts_again_and_again_during
-    all_receivers_are_paused the_only_receiver_drains the_disk_is_full_for_a_minute' \
+plant time-without-receivers-counts 'all_receivers_are_paused the_only_receiver_drains the_disk_is_full_for_a_minute' \
     'self.judge_interruption(&departures, is_log_full, times, outages)' '()'
 plant planner-forgets-receivers an_old_fault_of_a_receiver \
     'known.collect()' 'BTreeMap::new()'
-plant absence-marks-nothing a_quiet_sender_drops \
+plant absence-marks-nothing drops_its_span_long_after \
     'times.requested.since(since) >= LOSS_MILLIS_MIN' 'false'
 
 file=core/src/planner/receivers/interruption.rs
@@ -386,8 +375,6 @@ plant short-interruptions-are-not-joined in_a_crash_loop \
     'self.backed_off_millis() >= LOSS_MILLIS_MIN' 'self.lasted_millis() >= LOSS_MILLIS_MIN'
 
 file=core/src/planner/receivers/process.rs
-plant failed-receiver-is-no-outage before_its_senders_notice \
-    'outages.begin_failover(self.confirmed, self.culprit(0))' '()'
 plant retries-meet-no-second-fault runs_into_a_second_failed \
     'due_since < since' 'false'
 plant stall-is-ignored as_long_after_a_short_pause \
@@ -402,8 +389,8 @@ plant drain-is-a-fault 'drain_one_by_one by_a_surge' \
     'self.saved.health = ReceiverHealth::Stopped' 'self.fail(false, outages)'
 
 file=core/src/time.rs
-plant no-fault-extends-a-wait 'less_than_a_senders_timeout everything_is_paused all_nodes_are_paused_for_longer
-    all_receivers_lose_power a_folder_loses_power' \
+plant no-fault-extends-a-wait 'less_than_a_senders_timeout everything_is_paused all_nodes_are_paused_for_longer all_receivers_lose_power
+    a_folder_loses_power before_its_senders_notice' \
     'self.during.end.plus(queue_millis).min(due.plus(self.delay_millis_max()))' 'due'
 plant failover-is-a-full-outage 'five_seconds_to_spare a_receiver_that_flaps' \
     'self.delay_millis_max()' 'u64::MAX'
@@ -413,8 +400,6 @@ plant absence-extends-no-wait a_quiet_sender_meets \
     'it.kind != OutageKind::FullLog' '!matches!(it.kind, OutageKind::FullLog | OutageKind::Absence)'
 plant absence-allows-no-backoff a_quiet_sender_that_backs_off \
     'SENDER_TIMEOUT_MILLIS + BACKOFF_MILLIS_FIRST' 'SENDER_TIMEOUT_MILLIS'
-plant absence-looks-back-no-further a_quiet_senders_timeout \
-    'it.during.start.max(entered.minus(it.delay_millis_max()))' 'entered'
 plant every-trace-may-have-lost-spans prompt_and_unmarked \
     'self.losses.iter().any(may_have_cost_a_span)' 'true'
 plant clock-clears-an-error-of-the-fault clears_no_error_that_enters_during \
@@ -438,8 +423,6 @@ plant open-ends-are-ignored 'a_slow_callee_is_awaited keeps_its_first_spans repo
     'findings.has_open_ends && window.plan.settings.hold.is_some()' 'false'
 plant snapshots-are-not-written keeps_its_first_spans \
     'is_awaited && has_more && !findings.is_large' 'false'
-plant snapshots-are-written-again an_outage_that_holds_every \
-    'pending.shown.is_none_or(|(_, spans)| spans < findings.spans)' 'true'
 plant large-trace-is-not-marked a_leaked_id_that_fails_late \
     'is_unsure || !has_expired && !is_whole' 'false'
 plant large-trace-is-not-held a_large_trace_is_held \
@@ -488,13 +471,13 @@ plant new-excuse-releases-nothing as_soon_as_its_open_end \
     'has_changed && verdict.is_some_and(Verdict::excuses)' 'false'
 plant excuse-needs-no-confirming that_the_sample_has_missed \
     'self.drawn < Draw::CONFIRMING_WEIGHT' 'false'
-plant one-answer-is-not-stored that_came_just_once \
+plant one-answer-is-not-stored a_single_answer_is_remembered \
     'Some(Verdict::Seen)' 'None'
 plant timeouts-show-silence only_ever_timed_out \
     '!self.has_reply' 'false'
 plant sample-does-not-keep-a-parent that_most_healthy_traces_have \
     '!sampled.mostly_lack(was_excused)' 'false'
-plant new-leader-forgets-the-sample by_a_new_leader \
+plant new-leader-forgets-the-sample is_awaited_by_a_new_leader \
     'Recent { traces: answered, answered }' 'Recent::default()'
 
 file=cluster/src/assembler/table/sampling.rs
@@ -522,7 +505,7 @@ plant slow-pull-begins-anew longer_than_a_call_goes_on \
 file=hold/src/open_ends.rs
 plant late-answers-teach-nothing 'a_late_callee_revokes late_parents_revoke' \
     'count == 0 && verdict.is_some_and(Verdict::excuses)' 'false'
-plant rare-parent-is-not-marked that_seldom_comes \
+plant rare-parent-is-not-marked 'that_seldom_comes that_came_just_once' \
     'self.has_doubtful_excuse |= is_doubted(kind, verdict)' 'self.has_doubtful_excuse |= false'
 plant entry-awaits-no-parent 'whose_parent_usually_comes inside_and_outside a_slow_parent_is_awaited' \
     'entry.is_some() && span.service.is_silent' 'entry.is_some()'
@@ -564,6 +547,8 @@ plant fresh-copy-of-an-old-span-is-late whatever_the_clock \
     'past.released_in < Some(plan.first_plan_needed)' 'false'
 plant old-spans-are-looked-up-like-fresh-ones a_healthy_span_that_is_delivered \
     'is_old && has_lookback' 'false'
+plant chance-spans-are-kept has_pulled_for_another_trace \
+    'keys.binary_search(&key).is_err()' 'false'
 
 file=cluster/src/assembler/table/waking.rs
 plant skipped-snapshots-are-forgotten held_traces_are_all_shown \
@@ -601,7 +586,7 @@ plant takeover-skips-unsaved-records 'a_takeover_finds_held each_step_of_saving 
     'from >= plan.window' 'true'
 plant takeover-skips-unsaved-postings 'a_takeover_finds_held does_not_depend_on_saved_postings' \
     'block.window() >= postings_from && !is_dropped(it)' 'false'
-plant takeover-ignores-the-checkpoint asks_only_for_the_entries \
+plant takeover-ignores-the-checkpoint 'asks_only_for_the_entries needs_no_part_that_had_nothing' \
     'damaged_in == Some(checkpoint.number)' 'true'
 plant damaged-checkpoint-is-used-again 'a_takeover_survives_any_damage a_running_table_survives is_whole_again' \
     'damaged_in == Some(checkpoint.number)' 'false'
@@ -678,7 +663,7 @@ plant longer-reach-stays-in-force a_mistyped_reach \
     'requested.clone()' '{ let mut it = requested.clone(); it.bounds.reach.millis = it.bounds.reach.millis.max(old.bounds.reach.millis); it }'
 
 file=core/src/index/block_index.rs
-plant clock-that-is-ahead-counts a_clock_that_is_ahead \
+plant clock-that-is-ahead-counts marks_no_trace_of_another_host \
     'ends.filter(|it| *it.start() <= millis).map(|it| millis.min(*it.end())).max()' 'ends.map(|it| *it.end()).max()'
 
 # What it costs.
@@ -738,7 +723,7 @@ plant stalled-partition-seems-idle stalled_replication \
     'timeout(STALL_MIN, replicated).await' 'Ok(())'
 
 file=core/src/planner/room.rs
-plant tight-log-is-trimmed-at-leisure a_few_seconds_more_than_its_lookback \
+plant tight-log-is-trimmed-at-leisure of_a_slightly_larger_size \
     'it < TIGHT_HEADROOM' 'false'
 plant backlog-is-charged-to-the-lookback 'overdraws_a_small_budget stops_a_log_of_a_small_size' \
     'windows.entered_before(calm_end)' 'windows.entered_before(LogicalTime(u64::MAX))'
@@ -763,6 +748,40 @@ for name in unsaved-records-go new-shard-inherits-nothing shards-change-before-t
     plant $name '' 'low_watermark.plans_from' 'low_watermark.window'
 done
 
-# A quiet row is not looked at again.
+# What these scripts show is guarded by several mechanisms, so each bug breaks them all. undone-fixes.sh has a bug for each alone.
+file=core/src/planner/cuts.rs
+plant short-failure-goes-unnoticed 'rests_after_a_short_outage rests_for_longer_than_a_short beside_a_silent_collector
+    vanishes_in_a_short_outage' \
+    'query.has_failed = true' 'query.has_failed = false'
+plant new-leader-knows-of-no-outage just_before_a_broker_returns \
+    'self.outages.open_since.is_some()' 'self.outages.open_since.take().is_some() && false'
+file=core/src/planner/clock.rs
+plant short-pause-goes-unnoticed all_nodes_are_paused_for_two_seconds \
+    'since > 2 * TICK' 'false'
+file=cluster/src/collector/lookout.rs
+for name in short-failure-goes-unnoticed new-leader-knows-of-no-outage short-pause-goes-unnoticed; do
+    plant $name '' 'it.availability(now, period)' 'Availability::Steady'
+done
+
+file=core/src/time.rs
+plant lost-receiver-uses-up-the-lookback a_quiet_senders_timeout \
+    'it.during.start.max(entered.minus(it.delay_millis_max()))' 'entered'
+file=core/src/planner/receivers/mod.rs
+plant restarts-use-up-the-lookback restarts_again_and_again_during \
+    'self.judge_interruption(&departures, is_log_full, times, outages)' '()'
+for name in lost-receiver-uses-up-the-lookback restarts-use-up-the-lookback; do
+    plant $name '' 'self.judge_stranded(times, outages)' '()'
+done
+
+file=cluster/src/dispatch/peers.rs
+plant every-slow-call-is-hedged many_slow_calls \
+    'Throttle::new(8 + nodes.len() / 2, HEDGE_INTERVAL)' 'Throttle::new(1 << 30, HEDGE_INTERVAL)'
+plant every-slow-call-is-hedged '' 'self.slowest_call.get() * SLOWEST_FACTOR' 'Duration::ZERO'
+
+file=core/src/table/row.rs
+plant every-window-shows-all-held-traces an_outage_that_holds_every \
+    'pending.shown.is_none_or(|(_, spans)| spans < findings.spans)' 'true'
 file=cluster/src/assembler/table/waking.rs
-plant snapshots-are-written-again '' 'kept.row.is_due(window)' 'true'
+plant every-window-shows-all-held-traces '' 'window.table.examines_all' 'true'
+file=cluster/src/assembler/table/holds.rs
+plant every-window-shows-all-held-traces '' 'window.table.examines_all' 'true'

@@ -14,7 +14,7 @@ plant 31-large-trace-has-no-open-end a_large_trace_with_an_open_end \
 file=cluster/src/assembler/table/recovery.rs
 plant 33-expired-records-are-not-read the_saved_tables_are_lost_after \
     'low_watermark.plans_from' 'low_watermark.window'
-plant 46-takeover-needs-every-part needs_no_part_that_had_nothing \
+plant 46-takeover-needs-every-part newer_than_the_checkpoint \
     'listing.plan.finished_below > window && !has_unsaved' 'false'
 
 file=core/src/gap.rs
@@ -173,7 +173,7 @@ plant 09-readers-take-any-plans 'a_store_that_was_put_back' \
     'plan.checksum() == checksum' 'true'
 
 file=etg/src/commands/receiver.rs
-plant 10-receiver-ignores-the-plans a_receiver_does_not_write \
+plant 10-receiver-ignores-the-plans where_the_plans_have_read_already \
     'newest_plan(&store).await' 'None'
 plant 21-port-closes-at-once after_sigterm_a_receiver_is_not_ready \
     'drain / 5 * 2' 'Duration::ZERO'
@@ -252,15 +252,15 @@ file=cluster/src/coordinator/reading.rs
 plant 170-short-gap-is-no-outage 'a_short_outage_falls_within a_short_outage_passes_while' \
     'self.collectors.recall(open, gap).await' \
     'if gap.as_secs() < 5 { Availability::Steady } else { Availability::InDoubt }'
-plant 170-no-collector-vouches a_time_without_a_leader_is_no_outage \
+plant 170-no-collector-vouches 'a_time_without_a_leader_is_no_outage time_that_passed_in_silence a_quick_takeover_or_restart' \
     'self.collectors.recall(open, gap).await' 'Availability::InDoubt'
 
 file=cluster/src/collector/lookout.rs
-plant 170-collectors-vouch-for-anything a_short_outage_passes_while \
+plant 170-collectors-vouch-for-anything 'a_short_outage_passes_while a_quick_restart_of_all_nodes' \
     'now - self.vouches_from < period' 'false'
 
 file=core/src/time.rs
-plant 171-clocks-of-two-boots-are-compared 'no_wall_clock_shortens all_machines_reboot' \
+plant 171-clocks-of-two-boots-are-compared no_wall_clock_shortens \
     'self.boot == earlier.boot' 'true'
 
 file=core/src/planner/receivers/process.rs
@@ -361,9 +361,14 @@ plant 44-rewound-windows-are-unreadable 'set_aside_only_with_yes starts_over_kee
 plant 44-interrupted-rewind-is-forgotten if_the_rewind_is_interrupted \
     'self.unfinished_rewind().await?.filter(|it| first <= it.first)' 'None::<Rewind>'
 
-file=receive/src/receiver.rs
-plant 230-backlog-is-no-refusal kept_in_the_backlog_counts_as_refused \
-    'connection.take_kept_waiting()' 'false'
+file=receive/src/backlog.rs
+plant 230-wait-in-the-backlog-is-ignored in_the_backlog_behind_strangers \
+    'self.receiver.appender.note_backlog_wait(opened_at.elapsed())' '()'
+plant 230-wait-in-the-backlog-is-ignored '' 'opened_at.elapsed() >= WAIT_MAX' 'false'
+plant 230-full-backlog-is-no-refusal finds_the_backlog_full \
+    'tcp::was_backlog_full(self.listener.as_raw_fd())' 'false'
+plant 230-silent-strangers-keep-their-grace until_it_times_out \
+    'tcp::is_silent(socket.as_raw_fd())' 'false'
 
 file=receive/src/uploading.rs
 plant 49-paused-sender-is-a-stranger 'is_evicted_too evicts_that_retry' \
@@ -496,18 +501,40 @@ suite=etg_cluster
 file=cluster/src/dispatch/peers.rs
 plant parts-are-hedged a_long_part_is_not_made_twice \
     'matches!(call, Call::Assemble { .. })' 'false'
+plant hedges-have-no-budget hedged_only_a_few_at_a_time \
+    'Throttle::new(8 + nodes.len() / 2, HEDGE_INTERVAL)' 'Throttle::new(1 << 30, HEDGE_INTERVAL)'
 
 suite=etg_core
+file=core/src/planner/cuts.rs
+plant failed-requests-are-a-stall a_whole_reach_after_any_failure \
+    'query.has_failed = true' 'query.has_failed = false'
+plant open-outage-is-not-inherited only_the_last_planner_has_seen \
+    'self.outages.open_since.is_some()' 'self.outages.open_since.take().is_some() && false'
+
+file=core/src/planner/clock.rs
+plant short-pause-counts a_pause_of_the_planner_takes_no_time \
+    'since > 2 * TICK' 'false'
+
+file=core/src/planner/watch.rs
+plant outage-before-the-first-plan-is-forgotten a_store_without_a_plan_has_a_gap \
+    'heard.is_none().then_some(0)' 'Some(0)'
+plant every-takeover-is-long a_little_behind_hides_no_gap \
+    'by_plan.into_iter().chain(heard).fold(RETRY_MILLIS_MAX, Ord::min)' 'by_plan.unwrap_or(0)'
+
+file=core/src/time.rs
+plant absence-looks-back-no-further in_an_absence_the_lookback \
+    'it.during.start.max(entered.minus(it.delay_millis_max()))' 'entered'
+
+file=core/src/table/row.rs
+plant snapshots-are-written-again shown_again_only_if_it_has_grown \
+    'pending.shown.is_none_or(|(_, spans)| spans < findings.spans)' 'true'
+
 file=core/src/planner/receivers/process.rs
+plant failed-receiver-is-no-outage 'in_the_last_moment_of_the_reach a_quick_restart_delays' \
+    'outages.begin_failover(self.confirmed, self.culprit(0))' '()'
 plant later-refusals-mark-nothing for_as_long_as_senders_are_refused \
     'last_report.is_none_or(|it| it.refused_requests < report.refused_requests)' 'false'
 
-suite=frozen
 file=core/src/plan.rs
-plant old-lookback-is-forgotten lookback_grows_twice \
+plant old-lookback-is-forgotten a_lookback_was_raised_twice \
     'self.revision.kept_millis.unwrap_or(0)' '0'
-
-suite=seeds
-file=cluster/src/assembler/table/pulling.rs
-plant chance-spans-are-kept promises_hold_for_held_traces \
-    'keys.binary_search(&key).is_err()' 'false'

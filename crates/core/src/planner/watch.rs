@@ -134,4 +134,12 @@ mod tests {
         assert_eq!(gap(at(1, 11_000)), Some(Duration::from_secs(2)));
         assert_eq!(gap(at(2, 11_000)), Some(Duration::from_millis(RETRY_MILLIS_MAX)));
     }
+
+    #[test]
+    #[allow(clippy::disallowed_methods, reason = "any instant will do")]
+    fn a_store_without_a_plan_has_a_gap_if_another_assembler_knows_of_an_earlier_cut() {
+        let (now, age) = (Instant::now(), Duration::from_secs(30));
+        let gap = |heard| Watch::resume(None, now, BootTime { boot: 1, millis: 0 }, heard).gap(now);
+        assert_eq!([gap(None), gap(Some(age))], [None, Some(age)]);
+    }
 }

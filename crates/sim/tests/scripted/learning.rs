@@ -363,3 +363,12 @@ fn a_span_that_came_just_once_is_remembered_by_a_new_leader() {
     after(&served_call(1.0), replied, &overrun(55.0));
     after(&called(1.0, Some(1.0)), |at| called(at, None), &called(85.0, Some(93.0)));
 }
+
+/// Ten minutes after a takeover, a new excuse no longer gets its traces marked.
+#[test]
+fn a_single_answer_is_remembered_long_after_a_takeover() {
+    let script = store().lookback_seconds(10.0).fault(20.0.., Crash(Assembler(0)));
+    let script = script.sdk_trace(&unrelated(25.0));
+    let script = (700..712).fold(script, |it, at| it.sdk_trace(&replied(at.into())));
+    assert_whole_or_marked(script.sdk_trace(&overrun(725.0)).sdk_trace(&served_call(1.0)));
+}

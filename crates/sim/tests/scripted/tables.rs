@@ -305,3 +305,18 @@ fn a_takeover_needs_no_part_that_had_nothing_to_save() {
         assert_eq!((record.parts_given_up, record.counts.possibly_incomplete), (0, 0));
     }
 }
+
+/// Each change of the settings makes a part. They follow each other so quickly that the last two get no checkpoint.
+#[test]
+fn nor_does_it_need_such_a_part_that_is_newer_than_the_checkpoint() {
+    let callee = SdkSpan::new(Server).child_of(1).enters(1, 50.0);
+    let script = Script::files(2).nodes(2, 1).reach_seconds(2.0).lookback_seconds(30.0);
+    let script = script.hold_seconds(60.0).sdk_trace(&[timeout(1.0), vec![callee]].concat());
+    let changes = [(30.0, 20.0), (31.2, 21.0), (32.4, 22.0), (33.6, 23.0)];
+    let script = changes
+        .into_iter()
+        .fold(script, |it, (at, lookback)| it.reconfigured_at(at, 2.0, lookback, 60.0));
+    let script = script.fault(40.0..40.0, PartLost(0)).fault(40.5..41.0, Crash(Assembler(0)));
+    let record = script.check();
+    assert_eq!((record.parts_given_up, record.counts.possibly_incomplete), (0, 0));
+}
