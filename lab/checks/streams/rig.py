@@ -59,6 +59,16 @@ def split(data, is_framed):
     return traces, end
 
 
+def scan(data, at, is_framed):
+    """Whether a trace ends after `at`, and where to go on. So a large trace is not parsed again for each piece of it."""
+    if not is_framed:
+        return len(data) - 1, data.find(b"\n\n", at) >= 0
+    has_end = False
+    while at + 4 <= len(data) and (after := at + 4 + struct.unpack_from(">I", data, at)[0]) <= len(data):
+        at, has_end = after, has_end or after == at + 4
+    return at, has_end
+
+
 def id_of(item, input):
     return item[:item.find(b"|")].decode(errors="replace") if input == "lines" else (otlp.json_spans_of if input == "otlp-json" else otlp.spans_of)(item)[0][0]
 
@@ -331,14 +341,17 @@ class Rig:
 
     def follower(self, name):
         def read(pipe):
-            chunks, rest = [], b""
+            chunks, rest, at = [], bytearray(), 0  # no trace ends before `at`
             self.record["follows"][name].append(chunks)
             while data := pipe.read1(1 << 22):
                 moment = now()
                 chunks.append(data)
                 if name == "output":
-                    traces, used = split(rest := rest + data, self.is_framed)
-                    rest = rest[used:]
+                    rest += data
+                    at, has_end = scan(rest, at, self.is_framed)
+                    traces, used = split(bytes(rest), self.is_framed) if has_end else ([], 0)
+                    del rest[:used]
+                    at = max(0, at - used)
                     for id in (id_of(it[0], self.c.input) for it in traces):
                         if self.record["printed"].setdefault(id, moment) == moment:
                             self.seen.append((moment, id))
