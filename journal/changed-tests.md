@@ -444,3 +444,9 @@ Three tests start nodes by hand on the ports of an `etg up` that has ended, and 
 `receiver::strangers::a_sender_that_is_kept_in_the_backlog_counts_as_refused_and_the_strangers_before_it_do_not` demanded exactly one refusal for a sender behind 1,200 silent strangers. That was the cause of
 [bug 230](bugs/230-sender-waits-behind-strangers.md): nothing counted until the sender was read. Silent strangers no longer keep anyone waiting, and the others must count. It is replaced by
 `connections_that_are_kept_in_the_backlog_count_as_refused`, which demands a refusal before any sender is read, and by `a_trace_waits_for_a_span_that_is_in_the_backlog_behind_strangers`, which demands the whole trace.
+
+## A further consumer in a late record
+
+The simulator's model of what a store can have learned took consumer groups only from the traces as they were output. So it forbade the wait that the guarantees promise once a second group has come as a late record ([bug 251](bugs/251-late-consumer-group.md)).
+It now allows that wait from when such a span has entered and its trace is out, and only if that span is in a late record. The same goes for the server spans of calls that got their reply, of which it takes eight as before.
+Scripts demand both waits, and another forbids the first after a late consumer of the same group.

@@ -52,6 +52,32 @@ impl Teaching {
         Self { for_change, first_answers }
     }
 
+    /// Takes in a trace whose `late` spans were in late records, and which was read at `read_at` with those of `output`.
+    /// They can show that a message has a further consumer or that a call has a callee, once such a span has entered.
+    pub fn add_late(
+        &mut self,
+        spans: &[SdkSpan],
+        output: &[usize],
+        late: &[usize],
+        read_at: Duration,
+    ) {
+        let known = taught(spans, &output.iter().copied().collect());
+        let all = taught(spans, &output.iter().chain(late).copied().collect());
+        for (lack, role) in
+            [(Lack::FurtherConsumer, Role::Consumer), (Lack::AnsweredCallee, Role::Server)]
+        {
+            let answers = late.iter().map(|&it| &spans[it]).filter(|it| it.role == role);
+            if let Some(entered) = answers.filter_map(SdkSpan::entered).min()
+                && all.contains(&lack)
+                && !known.contains(&lack)
+            {
+                let times = self.for_change.entry(lack).or_default();
+                times.push(entered.max(read_at));
+                times.sort_unstable();
+            }
+        }
+    }
+
     /// What can have been learned, and not revoked, when a trace is output that is read at `time`.
     pub fn lessons_by(&self, time: Duration) -> Lessons {
         let is_learned = |(lack, times): &(&Lack, &Vec<Duration>)| {
