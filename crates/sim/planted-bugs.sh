@@ -486,13 +486,15 @@ plant nothing-is-sampled 'only_in_healthy_traces that_most_healthy_traces_have' 
 plant quiet-failures-speak-for-busy-times after_the_traffic_has_ebbed \
     'self.level.max(self.thinnest.0)' 'self.level'
 plant sample-confirms-nothing the_sample_has_confirmed \
-    'is_over && !trace.is_dropped' 'false'
+    'self.thinning.sampled()' 'Draw::Biased'
 plant thin-sample-counts-as-exhaustive in_a_small_share \
     'self.recent_level == 0' 'true'
 plant new-table-counts-as-exhaustive ebbed_and_the_assemblers \
     'all.sum::<u64>() > listed' 'false'
-plant large-traces-are-not-missed too_large_for_the_sample \
-    'self.thinnest.max((1, self.period))' 'self.thinnest'
+plant large-traces-are-left-out 'too_large_for_the_sample only_in_large_traces' \
+    '!self.is_on' '!self.is_on || entries > ENTRIES_PER_PICK'
+plant large-traces-confirm-nothing large_traces_confirm \
+    'trace.entries() >= entries_max / 2' 'trace.entries() >= ENTRIES_PER_PICK'
 plant full-sample-follows-nothing fill_the_sample \
     'u128::from(indexed_until.since(listed_at)) << 64 >> key.0.trailing_zeros()' 'indexed_until.since(listed_at).into()'
 plant sample-is-not-held as_slow_in_healthy \
@@ -504,17 +506,37 @@ plant slow-pull-begins-anew longer_than_a_call_goes_on \
 
 file=hold/src/open_ends.rs
 plant late-answers-teach-nothing 'a_late_callee_revokes late_parents_revoke' \
-    'count == 0 && verdict.is_some_and(Verdict::excuses)' 'false'
+    'lacks.extend(further)' 'lacks.clear()'
+plant only-the-first-call-is-remembered whichever_call \
+    'lacks.extend(further)' '()'
+plant only-excused-ends-are-remembered before_any_excuse \
+    'count == 0' 'count == 0 && verdict.is_some_and(Verdict::excuses)'
 plant rare-parent-is-not-marked 'that_seldom_comes that_came_just_once' \
     'self.has_doubtful_excuse |= is_doubted(kind, verdict)' 'self.has_doubtful_excuse |= false'
 plant entry-awaits-no-parent 'whose_parent_usually_comes inside_and_outside a_slow_parent_is_awaited' \
     'entry.is_some() && span.service.is_silent' 'entry.is_some()'
+
+file=core/src/table/learned.rs
+plant late-callees-are-never-usual have_all_been_late_records \
+    'signature.awaited() != Awaited::Consumer' 'signature.awaited() == Awaited::Parent'
+
+file=core/src/planner/learning.rs
+plant pieces-pass-for-traces 'too_large_to_keep too_large_to_pull' \
+    'tally.is_unsure' 'false'
+
+file=hold/src/late.rs
+plant late-groups-teach-nothing only_as_a_late_record \
+    'answers > before' 'answers > before && before == 0'
+plant late-consumers-count-as-groups of_the_same_group \
+    '!lack.groups.contains(&group)' 'true'
 
 file=core/src/table/pulled.rs
 plant undecodable-span-marks-nothing 'although_its_time_is_vague would_have_joined_it' \
     'hash.kind() == EntryKind::Undecodable' 'false'
 
 file=cluster/src/assembler/table/examining.rs
+plant large-late-records-teach-nothing however_large_it_is \
+    'self.tally_late_answers(spans, kept, true, tallies).await?' '()'
 plant late-spans-are-not-remembered whatever_the_clock \
     'kept.row.pulled.spans().collect()' 'Vec::new()'
 plant copies-are-not-remembered-anew a_chain_of_copies \
@@ -526,7 +548,9 @@ file=cluster/src/assembler/table/survey.rs
 plant silent-peers-are-awaited a_silent_peer_is_not_awaited \
     '&hold.silent_peers' '&hold.silent_peers[..0]'
 plant only-the-errors-start-counts although_it_began_after \
-    'start_millis <= forgotten_millis' 'start_millis <= forgotten_millis && Facts::of(self.format, span, Some(&self.window.plan.rules())).is_some_and(|it| it.is_error)'
+    'self.has_old_start()' 'self.old.is_some_and(|it| it.1)'
+plant root-proves-no-clock-wrong long_before_its_root \
+    'self.has_old_start()' 'self.old.is_some()'
 plant long-error-counts-as-late lookback_is_not_called_late \
     '!is_long' 'true'
 
@@ -568,9 +592,13 @@ plant lost-postings-mark-nothing whose_saved_table_is_lost \
 plant spans-from-before-the-lookback-are-pulled 'keeps_the_old_spans_that_its_snapshot pulled_by_chance' \
     'blocks.get(&block).is_some_and(|it| it.entered.end >= from)' 'blocks.get(&block).is_some_and(|it| it.entered.end >= from.min(plan.reads_from))'
 
-file=cluster/src/assembler/table/mod.rs
+file=cluster/src/assembler/table/nearness.rs
 plant nothing-is-marked look_back_on_deleted_records \
-    'self.is_near_gap(plan)' 'false'
+    'Doubts::default().with(Doubt::NearGap, is_near)' 'Doubts::default()'
+plant held-traces-mark-their-window held_near_a_gap \
+    'needs.owed_from.minus(lookback)' 'needs.owed_from.minus(lookback).min(remembers_from)'
+
+file=cluster/src/assembler/table/mod.rs
 plant summary-has-no-needs keeps_its_first_spans \
     'self.origins.values().map(|(origin, _)| origin.needs).reduce(|a, b| a.and(b))' 'None'
 

@@ -1,7 +1,7 @@
 # 85. After a peer or a caller has crashed, traces whose spans come late are partial and unmarked
 
 **Status:** partly fixed
-**Known issue:** `etg` learns which spans come from the failing traces, and under heavy traffic from a sample of the others. If a caller, a consumer or a peer that replies sends its span in only a very small share of the traces that could have it, and in no failing one, the 300 traces that confirm its silence can all lack it: at a share of a hundredth, in one case of twenty. The sample also leaves out traces of over 128 spans at once. The span is then taken never to come, until the sample meets it. If it comes more than a reach late in that time, traces lack it and have no mark, until the first is a late record. The spans are in `etg cat --late`.
+**Known issue:** `etg` learns which spans come from the failing traces, and under heavy traffic from a sample of the others. If a caller, a consumer or a peer that replies sends its span in only a very small share of the traces that could have it, and in no failing one, the 300 traces that confirm its silence can all lack it: at a share of a hundredth, in one case of twenty. The span is then taken never to come, until the sample meets it. If it comes more than a reach late in that time, traces lack it and have no mark, until the first is a late record. The spans are in `etg cat --late`.
 
 **How it showed.** An independent check sent 15 failing traces whose callee never came, and then one a second whose callee came 10 s late: 11 of 60 were partial and
 unmarked. It did the same with parents (25 of 60). For callees this was a regression by the fix of [69](69-needless-holds.md). A hold that was shorter than a callee's delay did the same.
@@ -9,7 +9,7 @@ unmarked. It did the same with parents (25 of 60). For callees this was a regres
 **Cause.** Only failing traces taught. In them, a peer that has crashed looks like one that sends no spans, and a killed caller like one from outside.
 An excused end was neither awaited nor marked.
 
-**Fix.** Six things.
+**Fix.** Seven things.
 
 - Each table follows a sample of the healthy traces, beside its steps (`cluster/src/assembler/table/sampling.rs`). A peer or a consumer that has answered in it is not
   excused for a day, and a parent is not while over a quarter of the sample have it. The sample can only prevent an excuse.
@@ -18,10 +18,13 @@ An excused end was neither awaited nor marked.
 - An excuse is unconfirmed until enough traces that were drawn at random have lacked the span, and its traces have that mark too. A failing trace counts as drawn if its key is one that the sample would have taken.
   So a peer that only failing traces call is confirmed in the end, and at once under light traffic. Without this, an independent check had 11 of 40 traces partial and unmarked, when the sample had missed the one healthy call among 5,000 traces a second.
   In that case those 11 are now marked. They are still partial, and the first late span makes the other 29 wait and be whole.
-- Enough is 300, or ten while the sample takes every trace. At first it was always ten, which missed a span that comes in a tenth of the traces in one case of three. For ten minutes after it has left a trace out for its size, or after a takeover, the sample does not count as
+- Enough is 300, or ten while the sample takes every trace. At first it was always ten, which missed a span that comes in a tenth of the traces in one case of three. For ten minutes after it has failed to examine a trace as a whole, or after a takeover, the sample does not count as
   taking every trace. An independent check found the second case. A healthy trace counts only if it was followed for the whole hold, and not if it was dropped for room or because the sample thinned. When room is short, a random share of the traces stays to the end. Before, the oldest went,
   so large traces could hide a consumer that was slow in every one of them. To get 300 in good time, the sample takes its most while an excuse is unconfirmed, and in a store's first minute.
 - A span that has come just once or twice is stored in the plans too, so that a new leader knows of it. An independent check found that it did not. Such verdicts are stored within a minute, and are the first to go beyond 4,096.
+- No trace is left out for its size. At first those with over 128 spans in a block were, and so were spans of over 64 kB. The smaller traces then confirmed the silence of a peer that sent its span in every large one.
+  A large trace now counts as one pick for every 128 spans. One that the sample cannot keep whole, which takes 512 to 4,096 spans by the number of assemblers, is examined a piece at a time.
+  Whatever it seems to lack then, or beside a span that is too large to pull, is unconfirmed until 300 further traces have lacked it.
 
 One case cannot be decided. If no span of a caller, or of a peer that replies, has come for a day, then the input is the same whether it sends none or has crashed
 each time. One case demands that traces do not wait and are not marked (bug 69), and the other that they are. So the traces that are due before the first late span is
@@ -38,8 +41,8 @@ What is left is a span that has come, but only in healthy traces that were not s
 
 So whatever the share, a trace with a confirmed excuse has such a span with a chance *p*(1 − *p*)ⁿ of at most 0.12%. It was 3.5%.
 
-No sample can close that gap. Take 12,000 healthy calls to a peer, once without any server span and once with a single one. A design that leaves that one call out sees the same in both runs, so it marks the traces of both or of neither.
-It must therefore match every call with every server span, or never stop marking. Both were built and measured:
+No sample can close that gap in general. Take 12,000 healthy calls to a peer, and as many server spans that answer other calls, and let one of them answer a call to that peer in one run of two. A design that leaves that pair out sees
+the same in both runs, so it marks the traces of both or of neither. It must therefore match every call with every server span, or never stop marking. Both were built and measured:
 
 | Attempt | The known failure | Why it was undone |
 |---|---|---|
@@ -47,6 +50,7 @@ It must therefore match every call with every server span, or never stop marking
 | Never confirm an excuse by a thinned sample | Passes | It brings the marks of bug 69 back for good, and `a_peer_whose_silence_the_sample_has_confirmed_…` fails. With the capture below at ten times its rate, 20,500 of 32,350 failing traces were marked `not_awaited`, and 20,056 of those were whole. The mark would say nothing, and no trace became whole by it |
 
 A sample for each signature was weighed too. It finds rare peers sooner, which the mark covers, and misses a rare span of a common one just the same.
+An independent check proposed a sample for each answering endpoint. That would find a span whose endpoint is rare as well, as in the known failure, but not one whose endpoint has other callers. It needs the index to name each span's endpoint, and was not built.
 
 **Cost.** Collectors open 4 to 64 more records a second, and an assembler keeps about 1 MB for the sample. A capture of Java and Go services with 3,235 failing traces scores the same before and after: 61 are partial and unmarked, 164 are whole and marked `hold_expired`, none has the new mark, and 91 of the 2,333 after the first 90 s wait over 10 s. The failing traces of a peer that has never replied to anything wait for the hold, however many they are, unless
 it is named with `--silent-peer`. So do those from outside, at an endpoint whose healthy traces come from inside. An endpoint whose callers are mostly outside has all those traces marked, if it also has one inside. Plans have more verdicts, up to the same limit.
@@ -55,6 +59,7 @@ so that can be hours or days for a rare one, unless it is named with `--silent-p
 With ten copies of the capture at once, which is 130 traces a second, 5,029 of its 32,350 failing traces are marked `not_awaited` in those six minutes. With a confirmation by ten it was 1,240.
 Under light traffic, an excuse that is first given within ten minutes of a takeover has its traces marked until then.
 While any excuse is unconfirmed, collectors open the 64 records a second.
+If more than about one in 300 of the traces that lack some span are too large for the sample to keep, its excuse is seldom confirmed, and the traces that use it stay marked unless it is named with `--silent-peer`. That raises the protocol's version to 12.
 Endpoints with an ID in their name can fill a plan's 4,096 verdicts once a minute. The new mark and verdicts raise the store's version to 7 and the protocol's to 10. `a_late_callee_revokes_the_excuse_of_its_peer` now earns its excuse by replies, and not by timeouts.
 
 **Tests.** `cargo test -p etg-sim --test scripted learning::`, and `lab/checks/receivers/run target/release/etg peer-crashes caller-crashes peer-slower-than-hold`.

@@ -1,8 +1,8 @@
 //! Gaps: ranges of the streams that were deleted or damaged while they were still needed.
 //!
 //! Work stops at such a range until an operator has given it up (`etg accept-gap`). From then on it is
-//! not indexed, and no block that overlaps it is read again. A window that would have read it marks its
-//! traces as possibly incomplete.
+//! not indexed, and no block that overlaps it is read again. The traces that would have looked back
+//! on it are marked as possibly incomplete.
 //!
 //! # Invariants
 //!
@@ -109,8 +109,13 @@ impl Gaps {
     /// Whether the window of `plan` reads from so close to a gap that its traces may have had
     /// spans among records that were lost before anyone indexed them.
     pub fn are_near(&self, plan: &Plan) -> bool {
-        let reach = plan.settings.bounds.reach;
         let reads_from = plan.table.as_ref().map_or(plan.reads_from, |it| it.remembers_from);
+        self.are_near_from(plan, reads_from)
+    }
+
+    /// The same for those of its traces that look back no further than `reads_from`.
+    pub fn are_near_from(&self, plan: &Plan, reads_from: LogicalTime) -> bool {
+        let reach = plan.settings.bounds.reach;
         let gaps = self.in_force().map(|(_, gap)| gap);
         gaps.filter(|gap| !gap.was_indexed && gap.window <= plan.window).any(|gap| {
             // Lost records take no positions, so a gap shifts a stream against the others for good. One at the

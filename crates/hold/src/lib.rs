@@ -53,6 +53,7 @@
 mod clues;
 mod conventions;
 mod decode;
+mod late;
 mod open_ends;
 mod outline;
 mod span;
@@ -61,6 +62,7 @@ mod tests;
 
 pub use clues::{Clue, Reckoning};
 pub use decode::{consumer_links, service_name};
+pub use late::LateAnswers;
 pub use open_ends::{Examined, OpenEnd, examine, open_ends, open_ends_with_threshold};
 pub use outline::{ABANDONED_CALL_DURATION_MIN, Outline, Service};
 pub use span::{SpanFacts, SpanId, SpanKind};

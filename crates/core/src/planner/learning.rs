@@ -7,6 +7,7 @@
 //!   either. One answer revokes the excuse, even a late one. A peer must also have replied to some call: one that only
 //!   ever times out may be down, which says nothing about whether it sends spans.
 //! - An excuse without any answer is unconfirmed until enough traces that were [drawn](Draw) at random have lacked the span.
+//!   One that was too large to tell starts that count again.
 //! - A message awaits as many consumers as its destination has had within a day.
 //! - A call that got its reply awaits its server span if three quarters of at least ten recent traces had one.
 //!
@@ -55,7 +56,7 @@ pub(super) struct Learner {
 struct History {
     released: Recent,
     sampled: Recent,
-    /// The weight of the traces that were drawn at random since the last answer, failing or not.
+    /// The weight of the traces that were drawn at random since the last that may have had an answer, failing or not.
     drawn: u32,
     /// The most answers in one trace, and when that was last so.
     most: (u8, LogicalTime),
@@ -114,7 +115,8 @@ impl History {
     fn add(&mut self, tally: Tally, now: LogicalTime) {
         self.released.add(tally.released);
         self.sampled.add(tally.sampled);
-        self.drawn = if tally.most == 0 { self.drawn.saturating_add(tally.drawn) } else { 0 };
+        let may_be_answered = tally.most > 0 || tally.is_unsure;
+        self.drawn = if may_be_answered { 0 } else { self.drawn.saturating_add(tally.drawn) };
         if tally.most >= self.most.0 || now.since(self.most.1) > ANSWERS_COUNT_MILLIS {
             self.most = (tally.most, now);
         }

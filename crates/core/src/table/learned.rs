@@ -6,8 +6,8 @@
 //! and puts its [`Verdicts`] into the plans.
 //!
 //! An excuse must not feed itself. A trace that has one leaves after the reach, so a span that is merely slow would
-//! count as missing again. So the record of its release keeps its [`Excuse`]s, and a late span that answers one is
-//! tallied too.
+//! count as missing again. Nor must a span pass for missing because it came after the hold. So the record of a
+//! release keeps the trace's [`Lack`]s, excused or not, and a late span that answers one is tallied too.
 //!
 //! Nor must a crash pass for silence. Failing traces cannot tell the two apart, so a sample of the others is tallied
 //! as well. It can prevent an excuse, but never gives one by itself.
@@ -126,13 +126,17 @@ impl FromIterator<(Signature, Verdict)> for Verdicts {
     }
 }
 
-/// An open end that a trace was released with, because its signature was excused.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Excuse {
-    /// That signature.
+/// A parent or a callee that a trace was released without, or a message of it, which may always get a further consumer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lack {
+    /// Its signature.
     pub signature: Signature,
-    /// The ID of the missing parent, of the call, or of the message.
+    /// The ID of the missing parent, of the call, or of the span that has sent the message.
     pub span_id: [u8; 8],
+    /// The groups that had consumed the message. `None` stands for all that only link to it.
+    pub groups: Vec<Option<u32>>,
+    /// Some consumer had linked to it, perhaps one of those groups.
+    pub was_linked: bool,
 }
 
 /// How a trace came to be looked at, which decides what its lack of a span says about the traces that were not.
@@ -192,6 +196,8 @@ pub struct Tally {
     pub most: u8,
     /// It is that of a peer, and a call to that got its reply.
     pub has_reply: bool,
+    /// A trace of the sample was too large to tell whether it had an answer.
+    pub is_unsure: bool,
 }
 
 /// The tallies of the traces that were released or sampled for one part.
@@ -199,11 +205,12 @@ pub struct Tally {
 pub struct Tallies(pub BTreeMap<Signature, Tally>);
 
 impl Tallies {
-    /// Counts a late answer to an [`Excuse`]. For a parent, it takes back the lack that was counted at the release.
-    pub fn add_late_answer(&mut self, signature: Signature) {
+    /// Counts a late answer to a [`Lack`], with which that has so many `answers`. For a parent or a callee, it takes back
+    /// the lack that was counted at the release.
+    pub fn add_late_answer(&mut self, signature: Signature, answers: u8) {
         let tally = self.0.entry(signature).or_default();
-        tally.released.answered += u32::from(signature.awaited() == Awaited::Parent);
-        tally.most = tally.most.max(1);
+        tally.released.answered += u32::from(signature.awaited() != Awaited::Consumer);
+        tally.most = tally.most.max(answers);
     }
 
     /// Counts a trace in which `signature` had so many `answers`, in a window that has these `verdicts`.
@@ -226,6 +233,13 @@ impl Tallies {
         }
     }
 
+    /// Notes that `signature` may have had an answer in a trace of the sample that was not examined as a whole.
+    pub fn add_unsure(&mut self, signature: Signature) {
+        if self.has_room_for(signature) {
+            self.0.entry(signature).or_default().is_unsure = true;
+        }
+    }
+
     /// Notes that a call with `signature` got its reply.
     pub fn add_reply(&mut self, signature: Signature) {
         if self.has_room_for(signature) {
@@ -236,11 +250,12 @@ impl Tallies {
     /// These tallies of released traces, together with those of a `sample`.
     #[must_use]
     pub fn and(mut self, sample: Self) -> Self {
-        for (signature, Tally { drawn, sampled, most, has_reply, .. }) in sample.0 {
+        for (signature, Tally { drawn, sampled, most, has_reply, is_unsure, .. }) in sample.0 {
             let tally = self.0.entry(signature).or_default();
             (tally.sampled, tally.most) = (sampled, tally.most.max(most));
             tally.drawn = tally.drawn.saturating_add(drawn);
             tally.has_reply |= has_reply;
+            tally.is_unsure |= is_unsure;
         }
         self
     }

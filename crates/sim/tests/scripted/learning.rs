@@ -4,10 +4,10 @@ use etg_core::Doubt::{self, HoldExpired, NotAwaited};
 use etg_sim::Fault::Crash;
 use etg_sim::Host::Assembler;
 use etg_sim::Role::{Call, Consumer, Internal, Message, Server};
-use etg_sim::{Script, SdkSpan, seconds};
+use etg_sim::{Script, SdkSpan, run, seconds};
 
 use crate::hold::{busy, failed_root, store, timeout, with_short_retention};
-use crate::marks::marked;
+use crate::marks::{marked, trace_of};
 
 /// Adds the `trace` of each of the first twelve seconds.
 fn taught_by(trace: impl Fn(f64) -> Vec<SdkSpan>) -> Script {
@@ -371,4 +371,139 @@ fn a_single_answer_is_remembered_long_after_a_takeover() {
     let script = script.sdk_trace(&unrelated(25.0));
     let script = (700..712).fold(script, |it, at| it.sdk_trace(&replied(at.into())));
     assert_whole_or_marked(script.sdk_trace(&overrun(725.0)).sdk_trace(&served_call(1.0)));
+}
+
+/// 600 small healthy traces lack the peer's span. After every 50th comes one that has it, and is `large`.
+fn beside_large_traces(large: impl Fn(f64) -> Vec<SdkSpan>) -> Script {
+    let script = beside(taught_by(replied).sdk_trace(&overrun(125.0)), healthy_call);
+    let script = (0..12).fold(script, |it, n| it.sdk_trace(&large(f64::from(1 + 5 * n))));
+    busy(script, 140).nodes(2, 1).true_clocks().layout(|layout| layout.pace.block_bytes = 1 << 22)
+}
+
+/// A healthy call, so many further `steps`, and then the span that is `last`.
+fn call_with_steps(at: f64, steps: usize, last: SdkSpan) -> Vec<SdkSpan> {
+    let steps = vec![SdkSpan::new(Internal).child_of(0).enters(0, at); steps];
+    [healthy_call(at), steps, vec![last.enters(0, at)]].concat()
+}
+
+/// The usual checkers take too long for the largest traces.
+fn assert_whole_or_marked_unchecked(script: &Script) {
+    let record = run(&script.scenario());
+    assert!(record.saw_end && record.panics == 0, "the work did not get done");
+    let is_marked = marked(&record, NotAwaited).contains(&12);
+    assert!(record.counts.late_spans == 0 || is_marked, "the trace is partial and has no mark");
+}
+
+#[test]
+fn a_peer_that_sends_spans_only_in_large_traces_is_awaited() {
+    let callee = || SdkSpan::new(Server).child_of(1);
+    let record = beside_large_traces(|at| call_with_steps(at, 200, callee())).check();
+    assert_eq!((record.counts.late_spans, record.counts.possibly_incomplete), (0, 0));
+}
+
+#[test]
+fn a_peer_that_sends_spans_only_in_traces_too_large_to_keep_is_awaited_or_marked() {
+    let callee = || SdkSpan::new(Server).child_of(1);
+    assert_whole_or_marked_unchecked(&beside_large_traces(|at| {
+        call_with_steps(at, 5_000, callee())
+    }));
+}
+
+#[test]
+fn a_peer_whose_spans_are_too_large_to_pull_is_awaited_or_marked() {
+    let callee = || SdkSpan::new(Server).child_of(1).padded(200_000);
+    assert_whole_or_marked_unchecked(&beside_large_traces(|at| call_with_steps(at, 0, callee())));
+}
+
+#[test]
+fn large_traces_confirm_the_silence_of_a_peer() {
+    let large = |at| call_with_steps(at, 200, SdkSpan::new(Internal).child_of(0));
+    let script = taught_by(replied).sdk_trace(&timeout(75.0)).sdk_trace(&large(1.0));
+    let script = script.nodes(2, 1).layout(|layout| layout.pace.block_bytes = 1 << 20);
+    assert_eq!(script.true_clocks().check().counts.possibly_incomplete, 0);
+}
+
+/// The span of the first trace comes after the hold. That of the next eleven never does, and that of the last is `slow`.
+fn assert_a_late_record_teaches(
+    late: &[SdkSpan],
+    crashed: fn(f64) -> Vec<SdkSpan>,
+    slow: &[SdkSpan],
+) {
+    let script = store().lookback_seconds(60.0).sdk_trace(late);
+    let script = (50..61).fold(script, |it, at| it.sdk_trace(&crashed(at.into())));
+    let script = script.sdk_trace(slow).layout(|layout| layout.pace.block_bytes = 1 << 23);
+    let record = script.true_clocks().check();
+    let late_text = String::from_utf8_lossy(&record.late);
+    let is_whole = late_text.lines().all(|line| line.is_empty() || trace_of(line) == 0);
+    assert!(
+        is_whole || marked(&record, NotAwaited).contains(&12),
+        "the trace is partial and has no mark"
+    );
+}
+
+#[test]
+fn a_span_that_came_as_a_late_record_before_any_excuse_is_awaited_after_a_crash() {
+    let callee = SdkSpan::new(Server).child_of(1).enters(1, 40.0);
+    assert_a_late_record_teaches(&[timeout(1.0), vec![callee]].concat(), replied, &overrun(110.0));
+    let crashed = |at| called(at, None);
+    assert_a_late_record_teaches(&called(1.0, Some(40.0)), crashed, &called(110.0, Some(118.0)));
+    let sent = |at| vec![failed_root(at), SdkSpan::new(Message).child_of(0).enters(0, at)];
+    let consumed = |at, consumed_at| {
+        [sent(at), vec![SdkSpan::new(Consumer).child_of(1).enters(1, consumed_at)]].concat()
+    };
+    assert_a_late_record_teaches(&consumed(1.0, 40.0), sent, &consumed(110.0, 118.0));
+}
+
+#[test]
+fn a_late_record_teaches_whichever_call_it_answers() {
+    let calls = vec![SdkSpan::new(Call).child_of(0).enters(0, 1.0); 9];
+    let callee = SdkSpan::new(Server).child_of(5).enters(1, 40.0);
+    let late = [vec![failed_root(1.0)], calls, vec![callee]].concat();
+    assert_a_late_record_teaches(&late, replied, &overrun(110.0));
+}
+
+#[test]
+fn a_late_record_teaches_however_large_it_is() {
+    let callee = SdkSpan::new(Server).child_of(1).enters(1, 40.0);
+    let steps = vec![SdkSpan::new(Internal).child_of(2).padded(50_000).enters(1, 40.0); 100];
+    let late = [replied(1.0), vec![callee], steps].concat();
+    assert_a_late_record_teaches(&late, replied, &overrun(110.0));
+}
+
+/// A message that one group consumes at once, and another 5 s later.
+#[test]
+fn a_consumer_group_that_has_come_only_as_a_late_record_is_awaited() {
+    let trace = |at: f64| {
+        let consumer = |group, at| SdkSpan::new(Consumer).child_of(1).in_group(group).enters(1, at);
+        let message = SdkSpan::new(Message).child_of(0).enters(0, at);
+        vec![failed_root(at), message, consumer(1, at), consumer(2, at + 5.0)]
+    };
+    let script = store().lookback_seconds(10.0).sdk_trace(&trace(1.0)).sdk_trace(&trace(75.0));
+    for script in with_and_without_takeover(script) {
+        let counts = script.check().counts;
+        assert_eq!((counts.possibly_incomplete, counts.late_spans), (0, 1));
+    }
+}
+
+#[test]
+fn a_late_consumer_of_the_same_group_makes_no_message_await_a_second() {
+    let consumer = |at| SdkSpan::new(Consumer).child_of(1).enters(1, at);
+    let trace =
+        |at| vec![failed_root(at), SdkSpan::new(Message).child_of(0).enters(0, at), consumer(at)];
+    let script =
+        store().lookback_seconds(10.0).sdk_trace(&[trace(1.0), vec![consumer(6.0)]].concat());
+    let counts = script.sdk_trace(&trace(20.0)).true_clocks().check().counts;
+    assert_eq!((counts.possibly_incomplete, counts.late_spans), (0, 1));
+}
+
+/// The peer's exporter is always 5 s behind.
+#[test]
+fn a_peer_whose_spans_have_all_been_late_records_is_awaited_for_a_call_that_got_its_reply() {
+    let trace =
+        |at| [replied(at), vec![SdkSpan::new(Server).child_of(1).enters(1, at + 5.0)]].concat();
+    for script in with_and_without_takeover(taught_by(trace).sdk_trace(&trace(75.0))) {
+        let record = script.check();
+        let late = String::from_utf8_lossy(&record.late);
+        assert!(late.lines().all(|line| line.is_empty() || trace_of(line) != 12), "it is partial");
+    }
 }

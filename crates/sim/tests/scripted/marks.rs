@@ -13,7 +13,7 @@ use etg_sim::{ReceiverFlags, Record, Scenario, Script, SdkSpan, TableDamage, run
 use crate::hold::{busy, failed_root, store, with_short_retention};
 
 /// The trace that a line of the output belongs to, by the order in which traces were added.
-fn trace_of(line: &str) -> usize {
+pub fn trace_of(line: &str) -> usize {
     usize::from_str_radix(&line[..32], 16).expect("a line begins with an ID") - 1
 }
 
@@ -408,4 +408,36 @@ fn a_trace_that_is_held_near_a_gap_marks_no_other() {
     let held = [SdkSpan::new(Timeout).failed().enters(1, 12.0)];
     assert!(!is_marked_long_after_a_gap(&[]));
     assert!(!is_marked_long_after_a_gap(&[&held]), "a trace far from the gap is marked");
+}
+
+/// The record of 5 s is long indexed when Kafka deletes it, at 20 s. The held trace looks back that far, and needs it.
+#[test]
+fn a_trace_that_is_held_near_a_gap_in_old_records_marks_no_other() {
+    let held = |at| SdkSpan::new(Timeout).failed().enters(1, at);
+    let script = Script::topic(2).reach_seconds(2.0).hold_seconds(20.0).lookback_seconds(20.0);
+    let script = script.sdk_trace(&[held(23.0), SdkSpan::new(Internal).child_of(0).enters(0, 5.0)]);
+    let script = script.sdk_trace(&[SdkSpan::new(Server).failed().enters(1, 35.0)]);
+    let script = (0..3).fold(script, |script, it| script.fault(19.0..21.0, Crash(Collector(it))));
+    let script = script.fault(20.0..20.0, RecordsDeleted(0)).ends_at(70.0).true_clocks();
+    for script in [script.clone(), script.fault(33.0.., Crash(Assembler(0)))] {
+        let record = script.check();
+        assert_eq!((record.gaps_accepted.len(), record.counts.traces), (1, 2));
+        assert_eq!(marked(&record, NearGap), [0]);
+    }
+}
+
+/// The error takes 15 s to arrive. A call seems to have ended an hour before it, and before its root if that `is_recent`.
+fn is_marked_beside_an_old_call(is_root_recent: bool) -> bool {
+    let root = SdkSpan::new(Server).ended_at(if is_root_recent { 45.0 } else { -3_600.0 });
+    let call = SdkSpan::new(Call).child_of(0).ended_at(-3_600.0);
+    let error = SdkSpan::new(Server).child_of(1).failed().ended_at(45.0);
+    let spans = [root, call, error].map(|it| it.enters(0, 60.0));
+    let script = busy(store().lookback_seconds(20.0).sdk_trace(&spans), 70).true_clocks();
+    marked(&run(&script.scenario()), DeliveredLate).contains(&0)
+}
+
+#[test]
+fn a_span_that_seems_to_have_ended_long_before_its_root_began_does_not_make_an_error_late() {
+    assert!(is_marked_beside_an_old_call(false), "the trace may have had spans in between");
+    assert!(!is_marked_beside_an_old_call(true), "a wrong clock marks a whole trace");
 }

@@ -21,6 +21,7 @@ mod holds;
 mod indexes;
 mod intake;
 mod listing;
+mod nearness;
 mod pasts;
 mod pulling;
 mod reader;
@@ -42,13 +43,12 @@ use std::sync::Arc;
 use etg_core::table::{
     BlockId, Origin, Sharding, TablePlan, TableSummary, Tallies, Verdicts, Window,
 };
-use etg_core::{
-    BlockEntry, Doubt, Doubts, Gaps, LogicalTime, Plan, Secret, Shard, StreamId, TraceId, WindowId,
-};
+use etg_core::{BlockEntry, Gaps, LogicalTime, Plan, Secret, Shard, TraceId, WindowId};
 use etg_store::{PartWriter, StoredPlan};
 
 use self::holds::Holds;
 use self::indexes::{Indexes, RowsSaved};
+use self::nearness::Nearness;
 use self::rows::Rows;
 use self::sampling::Picker;
 use self::spans::Spans;
@@ -73,6 +73,7 @@ pub struct Table<'a> {
     secret: Secret,
     /// The gaps that it was built under.
     gaps: Gaps,
+    nearness: Nearness,
     /// It has taken in all windows before this one.
     next: WindowId,
     /// No later window than those before this one has listed a block, as far as it knows.
@@ -149,7 +150,7 @@ impl<'a> Table<'a> {
         let mut part = self.assembler.new_part(&stored, self.shard, &self.gaps);
         let listing = self.assembler.plans.remember(stored)?;
         let (plan, has_blocks) = (&*listing.plan.clone(), !listing.blocks.is_empty());
-        part.set_part_doubts(Doubts::default().with(Doubt::NearGap, self.is_near_gap(plan)));
+        self.nearness.begin_window(&self.assembler.plans, &self.gaps, plan).await?;
         self.read_verdicts(plan).await?;
         self.divide_memory();
         self.spans.begin_window(plan.window);
@@ -186,16 +187,6 @@ impl<'a> Table<'a> {
             self.verdicts_in = Some(self.assembler.plans.outline(window).await?.plan.clone());
         }
         Ok(())
-    }
-
-    /// Whether anything was lost of what a trace that the window of `plan` releases may have had.
-    fn is_near_gap(&self, plan: &Plan) -> bool {
-        let mut streams = (0..).map(StreamId).zip(&plan.streams);
-        self.gaps.are_near(plan)
-            || streams.any(|(stream, it)| {
-                !it.read.is_empty()
-                    && self.gaps.overlap(stream, &(it.needed_from.offset..it.indexed.end().offset))
-            })
     }
 
     /// The tables of one assembler share its memory equally. In each, spans get what rows, filters and giant plans leave.

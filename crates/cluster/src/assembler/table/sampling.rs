@@ -11,9 +11,12 @@
 //! - No step waits for the sample, and no part depends on it. What cannot be pulled promptly is left out.
 //! - So a sampled trace may lack spans that it has. Such a lack never excuses anything. It can only confirm an excuse
 //!   that the failing traces have given, and only if the trace was followed for the whole hold: see [`Draw`].
+//! - No trace is left out for its size, as a span may come only in large traces. A large one counts as several picks,
+//!   which thins the sample for all alike. One that is too large to keep is examined a piece at a time. A span that it
+//!   seems to lack may then be in another piece, so the confirmation of that excuse starts again.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -42,11 +45,14 @@ const FEW_RECORDS: u64 = 2 * *PICKS.start();
 const YOUTH_MILLIS: u64 = 60_000;
 /// After heavy traffic, the share of failing traces that count as drawn doubles once in so many periods.
 const THINNEST_PERIODS: u64 = 75;
-/// A trace with more entries in one block, or in all, is not sampled.
-const BLOCK_ENTRIES_MAX: usize = 128;
-const TRACE_ENTRIES_MAX: usize = 512;
-/// The samplers of all shards together keep no more entries than this, which take about 100 bytes each.
+/// A trace counts as one pick for every so many entries that it has in a block.
+const ENTRIES_PER_PICK: usize = 128;
+/// The samplers of all shards together keep no more entries than this, which take about 100 bytes each. But each has
+/// room for some, however many shards there are. One trace may take half of a sampler's.
 const ENTRIES_MAX: usize = 8 << 10;
+const SHARD_ENTRIES_MIN: usize = 1 << 10;
+/// The pieces of one trace pass on no more signatures than this to its next piece.
+const UNSURE_MAX: usize = 128;
 const REPLY_BYTES: usize = 64 << 10;
 /// A sampled trace is kept for at least so many reaches after its last span was listed.
 const QUIET_REACHES: u64 = 3;
@@ -78,6 +84,12 @@ pub struct Picked {
     plan: Arc<Plan>,
     wanted: Wanted,
     thinning: Thinning,
+}
+
+impl Picked {
+    pub fn is_empty(&self) -> bool {
+        self.wanted.keys() == 0
+    }
 }
 
 /// Chooses the sample from the entries that a shard is told of.
@@ -147,6 +159,11 @@ impl Picker {
         Thinning { level: self.level, recent_level: self.level.max(self.thinnest.0) }
     }
 
+    /// Notes that something which it has picked was not examined in full, so that the sample is no longer exhaustive.
+    pub fn note_miss(&mut self) {
+        self.thinnest = self.thinnest.max((1, self.period));
+    }
+
     /// Takes what it has picked in the window of `plan`.
     pub fn take(&mut self, plan: &Arc<Plan>) -> Picked {
         let wanted = std::mem::take(&mut self.picked);
@@ -159,12 +176,7 @@ impl Picker {
         if key.0.trailing_zeros() < self.level || !self.is_on {
             return false;
         }
-        if entries > BLOCK_ENTRIES_MAX {
-            // The sample is no longer exhaustive.
-            self.thinnest = self.thinnest.max((1, self.period));
-            return false;
-        }
-        self.picks += 1;
+        self.picks += entries.div_ceil(ENTRIES_PER_PICK) as u64;
         if self.picks > self.picks_max {
             (self.level, self.picks) = (self.level + 1, self.picks / 2);
         }
@@ -179,15 +191,19 @@ pub struct Sample {
     pub tallies: Tallies,
     /// Some trace has lacked a span, if only for a time.
     pub has_lack: bool,
+    /// Some trace could not be examined as a whole, since this was last taken.
+    pub has_miss: bool,
 }
 
 /// The sampled traces of one shard that are not over yet.
-pub struct Sampler {
+pub struct Sampler<'a> {
     format: Format,
+    sample: &'a std::sync::Mutex<Sample>,
     traces: BTreeMap<TraceKey, Sampled>,
     entries: usize,
-    /// The plan whose blocks are being pulled.
+    /// The plan whose blocks are being pulled, and how thin the sample was then.
     plan: Arc<Plan>,
+    thinning: Thinning,
 }
 
 #[derive(Default)]
@@ -197,16 +213,23 @@ struct Sampled {
     listed_at: LogicalTime,
     /// It has gained entries since it was last examined.
     has_grown: bool,
-    /// The sample has thinned since it was picked, and has left its further spans out.
+    /// It has lost spans by chance: the sample has thinned since it was picked, or has been short of room.
     is_dropped: bool,
-    /// Its signatures that have an answer, and those that have none yet.
+    /// It has lost spans for its size, or for theirs.
+    is_partial: bool,
+    /// Its signatures that have an answer, those that have none yet, and those that had none in its earlier pieces.
     answered: Vec<Signature>,
     lacking: Vec<Signature>,
+    unsure: BTreeSet<Signature>,
 }
 
 impl Sampled {
     fn entries(&self) -> usize {
         self.outlines.len() + self.links.len()
+    }
+
+    fn has_lack(&self) -> bool {
+        !(self.lacking.is_empty() && self.unsure.is_empty())
     }
 
     /// Tallies the answers that are new.
@@ -226,26 +249,49 @@ impl Sampled {
         }
         examined.replied.into_iter().for_each(|it| tallies.add_reply(it));
     }
+
+    /// Examines its entries, and lets them go to make room for its next piece.
+    fn end_piece(&mut self, tallies: &mut Tallies) {
+        self.examine(tallies);
+        self.unsure.extend(std::mem::take(&mut self.lacking));
+        if self.unsure.len() > UNSURE_MAX {
+            std::mem::take(&mut self.unsure).into_iter().for_each(|it| tallies.add_unsure(it));
+        }
+        (self.outlines, self.links, self.answered) = Default::default();
+        self.is_partial = true;
+    }
+
+    /// Tallies what it lacks.
+    fn finish(self, draw: Draw, tallies: &mut Tallies) {
+        match self.is_partial {
+            true => {
+                self.lacking.into_iter().chain(self.unsure).for_each(|it| tallies.add_unsure(it))
+            }
+            false => self.lacking.into_iter().for_each(|it| tallies.add_sampled(it, 0, draw)),
+        }
+    }
 }
 
-impl Sampler {
+impl<'a> Sampler<'a> {
     /// Pulls what was `picked` in each window, and adds what it shows to `sample`.
     pub async fn run(
         assembler: &Assembler,
         mut picked: mpsc::Receiver<Picked>,
-        sample: &std::sync::Mutex<Sample>,
+        sample: &'a std::sync::Mutex<Sample>,
     ) -> Infallible {
         let (format, mut sampler) = (assembler.manifest.input, None);
         while let Some(Picked { plan, wanted, thinning }) = picked.recv().await {
             let sampler = sampler.get_or_insert_with(|| Self {
                 format,
+                sample,
                 traces: BTreeMap::new(),
                 entries: 0,
                 plan: plan.clone(),
+                thinning,
             });
-            sampler.plan = plan;
+            (sampler.plan, sampler.thinning) = (plan, thinning);
             sampler.pull(assembler, wanted).await;
-            sampler.tally(thinning, &mut sample.lock().unwrap());
+            sampler.tally();
         }
         std::future::pending().await
     }
@@ -256,51 +302,70 @@ impl Sampler {
         let fetcher = Fetcher::new(&collectors, &watchdog, self.format, REPLY_BYTES);
         let (jobs, sink) = (fetcher.jobs(wanted.into_targets()), Mutex::new(self));
         for mut job in jobs {
-            let keys = job.targets.iter().flat_map(|target| &target.about.keys);
-            let filter = Filter::encode(u32::BITS, keys.map(|key| key.fingerprint()));
-            let count = call_length(&job.targets);
-            _ = fetcher.pull(&mut job, count, filter.into(), &sink).await;
+            while !job.targets.is_empty() {
+                let keys = job.targets.iter().flat_map(|target| &target.about.keys);
+                let filter = Filter::encode(u32::BITS, keys.map(|key| key.fingerprint()));
+                let count = call_length(&job.targets);
+                if fetcher.pull(&mut job, count, filter.into(), &sink).await.is_err()
+                    && let Some(target) = job.targets.pop_front()
+                {
+                    sink.lock().await.leave_out(&target.about.keys);
+                }
+            }
         }
+    }
+
+    /// Does without the rest of a block, as when a span of one of the traces with these `keys` is too large.
+    fn leave_out(&mut self, keys: &[TraceKey]) {
+        for &key in keys {
+            let trace = self.traces.entry(key).or_default();
+            (trace.listed_at, trace.is_partial) = (self.plan.indexed_until, true);
+        }
+        self.sample.lock().unwrap().has_miss = true;
     }
 
     /// Examines the traces that have grown, and takes out those that are over.
     ///
-    /// Room is made by taking out the oldest, but each trailing zero of a key halves its trace's age for that. So
+    /// Room is made by emptying the oldest, but each trailing zero of a key halves its trace's age for that. So
     /// however short the room is, a random share of the traces stays for the whole hold, and shows the slow spans.
-    fn tally(&mut self, thinning: Thinning, Sample { tallies, has_lack }: &mut Sample) {
+    fn tally(&mut self) {
+        let Sample { tallies, has_lack, has_miss } = &mut *self.sample.lock().unwrap();
         let Plan { settings, indexed_until, .. } = &*self.plan;
         let kept_millis = QUIET_REACHES * settings.bounds.reach.millis.unwrap_or(0);
         let hold_millis = settings.hold.as_ref().map_or(0, |it| it.millis).max(kept_millis);
         let mut by_age = Vec::from_iter(self.traces.iter().map(|(&key, it)| (it.listed_at, key)));
         by_age.sort_by_key(|&(listed_at, key)| {
-            Reverse(u128::from(indexed_until.since(listed_at)) << 64 >> key.0.trailing_zeros())
+            Reverse(u128::from(indexed_until.since(listed_at) + 1) << 64 >> key.0.trailing_zeros())
         });
         let entries_max = self.entries_max() / 4 * 3;
         for (listed_at, key) in by_age {
             let trace = self.traces.get_mut(&key).expect("it was listed");
             if std::mem::take(&mut trace.has_grown) {
                 trace.examine(tallies);
-                *has_lack |= !trace.lacking.is_empty();
+                *has_lack |= trace.has_lack();
             }
-            let millis = if trace.lacking.is_empty() { kept_millis } else { hold_millis };
-            let is_over = indexed_until.since(listed_at) > millis;
-            trace.is_dropped |= key.0.trailing_zeros() < thinning.level;
-            if is_over || self.entries > entries_max {
+            let millis = if trace.has_lack() { hold_millis } else { kept_millis };
+            trace.is_dropped |= key.0.trailing_zeros() < self.thinning.level;
+            if indexed_until.since(listed_at) > millis {
                 self.entries -= trace.entries();
-                let is_followed = is_over && !trace.is_dropped;
-                let draw = if is_followed { thinning.sampled() } else { Draw::Biased };
-                trace.lacking.iter().for_each(|&it| tallies.add_sampled(it, 0, draw));
-                self.traces.remove(&key);
+                let draw = if trace.is_dropped { Draw::Biased } else { self.thinning.sampled() };
+                self.traces.remove(&key).expect("it was listed").finish(draw, tallies);
+            } else if self.entries > entries_max {
+                self.entries -= trace.entries();
+                *has_miss |= trace.has_lack();
+                // What is left keeps its further spans from passing for a whole trace.
+                let rest = Sampled { listed_at, is_dropped: true, ..Sampled::default() };
+                std::mem::replace(trace, rest).finish(Draw::Biased, tallies);
             }
         }
     }
 
     fn entries_max(&self) -> usize {
-        (ENTRIES_MAX / self.plan.shards.max(1) as usize).max(TRACE_ENTRIES_MAX)
+        (ENTRIES_MAX / self.plan.shards.max(1) as usize).max(SHARD_ENTRIES_MIN)
     }
 }
 
-impl Sink<Want> for Sampler {
+impl Sink<Want> for Sampler<'_> {
     async fn make_room_for(&mut self, _: usize) -> Result<(), CallError> {
         Err(CallError::Declined("the span is too large for a sample".into()))
     }
@@ -310,10 +375,16 @@ impl Sink<Want> for Sampler {
         let silent_peers = plan.settings.hold.as_ref().map_or(&[][..], |it| &it.silent_peers);
         while let Some(pulled) = reply.next()? {
             service.take_if(|_| pulled.has_new_context);
-            let Some(entry) = pulled.entry.filter(|_| self.entries < entries_max) else { continue };
+            let Some(entry) = pulled.entry else { continue };
+            if self.entries >= entries_max {
+                self.tally();
+            }
             let trace = self.traces.entry(entry.key).or_default();
-            if trace.entries() >= TRACE_ENTRIES_MAX {
-                continue;
+            if trace.entries() >= entries_max / 2 {
+                let sample = &mut *self.sample.lock().unwrap();
+                self.entries -= trace.entries();
+                trace.end_piece(&mut sample.tallies);
+                sample.has_miss = true;
             }
             (trace.listed_at, trace.has_grown) = (plan.indexed_until, true);
             if entry.hash.kind() == EntryKind::Link {

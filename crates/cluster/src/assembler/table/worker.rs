@@ -60,8 +60,18 @@ struct Published(Arc<Indexes>, Arc<Plan>, RowsSaved);
 impl Sampling {
     /// Hands on what `table` has picked in the window of `plan`.
     fn offer(&self, table: &mut Table, plan: &Arc<Plan>) {
-        table.picker.has_met_lack = self.sample.lock().unwrap().has_lack;
-        _ = self.picked.try_send(table.picker.take(plan));
+        let Sample { has_lack, has_miss, .. } = &mut *self.sample.lock().unwrap();
+        table.picker.has_met_lack = *has_lack;
+        if std::mem::take(has_miss) {
+            table.picker.note_miss();
+        }
+        if self
+            .picked
+            .try_send(table.picker.take(plan))
+            .is_err_and(|it| !it.into_inner().is_empty())
+        {
+            table.picker.note_miss();
+        }
     }
 
     /// Takes the sample's tallies together with those of `table`.

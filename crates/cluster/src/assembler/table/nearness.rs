@@ -1,0 +1,64 @@
+//! Decides which traces lie near a [gap](etg_core::Gap).
+//!
+//! A window looks back as far as its oldest row, so its plan tells only whether any trace can be near. Each trace is
+//! judged by its own lookback. That is a time, and a gap is a range of offsets, so the plans' blocks translate.
+//!
+//! A table that was rebuilt has seen fewer plans than one that has been running. That changes no mark, as the blocks of
+//! the others entered before any row's lookback.
+
+use etg_core::table::Needs;
+use etg_core::{BlockEntry, Doubt, Doubts, Gaps, LogicalTime, Plan, StreamId, WindowId};
+use futures::TryStreamExt;
+
+use crate::plan_log::PlanLog;
+use crate::protocol::CallError;
+
+/// What one table knows of the gaps that it was built under.
+#[derive(Clone, Copy, Default)]
+pub struct Nearness {
+    /// The current window reads from before the end of a gap.
+    has_overlap: bool,
+    /// By when all blocks had entered that begin before the end of a gap, in the plans below `searched_below`.
+    lost_until: Option<LogicalTime>,
+    searched_below: WindowId,
+}
+
+impl Nearness {
+    /// Gets ready for the window of `plan`. It reads each plan at most once, and none unless a gap is near.
+    pub async fn begin_window(
+        &mut self,
+        plans: &PlanLog,
+        gaps: &Gaps,
+        plan: &Plan,
+    ) -> Result<(), CallError> {
+        self.has_overlap = (0..).map(StreamId).zip(&plan.streams).any(|(stream, it)| {
+            !it.read.is_empty()
+                && gaps.overlap(stream, &(it.needed_from.offset..it.indexed.end().offset))
+        });
+        if !self.has_overlap {
+            return Ok(());
+        }
+        let is_early = |entry: &&BlockEntry| {
+            let block = &entry.indexed.block;
+            gaps.of(block.stream).any(|lost| block.start.offset < lost.end)
+        };
+        let from = self.searched_below.max(plan.first_plan_needed);
+        let mut listings = plans.outlines((from.0..=plan.window.0).map(WindowId));
+        while let Some(listing) = listings.try_next().await? {
+            let entered = listing.blocks.iter().filter(is_early).map(|it| it.entered.end);
+            self.lost_until = self.lost_until.max(entered.max());
+        }
+        self.searched_below = plan.window.next();
+        Ok(())
+    }
+
+    /// The mark, if any, for what the window of `plan` outputs of a row that has these `needs`.
+    pub fn doubts(&self, gaps: &Gaps, plan: &Plan, needs: Needs) -> Doubts {
+        let lookback = plan.settings.bounds.behind().millis.unwrap_or(0);
+        let remembers_from = plan.table.as_ref().map_or(plan.reads_from, |it| it.remembers_from);
+        let from = needs.looks_back_from.min(needs.owed_from.minus(lookback)).max(remembers_from);
+        let is_near =
+            gaps.are_near_from(plan, from) || self.has_overlap && self.lost_until >= Some(from);
+        Doubts::default().with(Doubt::NearGap, is_near)
+    }
+}
