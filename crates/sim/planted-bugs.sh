@@ -524,6 +524,10 @@ file=core/src/planner/learning.rs
 plant pieces-pass-for-traces 'too_large_to_keep too_large_to_pull' \
     'tally.is_unsure' 'false'
 
+file=core/src/planner/cuts.rs
+plant every-cut-is-indexed many_busy_streams \
+    'self.is_too_soon(&cut, now, &schedule)' 'self.is_too_soon(&cut, now, &schedule) && false'
+
 file=hold/src/late.rs
 plant late-groups-teach-nothing only_as_a_late_record \
     'answers > before' 'answers > before && before == 0'

@@ -1,7 +1,7 @@
 # 201. With hundreds of busy streams, a small assembler passes its budget
 
 **Status:** partly fixed
-**Known issue:** With a reach in time, an assembler keeps up to 20 kB for each busy file or partition while it leads, and 15 kB more with the default reach for each shard that it has. A budget of 64MiB has room for only a few hundred. With more, add 100 kB for each stream to `--assembler-memory`. The output is right in any case.
+**Known issue:** An assembler sets 32 KiB of its budget aside for each stream beyond 512, but counts only the streams with which the store began. If a topic has since gained hundreds of partitions, add that much for each to `--assembler-memory`. The output is right in any case.
 
 **How it showed.** An independent check ran 500 files at 40,000 spans a second, killed everything, and started two assemblers in place of three. In one run of three, the leader reached 67.4 MB of 67.1, and in the others 90% of that budget:
 `lab/checks/streams/run target/release/etg time-many seed=313771`.
@@ -15,8 +15,17 @@ With that, one run of the same check on a slower build, which got three quarters
 
 Later in a lookback the summaries took 14 MB. So beyond 256 streams the planner now merges those that a window owns already, for whose times nothing waits. With the default reach that leaves about 9 kB for each stream.
 
-This does not bound it. With still fewer summaries for each stream, those within the reach would be merged, and traces would wait for the newest block of each. The listed blocks would have to move to the temporary database. Neither was built.
+That did not bound it, as the blocks that wait to be owned grew with the streams times the reach, and further during an outage. Two more things do:
+
+- The planner indexes less often when more such blocks would wait than fit an assembler that has all shards (`core/src/planner/cuts.rs`). The smallest budget has 12 MiB for them, which is 25,000 blocks, and a larger one an eighth of what it adds.
+- What is left is a fixed amount for each stream. An assembler takes 32 KiB from its budget for each beyond 512. If that leaves under 64MiB, it refuses to start and names the budget that would do. So do `etg up` and `etg check`.
+
+With 500 busy files, a reach of 2 minutes and a budget of 64MiB, the assembler took 131 MB before, and 60 MB after.
+
+Partitions that a topic gains later are covered by the first, but not by the second. To stop a running cluster for them would be worse than passing the budget, and no test shows that.
 
 **Cost.** With that many streams, a small assembler moves rows and spans to temporary files sooner. Old summaries are coarser, so plans and records are released for deletion later, by up to about a fifth of the lookback.
+Where the planner indexes less often, traces wait up to two of those intervals longer. An interval is about the reach, times the busy streams, times the assemblers, over the number of blocks that fit, and at most a quarter of a block's wait.
+With the default reach and three assemblers, that begins at about 450 busy streams with 64MiB, and 2,500 with 512MB. Stores with over 512 streams no longer start with 64MiB.
 
-**Tests.** `cargo test -p etg --test program hundreds_of_streams`, `cargo test -p etg-cluster --lib leave_room_for_the_blocks`, and `cargo test -p etg-core --lib history::`, in which `the_histories_of_two_thousand_streams_…` is a known failure.
+**Tests.** `cargo test -p etg-sim --test scripted many_busy_streams`, `cargo test -p etg --test program -- hundreds_of_streams more_streams_than`, `cargo test -p etg-cluster --lib leave_room_for_the_blocks`, and `cargo test -p etg-core --lib history::`.

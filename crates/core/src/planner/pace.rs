@@ -9,6 +9,11 @@ const ROWLESS_BYTES: u64 = 44 << 20;
 const BUDGET_BYTES_PER_ROW: u64 = 3_700;
 /// No more than one row is admitted for every so many bytes of [`Pace::error_bytes_max`].
 const PLANNED_BYTES_PER_ROW: usize = 128;
+/// The smallest budget has this much for the blocks that wait to be owned, and larger ones an eighth of what they add.
+const UNOWNED_BYTES_MIN: u64 = 12 << 20;
+const BUDGET_BYTES_MIN: u64 = 64 << 20;
+/// About what such a block takes in one table.
+const UNOWNED_BLOCK_BYTES: u64 = 500;
 
 /// The planner's sizes and intervals. Only the simulator and tests use other than the defaults.
 #[derive(Clone, Copy, Debug)]
@@ -34,6 +39,9 @@ pub struct Pace {
     /// A window goes through its rows several times, so if they are only a few too many, each is
     /// moved to a temporary file and back every time.
     pub rows_max: u64,
+    /// With a reach in time, about so many blocks may wait to be owned, counted once for each shard. An assembler may
+    /// have to stand in for all others. Beyond that the streams are indexed less often, so traces wait longer.
+    pub unowned_blocks_max: u64,
     /// A window gets a shard for about this much output, while there are assemblers to take them.
     pub shard_bytes: u64,
 }
@@ -49,6 +57,7 @@ impl Default for Pace {
             turn_bytes: 32 << 20,
             error_bytes_max: 16 << 20,
             rows_max: u64::MAX,
+            unowned_blocks_max: u64::MAX,
             shard_bytes: 32 << 20,
         }
     }
@@ -58,7 +67,9 @@ impl Pace {
     /// The defaults, for a planner in a process with a memory budget of `memory_bytes`.
     pub fn within(memory_bytes: u64) -> Self {
         let defaults = Self::default();
+        let unowned_bytes = UNOWNED_BYTES_MIN + memory_bytes.saturating_sub(BUDGET_BYTES_MIN) / 8;
         Self {
+            unowned_blocks_max: unowned_bytes / UNOWNED_BLOCK_BYTES,
             error_bytes_max: defaults.error_bytes_max.min((memory_bytes / 32) as usize),
             rows_max: (memory_bytes.saturating_sub(ROWLESS_BYTES) / BUDGET_BYTES_PER_ROW).max(1),
             ..defaults
@@ -72,6 +83,7 @@ impl Pace {
         let fitting = self.rows_max.saturating_mul((2 * assemblers * ErrorSpan::BYTES_MAX) as u64);
         Self {
             rows_max,
+            unowned_blocks_max: self.unowned_blocks_max / assemblers.max(1) as u64,
             error_bytes_max: fitting.min(self.error_bytes_max as u64) as usize,
             ..self
         }

@@ -14,7 +14,7 @@ use tokio::time::timeout;
 use tracing::warn;
 
 use super::init;
-use crate::flags::{KafkaConfigFlag, RetentionFlags, Source, memory_after_connections, open_log};
+use crate::flags::{KafkaConfigFlag, RetentionFlags, Source, open_log, spare_memory};
 use crate::node::members::{MemberFlags, Membership};
 use crate::node::{NodeFlags, boot_time, identity, terminated, topic};
 
@@ -51,8 +51,8 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
     let credentials = args.node.credentials(&manifest)?;
     let mut membership =
         Membership::discover(args.members, cli, &credentials, args.id, args.node.listen).await?;
-    let memory =
-        memory_after_connections(args.node.memory, membership.collector_count(), "--memory")?;
+    let (collectors, streams) = (membership.collector_count(), manifest.streams.len());
+    let memory = spare_memory(args.node.memory, collectors, streams, "--memory")?;
     let limits = AssemblerLimits::for_store(memory, &manifest);
     let collectors = membership.collectors(&manifest)?;
     let assembler = Arc::new(Assembler::new(store.clone(), manifest.clone(), collectors, limits));

@@ -13,7 +13,7 @@ use futures::future::join_all;
 
 use super::{assembler, collector, init, receiver};
 use crate::config::{self, Config};
-use crate::flags::{bounds, memory_after_connections};
+use crate::flags::{bounds, spare_memory};
 use crate::node::members::{Directory, Member};
 use crate::terminal::say;
 
@@ -117,7 +117,7 @@ fn read_roles(cli: &clap::Command) -> Result<(Roles, String)> {
 
 fn count_nodes(roles: &Roles, collectors: usize, assemblers: usize) -> Result<String> {
     ensure!(collectors > 0 && assemblers > 0, "DNS knows of no collector, or of no assembler");
-    memory_after_connections(roles.assembler.node.memory, collectors, "memory")?;
+    spare_memory(roles.assembler.node.memory, collectors, 0, "memory")?;
     let caution = if assemblers == 1 { "; with one, nothing takes over from it" } else { "" };
     Ok(format!("{collectors} collectors and {assemblers} assemblers{caution}"))
 }
@@ -173,6 +173,7 @@ fn judge_memory(
     collectors: usize,
     rate: Option<u64>,
 ) -> Result<String> {
+    spare_memory(roles.assembler.node.memory, collectors, manifest.streams.len(), "memory")?;
     // With the spare room of growing lists.
     let span_bytes = if manifest.input == Format::Lines { 16 } else { 24 };
     let index_bytes =

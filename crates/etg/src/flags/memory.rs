@@ -15,18 +15,32 @@ pub fn memory_bytes(text: &str) -> Result<u64, String> {
     Ok(size.0)
 }
 
-/// The part of an assembler's budget that remains after its connections to `collectors` collectors.
-/// `flag` is the flag to name in the error if too little remains.
-pub fn memory_after_connections(memory_bytes: u64, collectors: usize, flag: &str) -> Result<u64> {
+/// The part of an assembler's budget that remains after its connections to `collectors` collectors, and after what it
+/// keeps of each of so many `streams`. `flag` is the flag to name in the error if too little remains.
+pub fn spare_memory(
+    memory_bytes: u64,
+    collectors: usize,
+    streams: usize,
+    flag: &str,
+) -> Result<u64> {
     // A connection was measured at 60 kB. The minimum budget already covers the first 128.
     const CONNECTION_BYTES: u64 = 96 << 10;
     const CONNECTIONS_INCLUDED: usize = 128;
-    let extra_bytes = collectors.saturating_sub(CONNECTIONS_INCLUDED) as u64 * CONNECTION_BYTES;
-    let needed_bytes = MEMORY_BYTES_MIN + extra_bytes;
+    // A stream has up to 20 kB of summaries in the planner, and its share of the plans and cuts that are in memory.
+    const STREAM_BYTES: u64 = 32 << 10;
+    const STREAMS_INCLUDED: usize = 512;
+    let connections_bytes =
+        collectors.saturating_sub(CONNECTIONS_INCLUDED) as u64 * CONNECTION_BYTES;
+    let streams_bytes = streams.saturating_sub(STREAMS_INCLUDED) as u64 * STREAM_BYTES;
+    let needed_bytes = MEMORY_BYTES_MIN + connections_bytes + streams_bytes;
+    let cause = match streams_bytes > connections_bytes {
+        true => format!("{streams} streams"),
+        false => format!("{collectors} collectors"),
+    };
     ensure!(
         memory_bytes >= needed_bytes,
-        "an assembler needs more memory for {collectors} collectors; give {flag} at least {}MiB",
+        "an assembler needs more memory for {cause}; give {flag} at least {}MiB",
         needed_bytes.div_ceil(1 << 20)
     );
-    Ok(memory_bytes - extra_bytes)
+    Ok(memory_bytes - connections_bytes - streams_bytes)
 }

@@ -7,7 +7,7 @@ mod store;
 mod streams;
 pub mod tls;
 
-pub use self::memory::{MEMORY_DEFAULT, memory_after_connections, memory_bytes};
+pub use self::memory::{MEMORY_DEFAULT, memory_bytes, spare_memory};
 pub use self::retention::RetentionFlags;
 pub use self::store::StoreFlag;
 pub use self::streams::{EndFlags, KafkaConfigFlag, Source, StreamsFlags, log_location, open_log};

@@ -246,3 +246,11 @@ fn a_store_of_an_older_format_is_refused() {
     fs::write(world.path("store/manifest"), object).unwrap();
     assert_refused(world.up(FLAGS), "the store has format 1");
 }
+
+#[test]
+fn more_streams_than_an_assembler_has_memory_for() {
+    let world = World::new(2_000);
+    let stderr = world.up("--reach-time 6s --assembler-memory 64MiB").fails();
+    let advice = "for 2000 streams; give --assembler-memory at least 111MiB";
+    assert!(stderr.contains(advice), "{stderr}");
+}

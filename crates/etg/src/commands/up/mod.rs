@@ -30,8 +30,7 @@ use self::services::{Inherited, ServiceFlags, Services};
 use self::supervisor::{Outcome, Supervisor};
 use super::init;
 use crate::flags::{
-    EndFlags, MEMORY_DEFAULT, RetentionFlags, Source, TlsFlags, memory_after_connections,
-    memory_bytes,
+    EndFlags, MEMORY_DEFAULT, RetentionFlags, Source, TlsFlags, memory_bytes, spare_memory,
 };
 use crate::log::{self, LogFlags};
 use crate::node::following::{OnUnresponsive, Run};
@@ -97,7 +96,7 @@ pub async fn run(mut args: Args) -> Result<ExitCode> {
     let services = args.services.reserve(wants_receiver, args.in_data_folder.0)?;
     let collectors = args.collectors.unwrap_or(COLLECTORS_DEFAULT_MAX);
     let assembler_memory = args.budget_bytes(args.assembler_memory);
-    memory_after_connections(assembler_memory, collectors.into(), "--assembler-memory")?;
+    spare_memory(assembler_memory, collectors.into(), 0, "--assembler-memory")?;
     let tls = args.tls.as_deref().map(TlsFlags::read).transpose()?;
     args.log.start("up".into());
     let mut interrupt = signal(SignalKind::interrupt())?;
@@ -109,6 +108,12 @@ pub async fn run(mut args: Args) -> Result<ExitCode> {
         )
     })?;
     let (store, manifest) = init::run(&args.init).await?;
+    spare_memory(
+        assembler_memory,
+        collectors.into(),
+        manifest.streams.len(),
+        "--assembler-memory",
+    )?;
     if args.in_data_folder.0 {
         data_folder::hide_from_git();
     }
