@@ -1,15 +1,16 @@
-# 220. A request that hangs at the machine of a stopped receiver is not waited for
+# 220. A request that still goes to a stopped receiver is not waited for
 
 **Status:** no fix is possible
-**Known issue:** If a sender still goes to a receiver that has stopped in good order, and that machine does not even refuse the connection, as when it was switched off, the request hangs until it times out. Its traces can be output without those spans, and have no mark. If the sender retries, the spans are in `etg cat --late`. Take a receiver out of the senders' addresses or the load balancer before you stop it, and leave its machine up until then.
+**Known issue:** If a sender still goes to a receiver that has stopped in good order, its request is refused, and a Collector rests for seconds before it tries another. If that machine does not even refuse the connection, as when it was switched off, the request hangs until it times out. Either way its traces can be output without those spans, and have no mark. If the sender retries, the spans are in `etg cat --late`. Take a receiver out of the senders' addresses or the load balancer before you stop it, and leave its machine up until then.
 
 **How it showed.** In the [fresh seeds](../fresh-seeds.md) 109061003008 and 176061003009. A receiver without a load balancer stopped, and within a second nothing from its machine reached the senders any more. One that had been quiet sent its next request there 5 to 7 s later, and timed out after 10 s.
+An independent check then found that it takes no fault. A Collector without a load balancer met the closed port 25 s after a drain, and its retry at another receiver came after its trace was output.
 
-**Cause.** A receiver that says it has stopped begins no outage, as a closed port sends a sender elsewhere at once. The fault began after its last report.
+**Cause.** A receiver that says it has stopped begins no outage, as a load balancer has moved its senders by then. One without a balancer comes after its last report.
 
-**Fix.** None. Each of two faults has a twin, in which the quiet sender has moved on or has nothing to send.
+**Fix.** None. Each case has a twin, in which the quiet sender has moved on or has nothing to send.
 
-- Only the senders have lost the machine, as in those seeds. The twin is an ordinary drain. A probe of the receiver's address is refused in both, and a receiver that lingered before it says that it has stopped would only move the moment.
+- The port is closed, or only the senders have lost the machine, as in those seeds. The twin is an ordinary drain. A probe of the receiver's address is refused in both, and a receiver that lingered before it says that it has stopped would only move the moment.
 - The machine is switched off. A probe of its address then times out, so this can be told from a drain whose machine stays up. But not from one after which the address is removed, as in every rolling restart on Kubernetes and every scaling down.
 
 No process of `etg` can see a difference between a run and its twin until the retry, which comes more than 10 s after the trace's other spans. In the twin no node has failed, so its traces must be prompt and unmarked. To treat every stop, or every
@@ -17,4 +18,4 @@ one whose address falls silent, as the loss of a machine would make all traces w
 
 **Cost.** None.
 
-**Tests.** `cargo run -p etg-sim -- --frozen sender_hangs_at_a_stopped_receiver` is a known failure.
+**Tests.** `cargo run -p etg-sim -- --frozen sender_hangs_at_a_stopped_receiver` and `cargo test -p etg-sim --test scripted has_stopped_in_good_order` are known failures.

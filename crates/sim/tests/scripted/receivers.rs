@@ -297,6 +297,15 @@ fn a_quiet_senders_timeout_uses_up_none_of_the_lookback() {
     one_is_lost(script.sdk_trace(&[root, child]).fault(20.0.., Fault::Vanish(Receiver(0))));
 }
 
+/// No load balancer has told it of the drain. Its connection is refused, and it rests before it tries another receiver.
+#[test]
+fn a_quiet_collector_meets_a_receiver_that_has_stopped_in_good_order() {
+    let root = SdkSpan::new(Role::Server).failed().enters(1, 40.0);
+    let child = SdkSpan::new(Role::Internal).child_of(0).enters(0, 44.9);
+    let script = Script::receivers(3).senders_back_off().sdk_trace(&[root, child]).true_clocks();
+    script.fault(20.0.., Fault::Shutdown(Receiver(0))).check();
+}
+
 #[test]
 fn all_receivers_lose_power() {
     short(60.0).fault_of_each(20.0..35.0, Fault::Vanish, &RECEIVERS).keeps_traces_whole().check();
