@@ -194,6 +194,8 @@ pub struct Health {
     pub place: Option<u32>,
     /// If it is an assembler: how long ago some planner last made a cut, as far as it knows.
     pub cut_age: Option<Duration>,
+    /// If it is an assembler: the newest window that it knows to have a plan. That spares a new process the search.
+    pub newest_plan: Option<WindowId>,
 }
 
 impl Health {
