@@ -10,14 +10,15 @@ use etg_core::table::Needs;
 use etg_core::{BlockEntry, Doubt, Doubts, Gaps, LogicalTime, Plan, StreamId, WindowId};
 use futures::TryStreamExt;
 
+use super::table_of;
 use crate::plan_log::PlanLog;
 use crate::protocol::CallError;
 
 /// What one table knows of the gaps that it was built under.
 #[derive(Clone, Copy, Default)]
 pub struct Nearness {
-    /// The current window reads from before the end of a gap.
-    has_overlap: bool,
+    /// The current window may look back to before the end of a gap.
+    may_be_near: bool,
     /// By when all blocks had entered that begin before the end of a gap, in the plans below `searched_below`.
     lost_until: Option<LogicalTime>,
     searched_below: WindowId,
@@ -31,11 +32,19 @@ impl Nearness {
         gaps: &Gaps,
         plan: &Plan,
     ) -> Result<(), CallError> {
-        self.has_overlap = (0..).map(StreamId).zip(&plan.streams).any(|(stream, it)| {
+        let has_overlap = (0..).map(StreamId).zip(&plan.streams).any(|(stream, it)| {
             !it.read.is_empty()
                 && gaps.overlap(stream, &(it.needed_from.offset..it.indexed.end().offset))
         });
-        if !self.has_overlap {
+        // A short log makes a window read less than it looks back. The postings then tell what a trace has lost, but
+        // a block that is given up has none.
+        let is_remembered = gaps.in_force().any(|(_, gap)| {
+            gap.was_indexed
+                && gap.window <= plan.window
+                && gap.time >= table_of(plan).remembers_from
+        });
+        self.may_be_near = has_overlap || is_remembered;
+        if !self.may_be_near {
             return Ok(());
         }
         let is_early = |entry: &&BlockEntry| {
@@ -55,10 +64,10 @@ impl Nearness {
     /// The mark, if any, for what the window of `plan` outputs of a row that has these `needs`.
     pub fn doubts(&self, gaps: &Gaps, plan: &Plan, needs: Needs) -> Doubts {
         let lookback = plan.settings.bounds.behind().millis.unwrap_or(0);
-        let remembers_from = plan.table.as_ref().map_or(plan.reads_from, |it| it.remembers_from);
+        let remembers_from = table_of(plan).remembers_from;
         let from = needs.looks_back_from.min(needs.owed_from.minus(lookback)).max(remembers_from);
         let is_near =
-            gaps.are_near_from(plan, from) || self.has_overlap && self.lost_until >= Some(from);
+            gaps.are_near_from(plan, from) || self.may_be_near && self.lost_until >= Some(from);
         Doubts::default().with(Doubt::NearGap, is_near)
     }
 }
