@@ -449,9 +449,9 @@ Three tests start nodes by hand on the ports of an `etg up` that has ended, and 
 
 The simulator's model of what a store can have learned took consumer groups only from the traces as they were output. So it forbade the wait that the guarantees promise once a second group has come as a late record ([bug 251](bugs/251-late-consumer-group.md)).
 It now allows that wait from when such a span has entered and its trace is out, and only if that span is in a late record. The same goes for the server spans of calls that got their reply, of which it takes eight as before.
-Scripts demand both waits, and another forbids the first after a late consumer of the same group.
+Scripts demand both waits, and another forbids the first after a late consumer of the same group. An independent reading accepted that.
 
 ## Two thousand streams in the smallest budget
 
-`the_histories_of_two_thousand_streams_fit_the_smallest_budget` demanded that the planner's summaries of that many streams fit 64MiB. An assembler now refuses to start with that budget ([bug 201](bugs/201-many-streams-swell-an-assembler.md)), which a test with
-real processes demands. The unit test has the same workload, and demands that the summaries fit the memory that must be given on top of 64MiB, with nothing of the 64MiB.
+`the_histories_of_two_thousand_streams_fit_the_smallest_budget` was replaced by a test against a larger budget, as an assembler now refuses to start with that many streams and 64MiB ([bug 201](bugs/201-many-streams-swell-an-assembler.md)).
+An independent reading objected, because a topic can still gain them. So it is back unchanged, as a known failure, beside the new one.
