@@ -196,6 +196,8 @@ pub struct Health {
     pub cut_age: Option<Duration>,
     /// If it is an assembler: the newest window that it knows to have a plan. That spares a new process the search.
     pub newest_plan: Option<WindowId>,
+    /// If it is a collector: how long ago a planner first asked it where streams end.
+    pub first_query_age: Option<Duration>,
 }
 
 impl Health {

@@ -1,6 +1,6 @@
 //! What a store is made with, and keeps for life.
 
-use etg_core::{Format, Offset, Plan, Rules, Secret, Settings, StreamId};
+use etg_core::{BootTime, Format, Offset, Plan, Rules, Secret, Settings, StreamId};
 use serde::{Deserialize, Serialize};
 
 use crate::StoreError;
@@ -25,6 +25,9 @@ pub struct Manifest {
     /// Set if the streams are the slots of a log of requests. More of them may then be added.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub log: Option<LogOrigin>,
+    /// When the store was made, on the machine that did so. Set if that had just found its files or its topic available.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub made_at: Option<BootTime>,
     /// The settings with which the store began. [`Store::settings_log`](crate::Store::settings_log) has
     /// the later ones, and each plan records those of its own window.
     pub settings: Settings,
@@ -70,7 +73,17 @@ impl Manifest {
     /// The manifest of a new store for files of lines.
     pub fn new(id: u64, streams: Vec<String>, settings: Settings) -> Self {
         let (version, input) = (Self::VERSION, Format::Lines);
-        Self { version, id, input, streams, folder: None, topic: None, log: None, settings }
+        Self {
+            version,
+            id,
+            input,
+            streams,
+            folder: None,
+            topic: None,
+            log: None,
+            made_at: None,
+            settings,
+        }
     }
 
     /// What keys the hash of trace IDs. Receivers know only the log, so with one it follows from the log's ID.

@@ -7,7 +7,7 @@
 use std::convert::Infallible;
 use std::ops::ControlFlow;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -54,6 +54,8 @@ pub struct Collector {
     cache: Mutex<Cache>,
     /// Set if the reach is in time, and the streams are no log of requests.
     lookout: Option<Lookout>,
+    /// When a planner first asked it where streams end.
+    first_query_at: OnceLock<Instant>,
     /// When it started, on the wall clock in milliseconds and on the monotonic one.
     started: (u64, Instant),
     /// One of these is held while a block is read again. Several parts may want the same block, and then wait
@@ -83,6 +85,7 @@ impl Collector {
             limits,
             has_table,
             lookout: (has_table && manifest.log.is_none()).then(Lookout::default),
+            first_query_at: OnceLock::new(),
             cache: Mutex::new(Cache::new(limits.index_bytes)),
             started: (started_millis, Instant::now()),
             rereading: (0..limits.reading.readers).map(|_| Default::default()).collect(),
@@ -133,6 +136,7 @@ impl Collector {
     async fn ends(&self, streams: &[StreamId]) -> Result<Answer, CallError> {
         self.check_not_leaving()?;
         let first = *streams.first().ok_or(DecodeError("request"))?;
+        self.first_query_at.get_or_init(Instant::now);
         let ends = self.reader.source().ends(streams).await;
         let ends = ends.map_err(|error| CallError::Source(first, error))?;
         if let Some(lookout) = &self.lookout {
@@ -403,9 +407,11 @@ impl Collector {
 impl Node for Collector {
     async fn call(&self, call: Call) -> Result<Answer, CallError> {
         match call {
-            Call::Probe { .. } => {
-                Ok(Answer::Health(Health { incarnation: self.started.0, ..Health::default() }))
-            }
+            Call::Probe { .. } => Ok(Answer::Health(Health {
+                incarnation: self.started.0,
+                first_query_age: self.first_query_at.get().map(Instant::elapsed),
+                ..Health::default()
+            })),
             Call::Ping(limit) => self.ping(limit).await,
             Call::Expect(traces) => {
                 self.reader.expect(&Filter::list(&traces, u32::BITS)?);

@@ -54,9 +54,14 @@ impl Driver<'_> {
         if manifest.log.is_none() {
             let boot_time = boot_time.plus(read_at.elapsed().as_millis() as u64);
             planner.watch_streams(Instant::now().into_std(), boot_time, self.assembler.cut_age());
+            // A file that nobody has seen yet may be one whose collector has yet to come up.
+            if let Some(made_at) = manifest.made_at {
+                planner.date_first_outage(boot_time.since(made_at));
+            }
         }
         *leadership.lock().unwrap() = Some(Some(planner));
         drop(step);
+        self.look_for_earlier_planner().await;
 
         let mut tasks = FuturesUnordered::new();
         tasks.push(self.watch_settings().boxed());

@@ -65,9 +65,22 @@ impl Driver<'_> {
         if started.elapsed() >= SLOW_QUERY_MIN && self.assembler.manifest.log.is_none() {
             *self.slow_query.lock().unwrap() = Some((query, Instant::now()));
         }
+        // Collectors that were out of reach at the start may know more.
+        if started.elapsed() >= self.collectors.peers.silence() {
+            self.look_for_earlier_planner().await;
+        }
         self.account_for_gap(&found).await;
         self.handle(Event::Ends(found, reports));
         Ok(None)
+    }
+
+    /// If the store has had no plan, asks the collectors whether it has had a planner all the same.
+    pub async fn look_for_earlier_planner(&self) {
+        if self.with_planner(|planner| planner.is_first_watch())
+            && let Some(ago) = self.collectors.first_query_age().await
+        {
+            self.with_planner(|planner| planner.on_first_query(Instant::now().into_std(), ago));
+        }
     }
 
     /// Tells the planner how available the streams have been since its last cut. If that is long ago, collectors are asked.

@@ -10,6 +10,7 @@ use etg_core::{Block, NodeIncarnation, StreamId};
 use etg_source::SourceError;
 use etg_store::Manifest;
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, timeout};
 
@@ -115,6 +116,12 @@ impl Collectors {
             }
         }
         best.into_values().min().unwrap_or(Availability::Steady)
+    }
+
+    /// How long ago a planner first asked one of them where streams end, as far as they answer.
+    pub async fn first_query_age(&self) -> Option<Duration> {
+        let answers = join_all((0..self.peers.count()).map(|node| self.peers.probe(node))).await;
+        answers.into_iter().filter_map(|health| health?.first_query_age).max()
     }
 
     /// The collector that is preferred above all for `route`, if there is one, and the key for the

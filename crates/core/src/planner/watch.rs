@@ -16,8 +16,12 @@
 //!   streams, which have no new plans.
 //! - **The newest plan** has it as a [`BootTime`]. That measures a time in which all were down, if their machine was not.
 //!
-//! A store without any plan is taken to have just begun, unless another assembler knows better. So the first plan is stored
-//! after a second at the latest, even if there is nothing to plan.
+//! The first plan is stored at once, so a store without any has had no planner, or has refused all its writes. It is
+//! taken to have just begun, unless one of these shows otherwise:
+//!
+//! - **Another assembler** knows of a cut, as above.
+//! - **A collector** was asked for the streams' ends before. The gap then counts from the first such query.
+//! - **The first query finds a stream out of reach.** That outage may be as old as the store, whose maker last saw the streams.
 //!
 //! # Invariant
 //!
@@ -42,6 +46,8 @@ pub struct Watch {
     is_first: bool,
     /// The time of the last cut that has ended an outage, and the `cut_at_millis` before the first that no plan has.
     unsaved: Option<(LogicalTime, u64)>,
+    /// For how long the streams can have been out of reach when it began. It is 0 once a cut is made.
+    unseen_millis: u64,
 }
 
 impl Watch {
@@ -62,7 +68,31 @@ impl Watch {
         let heard = heard.map(|it| it.as_millis() as u64);
         let age_millis = by_plan.into_iter().chain(heard).fold(RETRY_MILLIS_MAX, Ord::min);
         let cut_at_millis = boot_time.millis - age_millis;
-        Self { origin: (boot_time, now), cut_at_millis, is_first: last.is_none(), unsaved: None }
+        let (origin, is_first) = ((boot_time, now), last.is_none());
+        Self { origin, cut_at_millis, is_first, unsaved: None, unseen_millis: 0 }
+    }
+
+    /// Whether the store has had no plan, and this planner has made no cut.
+    pub fn is_first(&self) -> bool {
+        self.is_first
+    }
+
+    /// Some planner first asked for the streams' ends so long `ago`. Nothing is left of what it saw, if there is no plan.
+    pub fn on_first_query(&mut self, now: Instant, ago: Duration) {
+        let ago_millis = (ago.as_millis() as u64).min(RETRY_MILLIS_MAX);
+        if self.is_first {
+            self.cut_at_millis = self.cut_at_millis.min(self.millis_at(now) - ago_millis);
+        }
+    }
+
+    /// The streams were available so long before this watch began, if that is known. Nobody has looked since.
+    pub fn set_available_before(&mut self, millis: Option<u64>) {
+        self.unseen_millis = millis.unwrap_or(RETRY_MILLIS_MAX);
+    }
+
+    /// For how long an outage can have lasted before the query that has found it.
+    pub fn unseen_millis(&self) -> u64 {
+        self.unseen_millis
     }
 
     /// What the other assemblers are told about the age of the last cut.
@@ -96,7 +126,7 @@ impl Watch {
         time: LogicalTime,
     ) -> Option<u64> {
         let last = self.cut_at_millis;
-        (self.cut_at_millis, self.is_first) = (self.millis_at(until), false);
+        (self.cut_at_millis, self.is_first, self.unseen_millis) = (self.millis_at(until), false, 0);
         if availability != Availability::Steady {
             self.unsaved = Some((time, self.unsaved.map_or(last, |it| it.1)));
         }
