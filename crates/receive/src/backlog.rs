@@ -76,7 +76,7 @@ impl<'a> Backlog<'a> {
     }
 
     fn note_wait(&self, opened_at: Instant) {
-        self.receiver.appender.note_backlog_wait(opened_at.elapsed());
+        self.receiver.appender.note_unread_wait(opened_at.elapsed());
         if opened_at.elapsed() >= WAIT_MAX {
             self.receiver.appender.count_refusal();
         }

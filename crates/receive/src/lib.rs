@@ -5,7 +5,8 @@
 //! [`Access`] rules, and give both to [`serve`]. A request then passes through these modules:
 //!
 //! 1. `server` accepts its connection, and `connections` keeps their number and their memory bounded.
-//!    `http2` lets an idle connection do without the library's buffers. `backlog` has traces wait for those that have no place yet.
+//!    `http2` lets an idle connection do without the library's buffers. `backlog` has traces wait for those that have no place yet,
+//!    and `run_queue` for those that others hold up.
 //! 2. `access` checks the client's certificate or token. Without those, `host` keeps web sites out.
 //! 3. `route` tells from the headers which of OTLP's three protocols the client speaks.
 //! 4. `body` reads the body into memory that `pool` accounts for.
@@ -40,6 +41,7 @@ mod receiver;
 mod refusal;
 mod reply;
 mod route;
+mod run_queue;
 mod server;
 mod split;
 mod tcp;
