@@ -208,7 +208,15 @@ impl Collectors {
                     reason: format!("no collector answers for stream {}", name()),
                 },
                 CallStatus::Failed(error) => self.explain(route, error),
-                CallStatus::Exhausted(errors) => return on_exhausted(errors),
+                CallStatus::Exhausted(errors) => {
+                    on_exhausted(errors);
+                    // Too few say so to halt the work. But it is the likely cause, and no other leader would get further.
+                    let change = errors.iter().find(|error| error.is_change());
+                    match change.filter(|_| self.peers.share_their_streams) {
+                        Some(change) => self.explain(route, change),
+                        None => return,
+                    }
+                }
             };
             if failure.cause == Cause::Source {
                 step.refresh();
