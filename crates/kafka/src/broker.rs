@@ -54,6 +54,8 @@ struct Pool {
 struct Health {
     /// Until when requests fail at once, and why. Any answer ends it.
     backoff: Option<(Instant, String)>,
+    /// Whether the last request to end has found that nothing listens at its address.
+    is_gone: bool,
     throttled_until: Option<Instant>,
     last_latency: Duration,
 }
@@ -84,6 +86,11 @@ impl Broker {
     /// Whether a request has failed, and none has been answered since.
     pub fn has_failed(&self) -> bool {
         self.health.lock().unwrap().backoff.is_some()
+    }
+
+    /// Whether its machine has refused the last connection, so that it does not run.
+    pub fn is_gone(&self) -> bool {
+        self.health.lock().unwrap().is_gone
     }
 
     pub async fn ask<R>(
@@ -144,7 +151,10 @@ impl Broker {
         let (broker, pool) = (self.clone(), pool.clone());
         let task = tokio::spawn(async move {
             let (_permit, started) = (permit, Instant::now());
-            let reply = broker.exchange(&pool, version_max, request).await.map_err(|error| {
+            let reply = broker.exchange(&pool, version_max, request).await;
+            broker.health.lock().unwrap().is_gone =
+                reply.as_ref().is_err_and(|it| it.kind() == io::ErrorKind::ConnectionRefused);
+            let reply = reply.map_err(|error| {
                 broker.back_off(started.elapsed().clamp(BACKOFF_MIN, SILENCE_TIMEOUT), error)
             })?;
             let mut health = broker.health.lock().unwrap();

@@ -27,6 +27,7 @@ use crate::connection::check;
 use crate::hung_writes::HungWrites;
 use crate::metadata::{BrokerAddress, Metadata, host_and_port};
 use crate::offsets::{Answer, Answers};
+use crate::other_topics::OtherTopics;
 use crate::security::Security;
 use crate::{Address, ELECTION, Properties, failure, in_touch};
 
@@ -71,14 +72,25 @@ pub struct Client {
     /// Where each node ID was listed last. A broker that is taken for dead is listed no more.
     addresses: Mutex<HashMap<i32, BrokerAddress>>,
     pub(crate) hung_writes: Mutex<HungWrites>,
+    /// The brokers that were last found to claim a partition of which they were deposed, by their node IDs.
+    pub(crate) claimants: Mutex<HashMap<i32, Arc<OtherTopics>>>,
 }
 
 impl Client {
     /// A client that has yet to connect. Fails only if `properties` are wrong.
     pub fn new(address: Address, properties: &Properties) -> io::Result<Self> {
         let security = Arc::new(Security::new(properties)?);
-        let (brokers, metadata, rotation, addresses, hung_writes) = Default::default();
-        Ok(Self { address, security, brokers, metadata, rotation, addresses, hung_writes })
+        let (brokers, metadata, rotation, addresses, hung_writes, claimants) = Default::default();
+        Ok(Self {
+            address,
+            security,
+            brokers,
+            metadata,
+            rotation,
+            addresses,
+            hung_writes,
+            claimants,
+        })
     }
 
     /// The topic as it is now.

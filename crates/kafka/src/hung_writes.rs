@@ -21,6 +21,18 @@ impl HungWrites {
         }
         now.saturating_duration_since(last.1) < RETRIES_MAX
     }
+
+    /// The partitions whose producers may still be waiting at `broker`, by what was noted.
+    pub fn at(&self, broker: &BrokerAddress, now: Instant) -> Vec<u32> {
+        let recent =
+            self.0.iter().filter(|(_, it)| now.saturating_duration_since(it.1) < RETRIES_MAX);
+        recent.filter(|(replica, _)| replica.0 == *broker).map(|(replica, _)| replica.1).collect()
+    }
+
+    /// No writes hang at `broker`, except in the partitions that are `kept`.
+    pub fn forget(&mut self, broker: &BrokerAddress, kept: &[u32]) {
+        self.0.retain(|replica, _| replica.0 != *broker || kept.contains(&replica.1));
+    }
 }
 
 #[cfg(test)]

@@ -10,10 +10,11 @@
 //! - [`Topic`] is the [`Source`](etg_source::Source). It groups intervals by their leaders, and
 //!   decides what a broker's answer proves. `fetch_size` says how much to ask for.
 //! - `records` turns fetched batches into the bytes that a file would hold, leaving out aborted
-//!   transactions. `batch` and `unzstd` decode one batch.
+//!   transactions. `batch` and `unzstd` decode one batch, and `dwindling` frees a large one as it is read.
 //! - [`Client`] keeps the topic's `metadata`, and lists offsets that the replicas have confirmed.
 //!   `writable` tells an idle partition from one that takes no writes, and `in_touch` a broker that hears from the
-//!   controller from one that is cut off. `deposed` finds the writes that hang at such a broker, and `hung_writes` times them.
+//!   controller from one that is cut off. `deposed` finds the writes that hang at such a broker, also in its
+//!   `other_topics`, and `hung_writes` times them.
 //! - `broker` pools the connections to one broker and backs off from it. Each `connection` logs in as
 //!   `security` and `oauth` say.
 //! - [`Address`] and [`Properties`] are what the user gives.
@@ -23,12 +24,14 @@ mod broker;
 mod client;
 mod connection;
 mod deposed;
+mod dwindling;
 mod fetch_size;
 mod hung_writes;
 mod in_touch;
 mod metadata;
 mod oauth;
 mod offsets;
+mod other_topics;
 mod records;
 mod security;
 mod settings;

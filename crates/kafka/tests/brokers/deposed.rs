@@ -1,7 +1,7 @@
 //! A broker that has lost the controller. It never hears that it was deposed, and goes on answering.
 
 use etg_core::Cursor;
-use etg_harness::{Kafka, KafkaOptions};
+use etg_harness::{Kafka, KafkaOptions, Signal, send_signal};
 use etg_kafka::{Ending, Properties};
 use etg_source::{BlockReader, SourceError};
 use rdkafka::metadata::MetadataPartition;
@@ -21,14 +21,18 @@ impl Site {
     /// Waits until every broker that is in touch says so of every partition.
     async fn await_partitions(&self, holds: impl Fn(&MetadataPartition) -> bool) {
         for broker in self.kafka.bootstrap_in_touch().split(',') {
-            answer(async || {
-                // A new one each time, as an old one may have taken to the broker that is cut off.
-                let producer = self.producer(&[("bootstrap.servers", broker)]);
-                let metadata = producer.client().fetch_metadata(Some(TOPIC), PATIENCE);
-                only_if(metadata.is_ok_and(|it| it.topics()[0].partitions().iter().all(&holds)))
-            })
-            .await;
+            self.await_partitions_at(broker, &holds).await;
         }
+    }
+
+    async fn await_partitions_at(&self, broker: &str, holds: impl Fn(&MetadataPartition) -> bool) {
+        answer(async || {
+            // A new one each time, as an old one may have taken to the broker that is cut off.
+            let producer = self.producer(&[("bootstrap.servers", broker)]);
+            let metadata = producer.client().fetch_metadata(Some(TOPIC), PATIENCE);
+            only_if(metadata.is_ok_and(|it| it.topics()[0].partitions().iter().all(&holds)))
+        })
+        .await;
     }
 
     async fn depose_first(&mut self) {
@@ -145,6 +149,76 @@ async fn a_partition_has_no_end_while_writes_hang_at_its_old_leader() {
     let id = answer(async || Ok(client.describe().await?)).await.id;
     let new_reader = reader_of(client, id, Ending::Never);
     answer(async || sees_the_hang(&new_reader).await).await;
+
+    site.kafka.kill(0);
+    answer(async || end(&reader, 0).await).await;
+}
+
+async fn sees_hang(reader: &BlockReader) -> Result<(), SourceError> {
+    only_if(end(reader, 0).await.is_err_and(|it| it.to_string().contains("hang at broker")))
+}
+
+/// Spans can be stuck behind that write, on their producer's connection.
+#[tokio::test]
+async fn nor_while_a_write_to_another_topic_hangs_there_even_if_it_is_paused_or_loses_the_partition()
+ {
+    let options = KafkaOptions { brokers: 3, is_separable: true, ..KafkaOptions::default() };
+    let mut site = Site { kafka: Kafka::start_with(&options).unwrap() };
+    for topic in [TOPIC, "other"] {
+        let create = ["--create", "--topic", topic, "--replica-assignment", "0:1:2"];
+        site.kafka.tool("TopicCommand", &create).unwrap();
+    }
+    let bootstrap = site.kafka.bootstrap();
+    let deposed = bootstrap.split(',').next().unwrap();
+    let write_to_other = |site: &Site| {
+        let settings =
+            [("bootstrap.servers", deposed), ("enable.idempotence", "false"), ("acks", "1")];
+        let producer = site.producer(&settings);
+        producer.send(BaseRecord::<(), _>::to("other").partition(0).payload("x")).unwrap();
+        producer.flush(PATIENCE).unwrap();
+    };
+    write_to_other(&site);
+    send(&site.producer(&[]), 0..1, 0..1);
+    let reader = site.open(Ending::Never).await;
+    site.depose_first().await;
+    answer(async || {
+        write_to_other(&site);
+        sees_hang(&reader).await
+    })
+    .await;
+
+    let pid = site.kafka.pids()[0];
+    send_signal(pid, Signal::STOP);
+    let while_paused = [end(&reader, 0).await, end(&reader, 0).await];
+    send_signal(pid, Signal::CONT);
+    assert!(while_paused.iter().all(Result::is_err), "a pause hides the write");
+
+    site.move_partition(&[1, 2]).await;
+    for _ in 0..10 {
+        end(&reader, 0).await.expect_err("a move hides the write");
+    }
+    site.kafka.kill(0);
+    answer(async || end(&reader, 0).await).await;
+}
+
+/// The old leader never hears that fewer replicas in sync will do, and has no record beyond its high watermark.
+#[tokio::test]
+async fn nor_while_its_old_leader_refuses_writes() {
+    let options = KafkaOptions { brokers: 3, is_separable: true, ..KafkaOptions::default() };
+    let mut site = Site { kafka: Kafka::start_with(&options).unwrap() };
+    let create = ["--create", "--topic", TOPIC, "--replica-assignment", "0:1:2"];
+    site.kafka.tool("TopicCommand", &create).unwrap();
+    send(&site.producer(&[]), 0..1, 0..1);
+    site.kafka.configure("--topic", TOPIC, "min.insync.replicas=3").unwrap();
+    let reader = site.open(Ending::Never).await;
+    site.kafka.kill(1);
+    let bootstrap = site.kafka.bootstrap();
+    site.await_partitions_at(bootstrap.split(',').next().unwrap(), |it| it.isr().len() == 2).await;
+    site.kafka.cut_off_first();
+    site.kafka.restart().unwrap();
+    site.await_partitions(|it| it.leader() > 0 && !it.isr().contains(&0)).await;
+    site.kafka.configure("--topic", TOPIC, "min.insync.replicas=1").unwrap();
+    answer(async || sees_hang(&reader).await).await;
 
     site.kafka.kill(0);
     answer(async || end(&reader, 0).await).await;
