@@ -1,7 +1,7 @@
 # 51. The densest requests take nodes of 64MiB past their budget
 
 **Status:** partly fixed
-**Known issue:** With Kafka, a record of 16 MB with some 300,000 tiny failing traces takes a collector of 64MiB to about that budget, and past it by about the size of its batch. Give collectors 128MiB or more if producers are not trusted. Files and receivers are not affected.
+**Known issue:** With Kafka, a record of 16 MB with some 300,000 tiny failing traces can take a collector of 64MiB past that budget by a few megabytes, if its batch still has about 10 MB or more in zstd or snappy. Give collectors 128MiB or more if producers are not trusted. Files and receivers are not affected.
 
 **How it showed.** Six requests of 10 MB, 5 s apart, took the collector to 76 MB and the assembler to 83 MB. One of 16 MiB took the collector to 66.6 MiB. Such records in a file took an assembler to 81 MB,
 and one that started after eight of them to 92 MB.
@@ -20,12 +20,19 @@ split every batch of over 8 MiB and left its pieces uncompressed, which an indep
 
 In five runs on four such records with a debug build, the assembler peaked at 58 to 60 MB and the collector at 60 to 62 MB, of 67.1 MB. Before, it was 85 and 77 MB, and the records took as long.
 
-**What is left.** Topics share this code, and their assembler peaked at 54 to 61 MB. But their collector also holds the batch, and a cache of fetched bytes. With batches of 0.8 MB it peaked at 63 to 67 MB in a release build,
-and at 65 to 71 MB in debug builds. With batches of about 9 MB it was 73 to 76 MB, and with uncompressed ones 79 to 82 MB. A fix would index a record as it is decompressed, without ever holding all of it. That was not tried.
+**Fix for topics.** Their collector also held the batch, and a cache of fetched bytes. It peaked at 65 to 71 MB with batches of 0.8 MB, and at 79 to 82 MB with uncompressed ones.
+
+- A batch of 4 MiB or more is freed as it is read, unless it is in zstd (`kafka/src/dwindling.rs`). Any batch and its decoder are freed after its last record, before that is indexed.
+- The cache of fetched bytes gives way to a record that would only overwrite it, and an open giant record gives way before any fetch.
+
+With uncompressed batches of 16 MB, a debug build then peaked at 57 and 59 MB in two runs.
+
+**What is left.** With batches of 11 MB it peaked at 68 to 71 MB in zstd and snappy. Freeing as it is read cannot help there. A zstd decoder that has given way starts its batch again, and snappy's library wants all its input and output at once.
+Those peaks came when a record was opened while the indexes of two such blocks were held. The other peaks were below 61 MB.
 
 **Cost.** A request that is split has no index in the log, so a collector decompresses it. If it is refused while its pieces are being written, some may be stored, and its retry's copies count once.
 
 While such a record in a file or a topic waits for its turn or is being listed, windows are assembled one at a time. For as long as its plan is needed, other plans that are not cached are read one at a time, and the table keeps its spans in temporary files.
-A filter of over 131,072 traces has several in a bucket. The effect of these on speed was not measured.
+A filter of over 131,072 traces has several in a bucket. A record that exceeds the memory for open ones by over 4 MiB is fetched again if other blocks are indexed between its pulls. The effect of these on speed was not measured.
 
-**Tests.** `cargo test -p etg --test program the_densest`, and `cargo test -p etg-receive --lib -- split validate`. The test with a topic is a known failure.
+**Tests.** `cargo test -p etg --test program the_densest`, and `cargo test -p etg-receive --lib -- split validate`. `a_large_batch_is_freed_as_it_is_read` in `etg-kafka` is a known failure.

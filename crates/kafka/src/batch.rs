@@ -7,12 +7,13 @@
 //! it be taken out of the topic. So it reads as what can be decompressed, followed by [`FILLER`] without end. Each record that
 //! cannot be found in that gets one such byte as its value, which every format counts and reports as malformed.
 
-use std::io::{self, Cursor, Read};
+use std::io::{self, Read};
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
 
+use crate::dwindling::Dwindling;
 use crate::failure;
 use crate::unzstd::{Zstd, ZstdBudget, is_lack_of_room};
 
@@ -105,12 +106,17 @@ impl Batch {
 
     /// Starts to decompress it.
     pub fn open(self, zstd: &Arc<ZstdBudget>) -> io::Result<Values> {
-        let compressed = Cursor::new(self.body.clone());
         let (buffered, compressed): (_, Box<dyn Read + Send>) = match self.attributes & CODEC_BITS {
-            0 => (self.body, Box::new(io::empty())),
-            1 => (Bytes::new(), Box::new(flate2::bufread::MultiGzDecoder::new(compressed))),
-            2 => (decompress_snappy(&self.body).into(), Box::new(io::empty())),
-            3 => (Bytes::new(), Box::new(lz4_flex::frame::FrameDecoder::new(compressed))),
+            0 => plain(self.body),
+            1 => (
+                Bytes::new(),
+                Box::new(flate2::bufread::MultiGzDecoder::new(Dwindling::new(self.body))),
+            ),
+            2 => plain(decompress_snappy(&self.body).into()),
+            3 => (
+                Bytes::new(),
+                Box::new(lz4_flex::frame::FrameDecoder::new(Dwindling::new(self.body))),
+            ),
             4 => (Bytes::new(), Box::new(Zstd::new(self.body, zstd.clone()))),
             codec => return Err(failure(format!("compression number {codec} is unknown"))),
         };
@@ -120,6 +126,14 @@ impl Batch {
         let next_offset = offsets.start;
         let progress = Progress { records_left, next_offset, record_end: 0, is_malformed: false };
         Ok(Values { offsets, checksum, progress, body, mark: (progress, 0) })
+    }
+}
+
+/// The buffered bytes of a body that needs no further decompressing, and what follows them.
+fn plain(body: Bytes) -> (Bytes, Box<dyn Read + Send>) {
+    match Dwindling::suits(&body) {
+        true => (Bytes::new(), Box::new(Dwindling::new(body))),
+        false => (body, Box::new(io::empty())),
     }
 }
 
@@ -225,6 +239,15 @@ impl Values {
         let last_possible = self.offsets.end.saturating_sub(u64::from(*records_left) + 1);
         let offset = self.offsets.start.saturating_add(delta).min(last_possible).max(*next_offset);
         Ok((offset, body.length()? as usize))
+    }
+
+    /// Frees the batch and its decoder if the current record is the last. All of its value must have been read.
+    pub fn release_if_last(&mut self) {
+        if self.progress.records_left == 0 {
+            let Body { buffered, compressed, kept, replayed, .. } = &mut self.body;
+            (*buffered, *kept, *replayed) = Default::default();
+            *compressed = Box::new(io::empty());
+        }
     }
 
     /// Fills `buffer` with more of the current value.

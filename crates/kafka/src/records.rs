@@ -150,6 +150,7 @@ impl Records {
                     filled += bytes;
                     self.cursor.skip_bytes = self.cursor.skip_bytes.wrapping_add(bytes as u32);
                     if record.is_done() {
+                        values.release_if_last();
                         self.advance_to(self.cursor.offset + 1);
                     }
                 }

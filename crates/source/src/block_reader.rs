@@ -116,6 +116,14 @@ impl BlockReader {
         (scratch.expect("there is one for each permit"), permit)
     }
 
+    /// A fetch can bring a giant record whole, before anything shows that it will. So one that is open gives way first.
+    fn make_room_for_fetch(&self) {
+        let mut open_records = self.open_records.lock().unwrap();
+        if self.cache.is_some() && open_records.excess_bytes() > GIANT_BYTES_MIN {
+            open_records.shrink();
+        }
+    }
+
     fn tools<'a>(&'a self, rules: Option<&'a Rules>, scratch: &'a mut Vec<u8>) -> Tools<'a> {
         Tools {
             format: self.format,
@@ -147,6 +155,7 @@ impl BlockReader {
         for interval in &intervals {
             self.source.forget(interval);
         }
+        self.make_room_for_fetch();
         let mut tools = self.tools(Some(rules), &mut turn.0);
         let mut readers =
             self.source.open(&intervals, requests.iter().map(bytes_max).max().unwrap_or(1));
@@ -195,6 +204,7 @@ impl BlockReader {
 
     async fn index_as_cached(&self, block: Block) -> Result<CachedBlock, SourceError> {
         let (mut turn, interval) = (self.turn().await, [block.interval()]);
+        self.make_room_for_fetch();
         let reader = open_one(&*self.source, &interval, block.counts.bytes as usize).await;
         let (mut reader, mut tools) =
             (reader.map_err(shrunk_if_short)?, self.tools(None, &mut turn.0));
@@ -382,6 +392,7 @@ impl BlockReader {
         let _turn = self.turn().await;
         let is_giant = ranges[0].len() > GIANT_BYTES_MIN;
         let _giant = OptionFuture::from(is_giant.then(|| self.giant_lock.lock())).await;
+        self.make_room_for_fetch();
         let (mut reader, mut records) = (None, Vec::new());
         for (&line, range) in lines.iter().zip(ranges) {
             let mut bytes = self.open_records.lock().unwrap().make_room(range.len());

@@ -196,10 +196,8 @@ impl<'a, 'b> Indexer<'a, 'b> {
         self.rest.start = consumed.end;
         if self.tools.is_remote && bytes > 0 {
             let chunk = &self.tools.scratch[consumed];
-            self.add_chunk(
-                bytes,
-                self.tools.cache.map_or(ByteCache::NOWHERE, |it| it.push(chunk)),
-            )?;
+            let cache = self.tools.cache.filter(|it| !overwhelms(bytes, it));
+            self.add_chunk(bytes, cache.map_or(ByteCache::NOWHERE, |it| it.push(chunk)))?;
         }
         Ok(())
     }
@@ -227,12 +225,20 @@ impl<'a, 'b> Indexer<'a, 'b> {
             self.giant = Some(self.tools.giant_lock.lock().await);
             self.tools.open_records.lock().unwrap().shrink();
         }
+        if let Some(cache) = self.tools.cache.filter(|it| overwhelms(self.rest.len(), it)) {
+            cache.empty();
+        }
         if scratch.len() < needed_bytes {
             // It is moved only once, as each move leaves used pages with the allocator.
             scratch.reserve_exact((RECORD_BYTES_MAX + SCRATCH_BYTES).saturating_sub(scratch.len()));
             scratch.resize(needed_bytes, 0);
         }
     }
+}
+
+/// Whether a record of so many `bytes` is a giant that would only overwrite all of `cache`, which then gives way to it.
+fn overwhelms(bytes: usize, cache: &ByteCache) -> bool {
+    bytes > GIANT_BYTES_MIN.max(cache.capacity())
 }
 
 impl Tools<'_> {

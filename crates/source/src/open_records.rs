@@ -114,6 +114,11 @@ impl OpenRecords {
         self.make_room(0);
     }
 
+    /// By how much it is over the limit.
+    pub fn excess_bytes(&self) -> usize {
+        self.bytes.saturating_sub(self.bytes_max)
+    }
+
     pub fn insert(&mut self, block: &Block, line: u32, record: Arc<OpenRecord>) {
         self.bytes += record.heap_bytes() + OVERHEAD_BYTES;
         match self.records.insert(key(block, line), record) {

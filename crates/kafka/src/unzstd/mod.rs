@@ -163,6 +163,17 @@ mod tests {
         round_trip(&[(27, 3 * MIB)]).unwrap();
     }
 
+    /// The smallest collector has no room for the largest record beside most of its size again.
+    #[test]
+    fn a_large_batch_is_freed_as_it_is_read() {
+        let noise = |at: u64| (at.wrapping_mul(at).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56) as u8;
+        let mut content = Vec::from_iter((0..16 * MIB as u64).map(noise));
+        let compressed = zstd::encode_all(&content[..], 1).unwrap();
+        let mut zstd = Zstd::new(compressed.into(), ZstdBudget::new(8 * MIB as u64));
+        zstd.read_exact(&mut content[..15 * MIB]).unwrap();
+        assert!(zstd.compressed.len() < 8 * MIB, "the batch is held beside its record");
+    }
+
     #[test]
     fn of_two_large_batches_only_one_has_a_decoder_and_both_read_right() {
         let content = Vec::from_iter((0..3 * MIB).map(|at| (at % 251) as u8));
