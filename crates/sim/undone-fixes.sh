@@ -273,12 +273,12 @@ plant 171-wall-clocks-measure-an-interruption 'is_restarted_with_a_clock_that_is
 
 file=core/src/planner/planning.rs
 plant 193-first-plan-needs-a-span 'no_collector_answers_before_the_first_plan is_down_that_has_read_nothing' \
-    'self.is_first_plan_due(now)' 'false'
+    'self.is_first_plan_due()' 'false'
 plant 193-failure-makes-no-first-plan 'all_assemblers_restart_in_an_outage_before_the_first_plan
     all_nodes_are_restarted_in_an_outage_before_the_first_plan' \
     'self.stored.as_ref().is_none_or(|it| it.outages.open_since.is_none())' \
     'self.stored.as_ref().is_some_and(|it| it.outages.open_since.is_none())'
-plant 193-failure-makes-no-first-plan '' 'self.is_first_plan_due(now)' 'false'
+plant 193-failure-makes-no-first-plan '' 'self.is_first_plan_due()' 'false'
 
 suite=frozen
 file=core/src/planner/receivers/interruption.rs
@@ -318,7 +318,7 @@ plant 233-further-writes-do-not-count writes_hang_until \
 suite=brokers
 file=kafka/src/deposed.rs
 plant 233-deposed-leader-is-not-asked writes_hang_at_its_old_leader \
-    'self.hung_at(&broker, metadata).await.unwrap_or_default()' 'Vec::new()'
+    'self.hung_at(node_id, &broker, metadata).await' 'io::Result::Ok(Vec::new())'
 
 file=kafka/src/client.rs
 plant 233-new-collector-finds-no-dead-broker writes_hang_at_its_old_leader \
@@ -363,7 +363,7 @@ plant 44-interrupted-rewind-is-forgotten if_the_rewind_is_interrupted \
 
 file=receive/src/backlog.rs
 plant 230-wait-in-the-backlog-is-ignored in_the_backlog_behind_strangers \
-    'self.receiver.appender.note_backlog_wait(opened_at.elapsed())' '()'
+    'self.receiver.appender.note_unread_wait(opened_at.elapsed())' '()'
 plant 230-wait-in-the-backlog-is-ignored '' 'opened_at.elapsed() >= WAIT_MAX' 'false'
 plant 230-full-backlog-is-no-refusal finds_the_backlog_full \
     'tcp::was_backlog_full(self.listener.as_raw_fd())' 'false'
