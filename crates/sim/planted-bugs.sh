@@ -120,7 +120,7 @@ plant standby-rushes-in-after-the-store the_leader_goes_on \
 plant standby-ignores-new-plans yields_to_its_plans \
     'latest > seen' 'false'
 plant lagging-leader-halts wakes_up_to_deleted_records \
-    'self.latest_window().await? > known' 'false'
+    'self.latest_window(None).await? > known' 'false'
 plant newer-plan-goes-unnoticed with_nothing_to_plan \
     'latest >= planner.next_window()' 'false'
 plant silent-leader-is-probed-again waited_for_only_once \

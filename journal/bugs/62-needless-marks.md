@@ -22,7 +22,7 @@ behind, and a trace from within the fault whose error was held up for two minute
 
 The mark after a stop of the intake is not fixed. A span's length is real time, and is taken from a logical time that has stood still. To go by the span's own start would drop true marks where its host's clock is ahead.
 Nor can the stop's length be taken off that of a span which enters while senders are catching up. It may have lasted through it, or have ended before it and waited in its sender's queue, and then its first children are really gone. Only its host's clock tells which.
-Such a trace is possibly incomplete in any case, so the second mark changes no verdict.
+For a span that enters later it could be taken off, which was not built. Such a trace is possibly incomplete in any case, so the second mark changes no verdict.
 
 `delivered_late` needs an old start and a late error, which need not be of one span. In the seed 9081000096, a healthy span's clock is an hour behind, and the error enters 21 s after its end, with a lookback of 40 s.
 No span begins before its root. So healthy spans that seem to have ended over a lookback before the root began no longer count as an old start. They could be truly old only if the root's clock were ahead by over a lookback,
