@@ -22,8 +22,8 @@ pub struct LogRecord {
     pub dropped: BTreeMap<RequestId, Duration>,
     /// The segments that hold requests.
     pub segments: BTreeMap<SegmentId, Segment>,
-    /// The requests of segments that were deleted from the end of a slot before any plan had read them, and beyond
-    /// which their receiver has not written. Nothing shows any more that those ever existed.
+    /// The requests of segments that were deleted from the end of a slot before any plan or report had shown
+    /// them, and beyond which their receiver has not written. Nothing shows any more that those ever existed.
     pub vanished: Vec<RequestId>,
     /// For each receiver, each time that it became ready or ceased to be.
     pub readiness: BTreeMap<usize, Vec<(Duration, bool)>>,
