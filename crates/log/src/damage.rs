@@ -54,14 +54,14 @@ impl SlotDamage {
 
 impl Log {
     /// Reads every segment, and returns the damage of each slot. `reached` has for some slots a
-    /// number that they are known to have reached. It is safe beside receivers and a leader.
+    /// number that they are known to have reached, whatever their receivers' reports say. It is safe beside receivers and a leader.
     pub async fn find_damage(&self, reached: &[Offset]) -> Result<Vec<SlotDamage>, StoreError> {
         let slots = Floors::read_if_any(&self.objects).await?.slot_count();
         let (mut damage, reported) = (Vec::new(), self.reported_ends().await?);
-        for slot in 0..slots.max(reached.len() as u32).max(1) {
+        for slot in 0..slots.max(reached.len().max(reported.len()) as u32).max(1) {
             let reached = reached.get(slot as usize).copied().unwrap_or(0);
             let reported = reported.get(slot as usize).copied().unwrap_or(0);
-            damage.push(self.damage_of(slot, reached, reported).await?);
+            damage.push(self.damage_of(slot, reached.max(reported)).await?);
         }
         Ok(damage)
     }
@@ -70,7 +70,6 @@ impl Log {
         &self,
         slot: u32,
         reached: Offset,
-        reported: Offset,
     ) -> Result<SlotDamage, StoreError> {
         let floors = Floors::read_if_any(&self.objects).await?;
         let start = floors.of(slot).segment.saturating_sub(1);
@@ -81,8 +80,6 @@ impl Log {
             let lost = Vec::from_iter(is_wiped.then_some(start..reached + LEAP_SEGMENTS));
             return Ok(SlotDamage { floor: floors.of(slot).segment, lost, is_wiped });
         };
-        // A lost end is given up as a whole. But one that only a report shows must stay, for the next receiver to see.
-        let reached = if newest + 1 < reached { reached.max(reported) } else { reached };
         let check = async |segment| Ok((segment, self.is_readable(slot, segment).await?));
         let checks = stream::iter(listed).map(check).buffered(CHECKS_AT_ONCE);
         let checked: Result<Vec<_>, StoreError> = checks.try_collect().await;

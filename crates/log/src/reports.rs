@@ -7,7 +7,7 @@
 
 use std::collections::BTreeMap;
 
-use etg_core::planner::ReceiverProgress;
+use etg_core::planner::Progress;
 use etg_core::{BootTime, Delay, LogRoom, Offset, ReceiverReport, ReceiverState, SlotEnd};
 use etg_store::StoreError;
 
@@ -43,14 +43,7 @@ impl Log {
             Err(error @ StoreError::Unavailable(_)) => return Err(error),
             id => id.ok().flatten().unwrap_or(0),
         };
-        let mut ends = Vec::new();
-        for SlotEnd { log, slot, end } in self.reports().await?.iter().map(|it| it.written) {
-            if end > 0 && [0, id as u16].contains(&log) {
-                ends.resize(ends.len().max(slot as usize + 1), 0);
-                ends[slot as usize] = end.max(ends[slot as usize]);
-            }
-        }
-        Ok(ends)
+        Ok(ends_in(&self.reports().await?, id))
     }
 
     pub(crate) async fn write_report(&self, report: &ReceiverReport) -> Result<(), StoreError> {
@@ -61,16 +54,19 @@ impl Log {
         self.objects.delete(DIRECTORY, vec![name(report)]).await
     }
 
-    /// Deletes the reports of which a planner that knows `receivers` has no more use.
-    pub(crate) async fn prune_reports(
-        &self,
-        receivers: &[ReceiverProgress],
-    ) -> Result<(), StoreError> {
+    /// Deletes the reports of which the planner with this `progress` has no more use. One that shows a segment which is not
+    /// indexed yet may be all that is left of that segment.
+    pub(crate) async fn prune_reports(&self, progress: &Progress) -> Result<(), StoreError> {
+        let Progress { receivers, streams, .. } = progress;
+        let is_indexed = |report: ReceiverReport| {
+            let indexed = streams.get(report.written.slot as usize).map_or(0, |it| it.indexed_offset);
+            ends_in(&[report], self.expected_id()).iter().all(|&end| end <= indexed)
+        };
         let is_useless = |report: ReceiverReport| {
             let known = receivers.iter().find(|it| it.report.process == report.process);
             known.is_some_and(|it| {
                 match it.report.uptime_millis.checked_sub(report.uptime_millis) {
-                    Some(age_millis) => it.is_obsolete || age_millis >= STRAY_MILLIS,
+                    Some(age_millis) => it.is_obsolete && is_indexed(report) || age_millis >= STRAY_MILLIS,
                     None => false,
                 }
             })
@@ -81,6 +77,19 @@ impl Log {
         names.retain(|name| parse(name).is_some_and(is_useless));
         self.objects.delete(DIRECTORY, names).await
     }
+}
+
+/// For the first slots of the log with this `id`, how far `reports` say that they have been written. A report is made only
+/// after those segments are durable. So they are there or have been trimmed, unless they are lost, however old or new it is.
+pub(crate) fn ends_in(reports: &[ReceiverReport], id: u64) -> Vec<Offset> {
+    let mut ends = Vec::new();
+    for SlotEnd { log, slot, end } in reports.iter().map(|it| it.written) {
+        if end > 0 && [0, id as u16].contains(&log) {
+            ends.resize(ends.len().max(slot as usize + 1), 0);
+            ends[slot as usize] = end.max(ends[slot as usize]);
+        }
+    }
+    ends
 }
 
 /// A bucket lists in ascending order. So a listing that no longer finds a report still has the next ahead.

@@ -18,6 +18,7 @@ use crate::floors::{Floors, SLOTS_MAX};
 use crate::log::Log;
 use crate::objects::ID;
 use crate::reader::SlotReader;
+use crate::reports::ends_in;
 use crate::segment;
 
 /// How many readers one [`Source::open`] prepares at once. They share the memory of one fetch.
@@ -158,8 +159,14 @@ impl Source for LogSource {
                 self.seen.lock().unwrap()[slot as usize].grown = (known > 0).then(Instant::now);
             }
         }
-        let ends = ends.into_iter().map(|offset| Ok(StreamEnd { offset, is_final })).collect();
-        Ok(Ends { stream_count: floors.slot_count(), ends, receivers })
+        // Nothing but the reports shows that a slot has lost its newest segments. Readers are to run into that too.
+        let reported = ends_in(&receivers, self.log.expected_id());
+        let end = |(stream, found): (&StreamId, Offset)| {
+            let offset = found.max(reported.get(stream.index()).copied().unwrap_or(0));
+            Ok(StreamEnd { offset, is_final })
+        };
+        let ends = streams.iter().zip(ends).map(end).collect();
+        Ok(Ends { stream_count: floors.slot_count().max(reported.len() as u32), ends, receivers })
     }
 
     async fn ping(&self) -> Result<(), SourceError> {

@@ -36,7 +36,7 @@ impl Log {
             if Instant::now() >= due {
                 due = Instant::now() + interval;
                 // If this fails, so does the trimming below, which says why.
-                _ = self.prune_reports(&progress.receivers).await;
+                _ = self.prune_reports(&progress).await;
             } else if was_failing
                 || !is_short_of_room(&progress, written.saturating_sub(written_when_trimmed))
             {
