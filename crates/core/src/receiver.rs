@@ -13,7 +13,7 @@ use crate::{BootTime, LogicalTime, Moment, Offset};
 pub struct ReceiverReport {
     /// The receiver's `--id`. A receiver that is restarted or replaced usually keeps it.
     pub id: u32,
-    /// Chosen at random by each process.
+    /// Chosen at random by each process. Its segments have it too.
     pub process: u64,
     /// A hash of the machine's name, its IP address and the addresses on which it listens. A process that has the address
     /// of an earlier one has ended that one's connections, so no request hangs in them any longer.

@@ -84,7 +84,8 @@ pub struct Cursor {
     pub framing: Framing,
     /// Lets the source notice that the stream is no longer the one in which the cursor was made.
     /// In a file it is a checksum of the bytes just before the cursor, and in Kafka one more than
-    /// the leader epoch of the last batch that was read. 0 means that nothing is known.
+    /// the leader epoch of the last batch that was read. In a log of requests it is the
+    /// [process](crate::ReceiverReport::process) that wrote the last record. 0 means that nothing is known.
     pub check: u64,
 }
 

@@ -294,6 +294,12 @@ impl SegmentCache {
         Change::Replaced.into()
     }
 
+    /// The same for one that has been replaced. Its slot may end earlier than it did.
+    pub fn replaced(&self, segment: SegmentId) -> SourceError {
+        self.shrunk.lock().unwrap().insert(segment.0);
+        self.damaged(segment)
+    }
+
     /// Forgets these `segments` of `slot`.
     pub fn forget(&self, slot: u32, segments: Range<Offset>) {
         let (first, end) = ((slot, segments.start), (slot, segments.end));

@@ -66,11 +66,7 @@ impl Log {
         Ok(damage)
     }
 
-    async fn damage_of(
-        &self,
-        slot: u32,
-        reached: Offset,
-    ) -> Result<SlotDamage, StoreError> {
+    async fn damage_of(&self, slot: u32, reached: Offset) -> Result<SlotDamage, StoreError> {
         let floors = Floors::read_if_any(&self.objects).await?;
         let start = floors.of(slot).segment.saturating_sub(1);
         let listed = self.segments_from(slot, start).await?;
@@ -99,7 +95,7 @@ impl Log {
         Ok(SlotDamage { floor, lost, is_wiped: false })
     }
 
-    async fn is_readable(&self, slot: u32, segment: Offset) -> Result<bool, StoreError> {
+    pub(crate) async fn is_readable(&self, slot: u32, segment: Offset) -> Result<bool, StoreError> {
         let name = segment::name(slot, segment);
         if !self.objects.exists(&name).await? {
             return Ok(false);
@@ -173,7 +169,29 @@ impl Log {
 
     /// Makes sure that the last segment of `run` has a header, and returns the total of bytes in it.
     async fn close_run(&self, slot: u32, run: &Range<Offset>) -> Result<u64, StoreError> {
-        let total_before = async |segment: Offset| match segment.checked_sub(1) {
+        if let Some(total_bytes) = self.total_before(slot, run.end).await? {
+            return Ok(total_bytes);
+        }
+        let total_bytes = self.total_in_place_of(slot, run).await?;
+        let name = segment::name(slot, run.end - 1);
+        self.objects.replace(&name, segment::placeholder(total_bytes)).await?;
+        Ok(total_bytes)
+    }
+
+    /// The total of bytes for a placeholder in `run`. What the run held is unknown, so the log may seem larger than it is
+    /// until the floor has passed.
+    pub(crate) async fn total_in_place_of(
+        &self,
+        slot: u32,
+        run: &Range<Offset>,
+    ) -> Result<u64, StoreError> {
+        let floor = Floors::read_if_any(&self.objects).await?.of(slot);
+        Ok(self.total_before(slot, run.start).await?.unwrap_or(floor.total_bytes))
+    }
+
+    /// The total of bytes before `segment`, if the one before it has a header.
+    async fn total_before(&self, slot: u32, segment: Offset) -> Result<Option<u64>, StoreError> {
+        match segment.checked_sub(1) {
             Some(it) if self.objects.exists(&segment::name(slot, it)).await? => {
                 match self.mark(slot, segment).await {
                     Err(StoreError::Damaged { .. }) => Ok(None),
@@ -183,16 +201,7 @@ impl Log {
                     mark => Ok(mark?.map(|mark| mark.total_bytes)),
                 }
             }
-            _ => Ok::<_, StoreError>(None),
-        };
-        if let Some(total_bytes) = total_before(run.end).await? {
-            return Ok(total_bytes);
+            _ => Ok(None),
         }
-        // What the run held is unknown, so the log may seem larger than it is until the floor has passed.
-        let floor = Floors::read_if_any(&self.objects).await?.of(slot);
-        let total_bytes = total_before(run.start).await?.unwrap_or(floor.total_bytes);
-        let name = segment::name(slot, run.end - 1);
-        self.objects.replace(&name, segment::placeholder(total_bytes)).await?;
-        Ok(total_bytes)
     }
 }

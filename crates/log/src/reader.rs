@@ -4,6 +4,10 @@
 //! in that segment. The header turns those into a range of the object, so a single request is read again
 //! without the others in its segment.
 //!
+//! A cursor's `check` is the writer of the record before it. A writer never uses a number twice. But if a slot has lost its
+//! newest segments, another writer may use theirs, and a reader that has passed them would skip what that one wrote. So
+//! wherever the next segment has another writer, or there is none, the reader makes sure of the one that it has passed.
+//!
 //! A reader takes what it can from the [`SegmentCache`]. It holds on to what it has fetched itself, so it
 //! fetches nothing twice even if the cache has no room.
 
@@ -29,6 +33,8 @@ pub struct SlotReader<'a> {
     until: Offset,
     /// The place of the next byte.
     cursor: Cursor,
+    /// Whether the cursor's `check` has been found right.
+    is_checked: bool,
     /// About how much the caller has said that it will read, and the most that is fetched ahead of that.
     wanted_bytes: usize,
     ahead_bytes_max: usize,
@@ -62,13 +68,14 @@ impl<'a> SlotReader<'a> {
         wanted_bytes: usize,
         ahead_bytes_max: usize,
     ) -> Result<Self, SourceError> {
-        let (slot, until, objects) = (stream.0, until.offset, &cache.log.objects);
+        let (slot, until) = (stream.0, until.offset);
         let (headers, fetched, request, stored_bytes) = Default::default();
         let mut reader = Self {
             cache,
             slot,
             until,
             cursor: from,
+            is_checked: false,
             wanted_bytes,
             ahead_bytes_max,
             headers,
@@ -78,12 +85,43 @@ impl<'a> SlotReader<'a> {
         };
         if from.offset < until {
             reader.read_headers().await?;
-        } else if let Some(last) = from.offset.checked_sub(1)
-            && !objects.exists(&segment::name(slot, last)).await.map_err(unavailable)?
-        {
+            reader.check_cursor().await?;
+        } else if from.offset > 0 && !reader.check_previous().await? {
             return Err(cache.explain_missing(reader.segment()).await);
         }
         Ok(reader)
+    }
+
+    /// Fails if the record before the cursor has been replaced. The header at the cursor must have been read.
+    async fn check_cursor(&mut self) -> Result<(), SourceError> {
+        let Cursor { skip_bytes, check, .. } = self.cursor;
+        let has_other_writer = self.headers.front().is_some_and(|it| it.0.id.writer != check);
+        if !self.is_checked && check != 0 && has_other_writer {
+            if skip_bytes > 0 {
+                return Err(self.cache.damaged(self.segment()));
+            }
+            // One that is missing has been trimmed, or is a hole. Nobody writes into those.
+            self.check_previous().await?;
+        }
+        self.is_checked = true;
+        Ok(())
+    }
+
+    /// Fails if the segment before the cursor has been replaced, and returns whether it exists. No cache can tell that.
+    async fn check_previous(&self) -> Result<bool, SourceError> {
+        let (log, Cursor { offset, check, .. }) = (&self.cache.log, self.cursor);
+        let Some(previous) = offset.checked_sub(1) else { return Ok(false) };
+        if check == 0 {
+            return log
+                .objects
+                .exists(&segment::name(self.slot, previous))
+                .await
+                .map_err(unavailable);
+        }
+        match log.is_segment_replaced((self.slot, previous), check).await.map_err(unavailable)? {
+            Some(true) => Err(self.cache.replaced((self.slot, previous))),
+            found => Ok(found.is_some()),
+        }
     }
 
     fn segment(&self) -> SegmentId {
@@ -113,6 +151,7 @@ impl<'a> SlotReader<'a> {
         if self.headers.is_empty() {
             self.read_headers().await?;
         }
+        self.check_cursor().await?;
         Ok(self
             .ahead()
             .next()
@@ -165,11 +204,13 @@ impl<'a> SlotReader<'a> {
     /// Moves the cursor past `entry`, which is the request at it.
     fn pass(&mut self, entry: &Entry) {
         self.cursor.skip_bytes = entry.record.end;
+        self.cursor.check = self.headers.front().map_or(0, |it| it.0.id.writer);
+        self.is_checked = false;
         if let Some((header, _)) =
             self.headers.pop_front_if(|it| it.0.entries_from(entry.record.end).is_empty())
         {
             self.stored_bytes += header.size();
-            self.cursor = Cursor::at(self.cursor.offset + 1);
+            self.cursor = Cursor { check: header.id.writer, ..Cursor::at(self.cursor.offset + 1) };
         }
     }
 
@@ -269,7 +310,7 @@ impl Reader for SlotReader<'_> {
         if from != self.cursor {
             let passed = from.offset.checked_sub(self.cursor.offset).unwrap_or(u64::MAX);
             self.headers.drain(..passed.min(self.headers.len() as u64) as usize);
-            (self.cursor, self.request) = (from, None);
+            (self.cursor, self.is_checked, self.request) = (from, false, None);
         }
     }
 }

@@ -59,14 +59,17 @@ impl Log {
     pub(crate) async fn prune_reports(&self, progress: &Progress) -> Result<(), StoreError> {
         let Progress { receivers, streams, .. } = progress;
         let is_indexed = |report: ReceiverReport| {
-            let indexed = streams.get(report.written.slot as usize).map_or(0, |it| it.indexed_offset);
+            let indexed =
+                streams.get(report.written.slot as usize).map_or(0, |it| it.indexed_offset);
             ends_in(&[report], self.expected_id()).iter().all(|&end| end <= indexed)
         };
         let is_useless = |report: ReceiverReport| {
             let known = receivers.iter().find(|it| it.report.process == report.process);
             known.is_some_and(|it| {
                 match it.report.uptime_millis.checked_sub(report.uptime_millis) {
-                    Some(age_millis) => it.is_obsolete && is_indexed(report) || age_millis >= STRAY_MILLIS,
+                    Some(age_millis) => {
+                        it.is_obsolete && is_indexed(report) || age_millis >= STRAY_MILLIS
+                    }
                     None => false,
                 }
             })

@@ -5,6 +5,15 @@
 use etg_core::planner::{IndexOutcome, IndexRequest, Stop};
 use etg_core::{Block, Cursor, Gaps, IndexedBlock, Interval, StreamEnd};
 
+/// `request` without its cursor's check, if that was made from a segment of a log which has been given up since.
+pub fn without_lost_check(gaps: &Gaps, mut request: IndexRequest) -> IndexRequest {
+    let Interval { stream, from, .. } = request.interval;
+    if gaps.of(stream).any(|lost| lost.end == from.offset) {
+        request.interval.from.check = 0;
+    }
+    request
+}
+
 /// The answer to `request`, if its interval starts in a gap.
 pub fn pass(gaps: &Gaps, request: &IndexRequest) -> Option<IndexOutcome> {
     let Interval { stream, from, until } = request.interval;

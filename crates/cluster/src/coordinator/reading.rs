@@ -202,7 +202,11 @@ impl Driver<'_> {
             false
         });
         if !requests.is_empty() {
-            let shortened = requests.iter().map(|&it| gaps::shorten(&gaps, it)).collect();
+            let shortened = requests.iter().map(|&it| match self.assembler.manifest.log {
+                Some(_) => gaps::without_lost_check(&gaps, gaps::shorten(&gaps, it)),
+                None => gaps::shorten(&gaps, it),
+            });
+            let shortened = shortened.collect();
             for (request, outcome) in requests.iter().zip(self.outcomes(shortened, stagger).await?)
             {
                 let outcome = gaps::lengthen(&gaps, request, outcome);

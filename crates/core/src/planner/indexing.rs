@@ -153,7 +153,8 @@ impl Planner {
             _ => {}
         }
         self.intervals[index].on_outcome(now, interval, outcome, &self.setup.pace);
-        loop {
+        let is_log = !self.cuts.receivers.is_empty();
+        while !is_log || self.intervals[index].check_handover(self.histories[index].cursor, now) {
             let covered = self.intervals[index].covered;
             let Some((blocks, until)) = self.intervals[index].take_blocks() else { break };
             if self.intervals[index].covered > covered {

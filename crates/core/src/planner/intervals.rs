@@ -26,6 +26,8 @@ struct Work {
     state: State,
     /// Its blocks so far, while an earlier interval is unfinished.
     blocks: Vec<IndexedBlock>,
+    /// It was begun before the interval in front of it was done, and so without that one's last cursor.
+    is_unchecked: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -99,9 +101,16 @@ impl Intervals {
 
     /// Adds an interval, which must start at [`Self::issued`].
     pub fn push(&mut self, interval: Interval, now: Instant) {
-        self.turn += u64::from(!self.works.is_empty());
+        let is_unchecked = !self.works.is_empty();
+        self.turn += u64::from(is_unchecked);
         let (turn, state) = (self.turn, State::Ready(now));
-        self.works.push_back(Work { rest: interval, turn, state, blocks: Vec::new() });
+        self.works.push_back(Work {
+            rest: interval,
+            turn,
+            state,
+            blocks: Vec::new(),
+            is_unchecked,
+        });
     }
 
     /// The earliest time after `now` at which a request becomes possible.
@@ -200,6 +209,19 @@ impl Intervals {
         }
         self.works[place].rest.from = block.end;
         self.works[place].blocks.push(indexed);
+    }
+
+    /// Whether the next blocks of a slot may follow `cursor`. If they have another writer, and nobody has checked that cursor,
+    /// their interval is begun again from there.
+    pub fn check_handover(&mut self, cursor: Cursor, now: Instant) -> bool {
+        let Some(first) = self.works.front_mut().filter(|it| it.is_unchecked) else { return true };
+        let Some(block) = first.blocks.first() else { return true };
+        let is_same = [0, block.block.end.check].contains(&cursor.check);
+        if !matches!(first.state, State::Requested(_)) && !is_same {
+            (first.rest.from, first.state, first.blocks) = (cursor, State::Ready(now), Vec::new());
+        }
+        first.is_unchecked = !is_same && !first.blocks.is_empty();
+        is_same
     }
 
     /// Takes the blocks that follow [`Self::covered`], with the end of their interval, and advances

@@ -10,6 +10,7 @@ use super::intervals::Intervals;
 use super::learning::Learner;
 use super::messages::{Action, Capacity, Task, Wait};
 use super::pace::Pace;
+use super::receivers::OtherWriters;
 use crate::table::TableSummary;
 use crate::{
     BlockEntry, Counts, Cursor, LogicalTime, Offset, OutputCounts, PartSummary, Plan, Revision,
@@ -47,6 +48,8 @@ pub(super) struct KnownEnd {
     pub furthest: StreamEnd,
     pub last_reported: Option<StreamEnd>,
     pub grown_at: Instant,
+    /// When the cursor of this slot was last checked for the sake of other writers, and what those had done by then.
+    pub checked: (Instant, OtherWriters),
 }
 
 /// A window that has a stored plan, and that readers cannot get past yet.
@@ -199,7 +202,8 @@ impl Planner {
             let History { cursor, totals, .. } = history;
             let saved = self.cuts.pending_ends(StreamId(index as u32)).next_back();
             let furthest = cursor.end().max(saved.unwrap_or_default());
-            self.ends.push(KnownEnd { furthest, last_reported: None, grown_at: now });
+            let checked = (now, OtherWriters::default());
+            self.ends.push(KnownEnd { furthest, last_reported: None, grown_at: now, checked });
             self.intervals.push(Intervals::new(cursor, totals.bytes, &self.setup.pace));
             self.histories.push(history);
         }

@@ -110,6 +110,73 @@ fn a_receiver_does_not_write_where_the_last_one_says_it_has() {
     await_trace(&world, 4);
 }
 
+/// The names in a folder of the log, in order.
+fn names_in_log(world: &World, folder: &str) -> Vec<String> {
+    let entries = fs::read_dir(world.path("store/log").join(folder)).into_iter().flatten();
+    let names = entries.flatten().map(|entry| entry.file_name().to_string_lossy().into_owned());
+    let mut names = Vec::from_iter(names.filter(|name| !name.contains('#')));
+    names.sort();
+    names
+}
+
+/// Deletes the newest segment of slot 0, and returns its number.
+fn delete_newest_segment(world: &World) -> u64 {
+    let newest = names_in_log(world, "segments/000").pop().unwrap();
+    fs::remove_file(world.path("store/log/segments/000").join(&newest)).unwrap();
+    newest.parse().unwrap()
+}
+
+#[test]
+fn a_lost_end_stops_the_work_although_its_receiver_writes_no_more() {
+    let (world, sender) = (World::new(0), Sender::new());
+    world.etg(&format!("init {SETTINGS} --store store")).succeeds();
+    let _receiver = start_receiver(&world, &sender);
+    [2, 3].into_iter().for_each(|trace| sender.send(&[exception(trace)]));
+    let lost = delete_newest_segment(&world);
+    let end = format!("-{}", lost + 1);
+    let report = || names_in_log(&world, "receivers").into_iter().find(|it| it.ends_with(&end));
+    wait_for("its report", report);
+
+    let [_collector, mut assembler] = start_nodes(&world, "");
+    assert!(assembler.fails().contains("run `etg accept-gap`"));
+    let given_up = world.etg("accept-gap --store store --yes").succeeds().stdout();
+    let given_up = String::from_utf8_lossy(&given_up);
+    assert!(given_up.contains(&format!("has lost segment {lost}")), "{given_up}");
+    let _nodes = start_nodes(&world, "");
+    sender.send(&[exception(4)]);
+    await_trace(&world, 4);
+}
+
+/// A receiver that has started before its predecessor's last write does not know the plan that lists it.
+#[test]
+fn a_request_that_gets_the_number_of_a_planned_segment_is_output() {
+    let (world, sender, late_sender) = (World::new(0), Sender::new(), Sender::new());
+    let (mut receiver, nodes) = start_all(&world, &sender, "");
+    let reports = || names_in_log(&world, "receivers").into_iter();
+    let predecessor = wait_for("a report", || reports().next());
+    let _successor = start_receiver(&world, &late_sender);
+    wait_for("its report", || reports().find(|it| !it.starts_with(&predecessor[..20])));
+    sender.send(&[exception(2)]);
+    await_trace(&world, 2);
+    drop(nodes);
+    receiver.signal(Signal::TERM);
+    receiver.exits();
+    delete_newest_segment(&world);
+    for name in reports().filter(|it| it.starts_with(&predecessor[..20])) {
+        fs::remove_file(world.path("store/log/receivers").join(name)).unwrap();
+    }
+    late_sender.send(&[exception(3)]);
+
+    let [_collector, mut assembler] = start_nodes(&world, "");
+    assert!(assembler.fails().contains("run `etg accept-gap`"));
+    let given_up = world.etg("accept-gap --store store --yes").succeeds().stdout();
+    let given_up = String::from_utf8_lossy(&given_up);
+    assert!(given_up.contains("to a new slot"), "{given_up}");
+    let _nodes = start_nodes(&world, "");
+    late_sender.send(&[exception(4)]);
+    [3, 4].into_iter().for_each(|trace| await_trace(&world, trace));
+}
+
 #[test]
 fn a_store_is_not_ended_beside_a_receiver_that_reports() {
     let (world, sender) = (World::new(0), Sender::new());

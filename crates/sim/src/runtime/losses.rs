@@ -44,9 +44,7 @@ pub async fn lose_segments(sim: &Sim, seed: u64) {
 /// Does what `etg accept-gap` does for a log of requests.
 pub async fn give_up_segments(sim: &Sim) -> Result<(), StoreError> {
     let (store, log) = (Store::new(Arc::new(sim.objects.clone())), faultless(&sim.log_objects));
-    let latest = store.latest_plan().await?;
-    let reached = latest.iter().flat_map(|plan| &plan.streams).map(|it| it.indexed.end().offset);
-    let damage = log.find_damage(&Vec::from_iter(reached)).await?;
+    let damage = log.find_damage_for(&store, &sim.manifest()).await?;
     let missing = (0..).map(StreamId).zip(&damage).flat_map(|(slot, damage)| {
         let ranges = std::iter::once(0..damage.floor).chain(damage.lost.iter().cloned());
         ranges.map(move |range| (slot, range))
@@ -54,6 +52,7 @@ pub async fn give_up_segments(sim: &Sim) -> Result<(), StoreError> {
     let missing = Vec::from_iter(missing);
     if let Some(ProposedGap { gap, .. }) = store.propose_gap(&sim.manifest(), missing).await? {
         info!("the operator accepts {gap:?}");
+        log.rescue(&damage).await?;
         store.accept_gap(&gap).await?;
         let now = sim.now();
         sim.state().record.gaps_accepted.push(now);

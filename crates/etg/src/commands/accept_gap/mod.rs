@@ -17,7 +17,7 @@ use anyhow::{Context, Result, bail, ensure};
 use etg_cluster::{PartId, RebuildError, Repair};
 use etg_core::{Gap, Gaps, Offset, Shard, StreamId, WindowId};
 use etg_kafka::{Address, Edge};
-use etg_log::{Log, SlotDamage};
+use etg_log::{Log, Rescue, SlotDamage};
 use etg_source::{Files, check_cursor};
 use etg_status::words::several;
 use etg_store::{LogOrigin, Manifest, Placeholder, ProposedGap, Store, StoreError, StoredPlan};
@@ -231,6 +231,7 @@ impl Search {
             }
             if log.fence(origin.id, &damage).await? {
                 if let Some(gap) = &gap {
+                    report_rescue(log.rescue(&damage).await?);
                     self.accept_gap(gap).await?;
                 }
                 break (damage, gap.is_some());
@@ -253,10 +254,7 @@ impl Search {
 
     /// The damage of each slot, and the gap that it calls for.
     async fn find_lost_segments(&self, log: &Log) -> Result<(Vec<SlotDamage>, Option<Gap>)> {
-        let latest = self.store.latest_plan().await?;
-        let reached = latest.iter().flat_map(|plan| &plan.streams);
-        let reached = Vec::from_iter(reached.map(|stream| stream.indexed.end().offset));
-        let damage = log.find_damage(&reached).await?;
+        let damage = log.find_damage_for(&self.store, &self.manifest).await?;
         let missing = (0..).map(StreamId).zip(&damage).flat_map(|(slot, damage)| {
             let ranges = std::iter::once(0..damage.floor).chain(damage.lost.iter().cloned());
             ranges.map(move |range| (slot, range))
@@ -410,4 +408,15 @@ fn describe_loss(Placeholder { loss, summary, .. }: &Placeholder) -> String {
     ];
     let lost = counts.into_iter().filter(|&(is_lost, count, _)| is_lost && count > 0);
     Vec::from_iter(lost.map(|(_, count, unit)| several(count, unit))).join(" and ")
+}
+
+fn report_rescue(Rescue { copied, left }: Rescue) {
+    if copied > 0 {
+        say!(
+            "copied {copied} intact segments with those numbers to a new slot, where they will be read"
+        );
+    }
+    if left > 0 {
+        say!("{left} intact segments with those numbers are lost too, as the log takes no more");
+    }
 }

@@ -1,0 +1,172 @@
+//! Saves the requests that have got the numbers of lost segments.
+//!
+//! A slot that has lost its newest segments looks as if they had never been written, and a receiver that knows no better
+//! uses their numbers again. If a plan lists the lost ones, readers stop, and those numbers must be given up. But what
+//! they hold now was acknowledged, and has never been read. So it is first copied to a new slot. Should that happen
+//! twice, its spans count once, like those of any request that is sent twice.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use etg_core::{Block, Cursor, Gaps, Offset, Plan, StreamId, WindowId};
+use etg_store::{Manifest, Store, StoreError};
+
+use crate::damage::SlotDamage;
+use crate::floors::{Floors, Mark, SLOTS_MAX};
+use crate::log::Log;
+use crate::segment::{self, LENGTH_BYTES, Request, WriteId};
+
+/// What [`Log::rescue`] has done with the intact segments among those that are given up.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Rescue {
+    /// So many have been copied.
+    pub copied: u64,
+    /// So many are lost, because the log is sealed or can have no further slot.
+    pub left: u64,
+}
+
+impl Log {
+    /// As [`Self::find_damage`], by what the plans in `store` have read. A segment that has been replaced since is lost too.
+    pub async fn find_damage_for(
+        &self,
+        store: &Store,
+        manifest: &Manifest,
+    ) -> Result<Vec<SlotDamage>, StoreError> {
+        let Some(latest) = store.latest_plan().await? else { return self.find_damage(&[]).await };
+        let reached = Vec::from_iter(latest.streams.iter().map(|it| it.indexed.end().offset));
+        let (mut damage, gaps) = (self.find_damage(&reached).await?, store.gaps(manifest).await?);
+        for ((slot, damage), end) in (0..).map(StreamId).zip(&mut damage).zip(reached) {
+            let Some(start) = self.first_replaced(slot, store, &latest, &gaps).await? else {
+                continue;
+            };
+            let mut run = start..end;
+            for other in damage.lost.extract_if(.., |it| it.start <= end && start <= it.end) {
+                run = run.start.min(other.start)..run.end.max(other.end);
+            }
+            damage.lost.push(run);
+            damage.lost.sort_by_key(|it| it.start);
+        }
+        Ok(damage)
+    }
+
+    /// Goes back through the blocks of `slot` until one still ends as it did, and returns the first segment after that one
+    /// which may have been replaced.
+    async fn first_replaced(
+        &self,
+        slot: StreamId,
+        store: &Store,
+        latest: &Plan,
+        gaps: &Gaps,
+    ) -> Result<Option<Offset>, StoreError> {
+        let is_settled = async |cursor: Cursor| {
+            let Some(last) = cursor.end().offset.checked_sub(1) else { return Ok(true) };
+            let is_unknown = cursor.check == 0 || gaps.overlap(slot, &(last..last + 1));
+            Ok::<_, StoreError>(
+                is_unknown || self.writer_of(slot.0, last).await? == Some(cursor.check),
+            )
+        };
+        let (mut first, mut cursor) = (None, latest.streams[slot.index()].indexed);
+        for window in (latest.first_plan_needed.0..=latest.window.0).rev().map(WindowId) {
+            if is_settled(cursor).await? {
+                break;
+            }
+            let blocks = match store.existing_plan(window).await.and_then(|it| it.into_blocks()) {
+                Err(error @ StoreError::Unavailable(_)) => return Err(error),
+                blocks => blocks.unwrap_or_default(),
+            };
+            let blocks = blocks.iter().rev().map(|it| it.indexed.block);
+            for Block { start, end, .. } in blocks.filter(|it| it.stream == slot) {
+                if is_settled(end).await? {
+                    return Ok(first);
+                }
+                for segment in (start.offset..end.end().offset).rev() {
+                    if self.writer_of(slot.0, segment).await?.is_some_and(|it| it != end.check) {
+                        first = Some(segment);
+                    }
+                }
+                cursor = Some(start).filter(|it| it.check != 0).unwrap_or(end);
+            }
+        }
+        Ok(first)
+    }
+
+    /// Who has written this segment, if it is intact.
+    async fn writer_of(&self, slot: u32, segment: Offset) -> Result<Option<u64>, StoreError> {
+        if !self.is_readable(slot, segment).await? {
+            return Ok(None);
+        }
+        Ok(self.header(slot, segment).await?.map(|it| it.id.writer))
+    }
+
+    /// Keeps receivers out of the runs that are lost, and copies the intact segments in those to a new slot. Call it before
+    /// the store records the gap.
+    pub async fn rescue(&self, damage: &[SlotDamage]) -> Result<Rescue, StoreError> {
+        let mut intact = Vec::new();
+        for (slot, damage) in (0..).zip(damage).filter(|(_, it)| !it.is_wiped) {
+            for run in &damage.lost {
+                for segment in self.fence(slot, run).await? {
+                    intact
+                        .extend(self.is_readable(slot, segment).await?.then_some((slot, segment)));
+                }
+            }
+        }
+        let (floors, count) = (Floors::read_if_any(&self.objects).await?, intact.len() as u64);
+        let new_slot = floors.slot_count().max(damage.len() as u32);
+        if intact.is_empty() || floors.is_sealed || new_slot >= SLOTS_MAX {
+            return Ok(Rescue { copied: 0, left: count });
+        }
+        Floors::record(&self.objects, new_slot, Mark::default()).await?;
+        let (writer, mut total_bytes) = (fastrand::u64(1..), 0);
+        for (number, (slot, segment)) in (0..).zip(intact) {
+            let requests = self.requests_in(slot, segment).await?;
+            total_bytes += segment::size(&requests);
+            let (id, name) = (WriteId { writer, write: number }, segment::name(new_slot, number));
+            if !self.objects.create(&name, segment::encode(id, total_bytes, &requests)).await? {
+                return Err(StoreError::Unavailable(format!("writes of {name} collided")));
+            }
+            self.objects.make_durable(&name).await?;
+        }
+        Ok(Rescue { copied: count, left: 0 })
+    }
+
+    /// Takes the numbers in `run` that a receiver could write next, and returns all that are taken. A receiver that joins the
+    /// slot goes on after the last, and one that is within the run loses its race and moves to another slot.
+    async fn fence(&self, slot: u32, run: &Range<Offset>) -> Result<Vec<Offset>, StoreError> {
+        let placeholder = segment::placeholder(self.total_in_place_of(slot, run).await?);
+        let take = async |segment| {
+            self.objects.ensure(&segment::name(slot, segment), placeholder.clone()).await
+        };
+        take(run.end - 1).await?;
+        loop {
+            let mut taken = self.segments_from(slot, run.start).await?;
+            taken.retain(|it| run.contains(it));
+            let newest = taken.iter().copied().rfind(|it| it + 1 < run.end);
+            let next = match newest {
+                None => run.start,
+                Some(it) if self.is_readable(slot, it).await? => it + 1,
+                Some(_) => return Ok(taken),
+            };
+            if taken.contains(&next) {
+                return Ok(taken);
+            }
+            take(next).await?;
+        }
+    }
+
+    async fn requests_in(&self, slot: u32, segment: Offset) -> Result<Vec<Request>, StoreError> {
+        let name = segment::name(slot, segment);
+        let gone = || StoreError::Unavailable(format!("{name} has changed while it was copied"));
+        let header = self.header(slot, segment).await?.ok_or_else(gone)?;
+        let content = self.objects.read(&name, 0..header.segment_bytes() as u64).await?;
+        let content: Bytes =
+            content.filter(|it| it.len() == header.segment_bytes()).ok_or_else(gone)?;
+        let slice = |range: &Range<u32>| content.slice(range.start as usize..range.end as usize);
+        let requests = header.entries.iter().map(|entry| Request {
+            body: slice(&entry.body),
+            compression: entry.compression,
+            decompressed_bytes: entry.record.len() - LENGTH_BYTES,
+            index: slice(&entry.index),
+        });
+        Ok(requests.collect())
+    }
+}
