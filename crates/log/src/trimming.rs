@@ -24,8 +24,12 @@ impl Log {
     ///
     /// The offsets come from stored plans, and no later plan reads anything before them. So they are safe
     /// even if this leader has been replaced. The planner stores plans as time passes even if no request
-    /// comes, so a log that is full, and therefore idle, drains too.
-    pub async fn keep_trimmed(&self, progress: impl Fn() -> Option<Progress>) -> Infallible {
+    /// comes, so a log that is full, and therefore idle, drains too. Each round that fails calls `on_failure`.
+    pub async fn keep_trimmed(
+        &self,
+        progress: impl Fn() -> Option<Progress>,
+        on_failure: impl Fn(),
+    ) -> Infallible {
         let interval = if self.is_billed() { BUCKET_INTERVAL } else { FOLDER_INTERVAL };
         let (mut trimmed, mut was_failing) = (Vec::new(), false);
         let (mut due, mut written_when_trimmed) = (Instant::now() + interval, 0);
@@ -55,8 +59,9 @@ impl Log {
                 _ => {}
             }
             was_failing = result.is_err();
-            if result.is_ok() {
-                (trimmed, written_when_trimmed) = (needed, written);
+            match result {
+                Ok(()) => (trimmed, written_when_trimmed) = (needed, written),
+                Err(_) => on_failure(),
             }
         }
     }

@@ -141,6 +141,8 @@ pub enum Event {
     Expired(WindowId),
     /// An operator has accepted a gap that [unpins](crate::Gap::unpins_log) the log of requests at this time.
     LogUnpinned(LogicalTime),
+    /// Old segments of the log of requests could not be deleted.
+    TrimmingFailed,
     /// A task is still under way, and this is what it is waiting for.
     Delayed(Task, Failure),
     /// [`Action::QueryEnds`] is still under way, and a stream has failed every collector that answers. A slow

@@ -93,6 +93,10 @@ pub struct Planner {
     /// The plan that is on its way there, and the size of its error spans.
     pub(super) storing: Option<(Arc<Plan>, usize)>,
     pub(super) planned_at: Instant,
+    /// The log of requests could not be trimmed since then.
+    pub(super) has_trimming_failed: bool,
+    /// When it last made a plan for that reason.
+    pub(super) probed_store_at: Option<Instant>,
     pub(super) open_windows: VecDeque<OpenWindow>,
     /// The newest window is to be finished before the next is planned.
     pub(super) is_in_lockstep: bool,
@@ -147,6 +151,8 @@ impl Planner {
             unplanned: Unplanned::default(),
             storing: None,
             planned_at: now,
+            has_trimming_failed: false,
+            probed_store_at: None,
             open_windows: VecDeque::new(),
             is_in_lockstep: false,
             was_plan_full: false,

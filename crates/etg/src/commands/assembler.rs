@@ -100,7 +100,9 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
             return Ok(());
         }
     };
-    let trimming = log.as_ref().map(|log| log.keep_trimmed(|| assembler.progress()));
+    let trimming = log
+        .as_ref()
+        .map(|log| log.keep_trimmed(|| assembler.progress(), || assembler.note_failed_trimming()));
     tokio::select! {
         biased;
         served = args.node.serve(monitor.serve(assembler.clone()), Role::Assembler, &store, &manifest) => served,
