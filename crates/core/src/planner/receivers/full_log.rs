@@ -102,10 +102,19 @@ impl Receivers {
         }
         // Receivers get a larger size one at a time, and those that are still full keep their senders. But one that is
         // never restarted must not stop the output.
-        if self.full_since().is_some_and(|since| self.now.since(since) < RETRY_MILLIS_MAX) {
+        let is_recent =
+            self.full_since().is_some_and(|since| self.now.since(since) < RETRY_MILLIS_MAX);
+        if is_recent && !self.had_more_room() {
             return true;
         }
         for process in self.full() {
+            // A sender that stays with it is refused again before its outage is over, and so prolongs that.
+            if process.saved.refused_at == self.now {
+                let tried_at = self.now.minus(ReceiverReport::SILENCE_MILLIS_MAX);
+                let refused_millis = self.now.since(outages.refused_since(tried_at));
+                let rest_millis = Backoff::Sender.catch_up_millis(refused_millis);
+                outages.prolong_refusals(tried_at..times.answered.plus(rest_millis));
+            }
             if let ReceiverHealth::Failed { since } = process.saved.health
                 && self.now < since.plus(FAILOVER_MILLIS)
             {
@@ -113,6 +122,13 @@ impl Receivers {
             }
         }
         false
+    }
+
+    /// Whether the log was allowed more, before it was pinned, than those allow that find it full. It was then pinned only
+    /// because their larger peers were away, and no size is being raised.
+    fn had_more_room(&self) -> bool {
+        let earlier = self.budgets.iter().rev().skip(1).map(|it| it.1).max();
+        self.room_when_full().is_some_and(|full| earlier > Some(full.limit_bytes))
     }
 
     fn room_when_full(&self) -> Option<LogRoom> {

@@ -634,3 +634,35 @@ fn a_restart_within_an_outage_lets_only_a_clock_that_has_kept_time_clear_a_mark(
     assert!(!is_marked(0, 95_000), "a trace is marked that began 17 s after the fault");
     assert!(is_marked(0, 75_000) && is_marked(30_000, 75_000), "a mark is missing");
 }
+
+/// The first finds the log full while the second, which has ten times the size, restarts.
+#[test]
+fn a_small_receiver_holds_traces_only_while_it_goes_on_refusing_senders() {
+    for (refuses_for_millis, waits_millis) in
+        [(0, 10_000..40_000), (200_000, 200_000..260_000), (600_000, 300_000..360_000)]
+    {
+        let (mut rig, room) = (
+            Rig::new(2),
+            LogRoom { budget_bytes: 700, limit_bytes: 1_000, is_limited_by_disk: false },
+        );
+        rig.report(1).room = room;
+        rig.run(60_000);
+        let due = rig.time.plus(REACH_MILLIS);
+        rig.kill(1);
+        rig.report(0).state = ReceiverState::LogFull;
+        rig.run(4_000);
+        rig.start(1);
+        rig.report(2).room = room;
+        let (start, mut rest_millis) = (rig.wall_millis, 6_000);
+        let mut tries_at = start + rest_millis;
+        while rig.outages.last_retried(due, REACH_MILLIS) > rig.confirmed {
+            if (tries_at..start + refuses_for_millis).contains(&rig.wall_millis) {
+                rig.report(0).refused_requests += 1;
+                rest_millis = (rest_millis * 3 / 2).min(44_000);
+                tries_at = rig.wall_millis + rest_millis;
+            }
+            rig.run(CUT_MILLIS);
+        }
+        assert!(waits_millis.contains(&(rig.wall_millis - start)), "{}", rig.wall_millis - start);
+    }
+}
