@@ -8,6 +8,9 @@ use crate::{
     KnownReceiver, LogicalTime, Moment, Outages, ReceiverHealth, ReceiverReport, ReceiverState,
 };
 
+/// So many cuts take longer than a receiver may be silent, even at their fastest.
+const SILENT_CUTS_MIN: u64 = 16;
+
 /// The times of the cut that has brought some reports.
 #[derive(Clone, Copy, Debug)]
 pub struct CutTimes {
@@ -154,16 +157,18 @@ impl Process {
             let end = times.answered.plus(Backoff::Tcp.catch_up_millis(report.last_stall.millis));
             outages.record(OutageKind::Stall, self.confirmed..end);
         }
-        if new_fault_millis > 0 || is_refusing {
+        // A new planner finds the last report of a receiver that had fallen silent before. If that tells of a fault, only the
+        // cuts that have found no other show that its receiver is gone.
+        let is_stale = !was_accepting
+            && report.uptime_millis <= last.uptime_millis
+            && (report.state == ReceiverState::Ready
+                || is_refusing && cut > last.last_cut + SILENT_CUTS_MIN);
+        if new_fault_millis > 0 || is_refusing && !is_stale {
             self.fail(report.state == ReceiverState::LogFull, outages);
             self.record_loss(&report, has_refused, times, outages);
         } else {
             self.fault_millis_before = report.fault_millis;
         }
-        // A new planner finds the last report of a receiver that had fallen silent before.
-        let is_stale = report.state == ReceiverState::Ready
-            && !was_accepting
-            && report.uptime_millis <= last.uptime_millis;
         self.heard_at = match is_stale {
             true => times.requested.minus(ReceiverReport::SILENCE_MILLIS_MAX),
             false => times.answered,

@@ -666,3 +666,17 @@ fn a_small_receiver_holds_traces_only_while_it_goes_on_refusing_senders() {
         assert!(waits_millis.contains(&(rig.wall_millis - start)), "{}", rig.wall_millis - start);
     }
 }
+
+#[test]
+fn a_new_planner_does_not_take_a_dead_receivers_last_fault_for_a_present_one() {
+    let mut rig = Rig::new(2);
+    rig.report(0).state = ReceiverState::LogUnavailable;
+    rig.run(10_000);
+    rig.kill(0);
+    rig.start(0);
+    rig.run(60_000);
+    rig.change_planner();
+    rig.run(400);
+    assert!(rig.receivers.progress()[0].is_replaced);
+    assert_eq!(rig.release(|_, _| ()), (6_400, false));
+}
