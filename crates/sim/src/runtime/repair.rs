@@ -54,6 +54,7 @@ async fn try_with(sim: &Sim, windows_damaged: u64) -> Result<(), StoreError> {
     let (objects, log) = (sim.objects.fork(), log_bucket::faultless(&sim.log_objects.fork()));
     // This deletes what lies below the floors, as the leader is about to.
     log.trim(&[]).await?;
+    let extents = log.extents().await?;
     let store = Store::new(Arc::new(objects.clone()));
     let Some(newest) = newest_finished(&store).await? else { return Ok(()) };
     let digests_before = digests(&store, &newest).await?;
@@ -80,8 +81,11 @@ async fn try_with(sim: &Sim, windows_damaged: u64) -> Result<(), StoreError> {
     // The marks of a part can depend on segments that a short log has dropped, of which only the saved tables know.
     // If those are lost too, a repair must say so and publish nothing.
     let (now, Record { log: record, tables_damaged, .. }) = (sim.now(), &mut sim.state().record);
+    let is_trimmed = |&(slot, number): &(u32, u64)| {
+        extents.get(slot as usize).is_some_and(|it| number < it.start)
+    };
     let may_be_gone = *tables_damaged > 0
-        && record.segments.values().any(|it| it.trimmed.is_some())
+        && record.segments.keys().any(is_trimmed)
         && record.may_have_been_short(&sim.scenario.layout.receivers);
     // So must it if an older part's records are nowhere any more: not in that part, the saved tables or the log.
     let is_gone =
