@@ -1,14 +1,13 @@
 # 155. An idle leader that cannot write does not hand over, so the log is not trimmed
 
-**Status:** open
-**Known issue:** If only the leading assembler cannot write to the store while no spans arrive, old segments stay in the log of requests. Nothing is lost. That assembler logs "cannot delete old segments of the log"; stop it, or give it its access back.
+**Status:** fixed
 
 **How it showed.** In the [fresh seed](../fresh-seeds.md) 26052000001. One of three assemblers found the store full for good. It became the leader after the traffic had ended, and the log kept its segments until the run's end.
 
 **Cause.** A leader counts as stuck when it fails to store a plan. With nothing to plan, only its trimming fails.
 
-**Fix.** Not tried. A failure to trim could count too.
+**Fix.** A leader whose trimming has failed stores a plan even if it has nothing to plan. If it cannot, it is stuck as usual, and another takes over. The failure to trim does not count by itself: a log that lets no assembler delete would then change the leader for ever.
 
-**Cost.** None yet.
+**Cost.** While the log cannot be trimmed, an idle store gets a plan a minute.
 
-**Tests.** `cargo run -p etg-sim -- --frozen idle_leader_cannot_trim_the_log` is a known failure.
+**Tests.** `cargo test -p etg-sim --test frozen idle_leader_cannot_trim_the_log`.

@@ -1,23 +1,33 @@
 # 190. If a segment is lost while its plan is being stored, the next request with its number is lost too
 
-**Status:** partly fixed
-**Known issue:** Suppose that something other than `etg` deletes a slot's newest segments while the leader cannot store the plan that lists them, and their receiver restarts in that time. That is noticed, unless the receivers' reports are deleted or put back too, or all deleted segments are from the last half second before the receiver was killed. In those cases, as many of the slot's next segments are acknowledged and never output, and nothing reports it. The deleted segments' own requests are also lost in silence if no plan has listed them, and their receiver neither writes again nor restarts. That case has no test. After any loss in the log of requests, restart the assemblers and collectors before the receivers.
+**Status:** fixed
 
-**How it showed.** In a script that was written against the fix of [bug 162](162-cached-segment-hides-its-replacement.md). The assemblers were cut off from the store for 10 s. In that time a segment was indexed and deleted, and its receiver restarted and used its number for a failing trace. In 2 of 300 such scripts of an independent check, the work halted instead, and `etg accept-gap` found nothing to give up.
+**How it showed.** In a script that was written against the fix of [bug 162](162-cached-segment-hides-its-replacement.md). The assemblers were cut off from the store for 10 s. In that time a segment was indexed and deleted, and its receiver restarted and used its number for a failing trace. In 2 of 300 such scripts of an independent check, the work halted instead, and `etg accept-gap` found nothing to give up. Two more forms came to light later. In the fresh seed 229052000009, a slot's unplanned end was deleted and its receiver stayed idle, and nothing reported that loss. And a receiver that shared its slot wrote into a hole among the other's segments.
 
 **Cause.** The receiver went by the newest stored plan ([bug 10](10-lost-newest-segments.md)). The plan that is stored afterwards lists the deleted segment, which its collector still has. Nobody reads that number again.
 
-**Fix.** Each report says how far its receiver has written its slot. A new receiver reads the reports when it starts. If its slot ends earlier, it goes on 10,000 numbers beyond the reported end, which also passes those that were written after the last report. Readers stop at that hole until `etg accept-gap` gives it up, so the loss of the deleted segments is not silent either. An independent check of 400 scripts then found neither a loss nor the halt.
+**Fix.** It has three parts.
 
-What is left is a loss that no report shows. The log is then exactly as if those segments had never been written, and only the leader that cannot store its plan knows better. These do not close it, or were not built:
+1. *A loss that a report shows stops the work.* Each report says how far its receiver has written its slot, and is made only after those segments are durable. A cut takes the greater of that and the end that it has found, so readers run into the loss
+   as into any hole, and `etg accept-gap` names it. Neither the order of the two looks nor trimming can make that wrong. A report is not deleted before its end is indexed.
+2. *A receiver uses no number that it can know to be lost.* When it joins a slot it reads the reports. If the slot ends earlier, it goes on 10,000 numbers beyond the reported end. Before a write that follows 2 s of rest, it makes sure that no other receiver has used
+   and lost its next number.
+3. *A number that is used again nonetheless is noticed, and its request is saved.* A cursor now names the process that wrote the last record. Wherever the next segment has another writer, the reader fetches the first 16 bytes of the one that it has passed, and stops if that was replaced.
+   The slot need never grow that far, so the planner also has the cursor checked whenever another receiver of that slot has accepted a request or is silent. The cursor is in the plans, so this outlasts the restart of any node. `etg accept-gap` goes back through the plans' blocks
+   to find the replaced segments, keeps receivers out of that run, and copies them to a new slot before it gives the numbers up.
 
-- Dropping the collectors' copies, as for bug 162, was tried. It does not help, as this segment is never indexed again.
-- If each segment named its predecessor, the first that follows the reused numbers would show the change. Those before it would still be lost, and in silence if no more come.
-- A durable record of each cut, made by the collectors, would add a write to every cut, and be lost with the reports.
-- Every segment could be read again once its plan is stored. That doubles the reads of a bucket, and `etg accept-gap` would have to recognise a segment that is intact but is another one.
+These were tried or weighed, and dropped:
 
-An independent reading found a further case, which could be fixed: a slot's unplanned end is deleted, and its receiver stays idle. Its reports show that loss, but only a receiver that starts compares them with the log. The leader could do so too. That was not tried.
+- Dropping the collectors' copies, as for bug 162, does not help, as this segment is never indexed again.
+- Reading every segment again once its plan is stored doubles the reads of a bucket.
+- Checking the cursor of every idle slot all the time fetches a small segment several times over in a healthy cluster.
+- A durable record of each cut would add a write to every cut, and be lost with the reports.
 
-**Cost.** A receiver's start takes two more requests to the log. After such a loss the work halts even if collectors still have the segments, and `etg accept-gap` names a run of over 10,000 numbers, most of which were never used. Reports have three new fields.
+Segments that are deleted before any report or stored plan shows them, or together with those reports, leave the log exactly as if they had never been written. [No design can report that loss](../../docs/guarantees.md#what-no-design-can-fix). A leader that had
+indexed them may still halt. `etg accept-gap` then finds nothing to give up, and the next leader goes on.
 
-**Tests.** `cargo test -p etg-sim --test scripted number_is_used_again`. `nor_after_a_loss_that_no_report_shows` is a known failure. With real processes: `cargo test -p etg --test program where_the_last_one_says`.
+**Cost.** A receiver takes three more requests to the log when it starts. A request that follows 2 s of rest takes three listings, and so one more round trip. After such a loss the work halts even if collectors still have the segments. `etg accept-gap` may name a run of over
+10,000 numbers, most of which were never used, and the log may gain a slot or two. A log that is sealed or has all 256 slots takes no copies, and the command says so. Reports have three new fields, and the cursors in a plan are a few bytes longer.
+
+**Tests.** In `cargo test -p etg-sim --test scripted`: `number_is_used_again`, `nor_after_a_loss_that_no_report_shows`, `get_the_numbers_of_planned_segments`, `a_lost_end_that_only_a_report_shows` and `writes_into_no_hole`. The frozen scenario `only_a_report_shows_a_lost_end`. With real
+processes: `cargo test -p etg --test program replaced::`.
