@@ -22,7 +22,7 @@ What they led to in the tests is in [changed-tests.md](changed-tests.md#changes-
 
 Those in bold were new. No seed doubled a span, or lost an acknowledged one for good. Two traces were partial and had no mark, both by [bug 220](bugs/220-sender-hangs-at-a-stopped-receiver.md). Two seeds stalled until the end of their run:
 one by [bug 222](bugs/222-gap-beside-half-the-collectors.md), and 229061010008 by the halt of [bug 190](bugs/190-number-is-used-again-before-its-plan.md), which passes since that was fixed. Waits, stops of a small log and needless marks were
-matched with their entries by the faults and the message, and were not traced one by one. Four causes had no entry of their own. The first two are now known failures, of bugs [157](bugs/157-waits-add-up.md) and 160:
+matched with their entries by the faults and the message, and were not traced one by one. Four causes had no entry of their own. The second is a known failure of bug 160. For the others, [the checkers were corrected](changed-tests.md#segments-that-vanish-and-three-wrong-checkers):
 
 - **Late trimming** is the cost of the fix of [bug 163](bugs/163-only-a-refusing-receiver-is-reached.md): beside a failed receiver, an idle log is kept for five minutes more. The checker allows that only for some kinds of lasting fault. It
   does not for a receiver whose disk stays full (166061012003), or that is killed in its drain and stays away (249061009015). Not all of those seeds were looked into.

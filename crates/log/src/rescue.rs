@@ -5,6 +5,7 @@
 //! they hold now was acknowledged, and has never been read. So it is first copied to a new slot. Should that happen
 //! twice, its spans count once, like those of any request that is sent twice.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -137,20 +138,21 @@ impl Log {
             self.objects.ensure(&segment::name(slot, segment), placeholder.clone()).await
         };
         take(run.end - 1).await?;
-        loop {
-            let mut taken = self.segments_from(slot, run.start).await?;
-            taken.retain(|it| run.contains(it));
-            let newest = taken.iter().copied().rfind(|it| it + 1 < run.end);
-            let next = match newest {
-                None => run.start,
-                Some(it) if self.is_readable(slot, it).await? => it + 1,
-                Some(_) => return Ok(taken),
-            };
-            if taken.contains(&next) {
-                return Ok(taken);
+        let taken = async || {
+            let listed = self.segments_from(slot, run.start).await?;
+            Ok::<_, StoreError>(Vec::from_iter(listed.into_iter().filter(|it| run.contains(it))))
+        };
+        let reports = self.reports().await?.into_iter().map(|it| it.written);
+        let reported = reports.filter(|it| it.slot == slot).map(|it| it.end);
+        let after_taken = taken().await?.into_iter().map(|it| it + 1);
+        let mut next = BTreeSet::from_iter(reported.chain(after_taken).chain([run.start]));
+        while let Some(segment) = next.pop_first() {
+            if run.contains(&segment) {
+                take(segment).await?;
+                next.extend(self.is_readable(slot, segment).await?.then_some(segment + 1));
             }
-            take(next).await?;
         }
+        taken().await
     }
 
     async fn requests_in(&self, slot: u32, segment: Offset) -> Result<Vec<Request>, StoreError> {

@@ -71,7 +71,9 @@ pub async fn read(
         let filled = reader.read(&mut buffer, step_bytes).await?;
         all.extend(&buffer[..filled.bytes]);
         if filled.more == More::None {
-            assert_eq!(reader.cursor(0)?, Cursor::at(until));
+            let end = reader.cursor(0)?;
+            assert_eq!(Cursor { check: 0, ..end }, Cursor::at(until));
+            etg_source::check_cursor(source, StreamId(slot), end).await?;
             return Ok(all);
         }
     }

@@ -10,7 +10,7 @@ use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
 use tracing::info;
 
-use super::log_bucket::{faultless, segment_of};
+use super::log_bucket::{faultless, note_segment, segment_of};
 use super::sim::Sim;
 use crate::record::window_of;
 
@@ -52,7 +52,13 @@ pub async fn give_up_segments(sim: &Sim) -> Result<(), StoreError> {
     let missing = Vec::from_iter(missing);
     if let Some(ProposedGap { gap, .. }) = store.propose_gap(&sim.manifest(), missing).await? {
         info!("the operator accepts {gap:?}");
-        log.rescue(&damage).await?;
+        // A request that has got the number of a planned segment enters the log only as its copy.
+        let copied = log.rescue(&damage).await?.copied;
+        let copies = sim.log_objects.list(Some(&"segments".into())).try_collect::<Vec<_>>().await?;
+        for copy in &copies[copies.len() - copied as usize..] {
+            note_segment(sim, segment_of(&copy.location).expect("it is a segment"), copy.size)
+                .await;
+        }
         store.accept_gap(&gap).await?;
         let now = sim.now();
         sim.state().record.gaps_accepted.push(now);

@@ -275,6 +275,14 @@ fn a_quiet_sender_meets_a_lost_receiver_long_after_the_outage() {
     );
 }
 
+/// The kernel refuses its request, which no node sees. It then rests for longer than is left of the reach.
+#[test]
+fn a_quiet_collector_meets_a_killed_receiver_long_after_the_outage() {
+    let script = Script::receivers(3).senders_back_off().sdk_trace(&two_spans(80.0, 84.9));
+    let record = one_is_lost(script.fault(20.0.., Fault::Crash(Receiver(0))));
+    assert!(record.log.acknowledged.values().any(|&at| at > etg_sim::seconds(87.3)));
+}
+
 /// Its machine has reset its connections, so no request can hang in it.
 #[test]
 fn a_receiver_that_was_killed_a_minute_ago_and_not_replaced_costs_nothing() {
