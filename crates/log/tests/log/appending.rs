@@ -8,6 +8,7 @@ use etg_core::StreamId;
 use etg_log::{AppendError, Log};
 use etg_source::{Ending, Source};
 use futures::future::join_all;
+use object_store::ObjectStoreExt;
 use object_store::memory::InMemory;
 use tokio::time::sleep;
 
@@ -221,4 +222,21 @@ async fn a_wiped_slot_is_given_up_only_behind_a_fence_and_only_if_it_is_still_em
     let damage = wipe(1).await;
     assert!(log.fence(1, &damage).await.unwrap());
     writer.append(plain("into the gap")).await.unwrap_err();
+}
+
+/// The plans have read up to 6. The appender knows nothing of that, and its last segment is damaged.
+#[tokio::test]
+async fn an_appender_acknowledges_nothing_within_a_run_that_is_given_up() {
+    let (log, objects) = in_memory().await;
+    let appender = appender(&log, 0, u64::MAX);
+    for text in ["a", "b", "c"] {
+        appender.append(plain(text)).await.unwrap();
+    }
+    objects.put(&"segments/000/000000000002".into(), "damaged".into()).await.unwrap();
+    let damage = log.find_damage(&[6]).await.unwrap();
+    assert_eq!(damage[0].lost, [2..6; 1]);
+    log.rescue(&damage).await.unwrap();
+    log.mend(1, &damage).await.unwrap();
+    appender.append(plain("d")).await.unwrap();
+    assert_eq!(log.extents().await.unwrap(), [0..6, 0..1]);
 }
