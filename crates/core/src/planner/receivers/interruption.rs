@@ -9,7 +9,7 @@
 
 use super::process::CutTimes;
 use crate::time::{Backoff, LOSS_MILLIS_MIN, OutageKind, RETRY_MILLIS_MAX, SENDER_TIMEOUT_MILLIS};
-use crate::{Interruption, Moment, Outages};
+use crate::{Interruption, LogicalTime, Moment, Outages};
 
 impl Moment {
     pub(super) fn earliest(self, other: Self) -> Self {
@@ -107,6 +107,17 @@ impl Interruption {
                 false => outages.record_loss(during, back),
             }
         }
+    }
+
+    /// How far senders have backed off at `time`, if it is over and nothing else has failed them since. They have then
+    /// rested for one more request that has hung in it, and for the first that fails now.
+    pub(super) fn backed_off_at(&self, time: LogicalTime, outages: &Outages) -> Option<u64> {
+        let is_simple =
+            self.backoff() == Backoff::Sender && !self.is_log_full && self.back.is_some();
+        let failed_millis = self.left.time.since(self.start) + self.backed_off_millis();
+        let rested = |millis: u64| millis.saturating_add(Backoff::rest_millis_min(millis));
+        (is_simple && outages.is_only_failure(self.start, time))
+            .then(|| rested(rested(failed_millis)))
     }
 
     /// The receivers of a full log keep their connections.

@@ -5,7 +5,8 @@ use crate::time::{
     Retries, SENDER_TIMEOUT_MILLIS,
 };
 use crate::{
-    KnownReceiver, LogicalTime, Moment, Outages, ReceiverHealth, ReceiverReport, ReceiverState,
+    Interruption, KnownReceiver, LogicalTime, Moment, Outages, ReceiverHealth, ReceiverReport,
+    ReceiverState,
 };
 
 /// So many cuts take longer than a receiver may be silent, even at their fastest.
@@ -47,8 +48,8 @@ pub struct Process {
     pub confirmed: LogicalTime,
     /// What its count of faults was before the present one.
     fault_millis_before: u64,
-    /// What senders were retrying when it last failed, once that has been looked up.
-    retries: Option<Retries>,
+    /// What senders were retrying when it last failed, once that has been looked up. Also [`Interruption::backed_off_at`] then.
+    retries: Option<(Retries, Option<u64>)>,
 }
 
 impl Process {
@@ -223,7 +224,7 @@ impl Process {
     pub fn hold_up_retries(
         &mut self,
         unused: &[u64],
-        replaced_at: Option<LogicalTime>,
+        (replaced_at, interruption): (Option<LogicalTime>, Option<Interruption>),
         times: CutTimes,
         outages: &mut Outages,
     ) {
@@ -234,13 +235,18 @@ impl Process {
             return;
         }
         let ignored = Vec::from_iter(unused.iter().copied().chain(self.address()));
-        let retries = || outages.retries_at(since, &ignored, times.reach_millis);
-        let Retries { due_since, backed_off_millis } = *self.retries.get_or_insert_with(retries);
+        let retries = || {
+            let at_most = interruption.and_then(|it| it.backed_off_at(since, outages));
+            (outages.retries_at(since, &ignored, times.reach_millis), at_most)
+        };
+        let (Retries { due_since, backed_off_millis }, at_most) =
+            *self.retries.get_or_insert_with(retries);
         let failed_at =
             replaced_at.unwrap_or(times.answered).clamp(since, since.plus(SENDER_TIMEOUT_MILLIS));
         let caught_up = |millis| failed_at.plus(Backoff::Sender.catch_up_millis(millis));
         if due_since < since {
-            let during = due_since..caught_up(backed_off_millis);
+            let at_most = at_most.unwrap_or(u64::MAX).saturating_add(failed_at.since(since));
+            let during = due_since..caught_up(backed_off_millis.min(at_most));
             outages.record_of(self.culprit(backed_off_millis), OutageKind::Total, during);
         }
         outages.prolong_refusals(since..caught_up(since.since(outages.refused_since(since))));
