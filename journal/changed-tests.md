@@ -471,4 +471,4 @@ An independent check found the next three checkers wrong, and proposed their rep
 - **`the_newest_window_can_be_repaired` trims its own copy of the log, but asked whether the real one had been trimmed** (seed 39061000016). It now asks the copy.
 - **A segment that was written below its slot's floor counted as having entered** (seed 226061012003). Nobody can read it, and its receiver refuses the request. It is no longer recorded, so `acknowledged_requests_are_in_the_log` fails if it is acknowledged.
 
-The helper `read` of `crates/log/tests` demanded a cursor without a check at an interval's end. A log's cursors now have one (bug 190), so it demands the same place, and that the cursor passes `check_cursor`.
+The helper `read` of `crates/log/tests` demanded a cursor without a check at an interval's end. A log's cursors now have one (bug 190), so it demands the same place, and that the cursor passes `check_cursor`. `reading_from_any_cursor_…` likewise compares all but the check.

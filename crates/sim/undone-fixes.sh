@@ -73,7 +73,16 @@ plant 21-senders-can-go-to-a-draining-receiver a_receiver_that_drains_delays_not
 plant 30-any-replacement-ends-a-hang a_quick_replacement_at_another_address \
     'it.address() == Some(address)' 'true'
 
+file=log/src/source.rs
+plant 190-reported-ends-are-not-read only_a_report_shows \
+    'found.max(reported.get(stream.index()).copied().unwrap_or(0))' 'found'
+
+file=core/src/planner/cutting.rs
+plant 190-idle-slots-are-not-checked get_the_numbers_of_planned_segments 'is_due && is_idle' 'false'
+
 file=core/src/planner/receivers/process.rs
+plant 240-old-fault-is-present a_dead_receivers_last_fault \
+    'cut > last.last_cut + SILENT_CUTS_MIN' 'false'
 plant 22-grpc-channels-never-back-off senders_on_a_grpc_library \
     'report.has_grpc_senders' 'false'
 

@@ -302,7 +302,10 @@ impl Reader for SlotReader<'_> {
     fn cursor(&self, unused_bytes: usize) -> Result<Cursor, SourceError> {
         // No record lies across two segments, so the unused bytes are of the segment at the cursor.
         let skip_bytes = self.cursor.skip_bytes.checked_sub(unused_bytes as u32);
-        Ok(Cursor { skip_bytes: skip_bytes.ok_or(Change::Replaced)?, ..self.cursor })
+        let skip_bytes = skip_bytes.ok_or(Change::Replaced)?;
+        let begun = self.headers.front().filter(|_| skip_bytes > 0);
+        let check = begun.map_or(self.cursor.check, |it| it.0.id.writer);
+        Ok(Cursor { skip_bytes, check, ..self.cursor })
     }
 
     fn seek(&mut self, from: Cursor, skip_bytes: u64) {

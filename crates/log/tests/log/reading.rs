@@ -77,7 +77,10 @@ async fn reading_from_any_cursor_and_after_any_seek_gives_the_same_bytes() {
         let bytes = reader.read(&mut buffer, rng.usize(..1 << 20)).await.unwrap().bytes;
         assert!(bytes > 0 && buffer[..bytes] == all[place..][..bytes], "at {place}");
         place += bytes;
-        assert!(place == all.len() || reader.cursor(0).unwrap() == cursor_at(place));
+        assert!(
+            place == all.len()
+                || Cursor { check: 0, ..reader.cursor(0).unwrap() } == cursor_at(place)
+        );
     }
 }
 
