@@ -18,6 +18,6 @@ The waits of minutes are what the fix of [bug 103](103-backoff-through-several-f
 
 In the seed 199061013017 the log was trimmed late although no fault lasted. Short faults of four receivers followed each other for minutes while hardly any request was accepted, and the plans show their senders as stranded for all that time. So that is the cost of bug 163 too. The seed passes now, but not by a fix.
 
-**Cost.** A trace that is still growing when its prolonged hold runs out is marked `hold_expired`, as it would have been without the fault.
+**Cost.** A trace that is still growing when its prolonged hold runs out is marked `hold_expired`, as it would have been without the fault. So is a whole one whose last span that fault has delayed.
 
 **Tests.** `cargo test -p etg-sim --test frozen` has the four. `wait_is_long_after_several_faults` is a known failure.

@@ -105,7 +105,7 @@ impl Log {
         let mut intact = Vec::new();
         for (slot, damage) in (0..).zip(damage).filter(|(_, it)| !it.is_wiped) {
             for run in &damage.lost {
-                for segment in self.fence(slot, run).await? {
+                for segment in self.occupy(slot, run).await? {
                     intact
                         .extend(self.is_readable(slot, segment).await?.then_some((slot, segment)));
                 }
@@ -132,7 +132,7 @@ impl Log {
 
     /// Takes the numbers in `run` that a receiver could write next, and returns all that are taken. A receiver that joins the
     /// slot goes on after the last, and one that is within the run loses its race and moves to another slot.
-    async fn fence(&self, slot: u32, run: &Range<Offset>) -> Result<Vec<Offset>, StoreError> {
+    async fn occupy(&self, slot: u32, run: &Range<Offset>) -> Result<Vec<Offset>, StoreError> {
         let placeholder = segment::placeholder(self.total_in_place_of(slot, run).await?);
         let take = async |segment| {
             self.objects.ensure(&segment::name(slot, segment), placeholder.clone()).await

@@ -109,7 +109,8 @@ impl Receivers {
         }
         for process in self.full() {
             // A sender that stays with it is refused again before its outage is over, and so prolongs that.
-            if process.saved.refused_at == self.now {
+            // A new planner cannot tell whether one has just been.
+            if process.saved.refused_at == self.now || times.previous.is_none() {
                 let tried_at = self.now.minus(ReceiverReport::SILENCE_MILLIS_MAX);
                 let refused_millis = self.now.since(outages.refused_since(tried_at));
                 let rest_millis = Backoff::Sender.catch_up_millis(refused_millis);
