@@ -37,6 +37,8 @@ const DEAR_TAKEOVER: Duration = Duration::from_secs(1);
 const CUT_OFF_NAMED_MAX: usize = 256;
 /// Handing a shard back is a takeover too. So a stand-in keeps it for this many times as long as its own has taken.
 const KEPT_FACTOR: u32 = 8;
+/// It keeps it at least until the traces that its own has delayed are out, which is this long after their reach.
+const KEPT_BEYOND_REACH: Duration = Duration::from_secs(4);
 const KEPT_MAX: Duration = Duration::from_secs(60);
 
 impl Driver<'_> {
@@ -158,7 +160,10 @@ impl Driver<'_> {
             Ok((node, Answer::Assembled(summary, tallies))) => {
                 self.handle(Event::Tallied(tallies));
                 if plan.table.is_some() && (node != first || keeper.is_none_or(|it| it.0 != node)) {
-                    let until = Instant::now() + (started.elapsed() * KEPT_FACTOR).min(KEPT_MAX);
+                    let reach =
+                        Duration::from_millis(plan.settings.bounds.reach.millis.unwrap_or(0));
+                    let kept = (started.elapsed() * KEPT_FACTOR).max(reach + KEPT_BEYOND_REACH);
+                    let until = Instant::now() + kept.min(KEPT_MAX);
                     self.keepers.lock().unwrap().insert(shard.index(), (node, until));
                 }
                 Ok(summary)
