@@ -1,6 +1,7 @@
 # 190. If a segment is lost while its plan is being stored, the next request with its number is lost too
 
-**Status:** fixed
+**Status:** partly fixed
+**Known issue:** Suppose that two running receivers have the same `--id`, and that something other than `etg` deletes a segment of one within 2 s of its write. If the other writes in those 2 s, its requests of that one write can be acknowledged and never output, and nothing reports it. Give each receiver its own `--id`.
 
 **How it showed.** In a script that was written against the fix of [bug 162](162-cached-segment-hides-its-replacement.md). The assemblers were cut off from the store for 10 s. In that time a segment was indexed and deleted, and its receiver restarted and used its number for a failing trace. In 2 of 300 such scripts of an independent check, the work halted instead, and `etg accept-gap` found nothing to give up. Two more forms came to light later. In the fresh seed 229052000009, a slot's unplanned end was deleted and its receiver stayed idle, and nothing reported that loss. And a receiver that shared its slot wrote into a hole among the other's segments.
 
@@ -23,11 +24,15 @@ These were tried or weighed, and dropped:
 - Checking the cursor of every idle slot all the time fetches a small segment several times over in a healthy cluster.
 - A durable record of each cut would add a write to every cut, and be lost with the reports.
 
+What is left needs two running receivers in one slot. One reuses a lost number between two segments of the other, so readers see no change of writer. The check of the second part closes that only after 2 s of rest, and only once the lost segment is reported or has a successor.
+Making it before every write would take three more listings for each, and would still miss a segment that is lost before its report. Readers would have to check every block's predecessor too. Keeping a receiver out of a slot that a running one has written would
+add slots in rolling restarts, and misses two that begin together.
+
 Segments that are deleted before any report or stored plan shows them, or together with those reports, leave the log exactly as if they had never been written. [No design can report that loss](../../docs/guarantees.md#what-no-design-can-fix). A leader that had
 indexed them may still halt. `etg accept-gap` then finds nothing to give up, and the next leader goes on.
 
 **Cost.** A receiver takes three more requests to the log when it starts. A request that follows 2 s of rest takes three listings, and so one more round trip. After such a loss the work halts even if collectors still have the segments. `etg accept-gap` may name a run of over
 10,000 numbers, most of which were never used, and the log may gain a slot or two. A log that is sealed or has all 256 slots takes no copies, and the command says so. Reports have three new fields, and the cursors in a plan are a few bytes longer.
 
-**Tests.** In `cargo test -p etg-sim --test scripted`: `number_is_used_again`, `nor_after_a_loss_that_no_report_shows`, `get_the_numbers_of_planned_segments`, `a_lost_end_that_only_a_report_shows` and `writes_into_no_hole`. The frozen scenario `only_a_report_shows_a_lost_end`. With real
+**Tests.** In `cargo test -p etg-sim --test scripted`: `number_is_used_again`, `nor_after_a_loss_that_no_report_shows`, `get_the_numbers_of_planned_segments`, `a_lost_end_that_only_a_report_shows` and `writes_into_no_hole`. `nor_does_one_that_has_just_written` is a known failure. The frozen scenario `only_a_report_shows_a_lost_end`. With real
 processes: `cargo test -p etg --test program replaced::`.
