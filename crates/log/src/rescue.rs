@@ -134,17 +134,19 @@ impl Log {
     /// slot goes on after the last, and one that is within the run loses its race and moves to another slot.
     async fn occupy(&self, slot: u32, run: &Range<Offset>) -> Result<Vec<Offset>, StoreError> {
         let placeholder = segment::placeholder(self.total_in_place_of(slot, run).await?);
-        let take = async |segment| {
-            self.objects.ensure(&segment::name(slot, segment), placeholder.clone()).await
-        };
-        take(run.end - 1).await?;
-        let taken = async || {
+        let list = async || {
             let listed = self.segments_from(slot, run.start).await?;
             Ok::<_, StoreError>(Vec::from_iter(listed.into_iter().filter(|it| run.contains(it))))
         };
+        let taken = list().await?;
+        let take = async |segment| match taken.binary_search(&segment) {
+            Ok(_) => Ok(()),
+            Err(_) => self.objects.ensure(&segment::name(slot, segment), placeholder.clone()).await,
+        };
+        take(run.end - 1).await?;
         let reports = self.reports().await?.into_iter().map(|it| it.written);
         let reported = reports.filter(|it| it.slot == slot).map(|it| it.end);
-        let after_taken = taken().await?.into_iter().map(|it| it + 1);
+        let after_taken = list().await?.into_iter().map(|it| it + 1);
         let mut next = BTreeSet::from_iter(reported.chain(after_taken).chain([run.start]));
         while let Some(segment) = next.pop_first() {
             if run.contains(&segment) {
@@ -152,7 +154,7 @@ impl Log {
                 next.extend(self.is_readable(slot, segment).await?.then_some(segment + 1));
             }
         }
-        taken().await
+        list().await
     }
 
     async fn requests_in(&self, slot: u32, segment: Offset) -> Result<Vec<Request>, StoreError> {

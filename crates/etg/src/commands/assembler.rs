@@ -100,9 +100,8 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
             return Ok(());
         }
     };
-    let trimming = log
-        .as_ref()
-        .map(|log| log.keep_trimmed(|| assembler.progress(), || assembler.note_failed_trimming()));
+    let on_failure = || assembler.note_failed_trimming();
+    let trimming = log.as_ref().map(|log| log.keep_trimmed(|| assembler.progress(), on_failure));
     tokio::select! {
         biased;
         served = args.node.serve(monitor.serve(assembler.clone()), Role::Assembler, &store, &manifest) => served,
