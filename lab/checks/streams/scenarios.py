@@ -246,6 +246,8 @@ SCENARIOS = {
     "verify-retention": dict(program=("S37", "beside_cluster.py")),
     "reach-shortened": dict(program=("S29", "reach_shortened.py"), cores=1),
     "hold-shortened": dict(program=("S29", "reach_shortened.py", "change=hold"), cores=1),
+    "rule-while-paused": dict(program=("S29", "rule_while_paused.py"), cores=1),
+    "rule-while-paused-time": dict(program=("S29", "rule_while_paused.py", "reach=time"), cores=1),
     "leaked-id": dict(program=("S18", "admitted.py", "case=leaked_id"), cores=1),
     "producer-rests-file": dict(program=("S22", "producer_rests.py", "stream=file"), cores=1),
     "producer-rests-kafka": dict(program=("S22", "producer_rests.py", "stream=kafka")),
