@@ -817,3 +817,7 @@ file=cluster/src/assembler/table/waking.rs
 plant every-window-shows-all-held-traces '' 'window.table.examines_all' 'true'
 file=cluster/src/assembler/table/holds.rs
 plant every-window-shows-all-held-traces '' 'window.table.examines_all' 'true'
+
+file=cluster/src/dispatch/peers.rs
+plant a-blind-collector-overrides-a-hang only_one_collector_sees_hang \
+    'matches!(error, CallError::Source(_, SourceError::WritesHang(_)))' 'false'

@@ -18,11 +18,12 @@ starts later asks for its address with `DescribeCluster`. That takes Kafka 4.0. 
 
 An independent check then found three ways in which a write hung unseen. It was stuck on its connection behind one to another topic, so the logs of all topics that the broker claims now count (`kafka/src/other_topics.rs`). The broker was paused, so what
 it has shown now counts until its machine refuses connections. Or the partition was moved off it, so it is now asked for as long as it makes a claim.
-A deposed leader that collectors cannot reach is under [what no design can fix](../../docs/guarantees.md#what-no-design-can-fix).
+And one collector that could not reach or name that broker overrode all that saw the hang, as a query went on to the next collector after any error. It now ends at that error (`cluster/src/dispatch/peers.rs`).
+Up to four collectors take turns at those queries, so the hang is found within four cuts if one of them sees it. A deposed leader that none of those can reach is under [what no design can fix](../../docs/guarantees.md#what-no-design-can-fix).
 
 **Cost.** Nothing while all replicas are alive. Under traffic, a broker that is cut off from the controller now stops all output until it is reconnected or stopped, or
-for five minutes after the last write to it, although producers may have moved on much sooner. Writes to other topics there do the same, and a broker that vanishes with its machine stops the output for the rest of those minutes. Each collector that asks reads the metadata of all topics once. A collector that restarts counts those minutes anew. The status names
+for five minutes after the last write to it, although producers may have moved on much sooner. Writes to other topics there do the same, and a broker that vanishes with its machine stops the output for the rest of those minutes. Each collector that asks reads the metadata of all topics once. A collector that restarts counts those minutes anew, and one that still counts stops the output for all. The status names
 the broker. A replica that is really dead is not awaited once a request to it has failed, so it can delay one query of each collector by a second. In the run above, which has 35 faults,
 the longest wait rose from 97 s to 125 s.
 
-**Tests.** `cargo test -p etg-kafka --test brokers -- writes_hang_at_its_old_leader deposed::nor_while` (real brokers), and `cargo test -p etg-kafka --lib hung_writes`.
+**Tests.** `cargo test -p etg-kafka --test brokers -- writes_hang_at_its_old_leader deposed::nor_while` (real brokers), `cargo test -p etg-kafka --lib hung_writes`, and `cargo test -p etg-sim --test scripted only_one_collector_sees_hang`.

@@ -259,6 +259,11 @@ impl CallError {
     pub(crate) fn is_change(&self) -> bool {
         matches!(self, Self::Source(_, SourceError::Changed(_)) | Self::StreamChanged(_))
     }
+
+    /// Whether the node has found a stream out of reach, for itself or for producers.
+    pub(crate) fn is_outage(&self) -> bool {
+        matches!(self, Self::Source(_, SourceError::Unavailable(_) | SourceError::WritesHang(_)))
+    }
 }
 
 impl From<DecodeError> for CallError {

@@ -25,7 +25,7 @@ use crate::client::{Client, Edge};
 use crate::metadata::{BrokerAddress, Metadata};
 use crate::offsets::Answer;
 use crate::other_topics::OtherTopics;
-use crate::{ELECTION, failure};
+use crate::{ELECTION, WRITES_HANG, failure};
 
 impl Client {
     /// Those of `partitions` whose writes hang at a deposed leader, each with the reason.
@@ -49,7 +49,7 @@ impl Client {
                     "writes to partition {partition} hang at broker {broker}, which has lost the controller and \
                      still takes itself for the leader; reconnect or stop that broker"
                 );
-                (partition, failure(reason))
+                (partition, io::Error::new(WRITES_HANG, reason))
             }))
         };
         let hung = join_all(dead.into_iter().map(ask)).await;

@@ -52,6 +52,9 @@ fn failure(reason: impl ToString) -> std::io::Error {
 /// The kind of a failure that an orderly change of a partition's leader causes too.
 const ELECTION: std::io::ErrorKind = std::io::ErrorKind::ResourceBusy;
 
+/// The kind of a failure that shows writes which hang at a [deposed leader](deposed).
+const WRITES_HANG: std::io::ErrorKind = std::io::ErrorKind::Deadlock;
+
 fn election(reason: impl ToString) -> std::io::Error {
     std::io::Error::new(ELECTION, reason.to_string())
 }

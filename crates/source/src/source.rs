@@ -193,6 +193,9 @@ pub enum SourceError {
     /// The stream is no longer the one that was read before.
     #[error(transparent)]
     Changed(#[from] Change),
+    /// Producers are stuck at a server that other nodes may not see. So their word on the stream's end counts for nothing.
+    #[error("{0}")]
+    WritesHang(String),
 }
 
 /// How a stream has broken the rule that it only grows. Each message follows the stream's name.

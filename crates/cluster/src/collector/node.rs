@@ -143,6 +143,13 @@ impl Collector {
             let found = streams.iter().zip(&ends.ends).filter(|(_, end)| end.is_ok());
             lookout.on_asked(found.map(|(&stream, _)| stream));
         }
+        let hung = streams.iter().zip(&ends.ends).find_map(|(&stream, end)| match end {
+            Err(error @ SourceError::WritesHang(_)) => {
+                Some(CallError::Source(stream, error.clone()))
+            }
+            _ => None,
+        });
+        hung.map_or(Ok(()), Err)?;
         match &ends.ends[..] {
             [Err(error), others @ ..] if others.iter().all(Result::is_err) => {
                 Err(CallError::Source(first, error.clone()))

@@ -118,10 +118,7 @@ impl Driver<'_> {
                 && ends.iter().flatten().all(is_possible)
         };
         let on_errors = |errors: &[CallError]| {
-            if errors
-                .iter()
-                .any(|it| matches!(it, CallError::Source(_, SourceError::Unavailable(_))))
-            {
+            if errors.iter().any(CallError::is_outage) {
                 self.handle(Event::SourceFailed);
             }
         };

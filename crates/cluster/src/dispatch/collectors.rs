@@ -249,7 +249,7 @@ impl Collectors {
         };
         let name = self.manifest.stream_name(stream);
         let reason = format!("no collector can read stream {name} ({error})");
-        if matches!(error, CallError::Source(_, SourceError::Unavailable(_))) {
+        if error.is_outage() {
             *self.last_failure.lock().unwrap() = Some((Instant::now(), reason.clone()));
         }
         Failure { cause, reason }

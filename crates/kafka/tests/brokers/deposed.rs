@@ -155,7 +155,8 @@ async fn a_partition_has_no_end_while_writes_hang_at_its_old_leader() {
 }
 
 async fn sees_hang(reader: &BlockReader) -> Result<(), SourceError> {
-    only_if(end(reader, 0).await.is_err_and(|it| it.to_string().contains("hang at broker")))
+    let end = end(reader, 0).await;
+    only_if(matches!(end, Err(SourceError::WritesHang(it)) if it.contains("hang at broker")))
 }
 
 /// Spans can be stuck behind that write, on their producer's connection.

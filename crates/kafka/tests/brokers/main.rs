@@ -147,7 +147,11 @@ async fn outcome<T>(ask: impl AsyncFn() -> Result<T, SourceError>) -> Result<T, 
     let started = Instant::now();
     loop {
         match ask().await {
-            Err(SourceError::Unavailable(reason) | SourceError::Election(reason)) => {
+            Err(
+                SourceError::Unavailable(reason)
+                | SourceError::Election(reason)
+                | SourceError::WritesHang(reason),
+            ) => {
                 assert!(started.elapsed() < PATIENCE, "{reason}")
             }
             outcome => return outcome,

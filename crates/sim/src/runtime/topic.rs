@@ -102,6 +102,9 @@ impl Topic {
     async fn end(&self, stream: usize) -> Result<StreamEnd, SourceError> {
         let is_final = self.sim.now() >= self.sim.scenario.world.streams[stream].ends_at;
         self.request(stream, ENDS_TIMEOUT).await?;
+        if self.sim.has(|fault| *fault == Fault::HangSeenBy(self.host, stream)) {
+            return Err(SourceError::WritesHang("writes hang at its deposed leader".into()));
+        }
         let replicated = async {
             while self.has_outage(stream) {
                 sleep(millis(100)).await;

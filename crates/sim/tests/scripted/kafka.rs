@@ -164,3 +164,15 @@ fn with_a_reach_in_lines_a_trace_that_a_gap_tears_apart_is_whole_or_marked() {
     let spans = str::from_utf8(&record.output).unwrap().trim_end().lines().count();
     assert!(spans == 2 || !record.marked.is_empty(), "the trace is partial, and has no mark");
 }
+
+/// The second span is stuck from 13 s on, and its producer gets to the new leader at 30 s.
+#[test]
+fn writes_that_only_one_collector_sees_hang_are_waited_for() {
+    for (collectors, witness) in [(2, 0), (2, 1), (3, 0), (3, 1), (3, 2)] {
+        let script = topic().lookback_seconds(60.0).nodes(collectors, 2);
+        let script = script.trace(&[error(0, 10.0), span(1, 30.0)]);
+        let record = script.fault(13.0..30.0, HangSeenBy(Collector(witness), 1)).check();
+        assert_eq!(record.counts.late_spans, 0, "the trace is partial");
+        assert_eq!(record.leader_ids(), [0]);
+    }
+}
