@@ -472,3 +472,10 @@ An independent check found the next three checkers wrong, and proposed their rep
 - **A segment that was written below its slot's floor counted as having entered** (seed 226061012003). Nobody can read it, and its receiver refuses the request. It is no longer recorded, so `acknowledged_requests_are_in_the_log` fails if it is acknowledged.
 
 The helper `read` of `crates/log/tests` demanded a cursor without a check at an interval's end. A log's cursors now have one (bug 190), so it demands the same place, and that the cursor passes `check_cursor`. `reading_from_any_cursor_…` likewise compares all but the check.
+
+## Lost plans no longer cost intact spans
+
+Both follow from the last fix of [bug 44](bugs/44-lost-plan.md).
+
+- `gaps::a_file_whose_start_was_freed_is_not_read_from_there_again` demanded a refusal of the very command whose success the known failure beside it demanded. It now demands that refusal without `--yes`, and with `--yes` for a reach in lines. Both tests' files end in ten empty lines, which that reach needs.
+- `gaps::such_a_gap_stays_if_only_later_windows_are_planned_anew` demands that trace 9 lacks a span, which was given up only because another segment was damaged. It and its twin now damage the segment that has this span. Their assertions are unchanged.

@@ -227,7 +227,7 @@ plant 27-silent-senders-are-idle 'cut_off_from_its_idle_senders cut_off_from_its
 
 file=cluster/src/assembler/table/examining.rs
 plant 32-giant-is-not-remembered no_copy_of_a_giant_trace \
-    'remembers.then_some(key)' 'None'
+    'late_span_key(trace, hash)' 'late_span_key(trace, EntryHash(0))'
 plant 32-giant-late-record-is-not-compared no_copy_of_a_giant_trace \
     'found.contains(&span_key)' 'false'
 plant 32-copies-with-one-start-are-kept no_copy_of_a_giant_trace \
@@ -337,8 +337,8 @@ suite=program
 file=etg/src/commands/accept_gap/plans.rs
 plant 44-pending-traces-are-given-up a_held_trace_is_not_lost_with_a_run_of_plans \
     'self.tail_that_saves_traces(&runs).await?' 'None'
-plant 44-table-needs-a-gap 'looks_back_into_a_lost_plan_is_whole with_all_plans_up_to_its_own' \
-    'table.unowned_from >= run.windows.end' 'false'
+plant 44-provisional-gap-stays if_the_command_is_interrupted_and_run_again \
+    'self.replace_tables().await?' '()'
 plant 44-old-tables-are-kept looks_back_into_a_lost_plan_is_whole \
     'self.store.delete_tables_beyond(WindowId(0)).await?' '()'
 plant 44-trimmed-log-passes set_aside_only_with_yes \
@@ -349,8 +349,8 @@ plant 44-running-assembler-passes 'not_listed_again_beside_an_assembler beside_a
     'observer.without_collectors().finds_an_assembler().await' 'false'
 plant 44-old-stand-ins-are-kept stand_ins_that_a_rewind_makes_needed \
     'self.store.delete_stand_ins_needed_by(&oldest).await?' '()'
-plant 44-freed-start-is-read a_file_whose_start_was_freed \
-    'start != [0; 8]' 'true'
+plant 44-freed-start-is-read 'a_file_whose_start_was_freed first_whole_record' \
+    'self.gap_for_freed_starts().await' 'anyhow::Ok(None)'
 plant 44-lost-plan-blames-the-streams takes_no_yes \
     'store.intact_plan(table.pending_from).await?' 'Some(store.existing_plan(table.pending_from).await?)'
 plant 180-gap-outlives-its-windows 'files_can_be_planned_anew from_before_such_a_gap' \
@@ -361,8 +361,12 @@ plant 180-any-gap-is-withdrawn such_a_gap_stays \
     'self.names_of(&(window..WindowId(u64::MAX))).await?.is_empty()' 'true'
 
 file=store/src/lost_plans.rs
+plant 44-lost-parts-are-not-salvaged a_trace_of_a_lost_part_does_not_come_again \
+    'self.saved_releases(sharding, &windows).await?' 'BTreeMap::new()'
+
+file=cluster/src/coordinator/event_loop.rs
 plant 44-last-stand-in-lists-the-blocks still_gets_late_records \
-    'read_from.map_or(last, |it| it.clamp(run.windows.start, last))' 'last'
+    'first_lost.unwrap_or(window)' 'window'
 
 file=store/src/rewind.rs
 plant 44-rewound-windows-are-unreadable 'set_aside_only_with_yes starts_over_keeps_its_traces' \

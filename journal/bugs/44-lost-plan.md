@@ -1,7 +1,6 @@
 # 44. A damaged or lost plan blocked readers for good, or made the store seem to end there
 
-**Status:** partly fixed
-**Known issue:** With a reach in time, `etg accept-gap` can give up spans that the streams still have, if several plans in a row are lost and their windows cannot be planned anew, as when retention has kept none before them. That is so if the lost plans reach to within one reach of the newest, or if their parts or some of their segments are lost too, or if the log is too small for the traces that were held then. The command says so, and traces that look back there are marked. And if all plans are lost after the start of a file was freed, the command refuses, and only a new store on new files helps. Restore plans from a backup if you can.
+**Status:** fixed
 
 **How it showed.** One flipped bit in an old plan hid all later traces from readers, and no command helped. With the plan of window 8 lost,
 commands took window 7 for the newest, and the cluster halted.
@@ -16,10 +15,9 @@ commands took window 7 for the newest, and the cluster halted.
 | Otherwise: finished, and no longer needed | Writes a stand-in, with which readers get every trace | Nothing |
 | Still needed, with a reach in lines | Indexes that stretch of the streams again, for the stand-in to list | Nothing |
 | Still needed, with a reach in time, and a trace may be pending since then, or a block is not owned yet, or parts are lost too | Sets the windows aside as below, if the streams still have the errors from there on | As below |
-| Otherwise still needed, with a reach in time, if all its blocks are owned | Indexes that stretch again, and deletes the saved tables, which name the old blocks. The assemblers must be stopped, and rebuild them | Nothing |
-| Otherwise | Records that stretch as a gap | Its spans. Traces that look back there are marked |
+| Otherwise still needed, with a reach in time | Indexes that stretch again, and deletes the saved tables, which name the old blocks. The assemblers must be stopped, and rebuild them | Only the segments or records that are lost too. They become a gap |
 | The newest, or an unfinished one | Sets the windows from there on aside, and the cluster plans them anew | Nothing that the streams still have. What is set aside can be read as a store of its own. Readers that had passed there must start again |
-| All that retention has kept | With `--yes`, sets all windows aside and starts over at window 0, as a new store would | The same. Traces that retention had deleted come again if the streams still have them |
+| All that retention has kept | With `--yes`, sets all windows aside and starts over at window 0, as a new store would | The same. Traces that retention had deleted come again if the streams still have them. The freed start of a file becomes a gap |
 
 A gap, and not just a flag on the stand-in, because an assembler that still has the old plan in its cache then makes the same parts as one that has not.
 The copy alone would not do. A plan of over 256 KB has none, and where a bucket was put back ([8](08-store-replaced.md)) a whole run of windows is gone.
@@ -41,22 +39,32 @@ An object `rewound/unfinished` now records a rewind until all that is done.
 
 **Indexing a stretch again for a table** had been thought impossible, because postings and saved rows name blocks by their plan and their place in it. But both are only caches, and records name windows alone. Three more things had to hold.
 
-- The stand-in that lists the blocks is the oldest that is still needed. If it was the last, the plans before it were let go at once, and traces that their windows had output got no more late records. The gap had that defect too.
+- The last stand-in lists the blocks, but the planner counts them as listed by the first. Otherwise the plans before the last were let go at once, and traces that their windows had output got no more late records.
 - When the blocks entered is lost, so they count as having entered at the end of the run. That can only lengthen a lookback or a hold.
 - Their errors make rows again for the traces that have no record of a release, so held traces survive where no rewind is possible.
 
-**What is left.** Later plans own up to the ends of the old blocks, and record those ends only as positions. A new block that spans such an end would count as owned too early, and its trace would be released before a reach has passed.
-To index up to a position and not an offset was not built, so blocks that are not owned yet still become a gap if no rewind is possible. So does a run whose parts are lost too, as only the saved tables then keep those traces from coming twice,
-and one that may have the errors of held traces while the log is short. If a stream has lost some of a stretch, all of that stretch is given up.
+**Four cases still gave up spans that the streams had**, where no rewind was possible (`accept_gap/stretches.rs`).
 
-Starting over was tried on a file whose start was freed. The hole passed for a malformed line, and the trace at its edge came out partial and without a mark, so the command now refuses. To go on would take a gap from
-which a file can be resumed, and that needs the checksum that only a plan has ([180](180-rewind-beyond-a-gap.md)). That was not built.
+| The case | Why it was given up | What is done now |
+|---|---|---|
+| Some blocks are not owned yet | Later plans own up to the ends of the old blocks. A new block across such an end counted as owned too early | A block counts as owned once all of it is. What it has of released traces is recognised as copies. For that, a line's hash now depends on its position and not on its block, and the record of a release has the hashes of lines too |
+| Some segments or records are lost too | The positions of the rest were unknown | The rest is indexed, and placed as late as it can have been. Only the holes become a gap |
+| Parts are lost too | Only the saved tables, which must be deleted, kept their traces from coming twice. Beside retention that loss went unnoticed, and they did come twice | Placeholders take those records first. A provisional gap covers the stretch meanwhile. An independent check found that it stayed for good if the command was killed, so any later run now finishes that work and withdraws it |
+| A short log has dropped the errors of held traces | Only the lost plans listed them | A blank lists them again, for each row in the parts that has an error span. Such a trace is whole, but marked `lookback_shortened` |
+
+Indexing up to a position would not have been enough for the first: which plan had listed a block is lost too, and that decided whether a line was late.
+A new block also ends wherever an unfinished window lets the log be trimmed. If a later block begins in the middle of a segment or a Kafka record, that one counts as a hole.
+If the saved tables lack the records of a lost part too, the traces that were held then are lost, as with any such part: nothing says whether it had output them.
+
+**A file whose start was freed**, with all plans lost, had no way on. Read from its start, the hole passed for a malformed line, and the trace at its edge came out partial and without a mark. With `--yes` the command now finds the first
+whole line or record after the hole (`accept_gap/freed.rs`), and records a gap that carries the file's checksum there. With a reach in lines it still refuses, as [no design can count the freed lines](../../docs/guarantees.md#what-no-design-can-fix).
 
 **Cost.** One listing when a process starts. Plans are twice as large. A stand-in is a new kind of plan object. Files with a reach in time can now have gaps, which costs one small
 request for each part. With a reach in time, lost plans within the lookback can no longer be dealt with beside a running cluster, and the next start reads the lookback and up to a day of records again. Plans that
-are lost within a reach of the newest now cause a rewind, where they caused marks. Each check for a rewind reads the whole log.
+are lost within a reach of the newest now cause a rewind, where they caused marks. Each check for a rewind reads the whole log, and so does listing a stretch again.
+The records of text lines take 8 bytes for each line that is output, as those of OTLP do. The store's version is 9, and the protocol 12.
 
 **Tests.** `cargo test -p etg --test program -- a_lost_plan_does_not_hide readers_get_every_trace_once plans_ a_cluster_goes_on_once into_a_lost_plan still_gets_late_records set_aside planned_anew at_both_ends starts_over middle_of_the_log rewind_is_interrupted takes_no_yes start_was_freed`.
-`gaps::no_span_is_lost_with_all_plans_up_to_less_than_a_reach_ago` and `gaps::a_store_goes_on_without_all_its_plans_and_the_start_of_a_file` are known failures.
+For the last five cases, `cargo test -p etg --test program -- listed_again:: less_than_a_reach_ago start_of_a_file first_whole_record`. None uses Kafka.
 `a_window_whose_plan_was_lost_is_not_planned_anew` demanded the halt at window 8, and now covers only a plan that the cluster needs.
 `the_loss_of_a_finished_stores_last_plan_is_named` demanded that the command fail, and now that the output is the same again after it.

@@ -4,13 +4,17 @@
 //! have what its window read. It is published only if it has the digest of the part that it replaces.
 //! A repair is safe beside a running cluster, in which it is just one more assembler.
 
+use std::collections::BTreeSet;
 use std::fmt;
+use std::ops::Range;
 
-use etg_core::planner::{IndexOutcome, IndexRequest};
-use etg_core::{Block, BlockEntry, Gaps, Interval, Plan, Shard, StreamId, StreamPlan, WindowId};
-use etg_store::{PartStatus, StoreError, StoredPlan, Stretch};
+use etg_core::planner::{IndexOutcome, IndexRequest, Stop};
+use etg_core::{
+    Block, Gaps, IndexedBlock, Interval, Plan, Shard, StreamId, StreamPlan, TraceId, WindowId,
+};
+use etg_store::{PartStatus, StoreError, StoredPlan};
 
-use crate::assembler::Assembler;
+use crate::assembler::{Assembler, saved_in_parts};
 use crate::dispatch::Route;
 use crate::protocol::{Answer, Call, CallError, Index};
 
@@ -147,17 +151,14 @@ impl Repair<'_> {
         Ok(())
     }
 
-    /// Indexes `stretch` anew, for a stand-in that comes before the plan `next`.
+    /// Indexes `interval` anew, for a stand-in that comes before the plan `next`.
     pub async fn index_again(
         self,
-        stretch: Stretch,
+        mut interval: Interval,
         next: &Plan,
-    ) -> Result<Vec<BlockEntry>, RebuildError> {
-        let (Stretch { stream, until, entered, .. }, (mut first, mut from)) =
-            (stretch, stretch.from);
-        let (collectors, mut entries) = (self.assembler.collectors(), Vec::new());
-        while first < until.0 {
-            let interval = Interval { stream, from, until: until.1.end() };
+    ) -> Result<Vec<IndexedBlock>, RebuildError> {
+        let (collectors, mut blocks) = (self.assembler.collectors(), Vec::new());
+        loop {
             let (bytes_max, error_bytes_max) = (Block::BYTES_MAX, usize::MAX);
             let call = Call::Index(Index {
                 requests: vec![IndexRequest { interval, bytes_max, error_bytes_max, turn: 0 }],
@@ -165,24 +166,32 @@ impl Repair<'_> {
                 window: next.window,
                 first_plan_needed: next.window,
             });
-            let step = self.assembler.watchdog.step();
-            let answer = collectors.ask(Route::Index(stream, 0), &call, &step, drop).await?;
+            let (route, step) = (Route::Index(interval.stream, 0), self.assembler.watchdog.step());
+            let answer = collectors.ask(route, &call, &step, drop).await?;
             let (_, Answer::Indexed(mut outcomes, _)) = answer else { break };
-            let Some(IndexOutcome::Block(indexed, _)) = outcomes.pop() else { break };
-            if std::mem::replace(&mut from, indexed.block.end) == indexed.block.end {
+            let Some(IndexOutcome::Block(indexed, stop)) = outcomes.pop() else { break };
+            let from = std::mem::replace(&mut interval.from, indexed.block.end);
+            blocks.push(indexed);
+            if stop == Stop::IntervalEnd {
+                return Ok(blocks);
+            } else if from == interval.from {
                 break;
             }
-            let entry = BlockEntry { indexed, first, entered: entered..entered };
-            first = entry.positions().end;
-            entries.extend((first > entry.first).then_some(entry));
         }
-        match first == until.0 {
-            true => Ok(entries),
-            false => Err(RebuildError::InputIsGone(format!(
-                "stream {} is not what the store has read",
-                self.assembler.manifest.stream_name(stream)
-            ))),
-        }
+        Err(RebuildError::InputIsGone(format!(
+            "stream {} is not what the store has read",
+            self.assembler.manifest.stream_name(interval.stream)
+        )))
+    }
+
+    /// The traces that were `admitted` in those windows, and whose rows a short log has had saved in the parts before the
+    /// window of `plan`. Some may be released since.
+    pub async fn saved_traces(
+        self,
+        admitted: &Range<WindowId>,
+        plan: &Plan,
+    ) -> Result<BTreeSet<TraceId>, StoreError> {
+        saved_in_parts(&self.assembler.store, plan, admitted).await
     }
 
     /// Returns whether the part had to be rebuilt.

@@ -5,7 +5,8 @@ use std::ops::{AddAssign, Range};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Cursor, ErrorSpans, Interval, LogicalTime, MalformedLine, Position, Positions, StreamId,
+    Cursor, ErrorSpan, ErrorSpans, Interval, LogicalTime, MalformedLine, Position, Positions,
+    StreamId, TraceId,
 };
 
 /// What a range of a stream holds.
@@ -143,9 +144,27 @@ impl BlockEntry {
         self.first..self.first + self.indexed.block.counts.positions
     }
 
+    /// Whether all of it lies before `position`. Windows own up to the end of a block, so only one that stands in for
+    /// those of lost plans can lie across such an end. It then counts as owned by the window that owns the last of it.
+    pub fn ends_by(&self, position: Position) -> bool {
+        self.positions().end <= position
+    }
+
     /// Whether it only takes up its positions, in the stand-in for a lost plan. No collector can read it.
     pub fn is_blank(&self) -> bool {
-        self.indexed.block.digest == 0 && self.indexed.block.counts.spans == 0
+        let Block { digest, counts, .. } = self.indexed.block;
+        digest == 0 && counts.spans == counts.errors
+    }
+
+    /// Makes a blank list an error of each of these traces, whose spans only their saved rows still have.
+    pub fn list_errors_of(&mut self, traces: impl IntoIterator<Item = TraceId>) {
+        let (mut list, counts) = (Vec::new(), &mut self.indexed.block.counts);
+        for id in traces {
+            ErrorSpan::append(&mut list, 0, id);
+            counts.errors += 1;
+        }
+        (counts.spans, counts.bytes) = (counts.errors, counts.bytes.max(counts.errors));
+        self.indexed.errors = ErrorSpans::from_packed(list);
     }
 
     /// Which of the block's lines or records, numbered from 0, lie at `positions`, if any do.

@@ -20,13 +20,16 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Block, LogicalTime, Offset, Plan, Position, StreamId, WindowId};
+use crate::{Block, Cursor, LogicalTime, Offset, Plan, Position, StreamId, WindowId};
 
 /// An operator's consent that work may go on without some ranges of the streams.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Gap {
     /// The ranges. One that takes in the oldest offset that was still needed starts at 0.
     pub lost: Vec<(StreamId, Range<Offset>)>,
+    /// For a range of a file that no plan lists, the cursor at its end. A file is recognised by the checksum in that.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub resumes_at: Vec<(StreamId, Cursor)>,
     /// Whether the plans had listed all of it, so that they show which windows would have read it.
     pub was_indexed: bool,
     /// The first window that was not finished when the gap was accepted.
@@ -42,6 +45,10 @@ pub struct Gap {
     /// If only the plans that listed the ranges were lost, the last of their windows.
     #[serde(default)]
     pub lost_plan: Option<WindowId>,
+    /// It only keeps the blocks of stand-ins from being read while the saved tables still name those of the lost plans.
+    /// `etg accept-gap` withdraws it before it ends, or else in its next run.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_provisional: bool,
     /// If this is set, the entry is no gap itself. It undoes the one at that place in [`Gaps`].
     #[serde(default)]
     pub withdraws: Option<usize>,
@@ -84,6 +91,13 @@ impl Gaps {
         self.skip(stream, 0)
     }
 
+    /// The cursor from which `stream` is read on after a gap that ends at `offset`.
+    pub fn cursor_at(&self, stream: StreamId, offset: Offset) -> Cursor {
+        let known = self.in_force().flat_map(|(_, gap)| &gap.resumes_at);
+        let known = known.filter(|(of, cursor)| (*of, cursor.offset) == (stream, offset));
+        known.last().map_or(Cursor::at(offset), |it| it.1)
+    }
+
     /// What is left of `offsets` in `stream`, in order.
     pub fn outside(&self, stream: StreamId, offsets: Range<Offset>) -> Vec<Range<Offset>> {
         let (mut kept, mut start) = (Vec::new(), self.skip(stream, offsets.start));
@@ -94,6 +108,14 @@ impl Gaps {
             start = self.skip(stream, end);
         }
         kept
+    }
+
+    /// What is given up of `offsets` in `stream`, in order.
+    pub fn within(&self, stream: StreamId, offsets: Range<Offset>) -> Vec<Range<Offset>> {
+        let kept = self.outside(stream, offsets.clone());
+        let starts = std::iter::once(offsets.start).chain(kept.iter().map(|it| it.end));
+        let ends = kept.iter().map(|it| it.start).chain([offsets.end]);
+        starts.zip(ends).map(|(start, end)| start..end).filter(|it| !it.is_empty()).collect()
     }
 
     /// Whether any of `offsets` in `stream` is given up.
@@ -138,6 +160,7 @@ mod tests {
         let gaps = Gaps(vec![gap(0, 8..9), gap(0, 2..4), gap(0, 0..3), gap(0, 6..8), gap(1, 4..5)]);
         assert_eq!([0, 1].map(|stream| gaps.resume_at(StreamId(stream))), [4, 0]);
         assert_eq!(gaps.outside(StreamId(0), 1..12), [4..6, 9..12]);
+        assert_eq!(gaps.within(StreamId(0), 1..12), [1..4, 6..9]);
         assert_eq!(gaps.outside(StreamId(0), 6..9), []);
         assert!(gaps.overlap(StreamId(1), &(3..5)) && !gaps.overlap(StreamId(1), &(5..6)));
     }

@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use etg_core::{
-    Block, BlockIndex, Cursor, Entry, EntryHash, EntryKind, Filter, Format, Frame, Framing,
-    Malformed, OpenRecord, Rules, Secret, StreamId, TraceId,
+    BlockIndex, Entry, EntryHash, EntryKind, Filter, Format, Frame, Framing, Malformed, OpenRecord,
+    Rules, Secret, TraceId,
 };
 use etg_hold::{SpanFacts, SpanId, SpanKind, consumer_links, open_ends};
 use opentelemetry_proto::tonic::common::v1::any_value::Value;
@@ -78,10 +78,9 @@ fn find(
     traces: &[TraceId],
 ) -> Vec<(u32, Entry, Vec<u8>)> {
     let filter = Filter::encode(32, traces.iter().map(|id| id.key(SECRET).fingerprint()));
-    let (filter, start) = (Filter::decode(&filter).unwrap(), Cursor::at(0));
-    let block = Block { stream: StreamId(0), start, end: start, counts: index.counts(), digest: 0 };
+    let filter = Filter::decode(&filter).unwrap();
     let found = index.find(&(0..u32::MAX), &filter).map(|(record, number)| {
-        let (bytes, entry) = (index.bytes_of(record), index.entry(&block, number));
+        let (bytes, entry) = (index.bytes_of(record), index.entry(number));
         let open = OpenRecord::new(format, stream[bytes.start as usize..bytes.end as usize].into())
             .unwrap();
         let wanted = [(number - index.entries_in(&(record..record + 1)).start, entry)];

@@ -11,9 +11,10 @@
 //! placeholder then says that it has released all that it could have, so that none is output twice, and their further
 //! spans make late records. That is how held traces are lost.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
-use etg_core::table::{IndexKind, Record};
+use etg_core::table::{IndexKind, Record, Sharding};
 use etg_core::{OutputCounts, PartSummary, Shard, TraceId, TraceKey, WindowId};
 
 use crate::envelope::{Content, Envelope};
@@ -204,6 +205,33 @@ impl Store {
         Ok(true)
     }
 
+    /// For each part of `windows` of which the saved tables have intact records, how many traces those show it to have output.
+    pub(crate) async fn saved_releases(
+        &self,
+        sharding: Sharding,
+        windows: &Range<WindowId>,
+    ) -> Result<BTreeMap<(WindowId, u32), u64>, StoreError> {
+        let mut releases = BTreeMap::new();
+        for shard in 0..sharding.count {
+            let folder = self.table(sharding, shard);
+            let checkpoint = folder.newest().await?;
+            let windows = windows.start.max(checkpoint.records_from)..windows.end;
+            let mut files = checkpoint.files;
+            files.retain(|it| it.windows.start < windows.end && windows.start < it.windows.end);
+            for file in files.iter().filter(|it| it.kind == IndexKind::Records) {
+                let take = |_, value: &[u8]| {
+                    let records = IndexKind::decode::<Record>(value);
+                    for record in records.filter(|it| windows.contains(&it.window())) {
+                        *releases.entry((record.window(), shard)).or_default() +=
+                            u64::from(record.is_release());
+                    }
+                };
+                intact(folder.scan(file, take).await)?;
+            }
+        }
+        Ok(releases)
+    }
+
     /// Adds a record for every other trace of `shard` which the window of `plan` could have released.
     async fn release_all(
         &self,
@@ -212,18 +240,27 @@ impl Store {
         shard: Shard,
         records: &mut Records,
     ) -> Result<(), StoreError> {
-        let first = plan.table.as_ref().map_or(plan.window, |table| table.pending_from);
+        // Only the last stand-in of a run lists its errors, and knows how far they were owned.
+        let mut last = plan.clone();
+        while last.is_stand_in()
+            && let Some(next) = self.intact_plan(last.window.next()).await?
+            && next.is_stand_in()
+        {
+            last = next;
+        }
+        let tables = [plan, &last].into_iter().filter_map(|it| it.table.as_ref());
+        let first = tables.map(|it| it.pending_from).fold(plan.window, Ord::min);
         let mut ids = BTreeSet::new();
-        for window in (first.0..=plan.window.0).map(WindowId) {
+        for window in (first.0..=last.window.0).map(WindowId) {
             for entry in self.existing_plan(window).await?.into_blocks()? {
-                if entry.positions().end
-                    <= plan.streams[entry.indexed.block.stream.index()].owned.end
-                {
-                    let errors = entry.indexed.errors.iter().map(|error| error.trace_id());
-                    ids.extend(errors.filter(|id| {
-                        id.key(manifest.secret()).shard(plan.shards) == shard.index()
-                    }));
-                }
+                let owned_until = last.streams[entry.indexed.block.stream.index()].owned.end;
+                let errors = entry.indexed.errors.iter();
+                let owned = errors.filter(|error| entry.first + error.line.into() < owned_until);
+                ids.extend(
+                    owned
+                        .map(|error| error.trace_id())
+                        .filter(|id| id.key(manifest.secret()).shard(plan.shards) == shard.index()),
+                );
             }
         }
         ids.retain(|id| !records.released.contains(id));
@@ -277,7 +314,7 @@ impl Store {
         &self,
         (window, shard): (WindowId, Shard),
         header: &Header,
-        sections: std::ops::Range<usize>,
+        sections: Range<usize>,
     ) -> Result<bool, StoreError> {
         for section in sections {
             for &checksum in &header.pages[section] {

@@ -5,10 +5,11 @@
 //! **A finished window gets a stand-in.** Its traces are in its parts, and a reader needs little of the plan: how many
 //! parts there are, the checksum by which they name their plan, and the settings. The parts and the later plans still
 //! have all of that. The cluster also needs the blocks that the plan listed. The plans on either side show which
-//! [`Stretch`] of each stream those were, so one stand-in of the run lists the stretches again, as new blocks. With a reach
+//! [`Stretch`] of each stream those were, so the last stand-in of the run lists the stretches again, as new blocks. With a reach
 //! in lines nothing else refers to the old ones. The saved tables of traces do, so they are deleted, and the assemblers rebuild
-//! them. But later plans own up to the ends of the old blocks, so all of those must be owned already. Where that is not
-//! so, or the stream has lost its stretch, the stand-in lists [blanks](Stretch::blanks), and the stretch becomes a gap.
+//! them. A new block may have spans that are output already beside ones that no window owns yet. It is then
+//! [owned later](BlockEntry::ends_by), and the records show the former to be copies. For what a stream has lost of its
+//! stretch, the stand-in lists [blanks](Stretch::blanks), and that becomes a gap.
 //!
 //! **The newest windows are planned anew.** Nothing can stand in for a plan whose parts are yet to be made, or for the
 //! one from which a leader must resume. So the store is *rewound*: that window and all later ones are set aside, which
@@ -19,8 +20,8 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use etg_core::{
-    Block, BlockEntry, Counts, Cursor, IndexedBlock, LogicalTime, Plan, Position, RestartPoint,
-    Shard, StreamId, StreamPlan, WindowId,
+    Block, BlockEntry, Counts, Cursor, Gap, IndexedBlock, LogicalTime, Offset, Plan, Position,
+    RestartPoint, Shard, StreamId, StreamPlan, WindowId,
 };
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
@@ -53,11 +54,16 @@ pub struct Stretch {
     pub from: (Position, Cursor),
     /// Where the next block starts.
     pub until: (Position, Cursor),
-    /// All of it had entered by about this time.
+    /// All of it had entered by this time.
     pub entered: LogicalTime,
 }
 
 impl Stretch {
+    /// The offsets that have any of it.
+    pub fn offsets(self) -> Range<Offset> {
+        self.from.1.offset..self.until.1.end().offset
+    }
+
     /// The part of it before `point`, and the rest.
     pub fn split(self, point: RestartPoint) -> [Self; 2] {
         let at = match point.position {
@@ -260,7 +266,37 @@ impl Store {
         Ok(LostRun { windows, next, stretches, traces_lost, previous, shards })
     }
 
-    /// Puts stand-ins in the place of the plans of `run`. One lists `blocks`, which must cover the stretches. The run
+    /// Makes the stand-ins of `run` expect the parts of which only the saved tables still know, so that placeholders can take
+    /// their records from there. Returns whether the run lacks any part.
+    pub async fn find_lost_parts(&self, run: &mut LostRun) -> Result<bool, StoreError> {
+        let Some(sharding) = run.next.table.as_ref().map(|it| it.sharding) else {
+            return Ok(false);
+        };
+        let kept_from = self.low_watermark().await?.window;
+        let windows = run.windows.start.max(kept_from).max(sharding.since)..run.windows.end;
+        let saved = self.saved_releases(sharding, &windows).await?;
+        run.shards.extend(saved.keys().map(|&(window, _)| (window, sharding.count)));
+        let (mut lacks_parts, mut known_traces) = (false, 0);
+        for (&window, &count) in run.shards.range(kept_from..) {
+            for shard in (0..count).filter_map(|index| Shard::new(index, count)) {
+                if !matches!(self.part_status(window, shard).await?, PartStatus::Written(_)) {
+                    lacks_parts = true;
+                    known_traces += saved.get(&(window, shard.index())).unwrap_or(&0);
+                }
+            }
+        }
+        // Any window without parts may have output the other traces. One placeholder can keep them from coming again.
+        let mut newest_first = (windows.start.0..windows.end.0).rev().map(WindowId);
+        if known_traces < run.traces_lost
+            && let Some(window) = newest_first.find(|it| !run.shards.contains_key(it))
+        {
+            run.shards.insert(window, sharding.count);
+            lacks_parts = true;
+        }
+        Ok(lacks_parts)
+    }
+
+    /// Puts stand-ins in the place of the plans of `run`. The last lists `blocks`, which must cover the stretches. The run
     /// is `needed_by` that plan of the oldest unfinished window, if by any.
     ///
     /// The last is written first, so a run that is left by an interruption has stretches only if no stand-in lists them.
@@ -273,25 +309,19 @@ impl Store {
         let last = WindowId(run.windows.end.0 - 1);
         // The newest plan has the tightest bounds that hold for all unfinished windows.
         let latest = if needed_by.is_some() { self.latest_plan().await? } else { None };
-        let latest =
-            latest.as_ref().and_then(|it| Some((it.first_plan_needed, it.table.as_ref()?)));
+        let latest = latest.as_ref().and_then(|it| it.table.as_ref());
         let pending = needed_by.filter(|it| run.may_list_pending_errors(it)).and_then(|plan| {
             let (from, looks_back_from) =
-                (latest?.1.pending_from, plan.table.as_ref()?.remembers_from);
+                (latest?.pending_from, plan.table.as_ref()?.remembers_from);
             Some(Pending { from, looks_back_from, searches_from: plan.reads_from })
         });
-        // A released trace gets late records only while the plan of its window is needed. So with a table, the blocks go
-        // into the oldest plan that every unfinished window reads for them.
-        let read_from = pending.map(|it| it.from).or(latest.map(|it| it.0));
-        let listed_in = read_from.map_or(last, |it| it.clamp(run.windows.start, last));
         if run.traces_lost > 0 {
             self.note_given_up().await?;
         }
         for window in (run.windows.start.0..run.windows.end.0).rev().map(WindowId) {
-            let plan = run.stand_in(window, listed_in, pending);
-            let blocks = if window == listed_in { blocks } else { &[] };
-            let traces_lost = if window == last { run.traces_lost } else { 0 };
-            self.write_stand_in(&plan, blocks, traces_lost).await?;
+            let (blocks, traces_lost) =
+                if window == last { (blocks, run.traces_lost) } else { Default::default() };
+            self.write_stand_in(&run.stand_in(window, pending), blocks, traces_lost).await?;
         }
         Ok(())
     }
@@ -337,15 +367,20 @@ impl LostRun {
         plan.table.as_ref().is_some_and(|it| it.pending_from < self.windows.end)
     }
 
-    /// A plan for `window` with the settings of the next one, which claims to have read nothing. The blocks of the run are
-    /// `listed_in` that stand-in.
-    fn stand_in(&self, window: WindowId, listed_in: WindowId, pending: Option<Pending>) -> Plan {
+    /// The gap for what is `lost` of its stretches. The oldest unfinished window has the plan `oldest`.
+    pub fn gap(&self, lost: Vec<(StreamId, Range<Offset>)>, oldest: &Plan) -> Gap {
+        let (window, time) = (oldest.window, oldest.time);
+        let lost_plan = Some(WindowId(self.windows.end.0 - 1));
+        Gap { lost, was_indexed: true, window, time, lost_plan, ..Gap::default() }
+    }
+
+    /// A plan for `window` with the settings of the next one, which claims to have read nothing.
+    fn stand_in(&self, window: WindowId, pending: Option<Pending>) -> Plan {
         let (next, is_last) = (&*self.next, window.next() == self.windows.end);
         let (previous, shards) =
             (self.previous.as_deref(), self.shards.get(&window).copied().unwrap_or(0));
         let stream = |(stretch, next_stream): (&Stretch, &StreamPlan)| {
-            let (position, indexed) =
-                if window >= listed_in { stretch.until } else { stretch.from };
+            let (position, indexed) = if is_last { stretch.until } else { stretch.from };
             // A placeholder for one of its parts must know which errors were owned by then.
             let owned = next.table.as_ref().map_or(Position(0), |_| next_stream.owned.start);
             let owned = owned.min(position)..owned.min(position);
@@ -373,7 +408,7 @@ impl LostRun {
             (table.admits, table.earlier_sharding) = (from..until, None);
             if let Some(pending) = pending.filter(|_| is_last) {
                 let admitted_until = earlier.map_or(WindowId(0), |it| it.admits.end);
-                table.admits.start = admitted_until.max(pending.from).min(until);
+                table.admits = admitted_until.max(pending.from).min(window)..window.next();
                 (table.looks_back_from, table.searches_from) =
                     (pending.looks_back_from, pending.searches_from);
             }
@@ -402,11 +437,14 @@ fn stretches(
         let indexed = |it: &StreamPlan| (Position(it.totals.positions), it.indexed);
         let block = blocks.iter().find(|it| it.indexed.block.stream == stream);
         let until = block.map_or(indexed(planned), |it| (it.first, it.indexed.block.start));
-        let entered = block.map_or(next.indexed_until, |it| it.entered.end);
+        // A stream may be indexed beyond the cut that all have reached.
+        let entered = block.map_or(next.time, |it| it.entered.end);
         let from = previous.and_then(|it| it.streams.get(stream.index())).map(indexed);
         let all = Stretch { stream, from: from.unwrap_or_default(), until, entered };
         if previous.is_none() && first > WindowId(0) {
-            all.split(planned.needed_from)[1]
+            // With a table, a blank shows that there were earlier blocks, whose postings may still have counted.
+            let position = planned.needed_from.position.back(next.table.is_some().into());
+            all.split(RestartPoint { position, ..planned.needed_from })[1]
         } else {
             all
         }

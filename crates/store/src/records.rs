@@ -32,6 +32,11 @@ impl ListedRecords {
         RecordPages { store, unread: self.names(window, shard).into_iter() }
     }
 
+    /// Opens those of all parts.
+    pub fn all(self, store: &Store) -> RecordPages<'_> {
+        RecordPages { store, unread: Vec::from_iter(self.0.into_values().flatten()).into_iter() }
+    }
+
     /// The names and the checksums of those of one part.
     pub(crate) fn names(&self, window: WindowId, shard: Shard) -> Vec<(Path, u64)> {
         self.0.get(&(window, shard.index())).cloned().unwrap_or_default()

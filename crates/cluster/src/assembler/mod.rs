@@ -16,6 +16,7 @@ mod table;
 mod window_rule;
 
 pub use self::node::Assembler;
+pub(crate) use self::table::saved_in_parts;
 
 /// The planner and the probes share the thread, so long loops let them in every few milliseconds.
 async fn yield_now_and_then(steps: &mut usize) {

@@ -338,8 +338,7 @@ impl Collector {
                 Ok(None) | Err(_) => break,
             };
             let first = if number == 0 { list.first_entry } else { 0 };
-            let mut entries =
-                cached.index.entries(&cached.block, first, (list.shard, list.shards), old_millis);
+            let mut entries = cached.index.entries(first, (list.shard, list.shards), old_millis);
             let mut encoded = [Vec::new(), Vec::new()];
             for (_, entry, is_old) in entries.by_ref().take(room) {
                 encoded[usize::from(is_old)].extend(entry.to_bytes());

@@ -135,7 +135,7 @@ impl<'a> Reply<'a> {
         reader: &BlockReader,
         later: Upcoming<'_>,
     ) -> Result<bool, SourceError> {
-        let entry = |number: usize| cached.index.entry(&cached.block, number);
+        let entry = |number: usize| cached.index.entry(number);
         let has_span = |found: &&[(u32, usize)]| {
             found.iter().any(|it| entry(it.1).hash.kind() == EntryKind::Span)
         };

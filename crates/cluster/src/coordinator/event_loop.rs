@@ -147,9 +147,11 @@ impl Driver<'_> {
         let streams = gaps.stream_count().max(manifest.streams.len());
         let intervals = (2 * self.collectors.peers.count()).div_ceil(streams);
         let intervals = intervals.clamp(2, INTERVALS_PER_STREAM_MAX);
+        // A file cannot be read from an offset alone, so there the gap is passed like one in the middle.
+        let start = |n| if manifest.has_record_offsets() { gaps.resume_at(StreamId(n)) } else { 0 };
         let setup = Setup {
             settings: settings.clone(),
-            start_offsets: (0..streams as u32).map(|n| gaps.resume_at(StreamId(n))).collect(),
+            start_offsets: (0..streams as u32).map(start).collect(),
             intervals_per_stream: if manifest.has_record_offsets() { intervals } else { 1 },
             assemblers: self.assemblers.count(),
             shard_key: xxhash_rust::xxh3::xxh3_64(&manifest.id.to_le_bytes()),
@@ -163,9 +165,12 @@ impl Driver<'_> {
             planner.handle(Instant::now().into_std(), Event::Settings { revision, settings });
         }
         let Some((latest, _)) = latest else { return Ok(planner) };
-        let mut blocks = plans.blocks(&latest);
+        let (mut blocks, mut first_lost) = (plans.blocks(&latest), None);
         while let Some(listing) = blocks.next().await? {
-            planner.replay(listing.plan.window, &listing.blocks);
+            // The last stand-in of a run lists the blocks of all. The records of those windows are needed as long as they.
+            let window = listing.plan.window;
+            first_lost = first_lost.or(Some(window)).filter(|_| listing.is_stand_in);
+            planner.replay(first_lost.unwrap_or(window), &listing.blocks);
             planner.recall_verdicts(&listing.plan);
             on_progress();
         }

@@ -21,7 +21,7 @@ pub fn pass(gaps: &Gaps, request: &IndexRequest) -> Option<IndexOutcome> {
     // Only a collector can end a stream, so it is asked even if nothing is left before the end.
     let (end, stop) = match after <= until.offset {
         _ if after == from.offset => return None,
-        true => (Cursor::at(after), Stop::Full),
+        true => (gaps.cursor_at(stream, after), Stop::Full),
         false => (Cursor::at(until.offset), Stop::IntervalEnd),
     };
     let block = Block { stream, start: from, end, counts: Default::default(), digest: 0 };

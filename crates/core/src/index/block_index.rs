@@ -6,8 +6,8 @@ use super::entry::{Entry, EntryHash};
 use super::folds::Folds;
 use super::record_index::RecordIndex;
 use crate::{
-    Block, Counts, ErrorSpan, ErrorSpans, Filter, Fingerprint, Format, Framing, Malformed,
-    MalformedLine, Secret, TraceId, TraceKey,
+    Counts, ErrorSpan, ErrorSpans, Filter, Fingerprint, Format, Framing, Malformed, MalformedLine,
+    Secret, TraceId, TraceKey,
 };
 
 /// Malformed lines beyond this many in a block are counted, but not kept for a report.
@@ -152,9 +152,8 @@ impl BlockIndex {
 
     /// The entries from number `first` on that belong to shard number `shard` of `shards`. Each comes with
     /// its number, and with whether its record has a span that ended before `old_millis`.
-    pub fn entries<'a>(
-        &'a self,
-        block: &'a Block,
+    pub fn entries(
+        &self,
         first: usize,
         (shard, shards): (u32, u32),
         old_millis: u64,
@@ -167,20 +166,20 @@ impl BlockIndex {
                 records = &records[1..];
             }
             let ended = records.first().and_then(|it| it.ended.as_ref());
-            (number, self.entry(block, number), ended.is_some_and(|it| *it.start() < old_millis))
+            (number, self.entry(number), ended.is_some_and(|it| *it.start() < old_millis))
         });
         entries.filter(|(_, entry, _)| entry.key != TraceKey::NONE)
     }
 
     /// Entry number `number`. Without a secret, only the fingerprint of its key is known.
     #[inline]
-    pub fn entry(&self, block: &Block, number: usize) -> Entry {
+    pub fn entry(&self, number: usize) -> Entry {
         let low = self.low_halves.get(number).copied().unwrap_or(0);
         let key = TraceKey(u64::from(self.fingerprints[number].0) << 32 | u64::from(low));
         let hash = self.hashes.get(number).copied();
         Entry {
             key,
-            hash: hash.unwrap_or_else(|| EntryHash::of_line(block, self.folds.line_of(number))),
+            hash: hash.unwrap_or_else(|| EntryHash::of_unplaced_line(self.folds.line_of(number))),
         }
     }
 

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Block, TraceKey};
+use crate::{BlockEntry, Position, StreamId, TraceKey};
 
 /// Something in a stream that bears on one trace.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -47,12 +47,24 @@ impl EntryHash {
         if self.kind() == EntryKind::Span { Self(mixed & !Self::KIND_BITS) } else { self }
     }
 
-    /// The hash of line number `line` of `block`. Identical lines are different spans, so only the place counts.
+    /// The hash of the line at `position` of `stream`. Identical lines are different spans, so only the place counts. It
+    /// does not depend on the block, as the stand-in for a lost plan lists the same lines in other blocks.
     #[inline]
-    pub fn of_line(block: &Block, line: u32) -> Self {
-        let (stream, start) = (u64::from(block.stream.0), block.start);
-        let words = [start.offset, u64::from(start.skip_bytes) << 32 | u64::from(line), stream];
-        Self::of_span(words.map(u64::to_le_bytes).as_flattened())
+    pub fn of_line(stream: StreamId, position: Position) -> Self {
+        Self::of_span([position.0, stream.0.into()].map(u64::to_le_bytes).as_flattened())
+    }
+
+    /// What the index of a block has for its line number `line`, as it does not know its positions.
+    #[inline]
+    pub(super) fn of_unplaced_line(line: u32) -> Self {
+        Self(u64::from(line) << Self::KIND_BITS.count_ones())
+    }
+
+    /// The [hash of a line](Self::of_line), given what the index of its `block` has for it.
+    #[inline]
+    pub fn placed_in(self, block: &BlockEntry) -> Self {
+        let line = self.0 >> Self::KIND_BITS.count_ones();
+        Self::of_line(block.indexed.block.stream, block.first + line)
     }
 
     /// The hash of a link to the span with this ID.

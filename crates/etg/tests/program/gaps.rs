@@ -12,21 +12,21 @@ use crate::harness::{Process, Sender, World, linger, long_span, span as line, wa
 use crate::hold::{self, callee, cat, exception, failed, span, timeout};
 use crate::query::Query;
 
-const SHORT: &str = "--run-dir run --reach-time 300ms --lookback 1s --hold 1s";
-const LONG: &str = "--run-dir run --reach-time 300ms --lookback 10m --hold 10m";
+pub const SHORT: &str = "--run-dir run --reach-time 300ms --lookback 1s --hold 1s";
+pub const LONG: &str = "--run-dir run --reach-time 300ms --lookback 10m --hold 10m";
 
-fn flip_a_bit(path: &Path, place: impl FnOnce(usize) -> usize) {
+pub fn flip_a_bit(path: &Path, place: impl FnOnce(usize) -> usize) {
     let mut bytes = fs::read(path).unwrap();
     let place = place(bytes.len());
     bytes[place] ^= 1;
     fs::write(path, bytes).unwrap();
 }
 
-fn segment(world: &World, number: u64) -> PathBuf {
+pub fn segment(world: &World, number: u64) -> PathBuf {
     world.path(format!("store/log/segments/000/{number:012}"))
 }
 
-fn accept_gap(world: &World, flags: &str) -> String {
+pub fn accept_gap(world: &World, flags: &str) -> String {
     let mut command = world.etg(&format!("accept-gap --store store {flags}"));
     String::from_utf8(command.succeeds().stdout()).unwrap()
 }
@@ -41,7 +41,12 @@ fn verify(world: &World) -> String {
 }
 
 /// Sends a trace that is over, and waits for it. Returns all traces.
-fn send_and_await(world: &World, up: &mut Process, sender: &Sender, trace: u128) -> Vec<String> {
+pub fn send_and_await(
+    world: &World,
+    up: &mut Process,
+    sender: &Sender,
+    trace: u128,
+) -> Vec<String> {
     sender.send(&[exception(trace)]);
     let is_out = || cat(world, "").0.contains(&format!("{trace}:1"));
     up.runs_until("the store", || world.path("store/manifest").exists());
@@ -50,7 +55,7 @@ fn send_and_await(world: &World, up: &mut Process, sender: &Sender, trace: u128)
 }
 
 /// Stops `etg up` in good order, so that its receiver's absence is no outage.
-fn stop(world: &World, mut up: Process) {
+pub fn stop(world: &World, mut up: Process) {
     up.signal(Signal::TERM);
     up.exits();
     world.kill_everything();
@@ -956,41 +961,75 @@ fn a_store_that_starts_over_keeps_its_traces_readable_and_tells_its_readers() {
     assert!(complaint.contains("put back"), "{complaint}");
 }
 
+const FILE_BY_TIME: &str = "--collectors 1 --reach-time 300ms --lookback 1h";
+
 /// Trace a has a span in the start of the file, which is freed. Returns the command, once it has met the loss of all plans.
-fn lose_all_plans_and_the_start_of_a_file(world: &World) -> Process {
-    let mut up = world.up_live("--collectors 1 --reach-time 300ms --lookback 1h");
+fn lose_all_plans_and_the_start_of_a_file(world: &World, flags: &str, consent: &str) -> Process {
+    let mut up = world.up_live(flags);
     let first = line("a", 1, "op", "n=1");
     world.append(
         0,
         [first.clone(), line("b", 1, "op", "n=2"), line("a", 2, "op", "error=1")].concat(),
     );
+    world.pad_streams(10);
     world.await_traces(&mut up, 1);
     world.kill_everything();
     let mut lines = fs::read(world.stream(0)).unwrap();
     lines[..first.len()].fill(0);
     fs::write(world.stream(0), lines).unwrap();
     world.stored("plan").iter().for_each(|plan| flip_a_bit(plan, |bytes| bytes / 2));
-    world.etg("accept-gap --store store --streams streams --yes")
+    world.etg(&format!("accept-gap --store store --streams streams {consent}"))
 }
 
+/// With a reach in lines, no consent can bring back the numbers of the lines.
 #[test]
 fn a_file_whose_start_was_freed_is_not_read_from_there_again() {
-    let world = World::new(1);
-    let complaint = lose_all_plans_and_the_start_of_a_file(&world).fails();
-    assert!(
-        complaint.contains("was freed") && !world.path("store/rewound").exists(),
-        "{complaint}"
-    );
+    for (flags, consent) in [(FILE_BY_TIME, ""), ("--collectors 1 --reach 5", "--yes")] {
+        let world = World::new(1);
+        let mut command = lose_all_plans_and_the_start_of_a_file(&world, flags, consent);
+        let complaint = command.fails() + &String::from_utf8(command.stdout()).unwrap();
+        assert!(
+            complaint.contains("was freed") && !world.path("store/rewound").exists(),
+            "{complaint}"
+        );
+    }
 }
 
 #[test]
 fn a_store_goes_on_without_all_its_plans_and_the_start_of_a_file() {
     let world = World::new(1);
-    let mut command = lose_all_plans_and_the_start_of_a_file(&world);
+    let mut command = lose_all_plans_and_the_start_of_a_file(&world, FILE_BY_TIME, "--yes");
     assert!(command.exits().success(), "there is no way on: {}", command.stderr());
-    let mut up = world.up_live("--collectors 1 --reach-time 300ms --lookback 1h");
+    let mut up = world.up_live(FILE_BY_TIME);
     world.await_traces(&mut up, 1);
     assert!(world.etg("cat --store store").succeeds().stderr().contains("possibly incomplete"));
+    assert_eq!(world.json("status")["counts"]["malformed"], 0);
+}
+
+#[test]
+fn a_file_of_protobuf_is_read_on_from_its_first_whole_record() {
+    let (world, flags) = (World::new(1), format!("{FILE_BY_TIME} --input otlp-proto"));
+    let mut up = world.up_live(&flags);
+    hold::send(&world, 0, &[span(2, 2, 1, SpanKind::Internal), exception(1)]);
+    let freed = world.streams_bytes() as usize / 2;
+    (2..=3).for_each(|trace| hold::send(&world, 0, &[exception(trace)]));
+    up.runs_until("all traces", || cat(&world, "").0.len() == 3);
+    world.kill_everything();
+    let mut records = fs::read(world.stream(0)).unwrap();
+    records[..freed].fill(0);
+    fs::write(world.stream(0), records).unwrap();
+    // The second time, the gap is there already.
+    for _ in 0..2 {
+        world.stored("plan").iter().for_each(|plan| fs::remove_file(plan).unwrap());
+        accept_gap(&world, "--streams streams --yes");
+        let mut up = world.up_live(&flags);
+        up.runs_until("the traces", || cat(&world, "").0.len() == 2);
+        let (mut traces, warnings) = cat(&world, "");
+        traces.sort();
+        assert_eq!(traces, ["2:1", "3:1"]);
+        assert!(warnings.contains("02 is possibly incomplete"), "{warnings}");
+        world.kill_everything();
+    }
 }
 
 #[test]
@@ -1114,11 +1153,11 @@ fn lose_plans_of_a_log_twice(is_before_gap: bool) -> (Vec<String>, String) {
         lost.iter().for_each(|plan| flip_a_bit(plan, |bytes| bytes / 2));
         accept_gap(&world, "")
     };
-    // A segment cannot be read for a while, so that the first loss makes a gap.
-    let intact = fs::read(segment(&world, 2)).unwrap();
-    flip_a_bit(&segment(&world, 2), |_| 0);
+    // The segment with that span of trace 9 cannot be read for a while, so that the first loss makes a gap.
+    let intact = fs::read(segment(&world, 3)).unwrap();
+    flip_a_bit(&segment(&world, 3), |_| 0);
     assert!(lose(&plans[plans_by_round[1]..plans_by_round[4]]).contains("also gives up those"));
-    fs::write(segment(&world, 2), intact).unwrap();
+    fs::write(segment(&world, 3), intact).unwrap();
     lose(&plans[plans_by_round[if is_before_gap { 0 } else { 6 }]..]);
     assert!(accept_gap(&world, "").starts_with("nothing that is needed"));
 

@@ -19,6 +19,7 @@ mod hold;
 mod hostile;
 mod kafka;
 mod lines;
+mod listed_again;
 mod live;
 mod machines;
 mod memory;

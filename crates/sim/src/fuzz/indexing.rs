@@ -4,8 +4,7 @@ use std::collections::BTreeSet;
 
 use etg_core::otlp::write_item;
 use etg_core::{
-    Block, BlockIndex, Cursor, EntryKind, Filter, Format, Frame, Framing, OpenRecord, Rules,
-    Secret, StreamId, TraceId,
+    BlockIndex, EntryKind, Filter, Format, Frame, Framing, OpenRecord, Rules, Secret, TraceId,
 };
 
 const SECRET: Secret = Secret(7);
@@ -39,9 +38,7 @@ pub fn trace(format: Format, stream: &[u8], index: &BlockIndex, id: TraceId) -> 
     let filter =
         Filter::decode(&Filter::encode(32, [id.key(SECRET).fingerprint()].into_iter())).unwrap();
     let found = Vec::from_iter(index.find(&(0..index.counts().positions as u32), &filter));
-    let (start, counts, digest) = (Cursor::at(0), index.counts(), index.digest());
-    let (block, mut items) =
-        (Block { stream: StreamId(0), start, end: start, counts, digest }, Vec::new());
+    let mut items = Vec::new();
     for found in found.chunk_by(|a, b| a.0 == b.0) {
         let (line, range) = (found[0].0, index.bytes_of(found[0].0));
         let mut bytes = stream[range.start as usize..range.end as usize].to_vec();
@@ -54,8 +51,7 @@ pub fn trace(format: Format, stream: &[u8], index: &BlockIndex, id: TraceId) -> 
         let (record, mut context) =
             (OpenRecord::new(format, bytes).expect("it was indexed"), <[Vec<u8>; 3]>::default());
         let first = index.entries_in(&(line..line + 1)).start;
-        for frame in record.frames(found.iter().map(|it| (it.1 - first, index.entry(&block, it.1))))
-        {
+        for frame in record.frames(found.iter().map(|it| (it.1 - first, index.entry(it.1)))) {
             match frame.expect("it is what was indexed").frame() {
                 Frame::Context(level, fields) => context[level as usize] = fields.to_vec(),
                 Frame::Entry(entry, span) if entry.hash.kind() == EntryKind::Span => {

@@ -10,14 +10,16 @@
 //! The loss of the saved tables must not cost more than some of a lookback. So the log is trimmed behind the errors of
 //! held traces only if it is too small for them, and the parts then get a second copy of each saved row.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{ControlFlow, Range};
 
+use etg_core::otlp::Facts;
 use etg_core::table::{IndexKind, Pulled};
 use etg_core::{
-    DecodeError, EntryHash, Format, LogicalTime, Plan, Position, StreamId, TraceKey, WindowId,
+    DecodeError, EntryHash, Format, LogicalTime, Plan, Position, Rules, StreamId, TraceId,
+    TraceKey, WindowId,
 };
-use etg_store::{PartWriter, Store};
+use etg_store::{PartWriter, Store, StoreError};
 use serde::{Deserialize, Serialize};
 
 use super::indexes::{Additions, RowsSaved};
@@ -85,6 +87,43 @@ fn identity(kept: &Kept) -> Option<Identity> {
 async fn has_room_for_copies(store: &Store, bytes: u64, plan: &Plan) -> bool {
     let needed_bytes = bytes.saturating_mul(4 * u64::from(plan.shards));
     !matches!(store.disk().await, Ok(Some(disk)) if disk.free_bytes < needed_bytes)
+}
+
+/// The traces that were `admitted` in those windows, and of which the parts before the window of `plan` have a saved row
+/// with an error span. Only a log of requests has such copies, so they are in protobuf.
+pub async fn saved_in_parts(
+    store: &Store,
+    plan: &Plan,
+    admitted: &Range<WindowId>,
+) -> Result<BTreeSet<TraceId>, StoreError> {
+    let (from, rules) = (table_of(plan).pending_from.max(admitted.start), plan.rules());
+    let (mut pages, mut ids) =
+        (store.list_records(from..plan.window, from).await?.all(store), BTreeSet::new());
+    while let Some(page) = pages.next().await? {
+        for (_, _, element) in page.elements().filter(|it| it.0 == IndexKind::Rows) {
+            if let Ok((SavedRow { identity, .. }, spans)) = postcard::take_from_bytes(element)
+                && let ((digits, value), since) = identity
+                && admitted.contains(&since)
+                && has_error(spans, &rules)
+            {
+                ids.insert(TraceId::new(value, digits));
+            }
+        }
+    }
+    Ok(ids)
+}
+
+/// Whether one of the spans that [`encode_spans`] has returned is an error.
+fn has_error(compressed: &[u8], rules: &Rules) -> bool {
+    let encoded = lz4_flex::block::decompress_size_prepended(compressed).unwrap_or_default();
+    let mut rest = &encoded[..];
+    while let Ok((SavedSpan { bytes, .. }, after)) = postcard::take_from_bytes(rest) {
+        if Facts::of(Format::OtlpProto, bytes.0, Some(rules)).is_some_and(|it| it.is_error) {
+            return true;
+        }
+        rest = after;
+    }
+    false
 }
 
 impl Table<'_> {
@@ -234,16 +273,19 @@ impl Table<'_> {
                 let compressed;
                 (compressed, value) =
                     rest.split_at_checked(saved.spans_bytes).ok_or(DecodeError("row"))?;
-                let is_newest = restored.get(&saved.identity).is_none_or(|&it| it < saved.window);
+                let is_newest = restored.get(&saved.identity.0).is_none_or(|&it| it < saved.window);
                 // It may have spans from a gap that was accepted since, and is then used only as a last resort.
                 let is_usable = saved.gaps == gaps.0.len()
                     || saved.pulled.oldest.as_ref().is_some_and(|it| it.end < plan.reads_from);
                 if !is_newest || !is_usable || !windows.contains(&saved.window) {
                     continue;
                 }
-                restored.insert(saved.identity, saved.window);
+                restored.insert(saved.identity.0, saved.window);
                 let fill = |rows: &mut Vec<Kept>| {
-                    let is_it = |it: &&mut Kept| identity(it) == Some(saved.identity);
+                    // The stand-in for a lost plan admits an error later than that plan did.
+                    let (id, since) = saved.identity;
+                    let is_it =
+                        |it: &&mut Kept| identity(it).is_some_and(|it| it.0 == id && it.1 >= since);
                     let Some(kept) = rows.iter_mut().find(is_it) else { return Ok(()) };
                     (kept.row.pulled, kept.saved_in) = (saved.pulled, Some(0));
                     kept.row.pulled.is_complete = false;

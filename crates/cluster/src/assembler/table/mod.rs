@@ -46,6 +46,7 @@ use etg_core::table::{
 use etg_core::{BlockEntry, Gaps, LogicalTime, Plan, Secret, Shard, TraceId, WindowId};
 use etg_store::{PartWriter, StoredPlan};
 
+pub(crate) use self::held::saved_in_parts;
 use self::holds::Holds;
 use self::indexes::{Indexes, RowsSaved};
 use self::nearness::Nearness;

@@ -5,7 +5,9 @@
 //! explains anything, the oldest unfinished window, which it tries to make. Last, it checks the log of settings.
 //! Before all that, it restores the manifest and the gaps from their spare copies if need be.
 
+mod freed;
 mod plans;
+mod stretches;
 
 use std::io::{self, IsTerminal};
 use std::ops::Range;
@@ -132,6 +134,14 @@ struct Search {
 }
 
 impl Search {
+    /// The folder of the streams, if they are files.
+    fn folder(&self) -> Option<&Path> {
+        match &self.args.streams.source {
+            Some(Source::Folder(folder)) if self.manifest.log.is_none() => Some(folder),
+            _ => None,
+        }
+    }
+
     /// Fails if `--streams` may name other files than the store's, from which no part could be rebuilt.
     ///
     /// The content alone cannot tell the wrong folder from the right one whose files were damaged. So files

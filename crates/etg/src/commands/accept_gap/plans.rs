@@ -1,21 +1,20 @@
 //! Gives up plans that are damaged or missing. `etg_store::LostPlans` explains the two ways.
 
-use std::fs::File;
-use std::io::Read;
 use std::ops::Range;
 
-use anyhow::{Context, Result, bail, ensure};
-use etg_cluster::Repair;
-use etg_core::{BlockEntry, Cursor, Gap, Gaps, Interval, StreamId, StreamPlan, WindowId};
+use anyhow::{Context, Result, ensure};
+use etg_core::{Cursor, Gap, Gaps, Interval, StreamId, StreamPlan, WindowId};
 use etg_log::Log;
-use etg_source::{Files, open_one};
+use etg_source::open_one;
 use etg_status::Observer;
 use etg_status::words::several;
-use etg_store::{LostPlans, LostRun, StoredPlan, Stretch};
+use etg_store::{LostPlans, LostRun, StoredPlan};
 
 use super::Search;
+use super::freed::freed_bytes;
+use super::stretches::Listed;
 use crate::commands::repair;
-use crate::flags::{EndFlags, Source, log_location};
+use crate::flags::{EndFlags, log_location};
 use crate::terminal::say;
 
 impl Search {
@@ -43,11 +42,25 @@ impl Search {
         };
         has_found |= self.withdraw_gaps().await?;
         let oldest = self.oldest_unfinished().await?;
+        let needed_by =
+            |run: &LostRun| oldest.as_ref().filter(|it| it.first_plan_needed < run.windows.end);
+        let was_interrupted = !self.provisional_gaps().await?.is_empty();
+        let (mut lost, mut lacks_parts) = (Vec::new(), was_interrupted);
         for windows in runs.into_iter().rev() {
-            let needed_by = oldest.as_ref().filter(|it| it.first_plan_needed < windows.end);
-            self.give_up_run(self.store.lost_run(windows).await?, needed_by).await?;
+            let mut run = self.store.lost_run(windows).await?;
+            if was_interrupted || needed_by(&run).is_some() {
+                lacks_parts |= self.store.find_lost_parts(&mut run).await?;
+            }
+            lost.push(run);
         }
-        Ok(has_found)
+        if was_interrupted {
+            say!("an earlier run has not finished listing the spans of lost plans again");
+        }
+        for run in &lost {
+            self.give_up_run(run, needed_by(run), lacks_parts).await?;
+        }
+        self.replace_tables().await?;
+        Ok(has_found || was_interrupted)
     }
 
     async fn finish_rewind(&self) -> Result<()> {
@@ -137,9 +150,22 @@ impl Search {
             "the present settings apply, so a trace that only a removed rule has made fail is not output again"
         );
         let starts_over = !self.store.can_rewind(tail.start).await?;
+        let mut freed = None;
         if starts_over || tail.start == WindowId(0) {
-            self.check_files_have_their_start()
-                .context("nothing was given up; restore the plans from a backup")?;
+            let gap = self.gap_for_freed_starts().await;
+            freed = gap.context("nothing was given up; restore the plans from a backup")?;
+        }
+        for (stream, range) in freed.iter().flat_map(|it| &it.lost) {
+            say!(
+                "the start of stream {} was freed, so this gives up its first {} bytes; the traces that the \
+                 streams have by now are marked as possibly incomplete",
+                self.manifest.stream_name(*stream),
+                range.end
+            );
+            ensure!(
+                self.args.dry_run || self.args.yes,
+                "nothing was given up; restore the plans from a backup, or add --yes"
+            );
         }
         if starts_over {
             say!(
@@ -163,6 +189,9 @@ impl Search {
         }
         self.check_assemblers_are_stopped().await?;
         if self.is_confirmed()? {
+            if let Some(gap) = freed {
+                self.store.accept_gap(&gap).await?;
+            }
             let aside = self.store.rewind(&self.manifest, tail.start).await?;
             say!(
                 "accepted: the cluster can go on from window {}; what was there is in {aside}/, which \
@@ -182,30 +211,12 @@ impl Search {
         Ok(())
     }
 
-    /// Fails if the start of a file was freed. The hole would be read as a line, and cut the traces at its edge without a mark.
-    fn check_files_have_their_start(&self) -> Result<()> {
-        let source = self.args.streams.source.as_ref().filter(|_| self.manifest.log.is_none());
-        let Some(Source::Folder(folder)) = source else { return Ok(()) };
-        for name in &self.manifest.streams {
-            let mut start = [1; 8];
-            let read = File::open(folder.join(name)).and_then(|mut it| it.read_exact(&mut start));
-            ensure!(
-                read.is_err() || start != [0; 8],
-                "the start of stream {name} was freed, so it cannot be read from there"
-            );
-        }
-        Ok(())
-    }
-
     /// Fails unless the streams still have the errors of all traces that were not output before `window`.
     async fn check_streams_reach(&self, window: WindowId) -> Result<()> {
         let Self { args, manifest, .. } = self;
         let (location, end) = (&args.store.location, EndFlags::default());
         let source =
             args.streams.open(location, manifest, &end, repair::MEMORY_BYTES_PER_ROLE).await?;
-        if window == WindowId(0) {
-            self.check_files_have_their_start()?;
-        }
         let damage = match manifest.log {
             Some(_) => {
                 let log = Log::open(&log_location(args.streams.source.as_ref(), location)?)?;
@@ -222,6 +233,12 @@ impl Search {
             ensure!(
                 damage.is_none_or(|it| it.floor <= from.offset + 1),
                 "stream {name} is trimmed"
+            );
+            // A cursor at the very start has no checksum.
+            let file = self.folder().filter(|_| from.offset == 0).map(|it| it.join(&name));
+            ensure!(
+                file.is_none_or(|it| freed_bytes(&it).is_none()),
+                "the start of stream {name} was freed"
             );
             let mut lost = damage.into_iter().flat_map(|it| it.lost.clone()).chain(gaps.of(stream));
             ensure!(lost.all(|it| it.end <= from.offset), "stream {name} has a gap");
@@ -268,7 +285,13 @@ impl Search {
         Ok((0..).map(StreamId).zip(&first.streams).map(cursor).collect())
     }
 
-    async fn give_up_run(&self, run: LostRun, needed_by: Option<&StoredPlan>) -> Result<()> {
+    /// If it `keeps_tables` for the sake of lost parts, they must be [replaced](Self::replace_tables) afterwards.
+    async fn give_up_run(
+        &self,
+        run: &LostRun,
+        needed_by: Option<&StoredPlan>,
+        keeps_tables: bool,
+    ) -> Result<()> {
         match run.windows.start.next() == run.windows.end {
             true => say!("the plan of {} is lost", describe(&run.windows)),
             false => say!("the plans of {} are lost", describe(&run.windows)),
@@ -279,25 +302,16 @@ impl Search {
             ),
             traces => say!("so are parts with {}, which this gives up", several(traces, "trace")),
         }
-        let (mut blocks, mut lost) = (Vec::new(), Vec::new());
-        for &stretch in &run.stretches {
-            let indexed = match needed_by.filter(|plan| can_index_again(&run, plan)) {
-                Some(plan) => self.index_again(stretch, plan, &run).await?,
-                None => None,
-            };
-            if needed_by.is_some() && indexed.is_none() && stretch.from.0 < stretch.until.0 {
-                lost.push((stretch.stream, stretch.from.1.offset..stretch.until.1.end().offset));
-            }
-            blocks.extend(indexed.unwrap_or_else(|| stretch.blanks().collect()));
-        }
+        let Listed { blocks, lost } = self.list_again(run, needed_by).await?;
         if !lost.is_empty() {
             say!(
-                "the cluster still needs what was listed there, so this also gives up those spans, and the \
-                 traces whose first error is among them, unless they are output already; traces whose \
-                 lookback reaches there are marked as possibly incomplete"
+                "the cluster still needs what was listed there, and the streams have lost some of it, so this \
+                 also gives up those spans, and the traces whose first error is among them, unless they are \
+                 output already; traces whose lookback reaches there are marked as possibly incomplete"
             );
         }
-        let rebuilds_tables = run.next.table.is_some() && blocks.iter().any(|it| !it.is_blank());
+        let rebuilds_tables =
+            run.next.table.is_some() && blocks.iter().any(|it| it.indexed.block.counts.spans > 0);
         if rebuilds_tables {
             say!(
                 "the streams still have spans that were listed there, so they are listed again, and the \
@@ -308,65 +322,54 @@ impl Search {
         if !self.is_confirmed()? {
             return Ok(());
         }
-        if rebuilds_tables {
-            self.store.delete_tables_beyond(WindowId(0)).await?;
-        }
+        let needed_by = needed_by.map(|it| &**it);
         if let Some(plan) = needed_by.filter(|_| !lost.is_empty()) {
-            let (window, time) = (plan.window, plan.time);
-            let lost_plan = Some(WindowId(run.windows.end.0 - 1));
-            let gap = Gap { lost, was_indexed: true, window, time, lost_plan, ..Gap::default() };
-            self.store.accept_gap(&gap).await?;
+            self.store.accept_gap(&run.gap(lost, plan)).await?;
         }
-        self.store.give_up_plans(&run, &blocks, needed_by.map(|it| &**it)).await?;
+        match needed_by.filter(|_| rebuilds_tables) {
+            Some(plan) if keeps_tables => {
+                let all = run.stretches.iter().map(|it| (it.stream, it.offsets()));
+                let gap = run.gap(all.filter(|it| !it.1.is_empty()).collect(), plan);
+                self.store.accept_gap(&Gap { is_provisional: true, ..gap }).await?;
+            }
+            Some(_) => self.store.delete_tables_beyond(WindowId(0)).await?,
+            None => {}
+        }
+        self.store.give_up_plans(run, &blocks, needed_by).await?;
         say!("accepted: the cluster and readers can go on");
         Ok(())
     }
 
-    /// Blocks for `stretch`, which are real as far as the window of `plan` needs them, unless the stream has lost that.
-    async fn index_again(
-        &self,
-        stretch: Stretch,
-        plan: &StoredPlan,
-        run: &LostRun,
-    ) -> Result<Option<Vec<BlockEntry>>> {
-        let Self { args, store, manifest, .. } = self;
-        let [mut passed, mut needed] =
-            stretch.split(plan.streams[stretch.stream.index()].needed_from);
-        if plan.table.is_some() {
-            passed.entered = passed.entered.min(plan.reads_from.minus(1));
-        }
-        // No plan has the checksum by which a collector recognises a file in the middle of the stretch.
-        if let Some(Source::Folder(folder)) =
-            args.streams.source.as_ref().filter(|_| manifest.log.is_none())
-            && needed.from.1.check == 0
-        {
-            let files = Files::new(folder, &manifest.streams, false);
-            needed.from.1 = match files.cursor_at(stretch.stream, needed.from.1.offset) {
-                Err(_) if plan.table.is_some() => return self.check_files().await.map(|()| None),
-                cursor => cursor?,
-            };
-        }
-        let assembler =
-            &repair::assembler(&args.streams, &args.store.location, store, manifest).await?;
-        match (Repair { assembler, trusts_streams: false }).index_again(needed, &run.next).await {
-            Ok(blocks) => Ok(Some(passed.blanks().chain(blocks).collect())),
-            Err(reason) if reason.is_lasting() && manifest.has_record_offsets() => Ok(None),
-            Err(reason) if reason.is_lasting() && plan.table.is_some() => {
-                self.check_files().await.map(|()| None)
-            }
-            Err(reason) => bail!("cannot list the blocks of that plan again: {reason}"),
-        }
+    /// The places of the [provisional](Gap::is_provisional) gaps that are in force.
+    async fn provisional_gaps(&self) -> Result<Vec<usize>> {
+        let gaps = self.store.gaps(&self.manifest).await?;
+        Ok(gaps.in_force().filter(|it| it.1.is_provisional).map(|it| it.0).collect())
     }
-}
 
-/// Whether new blocks can take the place of those that `run` has listed, for the window of `plan` and the later ones.
-fn can_index_again(run: &LostRun, plan: &StoredPlan) -> bool {
-    // Only the saved tables know which traces a lost part has released. And a short log drops the errors of held traces.
-    plan.table.as_ref().is_none_or(|table| {
-        table.unowned_from >= run.windows.end
-            && run.traces_lost == 0
-            && !(run.may_list_pending_errors(plan) && table.kept_millis.is_some())
-    })
+    /// Lets placeholders for the lost parts of stand-ins take their records from the saved tables, deletes those, and
+    /// withdraws the provisional gaps. This goes by the store alone, so it also completes a run that was interrupted.
+    async fn replace_tables(&self) -> Result<()> {
+        let (store, places) = (&self.store, self.provisional_gaps().await?);
+        if places.is_empty() || self.args.dry_run {
+            return Ok(());
+        }
+        self.check_assemblers_are_stopped().await?;
+        let (first, mut lost) = (store.low_watermark().await?.window, Vec::new());
+        for window in (first.0..store.latest_window().await?.unwrap_or_default().0).map(WindowId) {
+            let plan = store.existing_plan(window).await?;
+            for shard in plan.shards().filter(|_| plan.is_stand_in()) {
+                if !store.is_intact(&plan, shard).await? {
+                    lost.push((plan.clone(), shard));
+                }
+            }
+        }
+        self.replace_parts(lost).await?;
+        store.delete_tables_beyond(WindowId(0)).await?;
+        for place in places {
+            store.accept_gap(&Gap { withdraws: Some(place), ..Gap::default() }).await?;
+        }
+        Ok(())
+    }
 }
 
 fn describe(windows: &Range<WindowId>) -> String {

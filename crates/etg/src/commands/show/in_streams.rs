@@ -194,9 +194,8 @@ impl Search<'_> {
         let (records, _) =
             self.reader.open_records(block, &[line], &[], &mut std::iter::empty()).await?;
         let first = block.index.entries_in(&(line..line + 1)).start;
-        let wanted = candidates
-            .iter()
-            .map(|&(_, number)| (number - first, block.index.entry(&block.block, number)));
+        let wanted =
+            candidates.iter().map(|&(_, number)| (number - first, block.index.entry(number)));
         let is_match = |frame: &PendingFrame| match frame.frame() {
             Frame::Entry(_, span) => {
                 Facts::of(self.format, span, None).is_some_and(|it| self.ids.contains(&it.trace_id))

@@ -1,0 +1,220 @@
+//! Runs of lost plans whose windows cannot be planned anew, because retention has kept none before them or the streams have
+//! lost something. What the streams still have of them is listed again.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use etg_otlp::proto::trace::v1::Span;
+use etg_otlp::proto::trace::v1::span::SpanKind;
+use serde_json::Value;
+
+use crate::gaps::{LONG, accept_gap, flip_a_bit, segment, send_and_await, stop};
+use crate::harness::{Process, Sender, World, span as line, wait_for};
+use crate::hold::{callee, cat, exception, failed, span, timeout};
+
+fn window_of(object: &Path) -> u64 {
+    object.file_name().unwrap().to_str().unwrap()[..10].parse().unwrap()
+}
+
+fn newest_plan(world: &World) -> Value {
+    let plan = fs::File::open(world.stored("plan").pop().unwrap()).unwrap();
+    let plan = zstd::decode_all(plan).unwrap();
+    serde_json::from_slice(plan.split(|&byte| byte == b'\n').next().unwrap()).unwrap()
+}
+
+/// Retention may have deleted some of the `plans`.
+fn lose(plans: &[PathBuf]) {
+    plans.iter().filter(|it| it.exists()).for_each(|plan| flip_a_bit(plan, |bytes| bytes / 2));
+}
+
+/// Sends traces from 1000 on until retention has deleted a window. It deletes no more afterwards.
+fn up_after_retention(world: &World, sender: &Sender, flags: &str) -> Process {
+    let (mut up, mut trace) = (world.up_receiving(sender, &format!("{flags} --retain 1s")), 1000);
+    up.runs_until("retention", || {
+        trace += 1;
+        sender.send(&[exception(trace)]);
+        world.await_status("a trace", |status| status["counts"]["traces"] == trace as u64 - 1000);
+        world.path("store/low-watermarks/0000000000").exists()
+    });
+    stop(world, up);
+    world.up_receiving(sender, flags)
+}
+
+fn below_1000(traces: Vec<String>) -> Vec<String> {
+    traces.into_iter().filter(|it| it.find(':') < Some(4)).collect()
+}
+
+#[test]
+fn only_the_lost_segment_of_a_lost_plan_is_given_up() {
+    let (world, sender) = (World::new(0), Sender::new());
+    let mut up = world.up_receiving(&sender, LONG);
+    (2..=4).for_each(|number| sender.send(&[span(7, number, 1, SpanKind::Internal)]));
+    (1..=3).for_each(|trace| _ = send_and_await(&world, &mut up, &sender, trace));
+    let plans = world.stored("plan");
+    (4..=6).for_each(|trace| _ = send_and_await(&world, &mut up, &sender, trace));
+    stop(&world, up);
+    lose(&plans);
+    fs::remove_file(segment(&world, 1)).unwrap();
+    assert!(accept_gap(&world, "").contains("also gives up those spans"));
+    assert!(accept_gap(&world, "").starts_with("nothing that is needed"));
+
+    let mut up = world.up_receiving(&sender, LONG);
+    sender.send(&[exception(7)]);
+    let mut traces = send_and_await(&world, &mut up, &sender, 8);
+    traces.sort();
+    assert_eq!(traces, ["1:1", "2:1", "3:1", "4:1", "5:1", "6:1", "7:1,2,4", "8:1"]);
+    assert!(cat(&world, "").1.contains("07 is possibly incomplete"));
+}
+
+/// Trace 1 is output in a window whose part is lost with its plan. Trace 9 is held, and trace 7 has not failed yet.
+fn lose_a_part_too(is_table_lost: bool, is_interrupted: bool) -> Vec<String> {
+    let (world, sender) = (World::new(0), Sender::new());
+    let mut up = up_after_retention(&world, &sender, LONG);
+    sender.send(&[timeout(9, "seats").as_slice(), &[span(7, 2, 1, SpanKind::Internal)]].concat());
+    send_and_await(&world, &mut up, &sender, 2000);
+    let first = window_of(&world.stored("part").pop().unwrap()) + 1;
+    send_and_await(&world, &mut up, &sender, 1);
+    let parts = first..=window_of(&world.stored("part").pop().unwrap());
+    (2001..=2002).for_each(|trace| _ = send_and_await(&world, &mut up, &sender, trace));
+    let plans = world.stored("plan");
+    (2003..=2004).for_each(|trace| _ = send_and_await(&world, &mut up, &sender, trace));
+    up.runs_until("the table to be saved", || {
+        sender.send(&[span(99, 1, 0, SpanKind::Server)]);
+        newest_plan(&world)["table"]["finished"]["saved_below"].as_u64() > Some(*parts.end())
+    });
+    stop(&world, up);
+    lose(&plans);
+    // Without the saved tables, only their names show that there were such parts.
+    let objects = [world.stored("part"), world.stored("page")].concat();
+    for object in objects.iter().filter(|it| parts.contains(&window_of(it))) {
+        match is_table_lost && object.extension().unwrap() == "part" {
+            true => fs::write(object, "").unwrap(),
+            false => fs::remove_file(object).unwrap(),
+        }
+    }
+    if is_table_lost {
+        fs::remove_dir_all(world.path("store/tables")).unwrap();
+    }
+    if is_interrupted {
+        // The command gets as far as the first placeholder.
+        let obstacles =
+            objects.iter().filter(|it| !it.exists() && it.extension().unwrap() == "part");
+        let obstacles = Vec::from_iter(obstacles);
+        obstacles.iter().for_each(|it| fs::create_dir(it).unwrap());
+        world.etg("accept-gap --store store").fails();
+        assert!(world.path("store/gaps/000000").exists());
+        obstacles.iter().for_each(|it| fs::remove_dir(it).unwrap());
+    }
+    let said = accept_gap(&world, "");
+    assert!(!said.contains("also gives up"), "spans that the log has are given up: {said}");
+    assert!(accept_gap(&world, "").starts_with("nothing that is needed"));
+
+    let mut up = world.up_receiving(&sender, LONG);
+    sender.send(&[callee(9), exception(7), failed(span(1, 2, 1, SpanKind::Internal))]);
+    send_and_await(&world, &mut up, &sender, 2005);
+    let mut traces = below_1000(send_and_await(&world, &mut up, &sender, 2006));
+    assert!(!cat(&world, "").1.contains("incomplete"));
+    traces.sort();
+    traces
+}
+
+#[test]
+fn a_trace_of_a_lost_part_does_not_come_again_and_no_other_is_lost() {
+    assert_eq!(lose_a_part_too(false, false), ["7:1,2", "9:1,2,3"]);
+}
+
+#[test]
+fn nor_is_one_if_the_command_is_interrupted_and_run_again() {
+    assert_eq!(lose_a_part_too(false, true), ["7:1,2", "9:1,2,3"]);
+}
+
+/// Nothing then says whether the lost parts have output trace 9 too.
+#[test]
+fn no_trace_comes_again_if_the_saved_tables_are_lost_too() {
+    assert_eq!(lose_a_part_too(true, false), ["7:1,2"]);
+}
+
+/// The new block has the line that was output with trace a, one that is late, and the error of trace b.
+#[test]
+fn lines_that_are_listed_again_are_not_output_twice_and_a_late_one_is() {
+    let (world, flags) = (World::new(1), "--collectors 1 --assemblers 1 --lookback 1h");
+    let mut up = world.up_live(&format!("{flags} --reach-time 300ms --retain 1s"));
+    let mut traces = 0_u64;
+    let mut output = |id: &str| {
+        traces += 1;
+        world.append(0, line(&format!("{id}{traces:04}"), 1, "op", "error=1"));
+        world.await_status("a trace", |status| status["counts"]["traces"] == traces);
+        format!("{id}{traces:04}")
+    };
+    up.runs_until("retention", || {
+        output("c");
+        world.path("store/low-watermarks/0000000000").exists()
+    });
+    world.kill_everything();
+    let mut up = world.up_live(&format!("{flags} --reach-time 300ms"));
+    let a = output("a");
+    // From now on no block is owned before the stream ends.
+    world.etg("reconfigure --store store --reach-time 1h").succeeds();
+    let mut add_a_window = |text: &str| {
+        let bytes = world.streams_bytes() + text.len() as u64;
+        world.append(0, text);
+        up.runs_until("a plan", || newest_plan(&world)["streams"][0]["indexed"]["offset"] == bytes);
+        world.await_status("all parts", |status| status["counts"]["windows_open"] == 0);
+    };
+    while newest_plan(&world)["revision"].is_null() {
+        add_a_window("\n");
+    }
+    let (late, b) = (line(&a, 2, "op", "late=1"), line("b", 1, "op", "error=1"));
+    [&late, &b, "\n", "\n"].into_iter().for_each(&mut add_a_window);
+    let plans = world.stored("plan");
+    ["\n"; 4].into_iter().for_each(&mut add_a_window);
+    world.kill_everything();
+    let before = world.cat();
+    lose(&plans);
+    let said = accept_gap(&world, "--streams streams");
+    assert!(said.contains("listed again") && !said.contains("also gives up"), "{said}");
+
+    let more = line("b", 2, "op", "n=2");
+    world.append(0, &more);
+    world.up(&format!("{flags} --reach-time 1h")).succeeds();
+    let text = |bytes| String::from_utf8(bytes).unwrap();
+    assert_eq!(text(world.cat()), format!("{}{b}{more}\n", text(before)));
+    let late_records = world.etg("cat --store store --format lines --late").succeeds().stdout();
+    assert_eq!(text(late_records), late + "\n");
+}
+
+#[test]
+fn a_held_trace_whose_error_a_short_log_has_dropped_is_not_lost_with_its_plan() {
+    let (world, sender, flags) = (World::new(0), Sender::new(), format!("{LONG} --log-size 6MB"));
+    let mut up = world.up_receiving(&sender, &flags);
+    sender.send(&timeout(9, "seats"));
+    let mut markers = 1000..;
+    let mut send = |healthy_spans| {
+        let healthy = |_| {
+            let name = std::iter::repeat_with(fastrand::alphanumeric).take(1_000).collect();
+            Span { name, ..span(fastrand::u128(1..), 1, 0, SpanKind::Server) }
+        };
+        sender.send(&Vec::from_iter((0..healthy_spans).map(healthy)));
+        send_and_await(&world, &mut up, &sender, markers.next().unwrap());
+    };
+    send(400);
+    send(400);
+    let plans = world.stored("plan");
+    while newest_plan(&world)["table"]["kept_millis"].is_null() {
+        send(400);
+    }
+    wait_for("the log to be trimmed", || {
+        send(10);
+        (!segment(&world, 0).exists()).then_some(())
+    });
+    stop(&world, up);
+    lose(&plans);
+    accept_gap(&world, "");
+
+    let mut up = world.up_receiving(&sender, &flags);
+    send_and_await(&world, &mut up, &sender, 2000);
+    sender.send(&[callee(9)]);
+    let traces = send_and_await(&world, &mut up, &sender, 2001);
+    assert_eq!(below_1000(traces), ["9:1,2,3"], "the held trace is lost");
+    assert!(cat(&world, "--late").0.is_empty());
+}
