@@ -50,6 +50,8 @@ pub struct LogProgress {
     pub is_pinned: bool,
     /// Whether it stays so until it is given more room, or an operator accepts a gap.
     pub is_stopped: bool,
+    /// Whether it has been full for long, and cannot drop anything yet because traces wait after another fault.
+    pub is_draining_late: bool,
     /// Whether its limit is what its disk allows, and no size that the user has given.
     pub is_limited_by_disk: bool,
 }
@@ -58,17 +60,21 @@ impl LogProgress {
     /// With this much headroom it rides out a fault of a minute, and the wait for its senders.
     pub const AMPLE_HEADROOM: Duration = Duration::from_secs(60 + 55);
 
-    /// What an operator is told if it has stopped.
+    /// What an operator is told if it has stopped, or may be about to.
     pub fn stop_notice(&self) -> Option<String> {
         let remedy = match self.is_limited_by_disk {
             true => "free some of its disk or limit the traces with --retain-size",
             false => "restart the receivers with a larger --log-size",
         };
-        self.is_stopped.then(|| {
+        let outlook = match self.is_stopped {
+            true => "",
+            false => " It may make room by itself once the wait after an earlier fault is over.",
+        };
+        (self.is_stopped || self.is_draining_late).then(|| {
             format!(
-                "The log of requests is full, and the requests that it refuses may need all that it holds. To give \
-                 it more room, {remedy}, and every trace comes out whole. Or run `etg accept-gap`, which gives up \
-                 the oldest spans."
+                "The log of requests is full, and the requests that it refuses may need all that it holds.{outlook} To \
+                 give it more room, {remedy}, and every trace comes out whole. Or run `etg accept-gap`, which gives \
+                 up the oldest spans."
             )
         })
     }
@@ -134,6 +140,10 @@ impl Planner {
             headroom: headroom_millis.map(Duration::from_millis),
             is_pinned: self.cuts.receivers.is_log_pinned(),
             is_stopped: self.cuts.is_log_stopped(self.reach_millis()),
+            is_draining_late: self
+                .cuts
+                .receivers
+                .is_draining_late(&self.cuts.outages, self.reach_millis()),
             is_limited_by_disk: room.is_limited_by_disk,
         }
     }

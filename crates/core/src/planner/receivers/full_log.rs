@@ -14,6 +14,8 @@ const BUDGET_PERIODS: usize = 5;
 const BUDGET_PERIOD_MILLIS: u64 = 15_000;
 /// Beyond so many backlogs, the shortest is forgotten.
 const BACKLOGS_MAX: usize = 16;
+/// What a full log may drop is gone so long after its blocks are pulled.
+const TRIMMING_MILLIS: u64 = 10_000;
 
 impl Receivers {
     fn rooms(&self) -> impl Iterator<Item = LogRoom> {
@@ -169,10 +171,17 @@ impl Receivers {
         Some(self.interruption.filter(|_| self.is_log_pinned())?.left.time)
     }
 
+    /// Whether a full log would have [drained](Self::drained_at) by now, if it did not wait for the senders of another fault.
+    pub fn is_draining_late(&self, outages: &Outages, reach_millis: u64) -> bool {
+        let full_since = self.full_since().filter(|_| !self.has_receiver_with_more_room());
+        full_since.is_some_and(|since| {
+            since < outages.end() && since.plus(reach_millis + TRIMMING_MILLIS) <= self.now
+        })
+    }
+
     /// While the log is pinned and no receiver gives it more room: by when all its blocks are pulled, and those that
     /// can be dropped are. Once retries have filled it again, that time is past.
     pub fn drained_at(&self, outages: &Outages, reach_millis: u64) -> Option<LogicalTime> {
-        const TRIMMING_MILLIS: u64 = 10_000;
         let full_since = self.full_since().filter(|_| !self.has_receiver_with_more_room())?;
         Some(
             outages

@@ -233,6 +233,22 @@ fn a_full_log_is_pulled_and_then_holds_the_clock_and_every_release() {
 }
 
 #[test]
+fn an_operator_hears_of_a_full_log_as_soon_after_an_outage_as_at_any_other_time() {
+    let mut rig = Rig::new(1);
+    rig.kill(0);
+    rig.run(60_000);
+    rig.start(0);
+    rig.run(4_000);
+    rig.report(1).state = ReceiverState::LogFull;
+    let is_late = |rig: &Rig| rig.receivers.is_draining_late(&rig.outages, REACH_MILLIS);
+    rig.run(8_000);
+    assert!(!is_late(&rig));
+    rig.run(10_000);
+    let stops_at = rig.receivers.drained_at(&rig.outages, REACH_MILLIS).unwrap();
+    assert!(is_late(&rig) && rig.time.plus(20_000) < stops_at);
+}
+
+#[test]
 fn the_clock_runs_on_while_a_full_log_is_unpinned_and_traces_are_marked() {
     let mut rig = Rig::new(1);
     rig.report(0).state = ReceiverState::LogFull;
