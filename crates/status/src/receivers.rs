@@ -129,7 +129,13 @@ pub fn verdict(progress: &Progress) -> Option<Verdict> {
         return Some(Condition::SourceOutage.because(format!("{wait}, because {SLOW_LOG}.")));
     }
     let cause = "a receiver has just stalled, refused requests, lost replies or been restarted";
-    is_in_outage.then(|| Condition::ReceiverOutage.because(format!("{wait}, because {cause}.")))
+    if is_in_outage {
+        return Some(Condition::ReceiverOutage.because(format!("{wait}, because {cause}.")));
+    }
+    let id = progress.receivers.iter().find(|it| it.is_overdue)?.report.id;
+    Some(Condition::ReceiverFailing.because(format!(
+        "Traces wait for receiver {id}, which is too slow to report, or has just fallen silent."
+    )))
 }
 
 /// A sentence about the receivers that are absent.

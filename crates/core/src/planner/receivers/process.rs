@@ -44,6 +44,8 @@ pub struct Process {
     pub report: Option<ReceiverReport>,
     /// When the cut was answered that found `report`.
     pub heard_at: LogicalTime,
+    /// By when it had made `report`, which a slow process may take seconds to write. This is only shown.
+    pub made_by: LogicalTime,
     /// It was accepting up to this time, or has had its outage.
     pub confirmed: LogicalTime,
     /// What its count of faults was before the present one.
@@ -55,7 +57,15 @@ pub struct Process {
 impl Process {
     pub fn resume(saved: KnownReceiver, confirmed: LogicalTime, now: LogicalTime) -> Self {
         let fault_millis_before = saved.fault_millis;
-        Self { saved, report: None, heard_at: now, confirmed, fault_millis_before, retries: None }
+        Self {
+            saved,
+            report: None,
+            heard_at: now,
+            made_by: now,
+            confirmed,
+            fault_millis_before,
+            retries: None,
+        }
     }
 
     /// A process whose first `report` the cut of this number has found. It has yet to [hear](Self::hear) that.
@@ -170,6 +180,9 @@ impl Process {
         } else {
             self.fault_millis_before = report.fault_millis;
         }
+        let ran_millis = last_report.map(|it| report.uptime_millis - it.uptime_millis);
+        let made_by = ran_millis.map_or(times.answered, |it| self.heard_at.plus(it));
+        self.made_by = made_by.min(times.answered);
         self.heard_at = match is_stale {
             true => times.requested.minus(ReceiverReport::SILENCE_MILLIS_MAX),
             false => times.answered,

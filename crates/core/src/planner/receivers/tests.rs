@@ -219,6 +219,21 @@ fn the_clock_stands_still_while_no_receiver_accepts() {
     }
 }
 
+/// The process makes a report and is paused. It runs for a moment 2 s later, which is just enough to write that.
+#[test]
+fn a_report_that_comes_late_does_not_hide_that_its_receiver_is_paused() {
+    let mut rig = Rig::new(2);
+    let is_overdue = |rig: &Rig| rig.receivers.progress()[0].is_overdue;
+    rig.kill(0);
+    rig.run(2_000);
+    rig.report(0).uptime_millis += 250;
+    rig.run(400);
+    assert!(!is_overdue(&rig));
+    rig.run(800);
+    assert!(is_overdue(&rig) && rig.receivers.progress()[0].silent_for.is_none());
+    assert!(!rig.receivers.progress()[1].is_overdue);
+}
+
 /// The second receiver has had no request, so it has not noticed.
 #[test]
 fn a_full_log_is_pulled_and_then_holds_the_clock_and_every_release() {
