@@ -10,7 +10,10 @@ use etg_harness::{Fate, Proxy, S3};
 use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::harness::{Process, SMALL_BUDGET_BYTES, Traffic, World, linger, long_span, noise, send};
+use crate::harness::{
+    Process, SMALL_BUDGET_BYTES, Sender, Traffic, World, linger, long_span, noise, send,
+};
+use crate::hold::exception;
 
 const FLAGS: &str = "--collectors 2 --reach 100";
 
@@ -268,6 +271,33 @@ fn readers_that_are_behind_fetch_many_windows_at_once() {
         let at_once = most.swap(0, Ordering::SeqCst);
         assert!(at_once >= 8, "`etg {command}` fetched at most {at_once} plans at once");
     }
+}
+
+#[test]
+fn the_search_for_an_absent_trace_fetches_many_segments_at_once() {
+    let (mut world, sender) = (World::new(0), Sender::new());
+    let (is_slow, waiting, most) = <(Arc<AtomicBool>, Arc<AtomicU64>, Arc<AtomicU64>)>::default();
+    let counts = (is_slow.clone(), most.clone());
+    let _bucket = serve(&mut world, move |_, path| {
+        if is_slow.load(Ordering::SeqCst) && path.contains("/log/segments/") {
+            most.fetch_max(waiting.fetch_add(1, Ordering::SeqCst) + 1, Ordering::SeqCst);
+            // A slow machine gets longer to send the others.
+            let is_short = |_: &u32| most.load(Ordering::SeqCst) < 8;
+            (0..40)
+                .take_while(is_short)
+                .for_each(|_| std::thread::sleep(Duration::from_millis(50)));
+            waiting.fetch_sub(1, Ordering::SeqCst);
+        }
+        Fate::Pass
+    });
+    let (is_slow, most) = counts;
+    let _up = world.up_receiving(&sender, "--run-dir run");
+    (1..=12).for_each(|trace| sender.send(&[exception(trace)]));
+    world.await_status("all spans", |status| status["counts"]["traces"] == 12);
+    world.kill_everything();
+    is_slow.store(true, Ordering::SeqCst);
+    assert_eq!(world.etg("show 77 --store store").exits().code(), Some(4));
+    assert!(most.load(Ordering::SeqCst) >= 8, "it fetched at most {most:?} segments at once");
 }
 
 #[test]
