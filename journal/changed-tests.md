@@ -479,3 +479,8 @@ Both follow from the last fix of [bug 44](bugs/44-lost-plan.md).
 
 - `gaps::a_file_whose_start_was_freed_is_not_read_from_there_again` demanded a refusal of the very command whose success the known failure beside it demanded. It now demands that refusal without `--yes`, and with `--yes` for a reach in lines. Both tests' files end in ten empty lines, which that reach needs.
 - `gaps::such_a_gap_stays_if_only_later_windows_are_planned_anew` demands that trace 9 lacks a span, which was given up only because another segment was damaged. It and its twin now damage the segment that has this span. Their assertions are unchanged.
+
+## A search that goes on
+
+`the_journal_keeps_to_its_share_beside_a_search_that_goes_on` ([bug 232](bugs/232-index-passes-its-size.md)) kept a snapshot open on the writer's own thread and ran nothing in it, which no request does. It now runs a query without end
+on another thread, as a request would. The writes and the limit are unchanged.

@@ -132,7 +132,7 @@ impl App {
         let work = move || {
             // The task owns the permit, because it keeps running if the client disconnects.
             let _permit = permit;
-            let result = source.index.reader().and_then(|reader| work(&source, &reader));
+            let result = source.index.search(|reader| work(&source, reader));
             result.inspect_err(|error| source.index.discard_if_damaged(error))
         };
         tokio::task::spawn_blocking(work).await?

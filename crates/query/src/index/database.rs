@@ -2,13 +2,15 @@
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use rusqlite::{Connection, ErrorCode, OpenFlags};
 
 use super::reader::Reader;
 use super::schema::VERSION;
+use super::searches::Searches;
 use super::terms::Terms;
 use super::write::Writer;
 use super::{folder, rows};
@@ -17,6 +19,7 @@ use super::{folder, rows};
 pub struct Index {
     file: PathBuf,
     pub(super) terms: Terms,
+    searches: Arc<Searches>,
     is_discarded: AtomicBool,
     _lock: File,
 }
@@ -26,7 +29,8 @@ impl Index {
     pub fn open(root: &Path, store_id: u64) -> Result<Self> {
         let (folder, _lock) = folder::lock_first_free(root, store_id)?;
         let file = folder.join("index.sqlite");
-        let index = Self { file, terms: Terms::new(store_id), is_discarded: false.into(), _lock };
+        let (terms, searches) = (Terms::new(store_id), Arc::default());
+        let index = Self { file, terms, searches, is_discarded: false.into(), _lock };
         if index.version().ok() != Some(VERSION) {
             index.delete_files();
             index.create().with_context(|| format!("cannot make {}", index.file.display()))?;
@@ -58,13 +62,27 @@ impl Index {
     }
 
     pub fn writer(&self, cache_bytes: usize, bytes_max: u64) -> Result<Writer> {
-        Writer::new(self.connect()?, self.terms, cache_bytes, bytes_max)
+        Writer::new(self.connect()?, self.terms, self.searches.clone(), cache_bytes, bytes_max)
     }
 
     pub fn reader(&self) -> Result<Reader> {
         let sql = self.connect()?;
         sql.execute_batch("PRAGMA query_only = ON; BEGIN")?;
         Ok(Reader::new(sql, self.terms))
+    }
+
+    /// Runs the `work` of a request on one snapshot. It fails if it keeps the index from staying within its size.
+    pub fn search<T>(&self, work: impl FnOnce(&Reader) -> Result<T>) -> Result<T> {
+        let reader = self.reader()?;
+        let _search = self.searches.add(&reader.sql);
+        work(&reader).map_err(|error| {
+            match error.downcast_ref().and_then(rusqlite::Error::sqlite_error_code) {
+                Some(ErrorCode::OperationInterrupted) => anyhow!(
+                    "this took too long while new traces had to be indexed; narrow the search, or raise --index-size"
+                ),
+                _ => error,
+            }
+        })
     }
 
     fn connect(&self) -> rusqlite::Result<Connection> {

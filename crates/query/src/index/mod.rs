@@ -19,6 +19,7 @@ mod reader;
 mod rows;
 mod schema;
 mod search;
+mod searches;
 mod terms;
 mod write;
 

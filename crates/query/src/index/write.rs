@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::ops::RangeInclusive;
 use std::path::Path;
-use std::time::Instant;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use etg_core::WindowId;
@@ -14,6 +15,7 @@ use rusqlite::{Connection, OptionalExtension, Transaction, params};
 use super::contexts::add_contexts;
 use super::rows::Batch;
 use super::schema::{COUNT_WIDTHS, NANOS_PER_SECOND, TIME_RANGE_NANOS, signed};
+use super::searches::{PATIENCE, Searches};
 use super::terms::{Fact, Terms};
 
 /// Expired rows are deleted in transactions of at most this many.
@@ -21,6 +23,8 @@ const DROP_ROWS_MAX: usize = 20_000;
 const PAGE_BYTES: u64 = 8192;
 /// The write-ahead log is cut back to this size, and is checkpointed at half of it.
 const JOURNAL_BYTES_MAX: u64 = 128 << 20;
+/// While requests keep that log from being emptied, it is tried again this often.
+const CHECKPOINT_INTERVAL: Duration = Duration::from_millis(20);
 
 /// The one connection that writes.
 pub struct Writer {
@@ -28,6 +32,7 @@ pub struct Writer {
     /// The most that the index's files may take together.
     bytes_max: u64,
     terms: Terms,
+    searches: Arc<Searches>,
     pub(super) merging_rests_until: Instant,
 }
 
@@ -35,6 +40,7 @@ impl Writer {
     pub(super) fn new(
         sql: Connection,
         terms: Terms,
+        searches: Arc<Searches>,
         cache_bytes: usize,
         bytes_max: u64,
     ) -> Result<Self> {
@@ -52,7 +58,7 @@ impl Writer {
             checkpoint_pages = journal_bytes / 2 / PAGE_BYTES,
         ))?;
         sql.set_prepared_statement_cache_capacity(32);
-        Ok(Self { sql, bytes_max, terms, merging_rests_until: Instant::now() })
+        Ok(Self { sql, bytes_max, terms, searches, merging_rests_until: Instant::now() })
     }
 
     /// Fails if a batch of `bytes` would leave too little of the disk that has the index's `file`. The
@@ -117,7 +123,8 @@ impl Writer {
         let rows = delete.query_map([signed(below.0)], |row| row.get(0))?;
         remove_snapshots(&sql, &rows.collect::<Result<_, _>>()?)?;
         drop(delete);
-        Ok(sql.commit()?)
+        sql.commit()?;
+        self.limit_journal()
     }
 
     /// Forgets the traces of all windows below `low_watermark`, and takes them out of the counts.
@@ -143,18 +150,26 @@ impl Writer {
         let share = (excess_bytes as f64 / used_bytes as f64).clamp(1.0 / 64.0, 0.5);
         let last_dropped = first + ((last - first) as f64 * share) as i64;
         self.drop_oldest(|_, row| row <= last_dropped)?;
-        self.limit_journal()?;
         Ok(true)
     }
 
     /// Empties the write-ahead log if it has outgrown its share of the limit. SQLite starts it anew only at a moment
-    /// without a reader, which a busy page may never have. This waits for the readers, for a few seconds at most.
+    /// without a reader, which a busy page may never have. This waits for the readers, and ends the requests that take long.
     fn limit_journal(&self) -> Result<()> {
         let journal = fs::metadata(format!("{}-wal", self.sql.path().unwrap_or_default()));
-        if journal.is_ok_and(|it| it.len() > self.bytes_max / 8) {
-            self.sql.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)")?;
+        if !journal.is_ok_and(|it| it.len() > self.bytes_max / 8) {
+            return Ok(());
         }
-        Ok(())
+        let (began, empty) = (Instant::now(), "PRAGMA wal_checkpoint(TRUNCATE)");
+        self.sql.busy_timeout(CHECKPOINT_INTERVAL)?;
+        let is_busy = loop {
+            match self.sql.query_row(empty, [], |row| row.get::<_, bool>(0)) {
+                Ok(true) if self.searches.interrupt_long() || began.elapsed() < PATIENCE => {}
+                is_busy => break is_busy,
+            }
+        };
+        self.sql.busy_timeout(PATIENCE)?;
+        Ok(is_busy.map(drop)?)
     }
 
     /// Forgets the oldest traces, for as long as their window and their row pass `is_unwanted`.
@@ -182,6 +197,7 @@ impl Writer {
             rows.iter().try_for_each(|row| delete.execute([row.1]).map(drop))?;
             drop(delete);
             sql.commit()?;
+            self.limit_journal()?;
         }
     }
 }
@@ -380,25 +396,47 @@ pub(super) fn count(
 
 #[cfg(test)]
 mod tests {
-    use crate::index::Index;
+    use std::sync::{Arc, mpsc};
+    use std::thread;
+
+    use crate::index::{Index, Reader};
 
     const LIMIT_BYTES: u64 = 16_000_000;
 
     /// The size of the write-ahead log after ten writes of 0.5 MB beside one reader, and then the making of room.
     fn journal_bytes_after(is_search_over: bool) -> u64 {
         let root = tempfile::tempdir().unwrap();
-        let index = Index::open(root.path(), 1).unwrap();
+        let index = Arc::new(Index::open(root.path(), 1).unwrap());
         let mut writer = index.writer(1 << 20, LIMIT_BYTES).unwrap();
         let journal_bytes = || index.path().with_extension("sqlite-wal").metadata().unwrap().len();
         writer.sql.execute_batch("CREATE TABLE filler (bytes)").unwrap();
 
-        let reader = index.reader().unwrap();
-        reader.sql.query_row("SELECT count(*) FROM filler", [], |_| Ok(())).unwrap();
+        let (has_begun, beginning) = mpsc::channel();
+        let (has_written, writing) = mpsc::channel();
+        let search = move |reader: &Reader| {
+            reader.sql.query_row("SELECT count(*) FROM filler", [], |_| Ok(()))?;
+            has_begun.send(())?;
+            writing.recv()?;
+            let endless = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n) SELECT max(i) FROM n";
+            Ok(reader.sql.query_row(
+                if is_search_over { "SELECT 1" } else { endless },
+                [],
+                |_| Ok(()),
+            )?)
+        };
+        let searching = thread::spawn({
+            let index = index.clone();
+            move || index.search(search)
+        });
+        beginning.recv().unwrap();
         for _ in 0..10 {
             writer.sql.execute_batch("INSERT INTO filler VALUES (zeroblob(500000))").unwrap();
         }
-        let _reader = Some(reader).filter(|_| !is_search_over);
         assert!(journal_bytes() > LIMIT_BYTES / 4);
+        has_written.send(()).unwrap();
+        if is_search_over {
+            searching.join().unwrap().unwrap();
+        }
 
         assert!(!writer.make_room().unwrap());
         journal_bytes()
