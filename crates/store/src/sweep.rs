@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use etg_core::WindowId;
+use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use object_store::path::Path;
 
@@ -27,8 +28,12 @@ impl Store {
         };
         let mut deleted = 0;
         for (first, windows) in self.folders().await?.range(..low_watermark.window) {
-            let expired = self.list(Some(windows)).await?.into_iter().filter(is_expired).collect();
-            deleted += self.delete_all(expired).await?;
+            let mut expired = self.list(Some(windows)).await?;
+            expired.retain(is_expired);
+            let length = expired.len().div_ceil(self.deletions_at_once).max(1);
+            let shares =
+                Vec::from_iter(expired.chunks(length).map(|it| self.delete_all(it.into())));
+            deleted += try_join_all(shares).await?.into_iter().sum::<usize>();
             if let Some(folder) = &self.folder
                 && first.0 + WINDOWS_PER_FOLDER <= low_watermark.plans_from.0
             {

@@ -22,6 +22,8 @@ use crate::protocol::{Answer, Call, CallError};
 const PLACEHOLDER_POLL_INTERVAL: Duration = Duration::from_secs(5);
 /// At the end, the saved tables are deleted if that takes no longer than this.
 const TIDYING_TIME_MAX: Duration = Duration::from_secs(10);
+/// The end waits for the last pass of retention, and no other work needs the store then.
+const LAST_DELETIONS_AT_ONCE: usize = 4;
 /// While retention makes its last pass, the leader checks this often that it still reaches the store.
 const STORE_PROBE_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -201,9 +203,10 @@ impl Driver<'_> {
                 _ = timeout(TIDYING_TIME_MAX, store.delete_tables_before(last.next())).await;
             }
         };
+        let hurried = store.clone().deleting_at_once(LAST_DELETIONS_AT_ONCE);
         tokio::select! {
             biased;
-            _ = join(self.retainer.enforce(store), delete_tables) => {}
+            _ = join(self.retainer.enforce(&hurried), delete_tables) => {}
             () = watch_store => {}
         }
         self.with_store(Task::CreatePlan, || store.end(last, &part_summaries)).await?;
