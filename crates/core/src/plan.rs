@@ -102,6 +102,34 @@ pub struct RestartPoint {
 }
 
 impl Plan {
+    /// A plan without parts, in which none of so many `streams` has been read.
+    pub fn empty(window: WindowId, settings: Settings, streams: usize) -> Self {
+        Self {
+            window,
+            settings,
+            revision: Default::default(),
+            streams: vec![StreamPlan::default(); streams],
+            early: Default::default(),
+            early_read_end: Default::default(),
+            first_plan_needed: Default::default(),
+            shards: 0,
+            shard_key: 0,
+            errors_max: 0,
+            table: None,
+            time: Default::default(),
+            indexed_until: Default::default(),
+            reads_from: Default::default(),
+            outages: Default::default(),
+            receivers: Default::default(),
+            pending_cuts: Vec::new(),
+            finished_below: Default::default(),
+            part_summaries: Vec::new(),
+            quiet_windows: 0,
+            stored_bytes: 0,
+            output: Default::default(),
+        }
+    }
+
     /// Whether every stream has ended, and no position is left for another window.
     pub fn is_last(&self) -> bool {
         let is_done =

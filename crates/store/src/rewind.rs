@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use etg_core::table::{Sharding, TablePlan};
-use etg_core::{Plan, Settings, StreamPlan, WindowId};
+use etg_core::{Plan, Settings, WindowId};
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
@@ -181,28 +181,11 @@ impl Store {
 /// A plan that says only how many parts its window has, and under which settings.
 fn bare_plan(manifest: &Manifest, settings: &Settings, window: WindowId, shards: u32) -> Plan {
     let sharding = Sharding { since: window, count: shards.max(1) };
+    let table = TablePlan { sharding, ..TablePlan::default() };
     Plan {
-        window,
-        settings: settings.clone(),
-        revision: Default::default(),
-        streams: vec![StreamPlan::default(); manifest.streams.len()],
-        early: Default::default(),
-        early_read_end: Default::default(),
-        first_plan_needed: Default::default(),
         shards,
-        shard_key: 0,
         errors_max: shards.into(),
-        table: settings.bounds.reach.millis.map(|_| TablePlan { sharding, ..TablePlan::default() }),
-        time: Default::default(),
-        indexed_until: Default::default(),
-        reads_from: Default::default(),
-        outages: Default::default(),
-        receivers: Default::default(),
-        pending_cuts: Vec::new(),
-        finished_below: Default::default(),
-        part_summaries: Vec::new(),
-        quiet_windows: 0,
-        stored_bytes: 0,
-        output: Default::default(),
+        table: settings.bounds.reach.millis.map(|_| table),
+        ..Plan::empty(window, settings.clone(), manifest.streams.len())
     }
 }
