@@ -484,3 +484,8 @@ Both follow from the last fix of [bug 44](bugs/44-lost-plan.md).
 
 `the_journal_keeps_to_its_share_beside_a_search_that_goes_on` ([bug 232](bugs/232-index-passes-its-size.md)) kept a snapshot open on the writer's own thread and ran nothing in it, which no request does. It now runs a query without end
 on another thread, as a request would. The writes and the limit are unchanged.
+
+## The fence of a wiped slot
+
+`gaps::nothing_is_acknowledged_into_the_gap_of_a_wiped_slot_…` passed with the fence undone, as two independent checks found. The folders by which it stopped the command passed for segments, so the slot did not count as wiped.
+It now stops the command by a dangling link, and also demands that the fence stands.

@@ -10,6 +10,9 @@ When the command was killed just after it had recorded the gap, a second run fou
 **Fix.** After the confirmation the command makes the log's ID unreadable, which every writer reads after each segment (`Log::fence`). It then lists the slot again, and starts over with a smaller gap if a segment
 has come. Otherwise it records the gap, raises the floor, and writes the ID again. A later run raises the floor past such a gap whatever the slot has by then.
 
-**Cost.** Receivers refuse requests for the few writes in between, and after an interruption until the command is run again. The status names it.
+An independent reading found that a writer reads the floors and the ID at once, and so could get the old floor and the restored ID. The fence now stays for 6 s after the floor has risen, and a writer whose two reads took 3 s reads the floors again.
+That rests on its monotonic clock, so it does not cover a machine that is suspended between the two. To read one after the other would cost every write to a bucket a round trip.
 
-**Tests.** `cargo test -p etg --test program the_gap_of_a_wiped_slot`, and `cargo test -p etg-log a_wiped_slot`.
+**Cost.** Receivers refuse requests for about 6 s, and after an interruption until the command is run again. The status names it.
+
+**Tests.** `cargo test -p etg --test program the_gap_of_a_wiped_slot`, and `cargo test -p etg-log -- a_wiped_slot the_fence_has_fallen`.

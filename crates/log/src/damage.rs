@@ -11,6 +11,7 @@
 //! are given up, so receivers are [fenced off](Log::fence) from before that is recorded until the floor has risen.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use etg_core::{Cursor, Interval, Offset, StreamEnd, StreamId};
 use etg_source::{More, Reader, SourceError};
@@ -26,6 +27,11 @@ use crate::segment;
 
 /// No slot gets this far ahead of the plans: that takes two months of the fastest writing.
 const LEAP_SEGMENTS: u64 = 1_000_000_000;
+/// What stands in the place of the ID while receivers are fenced off.
+const FENCE: &str = "being mended\n";
+/// A writer reads the floors and the ID at once, and believes both only if that took less than this. So it cannot get the
+/// floors from before the log is mended, and the ID from twice as long after.
+pub(crate) const READ_TOGETHER_WITHIN: Duration = Duration::from_secs(3);
 /// How many segments are checked at once.
 const CHECKS_AT_ONCE: usize = 8;
 const CHECK_BUFFER_BYTES: usize = 64 << 10;
@@ -132,7 +138,7 @@ impl Log {
             return Ok(true);
         }
         let had_id = matches!(self.id().await, Ok(Some(_)));
-        self.objects.replace(&ID.into(), "being mended\n".into()).await?;
+        self.objects.replace(&ID.into(), FENCE.into()).await?;
         for (slot, SlotDamage { floor, .. }) in wiped {
             if !self.segments_from(slot, floor.saturating_sub(1)).await?.is_empty() {
                 if had_id {
@@ -162,6 +168,14 @@ impl Log {
                 Floors::record(&self.objects, slot, floor).await?;
                 has_written = true;
             }
+        }
+        if self
+            .objects
+            .read(&ID.into(), 0..64)
+            .await
+            .is_ok_and(|it| it.is_some_and(|it| it == FENCE))
+        {
+            tokio::time::sleep(2 * READ_TOGETHER_WITHIN).await;
         }
         // This comes last, as nodes take a log without an ID to be away.
         self.record_id(id).await.map(|()| has_written)

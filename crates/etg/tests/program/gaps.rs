@@ -387,14 +387,17 @@ fn nothing_is_acknowledged_into_the_gap_of_a_wiped_slot_if_the_command_is_interr
     send_and_await(&world, &mut up, &sender, 1);
     // The receiver alone runs on.
     world.collectors().iter().chain(&world.assemblers()).for_each(Node::pause);
-    let segments = fs::read_dir(world.path("store/log/segments/000")).unwrap().count() as u64;
-    (0..segments).for_each(|number| fs::remove_file(segment(&world, number)).unwrap());
-    // The command gets as far as the header that is to end the gap.
-    let obstacles = Vec::from_iter((0..segments).map(|it| segment(&world, 1_000_000_000 + it)));
-    obstacles.iter().for_each(|it| fs::create_dir(it).unwrap());
+    let slot = world.path("store/log/segments/000");
+    let segments = fs::read_dir(&slot).unwrap().count() as u64;
+    fs::remove_dir_all(&slot).unwrap();
+    // The command finds the slot empty, and gets as far as the header that is to end the gap.
+    std::os::unix::fs::symlink("nowhere", &slot).unwrap();
     world.etg("accept-gap --store store").fails();
     assert!(world.path("store/gaps/000000").exists());
-    obstacles.iter().for_each(|it| fs::remove_dir(it).unwrap());
+    let id = fs::read_to_string(world.path("store/log/id")).unwrap();
+    assert_eq!(id, "being mended\n", "no fence keeps a busy receiver out of the gap");
+    fs::remove_file(&slot).unwrap();
+    fs::create_dir_all(&slot).unwrap();
     let is_acknowledged = sender.try_send(&[exception(2)]);
     // In a bucket, a receiver finds the fence only after it has written a segment.
     world.kill_everything();

@@ -240,3 +240,25 @@ async fn an_appender_acknowledges_nothing_within_a_run_that_is_given_up() {
     appender.append(plain("d")).await.unwrap();
     assert_eq!(log.extents().await.unwrap(), [0..6, 0..1]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_writer_that_reads_the_id_only_after_the_fence_has_fallen_acknowledges_nothing_in_the_gap()
+ {
+    for delay in [1, 7].map(Duration::from_secs) {
+        let (log, objects) = in_memory().await;
+        let slow_id =
+            move |_, name: &str| if name == "id" { Fate::after(delay) } else { Fate::PASS };
+        let writer =
+            appender(&Log::new(Bucket::over(&objects, slow_id)).expecting(1), 0, UNLIMITED);
+        writer.append(plain("lost")).await.unwrap();
+        objects.delete(&"segments/000/000000000000".into()).await.unwrap();
+        let damage = log.find_damage(&[1]).await.unwrap();
+        assert!(log.fence(1, &damage).await.unwrap());
+        let mend = async {
+            sleep(Duration::from_millis(500)).await;
+            log.mend(1, &damage).await.unwrap()
+        };
+        let (appended, _) = tokio::join!(writer.append(plain("into the gap")), mend);
+        assert!(appended.is_err() || contents(&log).await == [["into the gap"]], "{delay:?}");
+    }
+}
