@@ -1,13 +1,16 @@
 //! The writes that hang in the other topics of a [deposed leader](crate::deposed).
 //!
 //! A broker answers the requests of a connection in order. So a producer's spans can be stuck behind its write to any
-//! other partition, and then never reach the log of their own. Only topics are seen that the collector may describe.
+//! other partition, and then never reach the log of their own. If some topics are hidden from the collector,
+//! writes are taken to hang in those.
 
 use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
 
+use kafka_protocol::ResponseError;
 use kafka_protocol::messages::list_offsets_request::{ListOffsetsPartition, ListOffsetsTopic};
+use kafka_protocol::messages::metadata_request::MetadataRequestTopic;
 use kafka_protocol::messages::offset_for_leader_epoch_request::{
     OffsetForLeaderPartition, OffsetForLeaderTopic,
 };
@@ -18,6 +21,8 @@ use kafka_protocol::messages::{
 use crate::broker::{Broker, Wait};
 
 const LATEST: i64 = -1;
+/// No such topic need exist. A client that may not describe it may not describe all.
+const PROBED_TOPIC: &str = "__etg_any_topic";
 /// Only consumers write there.
 const CONSUMER_OFFSETS: &str = "__consumer_offsets";
 
@@ -27,6 +32,7 @@ pub struct OtherTopics {
     pub epochs: i64,
     /// The partitions of each other topic, with their leader epochs.
     led: Vec<(TopicName, Vec<(i32, i32)>)>,
+    are_some_hidden: bool,
 }
 
 impl OtherTopics {
@@ -37,6 +43,14 @@ impl OtherTopics {
         ours: &TopicName,
         epochs: i64,
     ) -> io::Result<Self> {
+        let probed =
+            MetadataRequestTopic::default().with_name(Some(TopicName(PROBED_TOPIC.into())));
+        let request = MetadataRequest::default()
+            .with_topics(Some(vec![probed]))
+            .with_allow_auto_topic_creation(false);
+        let probed = broker.clone().ask(request, 12, Wait::Briefly).await?.topics;
+        let are_some_hidden =
+            probed.iter().any(|it| it.error_code == ResponseError::TopicAuthorizationFailed.code());
         let request = MetadataRequest::default().with_topics(None);
         let reply = broker.ask(request, 12, Wait::Fully).await?;
         let topics = reply.topics.into_iter().filter_map(|topic| {
@@ -45,13 +59,13 @@ impl OtherTopics {
             let is_other = |name: &TopicName| name != ours && name.as_str() != CONSUMER_OFFSETS;
             topic.name.filter(|name| is_other(name) && !led.is_empty()).map(|name| (name, led))
         });
-        Ok(Self { epochs, led: topics.collect() })
+        Ok(Self { epochs, led: topics.collect(), are_some_hidden })
     }
 
-    /// The sum of the ends of their logs that go on beyond the high watermark. It is 0 if none does.
+    /// The sum of the ends of their logs that go on beyond the high watermark. It is 0 only if none does, and none is hidden.
     pub async fn unacknowledged_ends(&self, broker: Arc<Broker>) -> io::Result<u64> {
         if self.led.is_empty() {
-            return Ok(0);
+            return Ok(self.are_some_hidden.into());
         }
         // These come first, so that a record which is acknowledged in between does not seem to hang.
         let reply = broker.clone().ask(self.log_ends_request(), 4, Wait::Briefly).await?;
@@ -65,7 +79,7 @@ impl OtherTopics {
                 log_ends.get(&(&topic.name, it.partition_index)).filter(|&&end| it.offset < end)
             })
         });
-        Ok(ends.fold(0, |sum, &end| sum.wrapping_add(end as u64)))
+        Ok(ends.fold(u64::from(self.are_some_hidden), |sum, &end| sum.wrapping_add(end as u64)))
     }
 
     fn log_ends_request(&self) -> OffsetForLeaderEpochRequest {

@@ -202,6 +202,24 @@ async fn nor_while_a_write_to_another_topic_hangs_there_even_if_it_is_paused_or_
     answer(async || end(&reader, 0).await).await;
 }
 
+#[tokio::test]
+async fn nor_while_topics_are_hidden_in_which_writes_may_hang_there() {
+    let properties = "authorizer.class.name=org.apache.kafka.metadata.authorizer.StandardAuthorizer
+        allow.everyone.if.no.acl.found=true";
+    let (properties, default) = (properties.into(), KafkaOptions::default());
+    let options = KafkaOptions { brokers: 3, is_separable: true, properties, ..default };
+    let mut site = Site { kafka: Kafka::start_with(&options).unwrap() };
+    let hide = "--add --deny-principal User:* --topic __etg --resource-pattern-type prefixed";
+    site.kafka.tool("AclCommand", &Vec::from_iter(hide.split(' '))).unwrap();
+    let create = ["--create", "--topic", TOPIC, "--replica-assignment", "0:1:2"];
+    site.kafka.tool("TopicCommand", &create).unwrap();
+    send(&site.producer(&[]), 0..1, 0..1);
+    let reader = site.open(Ending::Never).await;
+    assert_eq!(answer(async || end(&reader, 0).await).await.offset, 1);
+    site.depose_first().await;
+    answer(async || sees_hang(&reader).await).await;
+}
+
 /// The old leader never hears that fewer replicas in sync will do, and has no record beyond its high watermark.
 #[tokio::test]
 async fn nor_while_its_old_leader_refuses_writes() {
