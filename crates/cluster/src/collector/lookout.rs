@@ -7,6 +7,9 @@
 //! Only four collectors take turns at the planner's queries, so in a cluster of any size only four keep watch. One that
 //! has stood in for them stops after [`WATCHED_FOR`].
 //!
+//! A look also shows that no further stream exists, and no producer can have failed to write one that does not. So a new
+//! stream is watched from when it first shows, and inherits what is known of that absence.
+//!
 //! # Invariant
 //!
 //! A collector vouches only for a time in which it has looked without a gap, and no look has failed. So its own pause,
@@ -32,13 +35,18 @@ const PAUSE_MAX: Duration = Duration::from_millis(800);
 const OUTAGE_MIN: Duration = Duration::from_millis(1300);
 /// A stream is watched for this long after the planner was last told its end.
 const WATCHED_FOR: Duration = Duration::from_secs(60);
+/// Of more streams that show at once, the others are watched only once the planner asks for them.
+const NEW_STREAMS_MAX: u32 = 1_024;
 
 #[derive(Default)]
 pub struct Lookout {
     streams: Mutex<BTreeMap<StreamId, Watched>>,
+    /// How many streams there were last, and what is known of the absence of further ones.
+    absent: Mutex<Option<(u32, Watched)>>,
 }
 
 /// What is known of one stream.
+#[derive(Clone, Copy)]
 struct Watched {
     asked_at: Instant,
     /// When a look last returned.
@@ -85,19 +93,39 @@ impl Watched {
 }
 
 impl Lookout {
-    /// The planner is being told where these `streams` end.
-    pub fn on_asked(&self, streams: impl Iterator<Item = StreamId>) {
+    /// The planner is being told where these `streams` end, of `stream_count` in all.
+    pub fn on_asked(&self, streams: impl Iterator<Item = StreamId>, stream_count: u32) {
         let (now, mut watched) = (Instant::now(), self.streams.lock().unwrap());
+        let new = Watched {
+            asked_at: now,
+            seen_at: now,
+            awaited_since: None,
+            vouches_from: now,
+            stalled_at: None,
+        };
+        self.absent.lock().unwrap().get_or_insert((stream_count, new)).1.asked_at = now;
+        self.on_counted(now, stream_count, &mut watched);
         for stream in streams {
-            let new = Watched {
-                asked_at: now,
-                seen_at: now,
-                awaited_since: None,
-                vouches_from: now,
-                stalled_at: None,
-            };
             watched.entry(stream).or_insert(new).asked_at = now;
         }
+    }
+
+    /// The source has said that there are `stream_count` streams. Returns whether some are new.
+    fn on_counted(
+        &self,
+        now: Instant,
+        stream_count: u32,
+        watched: &mut BTreeMap<StreamId, Watched>,
+    ) -> bool {
+        let Some((known, absence)) = &mut *self.absent.lock().unwrap() else { return false };
+        absence.advance(now);
+        absence.seen_at = now;
+        let new = *known..stream_count.min(known.saturating_add(NEW_STREAMS_MAX));
+        *known = stream_count.max(*known);
+        for stream in new.clone().map(StreamId) {
+            watched.entry(stream).or_insert(*absence);
+        }
+        !new.is_empty()
     }
 
     /// How available each stream that it watches has been in the last `period`.
@@ -110,8 +138,8 @@ impl Lookout {
         loop {
             let started = Instant::now();
             let streams = self.begin_look(started);
-            let has_election = !streams.is_empty() && self.look(source, &streams).await;
-            sleep_until(started + if has_election { ELECTION_INTERVAL } else { INTERVAL }).await;
+            let is_unsettled = !streams.is_empty() && self.look(source, &streams).await;
+            sleep_until(started + if is_unsettled { ELECTION_INTERVAL } else { INTERVAL }).await;
         }
     }
 
@@ -126,7 +154,7 @@ impl Lookout {
         watched.keys().copied().collect()
     }
 
-    /// Returns whether one of `streams` has no leader.
+    /// Returns whether one of `streams` has no leader, or there is a new one.
     async fn look(&self, source: &dyn Source, streams: &[StreamId]) -> bool {
         let ends = source.ends(streams).await;
         let (now, mut watched) = (Instant::now(), self.streams.lock().unwrap());
@@ -134,6 +162,7 @@ impl Lookout {
             let end = ends.as_ref().and_then(|it| it.ends[place].as_ref());
             watched.entry(*stream).and_modify(|it| it.on_look(now, end));
         }
-        watched.values().any(|it| it.awaited_since.is_some())
+        let has_new = ends.is_ok_and(|it| self.on_counted(now, it.stream_count, &mut watched));
+        has_new || watched.values().any(|it| it.awaited_since.is_some())
     }
 }

@@ -141,7 +141,7 @@ impl Collector {
         let ends = ends.map_err(|error| CallError::Source(first, error))?;
         if let Some(lookout) = &self.lookout {
             let found = streams.iter().zip(&ends.ends).filter(|(_, end)| end.is_ok());
-            lookout.on_asked(found.map(|(&stream, _)| stream));
+            lookout.on_asked(found.map(|(&stream, _)| stream), ends.stream_count);
         }
         let hung = streams.iter().zip(&ends.ends).find_map(|(&stream, end)| match end {
             Err(error @ SourceError::WritesHang(_)) => {
