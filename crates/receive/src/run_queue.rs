@@ -2,27 +2,66 @@
 //!
 //! A receiver has one thread. If thousands of connections each need a little of it, as for a TLS handshake, a request waits
 //! for all of them at each of its steps. Reports are written by the main task, which does not queue, so they would show none
-//! of that. An empty task is therefore sent through the queue again and again.
+//! of that. An empty task is therefore sent through the queue again and again. A small request takes a few such turns. A large one
+//! takes one for each piece that is read, so the oldest upload counts too, for as long as the queue has been long.
 //!
 //! A pause of the process, or one long task, does not count here. Reports show those by being late themselves.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::sync::Mutex;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
 
-/// A wait is noted this often while it lasts, so that every report has it. A shorter one is not noted.
+/// How often a short queue is looked at.
 const INTERVAL: Duration = Duration::from_millis(100);
-/// About how often a request on a new connection goes through the queue until it is in the log.
+/// A wait is noted this often while it lasts. A shorter one is not noted.
+const TURN_MIN: Duration = Duration::from_millis(30);
+/// The queue counts as long throughout if it is found so again within this time.
+const LULL_MAX: Duration = Duration::from_secs(1);
+/// About how often a small request on a new connection goes through the queue until it is in the log.
 const TURNS_PER_REQUEST: u32 = 4;
 
+/// How many of the uploads that are under way began at each time.
+#[derive(Default)]
+pub struct Uploads(Mutex<BTreeMap<Instant, usize>>);
+
+/// Counts among the [`Uploads`] until it is dropped.
+pub struct Upload<'a>(&'a Uploads, Instant);
+
+impl Uploads {
+    pub fn begin(&self) -> Upload<'_> {
+        let now = Instant::now();
+        *self.0.lock().unwrap().entry(now).or_default() += 1;
+        Upload(self, now)
+    }
+
+    fn oldest(&self) -> Option<Instant> {
+        self.0.lock().unwrap().keys().next().copied()
+    }
+}
+
+impl Drop for Upload<'_> {
+    fn drop(&mut self) {
+        let mut counts = self.0.0.lock().unwrap();
+        if let Some(count @ 2..) = counts.remove(&self.1) {
+            counts.insert(self.1, count - 1);
+        }
+    }
+}
+
 /// Keeps telling `note` how long a request is held up, while the queue is long. It must run in the main task.
-pub async fn watch(note: impl Fn(Duration)) -> Infallible {
+pub async fn watch(uploads: &Uploads, note: impl Fn(Duration)) -> Infallible {
+    // Since when the queue has been long, and when it last was.
+    let mut long: Option<(Instant, Instant)> = None;
     loop {
         let (queued_at, mut task, mut is_held_up) = (Instant::now(), tokio::spawn(async {}), false);
-        while timeout(INTERVAL, &mut task).await.is_err() {
-            is_held_up = true;
-            note(queued_at.elapsed() * TURNS_PER_REQUEST);
+        while timeout(TURN_MIN, &mut task).await.is_err() {
+            let since = long.filter(|it| queued_at < it.1 + LULL_MAX).map_or(queued_at, |it| it.0);
+            (long, is_held_up) = (Some((since, Instant::now())), true);
+            let upload = uploads.oldest().map(|began| began.max(since).elapsed());
+            note((queued_at.elapsed() * TURNS_PER_REQUEST).max(upload.unwrap_or_default()));
         }
         if !is_held_up {
             sleep(INTERVAL).await;
@@ -38,22 +77,36 @@ mod tests {
 
     use super::*;
 
-    /// The longest wait that is noted beside so many `tasks`, which take 1 s in all.
-    async fn noted_beside(tasks: u32) -> Duration {
-        let longest = Cell::new(Duration::ZERO);
-        let work =
-            |_| tokio::spawn(async move { std::thread::sleep(Duration::from_secs(1) / tasks) });
-        let work = join_all((0..tasks).map(work));
+    /// The longest wait that is noted beside so many `tasks`, which take 3 s in all in so many `turns` each.
+    async fn noted_beside(tasks: u32, turns: u32, uploads: &Uploads) -> Duration {
+        let work = move || async move {
+            for _ in 0..turns {
+                std::thread::sleep(Duration::from_secs(3) / tasks / turns);
+                // This puts it at the end of the queue.
+                tokio::spawn(async {}).await.unwrap();
+            }
+        };
+        let (longest, work) =
+            (Cell::new(Duration::ZERO), join_all((0..tasks).map(|_| tokio::spawn(work()))));
         tokio::select! {
             biased;
-            never = watch(|waited| longest.set(waited.max(longest.get()))) => match never {},
+            never = watch(uploads, |waited| longest.set(waited.max(longest.get()))) => match never {},
             _ = work => longest.get(),
         }
     }
 
     #[tokio::test]
     async fn many_short_tasks_hold_requests_up_and_one_long_task_is_left_to_the_reports() {
-        assert!(noted_beside(500).await >= Duration::from_secs(2));
-        assert_eq!(noted_beside(1).await, Duration::ZERO);
+        let uploads = Uploads::default();
+        assert!(noted_beside(500, 1, &uploads).await >= Duration::from_secs(6));
+        let _upload = uploads.begin();
+        assert_eq!(noted_beside(1, 1, &uploads).await, Duration::ZERO);
+    }
+
+    #[tokio::test]
+    async fn an_upload_that_takes_many_turns_is_held_up_for_all_of_them() {
+        let uploads = Uploads::default();
+        let _upload = uploads.begin();
+        assert!(noted_beside(300, 15, &uploads).await >= Duration::from_secs(2));
     }
 }
