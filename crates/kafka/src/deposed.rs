@@ -116,7 +116,9 @@ impl Client {
         };
         let (listed, log_ends, elsewhere) =
             join3(listed, self.log_ends_at(broker, &claimed), elsewhere).await;
-        let (listed, log_ends, elsewhere) = (listed?, log_ends?, elsewhere?);
+        let (listed, log_ends) = (listed?, log_ends?);
+        // Without an answer for the other topics, our own still counts, and so does what was seen before.
+        let (is_complete, elsewhere) = (elsewhere.is_ok(), elsewhere.unwrap_or(0));
 
         let (now, mut hung_writes) = (Instant::now(), self.hung_writes.lock().unwrap());
         let mut noted = Vec::new();
@@ -131,7 +133,9 @@ impl Client {
             hung_writes.note((broker.clone(), number), end, now);
             noted.push(number);
         }
-        hung_writes.forget(broker, &noted);
+        if is_complete {
+            hung_writes.forget(broker, &noted);
+        }
         Ok(hung_writes.at(broker, now))
     }
 }
