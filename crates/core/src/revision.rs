@@ -19,6 +19,8 @@
 //! 4. **The measures never change.** A trace that keeps a reach in lines need not keep any reach in
 //!    time, and the other way round, so no "larger of both" exists for such a change.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{Distance, LogicalTime, Position, Rule, Settings, WindowId};
@@ -53,6 +55,9 @@ pub struct Revision {
 }
 
 impl Revision {
+    /// `etg reconfigure` waits at least this long for a plan before it takes the cluster to be stopped.
+    pub const UNANSWERED_AFTER: Duration = Duration::from_secs(3);
+
     /// How far back from `time` postings are still searched, for the sake of a lookback that was shortened.
     pub(crate) fn searched_millis(&self, time: LogicalTime) -> u64 {
         self.shortened_lookback.filter(|&(at, millis)| time < at.plus(millis)).map_or(0, |it| it.1)

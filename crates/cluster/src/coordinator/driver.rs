@@ -46,6 +46,10 @@ pub struct Driver<'a> {
     pub slow_query: Mutex<Option<(u64, Instant)>>,
     /// The newest requests for the slots of a log, each with its turn among those of all slots.
     pub turns: Mutex<VecDeque<(IndexRequest, u64)>>,
+    /// When the last look at the log of settings began that was answered.
+    pub settings_read_at: Mutex<Instant>,
+    /// The revision with which blocks have been requested although that was long ago.
+    pub revision_in_doubt: Mutex<Option<u64>>,
     pub malformed_reports: Throttle,
     pub late_reports: Throttle,
 }
@@ -69,6 +73,9 @@ impl<'a> Driver<'a> {
             turns: Mutex::default(),
             queries: AtomicU64::new(0),
             slow_query: Mutex::default(),
+            // The planner reads the settings when it resumes, which is after this.
+            settings_read_at: Mutex::new(Instant::now()),
+            revision_in_doubt: Mutex::default(),
             malformed_reports: Throttle::new(100, Duration::from_secs(1)),
             late_reports: Throttle::new(3, Duration::from_secs(10)),
         }

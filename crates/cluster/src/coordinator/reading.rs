@@ -225,6 +225,7 @@ impl Driver<'_> {
         if (STAGGERED_BYTES_MIN..=bytes_max as u64).contains(&offsets) && !stagger.is_zero() {
             sleep(stagger).await;
         }
+        self.note_use_of_settings();
         let (window, first_plan_needed, error_rules) = self.with_planner(|it| {
             (it.next_window(), it.first_plan_needed(), it.error_rules().to_vec())
         });

@@ -10,7 +10,7 @@ use etg_store::PartStatus;
 use futures::future::join;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep, timeout};
-use tracing::{debug, warn};
+use tracing::{debug, info, warn};
 
 use super::driver::{Driver, Outcome, Performed};
 use super::halt::{Halt, StepError, retry};
@@ -45,6 +45,12 @@ const KEPT_MAX: Duration = Duration::from_secs(60);
 
 impl Driver<'_> {
     pub async fn create_plan(&self, plan: Arc<Plan>, entries: Vec<BlockEntry>) -> Performed {
+        if self.has_used_old_settings().await? {
+            info!(
+                "the settings have changed while this assembler could not read them, so it starts again"
+            );
+            return Ok(Some(Outcome::Overtaken));
+        }
         let create = || self.assembler.store.create_plan(plan.clone(), &entries);
         let Some(stored) = self.with_store(Task::CreatePlan, create).await? else {
             return Ok(Some(Outcome::Overtaken));

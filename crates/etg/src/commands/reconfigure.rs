@@ -1,12 +1,12 @@
 //! `etg reconfigure`: appends new settings to the store's log, and waits until a plan records them.
 //!
 //! The command never talks to the planner, so it works the same whether or not a cluster is running,
-//! and may be interrupted at any time. [`etg_core::Revision`] describes what happens at the change.
+//! and may be interrupted at any time. [`Revision`] describes what happens at the change.
 
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use etg_core::{Plan, Rule, Settings};
+use etg_core::{Plan, Revision, Rule, Settings};
 use etg_status::{NodeState, Observer, Role, Verdict};
 use etg_store::{Manifest, Store, StoredPlan};
 use tracing::info;
@@ -18,7 +18,7 @@ use crate::{log, terminal};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// A leader that is well records a change within this time. Only then do we ask whether there is one.
-const PATIENCE: Duration = Duration::from_secs(3);
+const PATIENCE: Duration = Revision::UNANSWERED_AFTER;
 const CUT_PATIENCE: Duration = Duration::from_secs(15);
 
 #[derive(clap::Args)]
