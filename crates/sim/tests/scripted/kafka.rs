@@ -176,3 +176,13 @@ fn writes_that_only_one_collector_sees_hang_are_waited_for() {
         assert_eq!(record.leader_ids(), [0]);
     }
 }
+
+/// The records are indexed, and their only collector cannot reach them until they are deleted. It is a pull that fails.
+#[test]
+fn records_that_a_window_needs_are_given_up_beside_a_silent_collector() {
+    let script = Script::topic(2).nodes(2, 2).reach_seconds(2.0).lookback_seconds(5.0);
+    let script = script.small_collectors().traffic(0.0..20.0).fault(4.44.., Vanish(Collector(0)));
+    let script = script.fault(9.87..22.08, CopyMissing(Collector(1), 0));
+    let record = script.fault(10.28..10.28, RecordsDeleted(0)).check();
+    assert_eq!(record.gaps_accepted.len(), 1);
+}
