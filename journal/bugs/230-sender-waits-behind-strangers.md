@@ -16,6 +16,7 @@ A first fix counted a wait only once that connection had shown valid credentials
 An independent check then found a second queue. With TLS and the default budget, 3,000 strangers that kept repeating a handshake took no place for long, but every request waited behind their signatures, several times. Reports stayed
 healthy, and 7 of 8 traces were partial and unmarked. So the receiver now times an empty task in its thread's queue, and counts four times that as a request's wait (`receive/src/run_queue.rs`). The same flood then left 10 of 10 whole.
 But a request of 400 kB in gRPC takes about 20 turns, and beside 500 strangers 5 of 7 traces were still partial. So the age of the oldest upload counts too, for as long as the queue has been long. All 7 were then whole and marked.
+A queue counts as long from 30 ms a turn on, also if it has few tasks, as 60 strangers were enough to hold up a request of 3 MB.
 
 **Cost.** Strangers can now delay and mark all traces, without the token and even if no sender suffers. That takes more connections that send something than the receiver can admit, which at 64MiB is 300 a second, or enough of any kind to fill the backlog. Traces then wait as beside a receiver that goes on refusing, and are marked `receiver_outage`. So they do under a flood of handshakes.
 That wait is bounded, as for any receiver that goes on failing while it serves others. A sender that is kept out for longer, as one was for 26 s, leaves a partial trace that is marked.

@@ -5,7 +5,7 @@
 //! of that. An empty task is therefore sent through the queue again and again. A small request takes a few such turns. A large one
 //! takes one for each piece that is read, so the oldest upload counts too, for as long as the queue has been long.
 //!
-//! A pause of the process, or one long task, does not count here. Reports show those by being late themselves.
+//! A pause of the process, or one long task, counts here only as the time that an upload has waited. Reports show those by being late themselves.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -56,15 +56,19 @@ pub async fn watch(uploads: &Uploads, note: impl Fn(Duration)) -> Infallible {
     // Since when the queue has been long, and when it last was.
     let mut long: Option<(Instant, Instant)> = None;
     loop {
-        let (queued_at, mut task, mut is_held_up) = (Instant::now(), tokio::spawn(async {}), false);
-        while timeout(TURN_MIN, &mut task).await.is_err() {
+        let (queued_at, mut task) = (Instant::now(), tokio::spawn(async {}));
+        let mut upload_wait = || {
             let since = long.filter(|it| queued_at < it.1 + LULL_MAX).map_or(queued_at, |it| it.0);
-            (long, is_held_up) = (Some((since, Instant::now())), true);
-            let upload = uploads.oldest().map(|began| began.max(since).elapsed());
-            note((queued_at.elapsed() * TURNS_PER_REQUEST).max(upload.unwrap_or_default()));
+            long = Some((since, Instant::now()));
+            uploads.oldest().map(|began| began.max(since).elapsed()).unwrap_or_default()
+        };
+        while timeout(TURN_MIN, &mut task).await.is_err() {
+            note(upload_wait().max(queued_at.elapsed() * TURNS_PER_REQUEST));
         }
-        if !is_held_up {
-            sleep(INTERVAL).await;
+        // The main task gets no turn in between if the queue has only a few dozen tasks, however slow they are.
+        match queued_at.elapsed() >= TURN_MIN {
+            true => note(upload_wait()),
+            false => sleep(INTERVAL).await,
         }
     }
 }
@@ -99,7 +103,6 @@ mod tests {
     async fn many_short_tasks_hold_requests_up_and_one_long_task_is_left_to_the_reports() {
         let uploads = Uploads::default();
         assert!(noted_beside(500, 1, &uploads).await >= Duration::from_secs(6));
-        let _upload = uploads.begin();
         assert_eq!(noted_beside(1, 1, &uploads).await, Duration::ZERO);
     }
 
@@ -108,5 +111,6 @@ mod tests {
         let uploads = Uploads::default();
         let _upload = uploads.begin();
         assert!(noted_beside(300, 15, &uploads).await >= Duration::from_secs(2));
+        assert!(noted_beside(20, 15, &uploads).await >= Duration::from_secs(1));
     }
 }
