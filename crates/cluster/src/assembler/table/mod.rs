@@ -151,7 +151,7 @@ impl<'a> Table<'a> {
         let mut part = self.assembler.new_part(&stored, self.shard, &self.gaps);
         let listing = self.assembler.plans.remember(stored)?;
         let (plan, has_blocks) = (&*listing.plan.clone(), !listing.blocks.is_empty());
-        self.nearness.begin_window(&self.assembler.plans, &self.gaps, plan).await?;
+        self.nearness.begin_window(&self.assembler.plans, &self.gaps, plan, table_of(plan)).await?;
         self.read_verdicts(plan).await?;
         self.divide_memory();
         self.spans.begin_window(plan.window);

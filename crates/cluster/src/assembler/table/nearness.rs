@@ -6,11 +6,10 @@
 //! A table that was rebuilt has seen fewer plans than one that has been running. That changes no mark, as the blocks of
 //! the others entered before any row's lookback.
 
-use etg_core::table::Needs;
+use etg_core::table::{Needs, TablePlan};
 use etg_core::{BlockEntry, Doubt, Doubts, Gaps, LogicalTime, Plan, StreamId, WindowId};
 use futures::TryStreamExt;
 
-use super::table_of;
 use crate::plan_log::PlanLog;
 use crate::protocol::CallError;
 
@@ -31,6 +30,7 @@ impl Nearness {
         plans: &PlanLog,
         gaps: &Gaps,
         plan: &Plan,
+        table: &TablePlan,
     ) -> Result<(), CallError> {
         let has_overlap = (0..).map(StreamId).zip(&plan.streams).any(|(stream, it)| {
             !it.read.is_empty()
@@ -39,9 +39,7 @@ impl Nearness {
         // A short log makes a window read less than it looks back. The postings then tell what a trace has lost, but
         // a block that is given up has none.
         let is_remembered = gaps.in_force().any(|(_, gap)| {
-            gap.was_indexed
-                && gap.window <= plan.window
-                && gap.time >= table_of(plan).remembers_from
+            gap.was_indexed && gap.window <= plan.window && gap.time >= table.remembers_from
         });
         self.may_be_near = has_overlap || is_remembered;
         if !self.may_be_near {
@@ -62,9 +60,9 @@ impl Nearness {
     }
 
     /// The mark, if any, for what the window of `plan` outputs of a row that has these `needs`.
-    pub fn doubts(&self, gaps: &Gaps, plan: &Plan, needs: Needs) -> Doubts {
+    pub fn doubts(&self, gaps: &Gaps, plan: &Plan, table: &TablePlan, needs: Needs) -> Doubts {
         let lookback = plan.settings.bounds.behind().millis.unwrap_or(0);
-        let remembers_from = table_of(plan).remembers_from;
+        let remembers_from = table.remembers_from;
         let from = needs.looks_back_from.min(needs.owed_from.minus(lookback)).max(remembers_from);
         let is_near =
             gaps.are_near_from(plan, from) || self.may_be_near && self.lost_until >= Some(from);
