@@ -821,3 +821,5 @@ plant every-window-shows-all-held-traces '' 'window.table.examines_all' 'true'
 file=cluster/src/dispatch/peers.rs
 plant a-blind-collector-overrides-a-hang only_one_collector_sees_hang \
     'matches!(error, CallError::Source(_, SourceError::WritesHang(_)))' 'false'
+plant a-caller-that-hears-of-a-change-is-cut-off given_up_beside_a_silent_collector \
+    '!errors.iter().any(CallError::is_change)' 'true'
