@@ -534,6 +534,10 @@ plant outage-before-the-first-plan-is-forgotten a_store_without_a_plan_has_a_gap
 plant every-takeover-is-long a_little_behind_hides_no_gap \
     'by_plan.into_iter().chain(heard).fold(RETRY_MILLIS_MAX, Ord::min)' 'by_plan.unwrap_or(0)'
 
+file=cluster/src/coordinator/event_loop.rs
+plant 193-a-wait-for-the-store-is-no-gap the_store_is_away_until_an_outage \
+    'self.assembler.age()' 'std::time::Duration::ZERO'
+
 file=core/src/time.rs
 plant absence-looks-back-no-further in_an_absence_the_lookback \
     'it.during.start.max(entered.minus(it.delay_millis_max()))' 'entered'

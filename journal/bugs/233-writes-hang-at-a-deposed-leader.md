@@ -22,8 +22,8 @@ And one collector that could not reach or name that broker overrode all that saw
 Up to four collectors take turns at those queries, so the hang is found within four cuts if one of them sees it. A deposed leader that none of those can reach is under [what no design can fix](../../docs/guarantees.md#what-no-design-can-fix).
 
 **Cost.** Nothing while all replicas are alive. Under traffic, a broker that is cut off from the controller now stops all output until it is reconnected or stopped, or
-for five minutes after the last write to it, although producers may have moved on much sooner. Writes to other topics there do the same, and a broker that vanishes with its machine stops the output for the rest of those minutes. Each collector that asks reads the metadata of all topics once, whose size only the limit on any reply bounds. A collector that restarts counts those minutes anew, and one that still counts stops the output for all. The status names
+for five minutes after the last write to it, although producers may have moved on much sooner. Writes to other topics there do the same, and a broker that vanishes with its machine stops the output for the rest of those minutes. Each collector that asks reads the metadata of all topics once. If that has over 1 MiB, which is about 25,000 partitions, it is left unread for the sake of the memory budget, and the claim alone counts. A collector that restarts counts those minutes anew, and one that still counts stops the output for all. The status names
 the broker. A replica that is really dead is not awaited once a request to it has failed, so it can delay one query of each collector by a second. In the run above, which has 35 faults,
 the longest wait rose from 97 s to 125 s.
 
-**Tests.** `cargo test -p etg-kafka --test brokers -- writes_hang_at_its_old_leader deposed::nor_while` (real brokers), `cargo test -p etg-kafka --lib hung_writes`, and `cargo test -p etg-sim --test scripted only_one_collector_sees_hang`.
+**Tests.** `cargo test -p etg-kafka --test brokers -- writes_hang_at_its_old_leader deposed::nor_while` (real brokers), `cargo test -p etg-kafka --lib -- hung_writes beyond_the_limit`, and `cargo test -p etg-sim --test scripted only_one_collector_sees_hang`.

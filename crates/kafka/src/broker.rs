@@ -113,6 +113,18 @@ impl Broker {
         })
     }
 
+    /// The reply to `request`, unless it has over `bytes_max`. It takes a new connection, as such a reply is left unread.
+    pub async fn ask_within<R: Request>(
+        &self,
+        bytes_max: usize,
+        request: R,
+        version_max: i16,
+    ) -> io::Result<Option<R::Response>> {
+        let mut connection = Connection::open(&self.address, &self.security).await?;
+        connection.keep_logged_in(&self.security).await?;
+        connection.call_within(bytes_max, version_max, request).await
+    }
+
     /// Sends what `request` makes for the agreed version. A broker whose quota is used up sends an
     /// empty reply and a time to wait. That time is waited for, unless it is long.
     pub async fn fetch(

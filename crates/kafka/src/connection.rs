@@ -23,6 +23,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 pub const SILENCE_TIMEOUT: Duration = Duration::from_secs(4);
 /// Brokers take no batch this large, unless they are told to.
 const REPLY_BYTES_MAX: usize = 100 << 20;
+const TOO_LARGE: io::ErrorKind = io::ErrorKind::FileTooLarge;
 /// How a TLS alert begins.
 const TLS_ALERT: [u8; 2] = [0x15, 0x03];
 
@@ -35,6 +36,7 @@ pub struct Connection {
     socket: Box<dyn Socket>,
     versions: Vec<ApiVersion>,
     correlation_id: i32,
+    reply_bytes_max: usize,
     /// When to log in before the next request. `None` once the session is known not to expire.
     login_due: Option<Instant>,
 }
@@ -57,7 +59,9 @@ impl Connection {
             None => Box::new(socket),
         };
         let login_due = Some(Instant::now());
-        let mut connection = Self { socket, versions: Vec::new(), correlation_id: 0, login_due };
+        let (versions, reply_bytes_max) = (Vec::new(), REPLY_BYTES_MAX);
+        let mut connection =
+            Self { socket, versions, correlation_id: 0, reply_bytes_max, login_due };
         connection.versions = connection.call(0, |_| ApiVersionsRequest::default()).await?.api_keys;
         Ok(connection)
     }
@@ -114,9 +118,26 @@ impl Connection {
         R::Response::decode(&mut reply, version).map_err(failure)
     }
 
+    /// The reply to `request`, unless it has over `bytes_max`. Then none of it is read.
+    pub async fn call_within<R: Request>(
+        mut self,
+        bytes_max: usize,
+        version_max: i16,
+        request: R,
+    ) -> io::Result<Option<R::Response>> {
+        self.reply_bytes_max = bytes_max;
+        match self.call(version_max, |_| request).await {
+            Err(error) if error.kind() == TOO_LARGE => Ok(None),
+            reply => reply.map(Some),
+        }
+    }
+
     async fn receive(&mut self, bytes: usize) -> io::Result<Bytes> {
         if bytes > REPLY_BYTES_MAX {
             return Err(failure("it does not speak Kafka's protocol"));
+        }
+        if bytes > self.reply_bytes_max {
+            return Err(TOO_LARGE.into());
         }
         let mut buffer = Vec::with_capacity(bytes).limit(bytes);
         while buffer.has_remaining_mut() {
@@ -150,6 +171,22 @@ pub fn check(code: i16) -> io::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn a_reply_beyond_the_limit_of_its_request_is_not_read() {
+        let (socket, mut broker) = tokio::io::duplex(1024);
+        broker.write_u32(50 << 20).await.unwrap();
+        broker.shutdown().await.unwrap();
+        let connection = Connection {
+            socket: Box::new(socket),
+            versions: Vec::new(),
+            correlation_id: 0,
+            reply_bytes_max: REPLY_BYTES_MAX,
+            login_due: None,
+        };
+        let reply = connection.call_within(1 << 20, 0, ApiVersionsRequest::default()).await;
+        assert!(reply.unwrap().is_none());
+    }
 
     /// The first two are what real brokers answer while a leader is moved, or shuts down in good order.
     #[test]

@@ -2,7 +2,7 @@
 //!
 //! A broker answers the requests of a connection in order. So a producer's spans can be stuck behind its write to any
 //! other partition, and then never reach the log of their own. If some topics are hidden from the collector,
-//! writes are taken to hang in those.
+//! or there are too many to list, writes are taken to hang in those.
 
 use std::collections::HashMap;
 use std::io;
@@ -21,6 +21,8 @@ use kafka_protocol::messages::{
 use crate::broker::{Broker, Wait};
 
 const LATEST: i64 = -1;
+/// That is about 25,000 partitions, which take several times as much once they are decoded.
+const METADATA_BYTES_MAX: usize = 1 << 20;
 /// No such topic need exist. A client that may not describe it may not describe all.
 const PROBED_TOPIC: &str = "__etg_any_topic";
 /// Only consumers write there.
@@ -52,7 +54,9 @@ impl OtherTopics {
         let are_some_hidden =
             probed.iter().any(|it| it.error_code == ResponseError::TopicAuthorizationFailed.code());
         let request = MetadataRequest::default().with_topics(None);
-        let reply = broker.ask(request, 12, Wait::Fully).await?;
+        let Some(reply) = broker.ask_within(METADATA_BYTES_MAX, request, 12).await? else {
+            return Ok(Self { epochs, led: Vec::new(), are_some_hidden: true });
+        };
         let topics = reply.topics.into_iter().filter_map(|topic| {
             let led = topic.partitions.iter().filter(|it| it.leader_id.0 == node_id);
             let led = Vec::from_iter(led.map(|it| (it.partition_index, it.leader_epoch)));

@@ -54,6 +54,7 @@ impl Driver<'_> {
         if manifest.log.is_none() {
             let boot_time = boot_time.plus(read_at.elapsed().as_millis() as u64);
             planner.watch_streams(Instant::now().into_std(), boot_time, self.assembler.cut_age());
+            planner.on_first_query(Instant::now().into_std(), self.assembler.age());
             // A file that nobody has seen yet may be one whose collector has yet to come up.
             if let Some(made_at) = manifest.made_at {
                 planner.date_first_outage(boot_time.since(made_at));

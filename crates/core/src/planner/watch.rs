@@ -21,6 +21,7 @@
 //!
 //! - **Another assembler** knows of a cut, as above.
 //! - **A collector** was asked for the streams' ends before. The gap then counts from the first such query.
+//! - **Its own assembler** has been running for long, as when it had to wait for the store. The gap counts from that start.
 //! - **The first query finds a stream out of reach.** That outage may be as old as the store, whose maker last saw the streams.
 //!
 //! # Invariant

@@ -45,7 +45,8 @@ pub struct Args {
 pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
     let name = args.id.map_or(args.node.listen.to_string(), |id| id.to_string());
     let monitor = Monitor::new(Role::Assembler, args.node.memory);
-    let (store, manifest) = args.node.start(format!("assembler {name}"), &monitor).await?;
+    let (store, manifest, away_for) =
+        args.node.start(format!("assembler {name}"), &monitor).await?;
     init::check_config(&store, &manifest, cli).await?;
     check_conditional_write(&store).await?;
     let credentials = args.node.credentials(&manifest)?;
@@ -55,7 +56,8 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
     let memory = spare_memory(args.node.memory, collectors, streams, "--memory")?;
     let limits = AssemblerLimits::for_store(memory, &manifest);
     let collectors = membership.collectors(&manifest)?;
-    let assembler = Arc::new(Assembler::new(store.clone(), manifest.clone(), collectors, limits));
+    let assembler = Assembler::new(store.clone(), manifest.clone(), collectors, limits);
+    let assembler = Arc::new(assembler.after_waiting(away_for));
     let client = match &args.streams {
         Some(Source::Topic(address)) => Some(args.kafka.client(address)?),
         _ => None,

@@ -26,7 +26,7 @@ pub struct Args {
 pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
     let monitor = Monitor::new(Role::Collector, args.node.memory);
     let name = format!("collector {}", args.node.listen);
-    let (store, manifest) = args.node.start(name, &monitor).await?;
+    let (store, manifest, _) = args.node.start(name, &monitor).await?;
     init::check_config(&store, &manifest, cli).await?;
     let source = args.streams.source.as_ref();
     monitor.set_following(args.end.follows(&manifest));

@@ -27,6 +27,12 @@ impl StoreFlag {
 
     /// Waits until the store exists, and opens it. A long wait is logged with its reason.
     pub async fn wait(&self) -> Result<(Store, Manifest)> {
+        Ok(self.wait_timed().await?.0)
+    }
+
+    /// The same, with how long the store was out of reach just before. Time in which it did not exist does not count.
+    pub async fn wait_timed(&self) -> Result<((Store, Manifest), Duration)> {
+        let mut unanswered_since = None;
         let (started, mut store, mut has_said_why) = (Instant::now(), None, false);
         loop {
             if store.is_none() {
@@ -34,11 +40,10 @@ impl StoreFlag {
             }
             let (mut why, mut delay) = ("`etg init` makes one".into(), FOLDER_POLL_INTERVAL);
             if let Some(store) = &store {
+                let since = *unanswered_since.get_or_insert_with(Instant::now);
                 match store.manifest().await {
-                    Ok(Some(manifest)) => {
-                        return Ok((store.clone(), manifest));
-                    }
-                    Ok(None) => {}
+                    Ok(Some(manifest)) => return Ok(((store.clone(), manifest), since.elapsed())),
+                    Ok(None) => unanswered_since = None,
                     Err(StoreError::Unavailable(reason)) => why = reason,
                     Err(error) => return Err(error.into()),
                 }

@@ -95,16 +95,21 @@ impl NodeFlags {
         self.tls.check_listen(self.listen)
     }
 
-    pub async fn start(&self, name: String, monitor: &Arc<Monitor>) -> Result<(Store, Manifest)> {
+    /// Also returns for how long the store was [out of reach](StoreFlag::wait_timed).
+    pub async fn start(
+        &self,
+        name: String,
+        monitor: &Arc<Monitor>,
+    ) -> Result<(Store, Manifest, Duration)> {
         self.check_listen()?;
         self.log.start(name);
         supervised::die_with_supervisor()?;
         tokio::spawn(metrics::serve(self.metrics, monitor.clone()));
         allocator::use_one_heap();
         tokio::spawn(allocator::keep_within(self.memory));
-        let (store, manifest) = self.store.wait().await?;
+        let ((store, manifest), away_for) = self.store.wait_timed().await?;
         self.reload_certificates(monitor)?;
-        Ok((store.pinned()?, manifest))
+        Ok((store.pinned()?, manifest, away_for))
     }
 
     /// Starts a task that puts the certificates of `--tls` in force whenever their files change.
