@@ -21,7 +21,8 @@ plant look-back-from-latest-entry time::spans_that_are \
 
 file=core/src/planner/cuts.rs
 plant no-outages 'a_leader_that_starts_during seen_while_the_store_is_away stays_away_while_no_assembler away_for_about_a_second
-    retried_after_a_short_outage no_first_plan_can_be_stored the_leader_changes_in_an_outage_before near_the_end_of_an_outage_before' \
+    retried_after_a_short_outage no_first_plan_can_be_stored the_leader_changes_in_an_outage_before near_the_end_of_an_outage_before
+    all_assemblers_restart_in_an_outage_before' \
     'self.outages.open_since.take().or(has_stalled.then_some(self.covered_until))' 'None'
 plant any-hiccup-is-an-outage 'a_change_of_a_partitions_leader neither_an_election' \
     'slow_for >= OUTAGE_MIN' 'true'
@@ -119,7 +120,7 @@ plant standby-rushes-in-after-the-store the_leader_goes_on \
     'asked.elapsed() > YIELD_INTERVAL' 'false'
 plant standby-ignores-new-plans yields_to_its_plans \
     'latest > seen' 'false'
-plant lagging-leader-halts wakes_up_to_deleted_records \
+plant lagging-leader-halts 'wakes_up_to_deleted_records wakes_up_alone' \
     'self.latest_window(None).await? > known' 'false'
 plant newer-plan-goes-unnoticed with_nothing_to_plan \
     'latest >= planner.next_window()' 'false'
@@ -223,7 +224,7 @@ plant resume-skips-a-line 'collector_dies collector_vanishes' \
     'targets[0].slice.lines.start = place.line' 'targets[0].slice.lines.start = place.line + 1'
 
 file=store/src/store.rs
-plant overwrite 'wakes_long_after one_chain_of_checkpoints a_part_that_retention_has_deleted has_fallen_behind wakes_up_alone' \
+plant overwrite 'wakes_long_after one_chain_of_checkpoints a_part_that_retention_has_deleted has_fallen_behind' \
     'PutMode::Create' 'PutMode::Overwrite'
 plant loser-keeps-its-plan writes_whose_outcome_is_unknown \
     'self.get_as(&name, is_same).await? == Some(true)' 'true'
@@ -249,10 +250,6 @@ plant unfinished-window-goes slow_to_come \
 file=store/src/low_watermark.rs
 plant needed-plan-goes created_again_after_retention \
     'oldest.first_plan_needed' 'oldest.window'
-
-file=cluster/src/plan_log.rs
-plant large-plans-are-read-one-by-one several_at_a_time \
-    'at_once.unwrap_or(0).clamp(LARGE_READS_AT_ONCE, READS_AT_ONCE_MAX)' 'at_once.unwrap_or(0).clamp(1, READS_AT_ONCE_MAX)'
 
 file=core/src/planner/history.rs
 plant oldest-summary-grows-for-ever with_many_partitions \
@@ -289,10 +286,6 @@ plant floor-is-not-read-after-a-write a_segment_below_the_floor \
 plant failed-write-counts-as-written an_unknown_outcome \
     'objects.create(&name, content.clone()).await' \
     'objects.create(&name, content.clone()).await.or(Ok::<_, StoreError>(true))'
-plant reported-number-is-used-again 'number_is_used_again_while the_last_report_shows_in_part' \
-    'end.segment < reported' 'false'
-plant unreported-number-is-used-again the_last_report_shows_in_part \
-    'reported.saturating_add(UNREPORTED_SEGMENTS_MAX)' 'reported'
 
 file=log/src/log.rs
 plant newest-segment-is-deleted on_a_drained_log \
@@ -304,7 +297,7 @@ plant lost-end-is-remembered read_to_its_true_end \
 
 file=log/src/trimming.rs
 plant log-is-never-trimmed 'goes_on_trimming a_full_log_is_trimmed needs_no_help_if stores_after_the_lookback_makes
-    a_few_seconds_more_than_its_lookback' \
+    a_few_seconds_more_than_its_lookback number_is_used_again_while get_the_numbers_of_planned' \
     'needed == trimmed' 'true'
 
 file=core/src/planner/progress.rs
@@ -356,7 +349,7 @@ plant refusals-are-not-awaited while_one_receiver_refuses \
 plant any-process-is-a-replacement that_was_replaced_elsewhere \
     'it.address() == Some(address)' 'it.report.map(|it| it.id) == process.report.map(|it| it.id)'
 plant replaced-process-holds-retries-up a_second_total_outage \
-    'process.hold_up_retries(&unused, replaced_at, times, outages)' 'process.hold_up_retries(&unused, None, times, outages)'
+    '(replaced_at, self.interruption)' '(None, self.interruption)'
 plant receivers-are-not-awaited 'the_last_moment_of_a_reach one_receiver_is_paused_for_about' \
     'self.accepting().map(|it| it.confirmed).fold(times.requested, Ord::min)' 'times.requested'
 plant time-without-receivers-counts 'all_receivers_are_paused the_only_receiver_drains the_disk_is_full_for_a_minute' \
@@ -396,7 +389,7 @@ plant failover-is-a-full-outage 'five_seconds_to_spare a_receiver_that_flaps' \
     'self.delay_millis_max()' 'u64::MAX'
 plant total-outage-is-not-dated-back 'in_a_crash_loop is_restarted_again_and_again' \
     'self.retries_at(since, &[], reach_millis).due_since' 'since'
-plant absence-extends-no-wait a_quiet_sender_meets \
+plant absence-extends-no-wait 'a_quiet_sender_meets meets_a_killed_receiver_long' \
     'it.kind != OutageKind::FullLog' '!matches!(it.kind, OutageKind::FullLog | OutageKind::Absence)'
 plant absence-allows-no-backoff a_quiet_sender_that_backs_off \
     'SENDER_TIMEOUT_MILLIS + BACKOFF_MILLIS_FIRST' 'SENDER_TIMEOUT_MILLIS'
@@ -453,7 +446,7 @@ plant hurried-trace-is-not-marked a_shorter_reach_marks \
     'self.began_by(Some(changed_at))' 'false'
 plant later-traces-count-as-hurried a_shorter_reach_marks \
     'self.began_by(Some(changed_at))' 'true'
-plant old-start-alone-marks 'from_a_clock_that_is_behind after_the_lookback_was_lengthened' \
+plant old-start-alone-marks a_root_whose_clock_is_behind \
     'findings.has_old_start && findings.has_old_error' 'findings.has_old_start'
 plant late-error-is-not-marked marks::an_error_that_is_delivered \
     'findings.has_old_start && findings.has_old_error' 'false'
@@ -491,14 +484,14 @@ plant thin-sample-counts-as-exhaustive in_a_small_share \
     'self.recent_level == 0' 'true'
 plant new-table-counts-as-exhaustive ebbed_and_the_assemblers \
     'all.sum::<u64>() > listed' 'false'
-plant large-traces-are-left-out 'too_large_for_the_sample only_in_large_traces' \
+plant large-traces-are-left-out 'too_large_for_the_sample only_in_large_traces too_large_to_keep' \
     '!self.is_on' '!self.is_on || entries > ENTRIES_PER_PICK'
 plant large-traces-confirm-nothing large_traces_confirm \
     'trace.entries() >= entries_max / 2' 'trace.entries() >= ENTRIES_PER_PICK'
 plant full-sample-follows-nothing fill_the_sample \
-    'u128::from(indexed_until.since(listed_at)) << 64 >> key.0.trailing_zeros()' 'indexed_until.since(listed_at).into()'
+    'u128::from(indexed_until.since(listed_at) + 1) << 64 >> key.0.trailing_zeros()' 'indexed_until.since(listed_at).into()'
 plant sample-is-not-held as_slow_in_healthy \
-    'if trace.lacking.is_empty() { kept_millis } else { hold_millis }' 'kept_millis'
+    'if trace.has_lack() { hold_millis } else { kept_millis }' 'kept_millis'
 
 file=cluster/src/collector/reply.rs
 plant slow-pull-begins-anew longer_than_a_call_goes_on \
@@ -521,7 +514,7 @@ plant late-callees-are-never-usual have_all_been_late_records \
     'signature.awaited() != Awaited::Consumer' 'signature.awaited() == Awaited::Parent'
 
 file=core/src/planner/learning.rs
-plant pieces-pass-for-traces 'too_large_to_keep too_large_to_pull' \
+plant pieces-pass-for-traces too_large_to_pull \
     'tally.is_unsure' 'false'
 
 file=core/src/planner/cuts.rs
@@ -701,7 +694,7 @@ plant clock-that-is-ahead-counts marks_no_trace_of_another_host \
 # What it costs.
 file=core/src/planner/planning.rs
 plant blocks-ripen-with-the-lookback 'does_not_wait_for_the_lookback held_traces_keep_their_waits a_backlog_waits_no_longer
-    ever_further_behind a_lookback_that_collectors_cannot_keep spans_that_were_pulled_before' \
+    ever_further_behind a_lookback_that_collectors_cannot_keep spans_that_were_pulled_before several_at_a_time' \
     'self.setup.settings.bounds.reach' 'self.setup.settings.bounds.behind()'
 plant backlog-is-owned-at-once only_a_little_too_large \
     'windows.piece(&ripe_end, self.next_window(), is_small)' 'ripe_end.clone()'
@@ -823,3 +816,17 @@ plant a-blind-collector-overrides-a-hang only_one_collector_sees_hang \
     'matches!(error, CallError::Source(_, SourceError::WritesHang(_)))' 'false'
 plant a-caller-that-hears-of-a-change-is-cut-off given_up_beside_a_silent_collector \
     '!errors.iter().any(CallError::is_change)' 'true'
+
+file=core/src/table/row.rs
+plant any-old-span-marks 'from_a_clock_that_is_behind after_the_lookback_was_lengthened' \
+    'findings.has_old_start && findings.has_old_error' 'findings.has_old_start'
+file=cluster/src/assembler/table/survey.rs
+plant any-old-span-marks '' 'self.has_old_start()' 'self.old.is_some()'
+
+file=log/src/writer.rs
+plant used-number-goes-unnoticed 'the_last_report_shows_in_part nor_after_a_loss_that_no_report' \
+    'end.segment < reported' 'false'
+file=log/src/reader.rs
+plant used-number-goes-unnoticed '' 'self.headers.front().map_or(0, |it| it.0.id.writer)' '0'
+plant used-number-goes-unnoticed '' 'Cursor { check: header.id.writer, ..Cursor::at(self.cursor.offset + 1) }' \
+    'Cursor::at(self.cursor.offset + 1)'

@@ -39,7 +39,7 @@ plant 161-eight-errors-are-pulled-ahead snapshot_is_late_during_a_drain \
     'traces * u64::from(is_small)' 'traces.min(8) * u64::from(is_small)'
 
 file=store/src/give_up.rs
-plant 106-placeholder-makes-records-up 'held_trace_is_lost_after span_is_doubled_after' \
+plant 106-placeholder-makes-records-up held_trace_is_lost_after \
     'self.salvage_pages((window, shard), evidence, &mut header, &mut records).await?' 'false'
 plant 106-placeholder-makes-records-up '' 'self.salvage_saved(plan, shard, &mut records).await?' 'false'
 plant 106-placeholder-makes-records-up '' 'pending_from <= Some(window)' 'false'
@@ -72,13 +72,6 @@ plant 21-senders-can-go-to-a-draining-receiver a_receiver_that_drains_delays_not
     '!it.saved.is_draining' 'true'
 plant 30-any-replacement-ends-a-hang a_quick_replacement_at_another_address \
     'it.address() == Some(address)' 'true'
-
-file=log/src/source.rs
-plant 190-reported-ends-are-not-read only_a_report_shows \
-    'found.max(reported.get(stream.index()).copied().unwrap_or(0))' 'found'
-
-file=core/src/planner/cutting.rs
-plant 190-idle-slots-are-not-checked get_the_numbers_of_planned_segments 'is_due && is_idle' 'false'
 
 file=core/src/planner/receivers/process.rs
 plant 240-old-fault-is-present a_dead_receivers_last_fault \
@@ -265,7 +258,7 @@ plant 170-no-collector-vouches 'a_time_without_a_leader_is_no_outage time_that_p
     'self.collectors.recall(open, gap).await' 'Availability::InDoubt'
 
 file=cluster/src/collector/lookout.rs
-plant 170-collectors-vouch-for-anything 'a_short_outage_passes_while a_quick_restart_of_all_nodes' \
+plant 170-collectors-vouch-for-anything 'a_short_outage_passes_while a_quick_restart_of_all_nodes is_added_and_fails_while' \
     'now - self.vouches_from < period' 'false'
 
 file=core/src/time.rs
@@ -281,15 +274,58 @@ plant 171-wall-clocks-measure-an-interruption 'is_restarted_with_a_clock_that_is
         }' '0'
 
 file=core/src/planner/planning.rs
-plant 193-first-plan-needs-a-span 'no_collector_answers_before_the_first_plan is_down_that_has_read_nothing' \
+plant 193-first-plan-needs-a-span 'no_collector_answers_before_the_first_plan is_down_that_has_read_nothing the_first_plan_outlasts' \
     'self.is_first_plan_due()' 'false'
-plant 193-failure-makes-no-first-plan 'all_assemblers_restart_in_an_outage_before_the_first_plan
-    all_nodes_are_restarted_in_an_outage_before_the_first_plan' \
+plant 193-failure-makes-no-first-plan all_nodes_are_restarted_in_an_outage_before_the_first_plan \
     'self.stored.as_ref().is_none_or(|it| it.outages.open_since.is_none())' \
     'self.stored.as_ref().is_some_and(|it| it.outages.open_since.is_none())'
 plant 193-failure-makes-no-first-plan '' 'self.is_first_plan_due()' 'false'
 
+file=cluster/src/coordinator/event_loop.rs
+plant 193-first-outage-is-not-dated as_old_as_the_store \
+    'planner.date_first_outage(boot_time.since(made_at))' '()'
+
+file=cluster/src/coordinator/reading.rs
+plant 193-collectors-are-not-asked until_an_outage_before_the_first_plan_is_over \
+    'planner.is_first_watch()' 'false'
+
+file=log/src/writer.rs
+plant 190-writer-fills-a-hole shares_its_slot_writes_into_no_hole \
+    'self.is_lost(next.segment).await?' 'false'
+
+file=log/src/source.rs
+plant 190-reported-ends-are-not-read halts_at_a_reported_end \
+    'found.max(reported.get(stream.index()).copied().unwrap_or(0))' 'found'
+
+file=core/src/planner/cutting.rs
+plant 190-idle-slots-are-not-checked halts_at_an_idle_slot \
+    'is_due && is_idle' 'false'
+
+file=log/src/damage.rs
+plant 190-reports-show-no-damage only_a_report_shows \
+    'reached.max(reported)' 'reached'
+
+file=cluster/src/coordinator/writing.rs
+plant 241-old-settings-are-stored indexes_nothing_new_with_the_old \
+    'self.has_used_old_settings().await?' 'false'
+
+file=cluster/src/collector/lookout.rs
+plant 221-nobody-vouches-for-a-new-stream added_during_a_takeover_delays_no_trace \
+    '*known..stream_count.min(known.saturating_add(NEW_STREAMS_MAX))' '0..0'
+
+file=core/src/planner/receivers/full_log.rs
+plant 07-small-size-holds-the-output one_receivers_small_size_does_not \
+    'self.had_more_room()' 'false'
+
 suite=frozen
+file=cluster/src/assembler/table/nearness.rs
+plant 280-short-log-hides-a-gap 'short_log_drops_past_a_gap gap_takes_in_trimmed_segments' \
+    'has_overlap || is_remembered' 'has_overlap'
+
+file=cluster/src/dispatch/collectors.rs
+plant 222-one-report-names-nothing never_named_by_one_collector_of_two \
+    'change.filter(|_| self.peers.share_their_streams)' 'change.filter(|_| false)'
+
 file=core/src/planner/receivers/interruption.rs
 plant 159-full-log-is-not-dated-back retry_after_a_lost_receiver_meets_a_full_log \
     'retries.due_since' 'left.time'
@@ -309,10 +345,41 @@ plant 162-new-block-is-made-of-a-copy a_new_block_is_not_made_of_a_deleted \
 plant 162-copy-makes-a-block-seem-changed does_not_take_a_block_for_changed \
     'self.source.forget(&block.interval())' 'false'
 
+file=log/src/rescue.rs
+plant 190-lost-run-is-not-occupied within_a_run_that_is_given_up \
+    'self.occupy(slot, run).await?' 'Vec::new()'
+
+file=log/src/writer.rs
+plant 190-reported-number-is-used-again far_beyond_a_reported_end \
+    'end.segment < reported' 'false'
+plant 190-unreported-number-is-used-again far_beyond_a_reported_end \
+    'reported.saturating_add(UNREPORTED_SEGMENTS_MAX)' 'reported'
+plant 290-slow-reads-are-believed only_after_the_fence_has_fallen \
+    'began.elapsed() >= READ_TOGETHER_WITHIN' 'false'
+
+file=log/src/damage.rs
+plant 290-new-segments-are-given-up a_wiped_slot_is_given_up_only \
+    'self.segments_from(slot, floor.saturating_sub(1)).await?.is_empty()' 'true'
+plant 290-fence-falls-with-the-floor only_after_the_fence_has_fallen \
+    '2 * READ_TOGETHER_WITHIN' 'Duration::ZERO'
+
 suite=etg_core
 file=core/src/planner/receivers/mod.rs
 plant 171-unseen-absence-marks-nothing an_unseen_absence_beside \
     'bound_millis >= LOSS_MILLIS_MIN' 'false'
+
+file=core/src/planner/receivers/full_log.rs
+plant 07-small-receiver-holds-the-output holds_traces_only_while_it_goes_on \
+    'self.had_more_room()' 'false'
+plant 07-small-receivers-senders-are-not-awaited holds_traces_only_while_it_goes_on \
+    'process.saved.refused_at == self.now' 'false'
+
+suite=etg_receive
+file=receive/src/run_queue.rs
+plant 230-run-queue-is-not-watched many_short_tasks_hold \
+    'queued_at.elapsed() * TURNS_PER_REQUEST' 'Duration::ZERO'
+plant 230-age-of-an-upload-is-ignored an_upload_that_takes_many_turns \
+    'upload.unwrap_or_default()' 'Duration::ZERO'
 
 suite=etg_kafka
 file=kafka/src/batch.rs
@@ -328,6 +395,16 @@ suite=brokers
 file=kafka/src/deposed.rs
 plant 233-deposed-leader-is-not-asked writes_hang_at_its_old_leader \
     'self.hung_at(node_id, &broker, metadata).await' 'io::Result::Ok(Vec::new())'
+plant 233-other-topics-do-not-count a_write_to_another_topic_hangs \
+    'elsewhere > 0' 'false'
+plant 233-pause-hides-a-hung-write a_write_to_another_topic_hangs \
+    'self.hung_before(node_id, &broker)' 'Vec::new()'
+plant 233-refused-writes-do-not-count its_old_leader_refuses_writes \
+    'refusal.kind() != ELECTION' 'false'
+
+file=kafka/src/other_topics.rs
+plant 233-hidden-topics-do-not-count topics_are_hidden \
+    'Self { epochs, led: topics.collect(), are_some_hidden }' 'Self { epochs, led: topics.collect(), are_some_hidden: false }'
 
 file=kafka/src/client.rs
 plant 233-new-collector-finds-no-dead-broker writes_hang_at_its_old_leader \
@@ -335,11 +412,11 @@ plant 233-new-collector-finds-no-dead-broker writes_hang_at_its_old_leader \
 
 suite=program
 file=etg/src/commands/accept_gap/plans.rs
-plant 44-pending-traces-are-given-up a_held_trace_is_not_lost_with_a_run_of_plans \
+plant 44-no-rewind-saves-traces a_held_trace_is_not_lost_with_a_run_of_plans \
     'self.tail_that_saves_traces(&runs).await?' 'None'
 plant 44-provisional-gap-stays if_the_command_is_interrupted_and_run_again \
     'self.replace_tables().await?' '()'
-plant 44-old-tables-are-kept looks_back_into_a_lost_plan_is_whole \
+plant 44-old-tables-are-kept whose_postings_were_saved \
     'self.store.delete_tables_beyond(WindowId(0)).await?' '()'
 plant 44-trimmed-log-passes set_aside_only_with_yes \
     'self.check_streams_reach(tail.start).await' 'anyhow::Ok(())'
@@ -374,6 +451,15 @@ plant 44-rewound-windows-are-unreadable 'set_aside_only_with_yes starts_over_kee
 plant 44-interrupted-rewind-is-forgotten if_the_rewind_is_interrupted \
     'self.unfinished_rewind().await?.filter(|it| first <= it.first)' 'None::<Rewind>'
 
+file=log/src/reader.rs
+plant 190-replaced-segment-passes gets_the_number_of_a_planned_segment \
+    'log.is_segment_replaced((self.slot, previous), check).await.map_err(unavailable)?' \
+    'log.is_segment_replaced((self.slot, previous), check).await.map_err(unavailable)?.map(|_| false)'
+
+file=log/src/rescue.rs
+plant 190-new-segments-are-not-copied gets_the_number_of_a_planned_segment \
+    'intact.is_empty() || floors.is_sealed' 'true'
+
 file=receive/src/backlog.rs
 plant 230-wait-in-the-backlog-is-ignored in_the_backlog_behind_strangers \
     'self.receiver.appender.note_unread_wait(opened_at.elapsed())' '()'
@@ -396,6 +482,12 @@ plant 49-two-evictions-are-not-joined two_evictions_that_are_far_apart \
 file=receive/src/server.rs
 plant 49-closed-connection-is-not-watched closed_for_room \
     'lingering::close(socket, &receiver)' '()'
+
+file=etg/src/commands/accept_gap/mod.rs
+plant 290-receivers-are-not-fenced receivers_are_fenced_off \
+    'log.fence(origin.id, &damage).await?' 'true'
+plant 290-floor-stays-within-the-gap acknowledged_into_the_gap_of_a_wiped \
+    'damage.give_up_below(gaps.resume_at(slot))' '()'
 
 # The fixes of wrong answers.
 file=etg/src/commands/show/absence.rs
@@ -483,6 +575,8 @@ plant 110-old-report-is-fresh although_the_clock_stands_still \
 file=core/src/planner/receivers/mod.rs
 plant 115-late-report-undoes-a-replacement arrives_after_its_replacements \
     'it.0.started_at > made_at' 'false'
+plant 261-late-report-counts-as-fresh a_report_that_comes_late \
+    'self.now.since(it.made_by)' 'self.now.since(it.heard_at)'
 
 suite=etg_export
 file=export/src/otlp/http.rs
@@ -495,6 +589,8 @@ plant 151-silent-minority-is-awaited a_silent_minority \
     'is_change_confirmed(&errors, attempts.len())' 'false'
 
 file=cluster/src/plan_log.rs
+plant large-plans-are-read-one-by-one the_cache_has_room_for_none \
+    'at_once.unwrap_or(0).clamp(LARGE_READS_AT_ONCE, READS_AT_ONCE_MAX)' 'at_once.unwrap_or(0).clamp(1, READS_AT_ONCE_MAX)'
 plant 211-read-ahead-is-timed an_assembler_stalls_while \
     'store.existing_plan(window).await' 'self.watchdog.during(store.existing_plan(window)).await'
 

@@ -35,5 +35,5 @@ indexed them may still halt. `etg accept-gap` then finds nothing to give up, and
 10,000 numbers, most of which were never used, and the log may gain a slot or two. A log that is sealed or has all 256 slots takes no copies, and the command says so. Reports have three new fields, and the cursors in a plan are a few bytes longer.
 
 **Tests.** In `cargo test -p etg-sim --test scripted`: `number_is_used_again`, `nor_after_a_loss_that_no_report_shows`, `get_the_numbers_of_planned_segments`, `a_lost_end_that_only_a_report_shows` and `writes_into_no_hole`. `nor_does_one_that_has_just_written` is a known failure. The frozen scenario `only_a_report_shows_a_lost_end`. With real
-processes: `cargo test -p etg --test program replaced::`. Of these, `a_lost_end_stops_the_work_…` is the guard of the leader's halt, and `a_request_that_gets_the_number_…` that of the idle slot's check and the copies. The like-named scripts
+processes: `cargo test -p etg --test program replaced::`. Of these, `a_lost_end_stops_the_work_…` is the guard of the leader's halt, and `a_request_that_gets_the_number_…` that of the copies. The scripts `the_leader_halts_at_…` guard that halt and the idle slot's check. The other scripts
 pass without those parts, as the simulated operator runs `etg accept-gap` unprompted before they come into play.

@@ -381,6 +381,22 @@ fn a_deleted_log_is_begun_anew_under_a_running_receiver_or_before_a_restart() {
 }
 
 #[test]
+fn receivers_are_fenced_off_before_the_gap_of_a_wiped_slot_is_recorded() {
+    let (world, sender) = (World::new(0), Sender::new());
+    let mut up = world.up_receiving(&sender, LONG);
+    send_and_await(&world, &mut up, &sender, 1);
+    world.collectors().iter().chain(&world.assemblers()).for_each(Node::pause);
+    let id = || fs::read(world.path("store/log/id")).unwrap();
+    let (known, folder) = (id(), world.path("store/log/segments/000"));
+    fs::read_dir(folder).unwrap().for_each(|it| _ = fs::remove_file(it.unwrap().path()));
+    // The command gets no further than this.
+    fs::create_dir_all(world.path("store/gaps/000000")).unwrap();
+    let _command = world.etg("accept-gap --store store");
+    wait_for("the fence", || (id() != known).then_some(()));
+    assert!(!sender.try_send(&[exception(2)]), "nobody will read that request");
+}
+
+#[test]
 fn nothing_is_acknowledged_into_the_gap_of_a_wiped_slot_if_the_command_is_interrupted() {
     let (world, sender) = (World::new(0), Sender::new());
     let mut up = world.up_receiving(&sender, LONG);

@@ -66,6 +66,37 @@ fn only_the_lost_segment_of_a_lost_plan_is_given_up() {
     assert!(cat(&world, "").1.contains("07 is possibly incomplete"));
 }
 
+/// The saved postings name the blocks of the lost plans, one in each of several windows.
+#[test]
+fn spans_whose_postings_were_saved_are_found_in_the_new_blocks() {
+    let (world, sender) = (World::new(0), Sender::new());
+    let mut up = world.up_receiving(&sender, LONG);
+    for trace in 1..=3 {
+        sender.send(&[span(7, trace as u64 + 1, 1, SpanKind::Internal)]);
+        send_and_await(&world, &mut up, &sender, trace);
+    }
+    let plans = world.stored("plan");
+    (4..=6).for_each(|trace| _ = send_and_await(&world, &mut up, &sender, trace));
+    let last = window_of(plans.last().unwrap());
+    up.runs_until("the table to be saved", || {
+        sender.send(&[span(99, 1, 0, SpanKind::Server)]);
+        newest_plan(&world)["table"]["finished"]["saved_below"].as_u64() > Some(last)
+    });
+    stop(&world, up);
+    lose(&plans);
+    accept_gap(&world, "");
+    let tables = fs::read_dir(world.path("store/tables")).into_iter().flatten();
+    let files = tables.flat_map(|it| fs::read_dir(it.unwrap().path()).unwrap());
+    let mut names = files.map(|it| it.unwrap().file_name().into_string().unwrap());
+    assert!(!names.any(|it| it.ends_with(".checkpoint")), "a table still names the old blocks");
+
+    let mut up = world.up_receiving(&sender, LONG);
+    sender.send(&[exception(7)]);
+    send_and_await(&world, &mut up, &sender, 8);
+    let traces = send_and_await(&world, &mut up, &sender, 9);
+    assert!(traces.contains(&"7:1,2,3,4".into()), "{traces:?}");
+}
+
 /// Trace 1 is output in a window whose part is lost with its plan. Trace 9 is held, and trace 7 has not failed yet.
 fn lose_a_part_too(is_table_lost: bool, is_interrupted: bool) -> Vec<String> {
     let (world, sender) = (World::new(0), Sender::new());

@@ -241,6 +241,18 @@ async fn an_appender_acknowledges_nothing_within_a_run_that_is_given_up() {
     assert_eq!(log.extents().await.unwrap(), [0..6, 0..1]);
 }
 
+/// Its predecessor has reported three segments, and may have written more after that. Only the first is left.
+#[tokio::test(start_paused = true)]
+async fn an_appender_goes_on_far_beyond_a_reported_end_that_its_slot_has_lost() {
+    let (log, objects) = in_memory().await;
+    appender(&log, 0, UNLIMITED).append(plain("a")).await.unwrap();
+    appender(&log.written_until(&[3]), 0, UNLIMITED).append(plain("b")).await.unwrap();
+    for (number, exists) in [(1, false), (3, false), (10_003, true)] {
+        let name = format!("segments/000/{number:012}").into();
+        assert_eq!(objects.head(&name).await.is_ok(), exists, "segment {number}");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_writer_that_reads_the_id_only_after_the_fence_has_fallen_acknowledges_nothing_in_the_gap()
  {

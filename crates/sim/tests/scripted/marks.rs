@@ -108,6 +108,15 @@ fn a_healthy_span_from_a_clock_that_is_behind_marks_no_trace() {
     assert_eq!(busy(script, 60).true_clocks().check().counts.possibly_incomplete, 0);
 }
 
+/// No other span then shows that the clock is wrong.
+#[test]
+fn a_root_whose_clock_is_behind_does_not_make_a_prompt_error_late() {
+    let root = SdkSpan::new(Server).ended_at(-3_600.0).enters(0, 50.0);
+    let step = SdkSpan::new(Internal).child_of(0).failed().enters(1, 50.0);
+    let script = store().lookback_seconds(20.0).sdk_trace(&[root, step]);
+    assert_eq!(marked(&busy(script, 60).true_clocks().check(), DeliveredLate), [0; 0]);
+}
+
 #[test]
 fn a_clock_that_is_ahead_marks_no_trace_of_another_host() {
     let script = busy(store().lookback_seconds(10.0), 40).clocks_ahead_by(3_600.0);
