@@ -2,7 +2,7 @@
 
 **Problem.** A test that failed without its fix can cease to, as later fixes change the timing or cover the same case. It then guards nothing.
 
-`crates/sim/plant-bugs` compiles over 300 wrong expressions into one copy of the program, switches them on one at a time, and demands that the tests which each names fail, and pass
+`crates/sim/plant-bugs` compiles over 450 wrong expressions into one copy of the program, switches them on one at a time, and demands that the tests which each names fail, and pass
 without it. Those of `crates/sim/undone-fixes.sh` each undo a fix, and begin with its bug's number. They also run unit tests, real processes and real brokers. A bug is switched
 off at its decisive expression, so this is not a revert of its commits.
 
@@ -11,8 +11,8 @@ off at its decisive expression, so this is not a revert of its commits.
 
 ## The fixes of lost data
 
-All were run on 7aeaa35f. Those that had survived, and those of later fixes, were run again up to fc3ff5f2. Each of bugs 1 to 34, and of the later ones below, has a test that fails when it is undone.
-`undone-fixes.sh` has 1 to 3, 5 to 10, 12 to 22, 24, 25, 27, 30 to 34, 44 to 46, 50, 86, 87, 92 and 106, whose fix is also that of 102. These are in `planted-bugs.sh`:
+Each of bugs 1 to 34, and of the later fixes of lost data, has a test that fails when it is undone, but for [what survives](#what-survives). `undone-fixes.sh` has most of them, and the fixes of
+wrong answers from 54 on. The fix of 106 is also that of 102. These are in `planted-bugs.sh`:
 
 | Bug | Undone by |
 |---|---|
@@ -29,10 +29,25 @@ All were run on 7aeaa35f. Those that had survived, and those of later fixes, wer
 | 100 | `absence-allows-no-backoff` |
 | 103 | `retries-meet-no-second-fault`, `total-outage-is-not-dated-back`, `second-outage-of-a-topic-is-not-dated-back` |
 | 111, 112, 113 | `unwatched-time-is-no-outage`, `any-process-is-a-replacement`, `failing-receiver-is-not-absent` |
+| 163, 191 | `stranded-senders-use-up-the-lookback`, `one-request-relieves-for-good`, `refusals-are-not-awaited` |
 
-Fixes that came after fc3ff5f2 were not undone in this way, nor were the fixes from 130 to 149. Their entries name their tests.
+No bug is planted for 60, 66, 68, 182, 183, 213, 214 or 260, for parts of 44, 62 and 63, or for most fixes of waits, memory and security.
 
-These had survived at first.
+## What was run
+
+| Commit | Planted bugs |
+|---|---|
+| 46e92289 | All 349 of that time. For 22 of them, a test that they named passed |
+| 7bd294ec and just before | Those 22 again, and the 70 that were added |
+| b5b42db0 | All of the scripts and the frozen scenarios, and most unit tests |
+| 8fdb94a7, or its changes just before | Those with real processes in the code for lost plans |
+| 8fdb94a7 to e5d33358 | Those that were added or changed since, but for the two in `run_queue.rs` as they are now |
+
+So no single run has covered the last commit, and the older bugs with real processes or brokers were last run on 46e92289.
+
+## What had survived
+
+Most often a later fix covered the same case. The planted bug then got a new test, and the old script a bug that it still catches, which may break both mechanisms at once.
 
 | Bug | Why | What was done |
 |---|---|---|
@@ -41,17 +56,17 @@ These had survived at first.
 | 26 | Its scripts' outages fail requests, which a later fix treats apart | A new script with a stall |
 | 27, 106 | Each fix has two parts, of which only one had been undone | Both are undone |
 | 85 | The late span that a script looks for came after its lookback | The script has a longer one |
+| 26, 28, 193 | Since the fix of 170, collectors see the same outage | Unit tests of the cuts, the clock and the watch |
+| 44 | A table that names the old blocks still gave the right traces | A new test demands that it is deleted |
+| 46, 62, 85, 105 | Their scripts no longer got to the case | New scripts, and a unit test |
+| 190 | The simulated operator looks for damage every 15 s, before the leader has to notice it | Two scripts in between those times, and a test of the appender |
+| 290 | Its test's request was refused without the fence too | A test that stops the command before it records the gap |
 
 ## What survives
 
-So `plant-bugs` does not pass at present. For each of these seven, the test that it names passes with the bug too. No other test was searched for, except among the planner's unit tests for the last two.
+`44-no-rewind-saves-traces`, so `plant-bugs` does not pass. Since lost plans are listed again, its test passes without the rewind. That still saves the traces of parts that are lost with their plans.
 
-| Planted bug | What it would cost |
-|---|---|
-| `46-takeover-needs-every-part` | A takeover waits for a damaged part that has no records |
-| `chance-spans-are-kept` | Spans that only share a fingerprint with a wanted trace are not passed over at once |
-| `hedges-have-no-budget` | More hedged calls |
-| `old-lookback-is-forgotten` | Needless marks after the lookback was changed twice |
-| `snapshots-are-written-again` | Room in the store |
-| `silence-is-not-saved` | A longer wait after a change of the leader |
-| `tight-log-is-trimmed-at-leisure` | A small log fills sooner |
+A test of that was written, and caught the bug. It flipped the middle bit of several plans and of their parts. It was left out because it also failed in 2 of 18 runs without any planted bug: `etg accept-gap` then gave those
+parts up, with a warning to readers, although the log had their spans. The likely cause, which was not confirmed, is that the command counts lost traces by the parts' headers, and so overlooks a damaged page.
+
+The frozen `span_is_doubled_after_a_part_is_given_up` now passes without the fix of 102. Two other tests fail without it.
