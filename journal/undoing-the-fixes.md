@@ -43,7 +43,7 @@ No bug is planted for 60, 66, 68, 182, 183, 213, 214 or 260, for parts of 44, 62
 | 8fdb94a7, or its changes just before | Those with real processes in the code for lost plans |
 | 8fdb94a7 to e5d33358 | Those that were added or changed since, but for the two in `run_queue.rs` as they are now |
 
-So no single run has covered the last commit, and the older bugs with real processes or brokers were last run on 46e92289.
+So no single run has covered the last commit, the bug that b0bb1831 adds was in none of these runs, and the older bugs with real processes or brokers were last run on 46e92289.
 
 ## What had survived
 

@@ -293,6 +293,11 @@ file=log/src/writer.rs
 plant 190-writer-fills-a-hole shares_its_slot_writes_into_no_hole \
     'self.is_lost(next.segment).await?' 'false'
 
+file=log/src/reader.rs
+plant 190-replaced-segment-passes the_last_report_shows_in_part \
+    'log.is_segment_replaced((self.slot, previous), check).await.map_err(unavailable)?' \
+    'log.is_segment_replaced((self.slot, previous), check).await.map_err(unavailable)?.map(|_| false)'
+
 file=log/src/source.rs
 plant 190-reported-ends-are-not-read halts_at_a_reported_end \
     'found.max(reported.get(stream.index()).copied().unwrap_or(0))' 'found'
@@ -379,7 +384,7 @@ file=receive/src/run_queue.rs
 plant 230-run-queue-is-not-watched many_short_tasks_hold \
     'queued_at.elapsed() * TURNS_PER_REQUEST' 'Duration::ZERO'
 plant 230-age-of-an-upload-is-ignored an_upload_that_takes_many_turns \
-    'upload.unwrap_or_default()' 'Duration::ZERO'
+    'uploads.oldest().map(|began| began.max(since).elapsed()).unwrap_or_default()' 'Duration::ZERO'
 
 suite=etg_kafka
 file=kafka/src/batch.rs
@@ -450,11 +455,6 @@ plant 44-rewound-windows-are-unreadable 'set_aside_only_with_yes starts_over_kee
     'self.complete_folder(manifest, rewind).await?' 'self.delete(&UNFINISHED.into()).await?'
 plant 44-interrupted-rewind-is-forgotten if_the_rewind_is_interrupted \
     'self.unfinished_rewind().await?.filter(|it| first <= it.first)' 'None::<Rewind>'
-
-file=log/src/reader.rs
-plant 190-replaced-segment-passes gets_the_number_of_a_planned_segment \
-    'log.is_segment_replaced((self.slot, previous), check).await.map_err(unavailable)?' \
-    'log.is_segment_replaced((self.slot, previous), check).await.map_err(unavailable)?.map(|_| false)'
 
 file=log/src/rescue.rs
 plant 190-new-segments-are-not-copied gets_the_number_of_a_planned_segment \
