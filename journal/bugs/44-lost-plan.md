@@ -56,6 +56,9 @@ Indexing up to a position would not have been enough for the first: which plan h
 A new block also ends wherever an unfinished window lets the log be trimmed. If a later block begins in the middle of a segment or a Kafka record, that one counts as a hole.
 If the saved tables lack the records of a lost part too, the traces that were held then are lost, as with any such part: nothing says whether it had output them.
 
+An independent check then damaged parts together with their plans, but not their headers. The counts showed no loss, so there was no rewind, and those parts were given up although the log had their spans. The command now reads
+the parts of a run in full before it decides (`traces_that_are_damaged_in_the_parts_of_lost_plans_…`).
+
 **A file whose start was freed**, with all plans lost, had no way on. Read from its start, the hole passed for a malformed line, and the trace at its edge came out partial and without a mark. With `--yes` the command now finds the first
 whole line or record after the hole (`accept_gap/freed.rs`), and records a gap that carries the file's checksum there. With a reach in lines it still refuses, as [no design can count the freed lines](../../docs/guarantees.md#what-no-design-can-fix).
 

@@ -238,6 +238,25 @@ impl Store {
         Ok(traces)
     }
 
+    /// Whether a part of `windows` has a header that counts traces, but has lost some of its content. This needs no plan.
+    pub async fn has_damaged_traces(&self, windows: &Range<WindowId>) -> Result<bool, StoreError> {
+        for (window, name) in self.names_of(windows).await? {
+            if let Some(shard) = shard_of(&name).filter(|_| name.extension() == Some("part"))
+                && let PartStatus::Written(summary) = self.part_status(window, shard).await?
+                && summary.output.traces > 0
+            {
+                let Some(pages) = self.pages_of(&name).await? else { return Ok(true) };
+                for page in pages {
+                    match self.get_as(&page, Some).await {
+                        Ok(None) | Err(StoreError::Damaged { .. }) => return Ok(true),
+                        page => _ = page?,
+                    }
+                }
+            }
+        }
+        Ok(false)
+    }
+
     /// Finds out what is known of one of the [runs](LostPlans::runs). This changes nothing.
     pub async fn lost_run(&self, windows: Range<WindowId>) -> Result<LostRun, StoreError> {
         let next = self.existing_plan(windows.end).await?;

@@ -97,6 +97,31 @@ fn spans_whose_postings_were_saved_are_found_in_the_new_blocks() {
     assert!(traces.contains(&"7:1,2,3,4".into()), "{traces:?}");
 }
 
+/// The parts' headers are intact, so the counts show no loss. Here the windows can be planned anew, and must be.
+#[test]
+fn traces_that_are_damaged_in_the_parts_of_lost_plans_are_output_again() {
+    let (world, sender) = (World::new(0), Sender::new());
+    let mut up = world.up_receiving(&sender, LONG);
+    send_and_await(&world, &mut up, &sender, 1);
+    let earlier = [world.stored("plan"), world.stored("part")].concat();
+    (2..=3).for_each(|trace| _ = send_and_await(&world, &mut up, &sender, trace));
+    let mut parts = world.stored("part");
+    send_and_await(&world, &mut up, &sender, 4);
+    let mut plans = world.stored("plan");
+    (5..=7).for_each(|trace| _ = send_and_await(&world, &mut up, &sender, trace));
+    stop(&world, up);
+    [&mut plans, &mut parts].into_iter().for_each(|all| all.retain(|it| !earlier.contains(it)));
+    lose(&plans);
+    parts.iter().for_each(|part| flip_a_bit(part, |_| 12));
+    let said = accept_gap(&world, "");
+    assert!(said.contains("aside"), "traces that the log has are given up: {said}");
+
+    let mut up = world.up_receiving(&sender, LONG);
+    let mut traces = send_and_await(&world, &mut up, &sender, 8);
+    traces.sort();
+    assert_eq!(traces, Vec::from_iter((1..=8).map(|trace| format!("{trace}:1"))));
+}
+
 /// Trace 1 is output in a window whose part is lost with its plan. Trace 9 is held, and trace 7 has not failed yet.
 fn lose_a_part_too(is_table_lost: bool, is_interrupted: bool) -> Vec<String> {
     let (world, sender) = (World::new(0), Sender::new());

@@ -103,7 +103,7 @@ impl Search {
 
     /// The windows from the first of `runs` that a table of traces still needs, and whose stand-ins would cost traces
     /// that the streams still have. Those are the traces that may be pending since then, those with spans in blocks that are not
-    /// owned yet, and those of lost parts.
+    /// owned yet, and those of lost or damaged parts.
     async fn tail_that_saves_traces(
         &self,
         runs: &[Range<WindowId>],
@@ -112,7 +112,8 @@ impl Search {
         let Some(table) = &oldest.table else { return Ok(None) };
         for run in runs.iter().filter(|it| oldest.first_plan_needed < it.end) {
             let costs_traces = table.pending_from.min(table.unowned_from) < run.end
-                || self.store.lost_run(run.clone()).await?.traces_lost > 0;
+                || self.store.lost_run(run.clone()).await?.traces_lost > 0
+                || self.store.has_damaged_traces(run).await?;
             if costs_traces
                 && self.store.can_rewind(run.start).await?
                 && self.check_streams_reach(run.start).await.is_ok()
