@@ -489,3 +489,8 @@ on another thread, as a request would. The writes and the limit are unchanged.
 
 `gaps::nothing_is_acknowledged_into_the_gap_of_a_wiped_slot_…` passed with the fence undone, as two independent checks found. The folders by which it stopped the command passed for segments, so the slot did not count as wiped.
 It now stops the command by a dangling link, and also demands that the fence stands.
+
+## One long task in a receiver's queue
+
+`many_short_tasks_hold_requests_up_and_one_long_task_…` demanded that no wait is noted for an upload behind one slow turn. That was a blind spot of [bug 230](bugs/230-sender-waits-behind-strangers.md). It now demands the same without an upload,
+and the test beside it demands that an upload's wait is noted. An independent reading accepted that.

@@ -64,9 +64,6 @@ Most often a later fix covered the same case. The planted bug then got a new tes
 
 ## What survives
 
-`44-no-rewind-saves-traces`, so `plant-bugs` does not pass. Since lost plans are listed again, its test passes without the rewind. That still saves the traces of parts that are lost with their plans.
-
-A test of that was written, and caught the bug. It flipped the middle bit of several plans and of their parts. It was left out because it also failed in 2 of 18 runs without any planted bug: `etg accept-gap` then gave those
-parts up, with a warning to readers, although the log had their spans. The likely cause, which was not confirmed, is that the command counts lost traces by the parts' headers, and so overlooks a damaged page.
+None that is known, though no single run has covered all of them on the last commit. The search for a test of `44-no-rewind-saves-traces` found a further case of [bug 44](bugs/44-lost-plan.md): parts that are damaged behind intact headers.
 
 The frozen `span_is_doubled_after_a_part_is_given_up` now passes without the fix of 102. Two other tests fail without it.

@@ -417,8 +417,10 @@ plant 233-new-collector-finds-no-dead-broker writes_hang_at_its_old_leader \
 
 suite=program
 file=etg/src/commands/accept_gap/plans.rs
-plant 44-no-rewind-saves-traces a_held_trace_is_not_lost_with_a_run_of_plans \
+plant 44-no-rewind-saves-traces damaged_in_the_parts_of_lost_plans \
     'self.tail_that_saves_traces(&runs).await?' 'None'
+plant 44-only-headers-are-read damaged_in_the_parts_of_lost_plans \
+    'self.store.has_damaged_traces(run).await?' 'false'
 plant 44-provisional-gap-stays if_the_command_is_interrupted_and_run_again \
     'self.replace_tables().await?' '()'
 plant 44-old-tables-are-kept whose_postings_were_saved \

@@ -113,4 +113,21 @@ mod tests {
         assert!(noted_beside(300, 15, &uploads).await >= Duration::from_secs(2));
         assert!(noted_beside(20, 15, &uploads).await >= Duration::from_secs(1));
     }
+
+    /// A request of 4 MB in gRPC takes about 200 turns.
+    #[tokio::test(start_paused = true)]
+    async fn so_is_one_that_takes_hundreds_of_short_turns() {
+        let (uploads, longest) = (Uploads::default(), Cell::new(Duration::ZERO));
+        let _upload = uploads.begin();
+        let work = tokio::spawn(async {
+            for _ in 0..200 {
+                tokio::time::advance(Duration::from_millis(10)).await;
+            }
+        });
+        tokio::select! {
+            biased;
+            never = watch(&uploads, |waited| longest.set(waited.max(longest.get()))) => match never {},
+            _ = work => assert!(longest.get() >= Duration::from_secs(1), "the upload was held up unseen"),
+        }
+    }
 }
