@@ -12,7 +12,7 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | 4 | [A trace that is still growing is cut, and its end is later dropped](04-growing-trace-is-cut.md) | fixed |
 | 5 | [`etg up --forward-to` exited with 0 before it had forwarded](05-forwarding-ends-early.md) | fixed |
 | 6 | [Another program borrows the disk for 3 s, and the lookback is gone](06-borrowed-disk.md) | fixed |
-| 7 | [A dead receiver's old `--log-size` makes a new leader drop the lookback](07-stale-log-size.md) | partly fixed |
+| 7 | [A dead receiver's old `--log-size` makes a new leader drop the lookback](07-stale-log-size.md) | fixed |
 | 8 | [A receiver acknowledges into a store that was replaced](08-store-replaced.md) | fixed |
 | 9 | [Readers skipped the start of a new store in silence](09-readers-of-another-store.md) | fixed |
 | 10 | [After a log loses its newest segments, new requests are acknowledged and never read](10-lost-newest-segments.md) | fixed |
@@ -49,7 +49,7 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | 41 | [One valid request stalls a receiver, and can stop all output](41-slow-request.md) | fixed |
 | 42 | [One small Kafka batch stops all output](42-costly-kafka-batches.md) | fixed |
 | 43 | [After a moment of stale DNS, no assembler ever leads](43-no-assembler-leads.md) | fixed |
-| 44 | [A damaged or lost plan blocked readers for good, or made the store seem to end there](44-lost-plan.md) | partly fixed |
+| 44 | [A damaged or lost plan blocked readers for good, or made the store seem to end there](44-lost-plan.md) | fixed |
 | 45 | [A segment that gives EIO stops all output, and cannot be given up](45-unreadable-segment.md) | fixed |
 | 46 | [`etg accept-gap` does not restart the output while half the collectors are down](46-gap-does-not-restart.md) | fixed |
 | 47 | [A stranger takes a small collector or assembler past its budget](47-stranger-swells-a-node.md) | fixed |
@@ -76,7 +76,7 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | 68 | [A dozen statements, examples and figures in the documents are false](68-false-statements.md) | fixed |
 | 69 | [Whole traces wait 60 s and are marked behind a proxy, on a silent peer, or with shared span IDs](69-needless-holds.md) | fixed |
 | 70 | [On a bucket of 100 ms, losing or regaining one assembler makes waits of 13 to 16 s](70-takeover-on-a-slow-bucket.md) | partly fixed |
-| 71 | [A receiver that is lost and not replaced makes all traces late and marked for ten minutes](71-receiver-not-replaced.md) | open |
+| 71 | [A receiver that is lost and not replaced makes all traces late and marked for ten minutes](71-receiver-not-replaced.md) | no fix is possible |
 | 72 | [A receiver that has just started can refuse its first request](72-first-request-refused.md) | fixed |
 | 73 | [Hanging lookups of dead nodes' names starve a store in a folder](73-hanging-lookups.md) | fixed |
 | 74 | [A new page and `etg show` are slow on an old store in a bucket](74-old-store-is-slow.md) | fixed |
@@ -116,13 +116,13 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | 151 | [Beside a lost collector, records that Kafka has deleted stop the output without a word of them](151-gap-is-never-named.md) | fixed |
 | 152 | [A receiver can call a very small log full for good](152-receiver-stays-full.md) | fixed |
 | 153 | [A pull that takes longer than its timeout is begun anew for ever](153-pull-never-ends.md) | fixed |
-| 154 | [After a receiver's replies were lost, output waits five minutes if no sender is left](154-no-sender-is-left.md) | open |
-| 155 | [An idle leader that cannot write does not hand over, so the log is not trimmed](155-idle-leader-cannot-trim.md) | open |
+| 154 | [After a receiver's replies were lost, output waits five minutes if no sender is left](154-no-sender-is-left.md) | no fix is possible |
+| 155 | [An idle leader that cannot write does not hand over, so the log is not trimmed](155-idle-leader-cannot-trim.md) | fixed |
 | 156 | [With records of 1 MB and tiny limits, the simulated cluster all but stands still](156-large-records-and-tiny-limits.md) | open |
-| 157 | [Beside failed receivers, some waits pass their limits](157-waits-add-up.md) | open |
+| 157 | [Beside failed receivers, some waits pass their limits](157-waits-add-up.md) | partly fixed |
 | 158 | [A clock that is far ahead can keep the mark from a trace whose spans were dropped in an outage](158-fast-clock-hides-an-outage.md) | fixed |
 | 159 | [A retry after a lost receiver is not waited for if it runs into a full log](159-retry-meets-a-full-log.md) | fixed |
-| 160 | [On a slow bucket, a store whose streams had ended took half a minute to end](160-store-ends-late.md) | partly fixed |
+| 160 | [On a slow bucket, a store whose streams had ended took half a minute to end](160-store-ends-late.md) | fixed |
 | 161 | [With more than eight errors in a window, a held trace could be shown late](161-snapshot-is-late-in-a-drain.md) | fixed |
 | 162 | [After a brand-new segment is lost, the next request with its number can be lost too](162-cached-segment-hides-its-replacement.md) | fixed |
 | 163 | [If senders can reach only a receiver that refuses, the lookback runs on](163-only-a-refusing-receiver-is-reached.md) | fixed |
@@ -137,17 +137,25 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | 190 | [If a segment is lost while its plan is being stored, the next request with its number is lost too](190-number-is-used-again-before-its-plan.md) | partly fixed |
 | 191 | [Traces do not wait for senders that only one receiver hears, and refuses](191-refusals-show-that-senders-are-stranded.md) | fixed |
 | 192 | [Restarts within an outage of all receivers make whole traces be marked for longer](192-restarts-prolong-the-marks.md) | fixed |
-| 193 | [An outage before a new store's first plan is forgotten if the leader changes](193-outage-before-the-first-plan.md) | partly fixed |
+| 193 | [An outage before a new store's first plan is forgotten if the leader changes](193-outage-before-the-first-plan.md) | fixed |
 | 200 | [Beyond 2.6 MB/s of held traces for each assembler, the page shows them late](200-many-held-traces-are-shown-late.md) | open |
 | 201 | [With hundreds of busy streams, a small assembler passes its budget](201-many-streams-swell-an-assembler.md) | partly fixed |
 | 210 | [Records with wrong offset deltas are dropped, and not counted](210-offset-deltas.md) | fixed |
 | 211 | [A busy assembler takes itself for stuck, and blames the disk](211-busy-assembler-takes-itself-for-stuck.md) | fixed |
 | 213 | [No log says that a collector has the wrong certificate](213-wrong-certificate-is-not-logged.md) | fixed |
 | 214 | [The chart renders a number among an exporter's arguments as a number](214-number-in-exporter-arguments.md) | fixed |
-| 220 | [A request that hangs at the machine of a stopped receiver is not waited for](220-sender-hangs-at-a-stopped-receiver.md) | no fix is possible |
-| 221 | [A partition that is added during a takeover makes traces wait for a reach more](221-new-stream-in-a-takeover.md) | open |
-| 222 | [While half the collectors are silent, records that Kafka has deleted are not named](222-gap-beside-half-the-collectors.md) | open |
+| 220 | [A request that still goes to a stopped receiver is not waited for](220-sender-hangs-at-a-stopped-receiver.md) | no fix is possible |
+| 221 | [A partition that is added during a takeover makes traces wait for a reach more](221-new-stream-in-a-takeover.md) | fixed |
+| 222 | [While half the collectors are silent, records that Kafka has deleted are not named](222-gap-beside-half-the-collectors.md) | fixed |
 | 230 | [A sender's new connection waits behind strangers, and its trace is partial without a mark](230-sender-waits-behind-strangers.md) | partly fixed |
 | 231 | [On a slow bucket, the status sometimes blames a receiver](231-slow-bucket-blames-a-receiver.md) | fixed |
-| 232 | [The page's index passes `--index-size` while the page is busy](232-index-passes-its-size.md) | partly fixed |
+| 232 | [The page's index passes `--index-size` while the page is busy](232-index-passes-its-size.md) | fixed |
 | 233 | [While writes hang at a deposed leader, traces come out partial](233-writes-hang-at-a-deposed-leader.md) | fixed |
+| 240 | [A new leader takes a dead receiver's last fault for a present one](240-dead-receivers-fault-is-taken-for-present.md) | fixed |
+| 241 | [A rule that is added while the leader is paused or cut off misses traces](241-rule-is-added-while-the-leader-is-away.md) | fixed |
+| 250 | [A span that has come only as a late record is taken never to come](250-late-span-before-an-excuse.md) | fixed |
+| 251 | [A second consumer group that comes only as late records is never awaited](251-late-consumer-group.md) | fixed |
+| 260 | [After other faults, a full log refused requests for a minute before the status named the ways on](260-full-log-is-named-late.md) | fixed |
+| 261 | [The status said `flowing` 6 s after a receiver had begun to stutter](261-late-report-hides-a-pause.md) | fixed |
+| 280 | [A trace that has lost a span in a gap has no mark if the log is short](280-gap-beside-a-short-log.md) | fixed |
+| 290 | [Receivers acknowledged requests into the gap of a slot that had lost all its segments](290-acknowledged-into-a-gap.md) | fixed |
