@@ -147,7 +147,8 @@ class Files:
 class Kafka:
     """One plain producer, and with `transactions` two more that commit, abort, and sometimes stay open for long."""
 
-    def __init__(self, c, rng):
+    def __init__(self, c, rng, poison):
+        self.poison = poison
         self.c, self.rng, self.failures, self.open, self.is_over, self.known = c, rng, [], [], False, {}
         self.plain = self.producer({"message.timeout.ms": 0})
         self.queues = [queue.Queue() for _ in range(2 if c.transactions else 0)]
@@ -229,8 +230,8 @@ class Kafka:
                 for item, batch in sent:
                     todo.put(item) if is_doomed else setattr(batch, "ok", True)
                 self.open.append((began, now()))
-        except KafkaException as error:
-            self.failures.append(str(error))
+        except Exception as error:  # what is left in its queue is never written, so the run shows nothing
+            self.failures.append(repr(error))
 
     def close(self):
         self.is_over = True
@@ -246,8 +247,8 @@ class Traffic:
     def __init__(self, c, control):
         self.c, self.control, self.rng = c, control, random.Random(c.seed)
         self.format, self.traces, self.serial = Format(c.input, self.rng), [], itertools.count(1)
-        self.sink = (Kafka if c.kafka else Files)(c, random.Random(c.seed + 1))
-        self.sink.poison, self.progress = self.poison, [[] for _ in range(c.streams)]
+        self.sink = Kafka(c, random.Random(c.seed + 1), self.poison) if c.kafka else Files(c, random.Random(c.seed + 1))
+        self.progress = [[] for _ in range(c.streams)]
 
     def poison(self):
         """For aborted transactions: an error of a trace that does not exist, and one of a recent trace."""
