@@ -1,76 +1,80 @@
 # An independent check of the fixes
 
-The [saved lists of promises](../lab/checks/README.md) were held against the program from outside, without reading its source. Each list has every promise's verdict. No judge and no scenario was changed for these runs.
+The [saved lists of promises](../lab/checks/README.md) were held against the program from outside, without reading its source. Each list has every promise's verdict.
+No limit, timing, workload or seed was changed. Scenarios were added, and [four faults of the checks](../lab/checks/REVIEW.md#changes-for-the-last-check) were mended.
 
-**The last full check was of 6d14224f. One scenario of 272 gave partial traces**, beside a deposed Kafka broker. No other lost a span that was owed, cut a trace short, doubled or missed one, left a mark out, crashed, or passed a budget.
+**The last full check was of 8fdb94a7. It found one wrong answer that could be fixed:** a new error rule missed traces (bug 241). Two other scenarios lose data where
+[no design can help](../docs/guarantees.md#what-no-design-can-fix). No other lost a span that was owed, cut a trace short, doubled or missed one, left a mark out, crashed, or passed a budget.
 
-That is bug 233. **08df3bb2 has its fix, and got only a short check**, of 28 runs. None gave a wrong answer, and one had the waits of bug 157.
-`kafka-brokers` held twice with the seed that had failed twice, and with three fresh ones. Its longest wait with that seed rose to 151 s, from at most 97 s. Later commits were not checked.
+**fd94719b has the fix of bug 241, and got only a short check**, in which no answer was wrong. Later commits were not checked.
 
 | Commit | Check | Seed | Scenarios | Broke a promise | Faults | Traces | Most memory |
 |---|---|---|---|---|---|---|---|
-| 08df3bb2 | Streams, mostly faults of Kafka | 203392, 388317, 331071 | 12 runs of 7 | 0 | 249 | 52,000 | 65% |
-| | Receivers | 3310711 | 4 | 1 | 56 | 13,000 | 70% |
-| | Scripts on floods and refusals | | 12 | 0 | | | |
-| 6d14224f | Receivers | 197762819 | All 127 | 18 | 801 | 499,000 | 76% |
-| | Streams | 203392 | All 93 | 9 | 1,365 | 478,000 | 75% |
-| | Scripts: real Collectors and SDKs, accidents, ports | | All 52 | 0 | | | |
-| 2c014f4c | Receivers | 100745275 | 56 | 4 | 312 | 203,000 | 76% |
-| | Streams | 388317 | All 93, but two gave no verdict | 8 | 1,355 | 486,000 | 76% |
-| | Scripts, without those on ports | | 26 | 0 | | | |
-| d832f1c2 | Receivers, mostly random faults | 254421030 | 45 | 13 | 509 | 141,000 | 74% |
-| 4901011c | Receivers | 603394015 | All 127 | 14 | 795 | 500,000 | 75% |
-| | Streams | 313771 | All 93 | 7 | 1,313 | 485,000 | 101% |
-| | Scripts | | All 52, one at its second try | 0 | | | |
+| fd94719b | Receivers | 540929938 | 7 | 3 | 122 | 22,000 | 72% |
+| | Streams: changes of settings, faults of Kafka | 149043 | 8 | 0 | 100 | 41,000 | 65% |
+| | Scripts on floods and refusals | | 8 | 1 | | | |
+| 8fdb94a7 | Receivers | 109076095 | All 127 | 17 | 801 | 501,000 | 76% |
+| | Streams | 173817 | All 107, but one was void | 8 | 1,357 | 429,000 | 78% |
+| | Scripts: real Collectors and SDKs, accidents, ports | | All 65 | 2 | | | |
+| cf330bfb | The scenarios of bugs 190, 193, 230, 250 and 251, and others | 517498264, 473595 | 25 | 8 | 11 | 18,000 | 74% |
+| 46e92289 | Receivers | 384967507, 839538451 | 125 | 17 | 800 | 493,000 | 77% |
+| | Streams | 938405, 644329 | 61, but one gave no verdict | 1 | 1,147 | 349,000 | 79% |
+| | Scripts | | 36 | 0 | | | |
+| | New scenarios, each at its first run | | 26 | 15 | | | |
 
-The judges found all 71 and 46 planted faults. The machine was very busy: a load of 44 to 291 on 32 cores at 6d14224f, and up to 450 before. It was far quieter at 08df3bb2. So a wait that is only seconds too long is unconfirmed. A wrong answer is not excused by that.
+The judges found all 74 and 52 planted faults. The machine was very busy: a load of 42 to 288 on 32 cores at 8fdb94a7, and of 33 to 134 before. So a wait that is only seconds too long is unconfirmed. A wrong answer is not excused by that.
 
-    lab/checks/streams/run target/release/etg kafka-brokers seed=203392
-    lab/checks/receivers/run target/release/etg --seed 197762819 slow-nodes
+    lab/checks/streams/run target/release/etg rule-while-paused
+    lab/checks/receivers/run target/release/etg --seed 109076095 close-calls
 
-## What broke at 6d14224f, worst first
+## What broke at 8fdb94a7, worst first
 
 | Promise | Scenario | What happened | Bug |
 |---|---|---|---|
-| S22, S56 | `kafka-brokers` | About 8 s after a broker had lost the controller, the producer's writes hung on all partitions for 8 to 15 s, and `etg` did not wait. 21 traces lacked spans, and 8 of them had no mark. Most of those spans were late records. A second run had 27, and one with no mark lacked acknowledged spans for good, with a lookback of 14 s. Two other seeds held, and so did two runs with no other kind of fault | 233 |
-| R14, R15, R10, R28 | 13 in which receivers fail again and again | Whole traces waited for up to 333 s | 157 |
-| S11 | `time-large` | Whole traces came about 60 s after the last fault, and over 90 s on a busier machine, where 55 s are allowed, behind traces of 18 MB on nodes of 64MiB. It did so in three runs of three, one of them at 4901011c | 35 |
-| R13, S12 | `takeover-slow-bucket`, `timeout-burst`, `time-slow-bucket`, `time-slow-dense` | Waits of up to 16.2 s on a bucket of 100 ms, and 21.2 s at 2c014f4c | 70 |
-| S61 | `huge-resource` | Other traces waited 11.6 s, and 10.4 s in three earlier runs | 95 |
-| R14 | `overloaded` | Waits of 10 to 12 s, half a minute after an overload on a slow bucket | None. It held at 08df3bb2, on a quiet machine |
-| R24 | `slow-nodes` | One status said `flowing` 6 s after a receiver began to stutter, and a trace took 27 s | None |
-| S21 | `kafka-gap`, `kafka-gap-read` | 67 traces had `near_gap` long after the gap | 62 |
-| S9, S43 | `slow-streams`, `never-comes` | Waits of 17.4 s and 12.6 s | No design can keep them |
-| R19 | `calm-no-hold` | 5 traces had `not_awaited` | The judge's fault, below |
+| S29 | `rule-while-paused`, `rule-while-paused-time` | A rule was added while the only assembler was paused. 30 of 100 traces that failed by it afterwards were never output | 241. Both held at fd94719b |
+| S22 | `first-start-all-lost` | The stream was away at a first start, no plan could be stored, and every node was lost. All 40 traces were partial and unmarked | 193, where no design can help |
+| R45 | `deleted_end.py reports=deleted` | 4 unplanned segments were deleted with the reports. The cluster halted, `etg accept-gap` found nothing to give up, and the work went on without them | 190, where no design can help |
+| X18 | `full_backlog.py hello=1` | Behind 3,800 stalled TLS handshakes, senders waited 27 s, which was the whole flood. All traces were whole and marked | The cost of 230 |
+| R14, R15, R10, R28 | 13 in which receivers fail again and again | Whole traces waited for up to 289 s | 157 |
+| R22 | `retries-small-log` | The log filled 26 s after a fault, and refused for 17 s before the status named the ways on | 105 |
+| R13, S12 | `takeover-slow-bucket`, `timeout-burst`, `time-slow-bucket`, `time-slow-dense` | Waits of up to 17.3 s on a bucket of 100 ms | 70 |
+| S61 | `huge-resource` | Other traces waited 10.3 s | 95 |
+| R19 | `ample-log` | 3 traces had `began_before_lookback` after a stop of the intake | 62 |
+| R19 | `close-calls` | 3 whole traces had `receiver_outage` after all nodes were paused for 1.9 s, for the third time in 25 s | None |
+| S9, S43 | `slow-streams`, `never-comes` | Waits of 19.2 s and 12.6 s | No design can keep them |
 
-## What broke only at earlier commits
+The void run was `kafka-transactions-otlp`. One of the check's own producers had died, so traces lacked spans that were never written. With that mended, the same seed held. It also held at 46e92289 and fd94719b.
 
-| Promise | Scenario | What happened | Since |
+At fd94719b, the same waits came in two scenarios (157) and behind the handshakes. In `overloaded`, 26 traces waited up to 11 s, half a minute after an overload, as at 6d14224f. That has no number.
+
+## What broke at 46e92289, and held at 8fdb94a7
+
+| Promise | Scenario | What happened | Bug |
 |---|---|---|---|
-| S22 | `kafka-otlp` at 2c014f4c | An outage of 27 s before a store's first plan counted as 1 s. 5 traces were partial and had no mark, in one run of four | Bug 193, partly fixed. That seed held at 08df3bb2, which says little, as it had mostly held before |
-| S13 | `time-many` at 4901011c | An assembler reached 101% of 64MiB, and 90% in a second run | Bug 201. That seed gave 80% and 81% at 2c014f4c |
-| R19 | `restarts-in-outage`, `disk-chaos`, `chaos-bucket` | Hundreds of traces that began 20 to 40 s after a fault had `receiver_outage` | Bug 192. Not seen at 6d14224f, with a new seed |
-| R19 | `ample-log` at d832f1c2 | One trace had `began_before_lookback` | Bug 62 |
-| R22 | `retries-small-log` at 4901011c | A full log refused for 58 s before the status named the ways on | No number. Not seen with three new seeds |
+| S21, R19 | The five `late-*` of streams, `calm-no-hold` | Spans that had come only as late records taught nothing. 10 of 10 later traces were partial and unmarked, with no fault. Earlier checks had taken a sign of this for the judges' fault | 250, 251 |
+| R1, R45 | `deleted_end.py`, five cases | A slot's deleted end went unreported for a minute, or further requests were acknowledged and never output | 190 |
+| S22 | `first-start-unstored` | All 40 traces were partial and unmarked | 193 |
+| R11 | `full_backlog.py` | 79 of 152 traces were partial and unmarked | 230 |
+| S1 | `lines-settings` | 7 traces that failed by a new rule were never output. It held by chance with the next seed | 241 |
+| R19 | `retries-chaos-bucket` | 303 whole traces had `receiver_outage`, up to 46 s after the fault, as leaders changed | 240 |
+| R20 | `all-at-once` | The hold was shortened while all nodes were down. 4 held traces then had `hold_expired`, but not `receiver_outage`. The later runs had other seeds | None |
+| R23 | `chaos-bucket` | A receiver was still ready 2.6 s after the bucket was paused. It had itself been paused for 2.2 s of those | None |
+
+`time-trim-tables` gave no verdict there, as the waits after its faults left no time to trim. `time-large` held with the seed that had always failed, once the check's own reader was mended.
 
 ## The reproductions of bugs 1 to 75
 
-These scripts are older than the fixes, and are not part of the project. Of 117 at 4901011c, 101 no longer show their bug. 38 of them, mostly on readers and commands, were run again at 6d14224f, and none showed.
+These scripts are older than the fixes, and are not part of the project. Of 117 at 4901011c, 101 no longer showed their bug. The 13 for bugs 7, 10, 44, 51, 62, 70, 71 and 74 were run again at 8fdb94a7.
 
-| Bug | What still showed at 4901011c |
-|---|---|
-| 1 (twice) | After a fault, a full `--log-size` stops the intake until an operator acts. That is bug 105 |
-| 4 | A trace that grows for longer than the lookback is cut and marked (R50). The rest is in late records |
-| 35, 36, 70, 75 | Waits of 11.3 s, 19.4 s, 11.5 s and 10.9 s |
-| 59, 71 | Waits of 24 s, with marks. The first replaces a receiver at another address, so both are bug 71 |
-| 62 | Whole traces from a slow clock have `delivered_late` |
-| 74 | `etg show` of an absent trace took 6.3 s on a quiet store of 90 s, and at d832f1c2 12.9 s on one of 360 s. The page took 1.4 s and 1.6 s |
-| 10, 22 | Nothing. They look too early, and hold with a longer wait |
-| 25, 30 | They cannot stage their refusal any more. Their successors among the scripts held |
-
-## Faults of the checks that are not mended
-
-- Both judges are too narrow on `not_awaited`. With `--hold 0s`, a late consumer is learned to be silent, and the traces that lack it get that mark as documented (`calm-no-hold`, and `time-settings` at 2c014f4c).
-- `retention-repairing` gives no verdict if retention has emptied the store before the last questions, as at 2c014f4c. In that run, `writes-refused` could not start its Kafka.
+| Bug | What still showed | At |
+|---|---|---|
+| 62 | Whole traces from a slow clock have `delivered_late` | 8fdb94a7 |
+| 70, 71 | Waits of over 10 s, and of 24 s with marks | 8fdb94a7 |
+| 74 | `etg show` of an absent trace took 6.1 s. Its entry traces that to the script's proxy | 8fdb94a7 |
+| 10 | Nothing. One of three looks too early, and holds with a longer wait | 8fdb94a7 |
+| 1 (twice) | After a fault, a full `--log-size` stops the intake until an operator acts. That is bug 105 | 4901011c |
+| 4 | A trace that grows for longer than the lookback is cut and marked (R50). The rest is in late records | 4901011c |
+| 35, 36, 75, 59 | Waits of 11.3 s, 19.4 s and 10.9 s. The last replaces a receiver at another address, which is bug 71 | 4901011c |
+| 22, 25, 30 | Nothing. The first looks too early. The others cannot stage their refusal any more, and their successors among the scripts held | 4901011c |
 
 [The checks' README](../lab/checks/README.md#their-results-at-bfd119b) has the results before the fixes, and says what the checks leave out. The runs in between are in this file's history.
