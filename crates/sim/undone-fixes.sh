@@ -96,6 +96,8 @@ plant 31-reach-runs-from-the-change each_mark_needs_its_cause \
     'grown_at.unwrap_or_default()' 'LogicalTime(0)'
 plant 31-hold-that-is-turned-off-marks-nothing because_the_hold_was_turned_off \
     'self.began_by(window.plan.revision.hold_ended_at)' 'false'
+plant 234-shortened-hold-ignores-an-outage a_hold_that_is_shortened_in_an_outage \
+    'revision.hold_shortened_at.unwrap_or_default()' 'revision.time.min(end)'
 
 suite=etg_hold
 file=hold/src/conventions.rs

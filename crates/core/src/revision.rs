@@ -49,6 +49,9 @@ pub struct Revision {
     /// When settings that [can hold](Settings::can_hold) were last replaced by ones that cannot.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub hold_ended_at: Option<LogicalTime>,
+    /// When any of the times was last shortened by which traces were held. No hold runs out before then.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub hold_shortened_at: Option<LogicalTime>,
     /// When the lookback was last shortened, and how many milliseconds it really covered then.
     #[serde(default)]
     pub shortened_lookback: Option<(LogicalTime, u64)>,
@@ -86,6 +89,14 @@ impl Settings {
     pub fn can_hold(&self) -> bool {
         let hold = self.hold.as_ref().map(|it| it.millis).filter(|&it| it > 0);
         hold.is_some() && hold.max(self.bounds.behind().millis) > self.bounds.reach.millis
+    }
+
+    /// Whether the hold of some trace runs out later than with the `other` settings.
+    pub(crate) fn may_hold_longer_than(&self, other: &Self) -> bool {
+        let hold = |it: &Self| it.hold.as_ref().map(|it| it.millis).max(it.bounds.reach.millis);
+        let longest = |it: &Self| hold(it).max(it.bounds.behind().millis);
+        self.can_hold()
+            && (!other.can_hold() || hold(other) < hold(self) || longest(other) < longest(self))
     }
 
     /// Checks that these settings can be used in a store that has had the `earlier` ones.

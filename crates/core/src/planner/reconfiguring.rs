@@ -65,6 +65,10 @@ impl Planner {
                 hold_ended_at: (old.can_hold() && !requested.can_hold())
                     .then_some(time)
                     .or(self.revision.hold_ended_at),
+                hold_shortened_at: old
+                    .may_hold_longer_than(&requested)
+                    .then_some(time)
+                    .or(self.revision.hold_shortened_at),
                 shortened_lookback: covered
                     .map(|it| (time, it))
                     .or(self.revision.shortened_lookback),
