@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use etg_harness::Signal;
 use socket2::{SockFilter, SockRef};
 
+use crate::gaps::accept_gap;
 use crate::harness::{Node, Process, World, http_get, linger, wait_for};
 use crate::up_receiving::{agent, assert_exactly_once, deliver, receivers, request, up};
 
@@ -90,6 +91,28 @@ fn a_span_that_is_retried_at_another_receiver_after_a_timeout_is_waited_for() {
         assert!(status["warnings"][0].as_str().unwrap().contains("receiver 0"), "{status}");
         assert_eq!(status["receivers"][0]["state"], "absent");
     }
+}
+
+/// The other span has gone to the dead receiver, and was dropped. A leader deletes that one's report after ten minutes.
+#[test]
+fn a_trace_keeps_its_mark_if_its_window_is_planned_anew() {
+    let world = World::new(0);
+    let (mut up, [absent, other]) = start(&world, TWO_RECEIVERS);
+    world.await_status("both", |status| {
+        (0..2).all(|number| status["receivers"][number]["state"] == "accepting")
+    });
+    absent.signal(Signal::KILL);
+    send_error(&other);
+    assert!(comes_out_marked(&world, &mut up));
+    world.kill_everything();
+    let reports = fs::read_dir(world.path("store/log/receivers")).unwrap();
+    reports.for_each(|report| fs::remove_file(report.unwrap().path()).unwrap());
+    world.stored("plan").iter().for_each(|plan| fs::write(plan, "damaged").unwrap());
+    assert!(accept_gap(&world, "--yes").contains("go on from window 0;"));
+    world.etg("up --store store --reach-time 1s --request-log --stop-at-end").succeeds();
+    assert_eq!(world.json("status")["counts"]["traces"], 1);
+    let warnings = world.etg("cat --store store").succeeds().stderr();
+    assert!(warnings.contains("a receiver was unavailable"), "the trace has lost its mark");
 }
 
 #[test]
