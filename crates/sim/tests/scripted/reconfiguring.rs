@@ -52,7 +52,7 @@ fn a_leader_that_was_paused_or_cut_off_indexes_nothing_new_with_the_old_settings
 fn changed_while_all_is_down(trace: &[SdkSpan], [reach, lookback, hold]: [f64; 3]) -> Record {
     let script = Script::receivers(1).reach_seconds(12.0).lookback_seconds(20.0).hold_seconds(90.0);
     let script = script.sdk_trace(trace).true_clocks().reconfigured_at(47.0, reach, lookback, hold);
-    let script = script.sdk_trace(&[failed_root(27.0)]);
+    let script = script.sdk_trace(&[failed_root(27.0)]).senders_back_off();
     let counts = script.check().counts;
     let cut_short =
         [Doubt::HoldExpired, Doubt::LookbackShortened].map(|it| counts.by_doubt[it as usize]);
