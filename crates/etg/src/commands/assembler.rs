@@ -8,7 +8,7 @@ use etg_cluster::{Assembler, AssemblerLimits, Coordinator};
 use etg_core::planner::Pace;
 use etg_log::Log;
 use etg_status::{Monitor, Role, Watch};
-use etg_store::{Store, StoreError};
+use etg_store::{Manifest, Store, StoreError};
 use futures::future::OptionFuture;
 use tokio::time::timeout;
 use tracing::warn;
@@ -62,16 +62,7 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
         Some(Source::Topic(address)) => Some(args.kafka.client(address)?),
         _ => None,
     };
-    let log = match manifest.log {
-        Some(_) => {
-            Some(open_log(args.streams.as_ref(), &args.node.store.location, &manifest).await?)
-        }
-        None => None,
-    };
-    if let Some(folder) = log.as_ref().and_then(Log::segments_folder) {
-        // It fails on a full disk, which must not keep the cluster from starting.
-        _ = store.add_own_folder(&folder).await;
-    }
+    let log = own_log(args.streams.as_ref(), &args.node, &store, &manifest).await?;
     let watch = Arc::new(Watch::new(assembler.clone(), store.clone(), manifest.clone()));
     monitor.set_watch(watch.clone());
     let mut terminated = std::pin::pin!(terminated(&monitor)?);
@@ -125,4 +116,22 @@ async fn check_conditional_write(store: &Store) -> Result<()> {
         }
         tokio::time::sleep(PROOF_RETRY_INTERVAL).await;
     }
+}
+
+/// The log of requests, if the store has one.
+async fn own_log(
+    streams: Option<&Source>,
+    node: &NodeFlags,
+    store: &Store,
+    manifest: &Manifest,
+) -> Result<Option<Log>> {
+    if manifest.log.is_none() {
+        return Ok(None);
+    }
+    let log = open_log(streams, &node.store.location, manifest).await?;
+    if let Some(folder) = log.segments_folder() {
+        // It fails on a full disk, which must not keep the cluster from starting.
+        _ = store.add_own_folder(&folder).await;
+    }
+    Ok(Some(log))
 }
