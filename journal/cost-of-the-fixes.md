@@ -33,24 +33,25 @@ Each [bug's entry](bugs/README.md) has its own cost. These are the ones that a u
 
 ## Benchmarks
 
-**At 2M spans a second, CPU time has risen by 2 to 9%, and the longest waits are still under 10 s.** These are medians of three alternating runs on an idle machine of 32 cores,
-with their range where it is wide. All 30 runs passed: every answer was right, and no trace was marked but the leaked one.
+**At 2M spans a second, CPU time at 8fdb94a was 1 to 8% above bfd119b's, and the longest waits were under 10 s. A later run missed that limit.** These are medians of three alternating runs, with seeds 1 to 3,
+on an idle machine of 32 cores, with their range where it is wide. All 30 runs passed: every answer was right, and no trace was marked but the leaked one.
 
-| Scenario | Longest wait, bfd119b | Longest wait, b13376e | CPU a span, bfd119b | CPU a span, b13376e |
-|---|---|---|---|---|
-| `sale` | 0.43 s | 0.43 s | 260 ns (257 to 265) | 283 ns (277 to 286) |
-| `burst` | 0.65 s (0.64 to 0.81) | 0.65 s (0.63 to 0.67) | 672 ns (615 to 673) | 683 ns (682 to 708) |
-| `real-sale` | 7.4 s | 7.7 s (7.4 to 7.8) | 1,631 ns (1,567 to 1,634) | 1,733 ns (1,690 to 1,771) |
-| `real-burst` | 8.5 s | 8.3 s (8.3 to 8.8) | 4,189 ns (4,101 to 4,288) | 4,324 ns (4,304 to 4,433) |
-| `real-leaked-id` | 7.9 s (7.9 to 9.8) | 9.0 s (9.0 to 9.6) | 2,641 ns (2,436 to 3,315) | 2,709 ns (2,705 to 2,762) |
+| Scenario | Longest wait, bfd119b | Longest wait, 8fdb94a | CPU a span, bfd119b | CPU a span, 8fdb94a | Largest node | Store, without the log |
+|---|---|---|---|---|---|---|
+| `sale` | 0.43 s | 0.43 s | 289 ns (283 to 300) | 302 ns (294 to 310) | 28 to 31 MB | 5% more |
+| `burst` | 0.66 s (0.65 to 0.77) | 0.66 s (0.62 to 0.68) | 713 ns (696 to 738) | 753 ns (688 to 769) | 81 to 84 MB | 3% more |
+| `real-sale` | 7.4 s (7.3 to 7.5) | 7.7 s (7.3 to 7.8) | 1,777 ns (1,762 to 2,444) | 1,796 ns (1,757 to 1,840) | 297 to 300 MB | 2% more |
+| `real-burst` | 8.5 s (8.4 to 9.3) | 8.8 s (8.8 to 9.1) | 4,342 ns (4,259 to 4,998) | 4,707 ns (4,268 to 4,784) | 326 to 328 MB | 2% more |
+| `real-leaked-id` | 8.0 s | 9.2 s (8.9 to 9.2) | 2,777 ns (2,736 to 2,822) | 2,897 ns (2,848 to 3,043) | 317 to 318 MB | 14% more |
 
 The commands are in [docs/performance.md](../docs/performance.md). The traffic lasted 10 s from files and 15 s through receivers, so these runs say nothing about longer loads.
 
-At b13376e the `real-*` scenarios name their callers from outside with `--silent-peer`, which bfd119b did not need. Without that, at 0216790, the longest waits were 61 to 62 s, and 310 to 922
+**At e5d3335, `real-burst` failed its only run, with a longest wait of 11.6 s** and 6,173 ns a span (seed 1). Its answer was right and had no marks. `real-sale` and `real-leaked-id` passed one run each,
+with 7.8 and 9.3 s, and 2,711 and 3,424 ns. The cause is not known. That virtual machine sometimes had to wait for its host's cores, and no earlier commit ran beside these for comparison.
+
+The `real-*` scenarios now name their callers from outside with `--silent-peer`, which bfd119b did not need. Without that, at 0216790, the longest waits were 61 to 62 s, and 310 to 922
 traces were marked. That is what learning those callers costs a new cluster.
 
-The same runs were repeated at 7e64fc1, and all passed. The longest waits were 0.42, 0.62, 7.7, 8.4 and 9.0 s, in the table's order. CPU time was between 2% less and 5% more than at bfd119b, whose own runs
-varied by more than that. Later commits were not measured.
-
-**With faults**, all 41 scenarios of `etg-lab bench faults --seed 1` passed at 2M spans a second, on both sides: 37 at 217b146 and four at 7e64fc1. Each ran once. The median of their longest waits is 0.68 s
-before and after, and only `half-paused` (2.6 to 2.9 s) and `stream-away` (0.44 to 0.62 s) rose by more than 0.06 s. CPU time rose by a median of 9%, and by 38% in `store-full`, which was not looked into.
+**With faults**, all 41 scenarios of `etg-lab bench faults --seed 1` passed at e5d3335, at 2M spans a second. Each ran once. The median of their longest waits is 0.69 s, against 0.68 s in an earlier run of bfd119b,
+and only `assembler-mute` (0.45 to 0.93 s) and `planner-slowed` (1.18 to 1.35 s) rose by more than 0.06 s. When both sides ran in turn, at 217b146 and 7e64fc1, CPU time had risen by a median of 9%, and by 38% in `store-full`,
+which was not looked into.
