@@ -57,7 +57,7 @@ At fd94719b, the same waits came in two scenarios (157) and behind the handshake
 | R11 | `full_backlog.py` | 79 of 152 traces were partial and unmarked | 230 |
 | S1 | `lines-settings` | 7 traces that failed by a new rule were never output. It held by chance with the next seed | 241 |
 | R19 | `retries-chaos-bucket` | 303 whole traces had `receiver_outage`, up to 46 s after the fault, as leaders changed | 240 |
-| R20 | `all-at-once` | The hold was shortened while all nodes were down. 4 held traces then had `hold_expired`, but not `receiver_outage`. The later runs had other seeds | None |
+| R20 | `all-at-once` | The hold was shortened while all nodes were down. 4 held traces then had `hold_expired`, but not `receiver_outage`. The later runs had other seeds | 234 |
 | R23 | `chaos-bucket` | A receiver was still ready 2.6 s after the bucket was paused. It had itself been paused for 2.2 s of those | None |
 
 `time-trim-tables` gave no verdict there, as the waits after its faults left no time to trim. `time-large` held with the seed that had always failed, once the check's own reader was mended.

@@ -4,21 +4,21 @@ Each [bug's entry](bugs/README.md) has its own cost. These are the ones that a u
 
 | | At bfd119b | Now | Bugs |
 |---|---|---|---|
-| The versions of the store and the protocol | 5 and 8 | 8 and 11. An older store is refused | 37, 85, 88, 95, 163 |
+| The versions of the store and the protocol | 5 and 8 | 9 and 12. An older store is refused | 37, 44, 85, 88, 95, 163, 193, 250 |
 | The wait with receivers and no fault | 6.8 s | 7.0 s in the benchmark below (medians), and 7.6 s in an independent check. Up to 1.4 s more than before while all of a receiver's clients are idle | 27 |
 | The wait after all receivers were away | 9 to 17 s | 15 to 52 s, and up to 196 s with gRPC senders | 22 |
 | The wait while faults follow each other closely | 35 or 55 s | Until they end, and about six minutes at most | 103 |
 | The wait while a receiver is lost or keeps failing | 16 or 20 s | 24 s. A replacement at another address does not end it, so it lasts ten minutes, with marks | 100, 112, 113 |
 | The only client of the only receiver vanishes without closing its connection | No wait | Output stops until another client is heard, or for five minutes, and traces are marked | 27 |
 | A restart with files or Kafka and a reach in time, or any second in which neither a leader nor a collector queries the streams' ends | No further wait | With lines, up to 10 s. With OTLP, up to 45 s and a reach: an independent check saw output resume after up to 48 s | 28, 111, 170 |
-| A restart of all assemblers of a new store that has read nothing | No further wait | As any other restart | 193 |
+| A restart of all assemblers of a new store that has read nothing, or a first start in which the streams fail or the store is away for 5 s | No further wait | As any other restart | 193 |
 | Queries for the ends of files or partitions, with a reach in time | 2.5 a second | Up to five times as many | 170 |
 | A restart of all receivers and the leader, with a reboot or on other machines | By the wall clocks | It counts as the longest outage: 45 s and a reach, or 189 s and a reach with gRPC senders, and those traces are marked | 171 |
 | One receiver keeps refusing, and no other accepts anything | The usual wait | Up to five minutes, and the senders' backoff | 191 |
 | The log beside a failed receiver, while no request is accepted or it keeps refusing | Trimmed as usual | Trimmed up to five minutes later | 163 |
 | A slot's newest segments are lost | Their numbers are used again | The work halts until `etg accept-gap` | 10, 190 |
 | Kafka with too few replicas in sync | It cuts traces short | Output waits | 2 |
-| A broker that is cut off from its controller, and still takes writes | It cuts traces short | Output waits until it is reconnected or stopped, or for five minutes after the last write to it | 233 |
+| A broker that is cut off from its controller, and still takes writes | It cuts traces short | Output waits until it is reconnected or stopped, or for five minutes after the last write to it, in any topic. If a collector cannot list all topics, that is so even if nobody writes there | 233 |
 | Stopping a receiver | At once | 10 s, which `docker stop` cuts short unless it is given more | 21 |
 | Ending a bucket that was followed | At once | After 12 s | 34 |
 | Traces with a caller from outside | Prompt | The first ten, or the first minute of them, wait for the hold and are marked. Under heavy traffic, later ones can be marked `not_awaited` for hours or days. `--silent-peer` avoids both | 23, 85 |
@@ -28,7 +28,12 @@ Each [bug's entry](bugs/README.md) has its own cost. These are the ones that a u
 | The log of a bare `etg up` | At most 2 GB | Up to a sixth of the free disk, and more in a fault | 1 |
 | A `--retain-size` that does not fit the disk | Traces take the log's room | Up to a quarter of the disk less of traces | 114 |
 | An index at its `--index-size` | | It holds a fifth fewer traces | 232 |
-| A flood of connections that keeps senders waiting for 2 s | Partial traces without a mark | All traces wait, and are marked | 230 |
+| A flood of connections or handshakes, also without the token | Partial traces without a mark | All traces wait, and are marked | 230 |
+| A request after 2 s of rest | | One more round trip to the log | 190 |
+| `etg accept-gap` on a slot that has lost all its segments | It loses what is acknowledged meanwhile | Receivers refuse for about 6 s, and after an interruption until it is run again | 290 |
+| Hundreds of busy streams | A small assembler passes its budget | It indexes less often, so traces wait longer. Over 512 streams need more than 64MiB | 201 |
+| The record of a released trace of text lines | | 8 bytes more for each line | 44 |
+| A search that keeps a full index from freeing room | It goes on | It fails after 5 s | 232 |
 | `etg cat` | | Up to 60 MB more memory, and a tenth more CPU time | 77 |
 
 ## Benchmarks

@@ -31,6 +31,9 @@ and the root were held up for as long, and an error that is old itself is marked
 `near_gap` was decided for a whole window, which looks back as far as its oldest held trace does. An independent check saw it on errors that came 50 to 67 s after `etg accept-gap`, with a lookback of 14 s and a hold of 12 s
 (`lab/checks/streams/run ETG kafka-gap seed=313771`). With a reach in time, each trace is now judged by its own lookback (`cluster/src/assembler/table/nearness.rs`).
 
+In the fresh seed 18091000013 a prompt error got `delivered_late`. It entered while its broker did not answer, after the lookback had grown, and its trace was whole only because its forgotten root came again. That was not traced further,
+and is the known failure `copy_of_a_forgotten_span_marks_a_prompt_error`.
+
 **Cost.** `etg reconfigure` takes about a second longer to shorten the reach, and up to 15 s in an outage. While a gap is near, each table reads the plans of the lookback once more.
 
 **Tests.** The frozen `lookback_grows_twice`, and `cargo test -p etg-sim --test scripted is_not_called_late`. The frozen `clocks_mark_a_whole_trace`, and `cargo test -p etg --test program once_the_reach_is_shortened`. `cargo test -p etg-core --lib no_span_began_before`. `cargo test -p etg-sim --test scripted -- long_before_its_root held_near_a_gap`. The frozen `slow_clock_marks_a_prompt_error` and `slow_clock_and_a_delayed_error_mark_a_whole_trace`, and the scripts `marks::a_receivers_clock_that_is_ahead_…` and `marks::a_stop_of_the_intake_…`, are known failures.
