@@ -386,7 +386,11 @@ file=receive/src/run_queue.rs
 plant 230-run-queue-is-not-watched many_short_tasks_hold \
     'queued_at.elapsed() * TURNS_PER_REQUEST' 'Duration::ZERO'
 plant 230-age-of-an-upload-is-ignored an_upload_that_takes_many_turns \
-    'uploads.oldest().map(|began| began.max(since).elapsed()).unwrap_or_default()' 'Duration::ZERO'
+    'uploads.charge(since.elapsed(), ends_turn)' 'uploads.charge(since - since, ends_turn)'
+plant 230-short-turns-do-not-add-up charged_for_short_turns \
+    'it.held_up + waited' 'waited'
+plant 230-stalled-senders-hold-traces stalled_ones_and_short_requests \
+    '*spent < connection.body_bytes() + u64::from(CONNECTION_BUFFER_BYTES)' 'true'
 
 suite=etg_kafka
 file=kafka/src/batch.rs

@@ -1,7 +1,7 @@
 # 230. A sender's new connection waits behind strangers, and its trace is partial without a mark
 
 **Status:** partly fixed
-**Known issue:** A few dozen strangers that keep repeating a TLS handshake can hold up a gRPC request of several megabytes for some seconds, without the receiver noticing. If its spans come near the end of their reach, their traces are output without them and have no mark. The spans are in `etg cat --late`. A flood of thousands is noticed, but can keep a sender's new connection out of a small receiver for as long as it lasts, which delays and marks all traces. Compress requests or keep them under 1 MB, and put a proxy before receivers that strangers can reach.
+**Known issue:** A flood of thousands of connections from strangers can keep a sender's new connection out of a small receiver for as long as it lasts, and a few dozen that keep repeating a TLS handshake can hold up a gRPC request of several megabytes as long. Both delay and mark all traces. Compress requests or keep them under 1 MB, and put a proxy before receivers that strangers can reach.
 
 **How it showed.** An independent check flooded a receiver that had a token and 300 descriptors. One request timed out after 10 s, and its trace, of 73, was partial and unmarked. With 64MiB, 1,000 idle connections a second, errors on an old connection and the other spans on new ones, it was 9 of 86, also with 8,192 descriptors.
 
@@ -16,14 +16,17 @@ A first fix counted a wait only once that connection had shown valid credentials
 
 An independent check then found a second queue. With TLS and the default budget, 3,000 strangers that kept repeating a handshake took no place for long, but every request waited behind their signatures, several times. Reports stayed
 healthy, and 7 of 8 traces were partial and unmarked. So the receiver now times an empty task in its thread's queue, and counts four times that as a request's wait (`receive/src/run_queue.rs`). The same flood then left 10 of 10 whole.
-But a request of 400 kB in gRPC takes about 20 turns, and beside 500 strangers 5 of 7 traces were still partial. So the age of the oldest upload counts too, for as long as the queue has been long. All 7 were then whole and marked.
-A queue counts as long from 30 ms a turn on, also if it has few tasks, as 60 strangers were enough to hold up a request of 3 MB.
+But a request of 400 kB in gRPC takes about 20 turns, and beside 500 strangers 5 of 7 traces were still partial. The age of the oldest upload was then counted while turns took 30 ms or more. But beside 20 strangers a request of 4 MB took 2 s in shorter turns, and 2 of 10 traces were partial and unmarked.
 
-**What is left** is that threshold. Beside 20 strangers a request of 4 MB took 2.2 s in turns of under 30 ms, and 1 of 10 traces was partial and unmarked, in one run. A lower threshold only moves the case to larger requests, and brings it closer to the turns of honest load.
-Adding up the turns that each upload has waited would close it. That was not tried. And with 6,000 begun handshakes at 64MiB, new connections waited 27 s, which breaks the promise [X18](../../lab/checks/PROMISES-security.md). `lab/checks/scripts/run ETG full_backlog` shows that, and no test in CI does.
+So each upload now has an account, to which the turns that it waits are added, however short. It is charged for one turn per 8 kB that arrive on its connection, and for at most 8 turns after the last of them. In other turns it waits for its sender.
+The charge never exceeds its age, so a request of under 0.5 s adds no stall. Up to 2 ms of each look at the queue are put down to the timer, and the first 0.1 s of an upload may go uncounted.
+Beside 20 strangers, all 40 traces of four runs were then whole, with requests of up to 2.3 s. Without it, 7 of 30 were partial and unmarked. Beside 60 and 500, all were whole and marked, as before.
+
+**What is left** is the wait itself. Beside 60 strangers a request of 4 MB took 20 s, retries included. And with 6,000 begun handshakes at 64MiB, new connections waited 27 s, which breaks the promise [X18](../../lab/checks/PROMISES-security.md). `lab/checks/scripts/run ETG full_backlog` shows that, and no test in CI does.
 
 **Cost.** Strangers can now delay and mark all traces, without the token and even if no sender suffers. That takes more connections that send something than the receiver can admit, which at 64MiB is 300 a second, or enough of any kind to fill the backlog. Traces then wait as beside a receiver that goes on refusing, and are marked `receiver_outage`. So they do under a flood of handshakes.
 That wait is bounded, as for any receiver that goes on failing while it serves others. A sender that is kept out for longer, as one was for 26 s, leaves a partial trace that is marked.
 A sender that connects and stays silent while places are short is closed sooner. Each new connection takes two or three more system calls.
+While an upload is being fed, the receiver looks at its queue every 1 to 2 ms. An upload of megabytes that a busy receiver holds up for 0.5 s now counts as a stall, also under honest load. One from a slow sender may be charged for a few times the turns that a prompt one would have needed.
 
-**Tests.** `cargo test -p etg --test program backlog`, and `cargo test -p etg-receive --lib run_queue`, in which `so_is_one_that_takes_hundreds_of_short_turns` is a known failure. From outside, `lab/checks/scripts/run ETG full_backlog`.
+**Tests.** `cargo test -p etg --test program backlog`, and `cargo test -p etg-receive --lib run_queue`. From outside, `lab/checks/scripts/run ETG full_backlog`.

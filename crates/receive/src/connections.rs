@@ -106,6 +106,8 @@ struct Activity {
     active_at_bytes: u64,
     /// What it has uploaded since then.
     received_bytes: usize,
+    /// What it has uploaded in all.
+    body_bytes: u64,
     /// Whether some of a body has come since a request was last accepted.
     is_uploading: bool,
     /// When some of a body last came.
@@ -379,6 +381,7 @@ impl Connection {
             last_active: Instant::now(),
             active_at_bytes: 0,
             received_bytes: 0,
+            body_bytes: 0,
             is_uploading: false,
             fed_at: Instant::now(),
             is_proven: false,
@@ -437,6 +440,11 @@ impl Connection {
         is_evicted || is_broken_off
     }
 
+    /// How many bytes of bodies have arrived on it.
+    pub fn body_bytes(&self) -> u64 {
+        self.activity.lock().unwrap().body_bytes
+    }
+
     /// Records that `bytes` of a body have arrived.
     pub fn record_received(&self, bytes: usize) {
         let mut activity = self.activity.lock().unwrap();
@@ -444,6 +452,7 @@ impl Connection {
         if !std::mem::replace(&mut activity.is_uploading, true) {
             activity.active_at_bytes = uploaded_bytes;
         }
+        activity.body_bytes += bytes as u64;
         let before = activity.received_bytes;
         (activity.fed_at, activity.received_bytes) = (Instant::now(), before + bytes);
         if before / ACTIVE_BYTES < activity.received_bytes / ACTIVE_BYTES {
