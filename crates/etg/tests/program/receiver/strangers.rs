@@ -107,13 +107,14 @@ fn post_with_token(socket: &mut TcpStream, body: &[u8]) {
     socket.write_all(&[head.as_bytes(), body].concat()).unwrap();
 }
 
-/// For how long a request with the token waits behind so many silent `strangers`. The receiver has 76 places. The
+/// For how long a request with the token waits behind so many `strangers`, who have each `sent` this. The receiver has 76 places. The
 /// request is empty, so that a slow disk cannot get it refused.
-fn wait_behind(strangers: usize, world: &World) -> (Receiver, Duration) {
+fn wait_behind(strangers: usize, sent: &[u8], world: &World) -> (Receiver, Duration) {
     std::fs::write(world.path("token"), TOKEN).unwrap();
     let receiver = Receiver::start(world, "--memory 64MiB --otlp-token-file token");
     receiver.process.signal(Signal::STOP);
-    let _idle = connect(&receiver.address, strangers);
+    let idle = connect(&receiver.address, strangers);
+    idle.iter().for_each(|mut it| it.write_all(sent).unwrap());
     let mut sender = TcpStream::connect(&receiver.address).unwrap();
     post_with_token(&mut sender, b"");
     let (started, mut reply) = (Instant::now(), [0; 12]);
@@ -171,8 +172,18 @@ fn strangers_do_not_keep_a_sender_in_the_backlog_until_it_times_out() {
     let _only = ONE_FLEET.lock();
     assert!(can_open(0));
     let world = World::new(0);
-    let (_receiver, waited) = wait_behind(3_500, &world);
+    let (_receiver, waited) = wait_behind(3_500, b"", &world);
     assert!(waited < Duration::from_secs(10), "the sender has timed out unseen");
+}
+
+/// Each keeps its place for 250 ms, so this takes over 11 s on any machine.
+#[test]
+fn nor_do_strangers_that_have_begun_a_request() {
+    let _only = ONE_FLEET.lock();
+    assert!(can_open(0));
+    let world = World::new(0);
+    let (_receiver, waited) = wait_behind(3_500, b"P", &world);
+    assert!(waited < Duration::from_secs(10), "the sender has timed out");
 }
 
 /// The error comes on an old connection. The other span is due at once, but waits for several reaches.
