@@ -659,3 +659,8 @@ plant later-refusals-mark-nothing for_as_long_as_senders_are_refused \
 file=core/src/plan.rs
 plant old-lookback-is-forgotten a_lookback_was_raised_twice \
     'self.revision.kept_millis.unwrap_or(0)' '0'
+
+suite=program
+file=cluster/src/coordinator/event_loop.rs
+plant 235-rewind-forgets-faults keeps_its_mark_if_its_window \
+    'gaps.rewound_to() == Some(next_window)' 'false'

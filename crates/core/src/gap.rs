@@ -52,6 +52,9 @@ pub struct Gap {
     /// If this is set, the entry is no gap itself. It undoes the one at that place in [`Gaps`].
     #[serde(default)]
     pub withdraws: Option<usize>,
+    /// Nor is it one if this is set. It records that a log of requests is planned anew from that window on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rewinds_to: Option<WindowId>,
 }
 
 /// All gaps of a store, oldest first.
@@ -63,7 +66,13 @@ impl Gaps {
     pub fn in_force(&self) -> impl Iterator<Item = (usize, &Gap)> {
         let is_withdrawn = |place| self.0.iter().any(|it| it.withdraws == Some(place));
         let gaps = self.0.iter().enumerate();
-        gaps.filter(move |&(place, gap)| gap.withdraws.is_none() && !is_withdrawn(place))
+        let is_gap = |it: &Gap| it.withdraws.is_none() && it.rewinds_to.is_none();
+        gaps.filter(move |&(place, gap)| is_gap(gap) && !is_withdrawn(place))
+    }
+
+    /// The first window that the newest rewind of a log of requests has left to be planned anew.
+    pub fn rewound_to(&self) -> Option<WindowId> {
+        self.0.iter().rev().find_map(|it| it.rewinds_to)
     }
 
     /// The ranges of `stream` that are given up, in no particular order.

@@ -158,10 +158,14 @@ impl Driver<'_> {
             shard_key: xxhash_rust::xxh3::xxh3_64(&manifest.id.to_le_bytes()),
             pace,
         };
+        let is_rewound = gaps.rewound_to() == Some(next_window);
         *self.gaps.lock().unwrap() = Arc::new(gaps);
         latest.iter().try_for_each(|(plan, _)| manifest.check_plan(plan))?;
         let mut planner =
             Planner::new(setup, latest.clone(), started.unwrap_or_else(Instant::now).into_std());
+        if is_rewound {
+            planner.on_rewind();
+        }
         if let Some((revision, settings)) = requested {
             planner.handle(Instant::now().into_std(), Event::Settings { revision, settings });
         }

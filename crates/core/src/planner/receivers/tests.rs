@@ -711,3 +711,16 @@ fn a_new_planner_does_not_take_a_dead_receivers_last_fault_for_a_present_one() {
     assert!(rig.receivers.progress()[0].is_replaced);
     assert_eq!(rig.release(|_, _| ()), (6_400, false));
 }
+
+/// The receiver stays healthy, but another may have come and failed in the time whose plans are set aside.
+#[test]
+fn a_rewind_marks_the_backlog_if_a_report_may_have_been_deleted_since_the_last_plan() {
+    for (lost_millis, is_marked) in [(60_000, false), (GONE_KEPT_MILLIS, true)] {
+        let mut rig = Rig::new(1);
+        rig.pass(lost_millis);
+        rig.change_planner();
+        rig.receivers.is_rewound = true;
+        assert_eq!(rig.release(|_, _| {}).1, is_marked);
+        assert!(!rig.release(|_, _| {}).1, "a later trace is marked");
+    }
+}

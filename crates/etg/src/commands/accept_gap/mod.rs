@@ -110,8 +110,9 @@ async fn search_all(search: &Search) -> Result<()> {
         return Ok(());
     }
     // Every request in a log has a checksum, so only a gap could make a part come out differently.
-    let trusts_streams =
-        manifest.log.is_some() && !has_gap && store.gaps(manifest).await?.0.is_empty();
+    let trusts_streams = manifest.log.is_some()
+        && !has_gap
+        && store.gaps(manifest).await?.0.iter().all(|it| it.rewinds_to.is_some());
     let repair = Repair { assembler: &assembler?, trusts_streams };
     let has_found =
         search.give_up_parts(repair).await? || has_gap || search.try_window(repair).await?;

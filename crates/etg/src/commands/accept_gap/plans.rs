@@ -193,11 +193,14 @@ impl Search {
             if let Some(gap) = freed {
                 self.store.accept_gap(&gap).await?;
             }
+            let next = if starts_over { WindowId(0) } else { tail.start };
+            if self.manifest.log.is_some() {
+                self.store.accept_gap(&Gap { rewinds_to: Some(next), ..Gap::default() }).await?;
+            }
             let aside = self.store.rewind(&self.manifest, tail.start).await?;
             say!(
-                "accepted: the cluster can go on from window {}; what was there is in {aside}/, which \
-                 `etg cat` and `etg export` take as a --store",
-                if starts_over { WindowId(0) } else { tail.start }
+                "accepted: the cluster can go on from window {next}; what was there is in {aside}/, which \
+                 `etg cat` and `etg export` take as a --store"
             );
         }
         Ok(())
