@@ -294,6 +294,10 @@ plant 193-collectors-are-not-asked until_an_outage_before_the_first_plan_is_over
 file=log/src/writer.rs
 plant 190-writer-fills-a-hole shares_its_slot_writes_into_no_hole \
     'self.is_lost(next.segment).await?' 'false'
+plant 190-shared-slot-is-checked-only-after-a-rest nor_does_one_that_has_just_written \
+    'self.is_shared || self.ended_at.elapsed() >= REST_MIN' 'self.ended_at.elapsed() >= REST_MIN'
+plant 190-newcomer-shares-a-slot a_newcomer_leaves_the_slot \
+    'self.is_taken(end.segment, &reports).await?' 'false'
 
 file=log/src/reader.rs
 plant 190-replaced-segment-passes the_last_report_shows_in_part \
