@@ -494,3 +494,8 @@ It now stops the command by a dangling link, and also demands that the fence sta
 
 `many_short_tasks_hold_requests_up_and_one_long_task_…` demanded that no wait is noted for an upload behind one slow turn. That was a blind spot of [bug 230](bugs/230-sender-waits-behind-strangers.md). It now demands the same without an upload,
 and the test beside it demands that an upload's wait is noted. An independent reading accepted that.
+
+## The ports of killed nodes
+
+`gaps::files_can_be_planned_anew_…` failed in 1 of 160 parallel runs, because `etg accept-gap` found that something took connections at a dead assembler's address. The system was free to give that port to another test.
+`World::kill_everything` now keeps those ports reserved. No assertion, limit or workload has changed.

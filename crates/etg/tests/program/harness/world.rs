@@ -1,6 +1,6 @@
 //! One test's folders, and the commands that work on them.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::fs::{self, File};
 use std::io::Write;
 use std::net::SocketAddr;
@@ -28,6 +28,8 @@ pub struct World {
     started: Cell<u32>,
     /// What `--store store` stands for, and the variables that go with it.
     store: (String, Vec<(&'static str, String)>),
+    /// The ports of the nodes that were killed. Another test's server on one would pass for that node.
+    ports: RefCell<Vec<Socket>>,
 }
 
 impl World {
@@ -35,7 +37,8 @@ impl World {
     pub fn new(stream_count: u64) -> Self {
         let root = tempfile::Builder::new().prefix("etg-test-").tempdir().unwrap();
         let store = ("store".into(), Vec::new());
-        let world = Self { stream_count, root, store, started: Cell::new(0) };
+        let (started, ports) = Default::default();
+        let world = Self { stream_count, root, started, store, ports };
         fs::create_dir(world.path("streams")).unwrap();
         fs::create_dir(world.path("logs")).unwrap();
         (0..stream_count).for_each(|stream| fs::write(world.stream(stream), "").unwrap());
@@ -268,6 +271,9 @@ impl World {
             dying.retain(|process| is_dying(process));
             dying.is_empty().then_some(())
         });
+        if Node::read_all(&self.path("run")).is_ok() {
+            self.ports.borrow_mut().extend(self.reserve_ports());
+        }
     }
 
     fn show_logs(&self) {
