@@ -43,7 +43,7 @@ pub struct Upload<'a>(&'a Uploads, u64);
 
 struct Account {
     began_at: Instant,
-    /// How long it has waited for the thread.
+    /// How long it has waited for the thread, since it last waited for its sender.
     held_up: Duration,
     /// Its connection, and how many of that one's bytes have been set against turns.
     source: Option<(Arc<Connection>, u64)>,
@@ -77,13 +77,18 @@ impl Uploads {
     fn charge(&self, waited: Duration, ends_turn: bool) -> Option<Duration> {
         let (now, mut accounts) = (Instant::now(), self.accounts.lock().unwrap());
         let charge = |it: &mut Account| {
+            // All that its sender has offered is read, so the turns before have delayed nothing that is still to come.
+            if !it.is_ready() {
+                it.held_up = Duration::ZERO;
+                return None;
+            }
             it.held_up = (it.held_up + waited).min(now - it.began_at);
             if ends_turn {
                 it.end_turn();
             }
-            it.held_up
+            Some(it.held_up)
         };
-        accounts.values_mut().filter(|it| it.is_ready()).map(charge).max()
+        accounts.values_mut().filter_map(charge).max()
     }
 }
 
@@ -235,5 +240,11 @@ mod tests {
         let stalled = noted_for_uploads(true, 1000, u32::MAX).await;
         assert!(stalled < Duration::from_millis(300), "{stalled:?}");
         assert!(noted_for_uploads(true, 20, 1).await <= Duration::from_millis(200));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn nor_does_a_slow_but_steady_sender_on_a_busy_receiver() {
+        let noted = noted_for_uploads(true, 1000, 32).await;
+        assert!(noted < Duration::from_millis(300), "{noted:?}");
     }
 }
