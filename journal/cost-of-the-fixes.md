@@ -29,7 +29,9 @@ Each [bug's entry](bugs/README.md) has its own cost. These are the ones that a u
 | A `--retain-size` that does not fit the disk | Traces take the log's room | Up to a quarter of the disk less of traces | 114 |
 | An index at its `--index-size` | | It holds a fifth fewer traces | 232 |
 | A flood of connections or handshakes, also without the token | Partial traces without a mark | All traces wait, and are marked | 230 |
-| A request after 2 s of rest | | One more round trip to the log | 190 |
+| An upload of megabytes that a saturated receiver holds up for 0.5 s | Its traces can be partial | All traces wait | 230 |
+| Most rewinds of a log of requests by `etg accept-gap` | True marks can vanish | The whole backlog is marked `receiver_outage` | 235 |
+| A request after 2 s of rest, or in a slot that two receivers share | | One more round trip to the log | 190 |
 | `etg accept-gap` on a slot that has lost all its segments | It loses what is acknowledged meanwhile | Receivers refuse for about 6 s, and after an interruption until it is run again | 290 |
 | Hundreds of busy streams | A small assembler passes its budget | It indexes less often, so traces wait longer. Over 512 streams need more than 64MiB | 201 |
 | The record of a released trace of text lines | | 8 bytes more for each line | 44 |

@@ -22,11 +22,14 @@ So each upload now has an account, to which the turns that it waits are added, h
 The charge never exceeds its age, so a request of under 0.5 s adds no stall. Up to 2 ms of each look at the queue are put down to the timer, and the first 0.1 s of an upload may go uncounted.
 Beside 20 strangers, all 40 traces of four runs were then whole, with requests of up to 2.3 s. Without it, 7 of 30 were partial and unmarked. Beside 60 and 500, all were whole and marked, as before.
 
+An independent check found that this charged a slow, honest upload beside a saturated receiver for as long as it lasted, so that all traces waited up to 35 s and were marked. An account now starts from nothing whenever its upload
+waits for its sender (`nor_does_a_slow_but_steady_sender_…`).
+
 **What is left** is the wait itself. Beside 60 strangers a request of 4 MB took 20 s, retries included. And with 6,000 begun handshakes at 64MiB, new connections waited 27 s, which breaks the promise [X18](../../lab/checks/PROMISES-security.md). `lab/checks/scripts/run ETG full_backlog` shows that, and so does the known failure `nor_do_strangers_that_have_begun_a_request`.
 
 **Cost.** Strangers can now delay and mark all traces, without the token and even if no sender suffers. That takes more connections that send something than the receiver can admit, which at 64MiB is 300 a second, or enough of any kind to fill the backlog. Traces then wait as beside a receiver that goes on refusing, and are marked `receiver_outage`. So they do under a flood of handshakes.
 That wait is bounded, as for any receiver that goes on failing while it serves others. A sender that is kept out for longer, as one was for 26 s, leaves a partial trace that is marked.
 A sender that connects and stays silent while places are short is closed sooner. Each new connection takes two or three more system calls.
-While an upload is being fed, the receiver looks at its queue every 1 to 2 ms. An upload of megabytes that a busy receiver holds up for 0.5 s now counts as a stall, also under honest load. One from a slow sender may be charged for a few times the turns that a prompt one would have needed.
+While an upload is being fed, the receiver looks at its queue every 1 to 2 ms. An upload of megabytes that a busy receiver holds up for 0.5 s now counts as a stall, also under honest load. A slow sender that still delivers 8 kB in every turn of a saturated receiver looks like a prompt one, and can make all traces wait for as long as its upload takes.
 
 **Tests.** `cargo test -p etg --test program backlog`, and `cargo test -p etg-receive --lib run_queue`. From outside, `lab/checks/scripts/run ETG full_backlog`.
