@@ -499,3 +499,9 @@ and the test beside it demands that an upload's wait is noted. An independent re
 
 `gaps::files_can_be_planned_anew_…` failed in 1 of 160 parallel runs, because `etg accept-gap` found that something took connections at a dead assembler's address. The system was free to give that port to another test.
 `World::kill_everything` now keeps those ports reserved. No assertion, limit or workload has changed.
+
+## The mark of a trace, and not of its page
+
+`never_partial_without_the_mark` took a trace for marked if the page with its closing empty line had any doubts. That was exact while `near_gap` was given to whole parts. Since it is given to single traces ([bug 62](bugs/62-needless-marks.md)), it was wrong both ways.
+It accepted an unmarked trace beside a marked one, and it objected to a marked trace whose empty line began a new page, as in six fresh seeds. It now demands the trace's own mark, as a reader gets it with the last span.
+The frozen `page_ends_between_a_marked_trace_and_its_empty_line` is one of those seeds.

@@ -153,6 +153,10 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | 233 | [While writes hang at a deposed leader, traces come out partial](233-writes-hang-at-a-deposed-leader.md) | fixed |
 | 234 | [Settings that are shortened during an outage cut short the traces whose spans it has held up](234-settings-shrink-in-an-outage.md) | partly fixed |
 | 235 | [Windows that are planned anew forget the fault of a receiver whose report is deleted](235-rewind-forgets-a-receivers-fault.md) | fixed |
+| 236 | [A part can come out differently when it is made a second time](236-part-is-made-differently.md) | open |
+| 237 | [A repair of the newest window can refuse for want of an earlier part](237-repair-needs-an-earlier-part.md) | open |
+| 238 | [Beside a receiver that keeps failing, a segment is fetched too often](238-segment-is-fetched-often.md) | open |
+| 239 | [After a stream's outage, a trace can wait slightly too long](239-wait-after-a-streams-outage.md) | open |
 | 240 | [A new leader takes a dead receiver's last fault for a present one](240-dead-receivers-fault-is-taken-for-present.md) | fixed |
 | 241 | [A rule that is added while the leader is paused or cut off misses traces](241-rule-is-added-while-the-leader-is-away.md) | fixed |
 | 250 | [A span that has come only as a late record is taken never to come](250-late-span-before-an-excuse.md) | fixed |
