@@ -6,7 +6,10 @@ No limit, timing, workload or seed was changed. Scenarios were added, and [four 
 **The last full check was of 8fdb94a7. It found one wrong answer that could be fixed:** a new error rule missed traces (bug 241). Two other scenarios lose data where
 [no design can help](../docs/guarantees.md#what-no-design-can-fix). No other lost a span that was owed, cut a trace short, doubled or missed one, left a mark out, crashed, or passed a budget.
 
-**fd94719b has the fix of bug 241, and got only a short check**, in which no answer was wrong. Later commits were not checked.
+**fd94719b has the fix of bug 241, and got only a short check**, in which no answer was wrong.
+
+**eded8c1f has the last fixes, and got a short check too**, on a busy machine. They include the seed of `all-at-once` that had shown bug 234, and it held. Three broke a promise. Two of those were `deleted_end.py reports=deleted` and `full_backlog.py hello=1`, as below.
+In `kafka-gap seed=683734`, traces waited up to 36 s after two restarts that were taken for one outage (S11), and 137 whole ones were marked, at least some with `near_gap` (S21). That has no number.
 
 | Commit | Check | Seed | Scenarios | Broke a promise | Faults | Traces | Most memory |
 |---|---|---|---|---|---|---|---|

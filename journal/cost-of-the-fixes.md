@@ -55,6 +55,8 @@ The commands are in [docs/performance.md](../docs/performance.md). The traffic l
 
 **At e5d3335, `real-burst` failed its only run, with a longest wait of 11.6 s** and 6,173 ns a span (seed 1). Its answer was right and had no marks. `real-sale` and `real-leaked-id` passed one run each,
 with 7.8 and 9.3 s, and 2,711 and 3,424 ns. The cause is not known. That virtual machine sometimes had to wait for its host's cores, and no earlier commit ran beside these for comparison.
+It did not recur. At ce931a1, `real-burst` passed all three runs in turn with bfd119b (seed 1). The medians were 8.9 s against 8.8 s, and 4,713 against 4,260 ns, which is 11% more. At 16bcc11, one run each of
+`real-burst` and `real-sale` passed on another machine, with 8.4 and 7.7 s.
 
 The `real-*` scenarios now name their callers from outside with `--silent-peer`, which bfd119b did not need. Without that, at 0216790, the longest waits were 61 to 62 s, and 310 to 922
 traces were marked. That is what learning those callers costs a new cluster.

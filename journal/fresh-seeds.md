@@ -11,6 +11,20 @@ What they led to in the tests is in [changed-tests.md](changed-tests.md#changes-
 
 ## The last sweep
 
+7,766 seeds ran at 16bcc11e, with `--from 92000000`, and 16 failed. No span was lost or doubled in them.
+
+| Seeds | Cause |
+|---|---|
+| 6 | A flaw of the checker, which [took marked traces for unmarked](changed-tests.md#the-mark-of-a-trace-and-not-of-its-page). With that mended, the five that were run again passed, and so did 1,100 further seeds of that kind |
+| 4 | A small log stops (bug 105) |
+| 3 | Long waits after storms of faults, one with late trimming. They look like bug 157, and were not traced |
+| 3 | Bugs 236, 237 and 238, which are new |
+
+About 1,500 seeds at b5b42db0, with `--from 91000000`, gave two stops of a small log and a needless mark (bug 62). Two more, 108091000004 and 105091000010, did not end, and take long at 46e92289 too. Their blocks have 8 bytes, so a JSON record of megabytes is searched for its end
+again after every 8 bytes. Real nodes read far larger pieces. A further sample of Kafka's seeds gave bug 239.
+
+## An earlier sweep
+
 28,000 seeds were run in batches of 2,000, with `--from` 61000000, 61001000 and so on up to 61013000. Each batch had the newest commit of its time, and 78 seeds failed.
 
 | Commit | Seeds | Failed | Causes, by the bug's number |
@@ -22,7 +36,7 @@ What they led to in the tests is in [changed-tests.md](changed-tests.md#changes-
 
 Those in bold were new. No seed doubled a span, or lost an acknowledged one for good. Two traces were partial and had no mark, both by [bug 220](bugs/220-sender-hangs-at-a-stopped-receiver.md). Two seeds stalled until the end of their run:
 one by [bug 222](bugs/222-gap-beside-half-the-collectors.md), and 229061010008 by the halt of [bug 190](bugs/190-number-is-used-again-before-its-plan.md), which passes since that was fixed. Waits, stops of a small log and needless marks were
-matched with their entries by the faults and the message, and were not traced one by one. Four causes had no entry of their own. The second is a known failure of bug 160. For the others, [the checkers were corrected](changed-tests.md#segments-that-vanish-and-three-wrong-checkers):
+matched with their entries by the faults and the message, and were not traced one by one. Four causes had no entry of their own. The second was bug 160, which has been fixed since. For the others, [the checkers were corrected](changed-tests.md#segments-that-vanish-and-three-wrong-checkers):
 
 - **Late trimming** is the cost of the fix of [bug 163](bugs/163-only-a-refusing-receiver-is-reached.md): beside a failed receiver, an idle log is kept for five minutes more. The checker allows that only for some kinds of lasting fault. It
   does not for a receiver whose disk stays full (166061012003), or that is killed in its drain and stays away (249061009015). Not all of those seeds were looked into.

@@ -1,7 +1,7 @@
 # 230. A sender's new connection waits behind strangers, and its trace is partial without a mark
 
 **Status:** partly fixed
-**Known issue:** A flood of thousands of connections from strangers can keep a sender's new connection out of a small receiver for as long as it lasts, and a few dozen that keep repeating a TLS handshake can hold up a gRPC request of several megabytes as long. Both delay and mark all traces. Compress requests or keep them under 1 MB, and put a proxy before receivers that strangers can reach.
+**Known issue:** A flood of thousands of connections from strangers can keep a sender's new connection out of a small receiver for as long as it lasts, and a few dozen that keep repeating a TLS handshake can hold up a gRPC request of several megabytes as long. Both delay and mark all traces. If such a request's sender also keeps pausing, its delay may go unnoticed, which could leave a trace partial and unmarked. That has not been seen. Compress requests or keep them under 1 MB, and put a proxy before receivers that strangers can reach.
 
 **How it showed.** An independent check flooded a receiver that had a token and 300 descriptors. One request timed out after 10 s, and its trace, of 73, was partial and unmarked. With 64MiB, 1,000 idle connections a second, errors on an old connection and the other spans on new ones, it was 9 of 86, also with 8,192 descriptors.
 
@@ -25,7 +25,10 @@ Beside 20 strangers, all 40 traces of four runs were then whole, with requests o
 An independent check found that this charged a slow, honest upload beside a saturated receiver for as long as it lasted, so that all traces waited up to 35 s and were marked. An account now starts from nothing whenever its upload
 waits for its sender (`nor_does_a_slow_but_steady_sender_…`).
 
-**What is left** is the wait itself. Beside 60 strangers a request of 4 MB took 20 s, retries included. And with 6,000 begun handshakes at 64MiB, new connections waited 27 s, which breaks the promise [X18](../../lab/checks/PROMISES-security.md). `lab/checks/scripts/run ETG full_backlog` shows that, and so does the known failure `nor_do_strangers_that_have_begun_a_request`.
+An independent reading found a possible gap in that. Under gRPC's flow control, earlier turns do delay later bytes, so a sender that pauses every few tenths of a second could be held up unseen, and a span near the end of its reach
+be late without a mark. One run with such a sender left all 10 traces whole.
+
+**What is left** otherwise is the wait itself. Beside 60 strangers a request of 4 MB took 20 s, retries included. And with 6,000 begun handshakes at 64MiB, new connections waited 27 s, which breaks the promise [X18](../../lab/checks/PROMISES-security.md). `lab/checks/scripts/run ETG full_backlog` shows that, and so does the known failure `nor_do_strangers_that_have_begun_a_request`.
 
 **Cost.** Strangers can now delay and mark all traces, without the token and even if no sender suffers. That takes more connections that send something than the receiver can admit, which at 64MiB is 300 a second, or enough of any kind to fill the backlog. Traces then wait as beside a receiver that goes on refusing, and are marked `receiver_outage`. So they do under a flood of handshakes.
 That wait is bounded, as for any receiver that goes on failing while it serves others. A sender that is kept out for longer, as one was for 26 s, leaves a partial trace that is marked.
