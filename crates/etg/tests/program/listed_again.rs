@@ -16,14 +16,14 @@ fn window_of(object: &Path) -> u64 {
     object.file_name().unwrap().to_str().unwrap()[..10].parse().unwrap()
 }
 
-fn newest_plan(world: &World) -> Value {
+pub fn newest_plan(world: &World) -> Value {
     let plan = fs::File::open(world.stored("plan").pop().unwrap()).unwrap();
     let plan = zstd::decode_all(plan).unwrap();
     serde_json::from_slice(plan.split(|&byte| byte == b'\n').next().unwrap()).unwrap()
 }
 
 /// Retention may have deleted some of the `plans`.
-fn lose(plans: &[PathBuf]) {
+pub fn lose(plans: &[PathBuf]) {
     plans.iter().filter(|it| it.exists()).for_each(|plan| flip_a_bit(plan, |bytes| bytes / 2));
 }
 

@@ -11,8 +11,8 @@ use std::ops::Range;
 use anyhow::{Context, Result, bail};
 use etg_cluster::{RebuildError, Repair};
 use etg_core::{
-    Block, BlockEntry, Cursor, Gap, Gaps, IndexedBlock, Interval, Offset, Plan, RestartPoint,
-    StreamEnd, StreamId, WindowId,
+    Block, BlockEntry, Cursor, Format, Gap, Gaps, IndexedBlock, Interval, Offset, Plan, Position,
+    RestartPoint, StreamEnd, StreamId, WindowId,
 };
 use etg_kafka::Edge;
 use etg_log::Log;
@@ -65,9 +65,20 @@ impl Search {
             let (stream, needed_from) =
                 (stretch.stream, oldest.streams[stretch.stream.index()].needed_from);
             let [_, needed] = stretch.split(needed_from);
-            let indexed = self.index_around(&holes, needed, (repair, run, &unfinished)).await;
-            let placed = indexed.and_then(|it| self.place(it, (stretch, needed), &holes, oldest));
-            let (mut blocks, lost) = match placed {
+            let placed = async {
+                let mut blocks =
+                    self.index_around(&holes, needed, (repair, run, &unfinished)).await?;
+                let mut unmeasured = holes.within(stream, needed.offsets());
+                if manifest.topic.is_some() && manifest.input == Format::Lines {
+                    // Kafka deletes only the start of a partition, so it still has the other holes.
+                    for hole in unmeasured.extract_if(.., |it| it.start > needed.from.1.offset) {
+                        blocks.extend(measure(hole, needed, repair, &run.next).await?);
+                    }
+                    blocks.sort_by_key(|it| it.block.start.offset);
+                }
+                self.place(blocks, (stretch, needed), unmeasured.into_iter().next(), oldest)
+            };
+            let (mut blocks, lost) = match placed.await {
                 Ok(blocks) => (blocks, holes.within(stream, needed.offsets())),
                 Err(reason) if !reason.is_lasting() || !can_have_gaps => {
                     bail!("cannot list the blocks of that plan again: {reason}")
@@ -163,20 +174,17 @@ impl Search {
         }
     }
 
-    /// Gives positions to the `blocks` of the `needed` end of a `stretch`, and fills the rest with blanks. It is unknown how
-    /// many positions each of several holes has, so the first gets them all.
+    /// Gives positions to the `blocks` of the `needed` end of a `stretch`, and fills the rest with blanks. Where it is unknown how
+    /// many positions each of several holes has, the first `hole` gets them all.
     fn place(
         &self,
         blocks: Vec<IndexedBlock>,
         (stretch, needed): (Stretch, Stretch),
-        holes: &Gaps,
+        mut hole: Option<Range<Offset>>,
         oldest: &StoredPlan,
     ) -> Result<Vec<BlockEntry>, RebuildError> {
         let found: u64 = blocks.iter().map(|it| it.block.counts.positions).sum();
-        let (hole, expected) = (
-            holes.within(stretch.stream, needed.offsets()).into_iter().next(),
-            needed.until.0 - needed.from.0,
-        );
+        let expected = needed.until.0 - needed.from.0;
         // A block may have begun in the middle of a segment or a record, all of which is read now.
         let may_have_more = oldest.table.is_some() && self.manifest.has_record_offsets();
         if found < expected && hole.is_none()
@@ -190,7 +198,7 @@ impl Search {
         let mut first = needed.from.0.min(needed.until.0.back(found));
         let mut entries =
             Vec::from_iter(Stretch { until: (first, needed.from.1), ..stretch }.blanks());
-        let (mut hole, mut blocks) = (hole, blocks.into_iter().peekable());
+        let mut blocks = blocks.into_iter().peekable();
         loop {
             let next = blocks.peek().map_or(Offset::MAX, |it| it.block.start.offset);
             if let Some(Range { start, end }) = hole.take_if(|it| it.start < next) {
@@ -205,6 +213,28 @@ impl Search {
             entries.push(entry);
         }
     }
+}
+
+/// Blanks with as many positions as `needed` has in a `hole` that can still be read. Only its position shows that a line was
+/// output already, so those before the hole must get the ones that they had.
+async fn measure(
+    hole: Range<Offset>,
+    needed: Stretch,
+    repair: Repair<'_>,
+    next: &Plan,
+) -> Result<Vec<IndexedBlock>, RebuildError> {
+    let count_from = async |from| {
+        let interval = Interval { stream: needed.stream, from, until: StreamEnd::at(hole.end) };
+        let blocks = repair.index_again(interval, next).await?;
+        Ok::<u64, RebuildError>(blocks.iter().map(|it| it.block.counts.positions).sum())
+    };
+    let mut until = Position(count_from(Cursor::at(hole.start)).await?);
+    if hole.contains(&needed.until.1.offset) {
+        // The rest of that record is in a later block.
+        until = until.back(count_from(needed.until.1).await?);
+    }
+    let (from, until) = ((Position(0), Cursor::at(hole.start)), (until, Cursor::at(hole.end)));
+    Ok(Stretch { from, until, ..needed }.blanks().map(|it| it.indexed).collect())
 }
 
 /// Whether neither the window of `plan` nor a later one reads `block`.

@@ -2,12 +2,14 @@
 
 use std::fs;
 
-use etg_core::Format;
+use etg_core::{Format, Gap, StreamId};
+use etg_store::Store;
 use rdkafka::producer::Producer;
 
 use super::{BY_LINES, PATIENCE, Site, put};
 use crate::harness::{Traffic, count_traces, span};
 use crate::hold;
+use crate::listed_again::{lose, newest_plan};
 use crate::query::Query;
 
 const BY_TIME: &str = "--reach-time 1s --lookback 0 --collectors 3";
@@ -173,4 +175,51 @@ fn show_searches_what_a_topic_has_kept() {
     let mut show = site.etg("show b2 --json");
     assert_eq!(show.exits().code(), Some(4), "{}", show.stderr());
     assert!(String::from_utf8(show.stdout()).unwrap().contains("have 1 span of it"));
+}
+
+/// Kafka has deleted the first record of the lost plans, and a later one was given up before. The block between the two has the
+/// line that was output with trace a, and one that is late. Only its position shows the former to be a copy.
+#[test]
+fn lines_that_are_listed_again_between_two_gaps_are_not_output_twice() {
+    let (mut site, flags) = (Site::new(1), "--collectors 1 --assemblers 1 --lookback 1h");
+    site.world.append(0, span("f0", 1, "deleted", "") + &span("a1", 1, "op", "error=1"));
+    site.send();
+    let mut up = site.up_live(&format!("{flags} --reach-time 300ms"));
+    let before = site.world.await_traces(&mut up, 1);
+    // From now on no block is owned before the stream ends.
+    site.world.etg("reconfigure --store store --reach-time 1h").succeeds();
+    let (healthy, late) = (span("f0", 2, "op", ""), span("a1", 2, "op", "late=1"));
+    let mut records = 2;
+    let mut add_a_window = |site: &mut Site, text: &str| {
+        site.world.append(0, text);
+        site.send();
+        records += 1;
+        let is_planned = || newest_plan(&site.world)["streams"][0]["indexed"]["offset"] == records;
+        up.runs_until("a plan", is_planned);
+        site.world.await_status("all parts", |status| status["counts"]["windows_open"] == 0);
+        records
+    };
+    while newest_plan(&site.world)["revision"].is_null() {
+        add_a_window(&mut site, &healthy);
+    }
+    let [given_up, ..] =
+        [&late, &healthy, &healthy, &healthy].map(|it| add_a_window(&mut site, it));
+    let plans = site.world.stored("plan");
+    (0..4).for_each(|_| _ = add_a_window(&mut site, &healthy));
+    site.world.kill_everything();
+    let lost = vec![(StreamId(0), given_up..given_up + 1)];
+    let gap = Gap { lost, was_indexed: true, ..Gap::default() };
+    let store = Store::in_folder(&site.world.path("store")).unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(store.accept_gap(&gap)).unwrap();
+    lose(&plans);
+    site.delete_before(&[1]);
+    let said = String::from_utf8(site.etg("accept-gap").succeeds().stdout()).unwrap();
+    assert!(said.contains("listed again"), "{said}");
+
+    fs::write(site.world.path("stop"), "").unwrap();
+    site.up(&format!("{flags} --reach-time 1h")).succeeds();
+    assert_eq!(site.world.cat(), before);
+    let late_records =
+        site.world.etg("cat --store store --format lines --late").succeeds().stdout();
+    assert_eq!(String::from_utf8(late_records).unwrap(), late + "\n");
 }
