@@ -1,7 +1,6 @@
 # 230. A sender's new connection waits behind strangers, and its trace is partial without a mark
 
-**Status:** partly fixed
-**Known issue:** A flood of thousands of connections from strangers can keep a sender's new connection out of a small receiver for as long as it lasts, and a few dozen that keep repeating a TLS handshake can hold up a gRPC request of several megabytes as long. Both delay and mark all traces. If such a request's sender also keeps pausing, its delay may go unnoticed, which could leave a trace partial and unmarked. That has not been seen. Compress requests or keep them under 1 MB, and put a proxy before receivers that strangers can reach.
+**Status:** fixed
 
 **How it showed.** An independent check flooded a receiver that had a token and 300 descriptors. One request timed out after 10 s, and its trace, of 73, was partial and unmarked. With 64MiB, 1,000 idle connections a second, errors on an old connection and the other spans on new ones, it was 9 of 86, also with 8,192 descriptors.
 
@@ -28,11 +27,30 @@ waits for its sender (`nor_does_a_slow_but_steady_sender_…`).
 An independent reading found a possible gap in that. Under gRPC's flow control, earlier turns do delay later bytes, so a sender that pauses every few tenths of a second could be held up unseen, and a span near the end of its reach
 be late without a mark. One run with such a sender left all 10 traces whole.
 
-**What is left** otherwise is the wait itself. Beside 60 strangers a request of 4 MB took 20 s, retries included. And with 6,000 begun handshakes at 64MiB, new connections waited 27 s, which breaks the promise [X18](../../lab/checks/PROMISES-security.md). `lab/checks/scripts/run ETG full_backlog` shows that, and so does the known failure `nor_do_strangers_that_have_begun_a_request`.
+**Fix of the wait itself.** All that only made traces wait. Beside 60 strangers a request of 4 MB took 20 s, retries included. And with thousands of begun handshakes at 64MiB, new connections waited 27 s, which broke the promise [X18](../../lab/checks/PROMISES-security.md).
+There are two queues, and each now has a bound.
+
+- **For the thread.** Connections that have shown no credentials and begun no upload take turns, the oldest first, and between two rounds of 1 ms all other tasks run (`receive/src/turns.rs`). So a step of a known sender waits for about one handshake, however many are under way.
+  On a busy receiver a round lasts as long as the others have taken, or new connections would starve.
+- **For a place.** Once a connection has waited for 2 s, which counts as a refusal anyway, the grace of such connections shrinks, to 10 ms at a wait of 5 s (`receive/src/backlog.rs`). It does so only while most connections end without becoming known,
+  so a crowd of senders on slow links keeps its 250 ms. Nor does the grace run while a connection waits for its first turns.
+
+| Strangers | Slowest request before | After |
+|---|---|---|
+| 3,800 that stall in a handshake, at 64MiB | 27 s | 5.8 s |
+| 3,800 that have sent one byte, at 64MiB | Over 11 s | 4.9 s |
+| 60 that repeat a handshake with RSA, beside gRPC requests of 4 MB | 20 s, and all traces marked | 0.9 s, and none marked |
+
+All traces of those runs were whole. The pausing gRPC sender is now held up by at most a handshake for each of its steps, as by a link that is a millisecond longer. That much can still go uncounted.
+
+**What no design can fix.** Take a sender that begins a handshake and answers after a time *t*, and a stranger at the same address who sends the same bytes and never answers. Until *t* they are the same, and each costs a place and a signature.
+With *P* places and *N* such connections before it, a receiver that lets the sender in keeps it waiting for *N t / P*, and for *N* signatures. So beside 3,800 at 64MiB, a sender that needs 0.2 s is either closed or timed out. We close it, because the
+nearer senders then get in. If strangers come faster than they can be signed or closed, the backlog fills for all. And where no credentials are needed, whoever has begun an upload is a sender, and keeps its full grace.
+In each case the receiver reports a refusal, so traces wait and are marked.
 
 **Cost.** Strangers can now delay and mark all traces, without the token and even if no sender suffers. That takes more connections that send something than the receiver can admit, which at 64MiB is 300 a second, or enough of any kind to fill the backlog. Traces then wait as beside a receiver that goes on refusing, and are marked `receiver_outage`. So they do under a flood of handshakes.
-That wait is bounded, as for any receiver that goes on failing while it serves others. A sender that is kept out for longer, as one was for 26 s, leaves a partial trace that is marked.
-A sender that connects and stays silent while places are short is closed sooner. Each new connection takes two or three more system calls.
+That wait is bounded, as for any receiver that goes on failing while it serves others. A sender that is kept out for longer leaves a partial trace that is marked.
+A sender that connects and stays silent while places are short is closed sooner. In a flood, one that needs more than about 70 ms to answer can be closed at each try, where it used to wait. Handshakes get at most about half of a saturated receiver. Each new connection takes two or three more system calls.
 While an upload is being fed, the receiver looks at its queue every 1 to 2 ms. An upload of megabytes that a busy receiver holds up for 0.5 s now counts as a stall, also under honest load. A slow sender that still delivers 8 kB in every turn of a saturated receiver looks like a prompt one, and can make all traces wait for as long as its upload takes.
 
-**Tests.** `cargo test -p etg --test program backlog`, and `cargo test -p etg-receive --lib run_queue`. From outside, `lab/checks/scripts/run ETG full_backlog`.
+**Tests.** `cargo test -p etg --test program strangers::`, and `cargo test -p etg-receive --lib -- run_queue turns connections`. From outside, `lab/checks/scripts/run ETG full_backlog`.

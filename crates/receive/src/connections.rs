@@ -10,7 +10,9 @@
 //! Anyone can open a connection, even without the token. Therefore connections that have never had a
 //! request accepted are closed first, as long as they take more than a quarter of the limit. A flood
 //! of them then cannot displace the clients that are at work, while a new client still gets a place. Among them,
-//! *strangers*, which have shown no credentials either, go first by the same rule.
+//! *strangers*, which have shown no credentials either, go first by the same rule. A new connection's grace runs only while it is waited
+//! for, and not while it waits for the thread. The [backlog](crate::backlog) can shorten that grace, but only in a *flood*, in which most
+//! connections end without having become known. A crowd of senders on slow links is none.
 //!
 //! The limit counts on most connections being idle. What they really take is up to their clients and to the
 //! libraries, so beyond an assured number it is measured, as the process's resident memory. [`Spare`] has two
@@ -40,6 +42,8 @@ use crate::limits::Spare;
 
 /// While it uploads, or has had no request accepted, a connection is safe for this long after it was last active.
 pub const GRACE: Duration = Duration::from_millis(250);
+/// For so many of its [turns](crate::turns), a new connection keeps its rank, and is safe while it waits. A handshake and a request take four.
+pub const SAFE_TURNS: u32 = 8;
 /// Within the grace, this makes 4 kB a second.
 const ACTIVE_BYTES: usize = 1 << 10;
 const PROGRESS_BYTES: usize = 32 << 10;
@@ -75,6 +79,8 @@ struct Table {
     newest_closed_proven: Option<u64>,
     /// When such a connection was last closed to make room.
     proven_evicted_at: Option<Instant>,
+    /// Rises with each connection that ends unknown, and falls with each other, between 0 and the limit.
+    ended_unknown: usize,
     /// As last measured, and how much has happened since.
     resident_bytes: usize,
     events: u32,
@@ -120,11 +126,24 @@ struct Activity {
     is_broken_off: bool,
     /// How many of its requests are waiting for the log.
     appends: usize,
+    /// Since when it has waited for a turn, and for how many it has before.
+    queued_at: Option<Instant>,
+    turns: u32,
     is_evicted: bool,
     is_displaced: bool,
 }
 
 impl Activity {
+    fn is_unknown(&self) -> bool {
+        self.is_stranger() && self.body_bytes == 0
+    }
+
+    /// Whether its grace is over, having begun `since` then. That of an unknown connection is `unknown_grace`.
+    fn has_had_grace(&self, since: Instant, now: Instant, unknown_grace: Duration) -> bool {
+        let grace = if self.is_unknown() { unknown_grace } else { GRACE };
+        self.queued_at.unwrap_or(now) - since >= grace
+    }
+
     /// Whether it has neither had a request accepted, nor shown credentials.
     fn is_stranger(&self) -> bool {
         !self.is_proven && !self.has_token
@@ -184,13 +203,20 @@ impl Connections {
         proven.map(|(&id, _)| id).max().max(table.newest_closed_proven)
     }
 
-    /// Waits for a place for a new connection. `on_evicted` is told how many others must close.
-    pub async fn admit(self: &Arc<Self>, on_evicted: impl Fn(usize)) -> Place {
+    /// Waits for a place for a new connection. In a flood, unknown ones get only the grace that `flood_grace` gives just then.
+    /// `on_evicted` is told how many others must close.
+    pub async fn admit_by(
+        self: &Arc<Self>,
+        flood_grace: impl Fn() -> Duration,
+        on_evicted: impl Fn(usize),
+    ) -> Place {
         loop {
             let closed = self.closed.notified();
-            {
+            let grace = {
                 let mut table = self.table.lock().unwrap();
-                on_evicted(table.evict(self.limit - self.limit / 8 - 1, self.limit));
+                let grace =
+                    if table.ended_unknown > self.limit / 2 { flood_grace() } else { GRACE };
+                on_evicted(table.evict(self.limit - self.limit / 8 - 1, self.limit, grace));
                 let is_affordable = table.is_within(self.spare, self.admitting_bytes());
                 if table.open.len() < self.limit && is_affordable {
                     let uploaded_bytes = table.uploaded_bytes.clone();
@@ -201,9 +227,10 @@ impl Connections {
                     return Place { connections: self.clone(), id, connection };
                 }
                 let excess = if is_affordable { self.limit / 8 } else { table.excess(self.spare) };
-                table.displace(excess, self.spare);
-            }
-            _ = timeout(RECHECK_INTERVAL, closed).await;
+                table.displace(excess, self.spare, grace);
+                grace
+            };
+            _ = timeout(RECHECK_INTERVAL.min(grace / 2), closed).await;
         }
     }
 
@@ -254,9 +281,8 @@ impl Connections {
                 table.measure();
                 let excess = table.resident_bytes.saturating_sub(bytes_max).div_ceil(FREED_BYTES);
                 let (open, assured) = (table.open.len(), self.spare.assured_connections);
-                on_evicted(
-                    table.evict(open.saturating_sub(excess).max(assured - assured / 8), open),
-                );
+                let target = open.saturating_sub(excess).max(assured - assured / 8);
+                on_evicted(table.evict(target, open, GRACE));
             }
         }
     }
@@ -315,7 +341,7 @@ impl Table {
     /// once its grace is over.
     fn make_room(&mut self, spare: Spare) -> bool {
         if !self.is_paused() {
-            self.displace(self.excess(spare), spare);
+            self.displace(self.excess(spare), spare, GRACE);
             let can_wait = self.displaced > 0 || self.open.values().any(|it| !it.is_proven());
             self.paused_until = can_wait.then(|| Instant::now() + RECHECK_INTERVAL);
         }
@@ -323,7 +349,7 @@ impl Table {
     }
 
     /// Displaces up to `count` connections, the least active first, unless others are still on their way out.
-    fn displace(&mut self, count: usize, spare: Spare) {
+    fn displace(&mut self, count: usize, spare: Spare, unknown_grace: Duration) {
         if self.displaced > 0 {
             return;
         }
@@ -339,7 +365,7 @@ impl Table {
         let now = Instant::now();
         all.retain(|(_, it)| {
             it.is_uploading && it.active_at_bytes < overtaken_before
-                || may_go(it) && now - it.last_active.max(it.fed_at) >= GRACE
+                || may_go(it) && it.has_had_grace(it.last_active.max(it.fed_at), now, unknown_grace)
         });
         all.sort_unstable_by_key(|(_, it)| it.last_active);
         for (connection, _) in all.into_iter().take(count) {
@@ -351,7 +377,7 @@ impl Table {
 
     /// Asks connections to close until `target` of `limit` remain, as far as their grace allows. Returns how
     /// many were asked.
-    fn evict(&self, target: usize, limit: usize) -> usize {
+    fn evict(&self, target: usize, limit: usize, unknown_grace: Duration) -> usize {
         if self.open.len() <= target {
             return 0;
         }
@@ -365,7 +391,9 @@ impl Table {
             staying.retain(is_unproven);
         }
         let now = Instant::now();
-        staying.retain(|(_, it)| it.is_proven && !it.is_uploading || now - it.last_active >= GRACE);
+        staying.retain(|(_, it)| {
+            it.is_proven && !it.is_uploading || it.has_had_grace(it.last_active, now, unknown_grace)
+        });
         if excess < staying.len() {
             staying.select_nth_unstable_by_key(excess, |(_, activity)| activity.last_active);
             staying.truncate(excess);
@@ -388,6 +416,8 @@ impl Connection {
             has_token: false,
             is_broken_off: false,
             appends: 0,
+            queued_at: None,
+            turns: 0,
             is_evicted: false,
             is_displaced: false,
         };
@@ -427,6 +457,30 @@ impl Connection {
     pub fn record_silent_since(&self, opened_at: Instant) {
         let mut activity = self.activity.lock().unwrap();
         (activity.last_active, activity.fed_at) = (opened_at, opened_at);
+    }
+
+    /// Whether it has neither shown credentials, nor begun an upload where it needs none.
+    pub fn is_unknown(&self) -> bool {
+        self.activity().is_unknown()
+    }
+
+    /// Stops its grace from running, unless it has had its [`SAFE_TURNS`].
+    pub fn begin_wait_for_turn(&self) {
+        let mut activity = self.activity.lock().unwrap();
+        if activity.turns < SAFE_TURNS {
+            activity.queued_at.get_or_insert_with(Instant::now);
+        }
+    }
+
+    pub fn end_wait_for_turn(&self) {
+        let mut activity = self.activity.lock().unwrap();
+        if let Some(queued_at) = activity.queued_at.take() {
+            let now = Instant::now();
+            let later = |at: Instant| now.min(at + (now - queued_at));
+            (activity.last_active, activity.fed_at) =
+                (later(activity.last_active), later(activity.fed_at));
+            activity.turns += 1;
+        }
     }
 
     /// Whether [`Connections::may_go_on`] has said no.
@@ -504,6 +558,10 @@ impl Drop for Place {
     fn drop(&mut self) {
         let mut table = self.connections.table.lock().unwrap();
         table.open.remove(&self.id);
+        table.ended_unknown = match self.connection.is_unknown() {
+            true => self.connections.limit.min(table.ended_unknown + 1),
+            false => table.ended_unknown.saturating_sub(1),
+        };
         let proven = self.connection.is_proven().then_some(self.id);
         table.newest_closed_proven = table.newest_closed_proven.max(proven);
         if proven.is_some() && self.connection.is_given_up() {
@@ -528,6 +586,12 @@ mod tests {
     use super::*;
 
     const NO_SPARE: Spare = Spare { assured_connections: 16, closing_bytes: 0, breaking_bytes: 0 };
+
+    impl Connections {
+        async fn admit(self: &Arc<Self>, on_evicted: impl Fn(usize)) -> Place {
+            self.admit_by(|| GRACE, on_evicted).await
+        }
+    }
 
     async fn open(connections: &Arc<Connections>, count: usize) -> Vec<Place> {
         let mut places = Vec::new();
@@ -564,6 +628,41 @@ mod tests {
         places[1].connection.record_received(1);
         open(&connections, 1).await;
         assert_eq!(evicted(&places), [1]);
+    }
+
+    /// A full table of new connections, 100 ms after so many others have ended with a token and so many without.
+    async fn new_after(senders: usize, strangers: usize) -> (Arc<Connections>, Vec<Place>) {
+        let (connections, mut places) = (Connections::new(16, NO_SPARE), Vec::new());
+        for number in 0..strangers + senders {
+            let place = connections.admit(drop).await;
+            (number >= strangers).then(|| place.connection.record_token());
+        }
+        for _ in 0..16 {
+            places.push(connections.admit(drop).await);
+        }
+        tokio::time::advance(Duration::from_millis(100)).await;
+        (connections, places)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_grace_is_shortened_in_a_flood_but_not_for_a_crowd_of_senders() {
+        for (senders, strangers, is_flood) in [(0, 16, true), (16, 0, false), (10, 1_000, false)] {
+            let (connections, places) = new_after(senders, strangers).await;
+            _ = timeout(GRACE / 10, connections.admit_by(|| GRACE / 10, drop)).await;
+            assert_eq!(!evicted(&places).is_empty(), is_flood);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_connection_uses_up_no_grace_while_it_waits_for_its_first_turns() {
+        let (connections, places) = new_after(0, 0).await;
+        for turn in 0..=SAFE_TURNS {
+            assert!(evicted(&places).is_empty(), "it is closed in turn {turn}");
+            places.iter().for_each(|it| it.connection.begin_wait_for_turn());
+            _ = timeout(GRACE, connections.admit(drop)).await;
+            places.iter().for_each(|it| it.connection.end_wait_for_turn());
+        }
+        assert!(!evicted(&places).is_empty());
     }
 
     /// Three connections that have long been stalled take nearly all the memory.
@@ -663,7 +762,7 @@ mod tests {
         sender[0].connection.record_received(1);
         let strangers = open(&connections, 15).await;
         assert_eq!((evicted(&sender), evicted(&strangers)), (vec![], vec![1, 2]));
-        connections.table.lock().unwrap().displace(16, NO_SPARE);
+        connections.table.lock().unwrap().displace(16, NO_SPARE, GRACE);
         assert!(evicted(&sender).is_empty() && evicted(&strangers).len() == 15);
     }
 

@@ -6,7 +6,7 @@
 //!
 //! 1. `server` accepts its connection, and `connections` keeps their number and their memory bounded.
 //!    `http2` lets an idle connection do without the library's buffers. `backlog` has traces wait for those that have no place yet,
-//!    and `run_queue` for those that others hold up.
+//!    and `run_queue` for those that others hold up. `turns` keeps handshakes from holding up the senders that are known.
 //! 2. `access` checks the client's certificate or token. Without those, `host` keeps web sites out.
 //! 3. `route` tells from the headers which of OTLP's three protocols the client speaks.
 //! 4. `body` reads the body into memory that `pool` accounts for.
@@ -45,6 +45,7 @@ mod run_queue;
 mod server;
 mod split;
 mod tcp;
+mod turns;
 mod uploading;
 mod validate;
 mod wire;

@@ -2,7 +2,8 @@
 //!
 //! A receiver has one thread. If thousands of connections each need a little of it, as for a TLS handshake, a request waits
 //! for all of them at each of its steps. Reports are written by the main task, which does not queue, so they would show none
-//! of that. An empty task is therefore sent through the queue again and again. A small request takes a few such turns.
+//! of that. An empty task is therefore sent through the queue again and again, as a new connection that must also wait for its
+//! [turn among strangers](crate::turns). A small request takes a few such turns.
 //!
 //! A large one takes a turn for each piece that is read, so the turns of an upload are added up, however short they are. It is charged
 //! only for as many as the bytes on its connection account for. In the others it waits for its sender, which is no reason to hold traces.
@@ -19,6 +20,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::connections::Connection;
 use crate::limits::CONNECTION_BUFFER_BYTES;
+use crate::turns::Turns;
 
 /// How often the queue is looked at while it is short and no upload is being fed.
 const INTERVAL: Duration = Duration::from_millis(100);
@@ -108,13 +110,14 @@ impl Drop for Upload<'_> {
 }
 
 /// Keeps telling `note` how long a request is held up. It must run in the main task.
-pub async fn watch(uploads: &Uploads, note: impl Fn(Duration)) -> Infallible {
-    tokio::join!(watch_small_requests(&note), watch_uploads(uploads, &note)).0
+pub async fn watch(uploads: &Uploads, turns: &Arc<Turns>, note: impl Fn(Duration)) -> Infallible {
+    tokio::join!(watch_small_requests(turns, &note), watch_uploads(uploads, &note)).0
 }
 
-async fn watch_small_requests(note: impl Fn(Duration)) -> Infallible {
+async fn watch_small_requests(turns: &Arc<Turns>, note: impl Fn(Duration)) -> Infallible {
     loop {
-        let (queued_at, mut task) = (Instant::now(), tokio::spawn(async {}));
+        let (queued_at, turns) = (Instant::now(), turns.clone());
+        let mut task = tokio::spawn(async move { turns.take(&Connection::new(), async {}).await });
         while timeout(WAIT_MIN, &mut task).await.is_err() {
             note(queued_at.elapsed() * TURNS_PER_REQUEST);
         }
@@ -151,6 +154,10 @@ mod tests {
     use futures::future::join_all;
 
     use super::*;
+
+    async fn watch(uploads: &Uploads, note: impl Fn(Duration)) -> Infallible {
+        super::watch(uploads, &Turns::start(), note).await
+    }
 
     /// The longest wait that is noted beside so many `tasks`, which take 3 s in all in so many `turns` each.
     async fn noted_beside(tasks: u32, turns: u32, uploads: &Uploads) -> Duration {

@@ -176,7 +176,7 @@ fn strangers_do_not_keep_a_sender_in_the_backlog_until_it_times_out() {
     assert!(waited < Duration::from_secs(10), "the sender has timed out unseen");
 }
 
-/// Each keeps its place for 250 ms, so this takes over 11 s on any machine.
+/// If each kept its place for 250 ms, this would take over 11 s on any machine.
 #[test]
 fn nor_do_strangers_that_have_begun_a_request() {
     let _only = ONE_FLEET.lock();
