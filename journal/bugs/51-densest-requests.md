@@ -1,7 +1,6 @@
 # 51. The densest requests take nodes of 64MiB past their budget
 
-**Status:** partly fixed
-**Known issue:** With Kafka, a record of 16 MB with some 300,000 tiny failing traces can take a collector of 64MiB past that budget by a few megabytes, if its batch still has about 10 MB or more in zstd or snappy. Give collectors 128MiB or more if producers are not trusted. Files and receivers are not affected.
+**Status:** fixed
 
 **How it showed.** Six requests of 10 MB, 5 s apart, took the collector to 76 MB and the assembler to 83 MB. One of 16 MiB took the collector to 66.6 MiB. Such records in a file took an assembler to 81 MB,
 and one that started after eight of them to 92 MB.
@@ -27,12 +26,18 @@ In five runs on four such records with a debug build, the assembler peaked at 58
 
 With uncompressed batches of 16 MB, a debug build then peaked at 57 and 59 MB in two runs.
 
-**What is left.** With batches of 11 MB it peaked at 68 to 71 MB in zstd and snappy. Freeing as it is read cannot help there. A zstd decoder that has given way starts its batch again, and snappy's library wants all its input and output at once.
-Those peaks came when a record was opened while the indexes of two such blocks were held. The other peaks were below 61 MB.
+**Fix for zstd and snappy.** With batches of 11 MB it still peaked at 73 and 71 MB. A zstd decoder that has given way starts its batch again, so the batch cannot be freed as it is read. And snappy's library wants all its input and
+output at once. That was worse than it had seemed: a batch of 5 MB with 90 MB of lines took a collector of 64MiB to 130 MB.
+
+- A zstd batch of over a sixteenth of the budget is moved to a temporary file, and read from there (`kafka/src/unzstd/compressed.rs`).
+- Snappy is decompressed a piece at a time. A piece with over 2 MiB of output goes to a decoder of our own, which first checks it, and then keeps only as much output as its copies reach back (`kafka/src/unsnappy.rs`).
+
+The same records then peaked at 60 MB in zstd and 58 MB in snappy, in one run each. A batch is still fetched whole, so one of tens of megabytes on the wire needs a larger budget, as [kafka.md](../../docs/kafka.md) says.
 
 **Cost.** A request that is split has no index in the log, so a collector decompresses it. If it is refused while its pieces are being written, some may be stored, and its retry's copies count once.
 
 While such a record in a file or a topic waits for its turn or is being listed, windows are assembled one at a time. For as long as its plan is needed, other plans that are not cached are read one at a time, and the table keeps its spans in temporary files.
-A filter of over 131,072 traces has several in a bucket. A record that exceeds the memory for open ones by over 4 MiB is fetched again if other blocks are indexed between its pulls. The effect of these on speed was not measured.
+A filter of over 131,072 traces has several in a bucket. A record that exceeds the memory for open ones by over 4 MiB is fetched again if other blocks are indexed between its pulls. A large zstd batch needs its size in `TMPDIR`, and without that room traces wait.
+Snappy's output is copied once more, and a large piece is parsed twice. The effect of these on speed was not measured.
 
-**Tests.** `cargo test -p etg --test program the_densest`, and `cargo test -p etg-receive --lib -- split validate`. `a_large_batch_is_freed_as_it_is_read` in `etg-kafka` is a known failure.
+**Tests.** `cargo test -p etg --test program the_densest`, and `cargo test -p etg-receive --lib -- split validate`. For zstd and snappy, `cargo test -p etg-kafka --lib -- unzstd unsnappy` and `cargo test -p etg --test program a_snappy_batch`.

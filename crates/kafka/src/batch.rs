@@ -15,6 +15,7 @@ use bytes::{Buf, Bytes};
 
 use crate::dwindling::Dwindling;
 use crate::failure;
+use crate::unsnappy::Snappy;
 use crate::unzstd::{Zstd, ZstdBudget, is_lack_of_room};
 
 /// The base offset and the length, which counts what follows it.
@@ -28,10 +29,6 @@ const CONTROL_BIT: u16 = 1 << 5;
 const DECOMPRESS_STEP_BYTES: usize = 64 << 10;
 /// So many steps can be rewound.
 const KEPT_PIECES_MAX: usize = 8;
-/// Java's clients frame snappy so, with two version numbers after it. Others do not frame it.
-const SNAPPY_MAGIC: &[u8] = b"\x82SNAPPY\0";
-/// At best, three bytes stand for 64.
-const SNAPPY_RATIO_MAX: usize = 22;
 /// No number ends with this byte, and no text has it.
 const FILLER: u8 = 0xff;
 /// A malformed batch may claim to have billions of records.
@@ -96,7 +93,7 @@ impl Batch {
 
     /// Whether it is decompressed a piece at a time, and so cannot be read from the middle.
     pub fn is_streamed(&self) -> bool {
-        matches!(self.attributes & CODEC_BITS, 1 | 3 | 4)
+        self.attributes & CODEC_BITS != 0
     }
 
     /// Whether it only marks the end of a transaction.
@@ -112,7 +109,7 @@ impl Batch {
                 Bytes::new(),
                 Box::new(flate2::bufread::MultiGzDecoder::new(Dwindling::new(self.body))),
             ),
-            2 => plain(decompress_snappy(&self.body).into()),
+            2 => (Bytes::new(), Box::new(Snappy::new(self.body))),
             3 => (
                 Bytes::new(),
                 Box::new(lz4_flex::frame::FrameDecoder::new(Dwindling::new(self.body))),
@@ -135,31 +132,6 @@ fn plain(body: Bytes) -> (Bytes, Box<dyn Read + Send>) {
         true => (Bytes::new(), Box::new(Dwindling::new(body))),
         false => (body, Box::new(io::empty())),
     }
-}
-
-/// As much as can be decompressed.
-fn decompress_snappy(mut body: &[u8]) -> Vec<u8> {
-    // Room is taken for the size that a piece claims, before any of it is read.
-    let decompress = |piece: &[u8]| {
-        let is_plausible = snap::raw::decompress_len(piece).ok()? / SNAPPY_RATIO_MAX <= piece.len();
-        is_plausible.then(|| snap::raw::Decoder::new().decompress_vec(piece).ok())?
-    };
-    if !body.starts_with(SNAPPY_MAGIC) {
-        return decompress(body).unwrap_or_default();
-    }
-    let mut next_piece = || {
-        // Several streams may follow each other.
-        while let Some(rest) = body.strip_prefix(SNAPPY_MAGIC) {
-            body = rest.get(8..)?;
-        }
-        let bytes = body.try_get_u32().ok()?;
-        decompress(body.split_off(..bytes as usize)?)
-    };
-    let mut decompressed = Vec::new();
-    while let Some(piece) = next_piece() {
-        decompressed.extend(piece);
-    }
-    decompressed
 }
 
 /// The values of a batch's records, in order.
@@ -358,6 +330,13 @@ fn malformed() -> io::Error {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::unsnappy::SNAPPY_MAGIC;
+
+    fn decompress_snappy(body: &[u8]) -> Vec<u8> {
+        let mut output = Vec::new();
+        Snappy::new(body.to_vec().into()).read_to_end(&mut output).unwrap();
+        output
+    }
 
     #[test]
     fn snappy_may_not_claim_more_than_it_could_hold() {

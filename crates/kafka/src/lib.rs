@@ -36,7 +36,9 @@ mod records;
 mod security;
 mod settings;
 mod topic;
+mod unsnappy;
 mod unzstd;
+mod window;
 mod writable;
 
 pub use client::{Client, Edge, TopicInfo};

@@ -10,17 +10,19 @@
 //! Only one decoder at a time may have produced more than [`SMALL_BYTES`]. A reader that gets that
 //! far frees the previous such decoder, whose owner starts its batch again when it next reads. That
 //! is rare, as a reader seldom pauses within a batch. Waiting for a turn instead could deadlock with
-//! the other locks that readers hold.
+//! the other locks that readers hold. So a batch is kept to its end: in a file, if it has more than half of the budget.
 
 mod block;
+mod compressed;
 mod entropy;
 mod spilling;
 
-use std::io::{self, Cursor, Read};
+use std::io::{self, Read};
 use std::sync::{Arc, Mutex, Weak};
 
 use bytes::Bytes;
 
+use self::compressed::Compressed;
 use self::spilling::SpillingDecoder;
 
 /// The largest window that the library takes.
@@ -34,13 +36,16 @@ type Slot = Mutex<Option<Decoder>>;
 
 pub struct ZstdBudget {
     window_log_max: u32,
+    /// A larger batch is kept in a file.
+    batch_bytes_max: usize,
     large_decoder: Mutex<Weak<Slot>>,
 }
 
 impl ZstdBudget {
     pub fn new(window_bytes_max: u64) -> Arc<Self> {
         let window_log_max = window_bytes_max.max(SMALL_BYTES).ilog2().min(BUDGET_LOG_MAX);
-        Arc::new(Self { window_log_max, large_decoder: Mutex::default() })
+        let batch_bytes_max = (window_bytes_max / 2) as usize;
+        Arc::new(Self { window_log_max, batch_bytes_max, large_decoder: Mutex::default() })
     }
 
     fn give_to(&self, decoder: &Arc<Slot>) {
@@ -53,7 +58,7 @@ impl ZstdBudget {
 }
 
 pub struct Zstd {
-    compressed: Bytes,
+    compressed: Compressed,
     budget: Arc<ZstdBudget>,
     decoder: Arc<Slot>,
     produced_bytes: u64,
@@ -63,6 +68,7 @@ pub struct Zstd {
 
 impl Zstd {
     pub fn new(compressed: Bytes, budget: Arc<ZstdBudget>) -> Self {
+        let compressed = Compressed::InMemory(compressed);
         Self { compressed, budget, decoder: Arc::default(), produced_bytes: 0, spills: false }
     }
 
@@ -71,9 +77,9 @@ impl Zstd {
         let mut decoder: Decoder = if self.spills {
             // The other half of the budget is for the block that it works on.
             let memory_bytes = 1 << self.budget.window_log_max >> 1;
-            Box::new(SpillingDecoder::new(self.compressed.clone(), memory_bytes))
+            Box::new(SpillingDecoder::new(self.compressed.reader(), memory_bytes))
         } else {
-            let mut decoder = zstd::Decoder::with_buffer(Cursor::new(self.compressed.clone()))?;
+            let mut decoder = zstd::Decoder::with_buffer(self.compressed.reader())?;
             decoder.window_log_max(window_log_max)?;
             Box::new(decoder)
         };
@@ -82,6 +88,9 @@ impl Zstd {
     }
 
     fn decompress(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if self.compressed.len() > self.budget.batch_bytes_max {
+            self.compressed.move_to_file()?;
+        }
         if self.produced_bytes >= SMALL_BYTES {
             self.budget.give_to(&self.decoder);
         }
@@ -172,6 +181,21 @@ mod tests {
         let mut zstd = Zstd::new(compressed.into(), ZstdBudget::new(8 * MIB as u64));
         zstd.read_exact(&mut content[..15 * MIB]).unwrap();
         assert!(zstd.compressed.len() < 8 * MIB, "the batch is held beside its record");
+    }
+
+    #[test]
+    fn a_batch_in_a_file_reads_the_same_with_either_decoder() {
+        let mut rng = fastrand::Rng::with_seed(0);
+        let content = Vec::from_iter((0..3 * MIB).map(|_| rng.alphanumeric() as u8));
+        for window_log in [20, 22] {
+            let mut encoder = zstd::Encoder::new(Vec::new(), 1).unwrap();
+            encoder.window_log(window_log).and_then(|()| encoder.write_all(&content)).unwrap();
+            let mut zstd = Zstd::new(encoder.finish().unwrap().into(), ZstdBudget::new(MIB as u64));
+            let mut output = Vec::new();
+            zstd.read_to_end(&mut output).unwrap();
+            assert!(output == content);
+            assert_eq!((zstd.compressed.len(), zstd.spills), (0, window_log > 20));
+        }
     }
 
     #[test]

@@ -5,27 +5,26 @@
 //! batches that the library cannot read within the budget. It does not verify a frame's checksum, as a batch has
 //! its own.
 
-use std::fs::File;
 use std::io::{self, Read};
-use std::os::unix::fs::FileExt;
-
-use bytes::{Buf, Bytes};
 
 use super::block::{BLOCK_BYTES_MAX, Parser};
 use super::entropy::take_number;
 use crate::failure;
+use crate::window::Window;
 
 const FRAME_MAGIC: u64 = 0xfd2f_b528;
 /// Its lowest four bits may be anything.
 const SKIPPABLE_MAGIC: u64 = 0x184d_2a50;
 /// It bounds the file, whatever window a frame claims. The library can neither write nor read a match from further back.
 const WINDOW_BYTES_MAX: u64 = 1 << 31;
-const PAGE_BYTES: usize = 4 << 10;
-/// A match at one of the three recent offsets takes next to no input, so it must not cost a read of the file.
-const CACHED_PAGES: usize = 8;
+/// Enough for a block with its header and a checksum.
+const STEP_BYTES_MAX: usize = BLOCK_BYTES_MAX + 7;
 
 pub struct SpillingDecoder {
-    input: Bytes,
+    source: Box<dyn Read + Send>,
+    /// What was last read from that, and how much of it is used.
+    input: Vec<u8>,
+    used_bytes: usize,
     /// `None` between frames.
     frame: Option<Frame>,
     window: Window,
@@ -41,18 +40,30 @@ struct Frame {
 
 impl SpillingDecoder {
     /// It keeps about `memory_bytes` of the window in memory.
-    pub fn new(input: Bytes, memory_bytes: usize) -> Self {
-        let window =
-            Window { kept_bytes: BLOCK_BYTES_MAX.max(memory_bytes / 2), ..Window::default() };
-        Self { input, frame: None, window, unread_bytes: 0 }
+    pub fn new(source: impl Read + Send + 'static, memory_bytes: usize) -> Self {
+        let (source, window) = (Box::new(source), Window::new(memory_bytes));
+        let input = Vec::with_capacity(2 * STEP_BYTES_MAX);
+        Self { source, input, used_bytes: 0, frame: None, window, unread_bytes: 0 }
+    }
+
+    /// Reads ahead for the next step. Returns whether any input is left.
+    fn has_input(&mut self) -> io::Result<bool> {
+        if self.input.len() - self.used_bytes < STEP_BYTES_MAX
+            && self.used_bytes >= self.input.len() / 2
+        {
+            self.input.drain(..std::mem::take(&mut self.used_bytes));
+            let wanted_bytes = 2 * STEP_BYTES_MAX - self.input.len();
+            self.source.by_ref().take(wanted_bytes as u64).read_to_end(&mut self.input)?;
+        }
+        Ok(self.used_bytes < self.input.len())
     }
 
     /// Takes a frame's header or a block off the input.
     fn step(&mut self) -> io::Result<()> {
-        let mut input = &self.input[..];
+        let mut input = &self.input[self.used_bytes..];
         if let Some(frame) = &mut self.frame {
             let block = frame.parser.block(&mut input).ok_or_else(malformed)?;
-            self.window.spill().map_err(no_room)?;
+            self.window.make_room()?;
             let (before, mut literals) = (self.window.newest.len(), &block.literals[..]);
             for sequence in block.sequences {
                 let taken = literals.split_off(..sequence.literal_bytes).ok_or_else(malformed)?;
@@ -65,18 +76,23 @@ impl SpillingDecoder {
                 input.split_off(..frame.checksum_bytes).ok_or_else(malformed)?;
                 self.frame = None;
             }
+        } else if let Some(bytes) = skippable_bytes(input) {
+            let mut frame = input.by_ref().chain(&mut self.source).take(bytes);
+            if io::copy(&mut frame, &mut io::sink())? < bytes {
+                return Err(malformed());
+            }
         } else {
-            self.frame = Frame::read(&mut input).ok_or_else(malformed)?;
-            self.window.reset(self.frame.as_ref().map_or(0, |frame| frame.window_bytes));
+            let frame = self.frame.insert(Frame::read(&mut input).ok_or_else(malformed)?);
+            self.window.reset(frame.window_bytes);
         }
-        self.input.advance(self.input.len() - input.len());
+        self.used_bytes = self.input.len() - input.len();
         Ok(())
     }
 }
 
 impl Read for SpillingDecoder {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        while self.unread_bytes == 0 && (self.frame.is_some() || !self.input.is_empty()) {
+        while self.unread_bytes == 0 && (self.has_input()? || self.frame.is_some()) {
             self.step()?;
         }
         let newest = &self.window.newest;
@@ -86,14 +102,16 @@ impl Read for SpillingDecoder {
     }
 }
 
+/// The size of the frame that `input` begins with, if that is a skippable one.
+fn skippable_bytes(mut input: &[u8]) -> Option<u64> {
+    let (magic, bytes) = (take_number(&mut input, 4)?, take_number(&mut input, 4)?);
+    (magic & !15 == SKIPPABLE_MAGIC).then_some(8 + bytes)
+}
+
 impl Frame {
-    /// Takes a header off `input`, or all of a skippable frame, for which the result is `Some(None)`.
-    fn read(input: &mut &[u8]) -> Option<Option<Self>> {
+    /// Takes a header off `input`.
+    fn read(input: &mut &[u8]) -> Option<Self> {
         let magic = take_number(input, 4)?;
-        if magic & !15 == SKIPPABLE_MAGIC {
-            let bytes = take_number(input, 4)? as usize;
-            return input.split_off(..bytes).map(|_| None);
-        }
         let flags = take_number(input, 1)? as usize;
         let (is_single_segment, has_checksum) = (flags >> 5 & 1, flags >> 2 & 1);
         let window = take_number(input, 1 - is_single_segment)?;
@@ -106,100 +124,12 @@ impl Frame {
         };
         let window_bytes = window_bytes.min(WINDOW_BYTES_MAX) as usize;
         let frame = Self { parser: Parser::new(), window_bytes, checksum_bytes: 4 * has_checksum };
-        (magic == FRAME_MAGIC && dictionary == 0).then_some(Some(frame))
-    }
-}
-
-/// A frame's output, as far back as matches may reach. The file is a ring of whole pages, with room for a window.
-#[derive(Default)]
-struct Window {
-    bytes: usize,
-    /// How much of [`Self::newest`] stays in memory when the rest is spilled.
-    kept_bytes: usize,
-    /// How much of the frame's output precedes [`Self::newest`]. It is a number of whole pages.
-    spilled_bytes: usize,
-    newest: Vec<u8>,
-    file: Option<File>,
-    /// Spilled pages by their number in the frame, the most recently used first.
-    cache: Vec<(usize, Vec<u8>)>,
-}
-
-impl Window {
-    fn reset(&mut self, bytes: usize) {
-        (self.bytes, self.spilled_bytes) = (bytes, 0);
-        self.newest.clear();
-        self.newest.reserve_exact(2 * self.kept_bytes + PAGE_BYTES + BLOCK_BYTES_MAX);
-        self.cache.clear();
-    }
-
-    fn ring_pages(&self) -> usize {
-        self.bytes / PAGE_BYTES + 1
-    }
-
-    /// Makes room in memory for another block.
-    fn spill(&mut self) -> io::Result<()> {
-        if self.newest.len() < 2 * self.kept_bytes {
-            return Ok(());
-        }
-        let file = self.file.take().map_or_else(tempfile::tempfile, Ok)?;
-        let bytes = (self.newest.len() - self.kept_bytes) / PAGE_BYTES * PAGE_BYTES;
-        let mut rest = &self.newest[..bytes];
-        while !rest.is_empty() {
-            let place = self.spilled_bytes / PAGE_BYTES % self.ring_pages();
-            let pages = (self.ring_pages() - place).min(rest.len() / PAGE_BYTES);
-            let (piece, later) = rest.split_at(pages * PAGE_BYTES);
-            file.write_all_at(piece, (place * PAGE_BYTES) as u64)?;
-            (rest, self.spilled_bytes) = (later, self.spilled_bytes + piece.len());
-        }
-        self.newest.drain(..bytes);
-        self.file = Some(file);
-        Ok(())
-    }
-
-    /// Appends `bytes` bytes, each a copy of the one that lies `offset` before it.
-    fn repeat(&mut self, offset: usize, bytes: usize) -> io::Result<()> {
-        let from = (self.spilled_bytes + self.newest.len()).checked_sub(offset);
-        let mut from = from.filter(|_| offset <= self.bytes).ok_or_else(malformed)?;
-        let end = self.newest.len() + bytes;
-        while self.newest.len() < end {
-            let wanted = end - self.newest.len();
-            if let Some(start) = from.checked_sub(self.spilled_bytes) {
-                // A match that overlaps itself is periodic, so each round can copy twice as much.
-                self.newest.extend_from_within(start..self.newest.len().min(start + wanted));
-            } else {
-                self.load(from / PAGE_BYTES).map_err(no_room)?;
-                let rest = &self.cache[0].1[from % PAGE_BYTES..];
-                self.newest.extend(&rest[..rest.len().min(wanted)]);
-                from += rest.len();
-            }
-        }
-        Ok(())
-    }
-
-    /// Makes page number `page` the first in the cache.
-    fn load(&mut self, page: usize) -> io::Result<()> {
-        if let Some(place) = self.cache.iter().position(|(number, _)| *number == page) {
-            self.cache[..=place].rotate_right(1);
-            return Ok(());
-        }
-        let (mut content, place) = (vec![0; PAGE_BYTES], page % self.ring_pages());
-        let file = self.file.as_ref().ok_or(io::ErrorKind::NotFound)?;
-        file.read_exact_at(&mut content, (place * PAGE_BYTES) as u64)?;
-        self.cache.truncate(CACHED_PAGES - 1);
-        self.cache.insert(0, (page, content));
-        Ok(())
+        (magic == FRAME_MAGIC && dictionary == 0).then_some(frame)
     }
 }
 
 fn malformed() -> io::Error {
     failure("a batch has malformed zstd")
-}
-
-fn no_room(error: io::Error) -> io::Error {
-    let message = format!(
-        "cannot keep a batch's zstd window in the temporary folder (TMPDIR): {error}; make room there"
-    );
-    io::Error::new(io::ErrorKind::StorageFull, message)
 }
 
 #[cfg(test)]
@@ -246,7 +176,9 @@ mod tests {
 
     fn decompress(compressed: Vec<u8>) -> io::Result<Vec<u8>> {
         let mut output = Vec::new();
-        SpillingDecoder::new(compressed.into(), 0).read_to_end(&mut output).map(|_| output)
+        SpillingDecoder::new(io::Cursor::new(compressed), 0)
+            .read_to_end(&mut output)
+            .map(|_| output)
     }
 
     #[test]
@@ -265,11 +197,18 @@ mod tests {
     }
 
     #[test]
+    fn a_skippable_frame_may_be_larger_than_what_is_read_ahead() {
+        let skippable = [&b"\x50\x2a\x4d\x18\0\0\x10\0"[..], &vec![7; 1 << 20]].concat();
+        let frame = zstd::encode_all(&b"x"[..], 1).unwrap();
+        assert_eq!(decompress([&frame[..], &skippable, &frame].concat()).unwrap(), b"xx");
+    }
+
+    #[test]
     fn any_window_is_read_and_none_makes_the_file_larger_than_2_gib() {
         let frame = |header: &[u8]| [b"\x28\xb5\x2f\xfd", header, b"\x09\0\0x"].concat();
         // 128 MiB, the next larger window, the largest, and a single segment, whose size is its window.
         for header in [&[0, 17 << 3][..], &[0, 17 << 3 | 1], &[0, 0xff], &[0xa0, 1, 0, 0, 0xff]] {
-            let mut decoder = SpillingDecoder::new(frame(header).into(), 0);
+            let mut decoder = SpillingDecoder::new(io::Cursor::new(frame(header)), 0);
             assert_eq!(io::read_to_string(&mut decoder).unwrap(), "x", "{header:?}");
             assert!(decoder.window.bytes <= 2 << 30);
         }
