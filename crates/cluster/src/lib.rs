@@ -32,7 +32,10 @@ pub use assembler::Assembler;
 pub use collector::Collector;
 pub use coordinator::{Coordinator, Halt, Retention};
 pub use dispatch::{Placement, Readable};
-pub use limits::{AssemblerLimits, CollectorLimits, MEMORY_BYTES_MIN};
+pub use limits::{
+    AssemblerLimits, CollectorLimits, MEMORY_BYTES_MIN, STREAM_RESERVE_BYTES, STREAMS_INCLUDED,
+    leave_room_for_partitions,
+};
 pub use protocol::{CallError, Node};
 pub use repair::{PartId, RebuildError, Repair, RepairReport};
 pub use throttle::Throttle;

@@ -24,6 +24,25 @@ const STREAM_BYTES: usize = 24 << 10;
 /// The slack of any budget covers that for so many streams.
 const FEW_STREAMS: usize = 128;
 
+/// What an assembler takes from its budget for each stream beyond [`STREAMS_INCLUDED`]. A stream has up to 20 kB of summaries in
+/// the planner, and its share of the plans and cuts that are in memory.
+pub const STREAM_RESERVE_BYTES: u64 = 32 << 10;
+/// The smallest budget covers so many streams.
+pub const STREAMS_INCLUDED: usize = 512;
+/// So much of what a budget has beyond the smallest pays for one partition that a topic may gain. An eighth of that is set aside.
+pub(crate) const BUDGET_BYTES_PER_GAINED_STREAM: u64 = 8 * STREAM_RESERVE_BYTES;
+
+/// Sets some of an assembler's `memory_bytes` aside for the partitions that a topic may gain, as a budget is divided only once.
+/// Returns the rest, and how many streams there may be. A log of requests has too few slots to need that.
+pub fn leave_room_for_partitions(memory_bytes: u64, manifest: &Manifest) -> (u64, usize) {
+    if manifest.topic.is_none() {
+        return (memory_bytes, usize::MAX);
+    }
+    let gained = (memory_bytes - MEMORY_BYTES_MIN) / BUDGET_BYTES_PER_GAINED_STREAM;
+    let streams_max = manifest.streams.len().max(STREAMS_INCLUDED) + gained as usize;
+    (memory_bytes - gained * STREAM_RESERVE_BYTES, streams_max)
+}
+
 /// What a budget leaves for data, after the program itself, its connections, the messages on their
 /// way, and the allocator's waste.
 fn data_bytes(memory_bytes: u64) -> usize {
@@ -141,6 +160,12 @@ impl AssemblerLimits {
             ..limits
         }
     }
+
+    /// What the tables have left once the store that has this `manifest` has grown to so many `streams`.
+    pub(crate) fn table_bytes_for(&self, streams: usize, manifest: &Manifest) -> usize {
+        let gained = streams.saturating_sub(manifest.streams.len().max(FEW_STREAMS));
+        self.table_bytes - (gained * STREAM_BYTES).min(self.table_bytes / 2)
+    }
 }
 
 #[cfg(test)]
@@ -158,6 +183,22 @@ mod tests {
             AssemblerLimits::for_store(MEMORY_BYTES_MIN, &Manifest::new(1, streams, settings))
         });
         assert!(many.table_bytes + (4 << 20) <= few.table_bytes);
+    }
+
+    #[test]
+    fn each_partition_that_a_topic_may_gain_has_its_memory() {
+        let bounds = Bounds { reach: Distance::millis(3_000), lookback: None };
+        let manifest = Manifest::new(1, vec![String::new()], Settings::new(bounds, Vec::new()));
+        let manifest = Manifest { topic: Some(Default::default()), ..manifest };
+        assert_eq!(leave_room_for_partitions(64 << 20, &manifest), (64 << 20, 512));
+        // The planner's tests show that 32 KiB for each of these are enough.
+        let set_aside = (2_000 - 512) * (32 << 10);
+        assert_eq!(
+            leave_room_for_partitions(436 << 20, &manifest),
+            ((436 << 20) - set_aside, 2_000)
+        );
+        let limits = AssemblerLimits::for_store(MEMORY_BYTES_MIN, &manifest);
+        assert!(limits.table_bytes_for(500, &manifest) + (4 << 20) <= limits.table_bytes);
     }
 
     #[test]

@@ -42,6 +42,8 @@ impl Driver<'_> {
         let latest =
             || OptionFuture::from(known.map(|window| plans.read(window))).map(Option::transpose);
         let latest = watchdog.during(retry(&on_failure, latest)).await?;
+        let streams = latest.as_ref().map_or(0, |it| it.plan.streams.len());
+        Halt::unless_streams_fit(streams, self.assembler.streams_max)?;
         // The plan was made before this assembler first read it, so the planner's clock may count from then. Only
         // receivers tell afterwards whether spans could enter in that time.
         let started = latest.as_ref().filter(|_| manifest.log.is_some()).map(|it| it.read_at);

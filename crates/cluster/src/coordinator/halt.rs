@@ -6,6 +6,7 @@ use etg_core::planner::{Cause, Failure};
 use etg_store::StoreError;
 use tokio::time::sleep;
 
+use crate::limits::BUDGET_BYTES_PER_GAINED_STREAM;
 use crate::protocol::CallError;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
@@ -19,6 +20,28 @@ pub enum Halt {
     /// A plan that is still needed is damaged.
     #[error(transparent)]
     Store(StoreError),
+    /// A topic has gained more partitions than the budget has room for.
+    #[error(
+        "there are {streams} streams now, and an assembler has memory for {streams_max}; give each at least {}MiB more \
+         (--assembler-memory of `etg up`, or else --memory), and start the cluster again",
+        ((.streams - .streams_max) as u64 * BUDGET_BYTES_PER_GAINED_STREAM).div_ceil(1 << 20)
+    )]
+    TooManyStreams {
+        /// How many there are.
+        streams: usize,
+        /// How many there may be.
+        streams_max: usize,
+    },
+}
+
+impl Halt {
+    pub(super) fn unless_streams_fit(streams: usize, streams_max: usize) -> Result<(), Self> {
+        if streams > streams_max {
+            Err(Self::TooManyStreams { streams, streams_max })
+        } else {
+            Ok(())
+        }
+    }
 }
 
 /// Why one attempt at a step has failed.

@@ -55,6 +55,7 @@ impl Driver<'_> {
                     }
                 }
                 if stream_count as usize > known && self.assembler.manifest.may_gain_streams() {
+                    Halt::unless_streams_fit(stream_count as usize, self.assembler.streams_max)?;
                     let added = stream_count as usize - known;
                     info!("there are {stream_count} streams now, {added} of them new");
                     streams.extend((known as u32..stream_count).map(StreamId));

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use etg_cluster::{Assembler, AssemblerLimits, Coordinator};
+use etg_cluster::{Assembler, AssemblerLimits, Coordinator, leave_room_for_partitions};
 use etg_core::planner::Pace;
 use etg_log::Log;
 use etg_status::{Monitor, Role, Watch};
@@ -54,10 +54,11 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
         Membership::discover(args.members, cli, &credentials, args.id, args.node.listen).await?;
     let (collectors, streams) = (membership.collector_count(), manifest.streams.len());
     let memory = spare_memory(args.node.memory, collectors, streams, "--memory")?;
+    let (memory, streams_max) = leave_room_for_partitions(memory, &manifest);
     let limits = AssemblerLimits::for_store(memory, &manifest);
     let collectors = membership.collectors(&manifest)?;
     let assembler = Assembler::new(store.clone(), manifest.clone(), collectors, limits);
-    let assembler = Arc::new(assembler.after_waiting(away_for));
+    let assembler = Arc::new(assembler.with_streams_max(streams_max).after_waiting(away_for));
     let client = match &args.streams {
         Some(Source::Topic(address)) => Some(args.kafka.client(address)?),
         _ => None,

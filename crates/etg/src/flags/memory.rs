@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
-use etg_cluster::MEMORY_BYTES_MIN;
+use etg_cluster::{MEMORY_BYTES_MIN, STREAM_RESERVE_BYTES, STREAMS_INCLUDED};
 
 pub const MEMORY_DEFAULT: &str = "512MB";
 
@@ -26,12 +26,9 @@ pub fn spare_memory(
     // A connection was measured at 60 kB. The minimum budget already covers the first 128.
     const CONNECTION_BYTES: u64 = 96 << 10;
     const CONNECTIONS_INCLUDED: usize = 128;
-    // A stream has up to 20 kB of summaries in the planner, and its share of the plans and cuts that are in memory.
-    const STREAM_BYTES: u64 = 32 << 10;
-    const STREAMS_INCLUDED: usize = 512;
     let connections_bytes =
         collectors.saturating_sub(CONNECTIONS_INCLUDED) as u64 * CONNECTION_BYTES;
-    let streams_bytes = streams.saturating_sub(STREAMS_INCLUDED) as u64 * STREAM_BYTES;
+    let streams_bytes = streams.saturating_sub(STREAMS_INCLUDED) as u64 * STREAM_RESERVE_BYTES;
     let needed_bytes = MEMORY_BYTES_MIN + connections_bytes + streams_bytes;
     let cause = match streams_bytes > connections_bytes {
         true => format!("{streams} streams"),

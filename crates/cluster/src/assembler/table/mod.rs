@@ -72,6 +72,8 @@ pub struct Table<'a> {
     sharding: Sharding,
     shard: Shard,
     secret: Secret,
+    /// As of its newest plan.
+    stream_count: usize,
     /// The gaps that it was built under.
     gaps: Gaps,
     nearness: Nearness,
@@ -153,6 +155,7 @@ impl<'a> Table<'a> {
         let (plan, has_blocks) = (&*listing.plan.clone(), !listing.blocks.is_empty());
         self.nearness.begin_window(&self.assembler.plans, &self.gaps, plan, table_of(plan)).await?;
         self.read_verdicts(plan).await?;
+        self.stream_count = plan.streams.len();
         self.divide_memory();
         self.spans.begin_window(plan.window);
         self.picker.begin_window(&listing, verdicts_of(self.verdicts_in.as_deref()));
@@ -192,7 +195,9 @@ impl<'a> Table<'a> {
 
     /// The tables of one assembler share its memory equally. In each, spans get what rows, filters and giant plans leave.
     fn divide_memory(&mut self) {
-        let bytes = self.share(self.assembler.limits.table_bytes);
+        let bytes = self.share(
+            self.assembler.limits.table_bytes_for(self.stream_count, &self.assembler.manifest),
+        );
         self.rows.set_memory(bytes / 2);
         self.indexes.set_memory(bytes / 3, bytes / 10);
         let taken_bytes = self.rows.bytes()

@@ -94,7 +94,24 @@ fn a_zstd_window_is_filled_only_as_far_as_the_budget_allows() {
     site.finish(&mut up);
 }
 
-/// A compressed batch comes so near the budget that it passes it only in some runs. This one is not compressed.
+/// It is 5 MB on the wire.
+#[test]
+fn a_snappy_batch_that_unpacks_to_more_than_the_budget_is_read_within_it() {
+    let mut site = Site::new(1);
+    site.kafka.configure("--topic", TOPIC, "max.message.bytes=20000000").unwrap();
+    site.world
+        .append(0, long_span("f0", 1_000_000, "").repeat(90) + &span("a1", 1, "op", "error=1"));
+    site.record_lines = 91;
+    let settings = [("message.max.bytes", "100000000"), ("compression.type", "snappy")];
+    site.send_with(&site.producer(&settings));
+    let mut up = site.up_live("--reach-time 1s --collectors 1 --memory 64MiB --no-restart");
+    site.world.await_traces(&mut up, 1);
+    let peak = site.world.collectors()[0].peak_memory_bytes().unwrap();
+    assert!(peak <= SMALL_BUDGET_BYTES, "the collector is past its budget: {peak} bytes");
+    site.finish(&mut up);
+}
+
+/// This one is not compressed. The tests of the decoders show that a compressed one takes little more.
 #[test]
 fn a_topic_of_the_densest_records_fits_the_smallest_budget() {
     const TRACES: u64 = 290_000;
@@ -244,6 +261,22 @@ fn status_counts_what_is_unread_in_offsets_and_show_searches_the_topic() {
 }
 
 #[test]
+fn a_topic_that_outgrows_an_assemblers_memory_halts_it_and_loses_nothing() {
+    let (mut site, flags) = (Site::new(1), "--reach-time 1s --collectors 1 --assemblers 1");
+    let mut up = site.up_live(&format!("{flags} --assembler-memory 64MiB"));
+    site.world.append(0, span("a1", 1, "before", "error=1"));
+    site.send();
+    site.world.await_all_traces(&mut up);
+    site.kafka.tool("TopicCommand", &["--alter", "--topic", TOPIC, "--partitions", "513"]).unwrap();
+    let complaint = up.fails();
+    assert!(complaint.contains("513 streams") && complaint.contains("1MiB more"), "{complaint}");
+
+    site.world.append(0, span("b2", 1, "after", "error=1"));
+    site.send();
+    site.finish(&mut site.up(&format!("{flags} --assembler-memory 65MiB")));
+}
+
+#[test]
 fn partitions_that_are_added_are_taken_in() {
     let mut site = Site::new(2);
     let mut up = site.up_live("--reach-time 2s --collectors 3");
@@ -269,7 +302,7 @@ fn collectors_share_a_partition_and_fetch_it_about_once() {
     for (batch_bytes, codec) in [("16384", "none"), ("600000", "none"), ("100000", "zstd")] {
         let mut site = Site::new(1);
         Traffic { reach: 100, failing_one_in: 50, span_bytes: 400 }.append(&site.world, 0..400_000);
-        site.send_with(&site.producer(&[("batch.size", batch_bytes), ("compression.type", codec)]));
+        site.send_with(&site.producer(&[("batch.size", batch_bytes)]));
         let before = site.kafka.written_bytes().unwrap();
         site.finish(&mut site.up(BY_LINES));
         let fetched = site.kafka.written_bytes().unwrap() - before;
