@@ -459,6 +459,9 @@ An independent reading objected, because a topic can still gain them. So it is b
 `the_histories_of_two_thousand_streams_fit_the_smallest_budget` demanded that the planner's summaries of that many streams fit 64MiB. An assembler now refuses to start with that budget ([bug 201](bugs/201-many-streams-swell-an-assembler.md)), which a test with
 real processes demands. The unit test has the same workload, and demands that the summaries fit the memory that must be given on top of 64MiB, with nothing of the 64MiB.
 
+A topic can no longer grow into that state either: an assembler of 64MiB halts at the 513th partition. So the known failure is replaced by `a_topic_that_outgrows_an_assemblers_memory_halts_it_and_loses_nothing`, which demands that halt with real processes,
+and by `each_partition_that_a_topic_may_gain_has_its_memory`, which demands that a budget that lets a topic grow to 2,000 sets as much aside as the unit test above needs.
+
 ## Segments that vanish, and three wrong checkers
 
 - **The excuse for vanished segments was too wide**, and hid a form of [bug 190](bugs/190-number-is-used-again-before-its-plan.md). It now covers only segments that no report has ever shown, and no plan. It also skipped every check of a trace that had a request in one.

@@ -291,13 +291,6 @@ mod tests {
         }
     }
 
-    /// The smallest budget has 24 MiB for all of an assembler's data.
-    #[test]
-    fn the_histories_of_two_thousand_streams_fit_the_smallest_budget() {
-        let bytes = bytes(2_000, 1_000);
-        assert!(bytes <= 24 << 20, "the histories take {bytes} bytes");
-    }
-
     /// An assembler sets 32 KiB of its budget aside for each stream beyond 512, and does not start if that is too much.
     #[test]
     fn the_histories_of_two_thousand_streams_fit_what_is_set_aside_for_them() {
