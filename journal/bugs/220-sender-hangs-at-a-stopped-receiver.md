@@ -1,14 +1,19 @@
 # 220. A request that still goes to a stopped receiver is not waited for
 
 **Status:** no fix is possible
-**Known issue:** If a sender still goes to a receiver that has stopped in good order, its request is refused, and a Collector rests for seconds before it tries another. If that machine does not even refuse the connection, as when it was switched off, the request hangs until it times out. Either way its traces can be output without those spans, and have no mark. If the sender retries, the spans are in `etg cat --late`. Take a receiver out of the senders' addresses or the load balancer before you stop it, and leave its machine up until then.
+**Known issue:** If a sender pauses for over 8 s at the end of a receiver's drain, and still goes there once it has stopped, its request is refused, and a Collector rests for seconds before it tries another. If that machine does not even refuse the connection, as when it was switched off, the request hangs until it times out. Either way its traces can be output without those spans, and have no mark. If the sender retries, the spans are in `etg cat --late`. Take a receiver out of the senders' addresses or the load balancer before you stop it, and leave its machine up until then.
 
 **How it showed.** In the [fresh seeds](../fresh-seeds.md) 109061003008 and 176061003009. A receiver without a load balancer stopped, and within a second nothing from its machine reached the senders any more. One that had been quiet sent its next request there 5 to 7 s later, and timed out after 10 s.
 An independent check then found that it takes no fault. A Collector without a load balancer met the closed port 25 s after a drain, and its retry at another receiver came after its trace was output.
 
 **Cause.** A receiver that says it has stopped begins no outage, as a load balancer has moved its senders by then. One without a balancer comes after its last report.
 
-**Fix.** None. Each case has a twin, in which the quiet sender has moved on or has nothing to send.
+**Fix for senders that are not quiet.** This entry used to say that no sender could be noticed. An independent check refuted that: one that exports every few seconds keeps coming until the ports close, and all 32 of its scripts left a partial trace without a mark.
+So after the 10 s for balancers, a receiver that has had a request in them closes its connections but keeps its ports open for 8 s more (`receive/src/stragglers.rs`). A request on a new connection then shows that a sender has not been moved.
+The receiver serves it, and makes no report from when it closes its ports. So traces wait and are marked as after a kill, which is what that sender meets.
+To report a short fault instead would cost less, but would not cover a sender that has no other address.
+
+**For a quiet sender there is none.** Each case has a twin, in which the quiet sender has moved on or has nothing to send.
 
 - The port is closed, or only the senders have lost the machine, as in those seeds. The twin is an ordinary drain. A probe of the receiver's address is refused in both, and a receiver that lingered before it says that it has stopped would only move the moment.
 - The machine is switched off. A probe of its address then times out, so this can be told from a drain whose machine stays up. But not from one after which the address is removed, as in every rolling restart on Kubernetes and every scaling down.
@@ -16,6 +21,7 @@ An independent check then found that it takes no fault. A Collector without a lo
 No process of `etg` can see a difference between a run and its twin until the retry, which comes more than 10 s after the trace's other spans. In the twin no node has failed, so its traces must be prompt and unmarked. To treat every stop, or every
 one whose address falls silent, as the loss of a machine would make all traces wait 24 s and be marked for ten minutes after each such restart ([71](71-receiver-not-replaced.md)).
 
-**Cost.** None.
+**Cost.** A receiver that is in use takes 18 s to stop, and not 10 s. If a sender has not moved, traces wait 20 s, and until a receiver is back at that address, for up to ten minutes, they are late and marked ([71](71-receiver-not-replaced.md)).
+That includes a balancer that takes over 10 s, and senders that keep a stale address from DNS. Stopping `etg up` takes no longer. The simulator leaves the 8 s out where its balancer is in time.
 
-**Tests.** `cargo run -p etg-sim -- --frozen sender_hangs_at_a_stopped_receiver` and `cargo test -p etg-sim --test scripted has_stopped_in_good_order` are known failures.
+**Tests.** `cargo test -p etg-sim --test scripted end_of_a_drain` and `cargo test -p etg --test program -- has_not_moved has_moved`. For the quiet sender, `cargo run -p etg-sim -- --frozen sender_hangs_at_a_stopped_receiver` and `cargo test -p etg-sim --test scripted has_stopped_in_good_order` are known failures.

@@ -103,6 +103,7 @@ pub struct Connection {
     uploaded_bytes: Arc<AtomicU64>,
     /// Only for reading the kernel's counters.
     pub socket: OnceLock<RawFd>,
+    pub admitted_at: Instant,
 }
 
 #[derive(Clone, Copy)]
@@ -422,7 +423,13 @@ impl Connection {
             is_displaced: false,
         };
         let (evicted, uploaded_bytes, socket) = Default::default();
-        Self { activity: Mutex::new(activity), evicted, uploaded_bytes, socket }
+        Self {
+            activity: Mutex::new(activity),
+            evicted,
+            uploaded_bytes,
+            socket,
+            admitted_at: Instant::now(),
+        }
     }
 
     /// Asks the connection to close, once it has answered the requests that it has begun.

@@ -18,7 +18,7 @@
 //! A receiver keeps no state of its own. If it dies, the requests that it has not yet acknowledged
 //! are retried by their senders, at this receiver or at any other. Traces wait for those retries,
 //! provided that its appender is [reported on](etg_log::Appender::report_until). They also wait if
-//! `lost_replies` finds that its packets do not reach the senders.
+//! `lost_replies` finds that its packets do not reach the senders, or if a drain leaves `stragglers`.
 
 mod access;
 mod allocator;
@@ -44,6 +44,7 @@ mod route;
 mod run_queue;
 mod server;
 mod split;
+mod stragglers;
 mod tcp;
 mod turns;
 mod uploading;

@@ -521,6 +521,41 @@ fn a_receiver_that_drains_begins_no_outage() {
     assert!(!comes_out_whole(&world, &mut up));
 }
 
+/// It goes on sending healthy spans there until the port is closed, and then rests for longer than the reach.
+#[test]
+fn a_sender_that_a_drain_has_not_moved_is_waited_for() {
+    let world = World::new(0);
+    let (mut up, [draining, other]) = start(&world, TWO_RECEIVERS);
+    world.await_status("both", |status| {
+        (0..2).all(|number| status["receivers"][number]["state"] == "accepting")
+    });
+    draining.signal(Signal::TERM);
+    while draining.is_alive()
+        && let Ok(mut socket) = TcpStream::connect(&draining.addr)
+    {
+        _ = socket.write_all(&post(&request(99, 1))).and_then(|()| socket.read(&mut [0; 1024]));
+        std::thread::sleep(Duration::from_millis(200));
+    }
+    send_error(&other);
+    linger(10);
+    send_other_span(&other);
+    comes_out_whole(&world, &mut up);
+    assert!(!has_reported_stop(&world));
+}
+
+/// It comes early in the drain, when no balancer can know of that yet.
+#[test]
+fn one_that_it_has_moved_leaves_the_stop_in_good_order() {
+    let world = World::new(0);
+    let (_up, [draining, _]) = start(&world, TWO_RECEIVERS);
+    let mut socket = working_connection(&draining);
+    draining.signal(Signal::TERM);
+    wait_for("the drain", || (!is_ready(&draining)).then_some(()));
+    _ = socket.write_all(&post(&request(99, 1)));
+    wait_for("the receiver to stop", || (!draining.is_alive()).then_some(()));
+    assert!(has_reported_stop(&world));
+}
+
 #[test]
 fn stopping_the_whole_cluster_drains_its_receivers() {
     for signal in [Signal::TERM, Signal::INT] {

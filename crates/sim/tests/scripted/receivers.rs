@@ -305,6 +305,17 @@ fn a_quiet_senders_timeout_uses_up_none_of_the_lookback() {
     one_is_lost(script.sdk_trace(&[root, child]).fault(20.0.., Fault::Vanish(Receiver(0))));
 }
 
+/// Its balancer never learns of the drain. It finds the port closed, and rests before it tries another receiver.
+#[test]
+fn a_collector_that_still_comes_at_the_end_of_a_drain_is_waited_for() {
+    for period in [2.0, 5.0, 8.0] {
+        let script = Script::receivers(2).senders_back_off().behind_a_balancer(3_600.0);
+        let times = (0..).map(|it| 3.0 + f64::from(it) * period).take_while(|&at| at < 60.0);
+        let script = times.fold(script, |it, at| it.sdk_trace(&two_spans(at, at + 4.9)));
+        one_is_lost(script.true_clocks().fault(20.0..70.0, Fault::Shutdown(Receiver(0))));
+    }
+}
+
 /// No load balancer has told it of the drain. Its connection is refused, and it rests before it tries another receiver.
 #[test]
 fn a_quiet_collector_meets_a_receiver_that_has_stopped_in_good_order() {
