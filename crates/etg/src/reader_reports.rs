@@ -2,12 +2,15 @@
 //!
 //! This runs on a thread of its own, with its own connections, because the Kafka exporter blocks its
 //! thread while it waits for the brokers. That is just when its report matters.
+//!
+//! The commands that read the output [report](report_damage) only that they have stopped at damage.
 
 use std::convert::Infallible;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use anyhow::Result;
+use etg_status::STORE_TIMEOUT;
 use etg_store::{Location, ReaderHealth, ReaderKind, ReaderReport, Store, StoreError};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::oneshot;
@@ -19,6 +22,17 @@ use crate::node::supervised;
 /// A reader that fails at once, and is restarted again and again, reports only its failure.
 const FIRST_DELAY: Duration = Duration::from_millis(500);
 const LAST_WRITE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Returns the `result` of `etg command`. If that has stopped at a damaged object, it tells `etg status` first.
+pub async fn report_damage<T>(store: &Store, command: &str, result: Result<T>) -> Result<T> {
+    if let Some(damage @ StoreError::Damaged { .. }) =
+        result.as_ref().err().and_then(|error| error.downcast_ref())
+    {
+        // A reader need not be allowed to write.
+        _ = timeout(STORE_TIMEOUT, store.report_damage(command, damage, fastrand::u64(..))).await;
+    }
+    result
+}
 
 /// A reader that is being reported on.
 pub struct Reporting {

@@ -91,10 +91,10 @@ impl ReaderStatus {
     }
 }
 
-/// A sentence about the damage that the command of this `name` has reported.
+/// A sentence about the damage that a command has reported under this `name`.
 pub fn damage(name: &str, health: &ReaderHealth) -> String {
     format!(
-        "`etg cat` has stopped at damage: {}. If that is mended already, run `etg status --forget {name}`.",
+        "{}. If that is mended already, run `etg status --forget {name}`.",
         health.trouble.as_deref().unwrap_or_default()
     )
 }

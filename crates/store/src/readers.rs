@@ -12,7 +12,7 @@ use crate::{Store, StoreError};
 
 const READERS: &str = "readers";
 /// The name of the reader in a [report of damage](Store::report_damage).
-const COMMAND: &str = "etg-cat";
+const COMMAND: &str = "damage";
 /// More reports than this are not read.
 const READERS_MAX: usize = 64;
 
@@ -24,7 +24,7 @@ pub enum ReaderKind {
     Exporter,
     /// It is the index behind the page and the query API.
     Index,
-    /// It is `etg cat`, which reports only [damage](Store::report_damage).
+    /// It is a command such as `etg cat`, which reports only [damage](Store::report_damage).
     Command,
 }
 
@@ -87,9 +87,15 @@ impl Store {
         self.replace(&report_name(&report.name), &Envelope::of_json(report)).await
     }
 
-    /// Records that `etg cat` has stopped at `damage`. Only a reading of the whole store could find that otherwise.
-    pub async fn report_damage(&self, damage: &StoreError, nonce: u64) -> Result<(), StoreError> {
-        let health = ReaderHealth { trouble: Some(damage.to_string()), ..ReaderHealth::default() };
+    /// Records that `etg command` has stopped at `damage`. Only a reading of the whole store could find that otherwise.
+    pub async fn report_damage(
+        &self,
+        command: &str,
+        damage: &StoreError,
+        nonce: u64,
+    ) -> Result<(), StoreError> {
+        let trouble = Some(format!("`etg {command}` has stopped at damage: {damage}"));
+        let health = ReaderHealth { trouble, ..ReaderHealth::default() };
         let (name, kind) = (COMMAND.into(), ReaderKind::Command);
         self.write_reader_report(&ReaderReport { name, kind, nonce, health }).await
     }

@@ -18,6 +18,7 @@ use tempfile::TempDir;
 
 use super::cat;
 use crate::flags::{Source, StoreFlag, StreamsFlags};
+use crate::reader_reports::report_damage;
 use crate::terminal;
 
 /// Neither success nor failure, so that no script takes a part of the answer for all of it.
@@ -38,6 +39,10 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<ExitCode> {
     let (store, manifest) = args.store.open().await?;
     args.streams.check(&manifest)?;
+    report_damage(&store, "verify", verify(args, store.clone(), manifest).await).await
+}
+
+async fn verify(args: Args, store: Store, manifest: Manifest) -> Result<ExitCode> {
     // The streams do not show which revision of the settings a span came under. So the output is held
     // to what all revisions promise alike.
     let log = store.settings_log(&manifest).await?;

@@ -159,6 +159,35 @@ fn the_status_names_an_old_part_or_plan_at_which_a_reader_has_stopped_until_it_i
 }
 
 #[test]
+fn so_it_does_after_show_or_verify_which_name_the_damage_even_if_they_may_not_write() {
+    let world = World::new(1);
+    world.append(0, line("1", 1, "op", "error=1"));
+    world.up("--collectors 1").succeeds();
+    for (command, arguments) in [("show", "1"), ("verify", "--streams streams")] {
+        let part = world.stored("part").remove(0);
+        let name = part.file_name().unwrap().to_str().unwrap();
+        flip_a_bit(&part, |bytes| bytes / 2);
+        let meets_damage = || {
+            let said = world.etg(&format!("{command} {arguments} --store store")).fails();
+            assert!(said.contains(name) && said.contains("`etg repair`"), "{said}");
+        };
+        // Permissions would not stop a test that runs as root.
+        let reports = world.path("store/readers");
+        _ = fs::remove_dir(&reports);
+        fs::write(&reports, "").unwrap();
+        meets_damage();
+        fs::remove_file(&reports).unwrap();
+
+        meets_damage();
+        let status = world.await_condition("reader_failing");
+        let sentence = status["verdict"]["sentence"].as_str().unwrap();
+        assert!(sentence.starts_with(&format!("`etg {command}` ")) && sentence.contains(name));
+        world.etg("repair --store store --streams streams").succeeds();
+        world.await_condition("done");
+    }
+}
+
+#[test]
 fn a_list_of_held_traces_that_cannot_be_rebuilt_is_given_up_beside_a_running_cluster() {
     let world = World::new(2);
     let flags = format!("{} --hold 1h", hold::FLAGS);

@@ -13,10 +13,8 @@ use std::io::Write;
 use anyhow::Result;
 use etg_core::OutputCounts;
 use etg_otlp::{Encoder, JsonWriter};
-use etg_status::STORE_TIMEOUT;
 use etg_status::words::several;
 use etg_store::{History, Manifest, Next, Output, Page, Sections, Store, StoreError};
-use tokio::time::timeout;
 use tracing::warn;
 
 use self::late::LateRecords;
@@ -27,6 +25,7 @@ use self::select::Selection;
 use self::tree::Tree;
 use self::warnings::Warnings;
 use crate::flags::StoreFlag;
+use crate::reader_reports::report_damage;
 use crate::{log, terminal};
 
 /// The number of parts to prefetch from a bucket, which is enough for a large cluster's burst.
@@ -65,14 +64,7 @@ pub async fn run(args: Args) -> Result<()> {
     log::start("cat".into());
     let (store, manifest) =
         if args.follow { args.store.wait().await? } else { args.store.open().await? };
-    let printed = print_all(&args, store.clone(), manifest).await;
-    if let Some(damage @ StoreError::Damaged { .. }) =
-        printed.as_ref().err().and_then(|error| error.downcast_ref())
-    {
-        // A reader need not be allowed to write.
-        _ = timeout(STORE_TIMEOUT, store.report_damage(damage, fastrand::u64(..))).await;
-    }
-    printed
+    report_damage(&store, "cat", print_all(&args, store.clone(), manifest).await).await
 }
 
 async fn print_all(args: &Args, store: Store, manifest: Manifest) -> Result<()> {

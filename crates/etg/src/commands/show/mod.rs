@@ -16,7 +16,7 @@ use anyhow::{Context, Result};
 use etg_core::{Doubt, Format, Plan, StreamId, TraceId};
 use etg_status::StoredProgress;
 use etg_status::words::{count, sanitize, several};
-use etg_store::Manifest;
+use etg_store::{Manifest, Store};
 use etg_trace::{Completeness, Decoder, Span, Trace};
 use serde_json::{Value, json};
 
@@ -24,6 +24,7 @@ pub use self::args::Args;
 use self::display::NAME_CHARS_MAX;
 use self::in_store::Stored;
 use self::waterfall::Waterfall;
+use crate::reader_reports::report_damage;
 use crate::terminal::{self, DIM, GREEN, YELLOW, wrap};
 
 /// The exit code for a trace that is not in the store. `etg verify` uses it for incomplete output.
@@ -34,6 +35,10 @@ const SENTENCE_CHARS_MAX: usize = 2_000;
 pub async fn run(args: Args) -> Result<ExitCode> {
     crate::log::start("show".into());
     let (store, manifest) = args.cluster.store.open().await?;
+    report_damage(&store, "show", show(args, store.clone(), manifest).await).await
+}
+
+async fn show(args: Args, store: Store, manifest: Manifest) -> Result<ExitCode> {
     let ids = spellings(args.id, manifest.input);
     // The progress is read before the search, so that a trace which the search does not find was
     // certainly not output up to these positions.
