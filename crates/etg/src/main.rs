@@ -7,6 +7,7 @@
 //! - `log` writes to standard error, and `terminal` to standard output.
 //! - `files` creates temporary files safely, and `allocator` tunes the allocator.
 
+mod abridging;
 mod allocator;
 mod cli;
 mod commands;

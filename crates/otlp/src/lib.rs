@@ -17,6 +17,7 @@
 //! then as much of it is converted as can be read. Only [`request_from_json`], which is for receivers,
 //! reports what it cannot convert.
 
+mod abridge;
 mod encoder;
 mod from_json;
 mod from_line;
@@ -30,6 +31,8 @@ mod weight;
 pub use opentelemetry_proto::tonic as proto;
 pub use proto::collector::trace::v1::ExportTraceServiceRequest;
 
+pub use self::abridge::abridge;
 pub use self::encoder::{Encoder, JsonWriter};
 pub use self::from_json::{InvalidValue, JsonError, request_from_json};
+pub use self::to_line::KEYS_IN_LINES;
 pub use self::weight::weighted_bytes;

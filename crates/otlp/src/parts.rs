@@ -61,7 +61,7 @@ impl<'a> Parts<'a> {
 
 /// Renames the key under which old versions of OTLP JSON have the scope, if `members` has it. Items
 /// hold such spans in `scopeSpans`, where no reader would look for the old key.
-fn with_current_scope_key(members: &[u8]) -> Option<Vec<u8>> {
+pub fn with_current_scope_key(members: &[u8]) -> Option<Vec<u8>> {
     memchr::memmem::find(members, br#""instrumentation"#)?;
     let (object, mut old_key) = ([b"{", members, b"}"].concat(), None);
     Reader::new(&object).object(|reader, key, start| {

@@ -14,6 +14,8 @@ use crate::parts::Parts;
 
 const SERVICE_KEY: &str = "service.name";
 const HOST_KEY: &str = "host.name";
+/// The attributes of a span's resource that its line shows.
+pub const KEYS_IN_LINES: [&str; 2] = [SERVICE_KEY, HOST_KEY];
 
 /// Decodes the span of an item in protobuf, and those attributes of its resource that a line shows.
 /// Returns `None` if the strict decoder rejects any of them.

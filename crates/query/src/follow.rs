@@ -202,6 +202,7 @@ impl Follower<'_> {
         let Source { store, manifest, .. } = self.source;
         let mut traces = Traces::new(store.clone(), manifest.input, at)
             .with_sections(Sections::WithArriving)
+            .with_abridger(Batcher::abridger(manifest.input))
             .with_history(*self.source.history.lock().unwrap());
         let mut decoder = Decoder::new(manifest.input, manifest.rules());
         let (mut checked, mut committed) = (None::<Instant>, Instant::now());

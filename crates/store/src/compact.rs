@@ -5,16 +5,18 @@
 //! [`Head`]s, each followed by its bytes. Readers get whole items all the same, a few at a time.
 //!
 //! A large context could fill a page by itself, and so be repeated for each span. It is *shared* instead: the part has it
-//! once, in a section of its own, and pages only say where.
+//! once, in a section of its own, and pages only say where. A reader may ask for it [by reference](crate::abridged).
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use etg_core::Format;
-use etg_core::otlp::write_item;
+use etg_core::otlp::{Item, Level, write_item};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
+
+use crate::abridged::{Abridger, Originals, write_framed};
 
 /// A reader takes no further item at once when it has this much.
 const EXPANDED_BYTES: usize = 1 << 20;
@@ -124,14 +126,16 @@ impl Unread {
     pub fn take(
         &mut self,
         format: Format,
+        mut abridger: Option<&mut Abridger>,
         mut read_shared: impl FnMut(u64, usize) -> Option<Vec<u8>>,
     ) -> Option<Vec<u8>> {
         if format == Format::Lines {
             return Some(std::mem::take(&mut self.content));
         }
-        let (mut at, mut framed) = (self.at, Vec::new());
+        let (mut at, mut framed, mut left_out) = (self.at, Vec::new(), 0);
+        abridger.iter_mut().for_each(|it| it.originals.clear());
         framed.reserve(self.content.len().min(EXPANDED_BYTES) / 4 * 5);
-        while at < self.content.len() && framed.len() < EXPANDED_BYTES {
+        while at < self.content.len() && framed.len() + left_out < EXPANDED_BYTES {
             let (head, rest) = postcard::take_from_bytes(&self.content[at..]).ok()?;
             let length = match head {
                 Head::Item(length) | Head::Context(length) | Head::Span(_, length) => length,
@@ -144,18 +148,23 @@ impl Unread {
                 Head::Context(_) => self.contexts.push(Place::InPage(at - length..at)),
                 Head::Shared(start, bytes) => self.contexts.push(Place::Shared(start, bytes)),
                 Head::Span(numbers, _) => {
-                    let [a, b, c] =
-                        numbers.map(|it| match self.contexts.get(it as usize)?.clone() {
-                            Place::InPage(range) => Some(Cow::from(&self.content[range])),
-                            Place::Shared(start, bytes) => read_shared(start, bytes).map(Cow::from),
-                        });
+                    let [a, b, c] = numbers.map(|it| self.contexts.get(it as usize));
+                    let (places, start) = ([a?, b?, c?], framed.len());
+                    if let Some(abridger) = abridger.as_deref_mut()
+                        && let Some((item, originals)) =
+                            self.abridged(format, places, bytes, abridger, &mut read_shared)
+                    {
+                        format.frame(&item, |it| framed.extend_from_slice(it));
+                        left_out += originals.bytes();
+                        abridger.originals.insert(start, originals);
+                        continue;
+                    }
+                    let [a, b, c] = places.map(|place| match place.clone() {
+                        Place::InPage(range) => Some(Cow::from(&self.content[range])),
+                        Place::Shared(start, bytes) => read_shared(start, bytes).map(Cow::from),
+                    });
                     let context = [a.as_deref()?, b.as_deref()?, c.as_deref()?];
-                    let mut item_bytes = 0;
-                    write_item(format, context, bytes, |it| item_bytes += it.len());
-                    let (header, trailer) = format.framing(item_bytes);
-                    framed.extend(header.iter().flatten());
-                    write_item(format, context, bytes, |it| framed.extend_from_slice(it));
-                    framed.extend(trailer.iter().flatten());
+                    write_framed(format, context, bytes, |it| framed.extend_from_slice(it));
                 }
             }
         }
@@ -164,5 +173,34 @@ impl Unread {
             *self = Self::default();
         }
         Some(framed)
+    }
+
+    /// The abridged item of `span`, if it has a shared context and could be restored.
+    fn abridged(
+        &self,
+        format: Format,
+        places: [&Place; 3],
+        span: &[u8],
+        abridger: &mut Abridger,
+        mut read_shared: impl FnMut(u64, usize) -> Option<Vec<u8>>,
+    ) -> Option<(Vec<u8>, Originals)> {
+        let (mut originals, mut context) = (Originals::default(), [&[][..]; 3]);
+        for (level, place) in Level::ALL.into_iter().zip(places) {
+            match place.clone() {
+                Place::InPage(range) => context[level as usize] = &self.content[range],
+                Place::Shared(start, bytes) => {
+                    originals.0[level as usize] =
+                        Some(abridger.context(level, (start, bytes), &mut read_shared)?);
+                }
+            }
+        }
+        if originals.is_empty() {
+            return None;
+        }
+        originals.iter().for_each(|it| context[it.level as usize] = &it.abridged);
+        let mut item = Vec::new();
+        write_item(format, context, span, |it| item.extend_from_slice(it));
+        let parsed = Item::parse(format, &item, None)?;
+        (parsed.context == context && parsed.span == span).then_some((item, originals))
     }
 }

@@ -26,7 +26,7 @@ use crate::compact::Unread;
 use crate::envelope::Envelope;
 use crate::names::window_of;
 use crate::store::{part_name, window_object};
-use crate::{Store, StoreError, StoredPlan};
+use crate::{Abridger, Store, StoreError, StoredPlan};
 
 /// A reader keeps up to this many bytes of a part's pages in memory, and more in a temporary file.
 const SPOOL_BYTES: usize = 4 << 20;
@@ -278,12 +278,15 @@ impl PartReader {
     }
 
     /// The next page. After an error, another call tries the same page again.
-    pub fn next_page(&mut self) -> Result<Option<Page>, StoreError> {
+    pub fn next_page(
+        &mut self,
+        abridger: Option<&mut Abridger>,
+    ) -> Result<Option<Page>, StoreError> {
         if self.unread.is_empty() {
             let Some(Page(content)) = self.next_stored_page()? else { return Ok(None) };
             self.unread = Unread::new(content);
         }
-        let items = self.unread.take(self.format, |start, bytes| {
+        let items = self.unread.take(self.format, abridger, |start, bytes| {
             let mut context = Vec::with_capacity(bytes.min(self.format.record_bytes_max()));
             self.shared.seek(SeekFrom::Start(start)).ok()?;
             (&mut self.shared).take(bytes as u64).read_to_end(&mut context).ok()?;

@@ -1,5 +1,6 @@
 //! Reading the output trace by trace, from any [`Checkpoint`].
 
+use std::collections::BTreeMap;
 use std::str::FromStr;
 use std::sync::Arc;
 
@@ -7,7 +8,9 @@ use etg_core::{Doubts, Format, Shard, TraceId, WindowId};
 use serde_with::{DeserializeFromStr, SerializeDisplay};
 
 use crate::store::part_name;
-use crate::{History, Next, Output, Page, Sections, Store, StoreError, StoredPlan};
+use crate::{
+    Abridger, History, Next, Originals, Output, Page, Sections, Store, StoreError, StoredPlan,
+};
 
 const PIECE_BYTES_DEFAULT: usize = 4 << 20;
 
@@ -77,12 +80,29 @@ pub struct TracePiece {
     pub is_last: bool,
     /// The spans of this piece, as framed items. At least one.
     pub framed: Vec<u8>,
+    /// About the size of `framed` with nothing [abridged](Traces::with_abridger).
+    pub whole_bytes: usize,
+    /// For the spans that are abridged, by their numbers in the piece.
+    originals: BTreeMap<usize, Originals>,
 }
 
 impl TracePiece {
     /// The spans of this piece in order, each as an item.
     pub fn items(&self) -> impl Iterator<Item = &[u8]> + Clone {
         self.format.items(&self.framed)
+    }
+
+    /// Each item, with what is [abridged](Traces::with_abridger) in it.
+    pub fn items_with_originals(&self) -> impl Iterator<Item = (&[u8], Originals)> {
+        let originals = |number| self.originals.get(&number).cloned().unwrap_or_default();
+        self.items().enumerate().map(move |(number, item)| (item, originals(number)))
+    }
+
+    /// Appends the framed items to `out`, with nothing abridged.
+    pub fn restore(&self, out: &mut Vec<u8>) {
+        for (item, originals) in self.items_with_originals() {
+            originals.restore(self.format, item, |bytes| out.extend_from_slice(bytes));
+        }
     }
 
     /// Whether this piece is all of the trace.
@@ -148,6 +168,12 @@ impl Traces {
         Self { output: self.output.with_history(history), ..self }
     }
 
+    /// Gives items with their large resources and scopes abridged. The boundaries of its pieces may differ from
+    /// those of other readers.
+    pub fn with_abridger(self, abridger: Abridger) -> Self {
+        Self { output: self.output.with_abridger(abridger), ..self }
+    }
+
     /// Splits traces into pieces of at most `piece_bytes` instead of 4 MiB. A span that is larger
     /// forms a piece by itself. The boundaries depend on nothing else, so all readers agree on
     /// them.
@@ -199,8 +225,10 @@ impl Traces {
                     None => continue,
                 }
             }
+            let originals = self.output.originals(self.page_offset).cloned();
+            let whole_bytes = framed.len() + originals.as_ref().map_or(0, Originals::bytes);
             let is_full =
-                |piece: &mut TracePiece| piece.framed.len() + framed.len() > self.piece_bytes;
+                |piece: &mut TracePiece| piece.whole_bytes + whole_bytes > self.piece_bytes;
             if let Some(piece) = self.piece.take_if(is_full) {
                 return Ok(Some(piece));
             }
@@ -212,6 +240,9 @@ impl Traces {
             self.trace_spans += 1;
             if let Some(piece) = &mut self.piece {
                 piece.framed.extend_from_slice(framed);
+                piece.whole_bytes += whole_bytes;
+                let number = (piece.end.spans - piece.start.spans) as usize;
+                piece.originals.extend(originals.map(|it| (number, it)));
                 piece.end = self.at;
             }
         }
@@ -232,6 +263,8 @@ impl Traces {
             spans_before: self.trace_spans,
             is_last: false,
             framed: Vec::new(),
+            whole_bytes: 0,
+            originals: BTreeMap::new(),
         })
     }
 

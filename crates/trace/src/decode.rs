@@ -13,6 +13,10 @@ use crate::{Event, Link, Span, Tag, Trace, Value, from_otlp};
 /// present is used.
 const MESSAGE_KEYS: [&str; 3] = ["error.message", "exception.message", "error.type"];
 
+/// The attributes of a resource or a scope on which a span's other fields depend. The rest are only its tags.
+pub const DECISIVE_KEYS: [&str; 4] =
+    ["service.name", MESSAGE_KEYS[0], MESSAGE_KEYS[1], MESSAGE_KEYS[2]];
+
 /// Reads the items of one store.
 #[derive(Clone, Debug)]
 pub struct Decoder {

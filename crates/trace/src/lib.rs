@@ -29,6 +29,6 @@ mod tree;
 pub use call_order::{TreeNode, call_order};
 pub use completeness::{Completeness, State, silent_peer_flag};
 pub use criteria::{Criteria, CriteriaError, parse_duration_nanos};
-pub use decode::Decoder;
+pub use decode::{DECISIVE_KEYS, Decoder};
 pub use span::{Event, Link, Span, Tag, Value, without_ids};
 pub use tree::Trace;

@@ -18,6 +18,7 @@ mod gaps;
 mod hold;
 mod hostile;
 mod kafka;
+mod large_resources;
 mod lines;
 mod listed_again;
 mod live;

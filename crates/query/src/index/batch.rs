@@ -1,21 +1,23 @@
 //! Prepares batches of traces for the index. This is all the work that needs no database: decoding,
 //! grouping, computing search terms and compressing.
 
+use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
 use std::mem;
 use std::sync::Arc;
 
 use anyhow::Result;
 use etg_core::{Format, Hold, Plan, Rule};
-use etg_store::{Checkpoint, StoredPlan, TracePiece};
-use etg_trace::{Completeness, Decoder, Span, Trace, without_ids};
+use etg_store::{Abridger, Checkpoint, Originals, SharedContext, StoredPlan, TracePiece};
+use etg_trace::{Completeness, DECISIVE_KEYS, Decoder, Span, Trace, without_ids};
 use foldhash::HashSet;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::contexts::large_contexts;
 use super::database::Index;
-use super::rows::{Batch, Contexts, Row};
+use super::rows::{Batch, ContextHash, Contexts, Row};
 use super::schema::{CALLS_SLOT_NANOS, IndexProgress, signed, weight};
+use super::shared::{Digests, Indexed, Tags};
 use super::terms::{Fact, Terms};
 
 /// Traces are compressed together in runs of about this size. Larger runs compress better, and
@@ -34,6 +36,9 @@ const ENTRY_BYTES: usize = 256;
 struct PendingTrace {
     checkpoint: Option<Checkpoint>,
     framed: Vec<u8>,
+    /// For the items in `framed` that are abridged, by their numbers.
+    originals: BTreeMap<usize, Originals>,
+    spans: usize,
     weight: usize,
     /// The number of spans omitted because of the memory limit, and the number of errors among
     /// them.
@@ -53,6 +58,7 @@ pub struct Batcher {
     copy: Vec<u8>,
     /// Those of the last batch, so that they need not be compressed again.
     recent_contexts: Contexts,
+    digests: Digests,
     compressor: zstd::bulk::Compressor<'static>,
     batch: Batch,
 }
@@ -73,9 +79,15 @@ impl Batcher {
             pending,
             copy,
             recent_contexts: Contexts::default(),
+            digests: Digests::default(),
             compressor,
             batch,
         })
+    }
+
+    /// How the pieces that it is given should be abridged.
+    pub fn abridger(format: Format) -> Abridger {
+        Abridger::new(move |level, fields| etg_otlp::abridge(format, level, fields, &DECISIVE_KEYS))
     }
 
     /// About what the batch takes in memory.
@@ -96,18 +108,26 @@ impl Batcher {
     /// that error spans may exceed the limit by an eighth.
     pub fn push(&mut self, piece: TracePiece, decoder: &Decoder) -> Result<()> {
         let checkpoint = *self.pending.checkpoint.get_or_insert(piece.start);
-        for item in piece.items() {
-            let weighted_bytes = etg_otlp::weighted_bytes(piece.format, item);
+        for (item, originals) in piece.items_with_originals() {
+            let mut weighted_bytes = etg_otlp::weighted_bytes(piece.format, item);
+            let mut inflation = weighted_bytes - item.len();
+            for context in originals.iter() {
+                let digest = self.digests.of(piece.format, context);
+                weighted_bytes += digest.weighted_bytes;
+                inflation += digest.inflation;
+            }
             let bytes = self.pending.weight + weight(weighted_bytes, 1);
             let is_error = || decoder.is_error(item);
             // Keep the first span however long it is, unless decoding would inflate it beyond the
             // limit.
-            let is_first_span =
-                self.pending.framed.is_empty() && weighted_bytes - item.len() <= self.trace_bytes;
+            let is_first_span = self.pending.framed.is_empty() && inflation <= self.trace_bytes;
             let fits = is_first_span || bytes <= self.trace_bytes;
             if fits || (bytes <= self.trace_bytes / 8 * 9 && is_error()) {
                 piece.format.frame(item, |bytes| self.pending.framed.extend(bytes));
-                self.pending.weight = bytes;
+                if !originals.is_empty() {
+                    self.pending.originals.insert(self.pending.spans, originals);
+                }
+                (self.pending.weight, self.pending.spans) = (bytes, self.pending.spans + 1);
             } else {
                 self.pending.left_out.0 += 1;
                 self.pending.left_out.1 += usize::from(is_error());
@@ -116,15 +136,26 @@ impl Batcher {
         if !piece.is_last {
             return Ok(());
         }
-        let PendingTrace { framed, left_out, .. } = mem::take(&mut self.pending);
+        let PendingTrace { framed, originals, left_out, .. } = mem::take(&mut self.pending);
         if let Some(trace) = decoder.trace(piece.format.items(&framed)) {
-            let mut row = self.row(&trace, checkpoint, &piece);
+            let contexts = originals.values().flat_map(Originals::iter);
+            let (hashes, tags) = self.add_shared(piece.format, contexts, decoder)?;
+            let mut row = self.row(&trace, tags, checkpoint, &piece);
             if let Some((_, hold)) = piece.plan.settings.reach_and_hold() {
                 add_hold(&mut row, hold, &piece, &framed)?;
             }
             (row.spans, row.errors) = (row.spans + left_out.0, row.errors + left_out.1);
-            (row.copy_offset, row.copy_bytes) = (self.copy.len(), framed.len());
-            self.add_to_copy(row.number, piece.format, &framed)?;
+            row.copy_offset = self.copy.len();
+            for (number, item) in piece.format.items(&framed).enumerate() {
+                let none = Originals::default();
+                self.add_to_copy(
+                    &mut row,
+                    piece.format,
+                    item,
+                    originals.get(&number).unwrap_or(&none),
+                    &hashes,
+                )?;
+            }
             self.batch.bytes += ENTRY_BYTES + row.terms.len() + row.message.len();
             self.batch.bytes += row.silent_peers.as_ref().map_or(0, String::len)
                 + ENTRY_BYTES * row.unanswered_peers.len();
@@ -137,6 +168,7 @@ impl Batcher {
 
     /// Takes the batch of complete traces, if there are any.
     pub fn take(&mut self) -> Result<Option<Batch>> {
+        self.digests.forget_unused();
         let Some(plan) = self.plan.take() else { return Ok(None) };
         self.close_copy()?;
         self.recent_contexts = self.batch.contexts.clone();
@@ -153,26 +185,107 @@ impl Batcher {
         }
     }
 
-    /// Adds the spans of `row` to the current run, but for their large contexts.
-    fn add_to_copy(&mut self, row: i64, format: Format, framed: &[u8]) -> Result<()> {
-        let mut copied = 0;
-        for cut in large_contexts(format, framed) {
-            let fields = &framed[cut.clone()];
-            let hash = self.terms.hash_of_context(fields);
-            if let Entry::Vacant(entry) = self.batch.contexts.entry(hash) {
-                let context = match self.recent_contexts.remove(&hash) {
-                    Some(context) => context,
-                    None => (fields.len(), compress(&mut self.compressor, fields)?.into()),
-                };
-                self.batch.bytes += ENTRY_BYTES + entry.insert(context).1.len();
+    /// Adds the shared `contexts` of a trace to the batch. Returns their hashes by the addresses of their bytes, and the
+    /// hashes of the terms by which their tags are found.
+    fn add_shared<'a>(
+        &mut self,
+        format: Format,
+        contexts: impl Iterator<Item = &'a Arc<SharedContext>>,
+        decoder: &Decoder,
+    ) -> Result<(BTreeMap<usize, ContextHash>, Vec<u64>)> {
+        let (mut hashes, mut terms) = (BTreeMap::new(), Vec::new());
+        for context in contexts {
+            let whole = &context.whole;
+            if hashes.contains_key(&whole.as_ptr().addr()) {
+                continue;
             }
-            self.batch.cuts.push((row, cut.start, hash));
-            self.batch.bytes += ENTRY_BYTES;
-            self.copy.extend(&framed[copied..cut.start]);
-            copied = cut.end;
+            let indexed = match &mut self.digests.of(format, context).indexed {
+                Some(indexed) => indexed,
+                none => {
+                    let hash = self.terms.hash_of_context(whole);
+                    let compressed =
+                        match self.batch.contexts.get(&hash).or(self.recent_contexts.get(&hash)) {
+                            Some((_, compressed)) => compressed.clone(),
+                            None => compress(&mut self.compressor, whole)?.into(),
+                        };
+                    let tags = Tags::of(format, context, decoder, self.terms);
+                    // Later batches share these bytes with the digest, and are not charged for them.
+                    self.batch.bytes += ENTRY_BYTES + compressed.len() + tags.bytes();
+                    none.insert(Indexed { hash, compressed, tags })
+                }
+            };
+            hashes.insert(whole.as_ptr().addr(), indexed.hash);
+            self.batch.contexts.insert(indexed.hash, (whole.len(), indexed.compressed.clone()));
+            match &indexed.tags {
+                Tags::Repeated(tags) => terms.extend(tags),
+                Tags::Set(id, text) => {
+                    self.batch.tag_sets.insert(*id, text.clone());
+                    terms.push(self.terms.hash(Fact::TagSet(*id)));
+                }
+            }
         }
-        self.copy.extend(&framed[copied..]);
+        Ok((hashes, terms))
+    }
+
+    /// Adds the whole form of a span of `row` to the current run, but for its large contexts. `shared` has the
+    /// hashes of its `originals`.
+    fn add_to_copy(
+        &mut self,
+        row: &mut Row,
+        format: Format,
+        item: &[u8],
+        originals: &Originals,
+        shared: &BTreeMap<usize, ContextHash>,
+    ) -> Result<()> {
+        let mut cuts = Vec::new();
+        if originals.is_empty() {
+            for fields in large_contexts(format, item) {
+                cuts.push((
+                    fields.as_ptr().addr() - item.as_ptr().addr(),
+                    fields.len(),
+                    self.add_context(fields)?,
+                ));
+            }
+        }
+        let mut write = |bytes: &[u8], cut: Option<ContextHash>| {
+            match cut {
+                Some(hash) => {
+                    self.batch.cuts.push((row.number, row.copy_bytes, hash));
+                    self.batch.bytes += ENTRY_BYTES;
+                }
+                None => self.copy.extend_from_slice(bytes),
+            }
+            row.copy_bytes += bytes.len();
+        };
+        if !originals.is_empty() {
+            originals.restore(format, item, |bytes| {
+                write(bytes, shared.get(&bytes.as_ptr().addr()).copied());
+            });
+            return Ok(());
+        }
+        let ((header, trailer), mut copied) = (format.framing(item.len()), 0);
+        header.inspect(|it| write(it, None));
+        for (start, bytes, hash) in cuts {
+            write(&item[copied..start], None);
+            copied = start + bytes;
+            write(&item[start..copied], Some(hash));
+        }
+        write(&item[copied..], None);
+        trailer.inspect(|it| write(it, None));
         Ok(())
+    }
+
+    /// Adds a large context to the batch that came as part of its item.
+    fn add_context(&mut self, fields: &[u8]) -> Result<ContextHash> {
+        let hash = self.terms.hash_of_context(fields);
+        if let Entry::Vacant(entry) = self.batch.contexts.entry(hash) {
+            let context = match self.recent_contexts.remove(&hash) {
+                Some(context) => context,
+                None => (fields.len(), compress(&mut self.compressor, fields)?.into()),
+            };
+            self.batch.bytes += ENTRY_BYTES + entry.insert(context).1.len();
+        }
+        Ok(hash)
     }
 
     fn close_copy(&mut self) -> Result<()> {
@@ -186,10 +299,17 @@ impl Batcher {
         Ok(())
     }
 
-    fn row(&mut self, trace: &Trace, checkpoint: Checkpoint, piece: &TracePiece) -> Row {
+    /// `tags` are the hashes of the terms for what is abridged in `trace`.
+    fn row(
+        &mut self,
+        trace: &Trace,
+        tags: Vec<u64>,
+        checkpoint: Checkpoint,
+        piece: &TracePiece,
+    ) -> Row {
         let group = (!piece.is_late).then(|| self.group(trace.origin()));
         let terms = match group {
-            Some(group) => self.terms.of_trace(trace, group),
+            Some(group) => self.terms.of_trace(trace, group, tags),
             None => self.terms.text([Fact::LateOf(trace.id)]),
         };
         // A snapshot's calls are counted when its trace is output, or they would count twice.

@@ -1,6 +1,6 @@
 //! Keeps a large resource or scope once, however many traces have it.
 //!
-//! The store gives each span with its own copy of its [context](Item::context), and one record may have thousands of
+//! An item has its own copy of its [context](Item::context), and one record may have thousands of
 //! traces under a resource of megabytes. So each large context is cut out of the spans that go into the table `copies`.
 //! The table `contexts` has its bytes, and `cuts` says where in which row's spans they belong.
 
@@ -17,20 +17,15 @@ use super::rows::{Batch, ContextHash, DamagedCopy};
 /// Copies of a smaller context are left to the compression of the run that they are in.
 const SMALL_BYTES_MAX: usize = 4 << 10;
 
-/// Where the large contexts lie in `framed`, in order.
-pub fn large_contexts(format: Format, framed: &[u8]) -> impl Iterator<Item = Range<usize>> {
-    let items = format.items(framed).filter(|item| item.len() > SMALL_BYTES_MAX);
-    items.filter_map(move |item| Item::parse(format, item, None)).flat_map(|item| {
-        let mut contexts = item.context;
-        contexts.sort_by_key(|fields| fields.as_ptr());
-        contexts.into_iter().filter(|fields| fields.len() > SMALL_BYTES_MAX).map(|fields| {
-            let start = fields.as_ptr().addr() - framed.as_ptr().addr();
-            start..start + fields.len()
-        })
-    })
+/// The large contexts of `item`, in their order in it.
+pub fn large_contexts(format: Format, item: &[u8]) -> impl Iterator<Item = &[u8]> {
+    let parsed = (item.len() > SMALL_BYTES_MAX).then(|| Item::parse(format, item, None)).flatten();
+    let mut contexts = parsed.map(|it| it.context).unwrap_or_default();
+    contexts.sort_by_key(|fields| fields.as_ptr());
+    contexts.into_iter().filter(|fields| fields.len() > SMALL_BYTES_MAX)
 }
 
-/// Adds the cuts of `batch`, and those of its contexts that are new. The others are kept for as long as its rows.
+/// Adds the cuts of `batch`, and those of its contexts and tag sets that are new. The others are kept for as long as its rows.
 pub fn add_contexts(sql: &Transaction, batch: &Batch) -> Result<()> {
     let mut insert = sql.prepare_cached("INSERT INTO cuts VALUES (?, ?, ?)")?;
     for cut in &batch.cuts {
@@ -41,6 +36,16 @@ pub fn add_contexts(sql: &Transaction, batch: &Batch) -> Result<()> {
     for (hash, (bytes, compressed)) in &batch.contexts {
         if update.execute((batch.progress.rows, hash))? == 0 {
             insert.execute(params![hash, batch.progress.rows, bytes, compressed.as_slice()])?;
+        }
+    }
+    let mut update = sql.prepare_cached("UPDATE tag_sets SET last_row = ? WHERE id = ?")?;
+    for (id, terms) in &batch.tag_sets {
+        if update.execute((batch.progress.rows, id))? == 0 {
+            sql.execute("INSERT INTO tag_sets VALUES (?, ?)", (id, batch.progress.rows))?;
+            sql.execute(
+                "INSERT INTO tag_set_terms (rowid, text) VALUES (?, ?)",
+                (id, terms.as_str()),
+            )?;
         }
     }
     Ok(())

@@ -112,7 +112,7 @@ fn merge(
         sql.prepare_cached("INSERT INTO unanswered_peers VALUES (?, ?)")?.execute((row, peer))?;
     }
     sql.prepare_cached("REPLACE INTO terms (rowid, text) VALUES (?, ?)")?
-        .execute((row, reader.terms.of_trace(&trace, group)))?;
+        .execute((row, reader.terms.of_trace(&trace, group, Vec::new())))?;
     Ok(())
 }
 

@@ -20,6 +20,7 @@ mod rows;
 mod schema;
 mod search;
 mod searches;
+mod shared;
 mod terms;
 mod write;
 

@@ -60,6 +60,8 @@ pub struct Batch {
     pub cuts: Vec<(i64, usize, ContextHash)>,
     /// All that those refer to, even if the index has it already.
     pub contexts: Contexts,
+    /// The terms of the tag sets that the rows refer to, by their IDs.
+    pub tag_sets: BTreeMap<u64, Arc<String>>,
     /// The service and the operation of each group, by the group's ID.
     pub groups: BTreeMap<i64, (String, String)>,
     /// Service, operation and kind, by their hash.

@@ -59,6 +59,13 @@ CREATE VIRTUAL TABLE terms USING fts5(
     text, content = '', contentless_delete = 1, detail = none, tokenize = ascii
 );
 
+-- The tags of a resource or scope that has too many for each of its rows to repeat. Those rows have the ID of the set
+-- as a term instead. No row after `last_row` has it.
+CREATE TABLE tag_sets (id INTEGER PRIMARY KEY, last_row INTEGER NOT NULL);
+CREATE VIRTUAL TABLE tag_set_terms USING fts5(
+    text, content = '', contentless_delete = 1, detail = none, tokenize = ascii
+);
+
 -- The range of rows whose traces started in each time slot. Rows are only roughly in time order,
 -- because clocks disagree.
 CREATE TABLE time_ranges (

@@ -80,7 +80,7 @@ impl Reader {
             return Ok(None);
         }
 
-        let terms = self.terms_of(search);
+        let terms = self.terms_of(search)?;
         let mut statement = self.sql.prepare_cached(&statement(*scope, !terms.is_empty()))?;
         while high >= first_row {
             let low = first_row.max(high - STEP_ROWS);
@@ -112,7 +112,7 @@ impl Reader {
     }
 
     /// A query for FTS5, or nothing if every row is to be looked at.
-    fn terms_of(&self, search: &Search) -> String {
+    fn terms_of(&self, search: &Search) -> Result<String> {
         let Search { criteria, scope, group, .. } = search;
         let (service, operation) = (criteria.service.as_deref(), criteria.operation.as_deref());
         let names = match (service, operation) {
@@ -128,8 +128,13 @@ impl Reader {
         });
         let origin = criteria.origin.as_deref().map(Fact::Origin);
         let facts = [criteria.id.map(Fact::Id), group.map(Fact::Group), origin, names];
-        let all = self.terms.text(facts.into_iter().flatten().chain(tags));
+        let all = self.terms.text(facts.into_iter().flatten());
         let mut clauses: Vec<String> = all.split_whitespace().map(Into::into).collect();
+        for tag in tags {
+            let query = "SELECT rowid FROM tag_set_terms WHERE tag_set_terms MATCH ?";
+            let sets = self.rows(query, [self.terms.text([tag])])?;
+            clauses.push(self.any_of(sets.into_iter().map(|(id,)| Fact::TagSet(id)).chain([tag])));
+        }
         let service = service.filter(|_| *scope == Scope::Span);
         // A short span may be in a trace of any length.
         let longest =
@@ -137,13 +142,16 @@ impl Reader {
         if criteria.duration_min_nanos.or(longest).is_some() {
             let ends = [criteria.duration_min_nanos.unwrap_or(0), longest.unwrap_or(u64::MAX)];
             let [lowest, highest] = ends.map(duration_class);
-            let any = self.terms.text((lowest..=highest).map(|class| match service {
+            clauses.push(self.any_of((lowest..=highest).map(|class| match service {
                 Some(service) => Fact::ServiceDurationClass(service, class),
                 None => Fact::DurationClass(class),
-            }));
-            clauses.push(format!("({})", any.trim_end().replace(' ', " OR ")));
+            })));
         }
-        clauses.join(" AND ")
+        Ok(clauses.join(" AND "))
+    }
+
+    fn any_of<'a>(&self, facts: impl IntoIterator<Item = Fact<'a>>) -> String {
+        format!("({})", self.terms.text(facts).trim_end().replace(' ', " OR "))
     }
 
     pub fn services(&self) -> Result<Vec<String>> {

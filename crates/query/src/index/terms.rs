@@ -30,6 +30,8 @@ pub enum Fact<'a> {
     Operation(&'a str),
     ServiceOperation(&'a str, &'a str),
     Tag(&'a str, &'a str),
+    /// A span has all the tags in the set with this ID.
+    TagSet(u64),
     DurationClass(u64),
     /// A span of this service has a duration of this class.
     ServiceDurationClass(&'a str, u64),
@@ -59,6 +61,7 @@ impl Terms {
             Fact::Operation(operation) => one(5, operation.as_bytes()),
             Fact::ServiceOperation(service, operation) => two(6, service, operation),
             Fact::Tag(key, value) => two(7, key, value),
+            Fact::TagSet(id) => one(u64::MAX - 1, &id.to_le_bytes()),
             Fact::DurationClass(class) => one(8, &class.to_le_bytes()),
             Fact::ServiceDurationClass(service, class) => one(9 + class, service.as_bytes()),
         }
@@ -73,9 +76,15 @@ impl Terms {
         to_words(facts.into_iter().map(|fact| self.hash(fact)).collect())
     }
 
-    /// All the terms of a trace.
-    pub fn of_trace(self, trace: &Trace, group: i64) -> String {
-        let mut hashes = Vec::with_capacity(16 * trace.spans().len());
+    /// The ID and the terms of the set of tags that have these `hashes`. SQLite's integers have room for the ID.
+    pub fn of_tag_set(self, hashes: Vec<u64>) -> (u64, String) {
+        let text = to_words(hashes);
+        (xxh3_64_with_seed(text.as_bytes(), self.seed) >> 1, text)
+    }
+
+    /// All the terms of a trace. `hashes` are those of the facts that are abridged in its spans.
+    pub fn of_trace(self, trace: &Trace, group: i64, mut hashes: Vec<u64>) -> String {
+        hashes.reserve(16 * trace.spans().len());
         let mut add = |fact: Fact<'_>| hashes.push(self.hash(fact));
         add(Fact::Id(trace.id));
         add(Fact::Group(group));

@@ -187,7 +187,9 @@ impl Writer {
             let Some(&(_, last_row, ..)) = rows.last() else { return Ok(()) };
             count(&sql, rows.iter().filter_map(|&(.., group, start)| Some((group?, start))), -1)?;
             sql.execute("DELETE FROM groups WHERE traces = 0", [])?;
-            for table in ["copies", "contexts", "time_ranges", "operations", "calls"] {
+            let sets = "SELECT id FROM tag_sets WHERE last_row <= ?";
+            sql.execute(&format!("DELETE FROM tag_set_terms WHERE rowid IN ({sets})"), [last_row])?;
+            for table in ["copies", "contexts", "tag_sets", "time_ranges", "operations", "calls"] {
                 sql.execute(&format!("DELETE FROM {table} WHERE last_row <= ?"), [last_row])?;
             }
             for table in ["traces", "cuts", "arriving", "unanswered_peers", "unmerged"] {

@@ -9,6 +9,7 @@ use std::time::Duration;
 use etg_store::{Checkpoint, Manifest, NextTrace, Sections, Store, StoreError, Traces};
 
 use super::warnings::Warnings;
+use crate::abridging::abridger;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -19,7 +20,9 @@ pub struct LateRecords {
 
 impl LateRecords {
     pub fn new(store: Store, manifest: &Manifest, from: Checkpoint, warnings: Warnings) -> Self {
-        let records = Traces::new(store, manifest.input, from).with_sections(Sections::Late);
+        let records = Traces::new(store, manifest.input, from)
+            .with_sections(Sections::Late)
+            .with_abridger(abridger(manifest.input, []));
         Self { records, warnings }
     }
 

@@ -24,6 +24,7 @@ use self::retry::RetryPolicy;
 use self::select::Selection;
 use self::tree::Tree;
 use self::warnings::Warnings;
+use crate::abridging::abridger;
 use crate::flags::StoreFlag;
 use crate::reader_reports::report_damage;
 use crate::{log, terminal};
@@ -106,6 +107,9 @@ async fn print(args: &Args, store: Store, manifest: Manifest, warnings: Warnings
     let parts_ahead = if store.is_billed() && !args.late { PREFETCH_PARTS } else { 0 };
     let output = Output::new(store.clone()).with_history(History::new(&manifest));
     let mut output = output.with_sections(sections).with_prefetch(parts_ahead);
+    if !out.shows_whole_contexts() {
+        output = output.with_abridger(abridger(input, []));
+    }
     let printed = copy_with_warnings(&mut output, args.follow, &mut *out, Some(&warnings)).await;
     if let OutputCounts { late_records: late_records @ 1.., late_spans, .. } = output.counts() {
         // The reach may have been changed since the store was made.

@@ -128,6 +128,10 @@ impl<S: Style, W: Write> Write for ParallelPrinter<S, W> {
 }
 
 impl<S: Style, W: Write> Sink for ParallelPrinter<S, W> {
+    fn shows_whole_contexts(&self) -> bool {
+        S::SHOWS_WHOLE_CONTEXTS
+    }
+
     fn follow(&mut self, plan: &Plan) -> io::Result<()> {
         if !self.printer.encoder.has_rules_of(plan) {
             self.send_job()?;

@@ -10,6 +10,8 @@ const HELD_BYTES_MAX: usize = 256 << 10;
 
 /// A way to print traces.
 pub trait Style {
+    /// See [`Sink::shows_whole_contexts`].
+    const SHOWS_WHOLE_CONTEXTS: bool;
     /// Says which window the following spans belong to.
     fn follow(&mut self, _plan: &Plan) {}
     /// Takes the next span of a trace.
@@ -20,6 +22,11 @@ pub trait Style {
 
 /// Where `etg cat` writes the pages of a store.
 pub trait Sink: Write {
+    /// Whether it prints all of a span's resource and scope. If not, it may be given them [abridged](crate::abridging).
+    fn shows_whole_contexts(&self) -> bool {
+        true
+    }
+
     /// Says which window the following pages belong to.
     fn follow(&mut self, _plan: &Plan) -> io::Result<()> {
         Ok(())
@@ -42,6 +49,10 @@ impl<W: Write> Write for Verbatim<W> {
 impl<W: Write> Sink for Verbatim<W> {}
 
 impl<S: Style, W: Write> Sink for Printer<S, W> {
+    fn shows_whole_contexts(&self) -> bool {
+        S::SHOWS_WHOLE_CONTEXTS
+    }
+
     fn follow(&mut self, plan: &Plan) -> io::Result<()> {
         self.encoder.follow(plan);
         self.style.follow(plan);
@@ -83,6 +94,8 @@ impl<S: Style, W: Write> Write for Printer<S, W> {
 pub struct Lines;
 
 impl Style for Lines {
+    const SHOWS_WHOLE_CONTEXTS: bool = false;
+
     fn span(&mut self, encoder: &Encoder, item: &[u8], out: &mut Vec<u8>) {
         out.extend_from_slice(&encoder.line(item));
         out.push(b'\n');
@@ -94,6 +107,8 @@ impl Style for Lines {
 }
 
 impl Style for JsonWriter {
+    const SHOWS_WHOLE_CONTEXTS: bool = true;
+
     fn span(&mut self, encoder: &Encoder, item: &[u8], out: &mut Vec<u8>) {
         self.push(encoder, item, out);
     }

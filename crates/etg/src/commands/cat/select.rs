@@ -16,6 +16,7 @@ use tracing::warn;
 use super::printer::Sink;
 use super::retry::RetryPolicy;
 use super::warnings::Warnings;
+use crate::abridging::abridger;
 
 /// A very large trace is matched against the criteria by this much of its beginning, and is then
 /// printed either whole or not at all.
@@ -133,7 +134,8 @@ impl Selection {
         warnings: Warnings,
     ) -> Result<()> {
         let CheckpointFile { history, checkpoint: mut at } = self.start(&store, &manifest).await?;
-        let traces = Traces::new(store, manifest.input, at);
+        let abridger = abridger(manifest.input, self.tags.iter().map(|(key, _)| key.clone()));
+        let traces = Traces::new(store, manifest.input, at).with_abridger(abridger);
         let mut traces = traces.with_sections(sections).with_history(history);
         let mut filter = TraceFilter::new(self.criteria(), &manifest, warnings);
         let (mut saved, mut retry) = ((None, Instant::now()), RetryPolicy::new(follow));
@@ -209,7 +211,7 @@ struct TraceFilter {
     decoder: Decoder,
     warnings: Warnings,
     /// The pieces of the current trace, buffered until it is known whether the trace matches.
-    buffered: Vec<u8>,
+    buffered: Vec<TracePiece>,
     passes: Option<bool>,
 }
 
@@ -222,34 +224,43 @@ impl TraceFilter {
     fn take(&mut self, piece: TracePiece, out: &mut dyn Sink) -> std::io::Result<()> {
         self.decoder.follow(&piece.plan);
         out.follow(&piece.plan)?;
-        self.buffered.extend(&piece.framed);
+        let is_last = piece.is_last;
+        self.buffered.push(piece);
         if self.passes.is_none() {
-            self.passes = self.evaluate(&piece);
-            if self.passes == Some(true) && !piece.doubts.is_empty() {
+            self.passes = self.evaluate();
+            let newest = self.buffered.last().filter(|it| !it.doubts.is_empty());
+            if let (Some(true), Some(piece)) = (self.passes, newest) {
                 self.warnings.report(&piece.framed, |_| piece.doubts);
             }
         }
-        if piece.is_last {
-            piece.format.frame(&[], |bytes| self.buffered.extend(bytes));
+        let Some(passes) = self.passes else { return Ok(()) };
+        for piece in self.buffered.drain(..).filter(|_| passes) {
+            let (format, is_last, mut framed) = (piece.format, piece.is_last, Vec::new());
+            match out.shows_whole_contexts() {
+                true => piece.restore(&mut framed),
+                false => framed = piece.framed,
+            }
+            if is_last {
+                format.frame(&[], |bytes| framed.extend(bytes));
+            }
+            out.write_all(&framed)?;
         }
-        if let Some(passes) = self.passes {
-            out.write_all(if passes { &self.buffered } else { &[] })?;
-            self.buffered.clear();
-        }
-        self.passes.take_if(|_| piece.is_last);
+        self.passes.take_if(|_| is_last);
         Ok(())
     }
 
     /// Whether the current trace matches, or `None` until enough of it is buffered.
-    fn evaluate(&self, piece: &TracePiece) -> Option<bool> {
+    fn evaluate(&self) -> Option<bool> {
+        let piece = self.buffered.last()?;
         if self.criteria.id.is_some_and(|id| !id.equals_padded(piece.id)) {
             return Some(false);
         }
         if self.criteria == (Criteria { id: self.criteria.id, ..Criteria::default() }) {
             return Some(true);
         }
-        let trace = || self.decoder.trace(piece.format.items(&self.buffered));
-        (piece.is_last || self.buffered.len() >= MATCHED_BYTES_MAX)
+        let bytes: usize = self.buffered.iter().map(|it| it.whole_bytes).sum();
+        let trace = || self.decoder.trace(self.buffered.iter().flat_map(TracePiece::items));
+        (piece.is_last || bytes >= MATCHED_BYTES_MAX)
             .then(|| trace().is_some_and(|trace| self.criteria.matches(&trace)))
     }
 }

@@ -46,6 +46,8 @@ impl Tree {
 }
 
 impl printer::Style for Tree {
+    const SHOWS_WHOLE_CONTEXTS: bool = false;
+
     fn follow(&mut self, plan: &Plan) {
         self.is_end_inferred = plan.settings.reach_and_hold().is_some();
     }

@@ -11,6 +11,8 @@ use etg_store::{
 use etg_trace::Completeness;
 use futures::{FutureExt, StreamExt, stream};
 
+use crate::abridging::abridger;
+
 /// Of a giant trace, about this much is held.
 const HELD_BYTES_MAX: usize = 32 << 20;
 /// So many plans of a bucket are fetched at once, and so many windows searched.
@@ -147,7 +149,9 @@ impl Search {
         for shard in shards {
             let from = Checkpoint { window, shard: shard.index(), spans: 0 };
             let traces = Traces::of_part(store.clone(), manifest.input, from);
-            let mut traces = traces.with_sections(Sections::WithArriving);
+            let mut traces = traces
+                .with_sections(Sections::WithArriving)
+                .with_abridger(abridger(manifest.input, []));
             while let NextTrace::Trace(piece) = traces.next().await? {
                 if ids.contains(&piece.id) && self.take(piece) {
                     return Ok(());
@@ -166,7 +170,7 @@ impl Search {
         let is_end = piece.is_last && !piece.is_late;
         let held = if piece.is_late { &mut self.late } else { &mut self.framed };
         if held.len() < HELD_BYTES_MAX {
-            held.extend(&piece.framed);
+            piece.restore(held);
         } else {
             self.spans_left_out += piece.items().count() as u64;
         }

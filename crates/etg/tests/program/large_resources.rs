@@ -1,0 +1,148 @@
+//! Readers behind one record that has many traces under a large resource and scope.
+
+use etg_core::Format;
+use etg_harness::proc;
+use serde_json::{Value, json};
+
+use crate::harness::{Process, World, wait_for};
+use crate::query::Query;
+
+const BOTH: [Format; 2] = [Format::OtlpProto, Format::OtlpJson];
+
+fn id(trace: u64) -> String {
+    format!("{trace:032x}")
+}
+
+fn attribute(key: &str, text: &str) -> Value {
+    json!({"key": key, "value": {"stringValue": text}})
+}
+
+/// The attributes `NAME-0=NAME`, `NAME-1=NAME` and so on.
+fn numbered(name: &str, count: usize) -> Vec<Value> {
+    (0..count).map(|number| attribute(&format!("{name}-{number}"), name)).collect()
+}
+
+/// A record with a failing span of each of `traces`. The resource and the scope have these further attributes.
+fn record(
+    format: Format,
+    service: &str,
+    traces: impl IntoIterator<Item = u64>,
+    [mut resource, scope]: [Vec<Value>; 2],
+) -> Vec<u8> {
+    resource.extend([attribute("service.name", service), attribute("host.name", "rack")]);
+    let span = |trace| json!({"traceId": id(trace), "name": "get", "status": {"code": 2}});
+    let scope = json!({"name": "library", "attributes": scope});
+    let of_scope = json!({"scope": scope, "spans": Vec::from_iter(traces.into_iter().map(span))});
+    let group = json!({"resource": {"attributes": resource}, "scopeSpans": [of_scope]});
+    let mut request = json!({"resourceSpans": [group]}).to_string().into_bytes();
+    if format == Format::OtlpProto {
+        request = etg_otlp::request_from_json(&request).unwrap().0;
+    }
+    let mut framed = Vec::new();
+    format.frame(&request, |bytes| framed.extend(bytes));
+    framed
+}
+
+fn stdout(world: &World, command: &str) -> Vec<u8> {
+    world.etg(&format!("{command} --store store")).succeeds().stdout()
+}
+
+/// A reader keeps a resource of this size in a temporary file, so the kernel counts how often it is copied.
+#[test]
+fn the_page_and_cat_do_not_copy_a_large_resource_for_each_trace() {
+    const BYTES: usize = 5 << 20;
+    const TRACES: u64 = 60;
+    for format in BOTH {
+        let world = World::new(1);
+        let large = vec![attribute("text", &"r".repeat(BYTES))];
+        world.append(0, record(format, "vast", 1..=TRACES, [large, vec![]]));
+        let _up = world.up_live(&format!("--input {format} --collectors 1 --reach 0"));
+        world.await_status("the record", |status| status["counts"]["traces"] == TRACES);
+        world.append(0, record(format, "shop", [0xaf], <_>::default()));
+        let check = |reader: &Process, name: &str| {
+            let read = proc::number(&format!("{}/io", reader.pid()), "rchar:").unwrap();
+            let copies = read / BYTES as u64;
+            assert!(copies < 20, "{name} has read {copies} copies of the resource in {format}");
+        };
+        for flags in ["--service shop --format otlp-json", "--format lines", "--format tree"] {
+            let cat = world.etg(&format!("cat --store store --follow {flags}"));
+            let has_it = || memchr::memmem::find(&cat.stdout(), id(0xaf).as_bytes());
+            wait_for("the later trace", has_it);
+            check(&cat, flags);
+        }
+        let query = Query::start(&world, "");
+        query.await_traces(TRACES + 1);
+        check(&query.process, "the page");
+    }
+}
+
+#[test]
+fn nor_does_the_page_index_its_many_attributes_for_each_trace() {
+    const TRACES: u64 = 1_000;
+    let (world, format) = (World::new(1), Format::OtlpProto);
+    let crafted = record(format, "vast", 1..=TRACES, [numbered("many", 20_000), vec![]]);
+    world.append(0, &crafted);
+    world.up(&format!("--input {format} --collectors 1")).succeeds();
+    let query = Query::start(&world, "");
+    query.await_end();
+    let written = proc::number(&format!("{}/io", query.process.pid()), "wchar:").unwrap();
+    let copies = written / crafted.len() as u64;
+    assert!(copies < 20, "the index has written as much as {copies} copies of the resource");
+    assert_eq!(query.search("many-19999=many").len() as u64, TRACES);
+}
+
+#[test]
+fn every_reader_still_finds_and_gives_all_of_a_large_resource_and_scope() {
+    for format in BOTH {
+        let world = World::new(1);
+        let few = |name| vec![attribute("text", &"t".repeat(5_000)), attribute(name, "few")];
+        let mut resource = numbered("wide", 1_000);
+        resource.push(attribute("error.message", "no seats"));
+        world.append(0, record(format, "first", [1, 2], [resource, few("scope")]));
+        world.append(0, record(format, "second", [2, 3], [few("resource"), numbered("deep", 999)]));
+        world.append(0, record(format, "small", [4], [numbered("wide", 1), vec![]]));
+        world.up(&format!("--input {format} --collectors 1 --assemblers 1")).succeeds();
+        let query = Query::start(&world, "");
+        query.await_end();
+        for (tags, traces) in [
+            ("wide-0=wide", &[1, 2, 4][..]),
+            ("wide-999=wide", &[1, 2]),
+            ("wide-999=deep", &[]),
+            ("wide-7=wide deep-7=deep", &[2]),
+            ("scope=few", &[1, 2]),
+            ("resource=few", &[2, 3]),
+            ("service.name=second host.name=rack", &[2, 3]),
+            ("otel.scope.name=library", &[1, 2, 3, 4]),
+        ] {
+            let expected = Vec::from_iter(traces.iter().copied().map(id));
+            let mut found = query.search(tags);
+            found.sort();
+            assert_eq!(found, expected, "the page, with {tags} in {format}");
+            let flags = tags.replace(' ', " --tag ");
+            let lines = stdout(&world, &format!("cat --format lines --tag {flags}"));
+            let lines = String::from_utf8(lines).unwrap();
+            let mut found = Vec::from_iter(lines.lines().filter_map(|line| line.get(..32)));
+            found.sort();
+            found.dedup();
+            assert_eq!(found, expected, "etg cat, with {tags} in {format}");
+        }
+        for output in ["items", "otlp-json", "lines", "tree"] {
+            let all = format!("cat --format {output}");
+            assert!(stdout(&world, &all) == stdout(&world, &format!("{all} --operation get")));
+        }
+        let lines = String::from_utf8(stdout(&world, "cat --format lines")).unwrap();
+        assert_eq!(lines.matches("|first|get|rack|").count(), 2, "{lines}");
+
+        let tags = |spans: &Value| spans[0]["tags"].as_array().unwrap().len();
+        let shown: Value = serde_json::from_slice(&stdout(&world, "show 1 --json")).unwrap();
+        assert_eq!(
+            (tags(&shown["spans"]), &shown["spans"][0]["message"]),
+            (1004, &json!("no seats"))
+        );
+        let listed = query.get(&format!("/api/etg/traces?q={}", id(1)));
+        assert_eq!(listed["traces"][0]["message"], "no seats");
+        let served = query.get(&format!("/api/v3/traces/{}", id(2)));
+        let stored = stdout(&world, "cat --format otlp-json --id 2");
+        assert!(served["result"] == serde_json::from_slice::<Value>(&stored).unwrap());
+    }
+}
