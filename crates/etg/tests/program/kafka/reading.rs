@@ -302,7 +302,7 @@ fn collectors_share_a_partition_and_fetch_it_about_once() {
     for (batch_bytes, codec) in [("16384", "none"), ("600000", "none"), ("100000", "zstd")] {
         let mut site = Site::new(1);
         Traffic { reach: 100, failing_one_in: 50, span_bytes: 400 }.append(&site.world, 0..400_000);
-        site.send_with(&site.producer(&[("batch.size", batch_bytes)]));
+        site.send_with(&site.producer(&[("batch.size", batch_bytes), ("compression.type", codec)]));
         let before = site.kafka.written_bytes().unwrap();
         site.finish(&mut site.up(BY_LINES));
         let fetched = site.kafka.written_bytes().unwrap() - before;
