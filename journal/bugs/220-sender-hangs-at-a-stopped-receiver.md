@@ -10,7 +10,7 @@ An independent check then found that it takes no fault. A Collector without a lo
 
 **Fix for senders that are not quiet.** This entry used to say that no sender could be noticed. An independent check refuted that: one that exports every few seconds keeps coming until the ports close, and all 32 of its scripts left a partial trace without a mark.
 So after the 10 s for balancers, a receiver that has had a request in them closes its connections but keeps its ports open for 8 s more (`receive/src/stragglers.rs`). A request on a new connection then shows that a sender has not been moved.
-The receiver serves it, and makes no report from when it closes its ports. So traces wait and are marked as after a kill, which is what that sender meets.
+The receiver serves it, closes its ports, and makes no further report. So traces wait and are marked as after a kill, which is what that sender meets.
 To report a short fault instead would cost less, but would not cover a sender that has no other address.
 
 **For a quiet sender there is none.** Each case has a twin, in which the quiet sender has moved on or has nothing to send.
@@ -21,7 +21,8 @@ To report a short fault instead would cost less, but would not cover a sender th
 No process of `etg` can see a difference between a run and its twin until the retry, which comes more than 10 s after the trace's other spans. In the twin no node has failed, so its traces must be prompt and unmarked. To treat every stop, or every
 one whose address falls silent, as the loss of a machine would make all traces wait 24 s and be marked for ten minutes after each such restart ([71](71-receiver-not-replaced.md)).
 
-**Cost.** A receiver that is in use takes 18 s to stop, and not 10 s. If a sender has not moved, traces wait 20 s, and until a receiver is back at that address, for up to ten minutes, they are late and marked ([71](71-receiver-not-replaced.md)).
-That includes a balancer that takes over 10 s, and senders that keep a stale address from DNS. Stopping `etg up` takes no longer. The simulator leaves the 8 s out where its balancer is in time.
+**Cost.** A receiver that is in use takes up to 18 s to stop, and not 10 s. If a sender has not moved, traces wait 20 s, and until a receiver is back at that address, for up to ten minutes, they are late and marked ([71](71-receiver-not-replaced.md)).
+That includes a balancer that takes over 10 s, and senders that keep a stale address from DNS.
+An independent check found that it also includes a gRPC sender that knows several receivers, although none of its tries would fail: its traces were 26 s late and marked, where they had been prompt. At the receiver it looks like one that knows no other. Stopping `etg up` takes no longer.
 
 **Tests.** `cargo test -p etg-sim --test scripted end_of_a_drain` and `cargo test -p etg --test program -- has_not_moved has_moved`. For the quiet sender, `cargo run -p etg-sim -- --frozen sender_hangs_at_a_stopped_receiver` and `cargo test -p etg-sim --test scripted has_stopped_in_good_order` are known failures.

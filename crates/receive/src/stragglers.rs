@@ -6,36 +6,38 @@
 //!
 //! A sender that is quiet for all that while cannot be told from one that has moved.
 
-use std::sync::Mutex;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use crate::connections::Connection;
 
 #[derive(Default)]
-pub struct Stragglers(Mutex<State>);
-
-#[derive(Default)]
-struct State {
-    has_had_request: bool,
-    watched_from: Option<Instant>,
-    is_any_seen: bool,
+pub struct Stragglers {
+    has_had_request: AtomicBool,
+    watched_from: OnceLock<Instant>,
+    seen: Notify,
 }
 
 impl Stragglers {
     /// Notes a request with spans that has begun on `connection` during a drain.
     pub fn note_request(&self, connection: &Connection) {
-        let mut state = self.0.lock().unwrap();
-        state.has_had_request = true;
-        state.is_any_seen |= state.watched_from.is_some_and(|it| it <= connection.admitted_at);
+        self.has_had_request.store(true, Relaxed);
+        if self.watched_from.get().is_some_and(|&it| it <= connection.admitted_at) {
+            self.seen.notify_one();
+        }
     }
 
-    /// Whether one comes from now until the watch has `ended`. If the drain has had no request so far, none is expected.
+    /// Returns true as soon as one comes, unless the watch has `ended` by then. If the drain has had no request so far, none is expected.
     pub async fn watch(&self, ended: impl Future) -> bool {
-        self.0.lock().unwrap().watched_from = Some(Instant::now());
-        if self.0.lock().unwrap().has_had_request {
-            ended.await;
-        }
-        self.0.lock().unwrap().is_any_seen
+        self.watched_from.get_or_init(Instant::now);
+        self.has_had_request.load(Relaxed)
+            && tokio::select! {
+                biased;
+                () = self.seen.notified() => true,
+                _ = ended => false,
+            }
     }
 }
