@@ -508,3 +508,8 @@ and the test beside it demands that an upload's wait is noted. An independent re
 `never_partial_without_the_mark` took a trace for marked if the page with its closing empty line had any doubts. That was exact while `near_gap` was given to whole parts. Since it is given to single traces ([bug 62](bugs/62-needless-marks.md)), it was wrong both ways.
 It accepted an unmarked trace beside a marked one, and it objected to a marked trace whose empty line began a new page, as in six fresh seeds. It now demands the trace's own mark, as a reader gets it with the last span.
 The frozen `page_ends_between_a_marked_trace_and_its_empty_line` is one of those seeds.
+
+## The longer drain in the simulator
+
+A real receiver now watches for senders that have not moved for up to 8.3 s after the 10 s of its drain ([bug 220](bugs/220-sender-hangs-at-a-stopped-receiver.md)). The simulated one did so only behind a balancer that is too slow, and an independent reading objected that a false alarm could then not show.
+It now does behind any balancer. The three places that know how long a drain takes say 18.3 s for 10 s: the spacing of a rolling restart in new seeds, for how long the balancer avoids a receiver, and whether a kill has struck one in its last drain. No frozen scenario or script has changed.

@@ -14,7 +14,7 @@ use super::{clocks, faults, layouts};
 use crate::fault::{Episode, Fault, Host};
 use crate::random::{chance, millis, pick};
 use crate::scenario::{
-    DEFAULT_BOUNDS, DEFAULT_HOLD, DRAIN_DELAY, Layout, Limits, ReceiverFlags, Scenario,
+    DEFAULT_BOUNDS, DEFAULT_HOLD, LONGEST_DRAIN, Layout, Limits, ReceiverFlags, Scenario,
     WAIT_AFTER_OUTAGE, WAIT_FOR_LOST_RECEIVER, Wholeness,
 };
 use crate::world::{BACKOFF_MAX, Sender, TRY_TIMEOUT};
@@ -81,8 +81,8 @@ pub fn use_default_retries(rng: &mut Rng, scenario: &mut Scenario) {
         let drains =
             episodes.iter_mut().filter(|it| matches!(it.fault, Fault::Shutdown(Host::Receiver(_))));
         for (earlier, drain) in (0..).zip(drains) {
-            drain.at += earlier * DRAIN_DELAY;
-            drain.lasts = drain.lasts.map(|lasts| lasts + DRAIN_DELAY);
+            drain.at += earlier * LONGEST_DRAIN;
+            drain.lasts = drain.lasts.map(|lasts| lasts + LONGEST_DRAIN);
         }
     }
     let is_outlasted = |lasts| lasts + BACKOFF_MAX + 2 * TRY_TIMEOUT < Sender::PATIENT;
