@@ -513,3 +513,12 @@ The frozen `page_ends_between_a_marked_trace_and_its_empty_line` is one of those
 
 A real receiver now watches for senders that have not moved for up to 8.3 s after the 10 s of its drain ([bug 220](bugs/220-sender-hangs-at-a-stopped-receiver.md)). The simulated one did so only behind a balancer that is too slow, and an independent reading objected that a false alarm could then not show.
 It now does behind any balancer. The three places that know how long a drain takes say 18.3 s for 10 s: the spacing of a rolling restart in new seeds, for how long the balancer avoids a receiver, and whether a kill has struck one in its last drain. No frozen scenario or script has changed.
+
+## Failures on an overloaded machine
+
+Ten tests failed in one run at a load of 230 on 32 cores. Their logs show the following.
+
+- `export::otlp::a_place_that_retention_has_passed_…` demands that the store still has traces at its end, but kept them for only 3 s, and the run took longer than that to end. Its last round is now added by a run without retention. Its assertions are the same.
+- A Kafka server found its port taken. Ports were chosen in turn only within one process, and several test programs were running. Each now claims ranges of its own (`lab/harness/src/loopback.rs`).
+- In the four of `chosen_ids`, `hold` and the densest records of a topic, the work was still going on, window by window, when the test gave up. In the three that count what is fetched from Kafka, nodes had been taken over from, and others read the same blocks again.
+  In `broker_loss` the leader was taken for silent for a second, for a reason that the log does not show. These eight are unchanged, and can fail again on such a machine.

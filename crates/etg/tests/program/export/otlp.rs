@@ -183,6 +183,11 @@ fn a_place_that_retention_has_passed_is_reported_and_the_export_goes_on() {
     });
     drop(exporter);
     outlive_all_windows(&world, &mut up, &follower, &mut round);
+    // If retention went on, a slow end of the run would leave no trace to export.
+    up.signal(etg_harness::Signal::TERM);
+    up.exits();
+    let mut up = world.up_live("--collectors 2 --reach 100");
+    add_round(&world, &mut up, &follower, round);
     world.end_streams();
     up.succeeds();
     let log = export(&world, &receiver, "http", "").succeeds().stderr();
