@@ -522,3 +522,9 @@ Ten tests failed in one run at a load of 230 on 32 cores. Their logs show the fo
 - A Kafka server found its port taken. Ports were chosen in turn only within one process, and several test programs were running. Each now claims ranges of its own (`lab/harness/src/loopback.rs`).
 - In the four of `chosen_ids`, `hold` and the densest records of a topic, the work was still going on, window by window, when the test gave up. In the three that count what is fetched from Kafka, nodes had been taken over from, and others read the same blocks again.
   In `broker_loss` the leader was taken for silent for a second, for a reason that the log does not show. These eight are unchanged, and can fail again on such a machine.
+
+## A reader that is given a large resource by reference
+
+`otlp::nor_is_a_reader_given_a_large_resource_once_for_each_trace` counted the bytes of the items that the store's reader gives by default. Those must stay whole, as exporters send them on. The test now asks for references,
+as the page does since [bug 95](bugs/95-huge-resource-stops-output.md), and counts each copy that they point to as well. Its record and its limit are the same.
+`large_resources::the_page_and_cat_do_not_copy_…` holds the real page and `etg cat` to that limit. An independent reading accepted that.

@@ -277,10 +277,18 @@ async fn nor_is_a_reader_given_a_large_resource_once_for_each_trace() {
     world.append(0, &crafted);
     world.up(&format!("--input {format} --collectors 1")).succeeds();
     let store = etg_store::Store::in_folder(&world.path("store")).unwrap();
-    let (mut traces, mut bytes) = (etg_store::Traces::new(store, format, Default::default()), 0);
+    let abridge = move |level, fields: &_| etg_otlp::abridge(format, level, fields, &["host.name"]);
+    let traces = etg_store::Traces::new(store, format, Default::default());
+    let mut traces = traces.with_abridger(etg_store::Abridger::new(abridge));
+    let (mut bytes, mut copies) = (0, Vec::new());
     while let etg_store::NextTrace::Trace(piece) = traces.next().await.unwrap() {
         bytes += piece.framed.len();
+        for (_, originals) in piece.items_with_originals() {
+            copies.extend(originals.iter().cloned());
+        }
     }
+    copies.dedup_by(|a, b| std::sync::Arc::ptr_eq(a, b));
+    bytes += copies.iter().map(|it| it.whole.len()).sum::<usize>();
     let copies = bytes / crafted.len();
     assert!((1..20).contains(&copies), "a reader is given {copies} copies of the resource");
 }
