@@ -53,14 +53,21 @@ An object `rewound/unfinished` now records a rewind until all that is done.
 | A short log has dropped the errors of held traces | Only the lost plans listed them | A blank lists them again, for each row in the parts that has an error span. Such a trace is whole, but marked `lookback_shortened` |
 
 Indexing up to a position would not have been enough for the first: which plan had listed a block is lost too, and that decided whether a line was late.
-A new block also ends wherever an unfinished window lets the log be trimmed. If a later block begins in the middle of a segment or a Kafka record, that one counts as a hole.
+A new block also ends wherever an unfinished window lets the log be trimmed.
 If the saved tables lack the records of a lost part too, the traces that were held then are lost, as with any such part: nothing says whether it had output them.
 
 An independent check then damaged parts together with their plans, but not their headers. The counts showed no loss, so there was no rewind, and those parts were given up although the log had their spans. The command now reads
 the parts of a run in full before it decides (`traces_that_are_damaged_in_the_parts_of_lost_plans_…`).
 
+**A segment or Kafka record that a later block shares** with the lost plans used to count as a hole, because an interval can end only between two of those. The first test of that case lost spans that the log had.
+The command now reads through a source that stops at the very byte where the later block begins (`source/src/truncated.rs`).
+
 **A file whose start was freed**, with all plans lost, had no way on. Read from its start, the hole passed for a malformed line, and the trace at its edge came out partial and without a mark. With `--yes` the command now finds the first
 whole line or record after the hole (`accept_gap/freed.rs`), and records a gap that carries the file's checksum there. With a reach in lines it still refuses, as [no design can count the freed lines](../../docs/guarantees.md#what-no-design-can-fix).
+
+An independent check then freed the files as far as `etg positions` allowed, and lost only the newest plans. The plans before them still needed those bytes, so after the rewind the cluster could not start, and the command found nothing wrong.
+It now compares every cursor that is still needed with the file, and gives up the start as far as the first that is intact, as it does for records that Kafka has deleted. That also covers a restored copy of the store.
+With a reach in lines it refuses before it sets anything aside.
 
 **Cost.** One listing when a process starts. Plans are twice as large. A stand-in is a new kind of plan object. Files with a reach in time can now have gaps, which costs one small
 request for each part. With a reach in time, lost plans within the lookback can no longer be dealt with beside a running cluster, and the next start reads the lookback and up to a day of records again. Plans that
@@ -68,6 +75,6 @@ are lost within a reach of the newest now cause a rewind, where they caused mark
 The records of text lines take 8 bytes for each line that is output, as those of OTLP do. The store's version is 9, and the protocol 12.
 
 **Tests.** `cargo test -p etg --test program -- a_lost_plan_does_not_hide readers_get_every_trace_once plans_ a_cluster_goes_on_once into_a_lost_plan still_gets_late_records set_aside planned_anew at_both_ends starts_over middle_of_the_log rewind_is_interrupted takes_no_yes start_was_freed`.
-For the last five cases, `cargo test -p etg --test program -- listed_again:: less_than_a_reach_ago start_of_a_file first_whole_record`. None uses Kafka.
+For the last five cases, `cargo test -p etg --test program -- listed_again:: less_than_a_reach_ago start_of_a_file first_whole_record then_refuses`. None uses Kafka.
 `a_window_whose_plan_was_lost_is_not_planned_anew` demanded the halt at window 8, and now covers only a plan that the cluster needs.
 `the_loss_of_a_finished_stores_last_plan_is_named` demanded that the command fail, and now that the output is the same again after it.

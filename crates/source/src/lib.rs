@@ -15,6 +15,7 @@ mod files;
 mod indexer;
 mod open_records;
 mod source;
+mod truncated;
 
 pub use block_reader::{BlockReader, NewBlock, ReaderLimits};
 pub use cached_block::CachedBlock;
@@ -24,3 +25,4 @@ pub use source::{
     Change, Ending, Ends, Filled, IndexedRecord, More, Reader, Readers, Source, SourceError,
     Upcoming, check_cursor, open_one,
 };
+pub use truncated::Truncated;

@@ -54,9 +54,22 @@ pub async fn assembler(
     store: &Store,
     manifest: &Manifest,
 ) -> Result<Assembler> {
-    store.prove_conditional_write(fastrand::u64(..)).await?;
     let end = EndFlags::default();
-    let source = streams.open(location, manifest, &end, MEMORY_BYTES_PER_ROLE).await?;
+    assembler_of(
+        streams.open(location, manifest, &end, MEMORY_BYTES_PER_ROLE).await?,
+        store,
+        manifest,
+    )
+    .await
+}
+
+/// The same, for a `source` that is open.
+pub async fn assembler_of(
+    source: Box<dyn etg_source::Source>,
+    store: &Store,
+    manifest: &Manifest,
+) -> Result<Assembler> {
+    store.prove_conditional_write(fastrand::u64(..)).await?;
     let limits = CollectorLimits::for_store(MEMORY_BYTES_PER_ROLE, manifest);
     let collector = Arc::new(Collector::new(source, manifest, limits, 0));
     let limits = AssemblerLimits::for_store(MEMORY_BYTES_PER_ROLE, manifest);

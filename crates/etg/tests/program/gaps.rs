@@ -1054,6 +1054,69 @@ fn a_store_goes_on_without_all_its_plans_and_the_start_of_a_file() {
     assert_eq!(world.json("status")["counts"]["malformed"], 0);
 }
 
+/// Frees the file up to the start of trace c, as its owner may once later windows are finished, and loses their plans.
+/// `margin` more bytes are kept. The plans that are left have read trace a, and with `has_read_b` trace b too.
+fn lose_the_newest_plans_and_the_start_of_a_file(
+    world: &World,
+    flags: &str,
+    (has_read_b, margin): (bool, usize),
+) -> Process {
+    let mut up = world.up_live(flags);
+    let mut kept = Vec::new();
+    let mut freed = 0;
+    for (count, id) in (1..).zip(["a", "b", "c"]) {
+        freed = world.streams_bytes() as usize;
+        if id == "b" || id == "c" && has_read_b {
+            kept = world.stored("plan");
+        }
+        world.append(0, line(id, 1, "op", &format!("error=1&text={}", "x".repeat(600))));
+        world.await_traces(&mut up, count);
+    }
+    world.kill_everything();
+    let mut lines = fs::read(world.stream(0)).unwrap();
+    lines[..freed - margin].fill(0);
+    fs::write(world.stream(0), lines).unwrap();
+    let lost = world.stored("plan").into_iter().filter(|it| !kept.contains(it));
+    lost.for_each(|plan| flip_a_bit(&plan, |bytes| bytes / 2));
+    world.etg("accept-gap --store store --streams streams --yes")
+}
+
+#[test]
+fn a_store_goes_on_without_its_newest_plans_and_the_start_of_a_file() {
+    for (has_read_b, margin) in [(false, 512), (true, 512), (true, 100)] {
+        let (world, kept) = (World::new(1), (has_read_b, margin));
+        let mut command = lose_the_newest_plans_and_the_start_of_a_file(&world, FILE_BY_TIME, kept);
+        let said = String::from_utf8(command.succeeds().stdout()).unwrap();
+        assert!(
+            said.contains("gives up its bytes"),
+            "the cluster cannot go on, with {kept:?}: {said}"
+        );
+        assert!(accept_gap(&world, "--streams streams").starts_with("nothing that is needed"));
+        world.append(0, [line("a", 2, "op", "error=1"), line("d", 1, "op", "error=1")].concat());
+        world.up(FILE_BY_TIME).succeeds();
+        let lines = String::from_utf8(world.cat()).unwrap();
+        let traces = String::from_iter(lines.split_terminator("\n\n").map(|it| &it[..1]));
+        // The line after a cursor whose checksum is broken is given up too.
+        let expected = match kept {
+            (false, _) => "acd",
+            (true, 512) => "abcd",
+            (true, _) => "abd",
+        };
+        let mut sorted = Vec::from_iter(traces.chars());
+        sorted.sort_unstable();
+        assert_eq!(String::from_iter(sorted), expected, "{kept:?}");
+        assert_eq!(world.json("status")["counts"]["malformed"], 0);
+    }
+}
+
+#[test]
+fn with_a_reach_in_lines_the_command_then_refuses_and_sets_nothing_aside() {
+    let (world, flags) = (World::new(1), "--collectors 1 --reach 0");
+    let mut command = lose_the_newest_plans_and_the_start_of_a_file(&world, flags, (false, 512));
+    let complaint = command.fails();
+    assert!(complaint.contains("was freed") && !world.path("store/rewound").exists());
+}
+
 #[test]
 fn a_file_of_protobuf_is_read_on_from_its_first_whole_record() {
     let (world, flags) = (World::new(1), format!("{FILE_BY_TIME} --input otlp-proto"));

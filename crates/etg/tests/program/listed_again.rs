@@ -17,8 +17,11 @@ fn window_of(object: &Path) -> u64 {
 }
 
 pub fn newest_plan(world: &World) -> Value {
-    let plan = fs::File::open(world.stored("plan").pop().unwrap()).unwrap();
-    let plan = zstd::decode_all(plan).unwrap();
+    read_plan(&world.stored("plan").pop().unwrap())
+}
+
+fn read_plan(path: &Path) -> Value {
+    let plan = zstd::decode_all(fs::File::open(path).unwrap()).unwrap();
     serde_json::from_slice(plan.split(|&byte| byte == b'\n').next().unwrap()).unwrap()
 }
 
@@ -64,6 +67,48 @@ fn only_the_lost_segment_of_a_lost_plan_is_given_up() {
     traces.sort();
     assert_eq!(traces, ["1:1", "2:1", "3:1", "4:1", "5:1", "6:1", "7:1,2,4", "8:1"]);
     assert!(cat(&world, "").1.contains("07 is possibly incomplete"));
+}
+
+/// Requests that come together share a segment, and their errors are too many for one plan. Each has a span of trace 7.
+#[test]
+fn a_segment_that_a_lost_plan_shares_with_a_later_one_is_not_given_up() {
+    let (world, sender) = (World::new(0), Sender::new());
+    let mut up = world.up_receiving(&sender, &format!("{LONG} --assembler-memory 64MiB"));
+    send_and_await(&world, &mut up, &sender, 1);
+    let mut requests = 0;
+    let last_lost = wait_for("a plan that ends within a segment", || {
+        std::thread::scope(|scope| {
+            for number in requests..requests + 8 {
+                let errors = (1..=1_000)
+                    .map(|id| span(1000 + u128::from(number), id, 0, SpanKind::Internal));
+                let spans = errors.map(failed).chain([span(7, number + 2, 1, SpanKind::Internal)]);
+                let (sender, spans) = (&sender, Vec::from_iter(spans));
+                scope.spawn(move || sender.send(&spans));
+            }
+        });
+        requests += 8;
+        world.await_status("their traces", |status| status["counts"]["traces"] == 1 + requests);
+        let is_within = |it: &PathBuf| read_plan(it)["streams"][0]["indexed"]["skip_bytes"] != 0;
+        world.stored("plan").iter().position(is_within)
+    });
+    (2..=4).for_each(|trace| _ = send_and_await(&world, &mut up, &sender, trace));
+    stop(&world, up);
+    // The last of these is restored from the copy in the next.
+    let plans = world.stored("plan");
+    lose(&plans[..=last_lost + 1]);
+    let said = accept_gap(&world, "");
+    assert!(!said.contains("also gives up"), "spans that the log has are given up: {said}");
+    assert!(said.contains(&format!("windows 0 to {last_lost} are lost")), "{said}");
+    assert!(accept_gap(&world, "").starts_with("nothing that is needed"));
+
+    let mut up = world.up_receiving(&sender, LONG);
+    sender.send(&[exception(7)]);
+    send_and_await(&world, &mut up, &sender, 8);
+    let traces = send_and_await(&world, &mut up, &sender, 9);
+    let spans = Vec::from_iter((1..requests + 2).map(|id| id.to_string())).join(",");
+    assert!(traces.contains(&format!("7:{spans}")), "{:?}", below_1000(traces));
+    assert_eq!(traces.len() as u64, 7 + requests);
+    assert!(cat(&world, "--late").0.is_empty() && !cat(&world, "").1.contains("incomplete"));
 }
 
 /// The saved postings name the blocks of the lost plans, one in each of several windows.

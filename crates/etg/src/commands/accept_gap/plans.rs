@@ -92,7 +92,7 @@ impl Search {
     }
 
     /// The plan of the oldest window that may be unfinished. No later one needs more.
-    async fn oldest_unfinished(&self) -> Result<Option<StoredPlan>> {
+    pub(super) async fn oldest_unfinished(&self) -> Result<Option<StoredPlan>> {
         match self.store.latest_plan().await? {
             Some(latest) if !self.store.has_ended().await? => {
                 Ok(Some(self.store.existing_plan(latest.finished_below).await?))
@@ -151,11 +151,8 @@ impl Search {
             "the present settings apply, so a trace that only a removed rule has made fail is not output again"
         );
         let starts_over = !self.store.can_rewind(tail.start).await?;
-        let mut freed = None;
-        if starts_over || tail.start == WindowId(0) {
-            let gap = self.gap_for_freed_starts().await;
-            freed = gap.context("nothing was given up; restore the plans from a backup")?;
-        }
+        let freed = self.gap_for_rewind(if starts_over { WindowId(0) } else { tail.start }).await;
+        let freed = freed.context("nothing was given up; restore the plans from a backup")?;
         for (stream, range) in freed.iter().flat_map(|it| &it.lost) {
             say!(
                 "the start of stream {} was freed, so this gives up its first {} bytes; the traces that the \
@@ -204,6 +201,16 @@ impl Search {
             );
         }
         Ok(())
+    }
+
+    /// The gap for the freed starts of files that must be accepted before the cluster goes on from `window`. If
+    /// any plan is kept, that gap is left to a later search, and this only checks that there can be one.
+    async fn gap_for_rewind(&self, window: WindowId) -> Result<Option<Gap>> {
+        let Some(last_kept) = window.0.checked_sub(1) else {
+            return self.gap_for_freed_starts().await;
+        };
+        self.check_lines_go_on_from(&self.store.existing_plan(WindowId(last_kept)).await?).await?;
+        Ok(None)
     }
 
     async fn check_assemblers_are_stopped(&self) -> Result<()> {

@@ -16,12 +16,12 @@ use etg_core::{
 };
 use etg_kafka::Edge;
 use etg_log::Log;
-use etg_source::Files;
+use etg_source::{Files, Truncated};
 use etg_store::{LostRun, StoredPlan, Stretch};
 
 use super::Search;
 use crate::commands::repair;
-use crate::flags::{Source, log_location};
+use crate::flags::{EndFlags, Source, log_location};
 
 /// What a stand-in lists.
 #[derive(Default)]
@@ -49,8 +49,13 @@ impl Search {
         for window in (oldest.window.0 + 1..=latest.0).map(WindowId) {
             unfinished.push(store.existing_plan(window).await?);
         }
+        let (location, end) = (&args.store.location, EndFlags::default());
+        let source =
+            args.streams.open(location, manifest, &end, repair::MEMORY_BYTES_PER_ROLE).await?;
+        // The next block may begin in the middle of a segment or a record.
+        let ends = run.stretches.iter().map(|it| (it.stream, it.until.1)).collect();
         let assembler =
-            &repair::assembler(&args.streams, &args.store.location, store, manifest).await?;
+            &repair::assembler_of(Box::new(Truncated { source, ends }), store, manifest).await?;
         let repair = Repair { assembler, trusts_streams: false };
         let accepted = store.gaps(manifest).await?;
         let accepted = accepted.in_force().map(|it| it.1.clone()).filter(|it| !it.is_provisional);
@@ -107,13 +112,10 @@ impl Search {
         Ok(listed)
     }
 
-    /// What the log or the topic no longer has. A segment or a record that a later block shares with `run` counts too, as
-    /// indexing cannot be told to stop in the middle of it.
+    /// What the log or the topic no longer has.
     async fn missing(&self, run: &LostRun) -> Result<Gap> {
         let Self { args, manifest, .. } = self;
-        let shared = run.stretches.iter().filter(|it| it.until.1.skip_bytes > 0);
-        let shared = shared.map(|it| (it.stream, it.until.1.offset..it.offsets().end));
-        let mut lost = Vec::from_iter(shared);
+        let mut lost = Vec::new();
         match (&args.streams.source, manifest.log) {
             (source, Some(_)) => {
                 let log = Log::open(&log_location(source.as_ref(), &args.store.location)?)?;
@@ -151,6 +153,8 @@ impl Search {
             let from = if is_first { needed.from.1 } else { Cursor::at(range.start) };
             let mut from = self.with_checksum(stream, from)?;
             let cuts = unfinished.iter().map(|it| it.streams[stream.index()].needed_from.offset);
+            // A last segment or record that is needed only in part must begin an interval, to be `Truncated`.
+            let cuts = cuts.chain([needed.until.1.offset]);
             let mut ends = Vec::from_iter(cuts.filter(|&it| range.start < it && it < range.end));
             ends.dedup();
             for end in ends.into_iter().chain([range.end]) {
