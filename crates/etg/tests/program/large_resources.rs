@@ -146,3 +146,22 @@ fn every_reader_still_finds_and_gives_all_of_a_large_resource_and_scope() {
         assert!(served["result"] == serde_json::from_slice::<Value>(&stored).unwrap());
     }
 }
+
+/// The page and `etg cat` decode all that they are given before they show a later trace.
+#[tokio::test]
+async fn nor_is_a_reader_given_a_long_name_once_for_each_trace() {
+    let (world, format) = (World::new(1), Format::OtlpProto);
+    let crafted = record(format, &"n".repeat(1_000_000), 1..=100, <_>::default());
+    world.append(0, &crafted);
+    world.up(&format!("--input {format} --collectors 1")).succeeds();
+    let abridge =
+        move |level, fields: &_| etg_otlp::abridge(format, level, fields, &["service.name"]);
+    let store = etg_store::Store::in_folder(&world.path("store")).unwrap();
+    let traces = etg_store::Traces::new(store, format, Default::default());
+    let (mut traces, mut bytes) = (traces.with_abridger(etg_store::Abridger::new(abridge)), 0);
+    while let etg_store::NextTrace::Trace(piece) = traces.next().await.unwrap() {
+        bytes += piece.framed.len();
+    }
+    let copies = bytes / crafted.len();
+    assert!(copies < 20, "a reader is given {copies} copies of the name");
+}
