@@ -227,15 +227,15 @@ async fn measure(
     repair: Repair<'_>,
     next: &Plan,
 ) -> Result<Vec<IndexedBlock>, RebuildError> {
-    let count_from = async |from| {
-        let interval = Interval { stream: needed.stream, from, until: StreamEnd::at(hole.end) };
-        let blocks = repair.index_again(interval, next).await?;
-        Ok::<u64, RebuildError>(blocks.iter().map(|it| it.block.counts.positions).sum())
-    };
-    let mut until = Position(count_from(Cursor::at(hole.start)).await?);
-    if hole.contains(&needed.until.1.offset) {
-        // The rest of that record is in a later block.
-        until = until.back(count_from(needed.until.1).await?);
+    // A last record that is needed only in part must begin an interval, to be `Truncated`.
+    let (middle, mut until) = (needed.until.1.offset.clamp(hole.start, hole.end), Position(0));
+    for Range { start, end } in [hole.start..middle, middle..hole.end] {
+        if start < end {
+            let (stream, from) = (needed.stream, Cursor::at(start));
+            let interval = Interval { stream, from, until: StreamEnd::at(end) };
+            let blocks = repair.index_again(interval, next).await?;
+            until = until + blocks.iter().map(|it| it.block.counts.positions).sum();
+        }
     }
     let (from, until) = ((Position(0), Cursor::at(hole.start)), (until, Cursor::at(hole.end)));
     Ok(Stretch { from, until, ..needed }.blanks().map(|it| it.indexed).collect())
