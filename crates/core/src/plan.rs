@@ -170,6 +170,11 @@ impl Plan {
         self.revision.shortened_reach.is_none_or(|(at, _)| at < self.indexed_until)
     }
 
+    /// Neither this window nor a later one counts the records of earlier windows than this.
+    pub fn records_from(&self) -> WindowId {
+        self.table.as_ref().map_or(self.window, |it| it.records_from)
+    }
+
     /// The window's shards, one for each part.
     pub fn shards(&self) -> impl Iterator<Item = Shard> + use<> {
         let count = self.shards;

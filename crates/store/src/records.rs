@@ -37,6 +37,12 @@ impl ListedRecords {
         RecordPages { store, unread: Vec::from_iter(self.0.into_values().flatten()).into_iter() }
     }
 
+    /// Opens those of each part in turn.
+    pub fn by_part(self, store: &Store) -> impl Iterator<Item = (WindowId, RecordPages<'_>)> {
+        let parts = self.0.into_iter();
+        parts.map(move |((window, _), it)| (window, RecordPages { store, unread: it.into_iter() }))
+    }
+
     /// The names and the checksums of those of one part.
     pub(crate) fn names(&self, window: WindowId, shard: Shard) -> Vec<(Path, u64)> {
         self.0.get(&(window, shard.index())).cloned().unwrap_or_default()

@@ -15,14 +15,24 @@ use crate::{LogOrigin, Store, StoreError};
 
 impl Store {
     /// Deletes every object below the low watermark, including any that a stale node wrote there
-    /// after an earlier sweep. Returns the number of objects deleted.
+    /// after an earlier sweep, but for the records that still count. Returns the number of objects deleted.
     pub async fn sweep(&self) -> Result<usize, StoreError> {
+        self.sweep_keeping(self.records_counted_from().await?).await
+    }
+
+    /// The same if it is known from which window on the records count in the windows that are yet to be made.
+    ///
+    /// The planner stops counting records only after it has heard of a low watermark, so that alone does not say. If they
+    /// went at once, a table that has lost its files would decide otherwise than one that has not.
+    pub async fn sweep_keeping(&self, records_from: WindowId) -> Result<usize, StoreError> {
         let low_watermark = self.settle_low_watermark().await?;
+        let records_from = records_from.min(low_watermark.plans_from);
         let is_expired = |name: &Path| {
             let kept_from = match table_page(name) {
                 Some((_, HELD, _)) => low_watermark.held_from,
-                None if name.extension() != Some("plan") => low_watermark.window,
-                _ => low_watermark.plans_from,
+                Some(_) => records_from,
+                None if name.extension() == Some("plan") => low_watermark.plans_from,
+                None => low_watermark.window,
             };
             name.filename().and_then(window_of).is_some_and(|window| window < kept_from)
         };
@@ -35,12 +45,25 @@ impl Store {
                 Vec::from_iter(expired.chunks(length).map(|it| self.delete_all(it.into())));
             deleted += try_join_all(shares).await?.into_iter().sum::<usize>();
             if let Some(folder) = &self.folder
-                && first.0 + WINDOWS_PER_FOLDER <= low_watermark.plans_from.0
+                && first.0 + WINDOWS_PER_FOLDER <= records_from.0
             {
                 folder.remove(windows).await?;
             }
         }
         Ok(deleted)
+    }
+
+    /// The first window whose records count in some window that is yet to be made.
+    async fn records_counted_from(&self) -> Result<WindowId, StoreError> {
+        let unfinished = match self.latest_plan().await? {
+            Some(it) if it.table.is_some() && it.finished_below < it.window => it.finished_below,
+            newest => return Ok(newest.map_or(WindowId(0), |it| it.records_from())),
+        };
+        match self.plan(unfinished).await {
+            Ok(Some(plan)) => Ok(plan.records_from()),
+            Ok(None) | Err(StoreError::Damaged { .. }) => Ok(WindowId(0)),
+            Err(error) => Err(error),
+        }
     }
 
     /// Deletes pages that their part does not list, and the half-written files of killed writers.

@@ -84,7 +84,8 @@ impl Retainer {
         self.retention.age.is_none() && self.retention.bytes.is_none()
     }
 
-    pub async fn run(&self, store: &Store) -> Infallible {
+    /// `records_from` gives the [`Plan::records_from`] of the oldest window that is not finished.
+    pub async fn run(&self, store: &Store, records_from: impl Fn() -> WindowId) -> Infallible {
         if self.is_off() {
             return std::future::pending().await;
         }
@@ -96,7 +97,7 @@ impl Retainer {
                 room_due = Instant::now() + ROOM_INTERVAL;
             }
             _ = timeout(self.retention.interval, self.log_is_tight.notified()).await;
-            match self.enforce(store).await {
+            match self.enforce(store, records_from()).await {
                 // Another node was at it too.
                 Ok(()) | Err(StoreError::Expired { .. }) => {}
                 Err(error) => warn!("retention is behind: {error}"),
@@ -105,7 +106,7 @@ impl Retainer {
     }
 
     /// One pass. It also finishes the deletions of a node that died in the middle of one.
-    pub async fn enforce(&self, store: &Store) -> Result<(), StoreError> {
+    pub async fn enforce(&self, store: &Store, records_from: WindowId) -> Result<(), StoreError> {
         if self.is_off() {
             return Ok(());
         }
@@ -116,7 +117,7 @@ impl Retainer {
             low_watermark = store.raise_low_watermark(&witness, is_early).await?;
         }
         if *self.swept.lock().unwrap() != low_watermark {
-            let deleted = store.sweep().await?;
+            let deleted = store.sweep_keeping(records_from).await?;
             info!(
                 "retention deleted {deleted} objects; output starts at window {}",
                 low_watermark.window

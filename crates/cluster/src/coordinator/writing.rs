@@ -212,7 +212,7 @@ impl Driver<'_> {
         let hurried = store.clone().deleting_at_once(LAST_DELETIONS_AT_ONCE);
         tokio::select! {
             biased;
-            _ = join(self.retainer.enforce(&hurried), delete_tables) => {}
+            _ = join(self.retainer.enforce(&hurried, last.next()), delete_tables) => {}
             () = watch_store => {}
         }
         self.with_store(Task::CreatePlan, || store.end(last, &part_summaries)).await?;

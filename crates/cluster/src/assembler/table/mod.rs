@@ -85,6 +85,8 @@ pub struct Table<'a> {
     unsaved_from: (WindowId, WindowId),
     /// The first window whose parts retention had kept then.
     parts_from: WindowId,
+    /// The same for the plans.
+    plans_from: WindowId,
     rows: Rows,
     spans: Spans,
     indexes: Arc<Indexes>,
