@@ -14,7 +14,7 @@
 use std::collections::VecDeque;
 use std::io::{Read, Seek, SeekFrom, Write};
 
-use etg_core::table::TableSummary;
+use etg_core::table::{Answers, TableSummary};
 use etg_core::{Doubts, Format, OutputCounts, PartSummary, Shard, TraceId, WindowId};
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::GetRange;
@@ -69,6 +69,9 @@ pub(crate) struct Header {
     pub counts: OutputCounts,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub table: Option<TableSummary>,
+    /// What its traces and late records have shown beyond the verdicts of its plan. It is no part of the digest.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub answers: Answers,
     /// A hash of the uncompressed content of all pages.
     pub digest: u64,
     /// The size of the separate pages, each in whole blocks of a disk.
@@ -403,10 +406,21 @@ impl Store {
         window: WindowId,
         shard: Shard,
     ) -> Result<PartStatus, StoreError> {
+        Ok(self.part_with_answers(window, shard).await?.0)
+    }
+
+    /// The same, with the answers that the part has stored.
+    pub async fn part_with_answers(
+        &self,
+        window: WindowId,
+        shard: Shard,
+    ) -> Result<(PartStatus, Answers), StoreError> {
         Ok(match self.part_header(window, shard).await? {
-            Some((Some(header), size)) => PartStatus::Written(header.part_summary(window, size)),
-            Some((None, _)) => PartStatus::Damaged,
-            None => PartStatus::Absent,
+            Some((Some(header), size)) => {
+                (PartStatus::Written(header.part_summary(window, size)), header.answers)
+            }
+            Some((None, _)) => (PartStatus::Damaged, Answers::default()),
+            None => (PartStatus::Absent, Answers::default()),
         })
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use etg_core::planner::{Cause, Event, Failure, Task};
 use etg_core::{BlockEntry, Format, PartSummary, Plan, Shard, WindowId};
-use etg_store::PartStatus;
+use etg_store::{PartStatus, StoreError};
 use futures::future::join;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep, timeout};
@@ -109,7 +109,7 @@ impl Driver<'_> {
     ) -> Result<Option<PartSummary>, Halt> {
         let task = Task::Assemble(plan.window);
         let existing = || async {
-            let status = || self.assembler.store.part_status(plan.window, shard);
+            let status = || self.learn_from_part(plan.window, shard);
             Ok(match self.with_store(task, status).await? {
                 PartStatus::Written(summary) => Some(Some(summary)),
                 PartStatus::Damaged => Some(None),
@@ -135,11 +135,24 @@ impl Driver<'_> {
     async fn await_part(&self, window: WindowId, shard: Shard) -> PartSummary {
         loop {
             sleep(PLACEHOLDER_POLL_INTERVAL).await;
-            let status = self.assembler.store.part_status(window, shard).await;
+            let status = self.learn_from_part(window, shard).await;
             if let Ok(PartStatus::Written(summary)) = status {
                 return summary;
             }
         }
+    }
+
+    /// Looks for a part in the store, and tells the planner of the answers in it.
+    async fn learn_from_part(
+        &self,
+        window: WindowId,
+        shard: Shard,
+    ) -> Result<PartStatus, StoreError> {
+        let (status, answers) = self.assembler.store.part_with_answers(window, shard).await?;
+        if !answers.is_empty() {
+            self.handle(Event::Tallied(answers.into()));
+        }
+        Ok(status)
     }
 
     async fn have_assembled(&self, plan: &Plan, shard: Shard) -> Result<PartSummary, StepError> {

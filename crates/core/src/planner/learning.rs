@@ -34,6 +34,9 @@ const VERDICTS_MAX: usize = 4 << 10;
 const PUBLISHING_MILLIS: u64 = 1_000;
 /// If they have only gained signatures that are seen, that takes longer by this for each verdict, up to a minute.
 const SEEN_MILLIS_PER_VERDICT: u64 = 15;
+/// The plans in between have no more new answers than this, of signatures that are only seen and of others.
+const SEEN_ANSWERS_MAX: usize = 128;
+const NEW_ANSWERS_MAX: usize = 1_024;
 /// A new excuse has all held traces examined again. For every so many of them, that is put off by a millisecond
 /// after the last time, so that a stream of new endpoints cannot keep the tables at it.
 const HELD_PER_MILLI: u64 = 4;
@@ -44,6 +47,8 @@ pub(super) struct Learner {
     /// The newest plan that has verdicts, and its time.
     published: Option<(WindowId, LogicalTime)>,
     has_changed: bool,
+    /// The signatures that have more answers than that plan says. See [`TablePlan::answers`].
+    new_answers: BTreeMap<Signature, u8>,
     /// A signature has come to be seen since that plan, and how many verdicts it has.
     has_seen: bool,
     published_count: u64,
@@ -94,18 +99,16 @@ impl Recent {
 impl History {
     /// The least history that leads to `verdict`.
     fn of(verdict: Verdict, now: LogicalTime) -> Self {
-        let (traces, answered, most) = match verdict {
-            Verdict::Excused | Verdict::Unconfirmed => (ENOUGH, 0, 0),
-            Verdict::Rare => (ENOUGH, 0, 1),
-            Verdict::Seen => (0, 0, 1),
-            Verdict::Answered(most) => (0, 0, most),
-            Verdict::Usual => (ENOUGH, ENOUGH, 1),
+        let (traces, answered) = match verdict {
+            Verdict::Excused | Verdict::Unconfirmed | Verdict::Rare => (ENOUGH, 0),
+            Verdict::Seen | Verdict::Answered(_) => (0, 0),
+            Verdict::Usual => (ENOUGH, ENOUGH),
         };
         Self {
             released: Recent { traces, answered },
             sampled: Recent { traces: answered, answered },
             drawn: if verdict == Verdict::Excused { Draw::CONFIRMING_WEIGHT } else { 0 },
-            most: (most, now),
+            most: (verdict.answers(), now),
             has_reply: verdict.excuses(),
             seen_at: now,
             verdict: Some(verdict),
@@ -162,6 +165,13 @@ impl Learner {
             let history = self.signatures.entry(signature).or_default();
             history.add(tally, now);
             let verdict = history.judge(signature.awaited());
+            let [known, answers] =
+                [history.verdict, verdict].map(|it| it.map_or(0, Verdict::answers));
+            let room =
+                if verdict == Some(Verdict::Seen) { SEEN_ANSWERS_MAX } else { NEW_ANSWERS_MAX };
+            if answers > known && self.new_answers.len() < room {
+                self.new_answers.insert(signature, answers);
+            }
             let has_changed = std::mem::replace(&mut history.verdict, verdict) != verdict;
             match verdict {
                 Some(Verdict::Seen) => self.has_seen |= has_changed,
@@ -209,6 +219,8 @@ impl Learner {
         });
         table.verdicts_in = if is_due { Some(plan.window) } else { self.published.map(|it| it.0) };
         table.verdicts = if is_due { self.verdicts() } else { Verdicts::NONE };
+        table.answers =
+            self.new_answers.iter().filter(|_| !is_due).map(|(&it, &most)| (it, most)).collect();
     }
 
     fn verdicts(&self) -> Verdicts {
@@ -224,6 +236,7 @@ impl Learner {
             self.published = Some((plan.window, plan.time));
             self.published_count = table.verdicts.as_slice().len() as u64;
             (self.has_changed, self.has_seen) = (false, false);
+            self.new_answers.clear();
         }
     }
 }

@@ -192,8 +192,9 @@ impl Planner {
     /// Takes in one of the plans that are [replayed](Self::replay), for the sake of its verdicts.
     pub fn recall_verdicts(&mut self, plan: &Plan) {
         let Some(last) = &self.stored else { return };
-        if last.table.as_ref().is_some_and(|table| table.verdicts_in == Some(plan.window)) {
+        if let Some(table) = last.table.as_ref().filter(|it| it.verdicts_in == Some(plan.window)) {
             self.learner.recall(plan, last.time);
+            self.learner.add(table.answers.clone().into(), last.time);
         }
     }
 

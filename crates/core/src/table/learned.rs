@@ -20,6 +20,8 @@
 //!
 //! - A window decides by the verdicts that its plan names, and by nothing else that was learned. So tallies may be lost
 //!   or counted twice, and a part is still a function of the plans and the streams.
+//! - A lost answer could leave an excuse standing. So a part stores the [`Answers`] that are news, and the plans that count
+//!   the part as finished have them until the verdicts do. Both have room for only so many, and keep revocations first.
 //! - A plan names verdicts by [the plan that has them](super::TablePlan::verdicts_in), and that is always among the
 //!   plans that it needs anyway.
 
@@ -30,6 +32,9 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// A part reports no further signatures than so many, unless they have a verdict that may have to be revoked.
 const TALLIES_MAX: usize = 1_024;
+
+/// A part stores no more answers than this.
+const ANSWERS_MAX: usize = 128;
 
 /// The span that an open end is waiting for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -87,6 +92,15 @@ impl Verdict {
     /// Whether its span is not awaited.
     pub fn excuses(self) -> bool {
         self == Self::Excused || self.is_doubtful()
+    }
+
+    /// The most answers that one trace is known to have had.
+    pub fn answers(self) -> u8 {
+        match self {
+            Self::Excused | Self::Unconfirmed => 0,
+            Self::Seen | Self::Usual | Self::Rare => 1,
+            Self::Answered(most) => most,
+        }
     }
 
     /// Whether its span is not awaited although it may come.
@@ -204,7 +218,49 @@ pub struct Tally {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tallies(pub BTreeMap<Signature, Tally>);
 
+/// Signatures, each with the most answers that it has had in one trace. It does no harm to count them twice.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Answers(Vec<(Signature, u8)>);
+
+impl Answers {
+    /// Whether there are none.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+}
+
+impl FromIterator<(Signature, u8)> for Answers {
+    fn from_iter<T: IntoIterator<Item = (Signature, u8)>>(answers: T) -> Self {
+        Self(answers.into_iter().collect())
+    }
+}
+
+impl From<Answers> for Tallies {
+    fn from(Answers(answers): Answers) -> Self {
+        let tally = |(signature, most)| (signature, Tally { most, ..Tally::default() });
+        Self(answers.into_iter().map(tally).collect())
+    }
+}
+
 impl Tallies {
+    /// Its answers that the `verdicts` do not know of. If they are too many, those that overturn a verdict come first,
+    /// and then those of peers and destinations.
+    pub fn answers_beyond(&self, verdicts: &Verdicts) -> Answers {
+        let answers = self.0.iter().map(|(&signature, tally)| (signature, tally.most));
+        let known = |signature| verdicts.of(signature).map_or(0, Verdict::answers);
+        let mut news = Vec::from_iter(answers.filter(|&(it, most)| most > known(it)));
+        news.sort_by_key(|&(it, _)| (verdicts.of(it).is_none(), it.awaited() == Awaited::Parent));
+        news.truncate(ANSWERS_MAX);
+        Answers(news)
+    }
+
+    /// All its answers, without the counts that another assembler may have reported too.
+    #[must_use]
+    pub fn answers_alone(self) -> Self {
+        let answered = self.0.into_iter().filter(|it| it.1.most > 0);
+        Answers(answered.map(|(signature, tally)| (signature, tally.most)).collect()).into()
+    }
+
     /// Counts a late answer to a [`Lack`], with which that has so many `answers`. For a parent or a callee, it takes back
     /// the lack that was counted at the release.
     pub fn add_late_answer(&mut self, signature: Signature, answers: u8) {

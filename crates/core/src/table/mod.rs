@@ -51,7 +51,9 @@ mod sorted_file;
 mod tests;
 
 pub use self::allowance::SnapshotAllowance;
-pub use self::learned::{Awaited, Draw, Lack, Share, Signature, Tallies, Tally, Verdict, Verdicts};
+pub use self::learned::{
+    Answers, Awaited, Draw, Lack, Share, Signature, Tallies, Tally, Verdict, Verdicts,
+};
 pub use self::plan::{Needs, Sharding, TablePlan, TableSummary};
 pub use self::pulled::{HASHES_MAX, HELD_ENTRIES_MAX, Pulled, TRACE_BYTES_MAX, held_bytes};
 pub use self::records::{BlockId, IndexKind, Past, Posting, Record, late_span_key};

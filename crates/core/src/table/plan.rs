@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::learned::Verdicts;
+use super::learned::{Answers, Verdicts};
 use crate::{LogicalTime, WindowId};
 
 /// The share of a [`Plan`](crate::Plan) that only the table of traces needs.
@@ -56,6 +56,10 @@ pub struct TablePlan {
     /// Those verdicts, if this is that plan.
     #[serde(default, skip_serializing_if = "Verdicts::is_empty")]
     pub verdicts: Verdicts,
+    /// The answers that have come since those verdicts. They decide nothing yet, and are for the next leader, which reads
+    /// no part of a finished window.
+    #[serde(default, skip_serializing_if = "Answers::is_empty")]
+    pub answers: Answers,
     /// Any row may have become due: the settings have changed, an open end was excused, or senders have had time to retry after a full log.
     pub examines_all: bool,
     /// The plan lists a piece of a backlog.

@@ -1,7 +1,7 @@
 //! What a store learns about the spans that never come, and about those that always do.
 
 use etg_core::Doubt::{self, HoldExpired, NotAwaited};
-use etg_sim::Fault::Crash;
+use etg_sim::Fault::{Crash, StoreUnsure};
 use etg_sim::Host::Assembler;
 use etg_sim::Role::{Call, Consumer, Internal, Message, Server};
 use etg_sim::{Script, SdkSpan, run, seconds};
@@ -505,5 +505,30 @@ fn a_peer_whose_spans_have_all_been_late_records_is_awaited_for_a_call_that_got_
         let record = script.check();
         let late = String::from_utf8_lossy(&record.late);
         assert!(late.lines().all(|line| line.is_empty() || trace_of(line) != 12), "it is partial");
+    }
+}
+
+/// The one consumer that has ever come is a late record at about 53 s. The fault begins at each moment around then.
+#[test]
+fn an_answer_that_revokes_an_excuse_outlives_a_fault_at_any_moment() {
+    let sent = |at| vec![failed_root(at), SdkSpan::new(Message).child_of(0).enters(0, at)];
+    let consumed = |at, consumed_at| {
+        [sent(at), vec![SdkSpan::new(Consumer).child_of(1).enters(1, consumed_at)]].concat()
+    };
+    let script = store().hold_seconds(15.0).lookback_seconds(60.0).nodes(2, 1).true_clocks();
+    let script = (2..13).fold(script, |it, at| it.sdk_trace(&sent(at.into())));
+    let script = script.sdk_trace(&consumed(1.0, 50.75)).sdk_trace(&consumed(150.0, 158.0));
+    // New endpoints keep the verdicts changing, so that no change is stored at once.
+    let served = |at| [called(at, Some(at)), vec![SdkSpan::new(Server).child_of(0).enters(0, at)]];
+    let lively =
+        (200..280).fold(script.clone(), |it, n| it.sdk_trace(&served(f64::from(n) / 5.0).concat()));
+    for at in (0..16).map(|n| 52.0 + 0.25 * f64::from(n)) {
+        let crash = || (at..at + 8.0, Crash(Assembler(0)));
+        let unsure = (at - 4.0..at, StoreUnsure(script.hosts()));
+        for (script, (during, fault)) in [(&script, crash()), (&script, unsure), (&lively, crash())]
+        {
+            let record = script.clone().fault(during, fault.clone()).check();
+            assert_eq!(record.counts.late_spans, 1, "{fault:?} at {at} s has lost the answer");
+        }
     }
 }

@@ -182,6 +182,7 @@ impl<'a> Table<'a> {
         let oldest = self.origins.keys().copied().take(1).chain(first_listed).min();
         self.spans.forget_before(oldest.unwrap_or(self.next));
         part.set_table_summary(self.summary(plan));
+        part.set_answers(self.tallies.answers_beyond(verdicts_of(self.verdicts_in.as_deref())));
         self.let_go();
         Ok(part)
     }

@@ -248,9 +248,8 @@ impl Worker {
                     indexes.state.lock().unwrap().epoch += u32::from(!is_own && rows.is_in_parts);
                     if let Some((reply, tallies)) = reply {
                         // The caller may have hung up, and will then find the part in the store.
-                        reply
-                            .send((summary, if is_own { tallies } else { Tallies::default() }))
-                            .ok();
+                        let tallies = if is_own { tallies } else { tallies.answers_alone() };
+                        reply.send((summary, tallies)).ok();
                     }
                     if summary.digest != digest {
                         return Err(CallError::Declined(
@@ -261,9 +260,9 @@ impl Worker {
                     has_changed.notify_one();
                 }
                 Publish::Existing(window, reply) => {
-                    match watchdog.during(store.part_status(window, self.shard)).await? {
-                        PartStatus::Written(summary) => {
-                            _ = reply.send((summary, Tallies::default()))
+                    match watchdog.during(store.part_with_answers(window, self.shard)).await? {
+                        (PartStatus::Written(summary), answers) => {
+                            _ = reply.send((summary, answers.into()))
                         }
                         _ => {
                             return Err(CallError::Declined(format!(
