@@ -31,27 +31,40 @@ impl LateAnswers {
             };
             if is_answer {
                 let group = (awaited == Awaited::Consumer).then(|| span.group(service()));
-                if !lack.groups.contains(&group) && lack.groups.len() < CONSUMERS_MAX {
-                    lack.groups.push(group);
-                }
+                add_group(&mut lack.groups, group);
                 lack.was_linked |= span.has_links;
             }
         }
     }
 
-    /// The signatures that have gained an answer, with how many they have now. `is_linked` tells of the late links.
-    pub fn finish(self, is_linked: impl Fn(SpanId) -> bool) -> BTreeMap<Signature, u8> {
-        let mut gained = BTreeMap::new();
-        for (before, Lack { signature, span_id, groups, was_linked }) in self.lacks {
-            let has_new_link = signature.awaited() == Awaited::Consumer
-                && !was_linked
-                && is_linked(SpanId(span_id));
-            let answers = groups.len() + usize::from(has_new_link);
-            if answers > before {
-                let most = gained.entry(signature).or_default();
-                *most = (answers.min(CONSUMERS_MAX) as u8).max(*most);
+    /// The signatures that have gained an answer, with how many they have now, and the lacks with those answers.
+    /// `is_linked` tells of the late links. Neither depends on the order of the spans.
+    pub fn finish(
+        self,
+        is_linked: impl Fn(SpanId) -> bool,
+    ) -> (BTreeMap<Signature, u8>, Vec<Lack>) {
+        let (mut gained, mut lacks) = (BTreeMap::new(), Vec::new());
+        for (before, mut lack) in self.lacks {
+            let is_message = lack.signature.awaited() == Awaited::Consumer;
+            if is_message && !lack.was_linked && is_linked(SpanId(lack.span_id)) {
+                lack.was_linked = true;
+                add_group(&mut lack.groups, None);
             }
+            if lack.groups.len() > before {
+                let most = gained.entry(lack.signature).or_default();
+                *most = (lack.groups.len() as u8).max(*most);
+            }
+            lacks.push(lack);
         }
-        gained
+        (gained, lacks)
+    }
+}
+
+/// Keeps the least of the `groups`, in order.
+fn add_group(groups: &mut Vec<Option<u32>>, group: Option<u32>) {
+    if !groups.contains(&group) {
+        groups.push(group);
+        groups.sort_unstable();
+        groups.truncate(CONSUMERS_MAX);
     }
 }

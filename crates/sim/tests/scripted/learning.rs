@@ -532,3 +532,23 @@ fn an_answer_that_revokes_an_excuse_outlives_a_fault_at_any_moment() {
         }
     }
 }
+
+/// One group consumes each message at once, a second 5 s later, and a third after 9 s.
+#[test]
+fn consumer_groups_in_different_late_records_add_up() {
+    let trace = |at: f64| {
+        let consumer = |group, at| SdkSpan::new(Consumer).child_of(1).in_group(group).enters(1, at);
+        let message = SdkSpan::new(Message).child_of(0).enters(0, at);
+        vec![
+            failed_root(at),
+            message,
+            consumer(1, at),
+            consumer(2, at + 5.0),
+            consumer(3, at + 9.0),
+        ]
+    };
+    let script = store().lookback_seconds(20.0).sdk_trace(&trace(1.0)).sdk_trace(&trace(75.0));
+    for script in with_and_without_takeover(script) {
+        assert_eq!(script.check().counts.late_spans, 2);
+    }
+}
