@@ -552,3 +552,19 @@ fn consumer_groups_in_different_late_records_add_up() {
         assert_eq!(script.check().counts.late_spans, 2);
     }
 }
+
+#[test]
+fn a_late_consumer_teaches_although_it_names_a_span_below_its_message() {
+    let sent = |at| {
+        let message = SdkSpan::new(Message).child_of(0).enters(0, at);
+        vec![failed_root(at), message, SdkSpan::new(Internal).child_of(1).enters(0, at)]
+    };
+    let consumed = |at, consumed_at| {
+        [sent(at), vec![SdkSpan::new(Consumer).child_of(2).enters(1, consumed_at)]].concat()
+    };
+    let script = store().lookback_seconds(60.0).sdk_trace(&consumed(1.0, 40.0));
+    let script = (50..61).fold(script, |it, at| it.sdk_trace(&sent(at.into())));
+    let record = run(&script.sdk_trace(&consumed(110.0, 118.0)).true_clocks().scenario());
+    assert!(record.saw_end && record.panics == 0, "the work did not get done");
+    assert_eq!(record.counts.late_spans, 1);
+}
