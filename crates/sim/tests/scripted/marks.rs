@@ -377,6 +377,18 @@ fn a_stop_of_the_intake_does_not_make_a_trace_begin_before_the_lookback() {
     assert!(marked(&record, BeganBeforeLookback).is_empty(), "a whole trace has a second mark");
 }
 
+/// The roots enter long after the senders have caught up, and the clock has stood still for 50 s of their lengths.
+#[test]
+fn a_span_that_has_lasted_through_a_stop_is_measured_without_it() {
+    let step = |at| SdkSpan::new(Internal).child_of(0).enters(1, at);
+    let script = Script::receivers(1).lookback_seconds(190.0);
+    let script = script.sdk_trace(&[failed_root(250.0).lasts(215.0), step(36.0)]);
+    let script = script.sdk_trace(&[failed_root(250.0).lasts(249.0), step(2.0)]).true_clocks();
+    let record = script.fault(40.0..100.0, Crash(Receiver(0))).check();
+    assert_eq!(marked(&record, ReceiverOutage), [0, 1]);
+    assert_eq!(marked(&record, BeganBeforeLookback), [1]);
+}
+
 /// The usual checkers take too long for such traces. The second shows that it will not do just to drop the mark.
 #[test]
 fn a_whole_trace_of_forty_thousand_spans_has_no_mark() {
