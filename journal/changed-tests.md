@@ -528,3 +528,8 @@ Ten tests failed in one run at a load of 230 on 32 cores. Their logs show the fo
 `otlp::nor_is_a_reader_given_a_large_resource_once_for_each_trace` counted the bytes of the items that the store's reader gives by default. Those must stay whole, as exporters send them on. The test now asks for references,
 as the page does since [bug 95](bugs/95-huge-resource-stops-output.md), and counts each copy that they point to as well. Its record and its limit are the same.
 `large_resources::the_page_and_cat_do_not_copy_…` holds the real page and `etg cat` to that limit. An independent reading accepted that.
+
+## A long span and a stop of the intake
+
+`other_marks_are_truthful` demanded `began_before_lookback` for every span that lasted longer than the lookback in real time. But a stop of the intake uses up no lookback, so it demanded the very mark that
+`marks::a_stop_of_the_intake_…` forbids. Now such a trace may lack that mark only if it has `receiver_outage` and all its spans from before its error. `marks::a_span_that_has_lasted_through_a_stop_…` demands the mark for a span that is too long even without the stop.
