@@ -830,3 +830,17 @@ file=log/src/reader.rs
 plant used-number-goes-unnoticed '' 'self.headers.front().map_or(0, |it| it.0.id.writer)' '0'
 plant used-number-goes-unnoticed '' 'Cursor { check: header.id.writer, ..Cursor::at(self.cursor.offset + 1) }' \
     'Cursor::at(self.cursor.offset + 1)'
+
+file=cluster/src/assembler/table/mod.rs
+plant a-part-stores-no-answers outlives_a_fault_at_any_moment \
+    'self.tallies.answers_beyond(verdicts_of(self.verdicts_in.as_deref()))' 'Default::default()'
+file=core/src/planner/state.rs
+plant a-leader-recalls-no-answers outlives_a_fault_at_any_moment \
+    'table.answers.clone()' 'crate::table::Answers::default()'
+file=cluster/src/assembler/table/examining.rs
+plant late-answers-are-not-recorded in_different_late_records_add_up 'gained.is_empty()' \
+    'gained.iter().for_each(|(&it, &most)| tallies.add_late_answer(it, most)) == ()'
+file=hold/src/open_ends.rs
+plant only-a-message-is-named a_span_below_its_message 'lacks[1].len() >= BELOW_MESSAGES_MAX' 'true'
+file=core/src/table/row.rs
+plant a-stop-uses-up-the-lookback lasted_through_a_stop 'outages.stops.is_empty()' 'true'

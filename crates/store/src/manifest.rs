@@ -68,7 +68,7 @@ impl LogOrigin {
 
 impl Manifest {
     /// The version that this program reads and writes.
-    pub const VERSION: u32 = 9;
+    pub const VERSION: u32 = 10;
 
     /// The manifest of a new store for files of lines.
     pub fn new(id: u64, streams: Vec<String>, settings: Settings) -> Self {
