@@ -1,7 +1,7 @@
 # 62. Whole traces get marks by clocks, or after a change of settings
 
-**Status:** partly fixed
-**Known issue:** Whole traces can get a needless mark. They get `delivered_late` if their host's clock is behind by more than the lookback (5 minutes), less the trace's age at its error, or rarely if the trace is almost a lookback old. The slow clock may also be a healthy span's, if the error takes longer than the reach to arrive, unless the trace's root shows that clock to be wrong. They get `receiver_outage` for up to a lookback after a receiver's fault if that receiver's clock is ahead. Set those clocks. A trace that was under way in a long stop of the intake may get `began_before_lookback` beside `receiver_outage`.
+**Status:** no fix is possible
+**Known issue:** Whole traces can get a needless mark. They get `delivered_late` if their host's clock is behind by more than the lookback (5 minutes), less the trace's age at its error, or rarely if the trace is almost a lookback old. The slow clock may also be a healthy span's, if the error takes longer than the reach to arrive, unless the trace's root shows that clock to be wrong. They get `receiver_outage` for up to a lookback after a receiver's fault if that receiver's clock is ahead. Set those clocks. A trace whose long span enters while senders catch up after a stop of the intake may get `began_before_lookback` beside `receiver_outage`.
 
 **How it showed.** A whole trace was marked `began_before_lookback` after the lookback had grown twice. A root that ran for longer than the lookback was marked `delivered_late` although it was delivered at once. The errors of a host whose clock is more than a lookback behind are all marked `delivered_late`.
 
@@ -20,9 +20,9 @@ A receiver's wall clock says when its fault ended, so that an error which the ne
 collectors' clocks would drop true marks where those are behind. Take a receiver that is two minutes ahead, and a prompt trace from two minutes after its fault. Then take a run in which only the collectors' clock is wrong, by two minutes
 behind, and a trace from within the fault whose error was held up for two minutes. But for the date, every clock and every byte is the same, and only the second trace may have lost spans. Other traffic changes nothing, as its path may have a steady delay of two minutes too. One of the two gets the wrong answer, and a needless mark is the lesser harm.
 
-The mark after a stop of the intake is not fixed. A span's length is real time, and is taken from a logical time that has stood still. To go by the span's own start would drop true marks where its host's clock is ahead.
-Nor can the stop's length be taken off that of a span which enters while senders are catching up. It may have lasted through it, or have ended before it and waited in its sender's queue, and then its first children are really gone. Only its host's clock tells which.
-For a span that enters later it could be taken off, which was not built. Such a trace is possibly incomplete in any case, so the second mark changes no verdict.
+A span's length is real time, and was taken from a logical time that had stood still in a stop of the intake. The plans now say for how long it has (`core/src/stops.rs`), and that is taken off the length of a span which has surely lasted through the stop.
+That cannot be done for a span which enters while senders are catching up. Take a span of 70 s that has lasted through a stop of 60 s, and one that has ended just before the stop and has waited in its sender's queue, on a host whose clock is 65 s ahead.
+Both enter at the same time with the same bytes, but the first children of the second have left a lookback of 30 s. Such a trace is possibly incomplete in any case, so the second mark changes no verdict.
 
 `delivered_late` needs an old start and a late error, which need not be of one span. In the seed 9081000096, a healthy span's clock is an hour behind, and the error enters 21 s after its end, with a lookback of 40 s.
 No span begins before its root. So healthy spans that seem to have ended over a lookback before the root began no longer count as an old start. They could be truly old only if the root's clock were ahead by over a lookback,
@@ -31,12 +31,12 @@ and the root were held up for as long, and an error that is old itself is marked
 `near_gap` was decided for a whole window, which looks back as far as its oldest held trace does. An independent check saw it on errors that came 50 to 67 s after `etg accept-gap`, with a lookback of 14 s and a hold of 12 s
 (`lab/checks/streams/run ETG kafka-gap seed=313771`). With a reach in time, each trace is now judged by its own lookback (`cluster/src/assembler/table/nearness.rs`).
 
-In the fresh seed 18091000013 a prompt error got `delivered_late`. It entered while its broker did not answer, after the lookback had grown, and its trace was whole only because its forgotten root came again. That was not traced further,
-and is the known failure `copy_of_a_forgotten_span_marks_a_prompt_error`.
+In the fresh seed 18091000013 a prompt error got `delivered_late`. It entered while its broker did not answer, after the lookback had grown, and its trace was whole only because its forgotten root came again. The copy played no part.
+An error counts as late if it was due within a lookback of the forgotten spans. A lookback that is still filling was measured up to the latest time at which the error can have entered, which was the end of the outage. It is now measured up to the earliest.
 
-**Cost.** `etg reconfigure` takes about a second longer to shorten the reach, and up to 15 s in an outage. While a gap is near, each table reads the plans of the lookback once more.
+**Cost.** `etg reconfigure` takes about a second longer to shorten the reach, and up to 15 s in an outage. While a gap is near, each table reads the plans of the lookback once more. For a lookback after a stop of the intake, each plan has about 20 bytes more.
 
-**Tests.** The frozen `lookback_grows_twice`, and `cargo test -p etg-sim --test scripted is_not_called_late`. The frozen `clocks_mark_a_whole_trace`, and `cargo test -p etg --test program once_the_reach_is_shortened`. `cargo test -p etg-core --lib no_span_began_before`. `cargo test -p etg-sim --test scripted -- long_before_its_root held_near_a_gap`. The frozen `slow_clock_marks_a_prompt_error` and `slow_clock_and_a_delayed_error_mark_a_whole_trace`, and the scripts `marks::a_receivers_clock_that_is_ahead_…` and `marks::a_stop_of_the_intake_…`, are known failures.
+**Tests.** The frozen `lookback_grows_twice`, and `cargo test -p etg-sim --test scripted is_not_called_late`. The frozen `clocks_mark_a_whole_trace`, and `cargo test -p etg --test program once_the_reach_is_shortened`. `cargo test -p etg-core --lib no_span_began_before`. `cargo test -p etg-sim --test scripted -- long_before_its_root held_near_a_gap lasted_through_a_stop`. The frozen `copy_of_a_forgotten_span_marks_a_prompt_error`. The frozen `slow_clock_marks_a_prompt_error` and `slow_clock_and_a_delayed_error_mark_a_whole_trace`, and the scripts `marks::a_receivers_clock_that_is_ahead_…` and `marks::a_stop_of_the_intake_…`, are known failures.
 
 **The page.** A clock that was ahead on a third of the failing traces hid all others from the page's first view, because the outliers widened their own tolerance. That is fixed:
 if the newest traces lie in our future while others are from just now, the period covers both, or ends at the present if they are over two hours apart.
