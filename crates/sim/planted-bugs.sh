@@ -834,6 +834,8 @@ plant used-number-goes-unnoticed '' 'Cursor { check: header.id.writer, ..Cursor:
 file=cluster/src/assembler/table/mod.rs
 plant a-part-stores-no-answers outlives_a_fault_at_any_moment \
     'self.tallies.answers_beyond(verdicts_of(self.verdicts_in.as_deref()))' 'Default::default()'
+file=core/src/planner/planning.rs
+plant a-revocation-is-no-news from_the_sample_is_stored 'self.learner.has_news()' 'false'
 file=core/src/planner/state.rs
 plant a-leader-recalls-no-answers outlives_a_fault_at_any_moment \
     'table.answers.clone()' 'crate::table::Answers::default()'

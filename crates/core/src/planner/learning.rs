@@ -52,6 +52,8 @@ pub(super) struct Learner {
     /// A signature has come to be seen since that plan, and how many verdicts it has.
     has_seen: bool,
     published_count: u64,
+    /// An excuse was revoked since the last plan.
+    has_revoked: bool,
     /// A signature has been excused since all held traces were last examined, and when that was.
     has_excused: bool,
     examined_at: LogicalTime,
@@ -169,6 +171,7 @@ impl Learner {
                 [history.verdict, verdict].map(|it| it.map_or(0, Verdict::answers));
             let room =
                 if verdict == Some(Verdict::Seen) { SEEN_ANSWERS_MAX } else { NEW_ANSWERS_MAX };
+            self.has_revoked |= answers > known && history.verdict.is_some_and(Verdict::excuses);
             if answers > known && self.new_answers.len() < room {
                 self.new_answers.insert(signature, answers);
             }
@@ -208,6 +211,11 @@ impl Learner {
         self.has_excused && now.since(self.examined_at) >= PUBLISHING_MILLIS + held / HELD_PER_MILLI
     }
 
+    /// Whether a plan should be stored just for what was learned. An answer from the sample is in no part.
+    pub fn has_news(&self) -> bool {
+        self.has_revoked
+    }
+
     /// Names the verdicts in the `table` of `plan`, which is about to be made, and puts them there if need be.
     pub fn fill(&self, table: &mut TablePlan, plan: &Plan) {
         let seen_millis = PUBLISHING_MILLIS + SEEN_MILLIS_PER_VERDICT * self.published_count;
@@ -229,6 +237,7 @@ impl Learner {
     }
 
     pub fn on_planned(&mut self, plan: &Plan) {
+        self.has_revoked = false;
         if plan.table.as_ref().is_some_and(|table| table.examines_all) {
             (self.has_excused, self.examined_at) = (false, plan.indexed_until);
         }

@@ -1,10 +1,12 @@
 //! What a store learns about the spans that never come, and about those that always do.
 
+use std::ops::Range;
+
 use etg_core::Doubt::{self, HoldExpired, NotAwaited};
 use etg_sim::Fault::{Crash, StoreUnsure};
 use etg_sim::Host::Assembler;
 use etg_sim::Role::{Call, Consumer, Internal, Message, Server};
-use etg_sim::{Script, SdkSpan, run, seconds};
+use etg_sim::{Fault, Script, SdkSpan, run, seconds};
 
 use crate::hold::{busy, failed_root, store, timeout, with_short_retention};
 use crate::marks::{marked, trace_of};
@@ -517,20 +519,35 @@ fn an_answer_that_revokes_an_excuse_outlives_a_fault_at_any_moment() {
     };
     let script = store().hold_seconds(15.0).lookback_seconds(60.0).nodes(2, 1).true_clocks();
     let script = (2..13).fold(script, |it, at| it.sdk_trace(&sent(at.into())));
-    let script = script.sdk_trace(&consumed(1.0, 50.75)).sdk_trace(&consumed(150.0, 158.0));
+    let script = script.sdk_trace(&consumed(150.0, 158.0));
+    let assert_learned = |script: &Script, late_at: f64, during: Range<f64>, fault: Fault| {
+        let script = script.clone().sdk_trace(&consumed(1.0, late_at));
+        let record = script.fault(during.clone(), fault.clone()).check();
+        assert_eq!(record.counts.late_spans, 1, "{fault:?} in {during:?} has lost the answer");
+    };
     // New endpoints keep the verdicts changing, so that no change is stored at once.
-    let served = |at| [called(at, Some(at)), vec![SdkSpan::new(Server).child_of(0).enters(0, at)]];
+    let served =
+        |at| [unrelated(at), vec![SdkSpan::new(Server).child_of(0).failed().enters(0, at)]];
     let lively =
         (200..280).fold(script.clone(), |it, n| it.sdk_trace(&served(f64::from(n) / 5.0).concat()));
     for at in (0..16).map(|n| 52.0 + 0.25 * f64::from(n)) {
-        let crash = || (at..at + 8.0, Crash(Assembler(0)));
-        let unsure = (at - 4.0..at, StoreUnsure(script.hosts()));
-        for (script, (during, fault)) in [(&script, crash()), (&script, unsure), (&lively, crash())]
-        {
-            let record = script.clone().fault(during, fault.clone()).check();
-            assert_eq!(record.counts.late_spans, 1, "{fault:?} at {at} s has lost the answer");
+        assert_learned(&script, 50.75, at..at + 8.0, Crash(Assembler(0)));
+        assert_learned(&script, 50.75, at - 4.0..at, StoreUnsure(script.hosts()));
+        for delay in [2.7, 3.0] {
+            assert_learned(&lively, at - delay, at..at + 8.0, Crash(Assembler(0)));
         }
     }
+}
+
+/// The one consumer is in a healthy trace, so no part has it, and the streams are quiet afterwards.
+#[test]
+fn an_answer_from_the_sample_is_stored_at_once() {
+    let message = |at| SdkSpan::new(Message).child_of(0).enters(0, at);
+    let consumer = |at| SdkSpan::new(Consumer).child_of(1).enters(1, at);
+    let script = taught_by(|at| vec![failed_root(at), message(at)]).nodes(2, 1).true_clocks();
+    let script = script.sdk_trace(&[failed_root(150.0), message(150.0), consumer(158.0)]);
+    let script = script.sdk_trace(&[unrelated(60.0), vec![message(60.0), consumer(60.0)]].concat());
+    assert_eq!(script.fault(64.0..68.0, Crash(Assembler(0))).check().counts.late_spans, 0);
 }
 
 /// One group consumes each message at once, a second 5 s later, and a third after 9 s.
