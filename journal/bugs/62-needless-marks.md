@@ -20,7 +20,7 @@ A receiver's wall clock says when its fault ended, so that an error which the ne
 collectors' clocks would drop true marks where those are behind. Take a receiver that is two minutes ahead, and a prompt trace from two minutes after its fault. Then take a run in which only the collectors' clock is wrong, by two minutes
 behind, and a trace from within the fault whose error was held up for two minutes. But for the date, every clock and every byte is the same, and only the second trace may have lost spans. Other traffic changes nothing, as its path may have a steady delay of two minutes too. One of the two gets the wrong answer, and a needless mark is the lesser harm.
 
-A span's length is real time, and was taken from a logical time that had stood still in a stop of the intake. The plans now say for how long it has (`core/src/stops.rs`), and that is taken off the length of a span which has surely lasted through the stop.
+A span's length is real time, and was taken from a logical time that had stood still in a stop of the intake. The plans now say for how long it has (`Stops` in `core/src/time.rs`), and that is taken off the length of a span which has surely lasted through the stop.
 That cannot be done for a span which enters while senders are catching up. Take a span of 70 s that has lasted through a stop of 60 s, and one that has ended just before the stop and has waited in its sender's queue, on a host whose clock is 65 s ahead.
 Both enter at the same time with the same bytes, but the first children of the second have left a lookback of 30 s. Such a trace is possibly incomplete in any case, so the second mark changes no verdict.
 
