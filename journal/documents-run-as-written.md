@@ -19,6 +19,21 @@ A trace was followed while it was held, grew, was released and got a late error.
 the same sentences at each step. `etg cat` had the same verdict once it was released. The four also agreed on 404 traces of a capture of Java and Go services, of which 173 were marked and 61 had
 late spans. In that capture, all 61 failures that a killed service caused have the call to it as their origin.
 
+## The same again, at 8c93ebf0
+
+The commands of the README and of `docs/` were run once more, on the default ports, with one broker, versitygw, a real Jaeger, the Python SDK, and both settings for the OpenTelemetry Collector.
+Host names were pointed at loopback, `deploy/etg.toml` had one node of each kind, and the generator ran at lower rates. Each did what its text says. The Collector calls the exporter's name `otlp` deprecated, and takes it.
+A bare `etg up` had 112 MB resident, used 1.6% of a core, and showed a trace after 7.0 s.
+
+The four readers were compared on two traces: held, released, expired, and each with a late record. They had the same spans and the same verdict. `etg cat` counts late spans where the others draw them,
+and does not say which span is lacking. The documents now say so.
+
+**Corrected.** The list of the store's objects lacked four, and called some immutable that are replaced. The permissions lacked `show`, `accept-gap` and the readers' reports. Receivers with one ID were said to lose nothing.
+Figures of earlier engines were removed from five documents, and [performance.md](../docs/performance.md) now has those of [the cost of the fixes](cost-of-the-fixes.md#benchmarks).
+
+**Not run.** `cargo install`, `cargo bench`, `cargo deny` and the `etg-lab` commands, so no benchmark was repeated. `docker build`, `kubectl`, systemd and Grafana. The chart was only rendered.
+Kafka's SASL and OAuth settings and `kafka-transactions.sh`, and the command that prints an exporter's rejections.
+
 ## States in which the output stands still
 
 Each was staged on a running cluster, and its remedy was tried.

@@ -1,6 +1,6 @@
 # Earlier measurements
 
-These figures are of earlier engines, up to commit bfd119b, and the page is kept as it stood then. [docs/performance.md](../docs/performance.md) has those of today.
+These figures are of earlier engines, up to commit bfd119b, and the page is kept as it stood then. Only [its last section](#at-b13376e) is newer. [docs/performance.md](../docs/performance.md) has those of today.
 
 **The whole sale, 2 million spans a second from files on 68 processes, takes 0.42 of one core, and 99 traces in 100 are out within
 0.41 s.** The aims for bytes hold, and those for waits mostly. Those for CPU, as multiples of the floor, do not.
@@ -222,3 +222,22 @@ cluster. On paper, from the costs above:
   **The default of 16 assemblers would fall behind**; it takes `--assemblers 48` or more. The run above had 63.
 - Calls in a burst grow with the square of the rate. Near 1,000 streams a call fetches only 30 kB and costs more than its
   spans. There the design ends, and pulls would need a tier that merges the collectors of several streams.
+
+## At b13376e
+
+These are from the middle of the fixes, at 2M spans a second on the same kind of machine.
+
+**Files.** 16 streams, 64 collectors and 4 assemblers, for 10 s. Each figure is the median of three runs on an idle machine.
+
+| Scenario | Wait, p99 | Longest wait | CPU a span | Largest node |
+|---|---|---|---|---|
+| `sale` | 0.41 s | 0.43 s | 283 ns | 30 MB |
+| `burst`, in which one trace in five fails | 0.56 s | 0.65 s | 683 ns | 83 MB |
+
+**Realistic OTLP through receivers.** 4 receivers, 16 collectors and 8 assemblers on a folder, for 15 s. These are medians of three runs too. The aim for the longest wait is 10 s.
+
+| Scenario | Wait, p99 | Longest wait | CPU a span | Largest node |
+|---|---|---|---|---|
+| `real-sale`, in which one trace in 200 fails | 7.5 s | 7.7 s | 1,733 ns | 300 MB |
+| `real-burst`, in which one in five fails | 7.9 s | 8.3 s | 4,324 ns | 331 MB |
+| `real-leaked-id`, with one trace ID on a tenth of all spans | 8.7 s | 9.0 s | 2,709 ns | 319 MB |
