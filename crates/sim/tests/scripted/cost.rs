@@ -80,3 +80,27 @@ fn errors_that_all_come_late_have_the_old_records_read_a_few_times_for_all_shard
     let times = script.check().bytes_read as f64 / script.scenario().world.bytes() as f64;
     assert!(times < 3.0, "the topic was read {times:.2} times");
 }
+
+/// A scale model of `etg-lab bench real-late-errors --kafka`. There too, the collectors together can keep the bytes of
+/// about 2 s of the traffic.
+fn errors_come_after_half_a_minute(cached_seconds: usize) -> Script {
+    const LENGTH: u32 = 40;
+    let trace = |at: f64| {
+        let at = (at * 10.0).floor() / 10.0;
+        let error = SdkSpan::new(Internal).child_of(0).failed().enters(1, at + 30.0);
+        vec![SdkSpan::new(Server).padded(600).enters(0, at), error]
+    };
+    let script = steadily(with_defaults(Script::topic(2)).nodes(2, 8), 600, LENGTH, trace);
+    let share_of_a_second = script.scenario().world.bytes() as usize / LENGTH as usize / 2;
+    script.true_clocks().layout(|layout| {
+        for limits in &mut layout.collectors {
+            limits.reading.cached_bytes = cached_seconds * share_of_a_second;
+            limits.reading.open_bytes = share_of_a_second / 3;
+        }
+    })
+}
+
+#[test]
+fn a_burst_of_late_errors_is_prompt_although_its_spans_have_left_the_caches() {
+    errors_come_after_half_a_minute(2).waits_at_most(10.0).check();
+}
