@@ -9,7 +9,7 @@ No limit, timing, workload or seed was changed. Scenarios were added, and [four 
 **fd94719b has the fix of bug 241, and got only a short check**, in which no answer was wrong.
 
 **eded8c1f has the last fixes, and got a short check too**, on a busy machine. They include the seed of `all-at-once` that had shown bug 234, and it held. Three broke a promise. Two of those were `deleted_end.py reports=deleted` and `full_backlog.py hello=1`, as below.
-In `kafka-gap seed=683734`, traces waited up to 36 s after two restarts that were taken for one outage (S11), and 137 whole ones were marked, at least some with `near_gap` (S21). That has no number.
+In `kafka-gap seed=683734`, traces waited up to 36 s after two restarts that were taken for one outage (S11), and 137 whole ones were marked, at least some with `near_gap` (S21). That is [bug 320](bugs/320-backlog-after-an-overload.md).
 
 | Commit | Check | Seed | Scenarios | Broke a promise | Faults | Traces | Most memory |
 |---|---|---|---|---|---|---|---|

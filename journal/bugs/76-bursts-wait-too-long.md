@@ -5,15 +5,16 @@
 
 **How it showed.** In single runs of the benchmarks, on 32 cores that did other work too: see [old blocks](../old-blocks.md#still-missed). They have not been repeated since.
 
-**Cause.** Not diagnosed. A step's phases run one after another on one thread, a stand-in has two shards for that thread, and a window that is late makes the next one
+**Cause.** For late errors from Kafka, a scale model points to the caches. If the collectors can keep 2 s of the traffic, as in the benchmark, they fetch the topic six times, and traces wait over 10 s.
+If they can keep all of it, no trace does. The other cases are not diagnosed. A step's phases run one after another on one thread, a stand-in has two shards for that thread, and a window that is late makes the next one
 too large for the collectors' caches.
 
-**Fix.** Not tried. A scale model in the simulator, with 200 traces a second, small caches and late errors on a bucket of 50 ms, keeps the 10 s. So the cause is
-probably CPU time, of which the simulator knows little.
+**Fix.** Not tried. On a bucket of 50 ms, scale models with receivers keep the 10 s for late errors. For timeouts they do so with caches of 15 s of the traffic, and not with 2 s.
+The simulator knows little of CPU time, which may be the larger cause there.
 
 **Cost.** None yet.
 
-**Tests.** No test in CI shows it, as it takes the full rate. Each of these scenarios checks the limit on waits, and has missed it:
+**Tests.** `cargo test -p etg-sim --test scripted a_burst_of_late_errors` is a known failure. The other cases take the full rate. Each of these scenarios checks the limit on waits, and has missed it:
 
 ```sh
 etg-lab bench real-timeouts real-late-errors --local-bucket 50ms
