@@ -11,7 +11,7 @@ When the command was killed just after it had recorded the gap, a second run fou
 has come. Otherwise it records the gap, raises the floor, and writes the ID again. A later run raises the floor past such a gap whatever the slot has by then.
 
 An independent reading found that a writer reads the floors and the ID at once, and so could get the old floor and the restored ID. The fence now stays for 6 s after the floor has risen, and a writer whose two reads took 3 s reads the floors again.
-That rests on its monotonic clock, so it does not cover a machine that is suspended between the two. To read one after the other would cost every write to a bucket a round trip.
+That rests on its monotonic clock. If its machine is suspended between the two, it starts again without acknowledging ([343](343-suspended-machine.md)). To read one after the other would cost every write to a bucket a round trip.
 
 **Cost.** Receivers refuse requests for about 6 s, and after an interruption until the command is run again. The status names it.
 

@@ -2,7 +2,7 @@
 
 use std::hash::{BuildHasher, RandomState};
 use std::sync::LazyLock;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use etg_core::BootTime;
 
@@ -14,18 +14,30 @@ pub fn now() -> BootTime {
     of_the_system().unwrap_or(BootTime { boot, millis: started.elapsed().as_millis() as u64 })
 }
 
+/// The time since the boot, with any for which the machine was suspended.
+#[allow(unsafe_code, reason = "only through the C library can a test stand in for this clock")]
+pub fn since_boot() -> Option<Duration> {
+    #[cfg(target_os = "linux")]
+    const CLOCK: libc::clockid_t = libc::CLOCK_BOOTTIME;
+    // On macOS this one counts a suspension, and `Instant` reads another.
+    #[cfg(not(target_os = "linux"))]
+    const CLOCK: libc::clockid_t = libc::CLOCK_MONOTONIC;
+
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: the call only writes to `time`.
+    let status = unsafe { libc::clock_gettime(CLOCK, &raw mut time) };
+    (status == 0).then(|| Duration::new(time.tv_sec as u64, time.tv_nsec as u32))
+}
+
 #[cfg(target_os = "linux")]
 fn of_the_system() -> Option<BootTime> {
-    use rustix::time::{ClockId, clock_gettime};
-
     let id = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
     let id = u128::from_str_radix(&id.trim().replace('-', ""), 16).ok()?;
     // A container can have a time namespace, in which the clock is shifted.
     let offsets = std::fs::read_to_string("/proc/self/timens_offsets").unwrap_or_default();
     let offset = offsets.lines().find_map(|it| it.strip_prefix("boottime"));
     let offset: i64 = offset.map_or(Some(0), |it| it.split_whitespace().next()?.parse().ok())?;
-    let time = clock_gettime(ClockId::Boottime);
-    let millis = (time.tv_sec - offset) * 1_000 + time.tv_nsec as i64 / 1_000_000;
+    let millis = since_boot()?.as_millis() as i64 - offset * 1_000;
     Some(BootTime { boot: (id >> 64) as u64 ^ id as u64, millis: millis.try_into().ok()? })
 }
 
@@ -41,7 +53,7 @@ mod tests {
     #[test]
     fn linux_names_its_boot() {
         let earlier = of_the_system().expect("the boot has an ID");
-        std::thread::sleep(std::time::Duration::from_millis(20));
+        std::thread::sleep(Duration::from_millis(20));
         assert!(now().since(earlier) >= Some(20));
     }
 }

@@ -11,6 +11,8 @@ use etg_core::planner::IndexOutcome;
 use etg_store::Store;
 use tokio::time::{Instant, sleep};
 
+use super::suspension;
+
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
 /// On a bucket, how long a node waits without calls before it polls. A collector that is in use is
 /// called more often than this.
@@ -73,7 +75,9 @@ impl Node for Watched {
             Call::Index(index) => index.window.0.checked_sub(2),
             _ => None,
         };
-        let answer = self.node.call(call).await?;
+        let answer = self.node.call(call).await;
+        suspension::restart_if_suspended();
+        let answer = answer?;
         // A node exits if the store lacks such a plan, so only a call that made sense is believed.
         if let (Some(planned), Answer::Indexed(outcomes, _)) = (planned, &answer)
             && outcomes.iter().any(|it| matches!(it, IndexOutcome::Block(..)))

@@ -9,6 +9,7 @@ pub mod identity;
 pub mod members;
 pub mod metrics;
 pub mod supervised;
+pub mod suspension;
 pub mod topic;
 
 use std::net::SocketAddr;
@@ -61,6 +62,7 @@ static HANDS_OVER: AtomicBool = AtomicBool::new(false);
 /// Runs `node`. If SIGTERM comes while the node is still starting, it has nothing to hand over, and ends at once.
 pub async fn run(node: impl Future<Output = Result<()>>) -> Result<()> {
     let mut terminate = signal(SignalKind::terminate())?;
+    suspension::stops_at(SignalKind::terminate())?;
     let stopped_early = async {
         terminate.recv().await;
         if HANDS_OVER.load(Relaxed) {
@@ -70,7 +72,7 @@ pub async fn run(node: impl Future<Output = Result<()>>) -> Result<()> {
     tokio::select! {
         biased;
         () = stopped_early => Ok(()),
-        result = node => result,
+        result = suspension::watch(node) => result,
     }
 }
 
@@ -83,6 +85,7 @@ pub fn terminated(monitor: &Monitor) -> Result<impl Future<Output = ()>> {
 /// The same for any signal.
 pub fn stopped_by(kind: SignalKind, monitor: &Monitor) -> Result<impl Future<Output = ()>> {
     let mut signal = signal(kind)?;
+    suspension::stops_at(kind)?;
     Ok(async move {
         signal.recv().await;
         monitor.leave();

@@ -45,6 +45,7 @@ mod shared_machine;
 mod stalled_stream;
 mod status;
 mod storage;
+mod suspension;
 mod terminal;
 mod time;
 mod up_receiving;
