@@ -292,12 +292,17 @@ plant 193-collectors-are-not-asked until_an_outage_before_the_first_plan_is_over
     'planner.is_first_watch()' 'false'
 
 file=log/src/writer.rs
-plant 190-writer-fills-a-hole shares_its_slot_writes_into_no_hole \
-    'self.is_lost(next.segment).await?' 'false'
-plant 190-shared-slot-is-checked-only-after-a-rest nor_does_one_that_has_just_written \
-    'self.is_shared || self.ended_at.elapsed() >= REST_MIN' 'self.ended_at.elapsed() >= REST_MIN'
-plant 190-newcomer-shares-a-slot a_newcomer_leaves_the_slot \
-    'self.is_taken(end.segment, &reports).await?' 'false'
+plant 190-held-slot-is-taken 'a_newcomer_leaves_the_slot so_does_one_that_writes_as_soon that_is_deleted_at_once
+    shares_its_slot_writes_into_no_hole nor_does_one_that_has_just_written' \
+    'self.announcer.is_reporting()' 'false'
+plant 190-held-slot-is-taken '' 'self.is_lost(next.segment).await?' 'false'
+plant 190-old-holder-is-not-fenced-off that_is_taken_for_dead '!self.is_fenced_off(&self.floors)' 'true'
+
+file=core/src/planner/receivers/mod.rs
+suite=frozen
+plant 238-any-receiver-may-have-written segment_is_fetched_often \
+    'it.claim.is_some_and(|it| it.slot == slot.0)' 'it.written.slot == slot.0'
+suite=scripted
 
 file=log/src/reader.rs
 plant 190-replaced-segment-passes the_last_report_shows_in_part \

@@ -1,7 +1,6 @@
 # 190. If a segment is lost while its plan is being stored, the next request with its number is lost too
 
-**Status:** partly fixed
-**Known issue:** Suppose that two running receivers have the same `--id`, and that something other than `etg` deletes a segment of one before the other writes again. That write can be acknowledged and never output, with nothing to report it, in two cases: the segment is deleted within about half a second of its write, or within 2 s while the receivers do not know of each other, as when one has only just started. Give each receiver its own `--id`.
+**Status:** fixed
 
 **How it showed.** In a script that was written against the fix of [bug 162](162-cached-segment-hides-its-replacement.md). The assemblers were cut off from the store for 10 s. In that time a segment was indexed and deleted, and its receiver restarted and used its number for a failing trace. In 2 of 300 such scripts of an independent check, the work halted instead, and `etg accept-gap` found nothing to give up. Two more forms came to light later. In the fresh seed 229052000009, a slot's unplanned end was deleted and its receiver stayed idle, and nothing reported that loss. And a receiver that shared its slot wrote into a hole among the other's segments.
 
@@ -16,8 +15,9 @@
 3. *A number that is used again nonetheless is noticed, and its request is saved.* A cursor now names the process that wrote the last record. Wherever the next segment has another writer, the reader fetches the first 16 bytes of the one that it has passed, and stops if that was replaced.
    The slot need never grow that far, so the planner also has the cursor checked whenever another receiver of that slot has accepted a request or is silent. The cursor is in the plans, so this outlasts the restart of any node. `etg accept-gap` goes back through the plans' blocks
    to find the replaced segments, keeps receivers out of that run, and copies them to a new slot before it gives the numbers up.
-4. *Running receivers look out for each other.* Two in one slot can take turns, and if one reuses a lost number between two segments of the other, readers see no change of writer. Another receiver counts as running if it has another address, has not stopped, and has
-   reported since this one started. While the reports last showed one in its slot, a receiver makes the check of the second part before every write. One that started 30 s or more after the other may be unknown to it. So if it finds the other's segment at the slot's end, it moves to the next slot.
+4. *A slot has one writer.* The third part relies on a change of writer, which readers do not see if one receiver reuses a number between two segments of another. So a receiver claims its slot by creating an empty object
+   with the slot's next epoch, after it has named that claim in a report. Nobody takes a slot whose holder may be running: it must have stopped, been replaced at its address, or been silent until its report was deleted.
+   The claims are listed with the floors, which every write reads afterwards. So a holder that was wrongly taken for dead acknowledges nothing more there, and writes those requests to another slot.
 
 These were tried or weighed, and dropped:
 
@@ -25,21 +25,18 @@ These were tried or weighed, and dropped:
 - Reading every segment again once its plan is stored doubles the reads of a bucket.
 - Checking the cursor of every idle slot all the time fetches a small segment several times over in a healthy cluster.
 - A durable record of each cut would add a write to every cut, and be lost with the reports.
-- Keeping every receiver out of a slot that a running one has written was built. Receivers that start together then no longer take turns, which `a_segment_below_the_floor_is_not_acknowledged` needs to guard the log's fifth invariant. So only a later one moves.
-
-What is left needs two running receivers in one slot, and one of these:
-
-- The segment is deleted before it is reported or has a successor, so that the check finds nothing. Readers would have to check every block's predecessor too.
-- Neither has recognised the other, and the number is reused within 2 s of the writer's last write. That is so if the later one writes before both have reported since its start: within half a second, or for as long as the earlier one is paused or its clock is behind. It is also so if
-  the two start within 30 s, or one has just moved to the slot, and the other has not rested since before that. An earlier receiver that has not reported looks like a predecessor that was killed. To wait for its next report, or to move regardless, would delay a receiver that replaces a
-  killed one at another address, or add a slot for it. To check before every write of every receiver would take three more listings for each. Those were not built.
+- Receivers that shared a slot looked out for each other by their reports, with a check before every write. That missed a segment which was deleted before it was reported, and a receiver that had just started.
+- If each segment named its predecessor, that would not help a reader who has passed the lost one: the segments that it has read fit together.
 
 Segments that are deleted before any report or stored plan shows them, or together with those reports, leave the log exactly as if they had never been written. [No design can report that loss](../../docs/guarantees.md#what-no-design-can-fix). A leader that had
 indexed them may still halt. `etg accept-gap` then finds nothing to give up, and the next leader goes on.
 
-**Cost.** A receiver takes three more requests to the log when it starts. A request that follows 2 s of rest takes three listings, and so one more round trip. So does every write while another running receiver is in the slot, or until the report of one that was killed there is deleted. A receiver that starts beside a running one with its `--id` may add a slot. After such a loss the work halts even if collectors still have the segments. `etg accept-gap` may name a run of over
-10,000 numbers, most of which were never used, and the log may gain a slot or two. A log that is sealed or has all 256 slots takes no copies, and the command says so. Reports have three new fields, and the cursors in a plan are a few bytes longer.
+**Cost.** A receiver takes three more requests to the log when it starts, and its first write takes two more round trips, for a report and the claim. A request that follows 2 s of rest takes three listings, and so one more round trip.
+A receiver that starts beside a running one with its `--id` adds a slot. So does one that replaces a killed one at another address within ten minutes, unless a later slot is free. Slots are polled for ever.
+After such a loss the work halts even if collectors still have the segments. `etg accept-gap` may name a run of over
+10,000 numbers, most of which were never used, and the log may gain a slot or two. A log that is sealed or has all 256 slots takes no copies, and the command says so. Reports have five new fields, and the cursors in a plan are a few bytes longer.
+The claims raised the store's format to 10 and the protocol to 13.
 
-**Tests.** In `cargo test -p etg-sim --test scripted`: `number_is_used_again`, `nor_after_a_loss_that_no_report_shows`, `get_the_numbers_of_planned_segments`, `a_lost_end_that_only_a_report_shows`, `writes_into_no_hole`, `nor_does_one_that_has_just_written` and `a_newcomer_leaves_the_slot`. `so_does_one_that_writes_as_soon_as_it_has_started` is a known failure. The frozen scenario `only_a_report_shows_a_lost_end`. With real
+**Tests.** In `cargo test -p etg-sim --test scripted`: `number_is_used_again`, `nor_after_a_loss_that_no_report_shows`, `get_the_numbers_of_planned_segments`, `a_lost_end_that_only_a_report_shows`, `writes_into_no_hole`, `nor_does_one_that_has_just_written`, `a_newcomer_leaves_the_slot`, `writes_as_soon_as_it_has_started`, `deleted_at_once` and `taken_for_dead`. The frozen scenario `only_a_report_shows_a_lost_end`. With real
 processes: `cargo test -p etg --test program replaced::`. Of these, `a_lost_end_stops_the_work_…` is the guard of the leader's halt, and `a_request_that_gets_the_number_…` that of the copies. The scripts `the_leader_halts_at_…` guard that halt and the idle slot's check. The other scripts
 pass without those parts, as the simulated operator runs `etg accept-gap` unprompted before they come into play.

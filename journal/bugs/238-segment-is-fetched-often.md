@@ -1,14 +1,13 @@
 # 238. Beside a receiver that keeps failing, a segment is fetched too often
 
-**Status:** open
-**Known issue:** Beside a receiver that keeps vanishing, a single segment of the log can be fetched about four times. That costs only reading.
+**Status:** fixed
 
-**How it showed.** In the [fresh seed](../fresh-seeds.md) 16092000065. The log as a whole was fetched 1.09 times. The seed passes at 46e92289, so the checks of cursors for [bug 190](190-number-is-used-again-before-its-plan.md) may be the cause.
+**How it showed.** In the [fresh seed](../fresh-seeds.md) 16092000065. The log as a whole was fetched 1.09 times. The seed passes at 46e92289, before cursors were checked for [bug 190](190-number-is-used-again-before-its-plan.md).
 
-**Cause.** Not traced.
+**Cause.** Those checks. Any new process of a receiver might have written to its slot without reporting that. So each that came and fell silent had the slot's last segment read again, although it had got no request.
 
-**Fix.** Not tried.
+**Fix.** A receiver now reports its claim of a slot before it writes there. The planner has the cursor checked only for those that have.
 
-**Cost.** None yet.
+**Cost.** It is in that of bug 190.
 
-**Tests.** `cargo run -p etg-sim -- --frozen segment_is_fetched_often_beside_a_flapping_receiver` is a known failure.
+**Tests.** `cargo run -p etg-sim -- --frozen segment_is_fetched_often_beside_a_flapping_receiver`.

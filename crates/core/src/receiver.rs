@@ -46,8 +46,19 @@ pub struct ReceiverReport {
     pub has_grpc_senders: bool,
     /// How large it lets the log be.
     pub room: LogRoom,
+    /// The slot that it has claimed, or is about to. It writes to none before a report has said so.
+    pub claim: Option<SlotClaim>,
     /// How far its slot has been written. No later process uses those numbers again, even if their segments are lost.
     pub written: SlotEnd,
+}
+
+/// The right to write to one slot of a log of requests.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SlotClaim {
+    /// The slot.
+    pub slot: u32,
+    /// Counts the claims of that slot, from 1. Only the highest is valid.
+    pub epoch: u64,
 }
 
 /// A number that a slot of a log of requests has reached.

@@ -8,8 +8,12 @@
 //! ascending order, so the higher one is still ahead when the lower one is found missing. A local file
 //! system returns a directory of this size in a single system call. For servers that do neither, each
 //! slot keeps its two highest floors, so that a listing would have to outlast two trims to go wrong.
+//!
+//! The slots' [claims](crate::claims) are kept in the same way and in the same place, as every write is followed by this listing.
 
-use etg_core::Offset;
+use std::collections::BTreeMap;
+
+use etg_core::{Offset, SlotClaim};
 use etg_store::StoreError;
 
 use crate::objects::{Objects, log_is_gone};
@@ -19,6 +23,7 @@ pub const SLOTS_MAX: u32 = 256;
 const DIRECTORY: &str = "floors";
 /// It is kept among the floors, as every write is followed by a listing of those.
 const SEAL: &str = "sealed";
+const CLAIM: &str = "claim-";
 /// Sorts after the name of every floor.
 const ALL: &str = "~";
 
@@ -35,6 +40,8 @@ pub struct Mark {
 #[derive(Clone, Debug, Default)]
 pub struct Floors {
     marks: Vec<Mark>,
+    /// The highest epoch of each slot that has been claimed.
+    epochs: BTreeMap<u32, u64>,
     /// See the log's seventh invariant.
     pub is_sealed: bool,
 }
@@ -60,7 +67,12 @@ impl Floors {
             floors.resize(floors.len().max(slot as usize + 1), Mark::default());
             floors[slot as usize] = floor.max(floors[slot as usize]);
         }
-        Self { marks: floors, is_sealed: names.iter().any(|name| name == SEAL) }
+        let mut epochs = BTreeMap::new();
+        for SlotClaim { slot, epoch } in names.iter().filter_map(|name| parse_claim(name)) {
+            let highest = epochs.entry(slot).or_insert(epoch);
+            *highest = epoch.max(*highest);
+        }
+        Self { marks: floors, epochs, is_sealed: names.iter().any(|name| name == SEAL) }
     }
 
     pub async fn seal(objects: &Objects) -> Result<(), StoreError> {
@@ -74,12 +86,18 @@ impl Floors {
         objects.ensure(&name.into(), Default::default()).await
     }
 
+    /// Tries to make `claim`, and returns whether this call is known to have done so.
+    pub async fn claim(objects: &Objects, claim: SlotClaim) -> Result<bool, StoreError> {
+        let name = format!("{DIRECTORY}/{CLAIM}{:03}-{:012}", claim.slot, claim.epoch);
+        objects.create(&name.into(), Default::default()).await
+    }
+
     /// Makes the floors durable that were listed. Whoever has linked one may not have synced it yet.
     pub async fn make_durable(objects: &Objects) -> Result<(), StoreError> {
         objects.make_durable(&format!("{DIRECTORY}/{ALL}").into()).await
     }
 
-    /// Deletes all but the two highest floors of each slot, and returns the highest, which are durable.
+    /// Deletes all but the two highest floors and claims of each slot, and returns the highest, which are durable.
     pub async fn prune(objects: &Objects) -> Result<Self, StoreError> {
         let mut names = objects.list(DIRECTORY, ALL).await?;
         let floors = Self::highest(&names);
@@ -90,9 +108,17 @@ impl Floors {
         Ok(floors)
     }
 
-    /// Keeps those of `names` that are floors below these.
+    /// Keeps those of `names` that are floors or claims below these.
     fn retain_lower(&self, names: &mut Vec<String>) {
-        names.retain(|name| parse(name).is_some_and(|(slot, floor)| floor < self.of(slot)));
+        names.retain(|name| {
+            parse(name).is_some_and(|(slot, floor)| floor < self.of(slot))
+                || parse_claim(name).is_some_and(|it| it.epoch < self.newest_claim(it.slot).epoch)
+        });
+    }
+
+    /// The valid claim of `slot`. Its epoch is 0 if there is none.
+    pub fn newest_claim(&self, slot: u32) -> SlotClaim {
+        SlotClaim { slot, epoch: self.epochs.get(&slot).copied().unwrap_or(0) }
     }
 
     pub fn slot_count(&self) -> u32 {
@@ -102,6 +128,11 @@ impl Floors {
     pub fn of(&self, slot: u32) -> Mark {
         self.marks.get(slot as usize).copied().unwrap_or_default()
     }
+}
+
+fn parse_claim(name: &str) -> Option<SlotClaim> {
+    let (slot, epoch) = name.strip_prefix(CLAIM)?.split_once('-')?;
+    Some(SlotClaim { slot: slot.parse().ok()?, epoch: epoch.parse().ok()? })
 }
 
 fn parse(name: &str) -> Option<(u32, Mark)> {

@@ -8,7 +8,9 @@
 use std::collections::BTreeMap;
 
 use etg_core::planner::Progress;
-use etg_core::{BootTime, Delay, LogRoom, Offset, ReceiverReport, ReceiverState, SlotEnd};
+use etg_core::{
+    BootTime, Delay, LogRoom, Offset, ReceiverReport, ReceiverState, SlotClaim, SlotEnd,
+};
 use etg_store::StoreError;
 
 use crate::floors::SLOTS_MAX;
@@ -95,19 +97,6 @@ pub(crate) fn ends_in(reports: &[ReceiverReport], id: u64) -> Vec<Offset> {
     ends
 }
 
-/// The other processes in `slot` that have reported since `process` started and have not stopped, each with how many
-/// milliseconds earlier it started. A predecessor that was killed is none, unless it had another address and a clock that was ahead.
-pub(crate) fn rivals_in(reports: &[ReceiverReport], process: u64, slot: u32) -> BTreeMap<u64, u64> {
-    let Some(own) = reports.iter().find(|it| it.process == process) else { return BTreeMap::new() };
-    let rivals = reports.iter().filter(|it| {
-        it.written.slot == slot
-            && it.address != own.address
-            && it.state != ReceiverState::Stopped
-            && it.started_at.saturating_add(it.uptime_millis) > own.started_at
-    });
-    rivals.map(|it| (it.process, own.started_at.saturating_sub(it.started_at))).collect()
-}
-
 /// A bucket lists in ascending order. So a listing that no longer finds a report still has the next ahead.
 fn name(report: &ReceiverReport) -> String {
     let ReceiverReport { id, process, address, started_at, uptime_millis, state, .. } = *report;
@@ -129,6 +118,8 @@ fn name(report: &ReceiverReport) -> String {
         report.started.boot,
         report.started.millis,
         report.accepted_requests,
+        report.claim.map_or(0, |it| it.slot.into()),
+        report.claim.map_or(0, |it| it.epoch),
         report.written.log.into(),
         report.written.slot.into(),
         report.written.end,
@@ -162,6 +153,8 @@ fn parse(name: &str) -> Option<ReceiverReport> {
         },
         started: BootTime { boot: number()?, millis: number()? },
         accepted_requests: number()?,
+        claim: Some(SlotClaim { slot: number()?.try_into().ok()?, epoch: number()? })
+            .filter(|it| it.epoch > 0),
         written: SlotEnd {
             log: number()?.try_into().ok()?,
             slot: number()?.try_into().ok().filter(|&it| it < SLOTS_MAX)?,

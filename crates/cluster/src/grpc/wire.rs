@@ -11,7 +11,7 @@ mod generated {
 }
 
 /// Raised when a change would make an old and a new node misunderstand each other.
-pub const PROTOCOL: u64 = 12;
+pub const PROTOCOL: u64 = 13;
 pub const PROTOCOL_HEADER: &str = "etg-protocol";
 pub const STORE_HEADER: &str = "etg-store";
 /// How many probes and reports one caller has under way at a node.

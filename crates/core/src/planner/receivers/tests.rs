@@ -43,6 +43,7 @@ impl Rig {
             last_stall: Delay::default(),
             refused_requests: 0,
             accepted_requests: 0,
+            claim: None,
             written: Default::default(),
             behind_millis: 0,
             has_grpc_senders: false,

@@ -1,0 +1,103 @@
+//! Gives each slot a single writer.
+//!
+//! Creating a segment only if it is absent keeps two writers apart for as long as nobody else deletes segments. But if they
+//! take turns and the segment of one is deleted, the other can fill that hole. Readers may have passed it, and would never
+//! see what was acknowledged. So a receiver *claims* its slot, with an empty object whose name has the slot's next epoch.
+//!
+//! # Invariants
+//!
+//! 1. **A receiver reports a claim before it makes it, and makes it before it writes.** So whoever reads the claims, and
+//!    then the reports, knows who holds a slot. The planner knows who may have written to one.
+//! 2. **A slot is not taken from a receiver that may be running.** It is free once its holder has stopped, has been replaced
+//!    at its address, or has been silent for so long that the leader has deleted its report.
+//! 3. **A segment counts only if its writer's claim is found *afterwards* to be the newest.** That fences off a holder which
+//!    was wrongly taken for dead. It writes those requests again under a new claim.
+//!
+//! Nobody waits for a claim to end. For example, the machine of receiver 0 is lost, and receiver 1 is running. A new
+//! receiver 0 at another address finds the slots 0 and 1 held, and claims slot 2. Ten minutes later slot 0 is free again.
+
+use std::sync::Mutex;
+
+use etg_core::{ReceiverReport, ReceiverState, SlotClaim};
+use tokio::sync::Notify;
+
+use crate::floors::{Floors, SLOTS_MAX};
+
+/// How an appender's writer has its reporter publish a claim.
+#[derive(Debug, Default)]
+pub struct Announcer {
+    state: Mutex<State>,
+    wanted: Notify,
+    written: Notify,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct State {
+    is_reporting: bool,
+    claim: Option<SlotClaim>,
+    /// The newest report that is known to be in the log.
+    report: Option<ReceiverReport>,
+}
+
+impl Announcer {
+    /// An appender without reports is no receiver. It makes no claims, and heeds none.
+    pub fn is_reporting(&self) -> bool {
+        self.state.lock().unwrap().is_reporting
+    }
+
+    pub fn begin_reporting(&self) {
+        self.state.lock().unwrap().is_reporting = true;
+    }
+
+    /// What the next report is to say.
+    pub fn claim(&self) -> Option<SlotClaim> {
+        self.state.lock().unwrap().claim
+    }
+
+    /// Returns a report with `claim`, once one is in the log.
+    pub async fn announce(&self, claim: SlotClaim) -> ReceiverReport {
+        self.state.lock().unwrap().claim = Some(claim);
+        self.wanted.notify_one();
+        loop {
+            let written = self.written.notified();
+            let report = self.state.lock().unwrap().report;
+            match report.filter(|it| it.claim == Some(claim)) {
+                Some(report) => return report,
+                None => written.await,
+            }
+        }
+    }
+
+    /// Returns when a claim should be reported without waiting for the next regular report.
+    pub async fn wanted(&self) {
+        self.wanted.notified().await;
+    }
+
+    /// The newest `report` so far has been written.
+    pub fn on_written(&self, report: ReceiverReport) {
+        self.state.lock().unwrap().report = Some(report);
+        self.written.notify_waiters();
+    }
+}
+
+/// The first slot from `wanted` on that the receiver with the report `own` may claim. The `floors` must have been read before
+/// the `reports`. If all slots are held it is `wanted`, as the reports of the dead stay while no receiver is accepting.
+pub fn first_free(
+    wanted: u32,
+    own: &ReceiverReport,
+    floors: &Floors,
+    reports: &[ReceiverReport],
+) -> u32 {
+    let others = reports.iter().filter(|it| it.process != own.process && !has_ended(it, own));
+    let held = Vec::from_iter(others.filter_map(|it| it.claim));
+    let mut slots = (wanted..SLOTS_MAX).chain(0..wanted);
+    slots.find(|&slot| !held.contains(&floors.newest_claim(slot))).unwrap_or(wanted)
+}
+
+/// Whether the process of `report` has stopped, or has been replaced by that of `own`. Machines in separate networks can
+/// share an address, so one that has reported since the other started is running.
+fn has_ended(report: &ReceiverReport, own: &ReceiverReport) -> bool {
+    let millis_later = report.started.plus(report.uptime_millis).since(own.started);
+    let is_earlier = millis_later.map_or(report.made_at() <= own.started_at, |it| it == 0);
+    report.state == ReceiverState::Stopped || report.address == own.address && is_earlier
+}
