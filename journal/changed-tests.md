@@ -533,3 +533,9 @@ as the page does since [bug 95](bugs/95-huge-resource-stops-output.md), and coun
 
 `other_marks_are_truthful` demanded `began_before_lookback` for every span that lasted longer than the lookback in real time. But a stop of the intake uses up no lookback, so it demanded the very mark that
 `marks::a_stop_of_the_intake_…` forbids. Now such a trace may lack that mark only if it has `receiver_outage` and all its spans from before its error. `marks::a_span_that_has_lasted_through_a_stop_…` demands the mark for a span that is too long even without the stop.
+
+## A receiver below the floor
+
+`a_segment_below_the_floor_is_not_acknowledged` and `a_receiver_that_wakes_below_the_floor_…` need a receiver whose slot is taken over while it runs. Since [bug 190](bugs/190-number-is-used-again-before-its-plan.md) was fixed,
+that happens only if it seems to have been replaced. So in both the receivers now share an address. In the first, the second receiver also starts during a pause of the other of half a second. Their requests and assertions are unchanged.
+For the same reason `a_full_log_in_a_…_drains_and_a_sleeper_loses_nothing` now deletes the sleeper's claim, and is otherwise unchanged.

@@ -142,6 +142,8 @@ fn drains_and_refuses_a_sleeper(world: &World) {
         .succeeds();
     let [sleeper, busy] = [(); 2].map(|()| Receiver::start(world, "--log-size 1MB"));
     sleeper.send(1, true, "before");
+    // Otherwise its slot would be free only after it had slept for ten minutes.
+    fs::remove_file(world.path("store/log/floors/claim-000-000000000001")).unwrap();
     let name = hard_to_compress(500_000, 1);
     let refused = (2..20).find(|&trace| busy.try_send(trace, true, &name) != 200).unwrap();
     assert!((4..=6).contains(&refused), "trace {refused} was the first to be refused");
