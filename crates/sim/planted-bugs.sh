@@ -280,7 +280,7 @@ plant cuts-ignore-holds just_when_a_hold_expires \
 
 file=log/src/writer.rs
 plant lost-race-counts-as-written 'begin_on_one_slot wakes_below_the_floor' \
-    'winner != self.id' 'false'
+    'winner != id' 'false'
 plant floor-is-not-read-after-a-write a_segment_below_the_floor \
     'at.segment >= self.floors.of(self.slot).segment' 'true'
 plant failed-write-counts-as-written an_unknown_outcome \

@@ -296,6 +296,7 @@ plant 190-held-slot-is-taken 'a_newcomer_leaves_the_slot so_does_one_that_writes
     shares_its_slot_writes_into_no_hole nor_does_one_that_has_just_written' \
     'self.announcer.is_reporting()' 'false'
 plant 190-held-slot-is-taken '' 'self.is_lost(next.segment).await?' 'false'
+plant 190-own-number-is-used-again a_write_that_it_has_given_up 'it.1.contains(&at.segment)' 'false'
 plant 190-old-holder-is-not-fenced-off that_is_taken_for_dead '!self.is_fenced_off(&self.floors)' 'true'
 
 file=core/src/planner/receivers/mod.rs

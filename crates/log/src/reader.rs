@@ -4,7 +4,7 @@
 //! in that segment. The header turns those into a range of the object, so a single request is read again
 //! without the others in its segment.
 //!
-//! A cursor's `check` is the writer of the record before it. A writer never uses a number twice. But if a slot has lost its
+//! A cursor's `check` is the writer of the record before it. A writer never uses a number twice (`writer`). But if a slot has lost its
 //! newest segments, another writer may use theirs, and a reader that has passed them would skip what that one wrote. So
 //! wherever the next segment has another writer, or there is none, the reader makes sure of the one that it has passed.
 //!
