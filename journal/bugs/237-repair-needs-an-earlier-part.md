@@ -1,14 +1,14 @@
 # 237. A repair of the newest window can refuse for want of an earlier part
 
-**Status:** open
-**Known issue:** In 1 of some 9,000 simulations, a repair refused to rebuild the newest part, because it took an earlier one for damaged. The output was right.
+**Status:** fixed
 
-**How it showed.** In the [fresh seed](../fresh-seeds.md) 276092000029. It is not known whether the repair or its checker is wrong. The seed fails at 46e92289 too.
+**How it showed.** In the [fresh seed](../fresh-seeds.md) 276092000029. The seed fails at 46e92289 too.
 
-**Cause.** Not traced.
+**Cause.** A part that no checkpoint covers is needed for its records. If it has none, a takeover or a repair does without it, but learns that only from a later plan which says that nothing was left to save.
+The planner let the log be trimmed as soon as it knew that itself. On idle streams no such plan followed. The damaged part could then neither be rebuilt nor be passed over.
 
-**Fix.** Not tried.
+**Fix.** Such a part stays repairable until a stored plan says so, and the planner makes that plan even if nothing else is new.
 
-**Cost.** None yet.
+**Cost.** When the streams fall idle there can be one more plan, and the log is trimmed a second later.
 
-**Tests.** `cargo run -p etg-sim -- --frozen repair_needs_an_earlier_part` is a known failure.
+**Tests.** `cargo run -p etg-sim -- --frozen repair_needs_an_earlier_part`.

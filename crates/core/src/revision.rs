@@ -13,8 +13,10 @@
 //! 2. **A larger reach, lookback or hold applies at once**, and is promised for the traces that begin
 //!    after T. It cannot be promised for earlier ones, because read ranges never move back over what
 //!    was released for deletion.
-//! 3. **A smaller one applies at once too**, so that a mistake can be undone, and the traces that lose by it
-//!    are marked. The postings of the old lookback are kept for a while, to tell which those are. Only a reach
+//! 3. **A smaller one applies once all spans have entered that were due before T**, so that no outage decides which of
+//!    them get it. That takes a cut or two, or until the senders have caught up. Only a full log, which it may relieve,
+//!    gets it at once. It does not wait for the traces that are under way, so that a mistake can be undone, and those that
+//!    lose by it are marked. The postings of the old lookback are kept for a while, to tell which those are. Only a reach
 //!    in lines is kept until no trace that began before T can have a span left for a later window.
 //! 4. **The measures never change.** A trace that keeps a reach in lines need not keep any reach in
 //!    time, and the other way round, so no "larger of both" exists for such a change.

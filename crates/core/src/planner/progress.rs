@@ -110,7 +110,7 @@ impl Planner {
         let output_position = oldest
             .map_or(Position(0), |it| if is_finished { it.owned.end } else { it.owned.start });
         let is_idle = |plan: &&Arc<Plan>| plan.shards == 0 && !self.table.has_unsaved;
-        let repairable = self.repairable.front().filter(|plan| !is_idle(plan));
+        let repairable = self.repairable.iter().find(|plan| !is_idle(plan));
         let needed = repairable.map_or(oldest, |plan| plan.streams.get(index));
         let start_offset = self.setup.start_offsets.get(index).copied().unwrap_or(0);
         StreamProgress {

@@ -72,8 +72,7 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
     }
     terminal::print(&match await_plan(&store, &observer, revision).await? {
         Some(plan) => {
-            await_cut(&store).await?;
-            describe_adoption(&plan, revision, &settings)
+            describe_adoption(&*await_times(&store, plan, &settings).await?, revision, &settings)
         }
         None => {
             format!("no cluster is running, so revision {revision} applies at the next start\n")
@@ -148,17 +147,28 @@ async fn await_plan(
     }
 }
 
-/// Waits for a cut after the reach was shortened. A trace that begins before that cut may have begun before the
-/// change, for all that a table knows, and is marked. In an outage there is no such cut, and the change holds anyway.
-async fn await_cut(store: &Store) -> Result<()> {
-    let started = Instant::now();
-    while started.elapsed() < CUT_PATIENCE
-        && store.latest_plan().await?.is_some_and(|plan| !plan.is_past_shortened_reach())
-        && !store.has_ended().await?
-    {
+/// Waits until the times of `requested` are in force, and for a cut after the reach was shortened. A trace that begins before
+/// that cut may have begun before the change, for all that a table knows, and is marked. An outage is not waited for.
+///
+/// Returns the newest plan of the same revision as `plan`.
+async fn await_times(
+    store: &Store,
+    mut plan: StoredPlan,
+    requested: &Settings,
+) -> Result<StoredPlan> {
+    let (started, revision) = (Instant::now(), plan.revision.number);
+    let is_in_force = |plan: &Plan| {
+        plan.is_past_shortened_reach()
+            && (plan.settings.bounds == requested.bounds || requested.bounds.reach.lines.is_some())
+    };
+    while !is_in_force(&plan) && started.elapsed() < CUT_PATIENCE && !store.has_ended().await? {
         tokio::time::sleep(POLL_INTERVAL).await;
+        match store.latest_plan().await?.filter(|it| it.revision.number == revision) {
+            Some(latest) => plan = latest,
+            None => break,
+        }
     }
-    Ok(())
+    Ok(plan)
 }
 
 fn describe_adoption(plan: &Plan, revision: u64, requested: &Settings) -> String {
@@ -171,8 +181,11 @@ fn describe_adoption(plan: &Plan, revision: u64, requested: &Settings) -> String
     let mut text = format!("revision {revision} applies from window {window} on\n");
     if plan.settings != *requested {
         let in_force = bounds::flags(&plan.settings);
-        text +=
-            &format!("until the traces that began before it are out, windows keep {in_force}\n");
+        let until = match requested.bounds.reach.lines {
+            Some(_) => "the traces that began before it are out",
+            None => "the spans that were due before it have arrived",
+        };
+        text += &format!("until {until}, windows keep {in_force}\n");
     }
     text
 }
