@@ -539,3 +539,4 @@ as the page does since [bug 95](bugs/95-huge-resource-stops-output.md), and coun
 `a_segment_below_the_floor_is_not_acknowledged` and `a_receiver_that_wakes_below_the_floor_…` need a receiver whose slot is taken over while it runs. Since [bug 190](bugs/190-number-is-used-again-before-its-plan.md) was fixed,
 that happens only if it seems to have been replaced. So in both the receivers now share an address. In the first, the second receiver also starts during a pause of the other of half a second. Their requests and assertions are unchanged.
 For the same reason `a_full_log_in_a_…_drains_and_a_sleeper_loses_nothing` now deletes the sleeper's claim, and is otherwise unchanged.
+No generator draws a shared address, so seeds no longer have two running writers in a slot. An independent reading accepted this.

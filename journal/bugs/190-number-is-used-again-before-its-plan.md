@@ -20,6 +20,7 @@
    The claims are listed with the floors, which every write reads afterwards. So a holder that was wrongly taken for dead acknowledges nothing more there, and writes those requests to another slot.
 5. *A writer does not use a number twice either.* An independent check of the claims found that one receiver is enough: a write lands although its reply is lost, is read and deleted, and the next write takes its number.
    So after a write with an unknown outcome, that number and the next only get empty segments under another writer's name, which the third part notices.
+   If a delayed write lands in a hole between two intact segments of its own writer, the work can halt while `etg accept-gap` finds nothing to give up there. The error then names `--window`, which ends that.
 
 These were tried or weighed, and dropped:
 
