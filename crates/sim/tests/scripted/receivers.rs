@@ -5,7 +5,7 @@
 
 use etg_core::Doubt;
 use etg_sim::Host::{Assembler, Collector, Receiver, Senders};
-use etg_sim::{Fault, Host, Record, Role, Script, SdkSpan, Wholeness};
+use etg_sim::{Fault, Host, Record, Role, Script, SdkSpan, Wholeness, seconds};
 
 const RECEIVERS: [Host; 3] = [Receiver(0), Receiver(1), Receiver(2)];
 const COLLECTORS: [Host; 3] = [Collector(0), Collector(1), Collector(2)];
@@ -439,4 +439,23 @@ fn all_collectors_or_all_assemblers_are_away() {
     }
     check(short(60.0).fault(20.0..40.0, Fault::CutOneWay(COLLECTORS.into(), ASSEMBLERS.into())));
     check(short(80.0).fault(20.0..50.0, Fault::StoreCut(COLLECTORS.into())));
+}
+
+#[test]
+fn a_receiver_that_loses_the_log_while_it_is_paused_is_not_ready_within_two_seconds() {
+    let script = Script::receivers(1).exports(3.0..10.0, 2.0);
+    let script = script.fault(20.0..40.0, Fault::StoreCut(vec![Receiver(0)]));
+    let record = script.fault(20.0..22.2, Fault::Pause(Receiver(0))).check();
+    let last = record.log.readiness[&0].iter().rfind(|it| it.0 <= seconds(22.6));
+    assert!(last.is_some_and(|it| !it.1), "the receiver is still ready");
+}
+
+/// The second pause is too short to be a fault. It begins late in a tick of the receiver.
+#[test]
+fn a_pause_of_just_under_two_and_a_half_seconds_prolongs_no_fault() {
+    let failure = [SdkSpan::new(Role::Server).failed().enters(0, 36.0)];
+    let script = Script::receivers(1).exports(3.0..10.0, 2.0).sdk_trace(&failure).true_clocks();
+    let script = script.fault(20.0..23.5, Fault::Pause(Receiver(0)));
+    let counts = script.fault(31.2..33.6, Fault::Pause(Receiver(0))).check().counts;
+    assert_eq!(counts.by_doubt[Doubt::ReceiverOutage as usize], 0, "a whole trace is marked");
 }
