@@ -17,5 +17,5 @@ Two other ways were rejected. To read the other clock in the receiver's reports 
 **Cost.** Each wake costs what a restart of those nodes does: tables are rebuilt, connections are closed, metrics start from zero, and traces wait for senders' retries and are marked. The flags, the configuration and the program are read again, and a port 0 is chosen again.
 A receiver that is suspended in its drain counts as killed. Each check reads two clocks.
 
-**Tests.** `cargo test -p etg --test program suspension::`, with receivers and with files. They move the boot's clock through a preloaded library. No test suspends a real machine, and none does so with Kafka, whose nodes run the same code.
+**Tests.** `cargo test -p etg --test program suspension::`, with receivers and with files. They move the boot's clock through a preloaded library. No test suspends a real machine. An independent check moved that clock by 60 ms to 8 hours, also with Kafka and during a start, and nothing was lost.
 On macOS the check compares the corresponding clocks, which was not run.

@@ -19,8 +19,10 @@ pub fn now() -> BootTime {
 pub fn since_boot() -> Option<Duration> {
     #[cfg(target_os = "linux")]
     const CLOCK: libc::clockid_t = libc::CLOCK_BOOTTIME;
-    // On macOS this one counts a suspension, and `Instant` reads another.
-    #[cfg(not(target_os = "linux"))]
+    // `Instant` reads the same clock without suspensions. Neither is adjusted, so the two do not drift apart.
+    #[cfg(target_os = "macos")]
+    const CLOCK: libc::clockid_t = libc::CLOCK_MONOTONIC_RAW;
+    #[cfg(not(any(target_os = "linux", target_os = "macos")))]
     const CLOCK: libc::clockid_t = libc::CLOCK_MONOTONIC;
 
     let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
