@@ -13,4 +13,4 @@ Only the first hole's size is then unknown, and follows from the total. OTLP spa
 
 **Cost.** The command reads those holes, a shared record twice.
 
-**Tests.** `cargo test -p etg --test program between_two_gaps`. Its second hole is an earlier gap. No test has a shared record, as nothing can make a plan end in the middle of one.
+**Tests.** `cargo test -p etg --test program -- between_two_gaps no_line_is_output_twice`. The second hole is an earlier gap. In two of them the lost plans end within a record, which follows that gap or is part of it.

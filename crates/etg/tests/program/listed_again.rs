@@ -20,7 +20,7 @@ pub fn newest_plan(world: &World) -> Value {
     read_plan(&world.stored("plan").pop().unwrap())
 }
 
-fn read_plan(path: &Path) -> Value {
+pub fn read_plan(path: &Path) -> Value {
     let plan = zstd::decode_all(fs::File::open(path).unwrap()).unwrap();
     serde_json::from_slice(plan.split(|&byte| byte == b'\n').next().unwrap()).unwrap()
 }

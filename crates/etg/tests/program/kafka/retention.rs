@@ -9,7 +9,7 @@ use rdkafka::producer::Producer;
 use super::{BY_LINES, PATIENCE, Site, put};
 use crate::harness::{Traffic, count_traces, span};
 use crate::hold;
-use crate::listed_again::{lose, newest_plan};
+use crate::listed_again::{lose, newest_plan, read_plan};
 use crate::query::Query;
 
 const BY_TIME: &str = "--reach-time 1s --lookback 0 --collectors 3";
@@ -222,4 +222,72 @@ fn lines_that_are_listed_again_between_two_gaps_are_not_output_twice() {
     let late_records =
         site.world.etg("cat --store store --format lines --late").succeeds().stdout();
     assert_eq!(String::from_utf8(late_records).unwrap(), late + "\n");
+}
+
+/// As above, but the lost plans end within a record that has too many errors for one plan. The second gap is the record
+/// before it, and that one too if it `is_given_up`.
+fn list_again_up_to_a_shared_record(is_given_up: bool) {
+    const ERRORS: usize = 9_000;
+    let flags = "--collectors 1 --assemblers 1 --assembler-memory 64MiB --lookback 1h";
+    let mut site = Site::new(1);
+    site.world.append(0, span("f0", 1, "deleted", "") + &span("a1", 1, "op", "error=1"));
+    site.send();
+    let mut up = site.up_live(&format!("{flags} --reach-time 300ms"));
+    let before = site.world.await_traces(&mut up, 1);
+    site.world.etg("reconfigure --store store --reach-time 1h").succeeds();
+    let (healthy, late) = (span("f0", 2, "op", ""), span("a1", 2, "op", "late=1"));
+    let errors =
+        String::from_iter((0..ERRORS).map(|id| span(&format!("b{id}"), 1, "op", "error=1")));
+    site.record_lines = ERRORS;
+    let mut records = 2;
+    let mut add_a_record = |site: &mut Site, text: &str| {
+        site.world.append(0, text);
+        site.send();
+        records += 1;
+        let is_planned = || newest_plan(&site.world)["streams"][0]["indexed"]["offset"] == records;
+        up.runs_until("a plan", is_planned);
+        site.world.await_status("all parts", |status| status["counts"]["windows_open"] == 0);
+        records - 1
+    };
+    while newest_plan(&site.world)["revision"].is_null() {
+        add_a_record(&mut site, &healthy);
+    }
+    let [_, earlier, shared] = [&late, &healthy, &errors].map(|it| add_a_record(&mut site, it));
+    (0..4).for_each(|_| _ = add_a_record(&mut site, &healthy));
+    site.world.kill_everything();
+    let lost = vec![(StreamId(0), earlier..shared + u64::from(is_given_up))];
+    let gap = Gap { lost, was_indexed: true, ..Gap::default() };
+    let store = Store::in_folder(&site.world.path("store")).unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(store.accept_gap(&gap)).unwrap();
+    let plans = site.world.stored("plan");
+    let mut indexed = plans.iter().map(|it| read_plan(it)["streams"][0]["indexed"].clone());
+    let last_lost = indexed.position(|it| it["skip_bytes"] != 0).expect("a plan ends in a record");
+    // The last of these is restored from the copy in the next.
+    lose(&plans[..=last_lost + 1]);
+    site.delete_before(&[1]);
+    let said = String::from_utf8(site.etg("accept-gap").succeeds().stdout()).unwrap();
+    assert!(said.contains("listed again"), "{said}");
+
+    fs::write(site.world.path("stop"), "").unwrap();
+    site.up(&format!("{flags} --reach-time 1h")).succeeds();
+    let output = site.world.cat();
+    let added = str::from_utf8(output.strip_prefix(&before[..]).unwrap()).unwrap();
+    let mut added = Vec::from_iter(added.split_terminator("\n\n"));
+    let mut expected = Vec::from_iter(errors.lines().filter(|_| !is_given_up));
+    added.sort_unstable();
+    expected.sort_unstable();
+    assert!(added == expected, "{} traces were added, for {}", added.len(), expected.len());
+    let late_records =
+        site.world.etg("cat --store store --format lines --late").succeeds().stdout();
+    assert_eq!(String::from_utf8(late_records).unwrap(), late + "\n");
+}
+
+#[test]
+fn no_line_is_output_twice_if_the_second_gap_has_a_shared_record() {
+    list_again_up_to_a_shared_record(true);
+}
+
+#[test]
+fn no_line_is_output_twice_if_a_shared_record_follows_the_second_gap() {
+    list_again_up_to_a_shared_record(false);
 }
