@@ -846,3 +846,8 @@ file=hold/src/open_ends.rs
 plant only-a-message-is-named a_span_below_its_message 'lacks[1].len() >= BELOW_MESSAGES_MAX' 'true'
 file=core/src/table/row.rs
 plant a-stop-uses-up-the-lookback lasted_through_a_stop 'outages.stops.is_empty()' 'true'
+file=cluster/src/assembler/table/listing.rs
+plant no-example-is-taken 'hardly_ever_sends far_from_its_call hardly_ever_links' \
+    'picker.is_thinned()' 'false'
+file=cluster/src/assembler/table/rare.rs
+plant an-example-gets-one-look far_from_its_call 'keys.remove(&key)' 'false'

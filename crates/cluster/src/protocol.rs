@@ -11,7 +11,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use etg_core::planner::{Availability, Capacity, Cause, Failure, IndexOutcome, IndexRequest};
 use etg_core::table::Tallies;
-use etg_core::{Block, DecodeError, PartSummary, Rule, StreamId, WindowId};
+use etg_core::{Block, DecodeError, Examples, PartSummary, Rule, StreamId, WindowId};
 use etg_source::{Ends, SourceError};
 use etg_store::StoreError;
 use serde::{Deserialize, Serialize};
@@ -123,6 +123,8 @@ pub struct Entries {
     pub blocks: Vec<[Bytes; 2]>,
     /// Where to go on in the last of those blocks, unless that was all of it.
     pub resume: Option<usize>,
+    /// The shard's examples in those blocks.
+    pub examples: Examples,
 }
 
 /// List the fingerprints of one shard's spans in these slices.

@@ -89,7 +89,7 @@ mod tests {
         let index = RecordIndex::of(Format::OtlpProto, record, &Rules::new(&[]), Secret::NONE);
         let mut encoded = Vec::new();
         index.unwrap().encode(&mut encoded);
-        encoded.split_off(20)
+        encoded.split_off(22)
     }
 
     #[test]

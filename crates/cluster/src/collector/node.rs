@@ -344,6 +344,9 @@ impl Collector {
                 encoded[usize::from(is_old)].extend(entry.to_bytes());
                 room -= 1;
             }
+            if first == 0 {
+                answer.examples.extend(cached.index.examples((list.shard, list.shards)));
+            }
             answer.blocks.push(encoded.map(Into::into));
             answer.resume = entries.next().map(|(number, ..)| number);
             if room == 0 {

@@ -3,6 +3,7 @@
 use std::ops::{Range, RangeInclusive};
 
 use super::entry::{Entry, EntryHash};
+use super::examples::{Example, Examples};
 use super::folds::Folds;
 use super::record_index::RecordIndex;
 use crate::{
@@ -38,6 +39,8 @@ pub struct BlockIndex {
     pub(super) folds: Folds,
     /// One for each record. Empty for lines.
     pub(super) records: Vec<RecordSummary>,
+    /// Empty for lines.
+    pub(super) examples: Examples,
     /// The packed [`ErrorSpans`], until they are taken.
     errors: Vec<u8>,
     /// See [`Self::limit_errors`].
@@ -72,6 +75,7 @@ impl BlockIndex {
             line_ends,
             folds: Folds::default(),
             records,
+            examples: Examples::default(),
             errors,
             error_bytes_max: usize::MAX,
             dropped_error_bytes: 0,
@@ -111,6 +115,7 @@ impl BlockIndex {
             + size_of_val(&self.hashes[..])
             + size_of_val(&self.line_ends[..])
             + size_of_val(&self.records[..])
+            + size_of_val(&self.examples.0[..])
             + self.folds.bytes()
     }
 
@@ -127,6 +132,7 @@ impl BlockIndex {
         self.hashes.shrink_to_fit();
         self.line_ends.shrink_to_fit();
         self.records.shrink_to_fit();
+        self.examples.0.shrink_to_fit();
         (self.error_bytes_max, self.dropped_error_bytes) = (usize::MAX, 0);
         let errors = ErrorSpans::from_packed(std::mem::take(&mut self.errors));
         (errors, std::mem::take(&mut self.malformed))
@@ -169,6 +175,11 @@ impl BlockIndex {
             (number, self.entry(number), ended.is_some_and(|it| *it.start() < old_millis))
         });
         entries.filter(|(_, entry, _)| entry.key != TraceKey::NONE)
+    }
+
+    /// Those of its examples that belong to shard number `shard` of `shards`.
+    pub fn examples(&self, (shard, shards): (u32, u32)) -> impl Iterator<Item = Example> {
+        self.examples.iter().filter(move |it| it.key().shard(shards) == shard)
     }
 
     /// Entry number `number`. Without a secret, only the fingerprint of its key is known.

@@ -2,7 +2,8 @@
 //!
 //! The index of a block is a list of [`Entry`]. A line has one, and so has each span of an OTLP record.
 //! Two more kinds of entry tell an assembler all that it needs to know without pulling anything: a link
-//! from a consumer to a message, and a span that cannot be decoded.
+//! from a consumer to a message, and a span that cannot be decoded. Its [`Examples`] name a trace for each
+//! service and operation.
 //!
 //! `block_index` is the index and the questions that it answers. `lines` and `records` each fill it
 //! from their kind of stream. A [`RecordIndex`] is the share of one record, which a receiver can make in
@@ -10,6 +11,7 @@
 
 mod block_index;
 mod entry;
+mod examples;
 mod feed;
 mod folds;
 mod frame;
@@ -21,6 +23,7 @@ mod size_check;
 
 pub use self::block_index::BlockIndex;
 pub use self::entry::{Entry, EntryHash, EntryKind};
+pub use self::examples::{Example, Examples};
 pub use self::frame::{Contexts, Frame};
 pub use self::open_record::{OpenRecord, PendingFrame};
 pub use self::record_index::RecordIndex;

@@ -98,7 +98,8 @@ impl BlockIndex {
         }
         record.defects().for_each(|defect| self.record_malformed(defect));
         self.counts.spans += record.spans() as u64;
-        let RecordIndex { entries, errors, ended } = record;
+        let RecordIndex { entries, errors, ended, examples } = record;
+        self.examples.extend(examples.iter());
         consume(entries, |entry| {
             self.digest = (self.digest.rotate_left(7) ^ entry.key.0).wrapping_add(entry.hash.0);
             self.push_key(entry.key);

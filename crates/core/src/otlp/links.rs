@@ -2,13 +2,13 @@
 
 use super::json::{self, Reader};
 use super::protobuf::{Fields, Value};
+use super::visitor::SPAN_KIND_CONSUMER;
 use super::walk_protobuf::{SPAN_ATTRIBUTE, SPAN_KIND, SPAN_LINK, key_and_value};
 use crate::rules::Attribute;
 use crate::{Format, TraceId};
 
 const LINK_TRACE_ID: u32 = 1;
 const LINK_SPAN_ID: u32 = 2;
-const SPAN_KIND_CONSUMER: u64 = 5;
 
 /// Calls `visit` with the trace ID and the span ID of each link of `span`, which is a `Span`
 /// message. Links that lack either ID are left out.
@@ -93,6 +93,14 @@ pub fn is_consumer(format: Format, span: &[u8]) -> bool {
 }
 
 fn json_takes_messages(reader: &mut Reader<'_>) -> Option<bool> {
+    let attribute = text_attribute(reader)?;
+    Some(attribute.is_some_and(|(key, text)| takes_messages(&key.unescaped(), &text.unescaped())))
+}
+
+/// Reads an attribute in JSON, and returns its key and its value if that is a text.
+pub(super) fn text_attribute<'a>(
+    reader: &mut Reader<'a>,
+) -> Option<Option<(json::Text<'a>, json::Text<'a>)>> {
     let [mut key, mut text] = [json::Value::Null; 2];
     reader.members(|reader, name| match name {
         b"key" => reader.value().map(|value| key = value),
@@ -102,6 +110,6 @@ fn json_takes_messages(reader: &mut Reader<'_>) -> Option<bool> {
         }),
         _ => reader.skip(),
     })?;
-    let [json::Value::Text(key), json::Value::Text(text)] = [key, text] else { return Some(false) };
-    Some(takes_messages(&key.unescaped(), &text.unescaped()))
+    let [json::Value::Text(key), json::Value::Text(text)] = [key, text] else { return Some(None) };
+    Some(Some((key, text)))
 }

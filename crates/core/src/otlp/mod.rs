@@ -10,6 +10,7 @@
 pub mod json;
 mod links;
 pub mod protobuf;
+mod service;
 mod visitor;
 mod walk_json;
 mod walk_protobuf;
@@ -17,8 +18,9 @@ mod walk_protobuf;
 use std::ops::Range;
 
 pub use self::links::{for_each_link, is_consumer, takes_messages};
+pub(crate) use self::service::service_hash;
 pub(crate) use self::visitor::{BadSpan, Visitor};
-pub use self::visitor::{Facts, Level};
+pub use self::visitor::{Facts, Level, Operation};
 pub use crate::format::{EXPANDED_BYTES_MAX, OTLP_RECORD_BYTES_MAX as RECORD_BYTES_MAX};
 use crate::{Format, Rules};
 

@@ -2,9 +2,15 @@
 
 use std::ops::Range;
 
+use xxhash_rust::xxh3::xxh3_64;
+
 use crate::TraceId;
 
 pub(super) const STATUS_CODE_ERROR: i32 = 2;
+pub(super) const SPAN_KIND_SERVER: u64 = 2;
+pub(super) const SPAN_KIND_CLIENT: u64 = 3;
+pub(super) const SPAN_KIND_PRODUCER: u64 = 4;
+pub(super) const SPAN_KIND_CONSUMER: u64 = 5;
 
 /// The messages around a span, from the outside in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -67,6 +73,31 @@ pub struct Facts {
     pub is_error: bool,
     /// Whether it has links, which [`for_each_link`](super::for_each_link) reads.
     pub has_links: bool,
+    /// Set if it can be the span that another process's span awaits.
+    pub operation: Option<Operation>,
+}
+
+/// What a span does that calls, serves, sends or consumes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Operation {
+    /// Its kind, as OTLP numbers it.
+    pub kind: u8,
+    /// A hash of its name.
+    pub name: u32,
+}
+
+impl Operation {
+    /// That of a span of this `kind`, unless it is internal, or has begun its trace and so answers nothing.
+    #[inline(always)]
+    pub(super) fn of(kind: u64, name: &[u8], has_parent: bool, has_links: bool) -> Option<Self> {
+        let can_answer = match kind {
+            SPAN_KIND_SERVER => has_parent,
+            SPAN_KIND_CLIENT | SPAN_KIND_PRODUCER => true,
+            SPAN_KIND_CONSUMER => has_parent || has_links,
+            _ => false,
+        };
+        can_answer.then(|| Self { kind: kind as u8, name: xxh3_64(name) as u32 })
+    }
 }
 
 /// A span that is never output.

@@ -4,8 +4,10 @@
 //! strings, enums by name, and `null` for an absent field. If a key is repeated, the last value
 //! counts, except that lists are concatenated.
 
+use std::borrow::Cow;
+
 use super::json::{Reader, Value};
-use super::visitor::{BadSpan, Facts, Level, STATUS_CODE_ERROR, Visitor};
+use super::visitor::{self, BadSpan, Facts, Level, Operation, STATUS_CODE_ERROR, Visitor};
 use crate::rules::Attribute;
 use crate::{Rules, TraceId};
 
@@ -65,11 +67,14 @@ pub(super) fn span(
     reader: &mut Reader<'_>,
     rules: Option<&Rules>,
 ) -> Option<Result<Facts, BadSpan>> {
-    let [mut id, mut start, mut end, mut code] = [Value::Null; 4];
+    let [mut id, mut parent, mut name, mut kind, mut start, mut end, mut code] = [Value::Null; 7];
     let (mut is_error, mut has_links) = (false, false);
     reader.members(|reader, key| {
         match (key, rules) {
             (b"traceId" | b"trace_id", _) => id = reader.value()?,
+            (b"parentSpanId" | b"parent_span_id", _) => parent = reader.value()?,
+            (b"name", _) => name = reader.value()?,
+            (b"kind", _) => kind = reader.value()?,
             (b"startTimeUnixNano" | b"start_time_unix_nano", _) => start = reader.value()?,
             (b"endTimeUnixNano" | b"end_time_unix_nano", _) => end = reader.value()?,
             (b"attributes", Some(rules)) if reader.peek()? == b'[' => {
@@ -96,8 +101,23 @@ pub(super) fn span(
         end_nanos,
         is_error,
         has_links,
+        operation: Operation::of(span_kind(kind), &text(name), !text(parent).is_empty(), has_links),
     });
     Some(facts.ok_or(BadSpan { trace_id: None }))
+}
+
+fn text(value: Value<'_>) -> Cow<'_, [u8]> {
+    if let Value::Text(text) = value { text.unescaped() } else { Cow::default() }
+}
+
+fn span_kind(kind: Value<'_>) -> u64 {
+    kind.integer().unwrap_or_else(|| match &*text(kind) {
+        b"SPAN_KIND_SERVER" => visitor::SPAN_KIND_SERVER,
+        b"SPAN_KIND_CLIENT" => visitor::SPAN_KIND_CLIENT,
+        b"SPAN_KIND_PRODUCER" => visitor::SPAN_KIND_PRODUCER,
+        b"SPAN_KIND_CONSUMER" => visitor::SPAN_KIND_CONSUMER,
+        _ => 0,
+    })
 }
 
 /// Reads an attribute, and says whether it makes its span an error.

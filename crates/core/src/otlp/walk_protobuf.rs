@@ -7,11 +7,13 @@
 use std::ops::Range;
 
 use super::protobuf::{Fields, Value};
-use super::visitor::{BadSpan, Facts, Level, STATUS_CODE_ERROR, Visitor};
+use super::visitor::{BadSpan, Facts, Level, Operation, STATUS_CODE_ERROR, Visitor};
 use crate::rules::Attribute;
 use crate::{Rules, TraceId};
 
 const SPAN_TRACE_ID: u32 = 1;
+const SPAN_PARENT: u32 = 4;
+const SPAN_NAME: u32 = 5;
 pub(super) const SPAN_KIND: u32 = 6;
 const SPAN_START_TIME: u32 = 7;
 const SPAN_END_TIME: u32 = 8;
@@ -69,10 +71,12 @@ pub(super) fn span(bytes: &[u8], rules: Option<&Rules>) -> Result<Facts, BadSpan
 
     // A fast path for fields in the order of their numbers, which is how most encoders write them.
     let mut id = fields.bytes_if(SPAN_TRACE_ID).unwrap_or_default();
-    for number in SPAN_TRACE_ID + 1..SPAN_KIND {
+    for number in SPAN_TRACE_ID + 1..SPAN_PARENT {
         fields.bytes_if(number);
     }
-    fields.varint_if(SPAN_KIND);
+    let mut parent = fields.bytes_if(SPAN_PARENT).unwrap_or_default();
+    let mut name = fields.bytes_if(SPAN_NAME).unwrap_or_default();
+    let mut kind = fields.varint_if(SPAN_KIND).unwrap_or(0);
     let mut start_nanos = fields.fixed64_if(SPAN_START_TIME).unwrap_or(0);
     let mut end_nanos = fields.fixed64_if(SPAN_END_TIME).unwrap_or(0);
     let (mut code, mut is_error, mut has_links) = (0, false, false);
@@ -86,6 +90,9 @@ pub(super) fn span(bytes: &[u8], rules: Option<&Rules>) -> Result<Facts, BadSpan
         match fields.read().ok_or_else(|| BadSpan { trace_id: trace_id(id) })? {
             (SPAN_ATTRIBUTE, Value::Bytes(pair)) => is_error |= is_match(pair),
             (SPAN_TRACE_ID, Value::Bytes(bytes)) => id = bytes,
+            (SPAN_PARENT, Value::Bytes(bytes)) => parent = bytes,
+            (SPAN_NAME, Value::Bytes(bytes)) => name = bytes,
+            (SPAN_KIND, Value::Varint(number)) => kind = number,
             (SPAN_START_TIME, Value::Fixed64(nanos)) => start_nanos = nanos,
             (SPAN_END_TIME, Value::Fixed64(nanos)) => end_nanos = nanos,
             (SPAN_LINK, _) => has_links = true,
@@ -99,7 +106,8 @@ pub(super) fn span(bytes: &[u8], rules: Option<&Rules>) -> Result<Facts, BadSpan
     is_error |= code == STATUS_CODE_ERROR;
     match trace_id(id) {
         Some(trace_id) if !has_bad_status => {
-            Ok(Facts { trace_id, start_nanos, end_nanos, is_error, has_links })
+            let operation = Operation::of(kind, name, !parent.is_empty(), has_links);
+            Ok(Facts { trace_id, start_nanos, end_nanos, is_error, has_links, operation })
         }
         trace_id => Err(BadSpan { trace_id }),
     }

@@ -261,6 +261,14 @@ impl Tallies {
         Answers(answered.map(|(signature, tally)| (signature, tally.most)).collect()).into()
     }
 
+    /// Takes in the answers of `others`, and nothing else.
+    pub fn add_answers(&mut self, others: Self) {
+        for (signature, Tally { most, .. }) in others.answers_alone().0 {
+            let tally = self.0.entry(signature).or_default();
+            tally.most = tally.most.max(most);
+        }
+    }
+
     /// Counts a late answer to a [`Lack`], with which that has so many `answers`. For a parent or a callee, it takes back
     /// the lack that was counted at the release.
     pub fn add_late_answer(&mut self, signature: Signature, answers: u8) {

@@ -355,6 +355,40 @@ fn a_peer_that_hardly_ever_sends_a_span_is_awaited_or_marked() {
     assert_whole_or_marked(busy(crowded(script, healthy_call), 90));
 }
 
+/// The one server span comes 10 s after its call, or 10 s before it.
+#[test]
+fn so_is_one_whose_span_is_far_from_its_call() {
+    for (call_at, served_at) in [(1.0, 11.0), (11.0, 1.0)] {
+        let callee = SdkSpan::new(Server).child_of(1).enters(1, served_at);
+        let script = taught_by(replied).lookback_seconds(60.0).sdk_trace(&overrun(75.0));
+        let script = script.sdk_trace(&[healthy_call(call_at), vec![callee]].concat());
+        assert_whole_or_marked(busy(crowded(script, healthy_call), 90));
+    }
+}
+
+/// Of 12,000 healthy messages, one has a consumer, which links to it from a trace of its own.
+#[test]
+fn a_consumer_that_hardly_ever_links_to_a_message_is_awaited_or_marked() {
+    let message = |at| SdkSpan::new(Message).child_of(0).enters(0, at);
+    let sent = |at| vec![SdkSpan::new(Server).enters(0, at), message(at)];
+    let slow = SdkSpan::new(Consumer).child_of(1).enters(1, 83.0);
+    let script = taught_by(|at| vec![failed_root(at), message(at)]);
+    let script = script.sdk_trace(&[failed_root(75.0), message(75.0), slow]).sdk_trace(&sent(5.0));
+    let script = script.sdk_trace(&[SdkSpan::new(Consumer).linked_to(13, 1).enters(1, 5.0)]);
+    assert_whole_or_marked(busy(crowded(script, sent), 90));
+}
+
+/// As for the peer that hardly ever sends a span, but each trace has a server span like it, for a call to another peer.
+#[test]
+fn a_rare_span_of_a_common_endpoint_is_awaited_or_marked() {
+    let two_calls = |at| {
+        let call = SdkSpan::new(Call).to_silent_peer().child_of(0).enters(0, at);
+        [healthy_call(at), vec![call, SdkSpan::new(Server).child_of(2).enters(0, at)]].concat()
+    };
+    let script = crowded(taught_by(replied).sdk_trace(&overrun(75.0)), two_calls);
+    assert_whole_or_marked(busy(script.sdk_trace(&served_call(5.0)), 90));
+}
+
 #[test]
 fn a_span_that_came_just_once_is_remembered_by_a_new_leader() {
     let after = |first: &[SdkSpan], crashed: fn(f64) -> Vec<SdkSpan>, slow: &[SdkSpan]| {

@@ -8,7 +8,7 @@
 //!
 //! A [`Table`] takes one step for each window, in the three phases above. `search` finds the older spans of new
 //! rows on the way, and `held` saves the rows that stay for long. The `worker` of a shard takes calls from its queue, and overlaps each step with the publishing of the part before it, and
-//! with the `saving` of checkpoints and the `sampling` of healthy traces. `recovery` rebuilds a table, for a takeover or after any failure.
+//! with the `saving` of checkpoints and the `sampling` of healthy traces, which `rare` stratifies. `recovery` rebuilds a table, for a takeover or after any failure.
 //!
 //! All that a table holds is bounded. `rows` overflow into a temporary database, `spans` into the temporary
 //! files of an `arena`, and the `indexes` are in the store but for the last few seconds.
@@ -24,6 +24,7 @@ mod listing;
 mod nearness;
 mod pasts;
 mod pulling;
+mod rare;
 mod reader;
 mod recovery;
 mod rows;
@@ -50,6 +51,7 @@ pub(crate) use self::held::saved_in_parts;
 use self::holds::Holds;
 use self::indexes::{Indexes, RowsSaved};
 use self::nearness::Nearness;
+use self::rare::RareTraces;
 use self::rows::Rows;
 use self::sampling::Picker;
 use self::spans::Spans;
@@ -109,6 +111,7 @@ pub struct Table<'a> {
     /// Of the traces that it has released since the last were handed on.
     tallies: Tallies,
     picker: Picker,
+    rare: RareTraces,
     /// See [`TableSummary::is_degraded`].
     is_degraded: bool,
     /// The rows that the current window has touched, on their way into `sorter`.
@@ -161,6 +164,7 @@ impl<'a> Table<'a> {
         self.divide_memory();
         self.spans.begin_window(plan.window);
         self.picker.begin_window(&listing, verdicts_of(self.verdicts_in.as_deref()));
+        self.rare.begin_window(plan);
 
         self.add_blocks(&listing);
         let owned = self.pass_owned(plan);

@@ -21,7 +21,7 @@ use std::convert::Infallible;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use etg_core::table::{Draw, Signature, Tallies, Verdict, Verdicts};
+use etg_core::table::{Awaited, Draw, Signature, Tallies, Verdict, Verdicts};
 use etg_core::{EntryHash, EntryKind, Filter, Format, LogicalTime, Plan, TraceKey};
 use etg_hold::{Outline, Service, SpanFacts, SpanId, examine};
 use tokio::sync::{Mutex, mpsc};
@@ -170,6 +170,11 @@ impl Picker {
         Picked { plan: plan.clone(), wanted, thinning: self.thinning() }
     }
 
+    /// Whether it is sampling, and leaves some traces out.
+    pub fn is_thinned(&self) -> bool {
+        self.is_on && self.level > 0
+    }
+
     /// Whether to pull the trace with `key` from a block in which it has so many `entries`.
     #[inline]
     pub fn picks(&mut self, key: TraceKey, entries: usize) -> bool {
@@ -193,6 +198,8 @@ pub struct Sample {
     pub has_lack: bool,
     /// Some trace could not be examined as a whole, since this was last taken.
     pub has_miss: bool,
+    /// The [rare](super::rare) traces that lacked a parent, since they were last taken.
+    pub orphans: Vec<TraceKey>,
 }
 
 /// The sampled traces of one shard that are not over yet.
@@ -296,6 +303,28 @@ impl<'a> Sampler<'a> {
         std::future::pending().await
     }
 
+    /// Pulls the [rare](super::rare) traces that are `wanted` in each window, and adds their answers to `sample`. They
+    /// were not drawn at random, so nothing else of them counts.
+    pub async fn run_on_rare(
+        assembler: &Assembler,
+        mut wanted: mpsc::Receiver<(Arc<Plan>, Wanted)>,
+        sample: &std::sync::Mutex<Sample>,
+    ) -> Infallible {
+        while let Some((plan, wanted)) = wanted.recv().await {
+            let (format, own) = (assembler.manifest.input, std::sync::Mutex::default());
+            let (traces, entries, thinning) = Default::default();
+            let mut sampler = Sampler { format, sample: &own, traces, entries, plan, thinning };
+            sampler.pull(assembler, wanted).await;
+            sampler.tally();
+            let Sample { tallies, orphans, .. } = &mut *sample.lock().unwrap();
+            let is_orphan =
+                |it: &Sampled| it.lacking.iter().any(|it| it.awaited() == Awaited::Parent);
+            orphans.extend(sampler.traces.iter().filter(|it| is_orphan(it.1)).map(|it| *it.0));
+            tallies.add_answers(std::mem::take(&mut own.lock().unwrap().tallies));
+        }
+        std::future::pending().await
+    }
+
     async fn pull(&mut self, assembler: &Assembler, wanted: Wanted) {
         // It has a watchdog of its own, so that the assembler never counts as stuck for it.
         let (collectors, watchdog) = (assembler.collectors(), Watchdog::default());
@@ -329,7 +358,7 @@ impl<'a> Sampler<'a> {
     /// Room is made by emptying the oldest, but each trailing zero of a key halves its trace's age for that. So
     /// however short the room is, a random share of the traces stays for the whole hold, and shows the slow spans.
     fn tally(&mut self) {
-        let Sample { tallies, has_lack, has_miss } = &mut *self.sample.lock().unwrap();
+        let Sample { tallies, has_lack, has_miss, .. } = &mut *self.sample.lock().unwrap();
         let Plan { settings, indexed_until, .. } = &*self.plan;
         let kept_millis = QUIET_REACHES * settings.bounds.reach.millis.unwrap_or(0);
         let hold_millis = settings.hold.as_ref().map_or(0, |it| it.millis).max(kept_millis);

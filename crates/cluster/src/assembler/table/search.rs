@@ -30,6 +30,10 @@ use crate::protocol::CallError;
 /// than a batch divided by this. That is about a thousand.
 const PULLED_AT_ONCE_DIVISOR: usize = 32;
 
+/// No more of a rare trace is pulled than its newest so many blocks, or than have so many entries.
+const RARE_BLOCKS_MAX: usize = 16;
+const RARE_ENTRIES_MAX: u32 = 4 << 10;
+
 /// The postings of some traces, in the order of their keys.
 struct Found<'a>(Vec<(TraceKey, &'a [u8])>);
 
@@ -130,6 +134,40 @@ impl Table<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Finds the blocks of the [rare](super::rare) traces that are due after the window of `plan`.
+    pub(super) async fn find_rare(&mut self, plan: &Plan) -> Result<Wanted, CallError> {
+        let (keys, mut wanted) = (self.rare.take_due(), Wanted::default());
+        if keys.is_empty() {
+            return Ok(wanted);
+        }
+        let mut postings = BTreeMap::<_, Vec<Posting>>::new();
+        let take = |key, value: &[u8], windows: &Range<WindowId>| {
+            let newest = postings.entry(key).or_default();
+            newest.extend(Posting::decode(value).filter(|it| windows.contains(&it.block.window())));
+            newest.sort_unstable_by_key(|it| std::cmp::Reverse(it.block));
+            newest.truncate(RARE_BLOCKS_MAX);
+            newest.shrink_to_fit();
+            ControlFlow::Continue(())
+        };
+        let index = (IndexKind::Postings, plan.first_plan_needed..plan.window.next());
+        _ = self.indexes.find(self.assembler, index, &keys, take).await?;
+        let blocks = postings.values().flatten().map(|it| it.block).collect();
+        let blocks = self.describe(plan, &blocks).await?;
+        for (key, postings) in postings {
+            let mut room = RARE_ENTRIES_MAX;
+            for Posting { block, entries } in postings {
+                let Some(entry) = blocks.get(&block) else { continue };
+                let is_gone =
+                    entry.entered.end < plan.reads_from || self.gaps.has_lost(&entry.indexed.block);
+                if !is_gone && entries <= room {
+                    room -= entries;
+                    wanted.add(block, entry, [key]);
+                }
+            }
+        }
+        Ok(wanted)
     }
 
     /// The postings of `traces`, which are sorted, unless they take more than `bytes_max`.

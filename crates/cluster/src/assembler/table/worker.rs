@@ -27,6 +27,7 @@ use tracing::{info, warn};
 use super::indexes::{Indexes, RowsSaved};
 use super::sampling::{Picked, Sample, Sampler};
 use super::saving::Saver;
+use super::wanted::Wanted;
 use super::{Table, table_of};
 use crate::assembler::Assembler;
 use crate::assembler::queues::{Reply, Request, Worker};
@@ -39,6 +40,7 @@ const SAMPLED_WINDOWS_MAX: usize = 4;
 /// The way to a shard's sampler, and what that has found.
 struct Sampling {
     picked: mpsc::Sender<Picked>,
+    rare: mpsc::Sender<(Arc<Plan>, Wanted)>,
     sample: Mutex<Sample>,
 }
 
@@ -74,6 +76,19 @@ impl Sampling {
         }
     }
 
+    /// Hands on the rare traces that are due after the window of `plan`, unless earlier ones are still waiting.
+    async fn offer_rare(&self, table: &mut Table<'_>, plan: &Arc<Plan>) {
+        let orphans = std::mem::take(&mut self.sample.lock().unwrap().orphans);
+        orphans.into_iter().for_each(|key| table.rare.note_orphan(key));
+        // A failure here will show in a step too, if it matters.
+        if let Ok(permit) = self.rare.try_reserve()
+            && let Ok(wanted) = table.find_rare(plan).await
+            && wanted.keys() > 0
+        {
+            permit.send((plan.clone(), wanted));
+        }
+    }
+
     /// Takes the sample's tallies together with those of `table`.
     fn with_tallies_of(&self, table: &mut Table) -> Tallies {
         let sampled = std::mem::take(&mut self.sample.lock().unwrap().tallies);
@@ -101,11 +116,13 @@ impl Assembler {
 impl Worker {
     async fn run(self, assembler: &Assembler, requests: mpsc::UnboundedReceiver<Request>) {
         let (picked, to_sample) = mpsc::channel(SAMPLED_WINDOWS_MAX);
-        let sampling = Sampling { picked, sample: Mutex::default() };
+        let (rare, to_look_at) = mpsc::channel(1);
+        let sampling = Sampling { picked, rare, sample: Mutex::default() };
         tokio::select! {
             biased;
             () = self.keep_table(assembler, requests, &sampling) => {}
             never = Sampler::run(assembler, to_sample, &sampling.sample) => match never {},
+            never = Sampler::run_on_rare(assembler, to_look_at, &sampling.sample) => match never {},
         }
     }
 
@@ -187,10 +204,15 @@ impl Worker {
                 _ = to_publish
                     .send(Publish::Part {
                         part: Box::new(part),
-                        published: Published(table.indexes.clone(), newest, table.rows_saved),
+                        published: Published(
+                            table.indexes.clone(),
+                            newest.clone(),
+                            table.rows_saved,
+                        ),
                         reply,
                     })
                     .await;
+                sampling.offer_rare(table, &newest).await;
             }
             if let Some(reply) = reply {
                 _ = to_publish.send(Publish::Existing(window, reply)).await;
