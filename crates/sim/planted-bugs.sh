@@ -851,3 +851,7 @@ plant no-example-is-taken 'hardly_ever_sends far_from_its_call hardly_ever_links
     'picker.is_thinned()' 'false'
 file=cluster/src/assembler/table/rare.rs
 plant an-example-gets-one-look far_from_its_call 'keys.remove(&key)' 'false'
+
+file=store/src/sweep.rs
+plant records-go-with-their-plans the_records_that_still_count \
+    'records_from.min(low_watermark.plans_from)' 'low_watermark.plans_from'

@@ -14,4 +14,4 @@ kept in its time, so all parts could be rebuilt only if the records were kept fo
 
 **Cost.** The records of one step, which is a 32nd of the limit, stay until the next.
 
-**Tests.** `cargo run -p etg-sim -- --frozen part_is_made_differently_a_second_time`
+**Tests.** `cargo test -p etg-sim --test scripted the_records_that_still_count`, and `cargo run -p etg-sim -- --frozen part_is_made_differently_a_second_time`

@@ -244,6 +244,20 @@ fn retention_keeps_the_parts_whose_records_are_not_saved() {
     }
 }
 
+/// Retention passes the first trace at 20 s, and the planner goes on counting its record for a while. The trace fails again
+/// then, just after the saved tables are lost.
+#[test]
+fn retention_keeps_the_records_that_still_count() {
+    let retention = Retention { age: Some(seconds(3.0)), bytes: None, interval: seconds(20.0) };
+    let again = SdkSpan::new(Internal).child_of(0).failed().enters(1, 24.0);
+    let script = store(1).lookback_seconds(4.0).sdk_trace(&[failed_root(2.0), again]).true_clocks();
+    let script = (1..30).fold(script, |it, at| it.sdk_trace(&[failed_root(at.into())]));
+    let script = script.layout(|layout| layout.retention = retention);
+    let record = restart_all(script.fault(22.0..22.2, Tables(TableDamage::AllLost)), 22.0).check();
+    assert!(record.deletions.objects > 0);
+    assert_eq!(record.counts.late_spans, 1, "the trace was forgotten");
+}
+
 /// Over 400 checkpoints are saved for this shard.
 #[test]
 fn saved_files_are_merged_and_deleted() {
