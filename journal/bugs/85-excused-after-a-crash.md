@@ -1,7 +1,7 @@
 # 85. After a peer or a caller has crashed, traces whose spans come late are partial and unmarked
 
 **Status:** partly fixed
-**Known issue:** `etg` learns which spans come from the failing traces, and under heavy traffic from a sample of the others. If a caller, a consumer or a peer that replies sends its span in only a very small share of the traces that could have it, and in no failing one, the 300 traces that confirm its silence can all lack it: at a share of a hundredth, in one case of twenty. The span is then taken never to come, until the sample meets it. If it comes more than a reach late in that time, traces lack it and have no mark, until the first is a late record. The spans are in `etg cat --late`.
+**Known issue:** `etg` learns which spans come from the failing traces, and under heavy traffic from a sample of the others and from one trace for each service, kind and name of span. A span can still be missed if a caller, a consumer or a peer sends it in only a very small share of the traces that could have it, and in no failing one, while spans of the same service and name are common in other traces, or that service has IDs in its span names. It is also missed if its only healthy trace comes in the seconds in which a node is lost. The span is then taken never to come, until the sample meets it. If it comes more than a reach late in that time, traces lack it and have no mark, until the first is a late record. The spans are in `etg cat --late`.
 
 **How it showed.** An independent check sent 15 failing traces whose callee never came, and then one a second whose callee came 10 s late: 11 of 60 were partial and
 unmarked. It did the same with parents (25 of 60). For callees this was a regression by the fix of [69](69-needless-holds.md). A hold that was shorter than a callee's delay did the same.
@@ -9,7 +9,7 @@ unmarked. It did the same with parents (25 of 60). For callees this was a regres
 **Cause.** Only failing traces taught. In them, a peer that has crashed looks like one that sends no spans, and a killed caller like one from outside.
 An excused end was neither awaited nor marked.
 
-**Fix.** Seven things.
+**Fix.** Eight things.
 
 - Each table follows a sample of the healthy traces, beside its steps (`cluster/src/assembler/table/sampling.rs`). A peer or a consumer that has answered in it is not
   excused for a day, and a parent is not while over a quarter of the sample have it. The sample can only prevent an excuse.
@@ -25,12 +25,16 @@ An excused end was neither awaited nor marked.
 - No trace is left out for its size. At first those with over 128 spans in a block were, and so were spans of over 64 kB. The smaller traces then confirmed the silence of a peer that sent its span in every large one.
   A large trace now counts as one pick for every 128 spans. One that the sample cannot keep whole, which takes 512 to 4,096 spans by the number of assemblers, is examined a piece at a time.
   Whatever it seems to lack then, or beside a span that is too large to pull, is unconfirmed until 300 further traces have lacked it.
+- The sample is also stratified by the answering span. The index of each record and block names one trace for each service, kind and name of a span that calls, serves, sends or consumes (`core/src/index/examples.rs`). While the sample is thinned, a table
+  looks at one such trace an hour for each of those, a reach after it has entered, and again after the hold if it lacked a parent (`cluster/src/assembler/table/rare.rs`). Only its answers count. So a span that is rare by its own service or name is found even if it comes just once.
+  A shard takes 128 traces at first and then one a second, and one service and kind at most one in 16 s, so names with IDs in them cannot use up the turns of other services. No more than 16 blocks and 4,096 spans of such a trace are read.
+  A look that fails, or whose trace lacks the other span for good, is made up for only by the next hour's.
 
 One case cannot be decided. If no span of a caller, or of a peer that replies, has come for a day, then the input is the same whether it sends none or has crashed
 each time. One case demands that traces do not wait and are not marked (bug 69), and the other that they are. So the traces that are due before the first late span is
 read still lack it.
 
-What is left is a span that has come, but only in healthy traces that were not sampled. If it comes in a share *p* of the traces, *n* of them miss it with a chance of (1 − *p*)ⁿ, and the sample goes on after the 300th.
+What is left is a span that has come, but only in healthy traces that were not sampled, and that other spans look like: its endpoint also serves the calls to another peer, or its service has too many names. If it comes in a share *p* of the traces, *n* of them miss it with a chance of (1 − *p*)ⁿ, and the sample goes on after the 300th.
 
 | The span's share | Missed by 10 | Missed by 300 |
 |---|---|---|
@@ -42,7 +46,8 @@ What is left is a span that has come, but only in healthy traces that were not s
 So whatever the share, a trace with a confirmed excuse has such a span with a chance *p*(1 − *p*)ⁿ of at most 0.12%. It was 3.5%.
 
 No sample can close that gap in general. Take 12,000 healthy calls to a peer, and as many server spans that answer other calls, and let one of them answer a call to that peer in one run of two. A design that leaves that pair out sees
-the same in both runs, so it marks the traces of both or of neither. It must therefore match every call with every server span, or never stop marking. Both were built and measured:
+the same in both runs, so it marks the traces of both or of neither. It must therefore match every call with every server span, or never stop marking. To tell whether two sets of IDs have a member in common takes memory in proportion to their size, even with hashes or by chance,
+so no stratum and no sketch of a fixed size can do it. Both were built and measured:
 
 | Attempt | The known failure | Why it was undone |
 |---|---|---|
@@ -50,7 +55,6 @@ the same in both runs, so it marks the traces of both or of neither. It must the
 | Never confirm an excuse by a thinned sample | Passes | It brings the marks of bug 69 back for good, and `a_peer_whose_silence_the_sample_has_confirmed_…` fails. With the capture below at ten times its rate, 20,500 of 32,350 failing traces were marked `not_awaited`, and 20,056 of those were whole. The mark would say nothing, and no trace became whole by it |
 
 A sample for each signature was weighed too. It finds rare peers sooner, which the mark covers, and misses a rare span of a common one just the same.
-An independent check proposed a sample for each answering endpoint. That would find a span whose endpoint is rare as well, as in the known failure, but not one whose endpoint has other callers. It needs the index to name each span's endpoint, and was not built.
 
 **Cost.** Collectors open 4 to 64 more records a second, and an assembler keeps about 1 MB for the sample. A capture of Java and Go services with 3,235 failing traces scores the same before and after: 61 are partial and unmarked, 164 are whole and marked `hold_expired`, none has the new mark, and 91 of the 2,333 after the first 90 s wait over 10 s. The failing traces of a peer that has never replied to anything wait for the hold, however many they are, unless
 it is named with `--silent-peer`. So do those from outside, at an endpoint whose healthy traces come from inside. An endpoint whose callers are mostly outside has all those traces marked, if it also has one inside. Plans have more verdicts, up to the same limit.
@@ -60,7 +64,9 @@ With ten copies of the capture at once, which is 130 traces a second, 5,029 of i
 Under light traffic, an excuse that is first given within ten minutes of a takeover has its traces marked until then.
 While any excuse is unconfirmed, collectors open the 64 records a second.
 If more than about one in 300 of the traces that lack some span are too large for the sample to keep, its excuse is seldom confirmed, and the traces that use it stay marked unless it is named with `--silent-peer`. That raises the protocol's version to 12.
+The examples make indexing slower, from 210 to 258 ns a span in protobuf and from 1,830 to 1,930 ns in JSON (`cargo run -p etg-core --example index_speed`, on the traffic of `etg generate`, without link-time optimisation). That is a tenth of a core at 2M spans a second.
+Each takes 16 bytes in the log and in a collector, up to 64 KiB for a record or a block. A table remembers up to 3,700, and looks up postings for them at most twice in a reach. That raises the store's version to 10 and the protocol's to 13.
 Endpoints with an ID in their name can fill a plan's 4,096 verdicts once a minute. The new mark and verdicts raise the store's version to 7 and the protocol's to 10. `a_late_callee_revokes_the_excuse_of_its_peer` now earns its excuse by replies, and not by timeouts.
 
 **Tests.** `cargo test -p etg-sim --test scripted learning::`, and `lab/checks/receivers/run target/release/etg peer-crashes caller-crashes peer-slower-than-hold`.
-`learning::a_peer_that_hardly_ever_sends_a_span_…` is a known failure.
+`learning::a_rare_span_of_a_common_endpoint_…` is a known failure.
