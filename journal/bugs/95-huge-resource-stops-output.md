@@ -1,7 +1,7 @@
 # 95. One record with many spans under a huge resource stops all output
 
 **Status:** partly fixed
-**Known issue:** With files or Kafka, one record of 3,000 failing traces whose service has a name of 4 MB delays later traces on the page and in `etg cat` by a minute or more. The same goes for a scope's name, a host's name, or an error message in a resource. Other large attributes delay only the exporters and the formats `otlp-json` and `items`, which must write a resource with each trace. Nothing is lost. Receivers refuse such a request.
+**Known issue:** With files or Kafka, one record of thousands of failing traces can delay later traces on the page and in `etg cat` by a minute or more, if it has a name of megabytes that OpenTelemetry does not allow: a service's or a host's name, or an error message in a resource, that is a list, is not UTF-8, or is given thousands of times. Other large resources delay only the exporters and those formats of `etg cat` that must write them with each trace. Nothing is lost. Receivers refuse such a request.
 
 **How it showed.** An independent check of the fix of [15](15-record-skipped-for-its-expansion.md) wrote a record to a file that had 3,000 failing spans
 under a resource of 4 MB. All output stopped for over 100 s, where 10 s are promised.
@@ -28,7 +28,18 @@ If it has over 256 attributes, those are indexed once too, as a set that its tra
 | In one trace, before | 23 | 7 | 36 | 14 |
 | Either, now | 0.2 | 0.2 | 0.1 | 0.1 |
 
-**What is left.** An attribute that a reader shows or matches for each span stays in the abridged item, however long it is. With a service's name of 4 MB, the page and `etg cat` are as slow as before.
-To cut it short would change what searches find, unless every comparison went by a hash of the whole. That was not built.
+**Long names.** An attribute that a reader shows or matches for each span stayed in the abridged item, however long it was. So a service's name of 4 MB was as slow as before.
+Now a string of over 4,160 bytes is abbreviated there to its first 4 KiB and a hash of the whole (`otlp/src/abbreviate.rs`). Searches still go by the whole text:
 
-**Tests.** `cargo test -p etg --test program large_resource`. They count the bytes that an assembler and each reader handle, and demand every span and every attribute. `nor_is_a_reader_given_a_long_name` is a known failure.
+- The index gives a text and its abbreviation the same term.
+- `etg cat` abbreviates only what is longer than every text that it looks for. `--format lines` prints names whole, so they are put back into the traces that it prints.
+- An abbreviation keeps the word "cancel", on which the choice of a trace's origin depends.
+
+The case was 3,000 traces under a service's name of 4 MB, and 3,000 under a host's name, a scope's name and an error message of 2 MB each, in OTLP JSON. On a busy machine, the page, `etg cat` and
+`etg cat --service` now get past it in 0.5 s. Before, each was stopped after 10 s or more. The cost is that the index's version is 11, so an older index is rebuilt, and that the page reads each text of over 4 KiB once more.
+
+**What is left.** Only a value that is one string in UTF-8 is abbreviated, and every attribute with a wanted key is kept. A list, a map or bytes have one text in a line and another in a search, and neither is
+known before the value is decoded, which takes many times its size. The abridger runs before the page has checked that against its budget. An abbreviation that needs no decoding was not built for them.
+
+**Tests.** `cargo test -p etg --test program large_resource`. They count the bytes that an assembler and each reader handle, and demand every span and every attribute. Names that differ only at their ends must be told apart.
+`nor_a_long_list_in_the_place_of_a_name` is a known failure.

@@ -1,13 +1,64 @@
 //! How the commands read spans whose large resources they look at only in part.
 
-use etg_core::Format;
-use etg_otlp::KEYS_IN_LINES;
-use etg_store::Abridger;
-use etg_trace::DECISIVE_KEYS;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
 
-/// Keeps all that a line or a call tree shows, and the attributes with `more_keys`.
-pub fn abridger(input: Format, more_keys: impl IntoIterator<Item = String>) -> Abridger {
+use etg_core::Format;
+use etg_core::otlp::{Item, Level, write_item};
+use etg_otlp::{KEPT_TEXT_BYTES, KEYS_IN_LINES, abridge_keeping};
+use etg_store::{Abridger, SharedContext, TracePiece};
+use etg_trace::{Criteria, DECISIVE_KEYS};
+
+/// Keeps all that a call tree shows, and all that decides whether a trace meets `criteria`.
+pub fn abridger(input: Format, criteria: &Criteria) -> Abridger {
+    let Criteria { service, origin, tags, .. } = criteria;
     let keys = KEYS_IN_LINES.into_iter().chain(DECISIVE_KEYS).map(String::from);
-    let keys = Vec::from_iter(keys.chain(more_keys));
-    Abridger::new(move |level, fields| etg_otlp::abridge(input, level, fields, &keys))
+    let keys = Vec::from_iter(keys.chain(tags.iter().map(|(key, _)| key.clone())));
+    // Only what is longer than each of these is abbreviated, and it equals none of them before or after.
+    let sought = service.iter().chain(origin).chain(tags.iter().map(|(_, value)| value));
+    let text_bytes = sought.map(String::len).fold(KEPT_TEXT_BYTES, usize::max);
+    Abridger::new(move |level, fields| abridge_keeping(input, level, fields, &keys, text_bytes))
+}
+
+/// Keeps all that a line shows.
+pub fn abridger_for_lines(input: Format) -> Abridger {
+    Abridger::new(move |level, fields| shown_in_lines(input, level, fields))
+}
+
+fn shown_in_lines(input: Format, level: Level, fields: &[u8]) -> Vec<u8> {
+    match level {
+        Level::Resource => abridge_keeping(input, level, fields, &KEYS_IN_LINES, usize::MAX),
+        _ => Vec::new(),
+    }
+}
+
+/// Gives abridged spans back all that their lines show. It has that for each context in use, by its address, which the
+/// weak reference keeps from being used again.
+#[derive(Default)]
+pub struct LineContexts(BTreeMap<usize, (Weak<SharedContext>, Vec<u8>)>);
+
+impl LineContexts {
+    /// Appends the framed items of `piece` to `out`.
+    pub fn restore(&mut self, piece: &TracePiece, out: &mut Vec<u8>) {
+        let (format, address) = (piece.format, |it: &Arc<SharedContext>| Arc::as_ptr(it).addr());
+        for (item, originals) in piece.items_with_originals() {
+            if originals.is_empty() {
+                format.frame(item, |bytes| out.extend_from_slice(bytes));
+                continue;
+            }
+            for it in originals.iter() {
+                if !self.0.contains_key(&address(it)) {
+                    self.0.retain(|_, (context, _)| context.strong_count() > 0);
+                    let shown = shown_in_lines(format, it.level, &it.whole);
+                    self.0.insert(address(it), (Arc::downgrade(it), shown));
+                }
+            }
+            let Item { mut context, span, .. } = Item::parse(format, item, None)
+                .expect("only an item that can be parsed is abridged");
+            originals.iter().for_each(|it| context[it.level as usize] = &self.0[&address(it)].1);
+            let mut restored = Vec::new();
+            write_item(format, context, span, |bytes| restored.extend_from_slice(bytes));
+            format.frame(&restored, |bytes| out.extend_from_slice(bytes));
+        }
+    }
 }

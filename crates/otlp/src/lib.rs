@@ -17,6 +17,7 @@
 //! then as much of it is converted as can be read. Only [`request_from_json`], which is for receivers,
 //! reports what it cannot convert.
 
+mod abbreviate;
 mod abridge;
 mod encoder;
 mod from_json;
@@ -31,7 +32,8 @@ mod weight;
 pub use opentelemetry_proto::tonic as proto;
 pub use proto::collector::trace::v1::ExportTraceServiceRequest;
 
-pub use self::abridge::abridge;
+pub use self::abbreviate::{KEPT_TEXT_BYTES, abbreviate, mentions_cancellation};
+pub use self::abridge::{abridge, abridge_keeping};
 pub use self::encoder::{Encoder, JsonWriter};
 pub use self::from_json::{InvalidValue, JsonError, request_from_json};
 pub use self::to_line::KEYS_IN_LINES;

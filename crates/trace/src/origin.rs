@@ -12,6 +12,8 @@
 //!
 //! So if a checkout gets a 404 for a coupon, and then cannot reach the pricing service, its failure began in the second call.
 
+use etg_otlp::mentions_cancellation;
+
 use crate::call_order::TreeNode;
 use crate::span::Span;
 
@@ -34,7 +36,7 @@ impl ErrorKind {
         };
         let http = code(&["http.response.status_code", "http.status_code"]).unwrap_or_default();
         let grpc = code(&["rpc.grpc.status_code"]).unwrap_or_default();
-        if grpc == GRPC_CANCELLED || span.message.to_ascii_lowercase().contains("cancel") {
+        if grpc == GRPC_CANCELLED || mentions_cancellation(&span.message) {
             Self::Cancellation
         } else if http.starts_with('4') || GRPC_REFUSALS.contains(&&*grpc) {
             Self::Refusal

@@ -150,9 +150,22 @@ fn every_reader_still_finds_and_gives_all_of_a_large_resource_and_scope() {
 /// The page and `etg cat` decode all that they are given before they show a later trace.
 #[tokio::test]
 async fn nor_is_a_reader_given_a_long_name_once_for_each_trace() {
+    let crafted = record(Format::OtlpProto, &"n".repeat(1_000_000), 1..=100, <_>::default());
+    check_copies_of_the_name(&crafted).await;
+}
+
+/// OpenTelemetry allows only a string there.
+#[tokio::test]
+async fn nor_a_long_list_in_the_place_of_a_name() {
+    let list = json!({"arrayValue": {"values": [{"stringValue": "n".repeat(1_000_000)}]}});
+    let name = json!({"key": "service.name", "value": list});
+    let crafted = record(Format::OtlpProto, "second", 1..=100, [vec![name], vec![]]);
+    check_copies_of_the_name(&crafted).await;
+}
+
+async fn check_copies_of_the_name(crafted: &[u8]) {
     let (world, format) = (World::new(1), Format::OtlpProto);
-    let crafted = record(format, &"n".repeat(1_000_000), 1..=100, <_>::default());
-    world.append(0, &crafted);
+    world.append(0, crafted);
     world.up(&format!("--input {format} --collectors 1")).succeeds();
     let abridge =
         move |level, fields: &_| etg_otlp::abridge(format, level, fields, &["service.name"]);
@@ -164,4 +177,41 @@ async fn nor_is_a_reader_given_a_long_name_once_for_each_trace() {
     }
     let copies = bytes / crafted.len();
     assert!(copies < 20, "a reader is given {copies} copies of the name");
+}
+
+#[test]
+fn long_names_that_differ_only_at_their_ends_are_told_apart_and_given_whole() {
+    let long = |end: &str| "n".repeat(6_000) + end;
+    for format in BOTH {
+        let world = World::new(1);
+        for (trace, end) in [(1, "a"), (2, "b"), (3, &"a".repeat(100))] {
+            let scope = vec![attribute("error.message", &long(end))];
+            world.append(0, record(format, &long(end), [trace], [vec![], scope]));
+        }
+        world.up(&format!("--input {format} --collectors 1 --assemblers 1")).succeeds();
+        let query = Query::start(&world, "");
+        query.await_end();
+        for (end, traces) in [("a", &[1][..]), ("b", &[2]), ("", &[])] {
+            let (name, expected) = (long(end), Vec::from_iter(traces.iter().copied().map(id)));
+            for (word, flag) in [
+                ("service:", "--service "),
+                ("op:get service:", "--operation get --service "),
+                ("origin:", "--origin "),
+                ("service.name=", "--tag service.name="),
+                ("error.message=", "--tag error.message="),
+            ] {
+                assert_eq!(query.search(&format!("{word}{name}")), expected, "{word} in {format}");
+                let lines = stdout(&world, &format!("cat --format lines {flag}{name}"));
+                let lines = String::from_utf8(lines).unwrap();
+                let found = Vec::from_iter(lines.lines().filter_map(|line| line.get(..32)));
+                assert_eq!(found, expected, "{flag} in {format}");
+            }
+        }
+        for output in ["items", "otlp-json", "lines", "tree"] {
+            let all = format!("cat --format {output}");
+            let printed = String::from_utf8_lossy(&stdout(&world, &all)).into_owned();
+            assert_eq!(printed.contains(&long("b")), output != "tree", "{output} of {format}");
+            assert!(stdout(&world, &all) == stdout(&world, &format!("{all} --operation get")));
+        }
+    }
 }

@@ -5,6 +5,7 @@
 use std::ops::RangeInclusive;
 
 use etg_core::TraceId;
+use etg_otlp::{KEPT_TEXT_BYTES, abbreviate};
 use etg_trace::Trace;
 use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128_with_seed};
 
@@ -48,22 +49,26 @@ impl Terms {
         Self { seed }
     }
 
+    /// A long name or value has the same hash as its abbreviation, which is what an abridged span has of it.
     pub fn hash(self, fact: Fact) -> u64 {
         let one = |kind: u64, text: &[u8]| xxh3_64_with_seed(text, self.seed.wrapping_add(kind));
-        let two = |kind, a: &str, b: &str| xxh3_64_with_seed(b.as_bytes(), one(kind, a.as_bytes()));
+        let text =
+            |text, seed| xxh3_64_with_seed(abbreviate(text, KEPT_TEXT_BYTES).as_bytes(), seed);
+        let name = |kind: u64, name| text(name, self.seed.wrapping_add(kind));
+        let two = |kind, a, b| text(b, name(kind, a));
         match fact {
             Fact::Id(id) => one(0, &id.to_otlp()),
             Fact::LateOf(id) => one(u64::MAX, &id.to_otlp()),
             Fact::Group(group) => one(1, &group.to_le_bytes()),
-            Fact::Origin(service) => one(2, service.as_bytes()),
-            Fact::Service(service) => one(3, service.as_bytes()),
-            Fact::FailingService(service) => one(4, service.as_bytes()),
-            Fact::Operation(operation) => one(5, operation.as_bytes()),
+            Fact::Origin(service) => name(2, service),
+            Fact::Service(service) => name(3, service),
+            Fact::FailingService(service) => name(4, service),
+            Fact::Operation(operation) => name(5, operation),
             Fact::ServiceOperation(service, operation) => two(6, service, operation),
             Fact::Tag(key, value) => two(7, key, value),
             Fact::TagSet(id) => one(u64::MAX - 1, &id.to_le_bytes()),
             Fact::DurationClass(class) => one(8, &class.to_le_bytes()),
-            Fact::ServiceDurationClass(service, class) => one(9 + class, service.as_bytes()),
+            Fact::ServiceDurationClass(service, class) => name(9 + class, service),
         }
     }
 

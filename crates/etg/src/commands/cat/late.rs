@@ -22,7 +22,7 @@ impl LateRecords {
     pub fn new(store: Store, manifest: &Manifest, from: Checkpoint, warnings: Warnings) -> Self {
         let records = Traces::new(store, manifest.input, from)
             .with_sections(Sections::Late)
-            .with_abridger(abridger(manifest.input, []));
+            .with_abridger(abridger(manifest.input, &<_>::default()));
         Self { records, warnings }
     }
 

@@ -19,12 +19,12 @@ use tracing::warn;
 
 use self::late::LateRecords;
 use self::parallel::ParallelPrinter;
-use self::printer::{Lines, Printer, Sink, Verbatim};
+use self::printer::{Lines, Printer, Shown, Sink, Verbatim};
 use self::retry::RetryPolicy;
 use self::select::Selection;
 use self::tree::Tree;
 use self::warnings::Warnings;
-use crate::abridging::abridger;
+use crate::abridging::{abridger, abridger_for_lines};
 use crate::flags::StoreFlag;
 use crate::reader_reports::report_damage;
 use crate::{log, terminal};
@@ -107,9 +107,11 @@ async fn print(args: &Args, store: Store, manifest: Manifest, warnings: Warnings
     let parts_ahead = if store.is_billed() && !args.late { PREFETCH_PARTS } else { 0 };
     let output = Output::new(store.clone()).with_history(History::new(&manifest));
     let mut output = output.with_sections(sections).with_prefetch(parts_ahead);
-    if !out.shows_whole_contexts() {
-        output = output.with_abridger(abridger(input, []));
-    }
+    output = match out.shows() {
+        Shown::All => output,
+        Shown::Names => output.with_abridger(abridger_for_lines(input)),
+        Shown::BeginningsOfNames => output.with_abridger(abridger(input, &<_>::default())),
+    };
     let printed = copy_with_warnings(&mut output, args.follow, &mut *out, Some(&warnings)).await;
     if let OutputCounts { late_records: late_records @ 1.., late_spans, .. } = output.counts() {
         // The reach may have been changed since the store was made.

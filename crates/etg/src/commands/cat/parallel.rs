@@ -12,7 +12,7 @@ use std::{mem, thread};
 use etg_core::{Format, Plan};
 use etg_otlp::Encoder;
 
-use super::printer::{Printer, Sink, Style};
+use super::printer::{Printer, Shown, Sink, Style};
 
 /// A job is closed at this size.
 const JOB_BYTES: usize = 256 << 10;
@@ -128,8 +128,8 @@ impl<S: Style, W: Write> Write for ParallelPrinter<S, W> {
 }
 
 impl<S: Style, W: Write> Sink for ParallelPrinter<S, W> {
-    fn shows_whole_contexts(&self) -> bool {
-        S::SHOWS_WHOLE_CONTEXTS
+    fn shows(&self) -> Shown {
+        S::SHOWS
     }
 
     fn follow(&mut self, plan: &Plan) -> io::Result<()> {

@@ -8,10 +8,17 @@ use etg_otlp::{Encoder, JsonWriter};
 /// The output buffer is flushed at this size, even in the middle of a trace.
 const HELD_BYTES_MAX: usize = 256 << 10;
 
+/// How much of a span's resource and scope is printed. The rest may be [abridged](crate::abridging).
+pub enum Shown {
+    All,
+    /// The names of its service and its host.
+    Names,
+    BeginningsOfNames,
+}
+
 /// A way to print traces.
 pub trait Style {
-    /// See [`Sink::shows_whole_contexts`].
-    const SHOWS_WHOLE_CONTEXTS: bool;
+    const SHOWS: Shown;
     /// Says which window the following spans belong to.
     fn follow(&mut self, _plan: &Plan) {}
     /// Takes the next span of a trace.
@@ -22,9 +29,8 @@ pub trait Style {
 
 /// Where `etg cat` writes the pages of a store.
 pub trait Sink: Write {
-    /// Whether it prints all of a span's resource and scope. If not, it may be given them [abridged](crate::abridging).
-    fn shows_whole_contexts(&self) -> bool {
-        true
+    fn shows(&self) -> Shown {
+        Shown::All
     }
 
     /// Says which window the following pages belong to.
@@ -49,8 +55,8 @@ impl<W: Write> Write for Verbatim<W> {
 impl<W: Write> Sink for Verbatim<W> {}
 
 impl<S: Style, W: Write> Sink for Printer<S, W> {
-    fn shows_whole_contexts(&self) -> bool {
-        S::SHOWS_WHOLE_CONTEXTS
+    fn shows(&self) -> Shown {
+        S::SHOWS
     }
 
     fn follow(&mut self, plan: &Plan) -> io::Result<()> {
@@ -94,7 +100,7 @@ impl<S: Style, W: Write> Write for Printer<S, W> {
 pub struct Lines;
 
 impl Style for Lines {
-    const SHOWS_WHOLE_CONTEXTS: bool = false;
+    const SHOWS: Shown = Shown::Names;
 
     fn span(&mut self, encoder: &Encoder, item: &[u8], out: &mut Vec<u8>) {
         out.extend_from_slice(&encoder.line(item));
@@ -107,7 +113,7 @@ impl Style for Lines {
 }
 
 impl Style for JsonWriter {
-    const SHOWS_WHOLE_CONTEXTS: bool = true;
+    const SHOWS: Shown = Shown::All;
 
     fn span(&mut self, encoder: &Encoder, item: &[u8], out: &mut Vec<u8>) {
         self.push(encoder, item, out);

@@ -13,10 +13,10 @@ use etg_trace::{Criteria, Decoder, parse_duration_nanos};
 use serde::{Deserialize, Serialize};
 use tracing::warn;
 
-use super::printer::Sink;
+use super::printer::{Shown, Sink};
 use super::retry::RetryPolicy;
 use super::warnings::Warnings;
-use crate::abridging::abridger;
+use crate::abridging::{LineContexts, abridger};
 
 /// A very large trace is matched against the criteria by this much of its beginning, and is then
 /// printed either whole or not at all.
@@ -134,7 +134,7 @@ impl Selection {
         warnings: Warnings,
     ) -> Result<()> {
         let CheckpointFile { history, checkpoint: mut at } = self.start(&store, &manifest).await?;
-        let abridger = abridger(manifest.input, self.tags.iter().map(|(key, _)| key.clone()));
+        let abridger = abridger(manifest.input, &self.criteria());
         let traces = Traces::new(store, manifest.input, at).with_abridger(abridger);
         let mut traces = traces.with_sections(sections).with_history(history);
         let mut filter = TraceFilter::new(self.criteria(), &manifest, warnings);
@@ -213,12 +213,14 @@ struct TraceFilter {
     /// The pieces of the current trace, buffered until it is known whether the trace matches.
     buffered: Vec<TracePiece>,
     passes: Option<bool>,
+    line_contexts: LineContexts,
 }
 
 impl TraceFilter {
     fn new(criteria: Criteria, manifest: &Manifest, warnings: Warnings) -> Self {
         let decoder = Decoder::new(manifest.input, manifest.rules());
-        Self { criteria, decoder, warnings, buffered: Vec::new(), passes: None }
+        let (buffered, passes, line_contexts) = Default::default();
+        Self { criteria, decoder, warnings, buffered, passes, line_contexts }
     }
 
     fn take(&mut self, piece: TracePiece, out: &mut dyn Sink) -> std::io::Result<()> {
@@ -236,9 +238,10 @@ impl TraceFilter {
         let Some(passes) = self.passes else { return Ok(()) };
         for piece in self.buffered.drain(..).filter(|_| passes) {
             let (format, is_last, mut framed) = (piece.format, piece.is_last, Vec::new());
-            match out.shows_whole_contexts() {
-                true => piece.restore(&mut framed),
-                false => framed = piece.framed,
+            match out.shows() {
+                Shown::All => piece.restore(&mut framed),
+                Shown::Names => self.line_contexts.restore(&piece, &mut framed),
+                Shown::BeginningsOfNames => framed = piece.framed,
             }
             if is_last {
                 format.frame(&[], |bytes| framed.extend(bytes));

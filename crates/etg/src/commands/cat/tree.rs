@@ -9,7 +9,7 @@ use etg_otlp::Encoder;
 use etg_status::words::{sanitize, several};
 use etg_trace::{Completeness, TreeNode, call_order};
 
-use super::printer;
+use super::printer::{self, Shown};
 use super::warnings::Warnings;
 use crate::terminal::{BOLD, DIM, RED, YELLOW, time};
 
@@ -46,7 +46,7 @@ impl Tree {
 }
 
 impl printer::Style for Tree {
-    const SHOWS_WHOLE_CONTEXTS: bool = false;
+    const SHOWS: Shown = Shown::BeginningsOfNames;
 
     fn follow(&mut self, plan: &Plan) {
         self.is_end_inferred = plan.settings.reach_and_hold().is_some();

@@ -151,7 +151,7 @@ impl Search {
             let traces = Traces::of_part(store.clone(), manifest.input, from);
             let mut traces = traces
                 .with_sections(Sections::WithArriving)
-                .with_abridger(abridger(manifest.input, []));
+                .with_abridger(abridger(manifest.input, &<_>::default()));
             while let NextTrace::Trace(piece) = traces.next().await? {
                 if ids.contains(&piece.id) && self.take(piece) {
                     return Ok(());
