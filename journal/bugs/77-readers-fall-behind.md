@@ -17,6 +17,19 @@ The other two were looked into, and no fix was built.
   one heap for all threads, which keeps it within its budget ([52](52-query-memory.md)), so further decoders would queue for its lock.
 - The exporter has one request in flight, on which its list of refused traces relies. The burst is some 700 MB a second, so it would need several.
 
+**A second look** searched profiles for a plain defect, and changed no code. `perf record` watched `etg query` and `etg export otlp` on the store of
+`etg generate streams --streams 2 --reach 2000 --format otlp-proto --spans 200000 --failing 1`. It was the tests' build, on 32 cores at a load of 70, so the times are too long for a quiet machine.
+
+| Reader | Its busiest thread in the test, where 0.26 s are allowed | Where the time goes |
+|---|---|---|
+| The page | 3.15 s | 81% in the thread that decodes, and 18% in the writer. The allocator has 29% of all, and no other function over 6% |
+| The exporter | 0.74 s | One thread: 45% in the kernel, much of it for fresh pages, 13% in copying, 9% in decompressing and 5% in parsing |
+| JSON | 0.40 s | Not profiled |
+
+- The page does repeat work: a resource of under 4 KiB is decoded and hashed again for each span. But with no decoding at all, the writer would still take 0.7 s. It would need several databases, or fewer terms.
+- The exporter reads a batch, encodes it and awaits the answer, one after another. The test counts only CPU time, so to overlap the wait would not help it. Without any of the kernel's share it would still take 0.4 s.
+  It needs several threads and several requests in flight, each with its own batch in memory, and a checkpoint that moves only past what all of them have delivered. That was not built.
+
 **Cost.** `etg cat` takes up to about 60 MB more memory, and a tenth more CPU time.
 
 **Tests.** `cargo test -p etg -- json_is_converted_by_other it_prints_what_one_thread`. `pace::no_thread_of_a_reader_is_too_slow_for_the_burst` is still a known failure. It compares the CPU time of each reader's
