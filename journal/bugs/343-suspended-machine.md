@@ -12,10 +12,13 @@ The time limits of [241](241-rule-is-added-while-the-leader-is-away.md) and [290
 The process ID stays, so `etg up` has no part in it, and a node without a supervisor goes on too. The check precedes every step that makes a plan, a report or an acknowledgement, and every answer to a call. A timer would let one node
 tell another, which has already restarted, that the last cut was recent. A node that was told to stop exits with 1 instead.
 
+An independent check found two flaws in that, as the network comes back later than the processes. A receiver on `0.0.0.0` had no route yet, so it counted as one at another address, and all traces were 24 s late and marked for ten minutes.
+And a node that listens on one IP address exited. The new process now inherits the old one's name for the machine, and waits for its address.
+
 Two other ways were rejected. To read the other clock in the receiver's reports would leave files and Kafka out. To replace the monotonic clock in the whole process would put off every wait with a deadline, which the kernel measures on the real one.
 
 **Cost.** Each wake costs what a restart of those nodes does: tables are rebuilt, connections are closed, metrics start from zero, and traces wait for senders' retries and are marked. The flags, the configuration and the program are read again, and a port 0 is chosen again.
-A receiver that is suspended in its drain counts as killed. Each check reads two clocks.
+A node whose flags name a host exits if that name cannot be resolved at the wake. A receiver that is suspended in its drain counts as killed. Each check reads two clocks.
 
 **Tests.** `cargo test -p etg --test program suspension::`, with receivers and with files. They move the boot's clock through a preloaded library. No test suspends a real machine. An independent check moved that clock by 60 ms to 8 hours, also with Kafka and during a start, and nothing was lost.
 On macOS the check compares the corresponding clocks, which was not run.

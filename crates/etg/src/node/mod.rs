@@ -137,6 +137,7 @@ impl NodeFlags {
         store: &Store,
         manifest: &Manifest,
     ) -> Result<()> {
+        suspension::await_address(self.listen.ip()).await;
         let listener = TcpListener::bind(self.listen).await.with_context(|| {
             format!("cannot listen on {}; is this node running already?", self.listen)
         })?;

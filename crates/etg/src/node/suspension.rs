@@ -6,6 +6,9 @@
 //! replaces its process with a new one, under the same ID, which needs no supervisor. To all others **a suspension is then a kill
 //! and a restart**, and they measure that by the [boot time](super::boot_time).
 //!
+//! The network may come back later than the node. So the new process keeps the old one's [name for the machine](machine), and
+//! [waits](await_address) for an address that it is to listen on.
+//!
 //! # Invariant
 //!
 //! A node does nothing by its old clock that matters to others. It [checks](restart_if_suspended) whenever its thread wakes. A
@@ -13,6 +16,7 @@
 //! each step of a write to the log of requests, and before it answers a call.
 
 use std::future::poll_fn;
+use std::net::{IpAddr, UdpSocket};
 use std::os::unix::process::CommandExt;
 use std::pin::pin;
 use std::process::{Command, exit};
@@ -29,7 +33,11 @@ use super::boot_time;
 
 /// Suspensions count once they add up to this. A shorter time without a node is no outage.
 const SUSPENSION_MIN: Duration = Duration::from_millis(100);
+/// The variable that a new process gets from the old. It has the result of [`machine`], or nothing.
+const RESUMED: &str = "ETG_RESUMED";
+const ADDRESS_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
+static MACHINE: OnceLock<String> = OnceLock::new();
 /// Set in a node's process only.
 static ORIGIN: OnceLock<Origin> = OnceLock::new();
 static IS_STOPPING: LazyLock<Arc<AtomicBool>> = LazyLock::new(Arc::default);
@@ -81,6 +89,27 @@ pub fn stops_at(signal: SignalKind) -> io::Result<()> {
     flag::register_conditional_default(signal.as_raw_value(), IS_RESTARTING.clone()).map(drop)
 }
 
+/// How this node's machine was `named` when the node first started. A suspension does not change that, any more than a pause does.
+pub fn machine(named: impl FnOnce() -> String) -> &'static str {
+    MACHINE.get_or_init(|| inherited_machine().unwrap_or_else(named))
+}
+
+fn inherited_machine() -> Option<String> {
+    env::var(RESUMED).ok().filter(|it| !it.is_empty())
+}
+
+/// After a suspension, waits until this machine has the address `ip` again. At a first start, its lack is a mistake in the flags.
+pub async fn await_address(ip: IpAddr) {
+    let is_missing =
+        || UdpSocket::bind((ip, 0)).is_err_and(|it| it.kind() == io::ErrorKind::AddrNotAvailable);
+    if env::var_os(RESUMED).is_some() && is_missing() {
+        warn!("waiting for this machine to have the address {ip} again");
+        while is_missing() {
+            tokio::time::sleep(ADDRESS_POLL_INTERVAL).await;
+        }
+    }
+}
+
 /// Does not return if this process is a node, and its machine was suspended since it started.
 pub fn restart_if_suspended() {
     let suspended = ORIGIN.get().and_then(Origin::suspended_for);
@@ -96,6 +125,7 @@ pub fn restart_if_suspended() {
     // On Linux, the second name still leads to a program whose file was deleted or replaced.
     let program = env::current_exe().ok().filter(|path| path.exists());
     let mut command = Command::new(program.unwrap_or("/proc/self/exe".into()));
+    command.env(RESUMED, MACHINE.get().cloned().or_else(inherited_machine).unwrap_or_default());
     let mut arguments = env::args_os();
     let failure = command.arg0(arguments.next().unwrap_or_default()).args(arguments).exec();
     error!("cannot start again: {failure}");
