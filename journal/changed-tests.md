@@ -540,3 +540,8 @@ as the page does since [bug 95](bugs/95-huge-resource-stops-output.md), and coun
 that happens only if it seems to have been replaced. So in both the receivers now share an address. In the first, the second receiver also starts during a pause of the other of half a second. Their requests and assertions are unchanged.
 For the same reason `a_full_log_in_a_…_drains_and_a_sleeper_loses_nothing` now deletes the sleeper's claim, and is otherwise unchanged.
 No generator draws a shared address, so seeds no longer have two running writers in a slot. An independent reading accepted this.
+
+## The window of the twelfth trace
+
+`resume::a_window_whose_plan_was_lost_is_not_planned_anew` deletes the plan of the last trace's window, and took that for window 11. But a second without a trace adds a window, so on a busy machine it deleted an old plan, which the work
+rightly does without. It now looks the window up, and drops any empty one after it. On a quiet machine it does what it did, and its assertions are the same.

@@ -204,7 +204,11 @@ fn a_lost_plan_that_the_work_no_longer_needs_is_named() {
 fn a_window_whose_plan_was_lost_is_not_planned_anew() {
     let world = killed_after_a_dozen_windows();
     let (output, plans) = (world.cat(), world.stored("plan"));
-    let plan = &plans[11];
+    // The window of the last trace is to be the newest. A slow machine adds windows without traces, also after it.
+    let newest_part = world.stored("part").pop().unwrap();
+    let window = plans.iter().rposition(|it| it.with_extension("") < newest_part).unwrap();
+    plans[window + 1..].iter().for_each(|it| fs::remove_file(it).unwrap());
+    let plan = &plans[window];
     std::fs::rename(plan, world.path("backup")).unwrap();
     assert!(world.up("--collectors 1 --reach 0").fails().contains("missing"));
     assert!(!plan.exists());
