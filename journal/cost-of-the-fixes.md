@@ -4,7 +4,7 @@ Each [bug's entry](bugs/README.md) has its own cost. These are the ones that a u
 
 | | At bfd119b | Now | Bugs |
 |---|---|---|---|
-| The versions of the store and the protocol | 5 and 8 | 9 and 12. An older store is refused | 37, 44, 85, 88, 95, 163, 193, 250 |
+| The versions of the store and the protocol | 5 and 8 | 10 and 13. An older store is refused | 37, 44, 85, 88, 95, 163, 190, 193, 250, 340 |
 | The wait with receivers and no fault | 6.8 s | 7.0 s in the benchmark below (medians), and 7.6 s in an independent check. Up to 1.4 s more than before while all of a receiver's clients are idle | 27 |
 | The wait after all receivers were away | 9 to 17 s | 15 to 52 s, and up to 196 s with gRPC senders | 22 |
 | The wait while faults follow each other closely | 35 or 55 s | Until they end, and about six minutes at most | 103 |
@@ -19,7 +19,14 @@ Each [bug's entry](bugs/README.md) has its own cost. These are the ones that a u
 | A slot's newest segments are lost | Their numbers are used again | The work halts until `etg accept-gap` | 10, 190 |
 | Kafka with too few replicas in sync | It cuts traces short | Output waits | 2 |
 | A broker that is cut off from its controller, and still takes writes | It cuts traces short | Output waits until it is reconnected or stopped, or for five minutes after the last write to it, in any topic. If a collector cannot list all topics, that is so even if nobody writes there | 233 |
-| Stopping a receiver | At once | 10 s, which `docker stop` cuts short unless it is given more | 21 |
+| Stopping a receiver | At once | 10 to 18 s, which `docker stop` cuts short unless it is given more | 21, 220 |
+| A sender still comes at the end of a drain, as when it knows the receiver's own address or has no other | Partial traces without a mark, or nothing if it balances by itself | The stop counts as a kill. Until a receiver is back with that host name and address, for up to ten minutes, traces wait 24 s and are marked | 220 |
+| A machine wakes from a suspension | Partial traces without a mark | Its nodes restart, and traces wait for senders' retries | 343 |
+| A receiver's first write | | Two more round trips. One that replaces a killed receiver at another address may add a slot to the log | 190 |
+| A reach or lookback that is shortened | It applies at once | A second later, and in an outage only once senders have caught up | 234 |
+| Indexing a span in protobuf | | About a fifth more CPU time, for a sample of rare endpoints | 85 |
+| Large Kafka batches in zstd | They pass a small budget | They need room in `TMPDIR` | 51 |
+| A topic that gains partitions | Assemblers pass their budget | The work halts beyond about 2,200, or beyond 512 at 64MiB, until assemblers get more memory | 201 |
 | Ending a bucket that was followed | At once | After 12 s | 34 |
 | Traces with a caller from outside | Prompt | The first ten, or the first minute of them, wait for the hold and are marked. Under heavy traffic, later ones can be marked `not_awaited` for hours or days. `--silent-peer` avoids both | 23, 85 |
 | A failing trace that keeps growing | Cut at the hold | Held for up to a lookback | 4, 87 |
@@ -28,10 +35,10 @@ Each [bug's entry](bugs/README.md) has its own cost. These are the ones that a u
 | The log of a bare `etg up` | At most 2 GB | Up to a sixth of the free disk, and more in a fault | 1 |
 | A `--retain-size` that does not fit the disk | Traces take the log's room | Up to a quarter of the disk less of traces | 114 |
 | An index at its `--index-size` | | It holds a fifth fewer traces | 232 |
-| A flood of connections or handshakes, also without the token | Partial traces without a mark | All traces wait, and are marked | 230 |
+| A flood of connections or handshakes, also without the token | Partial traces without a mark | All traces wait, and are marked. A new sender that is over 70 ms away can be closed with the strangers | 230 |
 | An upload of megabytes that a saturated receiver holds up for 0.5 s | Its traces can be partial | All traces wait | 230 |
 | Most rewinds of a log of requests by `etg accept-gap` | True marks can vanish | The whole backlog is marked `receiver_outage` | 235 |
-| A request after 2 s of rest, or in a slot that two receivers share | | One more round trip to the log | 190 |
+| A request after 2 s of rest | | One more round trip to the log | 190 |
 | `etg accept-gap` on a slot that has lost all its segments | It loses what is acknowledged meanwhile | Receivers refuse for about 6 s, and after an interruption until it is run again | 290 |
 | Hundreds of busy streams | A small assembler passes its budget | It indexes less often, so traces wait longer. Over 512 streams need more than 64MiB | 201 |
 | The record of a released trace of text lines | | 8 bytes more for each line | 44 |

@@ -24,5 +24,7 @@ one whose address falls silent, as the loss of a machine would make all traces w
 **Cost.** A receiver that is in use takes up to 18 s to stop, and not 10 s. If a sender has not moved, traces wait 20 s, and until a receiver is back at that address, for up to ten minutes, they are late and marked ([71](71-receiver-not-replaced.md)).
 That includes a balancer that takes over 10 s, and senders that keep a stale address from DNS.
 An independent check found that it also includes a gRPC sender that knows several receivers, although none of its tries would fail: its traces were 26 s late and marked, where they had been prompt. At the receiver it looks like one that knows no other. Stopping `etg up` takes no longer.
+Another found the same cost when the only receiver's container is created anew with another host name: 92 of 94 traces in the next 100 s were marked, where 26 had been. Containers on different hosts can share an IP address, so the name must count.
+To exempt the only receiver was weighed, and not built. If its address has really changed, a sender that keeps the old one would again leave traces partial and unmarked. A fixed host name avoids the cost.
 
 **Tests.** `cargo test -p etg-sim --test scripted end_of_a_drain` and `cargo test -p etg --test program -- has_not_moved has_moved`. For the quiet sender, `cargo run -p etg-sim -- --frozen sender_hangs_at_a_stopped_receiver` and `cargo test -p etg-sim --test scripted has_stopped_in_good_order` are known failures.

@@ -56,7 +56,7 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | 48 | [A stranger's empty connections fail a healthy node's probes](48-probes-kept-out.md) | fixed |
 | 49 | [Stalled uploads break other senders' requests, and get every trace marked](49-stalled-uploads.md) | fixed |
 | 50 | [An assembler passes its budget with many late spans, or with many shards](50-assembler-passes-its-budget.md) | fixed |
-| 51 | [The densest requests take nodes of 64MiB past their budget](51-densest-requests.md) | partly fixed |
+| 51 | [The densest requests take nodes of 64MiB past their budget](51-densest-requests.md) | fixed |
 | 52 | [`etg query` took up to four times its budget](52-query-memory.md) | fixed |
 | 53 | [Two commands aborted on a closed pipe, and a node that was still starting died of SIGTERM](53-closed-pipe-and-early-sigterm.md) | fixed |
 | 54 | [`etg show` called failing traces healthy, and failed on a trimmed topic](54-show-false-answers.md) | fixed |
@@ -67,7 +67,7 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | 59 | [A replacement whose clock is behind leaves a receiver "absent"](59-replacement-with-a-slow-clock.md) | fixed |
 | 60 | [`etg verify` called a sound store WRONG while retention ran](60-verify-during-retention.md) | fixed |
 | 61 | [Beyond 1,000 late records, the page and its download lacked spans in silence](61-many-late-records.md) | fixed |
-| 62 | [Whole traces get marks by clocks, or after a change of settings](62-needless-marks.md) | partly fixed |
+| 62 | [Whole traces get marks by clocks, or after a change of settings](62-needless-marks.md) | no fix is possible |
 | 63 | [The status and `etg check` gave false all-clears, and blamed healthy nodes](63-false-all-clears.md) | fixed |
 | 64 | [Held traces are missing from the page](64-held-traces-are-not-shown.md) | fixed |
 | 65 | [Removing the last error rule from the file did nothing, and nodes then refused the file](65-last-rule-not-removed.md) | fixed |
@@ -134,12 +134,12 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | 183 | [Output that waited for an absent receiver was called overdue, and put down to overload](183-overdue-without-a-culprit.md) | fixed |
 | 184 | [The status had a tick while `etg cat` could not get past an old damaged part or plan](184-old-damage-is-not-in-the-status.md) | fixed |
 | 185 | [A senseless call made a node exit, saying that the store had lost plans](185-garbage-names-a-plan.md) | fixed |
-| 190 | [If a segment is lost while its plan is being stored, the next request with its number is lost too](190-number-is-used-again-before-its-plan.md) | partly fixed |
+| 190 | [If a segment is lost while its plan is being stored, the next request with its number is lost too](190-number-is-used-again-before-its-plan.md) | fixed |
 | 191 | [Traces do not wait for senders that only one receiver hears, and refuses](191-refusals-show-that-senders-are-stranded.md) | fixed |
 | 192 | [Restarts within an outage of all receivers make whole traces be marked for longer](192-restarts-prolong-the-marks.md) | fixed |
 | 193 | [An outage before a new store's first plan is forgotten if the leader changes](193-outage-before-the-first-plan.md) | fixed |
 | 200 | [Beyond 2.6 MB/s of held traces for each assembler, the page shows them late](200-many-held-traces-are-shown-late.md) | open |
-| 201 | [With hundreds of busy streams, a small assembler passes its budget](201-many-streams-swell-an-assembler.md) | partly fixed |
+| 201 | [With hundreds of busy streams, a small assembler passes its budget](201-many-streams-swell-an-assembler.md) | fixed |
 | 210 | [Records with wrong offset deltas are dropped, and not counted](210-offset-deltas.md) | fixed |
 | 211 | [A busy assembler takes itself for stuck, and blames the disk](211-busy-assembler-takes-itself-for-stuck.md) | fixed |
 | 213 | [No log says that a collector has the wrong certificate](213-wrong-certificate-is-not-logged.md) | fixed |
@@ -147,16 +147,16 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | 220 | [A request that still goes to a stopped receiver is not waited for](220-sender-hangs-at-a-stopped-receiver.md) | no fix is possible |
 | 221 | [A partition that is added during a takeover makes traces wait for a reach more](221-new-stream-in-a-takeover.md) | fixed |
 | 222 | [While half the collectors are silent, records that Kafka has deleted are not named](222-gap-beside-half-the-collectors.md) | fixed |
-| 230 | [A sender's new connection waits behind strangers, and its trace is partial without a mark](230-sender-waits-behind-strangers.md) | partly fixed |
+| 230 | [A sender's new connection waits behind strangers, and its trace is partial without a mark](230-sender-waits-behind-strangers.md) | fixed |
 | 231 | [On a slow bucket, the status sometimes blames a receiver](231-slow-bucket-blames-a-receiver.md) | fixed |
 | 232 | [The page's index passes `--index-size` while the page is busy](232-index-passes-its-size.md) | fixed |
 | 233 | [While writes hang at a deposed leader, traces come out partial](233-writes-hang-at-a-deposed-leader.md) | fixed |
-| 234 | [Settings that are shortened during an outage cut short the traces whose spans it has held up](234-settings-shrink-in-an-outage.md) | partly fixed |
+| 234 | [Settings that are shortened during an outage cut short the traces whose spans it has held up](234-settings-shrink-in-an-outage.md) | fixed |
 | 235 | [Windows that are planned anew forget the fault of a receiver whose report is deleted](235-rewind-forgets-a-receivers-fault.md) | fixed |
-| 236 | [A part can come out differently when it is made a second time](236-part-is-made-differently.md) | open |
-| 237 | [A repair of the newest window can refuse for want of an earlier part](237-repair-needs-an-earlier-part.md) | open |
-| 238 | [Beside a receiver that keeps failing, a segment is fetched too often](238-segment-is-fetched-often.md) | open |
-| 239 | [After a stream's outage, a trace can wait slightly too long](239-wait-after-a-streams-outage.md) | open |
+| 236 | [A part can come out differently when it is made a second time](236-part-is-made-differently.md) | fixed |
+| 237 | [A repair of the newest window can refuse for want of an earlier part](237-repair-needs-an-earlier-part.md) | fixed |
+| 238 | [Beside a receiver that keeps failing, a segment is fetched too often](238-segment-is-fetched-often.md) | fixed |
+| 239 | [After a stream's outage, a trace can wait slightly too long](239-wait-after-a-streams-outage.md) | fixed |
 | 240 | [A new leader takes a dead receiver's last fault for a present one](240-dead-receivers-fault-is-taken-for-present.md) | fixed |
 | 241 | [A rule that is added while the leader is paused or cut off misses traces](241-rule-is-added-while-the-leader-is-away.md) | fixed |
 | 250 | [A span that has come only as a late record is taken never to come](250-late-span-before-an-excuse.md) | fixed |
@@ -165,3 +165,12 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | 261 | [The status said `flowing` 6 s after a receiver had begun to stutter](261-late-report-hides-a-pause.md) | fixed |
 | 280 | [A trace that has lost a span in a gap has no mark if the log is short](280-gap-beside-a-short-log.md) | fixed |
 | 290 | [Receivers acknowledged requests into the gap of a slot that had lost all its segments](290-acknowledged-into-a-gap.md) | fixed |
+| 300 | [A receiver that loses the log while it is paused stays ready for too long](300-ready-after-a-pause.md) | open |
+| 301 | [A pause of just under 2.5 s can count as a receiver's fault](301-short-pause-counts-as-a-fault.md) | open |
+| 310 | [With Kafka, a restart soon after another makes traces wait, and prolongs `near_gap`](310-restart-soon-after-another.md) | no fix is possible |
+| 320 | [After an overload on a slow bucket, later traces wait behind its backlog](320-backlog-after-an-overload.md) | open |
+| 330 | [A line that was listed again between two gaps was output twice](330-lines-between-two-gaps.md) | fixed |
+| 340 | [The answer that revokes an excuse is lost in a takeover](340-answer-is-lost-in-a-takeover.md) | fixed |
+| 341 | [Consumer groups in different late records do not add up](341-late-groups-do-not-add-up.md) | fixed |
+| 342 | [A late consumer that names a span below its message revokes no excuse](342-consumer-names-a-span-below-its-message.md) | fixed |
+| 343 | [After a suspension of the machine, traces are partial and have no mark](343-suspended-machine.md) | fixed |
