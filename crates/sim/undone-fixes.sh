@@ -674,3 +674,12 @@ suite=program
 file=cluster/src/coordinator/event_loop.rs
 plant 235-rewind-forgets-faults keeps_its_mark_if_its_window \
     'gaps.rewound_to() == Some(next_window)' 'false'
+
+suite=scripted
+file=core/src/planner/indexing.rs
+plant 190-superseded-writer-is-trusted hide_a_request_of_its_successor \
+    'self.cuts.receivers.may_be_superseded(stream, cursor.check)' 'false'
+plant 190-nothing-notices-a-takeover lost_its_slot_in_a_rest \
+    'self.cuts.receivers.may_be_superseded(stream, cursor.check)' 'false'
+file=log/src/writer.rs
+plant 190-nothing-notices-a-takeover '' '(is_lost || self.is_fenced_off(&floors))' 'is_lost'

@@ -18,6 +18,7 @@
 4. *A slot has one writer.* The third part relies on a change of writer, which readers do not see if one receiver reuses a number between two segments of another. So a receiver claims its slot by creating an empty object
    with the slot's next epoch, after it has named that claim in a report. Nobody takes a slot whose holder may be running: it must have stopped, been replaced at its address, or been silent until its report was deleted.
    The claims are listed with the floors, which every write reads afterwards. So a holder that was wrongly taken for dead acknowledges nothing more there, and writes those requests to another slot.
+   Its last write can still land behind a number that its successor has used again. So while a cursor is at a writer that has lost its slot, the planner has the segment before it checked whenever it reads on.
 5. *A writer does not use a number twice either.* An independent check of the claims found that one receiver is enough: a write lands although its reply is lost, is read and deleted, and the next write takes its number.
    So after a write with an unknown outcome, that number and the next only get empty segments under another writer's name, which the third part notices.
    If a delayed write lands in a hole between two intact segments of its own writer, the work can halt while `etg accept-gap` finds nothing to give up there. The error then names `--window`, which ends that.
@@ -35,11 +36,11 @@ Segments that are deleted before any report or stored plan shows them, or togeth
 indexed them may still halt. `etg accept-gap` then finds nothing to give up, and the next leader goes on.
 
 **Cost.** A receiver takes three more requests to the log when it starts, and its first write takes two more round trips, for a report and the claim. A request that follows 2 s of rest takes three listings, and so one more round trip.
-After a failed write, the next is preceded by two segments of 4 KiB. A receiver that starts beside a running one with its `--id` adds a slot. So does one that replaces a killed one at another address within ten minutes, unless a later slot is free. Slots are polled for ever.
+The backlog of a receiver that was killed and replaced is indexed one interval at a time. After a failed write, the next is preceded by two segments of 4 KiB. A receiver that starts beside a running one with its `--id` adds a slot. So does one that replaces a killed one at another address within ten minutes, unless a later slot is free. Slots are polled for ever.
 After such a loss the work halts even if collectors still have the segments. `etg accept-gap` may name a run of over
 10,000 numbers, most of which were never used, and the log may gain a slot or two. A log that is sealed or has all 256 slots takes no copies, and the command says so. Reports have five new fields, and the cursors in a plan are a few bytes longer.
 The claims raised the store's format to 10 and the protocol to 13.
 
-**Tests.** In `cargo test -p etg-sim --test scripted`: `number_is_used_again`, `nor_after_a_loss_that_no_report_shows`, `get_the_numbers_of_planned_segments`, `a_lost_end_that_only_a_report_shows`, `writes_into_no_hole`, `nor_does_one_that_has_just_written`, `a_newcomer_leaves_the_slot`, `writes_as_soon_as_it_has_started`, `deleted_at_once`, `a_write_that_it_has_given_up` and `taken_for_dead`. The frozen scenario `only_a_report_shows_a_lost_end`. With real
+**Tests.** In `cargo test -p etg-sim --test scripted`: `number_is_used_again`, `nor_after_a_loss_that_no_report_shows`, `get_the_numbers_of_planned_segments`, `a_lost_end_that_only_a_report_shows`, `writes_into_no_hole`, `nor_does_one_that_has_just_written`, `a_newcomer_leaves_the_slot`, `writes_as_soon_as_it_has_started`, `deleted_at_once`, `lost_its_slot_in_a_rest`, `hide_a_request_of_its_successor`, `a_write_that_it_has_given_up` and `taken_for_dead`. The frozen scenario `only_a_report_shows_a_lost_end`. With real
 processes: `cargo test -p etg --test program replaced::`. Of these, `a_lost_end_stops_the_work_…` is the guard of the leader's halt, and `a_request_that_gets_the_number_…` that of the copies. The scripts `the_leader_halts_at_…` guard that halt and the idle slot's check. The other scripts
 pass without those parts, as the simulated operator runs `etg accept-gap` unprompted before they come into play.

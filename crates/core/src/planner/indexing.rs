@@ -112,13 +112,18 @@ impl Planner {
     }
 
     /// Starts intervals towards the cuts that `stream` has yet to reach.
+    ///
+    /// A reader checks the segment before its cursor only if the next has another writer. But the last write of a slot's old
+    /// holder can land behind numbers that the new one has used again. So while the cursor is at such a writer, each interval
+    /// gets a check.
     fn add_intervals(&mut self, stream: StreamId, now: Instant) {
         let count_max = self.intervals_max(stream);
         let Setup { intervals_per_stream, pace, settings, .. } = &self.setup;
         let (intervals, cursor) =
             (&mut self.intervals[stream.index()], self.histories[stream.index()].cursor);
         let can_split = *intervals_per_stream > 1;
-        while intervals.count() < count_max {
+        let needs_check = self.cuts.receivers.may_be_superseded(stream, cursor.check);
+        while intervals.count() < if needs_check { 1 } else { count_max } {
             let issued = intervals.issued();
             let mut ends = self.cuts.pending_ends(stream);
             // With a reach in time we go from cut to cut, so that a backlog keeps its times.
@@ -129,7 +134,10 @@ impl Planner {
             let Some(target) = target else { return };
             let until = if can_split { intervals.split_towards(target, pace) } else { target };
             let from = if intervals.count() == 0 { cursor } else { Cursor::at(issued.offset) };
-            intervals.push(Interval { stream, from, until }, now);
+            match needs_check && from.skip_bytes == 0 {
+                true => intervals.push_with_check(Interval { stream, from, until }, now),
+                false => intervals.push(Interval { stream, from, until }, now),
+            }
         }
     }
 

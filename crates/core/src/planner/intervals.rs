@@ -113,6 +113,14 @@ impl Intervals {
         });
     }
 
+    /// Adds the only `interval` of a slot, behind an empty one which checks that the segment before it is not lost or replaced.
+    pub fn push_with_check(&mut self, interval: Interval, now: Instant) {
+        for rest in [Interval { until: self.covered, ..interval }, interval] {
+            let (turn, state, blocks) = (self.turn, State::Ready(now), Vec::new());
+            self.works.push_back(Work { rest, turn, state, blocks, is_unchecked: false });
+        }
+    }
+
     /// The earliest time after `now` at which a request becomes possible.
     pub fn next_retry(&self, now: Instant) -> Option<Instant> {
         match self.works.front()?.state {
