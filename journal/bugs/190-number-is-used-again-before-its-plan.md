@@ -35,12 +35,12 @@ These were tried or weighed, and dropped:
 Segments that are deleted before any report or stored plan shows them, or together with those reports, leave the log exactly as if they had never been written. [No design can report that loss](../../docs/guarantees.md#what-no-design-can-fix). A leader that had
 indexed them may still halt. `etg accept-gap` then finds nothing to give up, and the next leader goes on.
 
-**Cost.** A receiver takes three more requests to the log when it starts, and its first write takes two more round trips, for a report and the claim. A request that follows 2 s of rest takes three listings, and so one more round trip.
+**Cost.** A receiver takes three more requests to the log when it starts, and three more before its first write. Those are made while it looks for the ends, as two more round trips made a trace wait over 10 s after a drain on a slow bucket. A request that follows 2 s of rest takes three listings, and so one more round trip.
 The backlog of a receiver that was killed and replaced is indexed one interval at a time. After a failed write, the next is preceded by two segments of 4 KiB. A receiver that starts beside a running one with its `--id` adds a slot. So does one that replaces a killed one at another address within ten minutes, unless a later slot is free. Slots are polled for ever.
 After such a loss the work halts even if collectors still have the segments. `etg accept-gap` may name a run of over
 10,000 numbers, most of which were never used, and the log may gain a slot or two. A log that is sealed or has all 256 slots takes no copies, and the command says so. Reports have five new fields, and the cursors in a plan are a few bytes longer.
 The claims raised the store's format to 10 and the protocol to 13.
 
-**Tests.** In `cargo test -p etg-sim --test scripted`: `number_is_used_again`, `nor_after_a_loss_that_no_report_shows`, `get_the_numbers_of_planned_segments`, `a_lost_end_that_only_a_report_shows`, `writes_into_no_hole`, `nor_does_one_that_has_just_written`, `a_newcomer_leaves_the_slot`, `writes_as_soon_as_it_has_started`, `deleted_at_once`, `lost_its_slot_in_a_rest`, `hide_a_request_of_its_successor`, `a_write_that_it_has_given_up` and `taken_for_dead`. The frozen scenario `only_a_report_shows_a_lost_end`. With real
+**Tests.** In `cargo test -p etg-sim --test scripted`: `number_is_used_again`, `nor_after_a_loss_that_no_report_shows`, `get_the_numbers_of_planned_segments`, `a_lost_end_that_only_a_report_shows`, `writes_into_no_hole`, `nor_does_one_that_has_just_written`, `a_newcomer_leaves_the_slot`, `writes_as_soon_as_it_has_started`, `deleted_at_once`, `lost_its_slot_in_a_rest`, `hide_a_request_of_its_successor`, `a_write_that_it_has_given_up` and `taken_for_dead`. The frozen scenarios `only_a_report_shows_a_lost_end` and `first_write_after_a_drain_on_a_slow_bucket`. With real
 processes: `cargo test -p etg --test program replaced::`. Of these, `a_lost_end_stops_the_work_…` is the guard of the leader's halt, and `a_request_that_gets_the_number_…` that of the copies. The scripts `the_leader_halts_at_…` guard that halt and the idle slot's check. The other scripts
 pass without those parts, as the simulated operator runs `etg accept-gap` unprompted before they come into play.

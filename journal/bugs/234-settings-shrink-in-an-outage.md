@@ -15,6 +15,6 @@ before it adopted the change. It keeps the old lookback until the errors among t
 A full log gets the new values at once. It refuses the very spans that would be waited for, and a mistyped reach or lookback may be what has filled it. To shorten them then gives spans up, as `etg accept-gap` does, and those traces are marked.
 
 **Cost.** A shorter hold releases its traces a cut later, or in an outage once the senders have caught up. A shorter reach or lookback applies about a second later, and `etg reconfigure` waits for that. In an outage it applies once the senders
-have caught up, and a lookback up to five minutes later beside a failed receiver. The command then returns after 15 s, and says which settings are still in force. Plans have one more optional field.
+have caught up, and a lookback up to five minutes later beside a failed receiver. The command then returns after 15 s, and says which settings are still in force. Whole traces that are released just as a shorter reach applies are marked `reach_shortened`. After an outage that can be most of those that it has held up. Plans have one more optional field.
 
 **Tests.** `cargo test -p etg-sim --test scripted shortened_in_an_outage`.

@@ -19,9 +19,12 @@
 use std::sync::Mutex;
 
 use etg_core::{ReceiverReport, ReceiverState, SlotClaim};
+use etg_store::StoreError;
+use futures::future::join;
 use tokio::sync::Notify;
 
 use crate::floors::{Floors, SLOTS_MAX};
+use crate::log::Log;
 
 /// How an appender's writer has its reporter publish a claim.
 #[derive(Debug, Default)]
@@ -55,7 +58,7 @@ impl Announcer {
     }
 
     /// Returns a report with `claim`, once one is in the log.
-    pub async fn announce(&self, claim: SlotClaim) -> ReceiverReport {
+    async fn announce(&self, claim: SlotClaim) -> ReceiverReport {
         self.state.lock().unwrap().claim = Some(claim);
         self.wanted.notify_one();
         loop {
@@ -80,9 +83,39 @@ impl Announcer {
     }
 }
 
+/// What has come of an attempt to claim a slot.
+pub enum Outcome {
+    Claimed(SlotClaim),
+    /// A running receiver holds it. This slot seems `free`.
+    Held {
+        free: u32,
+    },
+    /// Another attempt may have made the same claim.
+    Contested,
+}
+
+/// Tries to make the claim of `slot` that follows the newest in `floors`.
+pub async fn try_claim(
+    log: &Log,
+    announcer: &Announcer,
+    slot: u32,
+    floors: &Floors,
+) -> Result<Outcome, StoreError> {
+    let claim = SlotClaim { slot, epoch: floors.newest_claim(slot).epoch + 1 };
+    let (own, reports) = join(announcer.announce(claim), log.reports()).await;
+    let free = first_free(slot, &own, floors, &reports?);
+    Ok(if free != slot {
+        Outcome::Held { free }
+    } else if Floors::claim(&log.objects, claim).await? {
+        Outcome::Claimed(claim)
+    } else {
+        Outcome::Contested
+    })
+}
+
 /// The first slot from `wanted` on that the receiver with the report `own` may claim. The `floors` must have been read before
 /// the `reports`. If all slots are held it is `wanted`, as the reports of the dead stay while no receiver is accepting.
-pub fn first_free(
+fn first_free(
     wanted: u32,
     own: &ReceiverReport,
     floors: &Floors,
