@@ -20,4 +20,4 @@ In the seed 199061013017 the log was trimmed late although no fault lasted. Shor
 
 **Cost.** A trace that is still growing when its prolonged hold runs out is marked `hold_expired`, as it would have been without the fault. So is a whole one whose last span that fault has delayed.
 
-**Tests.** `cargo test -p etg-sim --test frozen` has the four. `wait_is_long_after_several_faults` is within a second of its limit, and passes at present, but not by a fix. The same scenario with other latencies, `wait_after_several_faults_with_other_latencies`, is a known failure.
+**Tests.** `cargo test -p etg-sim --test frozen` has the four. `wait_is_long_after_several_faults` passes or fails by chance. It is a known failure since the last changes for bug 190 have shifted its timing, and so is the same scenario with other latencies, `wait_after_several_faults_with_other_latencies`, of which 4 in 8 fail.

@@ -1,6 +1,7 @@
 # 190. If a segment is lost while its plan is being stored, the next request with its number is lost too
 
-**Status:** fixed
+**Status:** partly fixed
+**Known issue:** Suppose that two running receivers have the same `--id`, host name, IP address and ports, as machines in separate networks can, and that one starts while the other is paused. If something other than `etg` also deletes the paused one's segments within half a second of their write, and the leader or a collector is held up then, requests that the new one acknowledges can be lost with nothing to report it. Give each receiver its own `--id`.
 
 **How it showed.** In a script that was written against the fix of [bug 162](162-cached-segment-hides-its-replacement.md). The assemblers were cut off from the store for 10 s. In that time a segment was indexed and deleted, and its receiver restarted and used its number for a failing trace. In 2 of 300 such scripts of an independent check, the work halted instead, and `etg accept-gap` found nothing to give up. Two more forms came to light later. In the fresh seed 229052000009, a slot's unplanned end was deleted and its receiver stayed idle, and nothing reported that loss. And a receiver that shared its slot wrote into a hole among the other's segments.
 
@@ -32,6 +33,15 @@ These were tried or weighed, and dropped:
 - Receivers that shared a slot looked out for each other by their reports, with a check before every write. That missed a segment which was deleted before it was reported, and a receiver that had just started.
 - If each segment named its predecessor, that would not help a reader who has passed the lost one: the segments that it has read fit together.
 
+What is left needs a running receiver that is taken for dead, unreported segments of it that are indexed and deleted, and its last write landing behind those numbers once its successor has used them. An independent check found three forms,
+in about 1 of 150 scripts that aimed at that:
+
+- The successor loses the race against that write and moves on, so that the planner no longer sees its claim.
+- The successor stops, and the old holder claims the slot again.
+- `etg accept-gap` is run while the leader has the lost segments in no stored plan. It gives up only the hole behind the reused numbers.
+
+Two changes to the writer ended the first two in those scripts: it stays in a slot whose newest claim it has, and leaves one in which it was fenced off. They have not been through the other tests, and are not in. Nothing was tried for the third.
+
 Segments that are deleted before any report or stored plan shows them, or together with those reports, leave the log exactly as if they had never been written. [No design can report that loss](../../docs/guarantees.md#what-no-design-can-fix). A leader that had
 indexed them may still halt. `etg accept-gap` then finds nothing to give up, and the next leader goes on.
 
@@ -41,6 +51,6 @@ After such a loss the work halts even if collectors still have the segments. `et
 10,000 numbers, most of which were never used, and the log may gain a slot or two. A log that is sealed or has all 256 slots takes no copies, and the command says so. Reports have five new fields, and the cursors in a plan are a few bytes longer.
 The claims raised the store's format to 10 and the protocol to 13.
 
-**Tests.** In `cargo test -p etg-sim --test scripted`: `number_is_used_again`, `nor_after_a_loss_that_no_report_shows`, `get_the_numbers_of_planned_segments`, `a_lost_end_that_only_a_report_shows`, `writes_into_no_hole`, `nor_does_one_that_has_just_written`, `a_newcomer_leaves_the_slot`, `writes_as_soon_as_it_has_started`, `deleted_at_once`, `lost_its_slot_in_a_rest`, `hide_a_request_of_its_successor`, `a_write_that_it_has_given_up` and `taken_for_dead`. The frozen scenarios `only_a_report_shows_a_lost_end` and `first_write_after_a_drain_on_a_slow_bucket`. With real
+**Tests.** In `cargo test -p etg-sim --test scripted`: `number_is_used_again`, `nor_after_a_loss_that_no_report_shows`, `get_the_numbers_of_planned_segments`, `a_lost_end_that_only_a_report_shows`, `writes_into_no_hole`, `nor_does_one_that_has_just_written`, `a_newcomer_leaves_the_slot`, `writes_as_soon_as_it_has_started`, `deleted_at_once`, `lost_its_slot_in_a_rest`, `hide_a_request_of_its_successor`, `a_write_that_it_has_given_up` and `taken_for_dead`. `nor_does_a_gap_that_is_accepted` is a known failure. The frozen scenarios `only_a_report_shows_a_lost_end` and `first_write_after_a_drain_on_a_slow_bucket`. With real
 processes: `cargo test -p etg --test program replaced::`. Of these, `a_lost_end_stops_the_work_…` is the guard of the leader's halt, and `a_request_that_gets_the_number_…` that of the copies. The scripts `the_leader_halts_at_…` guard that halt and the idle slot's check. The other scripts
 pass without those parts, as the simulated operator runs `etg accept-gap` unprompted before they come into play.
