@@ -260,6 +260,8 @@ SCENARIOS = {
     "very-many-held": dict(program=("S13", "neighbours.py", "case=held"), cores=3),
     "refused-burst": dict(program=("S45", "refused_burst.py"), cores=1),
     "rare-peer": dict(program=("S21", "rare_peer.py"), cores=1),
+    "seldom-answers": dict(program=("S21", "seldom_answers.py"), cores=1),
+    "partitions-gained": dict(program=("S13", "partitions_gained.py"), cores=3),
     "late-consumer": dict(program=("S21", "late_answers.py", "span=consumer"), cores=1),
     "late-callee": dict(program=("S21", "late_answers.py", "span=callee"), cores=1),
     "late-parent": dict(program=("S21", "late_answers.py", "span=parent"), cores=1),
