@@ -4,8 +4,8 @@
 Each request whose own segment was not deleted must come out once and whole. If the work halts, an operator runs `etg accept-gap`, which may give up only the deleted ones.
 Whether a deleted one is reported is not judged here, as no report may have shown it: see deleted_end.py.
 
-second=running   Both have run for seconds. With `starting`, the second has started while the first was paused, so that neither knows of the other.
-after=0.3        It varies by a half from round to round.
+second=running   Both have run for seconds. With `starting`, the second has started and written while the first was paused, so that neither knows of the other.
+after=0.15       It varies by a half from round to round.
 """
 import random, sys, urllib.request
 from pathlib import Path
@@ -26,8 +26,9 @@ def is_ready(port):
 
 
 def start_receiver(number):
-    process = start(ETG, "receiver", "--store", STORE, "--id", int(number < 2), "--listen-otlp", f"127.0.0.1:{OTLP[number]}", "--memory", "96MB")
-    until(lambda: is_ready(OTLP[number]), 30) or finish(2, "a receiver did not start")
+    probe = free_port()
+    process = start(ETG, "receiver", "--metrics", f"127.0.0.1:{probe}", "--store", STORE, "--id", int(number < 2), "--listen-otlp", f"127.0.0.1:{OTLP[number]}", "--memory", "96MB")
+    until(lambda: is_ready(probe), 30) or finish(2, "a receiver did not start")
     return process
 
 
@@ -63,13 +64,13 @@ background(lambda: [(send(2), time.sleep(0.3)) for _ in iter(lambda: is_sending,
 while now() < began + option("seconds", 100):
     receivers = [start_receiver(0)]
     if is_starting:
-        send(0, 30), time.sleep(1)
+        send(0, 30), time.sleep(2.5)
         receivers[0].send_signal(signal.SIGSTOP)
     receivers.append(start_receiver(1))
-    is_starting or time.sleep(3)
+    send(1, 30) if is_starting else time.sleep(3)
     receivers[0].send_signal(signal.SIGCONT)
     before, lost = segments(), send(0, 30)
-    time.sleep(option("after", 0.3) * random.uniform(0.5, 1.5))
+    time.sleep(option("after", 0.15) * random.uniform(0.5, 1.5))
     deleted = segments() - before
     [it.unlink() for it in deleted]
     doomed.add(lost)
