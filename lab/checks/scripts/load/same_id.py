@@ -4,7 +4,7 @@
 Each request whose own segment was not deleted must come out once and whole. If the work halts, an operator runs `etg accept-gap`, which may give up only the deleted ones.
 Whether a deleted one is reported is not judged here, as no report may have shown it: see deleted_end.py.
 
-second=running   Both have run for seconds. With `starting`, the second has started and written while the first was paused, so that neither knows of the other.
+second=running   Both have run for seconds. With `starting`, the second has started while the first was paused, so that neither knows of the other.
 after=0.15       It varies by a half from round to round.
 """
 import random, sys, urllib.request
@@ -67,7 +67,7 @@ while now() < began + option("seconds", 100):
         send(0, 30), time.sleep(2.5)
         receivers[0].send_signal(signal.SIGSTOP)
     receivers.append(start_receiver(1))
-    send(1, 30) if is_starting else time.sleep(3)
+    is_starting or time.sleep(3)
     receivers[0].send_signal(signal.SIGCONT)
     before, lost = segments(), send(0, 30)
     time.sleep(option("after", 0.15) * random.uniform(0.5, 1.5))

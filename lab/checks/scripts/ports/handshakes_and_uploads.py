@@ -59,13 +59,13 @@ def sender(port):
     def deliver(spans):
         """Gives how long that took, with retries."""
         body, began = request(spans), now()
-        while now() < began + 90:
+        while now() < began + 120:
             try:
                 export(body, 10, [("authorization", "Bearer " + TOKEN)])
-                break
+                return now() - began
             except grpc.RpcError:
                 time.sleep(1)
-        return now() - began
+        verdict(True, "a request was not accepted, even after the flood")
     return deliver
 
 
@@ -79,11 +79,11 @@ usual = max(large(ballast) for _ in range(3))
 usual < REACH - 1 or give_up(f"an upload takes {usual:.1f} s without strangers")
 is_on.set()
 end = now() + option("seconds", 60)
+threading.Timer(end - now(), is_on.clear).start()
 while now() < end:
     small([span(trace := new_trace(), 1, None, "root", SERVER, True)])
     time.sleep(REACH - 0.4 - usual)
     took[trace.hex()] = large(ballast + [span(trace, 2, 1, "leaf")])
-is_on.clear()
 until(lambda: time.sleep(1) or took.keys() <= up.output()[0].keys(), 150) or verdict(True, "some traces were never output")
 traces, marked = up.output()
 partial = {id for id in took if [sorted(it) for it in traces[id]] != [["leaf", "root"]]}

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A topic of one partition grows to 2,000 busy ones, beside an assembler of 64MiB (bug 201). That must keep its budget.
+"""A topic of one partition grows to 4,000 busy ones, beside an assembler of 64MiB (bug 201). That must keep its budget.
 
 Every trace must come out whole. If the cluster stops and names a budget instead, it is started again with 256MiB.
 """
@@ -7,7 +7,7 @@ from common import *
 from brokers import JAVA, Kafka
 from confluent_kafka import Producer
 
-count, mebibytes, kafka = option("partitions", 2000), 64, Kafka()
+count, mebibytes, kafka = option("partitions", 4000), 64, Kafka()
 topic, peaks, ids = kafka.topic("spans", "--config", "segment.index.bytes=4096"), watch_memory(), []
 run = lambda: up("--input", "lines", "--collectors", 2, "--assemblers", 1, "--assembler-memory", f"{mebibytes}MiB", "--reach-time", "6s", "--lookback", "2m", streams=topic)
 cluster = run()
