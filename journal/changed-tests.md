@@ -545,3 +545,8 @@ No generator draws a shared address, so seeds no longer have two running writers
 
 `resume::a_window_whose_plan_was_lost_is_not_planned_anew` deletes the plan of the last trace's window, and took that for window 11. But a second without a trace adds a window, so on a busy machine it deleted an old plan, which the work
 rightly does without. It now looks the window up, and drops any empty one after it. On a quiet machine it does what it did, and its assertions are the same.
+
+## The memory after a topic has grown
+
+The new outside scenario `partitions-gained` restarted a halted cluster with 256MiB, a guess that was made before the fix of bug 201. The halt names 872MiB more, so the cluster rightly halted again, and no trace came out.
+It now adds exactly what the halt names, and fails if that names nothing. Its workload and its demands on traces and memory are the same.

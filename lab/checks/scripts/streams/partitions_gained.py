@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
 """A topic of one partition grows to 4,000 busy ones, beside an assembler of 64MiB (bug 201). That must keep its budget.
 
-Every trace must come out whole. If the cluster stops and names a budget instead, it is started again with 256MiB.
+Every trace must come out whole. If the cluster stops instead, it must name the memory to add, and is started again with exactly that.
 """
+import re
 from common import *
 from brokers import JAVA, Kafka
 from confluent_kafka import Producer
@@ -27,11 +28,12 @@ while now() < end:
     [producer.produce("spans", line(ids[-1], name, name == "error", start), partition=(turn * 7 + start * 501) % count) for start, name in enumerate(["error", "second"], 1)]
     producer.flush(60) == 0 or finish(2, "Kafka took no records")
     if cluster.poll() is not None and mebibytes == 64:
-        say("the cluster has stopped:", problems(2))
-        first_peak, mebibytes = peaks.pop("assembler"), 256
+        named = re.search(r"at least (\d+)MiB more", (HOME / "log").read_text(errors="replace")) or finish(1, "the cluster has stopped, and names no memory to add")
+        say("the cluster has stopped, and asks for", named[0])
+        first_peak, mebibytes = peaks.pop("assembler"), 64 + int(named[1])
         cluster = run()
     time.sleep(max(0, began + 0.5 - now()))
 until(lambda: time.sleep(1) or set(ids) <= output()[0].keys(), 120)
 traces = output()[0]
 wrong, over = sum(traces.get(id) != [["error", "second"]] for id in ids), first_peak > 64 * 1.048576 or peaks["assembler"] > mebibytes * 1.048576
-finish(bool(wrong or over), f"the assembler's VmHWM was {first_peak or peaks['assembler']} MB, of 67.1 MB, and {wrong} of {len(ids)} traces are missing, partial or doubled")
+finish(bool(wrong or over), f"the assembler's VmHWM was {first_peak or peaks['assembler']} MB, of 67.1 MB, and {peaks['assembler']} MB at the end, with {mebibytes}MiB. {wrong} of {len(ids)} traces are missing, partial or doubled")
