@@ -20,7 +20,7 @@ Each [bug's entry](bugs/README.md) has its own cost. These are the ones that a u
 | Kafka with too few replicas in sync | It cuts traces short | Output waits | 2 |
 | A broker that is cut off from its controller, and still takes writes | It cuts traces short | Output waits until it is reconnected or stopped, or for five minutes after the last write to it, in any topic. If a collector cannot list all topics, that is so even if nobody writes there | 233 |
 | Stopping a receiver | At once | 10 to 18 s, which `docker stop` cuts short unless it is given more | 21, 220 |
-| A sender still comes at the end of a drain, as when it knows the receiver's own address or has no other | Partial traces without a mark, or nothing if it balances by itself | The stop counts as a kill. Until a receiver is back with that host name and address, for up to ten minutes, traces wait 24 s and are marked | 220 |
+| A sender still comes at the end of a drain, as when it knows the receiver's own address or has no other | Partial traces without a mark, or nothing if it balances by itself | The stop counts as a kill. Until a receiver is back with that host name and address, for up to ten minutes, traces wait 24 s and are marked. A rolling restart without a load balancer makes them wait up to 40 s | 220, 360 |
 | A machine wakes from a suspension | Partial traces without a mark | Its nodes restart, and traces wait for senders' retries | 343 |
 | A receiver's first write | | Two more round trips. One that replaces a killed receiver at another address may add a slot to the log | 190 |
 | A reach or lookback that is shortened | It applies at once | A second later, and in an outage only once senders have caught up | 234 |

@@ -316,6 +316,16 @@ fn a_collector_that_still_comes_at_the_end_of_a_drain_is_waited_for() {
     }
 }
 
+/// The same, but when it finds the port closed, it tries another receiver without a rest.
+#[test]
+fn a_drain_delays_no_trace_of_a_sender_that_fails_over_at_once() {
+    let script = Script::receivers(2).behind_a_balancer(3_600.0);
+    let times = (0..29).map(|it| 3.0 + f64::from(it) * 2.0);
+    let script = times.fold(script, |it, at| it.sdk_trace(&two_spans(at, at + 1.0)));
+    let script = script.true_clocks().fault(20.0..70.0, Fault::Shutdown(Receiver(0)));
+    script.keeps_traces_whole().waits_at_most(10.0).check();
+}
+
 /// No load balancer has told it of the drain. Its connection is refused, and it rests before it tries another receiver.
 #[test]
 fn a_quiet_collector_meets_a_receiver_that_has_stopped_in_good_order() {
