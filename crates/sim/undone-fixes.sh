@@ -305,6 +305,14 @@ plant 238-any-receiver-may-have-written segment_is_fetched_often \
     'it.claim.is_some_and(|it| it.slot == slot.0)' 'it.written.slot == slot.0'
 suite=scripted
 
+file=core/src/planner/indexing.rs
+plant 190-superseded-writer-is-trusted hide_a_request_of_its_successor \
+    'self.cuts.receivers.may_be_superseded(stream, cursor.check)' 'false'
+plant 190-nothing-notices-a-takeover lost_its_slot_in_a_rest \
+    'self.cuts.receivers.may_be_superseded(stream, cursor.check)' 'false'
+file=log/src/writer.rs
+plant 190-nothing-notices-a-takeover '' '(is_lost || self.is_fenced_off(&floors))' 'is_lost'
+
 file=log/src/reader.rs
 plant 190-replaced-segment-passes the_last_report_shows_in_part \
     'log.is_segment_replaced((self.slot, previous), check).await.map_err(unavailable)?' \
@@ -412,6 +420,10 @@ file=kafka/src/hung_writes.rs
 plant 233-further-writes-do-not-count writes_hang_until \
     'last.0 != end' 'false'
 
+file=kafka/src/connection.rs
+plant 233-any-metadata-is-read beyond_the_limit \
+    'self.reply_bytes_max = bytes_max' '()'
+
 suite=brokers
 file=kafka/src/deposed.rs
 plant 233-deposed-leader-is-not-asked writes_hang_at_its_old_leader \
@@ -420,6 +432,8 @@ plant 233-other-topics-do-not-count a_write_to_another_topic_hangs \
     'elsewhere > 0' 'false'
 plant 233-pause-hides-a-hung-write a_write_to_another_topic_hangs \
     'self.hung_before(node_id, &broker)' 'Vec::new()'
+plant 233-move-hides-a-hung-write a_write_to_another_topic_hangs \
+    'dead.extend(self.claimants.lock().unwrap().keys().map(|&id| (id, None)))' '()'
 plant 233-refused-writes-do-not-count its_old_leader_refuses_writes \
     'refusal.kind() != ELECTION' 'false'
 
@@ -593,8 +607,27 @@ plant 110-old-report-is-fresh although_the_clock_stands_still \
 file=core/src/planner/receivers/mod.rs
 plant 115-late-report-undoes-a-replacement arrives_after_its_replacements \
     'it.0.started_at > made_at' 'false'
+plant 59-wall-clocks-tell-the-replacement a_replacement_whose_clock_is_behind \
+    'last_cut(it) <= next.saved.first_cut + OVERTAKEN_CUTS_MAX' \
+    'unreplaced[*it].report.map(|it| it.made_at()) <= next.report.map(|it| it.started_at)'
+plant 235-rewind-marks-nothing a_rewind_marks_the_backlog \
+    'self.judge_rewind(reports, times, outages)' '()'
 plant 261-late-report-counts-as-fresh a_report_that_comes_late \
     'self.now.since(it.made_by)' 'self.now.since(it.heard_at)'
+
+file=core/src/planner/receivers/rewind.rs
+plant 235-no-report-is-ever-deleted a_rewind_marks_the_backlog \
+    'newest < complete_until' 'true'
+plant 235-every-rewind-marks a_rewind_marks_the_backlog \
+    'newest < complete_until' 'false'
+
+file=core/src/planner/receivers/full_log.rs
+plant 260-late-draining-goes-unnoticed an_operator_hears_of_a_full_log \
+    'since < outages.end()' 'false'
+
+file=core/src/table/row.rs
+plant 62-first-reach-is-before-the-lookback no_span_began_before \
+    'from == LogicalTime(0)' 'false'
 
 suite=etg_export
 file=export/src/otlp/http.rs
@@ -622,6 +655,16 @@ suite=etg_status
 file=status/src/nodes.rs
 plant 231-receiver-is-blamed put_down_to_a_slow_store \
     'verdict.condition == Condition::ReceiverOutage' 'false'
+plant 63-dead-collectors-are-a-backlog with_all_collectors_dead \
+    'collectors.all(|node| node.state == NodeState::Unreachable)' 'false'
+
+file=status/src/receivers.rs
+plant 261-status-ignores-a-late-report whose_report_has_come_late \
+    'it.is_overdue' 'false'
+
+file=core/src/planner/room.rs
+plant 260-only-a-stopped-log-is-named the_ways_on_are_named \
+    'self.is_stopped || self.is_draining_late' 'self.is_stopped'
 
 # Bugs that no scripted scenario reaches.
 suite=etg_cluster
@@ -675,11 +718,110 @@ file=cluster/src/coordinator/event_loop.rs
 plant 235-rewind-forgets-faults keeps_its_mark_if_its_window \
     'gaps.rewound_to() == Some(next_window)' 'false'
 
-suite=scripted
-file=core/src/planner/indexing.rs
-plant 190-superseded-writer-is-trusted hide_a_request_of_its_successor \
-    'self.cuts.receivers.may_be_superseded(stream, cursor.check)' 'false'
-plant 190-nothing-notices-a-takeover lost_its_slot_in_a_rest \
-    'self.cuts.receivers.may_be_superseded(stream, cursor.check)' 'false'
+file=etg/src/commands/verify.rs
+plant 60-an-amount-is-checked retention_that_runs_during_the_check \
+    'cat::copy(&mut so_far, &mut io::sink()).await?' \
+    '{ let mut all = Vec::new(); let is_all = cat::copy(&mut so_far, &mut all).await?; COUNTED.set(all.len() as u64).unwrap(); is_all }'
+plant 60-an-amount-is-checked '' 'output.until(so_far.awaited())' 'output'
+plant 60-an-amount-is-checked '' 'expected.check(&mut reader)?' 'expected.check(reader.by_ref().take(*COUNTED.get().unwrap_or(&u64::MAX)))?'
+echo 'static COUNTED: std::sync::OnceLock<u64> = std::sync::OnceLock::new();' >>"crates/$file"
+
+file=etg/src/commands/reconfigure.rs
+plant 62-no-cut-is-awaited once_the_reach_is_shortened \
+    'await_cut(&store).await?' '()'
+
+file=query/src/index/groups.rs
+plant 62-future-hides-the-present a_clock_that_is_ahead_hides \
+    'recent[0].0.map_or(newest_second, |second| second.min(newest_second))' 'newest_second'
+
+file=etg/src/commands/up/services.rs
+plant 63-any-variables-pass a_run_does_not_start_with_variables \
+    'self.forward_to.as_deref().map_or(Ok(()), export::check_forwarding)' 'anyhow::Ok(())'
+
+file=etg/src/commands/check.rs
+plant 63-any-receiver-passes a_check_fails_a_file \
+    'receiver.check(args.offline)' 'anyhow::Ok(())'
+
+file=status/src/snapshot.rs
+plant 63-empty-lines-are-spans empty_lines_are_not_counted \
+    'totals.spans.saturating_sub(totals.empty_lines)' 'totals.spans'
+
+file=etg/src/commands/show/absence.rs
+plant 64-held-trace-awaits-the-reach show_gives_no_false_reason \
+    'Completeness { is_arriving: true, ..Completeness::default() }.headline()' \
+    'Completeness { is_arriving: true, ..Completeness::default() }.sentences().concat()'
+
+file=cluster/src/dispatch/collectors.rs
+plant 182-slow-try-hides-the-failure the_status_keeps_naming \
+    'at.elapsed() < FAILURE_KEPT' 'false'
+
+file=status/src/observer.rs
+plant 183-absent-receiver-is-no-cause overdue_for_an_absent_receiver \
+    'receivers::warning(&detail.receivers).into_iter()' 'None.into_iter()'
+
+# Fixes of security, and of stops that do not end by themselves.
+file=receive/src/access.rs
+plant 40-faulty-file-keeps-the-tokens a_token_that_is_removed \
+    'tokens.retain(|token| token.len() >= TOKEN_BYTES_MIN)' 'return Err(error)'
+plant 40-other-encoding-keeps-the-tokens a_token_that_is_removed \
+    'String::from_utf8_lossy(&bytes)' 'std::str::from_utf8(&bytes)?.into()'
+
+file=cluster/src/coordinator/leadership.rs
+plant 43-any-node-comes-first misplaced:: \
+    'health.place == Some(place as u32)' 'true'
+
+file=cluster/src/coordinator/retention.rs
+plant 114-log-gets-no-room-to-grow leave_room_for_the_log \
+    'growth_bytes.min(disk.total_bytes / GROWTH_DIVISOR)' '0'
+plant 114-log-gets-no-room-to-grow '' 'log.is_limited_by_disk && log.is_tight()' 'false'
+
+file=cluster/src/assembler/table/held.rs
+plant 116-released-spans-need-room a_held_trace_does_not_keep_the_log \
+    'self.rows.pending_bytes().unwrap_or(u64::MAX)' 'u64::MAX'
+
+suite=log
 file=log/src/writer.rs
-plant 190-nothing-notices-a-takeover '' '(is_lost || self.is_fenced_off(&floors))' 'is_lost'
+plant 152-refused-size-is-asked-for-ever large_request_was_refused \
+    'tried_at.elapsed() >= REFUSED_KEPT' 'false'
+
+suite=etg_store
+file=store/src/disk.rs
+plant 37-inodes-are-no-room a_disk_is_as_full \
+    'share.map_or(self.free_bytes, |it| it.min(self.free_bytes.into()) as u64)' 'self.free_bytes'
+
+suite=scripted
+file=store/src/retention.rs
+plant 67-retention-waits-for-held-traces retention_does_not_wait_for_held \
+    'plan.deletable_below(self.latest_plan().await?.as_ref().unwrap_or(plan))' \
+    '{ let newest = self.latest_plan().await?; let newest = newest.as_ref().unwrap_or(plan);
+        let short = newest.table.as_ref().filter(|it| it.kept_millis.is_some());
+        plan.deletable_below(newest).min(short.map_or(plan.window, |it| it.pending_from)) }'
+
+suite=frozen
+file=core/src/planner/machine.rs
+plant 155-failed-trimming-is-ignored idle_leader_cannot_trim \
+    'self.has_trimming_failed = true' '()'
+
+suite=etg_cluster
+file=cluster/src/dispatch/peers.rs
+plant 213-no-new-reason-is-logged 'a_silent_node_that_then_refuses with_the_wrong_certificate' \
+    'state.logged_reason != hash(reason)' 'false'
+
+# The chart is not compiled, so each of its bugs gets a copy of it, and the tests choose that.
+# plant_in_chart NAME TESTS TEMPLATE RIGHT WRONG changes every place in TEMPLATE.
+suite=deploy
+file=etg/tests/deploy.rs
+plant_in_chart() {
+    local template=deploy/$1/templates/$3 source
+    cp -r deploy/chart "deploy/$1"
+    source=$(<"$template")
+    if [[ $source != *"$4"* ]]; then
+        echo "$1 NO LONGER APPLIES to $3"
+        status=1
+    fi
+    printf '%s\n' "${source//"$4"/"$5"}" >"$template"
+    plant "$1" "$2" 'format!("{DEPLOY}/chart")' "format!(\"{DEPLOY}/$1\")"
+}
+plant_in_chart 66-readers-keep-the-old-store an_upgrade_to_another_store readers.yaml 'sha256sum' 'kindOf'
+plant_in_chart 66-upgrade-reconfigures-nothing an_upgrade_to_other_settings reconfigure.yaml 'pre-upgrade' 'test'
+plant_in_chart 214-numbers-stay-numbers a_number_among readers.yaml '(toJson .)' '.'

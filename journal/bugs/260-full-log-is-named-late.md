@@ -10,4 +10,4 @@
 
 **Cost.** An operator may act on a log that would have gone on unaided. More room loses nothing then, but `etg accept-gap` does.
 
-**Tests.** `cargo test -p etg-core an_operator_hears_of_a_full_log`.
+**Tests.** `cargo test -p etg-core an_operator_hears_of_a_full_log`, and `cargo test -p etg-status the_ways_on_are_named`.

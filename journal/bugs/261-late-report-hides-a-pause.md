@@ -11,4 +11,4 @@ only in its next moment, 2 s later, and looks fresh. With a cut every 0.4 s, the
 
 **Cost.** None.
 
-**Tests.** `cargo test -p etg-core a_report_that_comes_late`.
+**Tests.** `cargo test -p etg-core a_report_that_comes_late`, and `cargo test -p etg-status whose_report_has_come_late`.

@@ -267,8 +267,11 @@ impl Situation<'_> {
 
 #[cfg(test)]
 mod tests {
-    use etg_core::planner::{Failure, StreamProgress};
-    use etg_core::{Bounds, Distance, Position, Settings, WindowId};
+    use etg_core::planner::{Failure, ReceiverProgress, StreamProgress};
+    use etg_core::{
+        BootTime, Bounds, Distance, LogRoom, Position, ReceiverHealth, ReceiverReport, Settings,
+        WindowId,
+    };
 
     use super::*;
 
@@ -297,10 +300,9 @@ mod tests {
         Wait { task, since: ago(seconds), failure: Some(Failure { cause, reason }) }
     }
 
-    fn judge(reach: Distance, streams: &[StreamProgress], waits: &[Wait], age: f64) -> Condition {
+    fn progress(reach: Distance, streams: &[StreamProgress], waits: &[Wait]) -> Progress {
         let settings = Settings::new(Bounds { reach, lookback: None }, vec![]);
-        let manifest = &Manifest::new(0, vec!["a".into(), "b".into()], settings.clone());
-        let progress = &Progress {
+        Progress {
             held: 0,
             shortened_lookback: None,
             log: Default::default(),
@@ -315,7 +317,11 @@ mod tests {
             outage_left: Default::default(),
             is_source_outage: false,
             awaits_receiver: false,
-        };
+        }
+    }
+
+    fn verdict(progress: &Progress, age: f64) -> Verdict {
+        let manifest = &Manifest::new(0, vec!["a".into(), "b".into()], progress.settings.clone());
         let (streams, counts) = (&stream_statuses(manifest, progress, age), Counts::default());
         Situation {
             manifest,
@@ -328,7 +334,60 @@ mod tests {
             has_lost_store: false,
         }
         .verdict()
-        .condition
+    }
+
+    fn judge(reach: Distance, streams: &[StreamProgress], waits: &[Wait], age: f64) -> Condition {
+        verdict(&progress(reach, streams, waits), age).condition
+    }
+
+    #[test]
+    fn the_ways_on_are_named_for_a_full_log_that_still_waits_after_another_fault() {
+        let mut progress = progress(Distance::millis(6_000), &[stream(1, 0, 0); 2], &[]);
+        (progress.log.is_pinned, progress.awaits_receiver) = (true, true);
+        assert!(!verdict(&progress, 1.0).sentence.contains("accept-gap"));
+        progress.log.is_draining_late = true;
+        let sentence = verdict(&progress, 1.0).sentence;
+        for words in ["--log-size", "etg accept-gap", "may make room by itself"] {
+            assert!(sentence.contains(words), "{sentence}");
+        }
+    }
+
+    #[test]
+    fn output_is_not_flowing_beside_a_receiver_whose_report_has_come_late() {
+        let mut progress = progress(Distance::millis(6_000), &[stream(1, 0, 0); 2], &[]);
+        let report = ReceiverReport {
+            id: 7,
+            process: 0,
+            address: 0,
+            started_at: 0,
+            started: BootTime { boot: 0, millis: 0 },
+            uptime_millis: 1,
+            state: etg_core::ReceiverState::Ready,
+            is_draining: false,
+            fault_millis: 0,
+            last_fault: Default::default(),
+            last_stall: Default::default(),
+            refused_requests: 0,
+            accepted_requests: 0,
+            behind_millis: 0,
+            has_grpc_senders: false,
+            room: LogRoom { budget_bytes: 70, limit_bytes: 100, is_limited_by_disk: false },
+            written: Default::default(),
+            claim: None,
+        };
+        progress.receivers.push(ReceiverProgress {
+            report,
+            health: ReceiverHealth::Accepting,
+            silent_for: None,
+            is_overdue: false,
+            is_replaced: false,
+            is_obsolete: false,
+        });
+        assert_eq!(verdict(&progress, 1.0).condition, Condition::Flowing);
+        progress.receivers[0].is_overdue = true;
+        let Verdict { condition, sentence } = verdict(&progress, 1.0);
+        assert_eq!(condition, Condition::ReceiverFailing);
+        assert!(sentence.contains("receiver 7"), "{sentence}");
     }
 
     #[test]
