@@ -28,6 +28,8 @@ plant 46-failing-leader-reads-no-gaps a_gap_is_accepted_while \
 file=core/src/table/row.rs
 plant 86-whole-giant-is-marked a_whole_trace_of_forty_thousand \
     'findings.is_unsearched' 'findings.is_large'
+plant 234-shortened-hold-ignores-an-outage a_hold_that_is_shortened_in_an_outage \
+    'revision.hold_shortened_at.unwrap_or_default()' 'revision.time.min(end)'
 
 file=core/src/revision.rs
 plant 87-short-hold-is-no-hold although_the_hold_is_no_longer \
@@ -96,8 +98,6 @@ plant 31-reach-runs-from-the-change each_mark_needs_its_cause \
     'grown_at.unwrap_or_default()' 'LogicalTime(0)'
 plant 31-hold-that-is-turned-off-marks-nothing because_the_hold_was_turned_off \
     'self.began_by(window.plan.revision.hold_ended_at)' 'false'
-plant 234-shortened-hold-ignores-an-outage a_hold_that_is_shortened_in_an_outage \
-    'revision.hold_shortened_at.unwrap_or_default()' 'revision.time.min(end)'
 
 suite=etg_hold
 file=hold/src/conventions.rs
@@ -537,8 +537,10 @@ plant 54-topic-is-searched-from-zero show_searches_what \
 file=etg/src/commands/cat/mod.rs
 plant 56-tree-ignores-late-records cat_calls_no_trace_complete \
     '!is_drawn || args.late' 'true'
-plant 184-reader-reports-no-damage the_status_names_an_old \
-    'timeout(STORE_TIMEOUT, store.report_damage(damage, fastrand::u64(..))).await' 'Ok(Ok(()))'
+
+file=etg/src/reader_reports.rs
+plant 184-reader-reports-no-damage 'the_status_names_an_old so_it_does_after_show' \
+    'timeout(STORE_TIMEOUT, store.report_damage(command, damage, fastrand::u64(..))).await' 'Ok(Ok(()))'
 
 file=trace/src/span.rs
 plant 57-fields-are-not-searched every_tag_that_jaegers \
@@ -806,6 +808,60 @@ suite=etg_cluster
 file=cluster/src/dispatch/peers.rs
 plant 213-no-new-reason-is-logged 'a_silent_node_that_then_refuses with_the_wrong_certificate' \
     'state.logged_reason != hash(reason)' 'false'
+
+suite=scripted
+file=receive/src/receiver.rs
+plant 220-stragglers-are-not-awaited at_the_end_of_a_drain \
+    'self.appender.abandon_senders()' '()'
+
+suite=program
+file=etg/src/commands/receiver.rs
+plant 220-no-straggler-is-watched-for a_drain_has_not_moved \
+    'args.drain / 3' 'Duration::ZERO'
+
+file=receive/src/stragglers.rs
+plant 220-any-sender-is-a-straggler has_moved_leaves_the_stop \
+    'state.watched_from.is_some_and(|it| it <= connection.admitted_at)' 'true'
+
+file=receive/src/backlog.rs
+plant 230-grace-never-shrinks strangers_that_have_begun_a_request \
+    'grace_after(opened_at.elapsed())' 'GRACE'
+
+file=etg/src/commands/accept_gap/stretches.rs
+plant 330-holes-are-not-measured listed_again_between_two_gaps \
+    'manifest.topic.is_some() && manifest.input == Format::Lines' 'false'
+
+file=etg/src/commands/assembler.rs
+plant 201-any-number-of-streams-fits outgrows_an_assemblers_memory \
+    'assembler.with_streams_max(streams_max)' 'assembler'
+
+file=store/src/output.rs
+plant 95-readers-get-whole-resources do_not_copy_a_large_resource \
+    'Some(abridger)' 'None'
+
+file=query/src/index/shared.rs
+plant 95-tags-are-indexed-for-each-trace index_its_many_attributes \
+    'tags.len() <= REPEATED_TAGS_MAX' 'true'
+
+suite=etg_receive
+file=receive/src/turns.rs
+plant 230-strangers-take-no-turns waits_for_one_stranger \
+    '!connection.is_unknown() || connection.is_given_up()' 'true'
+
+file=receive/src/connections.rs
+plant 230-grace-runs-in-the-queue uses_up_no_grace \
+    'activity.turns < SAFE_TURNS' 'false'
+plant 230-any-crowd-is-a-flood not_for_a_crowd \
+    'table.ended_unknown > self.limit / 2' 'true'
+
+suite=etg_kafka
+file=kafka/src/unzstd/mod.rs
+plant 51-zstd-batch-is-held a_large_batch_is_freed \
+    'self.compressed.len() > self.budget.batch_bytes_max' 'false'
+
+file=kafka/src/unsnappy.rs
+plant 51-snappy-batch-is-held never_held_beside_its_content \
+    'bytes <= self.small_bytes_max' 'true'
 
 # The chart is not compiled, so each of its bugs gets a copy of it, and the tests choose that.
 # plant_in_chart NAME TESTS TEMPLATE RIGHT WRONG changes every place in TEMPLATE.
