@@ -136,6 +136,8 @@ plant 10-segment-number-is-used-again where_the_plans_have_read_already \
 file=log/src/log.rs
 plant 190-reports-are-not-heeded where_the_last_one_says_it_has \
     'reported_ends.into()' 'Default::default()'
+file=log/src/writer.rs
+plant 190-reports-are-not-heeded '' 'reported.unwrap_or(0)' '0'
 file=store/src/give_up.rs
 plant 106-saved-records-are-not-salvaged a_held_trace_outlives_a_part \
     '!(checkpoint.records_from..checkpoint.below).contains(&window)' 'true'
