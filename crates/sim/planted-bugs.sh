@@ -501,9 +501,9 @@ plant slow-pull-begins-anew longer_than_a_call_goes_on \
 
 file=hold/src/open_ends.rs
 plant late-answers-teach-nothing 'a_late_callee_revokes late_parents_revoke' \
-    'lacks.extend(further)' 'lacks.clear()'
+    'lacks.extend(further.into_iter().chain(below_messages))' 'lacks.clear()'
 plant only-the-first-call-is-remembered whichever_call \
-    'lacks.extend(further)' '()'
+    'lacks.extend(further.into_iter().chain(below_messages))' '()'
 plant only-excused-ends-are-remembered before_any_excuse \
     'count == 0' 'count == 0 && verdict.is_some_and(Verdict::excuses)'
 plant rare-parent-is-not-marked 'that_seldom_comes that_came_just_once' \
@@ -525,9 +525,9 @@ plant every-cut-is-indexed many_busy_streams \
 
 file=hold/src/late.rs
 plant late-groups-teach-nothing only_as_a_late_record \
-    'answers > before' 'answers > before && before == 0'
+    'lack.groups.len() > before' 'lack.groups.len() > before && before == 0'
 plant late-consumers-count-as-groups of_the_same_group \
-    '!lack.groups.contains(&group)' 'true'
+    '!groups.contains(&group)' 'true'
 
 file=core/src/table/pulled.rs
 plant undecodable-span-marks-nothing 'although_its_time_is_vague would_have_joined_it' \
@@ -535,7 +535,7 @@ plant undecodable-span-marks-nothing 'although_its_time_is_vague would_have_join
 
 file=cluster/src/assembler/table/examining.rs
 plant large-late-records-teach-nothing however_large_it_is \
-    'self.tally_late_answers(spans, kept, true, tallies).await?' '()'
+    'self.tally_late_answers(spans, (key, kept), true, tallies).await?' '()'
 plant late-spans-are-not-remembered whatever_the_clock \
     'kept.row.pulled.spans().collect()' 'Vec::new()'
 plant copies-are-not-remembered-anew a_chain_of_copies \
@@ -763,7 +763,8 @@ plant gap-unpins-nothing once_a_gap_is_accepted \
 
 file=sim/src/runtime/receiver.rs
 plant port-closes-before-the-balancer-knows a_rolling_restart_behind \
-    'sleep(self.drain_delay).await' 'sleep(self.drain_delay / 10).await'
+    'sleep(DRAIN_DELAY * u32::from(self.awaits_balancer)).await' 'sleep(DRAIN_DELAY / 10).await'
+plant port-closes-before-the-balancer-knows '' 'self.receiver.watch_for_stragglers(sleep(LONGEST_DRAIN - DRAIN_DELAY)).await' '()'
 
 file=cluster/src/plan_log.rs
 plant new-process-reads-few-plans-at-once takes_its_shard_back \

@@ -182,7 +182,7 @@ file=etg/src/commands/receiver.rs
 plant 10-receiver-ignores-the-plans where_the_plans_have_read_already \
     'newest_plan(&store).await' 'None'
 plant 21-port-closes-at-once after_sigterm_a_receiver_is_not_ready \
-    'drain / 5 * 2' 'Duration::ZERO'
+    'args.drain / 5 * 2' 'Duration::ZERO'
 
 file=core/src/index/record_index.rs
 plant 15-expanding-record-is-skipped a_record_that_expands_greatly \
@@ -288,6 +288,8 @@ plant 193-failure-makes-no-first-plan '' 'self.is_first_plan_due()' 'false'
 file=cluster/src/coordinator/event_loop.rs
 plant 193-first-outage-is-not-dated as_old_as_the_store \
     'planner.date_first_outage(boot_time.since(made_at))' '()'
+plant 193-a-wait-for-the-store-is-no-gap the_store_is_away_until_an_outage \
+    'self.assembler.age()' 'std::time::Duration::ZERO'
 
 file=cluster/src/coordinator/reading.rs
 plant 193-collectors-are-not-asked until_an_outage_before_the_first_plan_is_over \
@@ -695,10 +697,6 @@ plant outage-before-the-first-plan-is-forgotten a_store_without_a_plan_has_a_gap
 plant every-takeover-is-long a_little_behind_hides_no_gap \
     'by_plan.into_iter().chain(heard).fold(RETRY_MILLIS_MAX, Ord::min)' 'by_plan.unwrap_or(0)'
 
-file=cluster/src/coordinator/event_loop.rs
-plant 193-a-wait-for-the-store-is-no-gap the_store_is_away_until_an_outage \
-    'self.assembler.age()' 'std::time::Duration::ZERO'
-
 file=core/src/time.rs
 plant absence-looks-back-no-further in_an_absence_the_lookback \
     'it.during.start.max(entered.minus(it.delay_millis_max()))' 'entered'
@@ -823,7 +821,7 @@ plant 220-no-straggler-is-watched-for a_drain_has_not_moved \
 
 file=receive/src/stragglers.rs
 plant 220-any-sender-is-a-straggler has_moved_leaves_the_stop \
-    'state.watched_from.is_some_and(|it| it <= connection.admitted_at)' 'true'
+    'self.watched_from.get().is_some_and(|&it| it <= connection.admitted_at)' 'true'
 
 file=receive/src/backlog.rs
 plant 230-grace-never-shrinks strangers_that_have_begun_a_request \
@@ -864,6 +862,32 @@ plant 51-zstd-batch-is-held a_large_batch_is_freed \
 file=kafka/src/unsnappy.rs
 plant 51-snappy-batch-is-held never_held_beside_its_content \
     'bytes <= self.small_bytes_max' 'true'
+
+suite=frozen
+file=store/src/sweep.rs
+plant 236-counted-records-are-deleted part_is_made_differently \
+    'records_from.min(low_watermark.plans_from)' 'low_watermark.plans_from'
+
+file=cluster/src/assembler/table/recovery.rs
+plant 236-records-without-plans-are-not-read part_is_made_differently \
+    'from..self.plans_from.min(plan.window)' 'from..from'
+
+file=cluster/src/assembler/table/survey.rs
+plant 62-outage-lengthens-a-filling-lookback copy_of_a_forgotten_span \
+    'self.row.least_lookback_millis(self.window, findings.searched_from)' 'lookback_millis'
+
+suite=program
+file=etg/src/commands/accept_gap/mod.rs
+plant 44-freed-start-after-a-rewind-is-not-found without_its_newest_plans \
+    'search.give_up_freed_starts(folder).await?' 'false'
+
+file=etg/src/commands/accept_gap/plans.rs
+plant 44-lines-are-rewound-past-a-freed-start then_refuses_and_sets_nothing_aside \
+    'self.check_lines_go_on_from(&self.store.existing_plan(WindowId(last_kept)).await?).await?' '()'
+
+file=source/src/truncated.rs
+plant 44-shared-segment-is-read-to-its-end shares_with_a_later_one \
+    'from.skip_bytes < end.skip_bytes' 'false'
 
 # The chart is not compiled, so each of its bugs gets a copy of it, and the tests choose that.
 # plant_in_chart NAME TESTS TEMPLATE RIGHT WRONG changes every place in TEMPLATE.
