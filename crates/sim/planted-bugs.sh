@@ -202,7 +202,7 @@ plant shards-are-not-keyed chosen_trace_ids \
     'xxhash_rust::xxh3::xxh3_64(&manifest.id.to_le_bytes())' '0'
 
 file=cluster/src/coordinator/reading.rs
-plant new-partitions-are-ignored a_partition_that_is_added \
+plant new-partitions-are-ignored 'a_partition_that_is_added_while a_partition_that_is_added_and_fails' \
     'stream_count as usize > known' 'false'
 
 file=cluster/src/assembler/window_rule.rs
@@ -428,7 +428,7 @@ plant hold-runs-from-the-error a_job_that_outlasts \
     'grown_at.clamp(first_error, latest)' 'first_error'
 plant late-spans-renew-nothing grows_for_many_lookbacks \
     'released.has_failed_again || is_growing' 'released.has_failed_again'
-plant further-error-renews-nothing a_chain_of_copies \
+plant further-error-renews-nothing 'a_chain_of_copies a_further_error_in_lines' \
     'released.has_failed_again' 'false'
 plant early-start-marks-nothing a_trace_whose_start_has_left \
     'findings.has_begun_early' 'false'
@@ -438,8 +438,6 @@ plant every-trace-lacks-a-span 'although_its_time_is_vague would_have_joined_it'
     'self.ahead.iter().any(|it| it.1.kind() == EntryKind::Undecodable)' 'true'
 plant dropped-spans-mark-nothing 'have_dropped_their_spans longer_than_senders_retry no_unmarked_fragment a_request_hangs_in_a_receiver' \
     'plan.outages.may_have_lost(&window.under_way(first_error_after, findings))' 'false'
-plant released-blocks-are-wanted-again a_further_error_in_lines \
-    'block.window() >= self.wants_from()' 'true'
 plant flood-is-pulled-ahead without_the_reach_of_spans \
     'self.is_flood(window)' 'false'
 plant further-error-is-not-searched a_lookback_of_its_own \
@@ -774,6 +772,7 @@ plant new-process-reads-few-plans-at-once takes_its_shard_back \
 file=cluster/src/assembler/table/recovery.rs
 for name in unsaved-records-go new-shard-inherits-nothing shards-change-before-they-are-saved; do
     plant $name '' 'low_watermark.plans_from' 'low_watermark.window'
+    plant $name '' 'from..self.plans_from.min(plan.window)' 'from..from'
 done
 
 # What these scripts show is guarded by several mechanisms, so each bug breaks them all. undone-fixes.sh has a bug for each alone.

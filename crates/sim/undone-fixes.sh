@@ -14,6 +14,7 @@ plant 31-large-trace-has-no-open-end a_large_trace_with_an_open_end \
 file=cluster/src/assembler/table/recovery.rs
 plant 33-expired-records-are-not-read the_saved_tables_are_lost_after \
     'low_watermark.plans_from' 'low_watermark.window'
+plant 33-expired-records-are-not-read '' 'from..self.plans_from.min(plan.window)' 'from..from'
 plant 46-takeover-needs-every-part newer_than_the_checkpoint \
     'listing.plan.finished_below > window && !has_unsaved' 'false'
 
@@ -702,6 +703,8 @@ plant absence-looks-back-no-further in_an_absence_the_lookback \
     'it.during.start.max(entered.minus(it.delay_millis_max()))' 'entered'
 
 file=core/src/table/row.rs
+plant released-blocks-are-wanted-again wants_only_the_blocks \
+    'block.window() >= self.wants_from()' 'true'
 plant snapshots-are-written-again shown_again_only_if_it_has_grown \
     'pending.shown.is_none_or(|(_, spans)| spans < findings.spans)' 'true'
 
@@ -888,6 +891,10 @@ plant 44-lines-are-rewound-past-a-freed-start then_refuses_and_sets_nothing_asid
 file=source/src/truncated.rs
 plant 44-shared-segment-is-read-to-its-end shares_with_a_later_one \
     'from.skip_bytes < end.skip_bytes' 'false'
+
+file=etg/src/node/suspension.rs
+plant 343-suspension-goes-unnoticed suspension:: \
+    'it >= SUSPENSION_MIN' 'false'
 
 # The chart is not compiled, so each of its bugs gets a copy of it, and the tests choose that.
 # plant_in_chart NAME TESTS TEMPLATE RIGHT WRONG changes every place in TEMPLATE.
