@@ -777,7 +777,7 @@ done
 
 # What these scripts show is guarded by several mechanisms, so each bug breaks them all. undone-fixes.sh has a bug for each alone.
 file=core/src/planner/cuts.rs
-plant short-failure-goes-unnoticed 'rests_after_a_short_outage rests_for_longer_than_a_short beside_a_silent_collector
+plant short-failure-goes-unnoticed 'rests_after_a_short_outage rests_for_longer_than_a_short also_beside_a_silent_collector
     vanishes_in_a_short_outage' \
     'query.has_failed = true' 'query.has_failed = false'
 plant new-leader-knows-of-no-outage just_before_a_broker_returns \

@@ -293,7 +293,7 @@ plant 193-a-wait-for-the-store-is-no-gap the_store_is_away_until_an_outage \
     'self.assembler.age()' 'std::time::Duration::ZERO'
 
 file=cluster/src/coordinator/reading.rs
-plant 193-collectors-are-not-asked until_an_outage_before_the_first_plan_is_over \
+plant 193-collectors-are-not-asked are_down_until_an_outage_before_the_first_plan \
     'planner.is_first_watch()' 'false'
 
 file=log/src/writer.rs
@@ -588,8 +588,8 @@ plant 135-estimate-stops-early deeply_nested_maps \
 
 file=etg/src/node/ending.rs
 plant 185-any-call-is-believed well_framed_garbage \
-    'self.node.call(call).await?' \
-    '{ planned.inspect(|&it| self.store.note_plan(WindowId(it))); self.node.call(call).await? }'
+    'self.node.call(call).await' \
+    '{ planned.inspect(|&it| self.store.note_plan(WindowId(it))); self.node.call(call).await }'
 
 suite=etg_trace
 file=trace/src/origin.rs
@@ -733,7 +733,7 @@ echo 'static COUNTED: std::sync::OnceLock<u64> = std::sync::OnceLock::new();' >>
 
 file=etg/src/commands/reconfigure.rs
 plant 62-no-cut-is-awaited once_the_reach_is_shortened \
-    'await_cut(&store).await?' '()'
+    'await_times(&store, plan, &settings).await?' 'plan'
 
 file=query/src/index/groups.rs
 plant 62-future-hides-the-present a_clock_that_is_ahead_hides \
@@ -895,6 +895,26 @@ plant 44-shared-segment-is-read-to-its-end shares_with_a_later_one \
 file=etg/src/node/suspension.rs
 plant 343-suspension-goes-unnoticed suspension:: \
     'it >= SUSPENSION_MIN' 'false'
+
+file=etg/src/commands/accept_gap/stretches.rs
+plant 330-shared-record-is-measured-whole the_second_gap_has_a_shared_record \
+    'needed.until.1.offset.clamp(hole.start, hole.end)' 'hole.start'
+
+suite=scripted
+file=core/src/planner/reconfiguring.rs
+plant 234-reach-is-shortened-at-once a_reach_that_is_shortened_in_an_outage \
+    'is_after_change(outages.due_at_the_earliest(indexed_until, queue_millis))' 'true'
+plant 234-lookback-is-shortened-at-once a_lookback_that_is_shortened_in_an_outage \
+    'self.revision.time <= due' 'true'
+
+suite=frozen
+file=core/src/planner/table.rs
+plant 237-parts-are-released-before-a-plan-clears-them repair_needs_an_earlier_part \
+    'saved_below.max(recorded_below.unwrap_or_default())' 'if has_unsaved { saved_below } else { plan.window }'
+
+file=core/src/planner/cuts.rs
+plant 239-no-cut-is-timed-for-an-outage wait_is_just_too_long_after \
+    'self.outages.next_over_at(requested, it)' 'None'
 
 # The chart is not compiled, so each of its bugs gets a copy of it, and the tests choose that.
 # plant_in_chart NAME TESTS TEMPLATE RIGHT WRONG changes every place in TEMPLATE.
