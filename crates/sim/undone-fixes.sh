@@ -866,15 +866,12 @@ file=kafka/src/unsnappy.rs
 plant 51-snappy-batch-is-held never_held_beside_its_content \
     'bytes <= self.small_bytes_max' 'true'
 
-suite=frozen
-file=store/src/sweep.rs
-plant 236-counted-records-are-deleted part_is_made_differently \
-    'records_from.min(low_watermark.plans_from)' 'low_watermark.plans_from'
-
+suite=scripted
 file=cluster/src/assembler/table/recovery.rs
-plant 236-records-without-plans-are-not-read part_is_made_differently \
+plant 236-records-without-plans-are-not-read the_records_that_still_count \
     'from..self.plans_from.min(plan.window)' 'from..from'
 
+suite=frozen
 file=cluster/src/assembler/table/survey.rs
 plant 62-outage-lengthens-a-filling-lookback copy_of_a_forgotten_span \
     'self.row.least_lookback_millis(self.window, findings.searched_from)' 'lookback_millis'
