@@ -2,12 +2,14 @@
 
 **Problem.** A test that failed without its fix can cease to, as later fixes change the timing or cover the same case. It then guards nothing.
 
-`crates/sim/plant-bugs` compiles over 450 wrong expressions into one copy of the program, switches them on one at a time, and demands that the tests which each names fail, and pass
-without it. Those of `crates/sim/undone-fixes.sh` each undo a fix, and begin with its bug's number. They also run unit tests, real processes and real brokers. A bug is switched
+`crates/sim/plant-bugs` compiles over 540 wrong expressions into one copy of the program, switches them on one at a time, and demands that the tests which each names fail, and pass
+without it. Those of `crates/sim/undone-fixes.sh` each undo a fix, and begin with its bug's number. They also run unit tests, real processes, real brokers and the Helm chart. A bug is switched
 off at its decisive expression, so this is not a revert of its commits.
 
     crates/sim/plant-bugs                                # all of them
     crates/sim/plant-bugs 33-expired-records-are-not-read
+
+All of them take about half an hour with `JOBS=8` on a busy machine.
 
 ## The fixes of lost data
 
@@ -25,13 +27,21 @@ wrong answers from 54 on. The fix of 106 is also that of 102. These are in `plan
 | 28 | `open-outage-is-not-inherited` |
 | 29 | `early-start-marks-nothing` |
 | 30 | `hung-request-is-no-fault`, `interruption-marks-nothing` |
-| 85 | `nothing-is-sampled`, `sample-is-not-held`, `excuse-needs-no-confirming`, `one-answer-is-not-stored` |
+| 58 | `backlog-is-marked-by-its-logical-time` |
+| 62 | `long-error-counts-as-late`, `root-proves-no-clock-wrong`, `held-traces-mark-their-window`, `a-stop-uses-up-the-lookback` |
+| 64 | `skipped-snapshots-are-forgotten` |
+| 69 | `nothing-is-learned` |
+| 85 | `nothing-is-sampled`, `sample-is-not-held`, `excuse-needs-no-confirming`, `one-answer-is-not-stored`, `no-example-is-taken` |
 | 100 | `absence-allows-no-backoff` |
 | 103 | `retries-meet-no-second-fault`, `total-outage-is-not-dated-back`, `second-outage-of-a-topic-is-not-dated-back` |
 | 111, 112, 113 | `unwatched-time-is-no-outage`, `any-process-is-a-replacement`, `failing-receiver-is-not-absent` |
 | 163, 191 | `stranded-senders-use-up-the-lookback`, `one-request-relieves-for-good`, `refusals-are-not-awaited` |
+| 236 | `records-go-with-their-plans` |
+| 250, 251 | `only-excused-ends-are-remembered`, `large-late-records-teach-nothing`, `late-groups-teach-nothing` |
+| 340 | `a-part-stores-no-answers`, `a-leader-recalls-no-answers`, `a-revocation-is-no-news` |
+| 341, 342 | `late-answers-are-not-recorded`, `only-a-message-is-named` |
 
-No bug is planted for 60, 66, 68, 182, 183, 213, 214 or 260, for parts of 44, 62 and 63, or for most fixes of waits, memory and security.
+No bug is planted for 68, which is in the documents, or for many fixes of waits, memory and security. Where a fix has many parts, as those of 44, 62 and 190 do, not every part is undone.
 
 ## What was run
 
@@ -60,10 +70,16 @@ Most often a later fix covered the same case. The planted bug then got a new tes
 | 44 | A table that names the old blocks still gave the right traces | A new test demands that it is deleted |
 | 46, 62, 85, 105 | Their scripts no longer got to the case | New scripts, and a unit test |
 | 190 | The simulated operator looks for damage every 15 s, before the leader has to notice it | Two scripts in between those times, and a test of the appender |
+| 33, 190, 230 | A later fix covers the same case: records are read without their plans, reports are read at each choice of a slot, slots are claimed, and the grace of strangers shrinks | The planted bug undoes both. So do three others that rest on the fix of 33 |
+| 193, 234, and two more | The planted bug looked for its test in the wrong suite, or a newer test had a name like that of its own | It names the right test |
+| 236 | Its frozen scenario now passes without the fix | Its script is named instead |
+| 260, 261 | Their tests ended at the planner, so nothing showed that the status says what it has found | Two tests of the verdict |
 | 290 | Its test's request was refused without the fence too | A test that stops the command before it records the gap |
 
 ## What survives
 
 None that is known, though no single run has covered all of them on the last commit. The search for a test of `44-no-rewind-saves-traces` found a further case of [bug 44](bugs/44-lost-plan.md): parts that are damaged behind intact headers.
+
+No script of late spans fails any longer with `released-blocks-are-wanted-again`, so only a unit test guards that.
 
 The frozen `span_is_doubled_after_a_part_is_given_up` now passes without the fix of 102. Two other tests fail without it.

@@ -505,6 +505,7 @@ plant 230-full-backlog-is-no-refusal finds_the_backlog_full \
     'tcp::was_backlog_full(self.listener.as_raw_fd())' 'false'
 plant 230-silent-strangers-keep-their-grace until_it_times_out \
     'tcp::is_silent(socket.as_raw_fd())' 'false'
+plant 230-silent-strangers-keep-their-grace '' 'grace_after(opened_at.elapsed())' 'GRACE'
 
 file=receive/src/uploading.rs
 plant 49-paused-sender-is-a-stranger 'is_evicted_too evicts_that_retry' \
