@@ -578,8 +578,10 @@ plant held-traces-never-fall-due a_hold_expires_on_silent_streams \
     'kept.row.is_due(window)' 'false'
 
 file=cluster/src/assembler/table/search.rs
+# Only the first match is changed, and the search for examples has the same call. Braces tell the two apart.
+sed -i 's/=> \(wanted.add(block, entry, \[key\])\)/=> { \1 }/' "crates/$file"
 plant lookback-is-not-searched 'the_lookback_of_lost_collectors an_error_that_is_retried' \
-    'wanted.add(block, entry, [key])' '()'
+    '{ wanted.add(block, entry, [key]) }' '()'
 plant dropped-block-marks-nothing 'a_shorter_lookback_marks a_short_log_marks' \
     'has_dropped = true' '()'
 plant every-trace-has-lost-a-block 'a_shorter_lookback_marks a_short_log_marks' \
@@ -685,7 +687,7 @@ plant shards-never-change 'pass_to_more_and_to_fewer different_numbers_of_shards
 
 file=core/src/planner/reconfiguring.rs
 plant longer-reach-stays-in-force a_mistyped_reach \
-    'requested.clone()' '{ let mut it = requested.clone(); it.bounds.reach.millis = it.bounds.reach.millis.max(old.bounds.reach.millis); it }'
+    'self.shorten_times(now)' '()'
 
 file=core/src/index/block_index.rs
 plant clock-that-is-ahead-counts marks_no_trace_of_another_host \
@@ -851,6 +853,11 @@ plant a-stop-uses-up-the-lookback lasted_through_a_stop 'outages.stops.is_empty(
 file=cluster/src/assembler/table/listing.rs
 plant no-example-is-taken 'hardly_ever_sends far_from_its_call hardly_ever_links' \
     'picker.is_thinned()' 'false'
+# The examples find what these bugs make the sample miss.
+for name in a-revocation-is-no-news excuse-needs-no-confirming new-table-counts-as-exhaustive \
+    quiet-failures-speak-for-busy-times thin-sample-counts-as-exhaustive; do
+    plant $name '' 'picker.is_thinned()' 'false'
+done
 file=cluster/src/assembler/table/rare.rs
 plant an-example-gets-one-look far_from_its_call 'keys.remove(&key)' 'false'
 

@@ -891,7 +891,7 @@ plant 44-shared-segment-is-read-to-its-end shares_with_a_later_one \
     'from.skip_bytes < end.skip_bytes' 'false'
 
 file=etg/src/node/suspension.rs
-plant 343-suspension-goes-unnoticed suspension:: \
+plant 343-suspension-goes-unnoticed 'suspension::a_sender_that suspension::the_writers suspension::a_node_that_was_stopping' \
     'it >= SUSPENSION_MIN' 'false'
 
 file=etg/src/commands/accept_gap/stretches.rs
