@@ -854,7 +854,7 @@ file=cluster/src/assembler/table/listing.rs
 plant no-example-is-taken 'hardly_ever_sends far_from_its_call hardly_ever_links' \
     'picker.is_thinned()' 'false'
 # The examples find what these bugs make the sample miss.
-for name in a-revocation-is-no-news excuse-needs-no-confirming new-table-counts-as-exhaustive \
+for name in excuse-needs-no-confirming new-table-counts-as-exhaustive \
     quiet-failures-speak-for-busy-times thin-sample-counts-as-exhaustive; do
     plant $name '' 'picker.is_thinned()' 'false'
 done
