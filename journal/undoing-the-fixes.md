@@ -53,7 +53,7 @@ No bug is planted for 68, which is in the documents, or for many fixes of waits,
 | 8fdb94a7, or its changes just before | Those with real processes in the code for lost plans |
 | 8fdb94a7 to e5d33358 | Those that were added or changed since, but for the two in `run_queue.rs` as they are now |
 | f5d7e01a with the changes of 0c32b493 and 6c2668c2 | All 546 in one run, with 735 verdicts. For 9 of them, a test that they named passed |
-| a114ceda | Six of those 9, mended, with the simulator. A seventh, with real processes, was mended and run on the code of the row above |
+| a114ceda and e4af47f6 | Seven of those 9, mended, with the simulator. An eighth, with real processes, was mended and run on the code of the row above |
 
 So the one full run was not on the last commit. It lacked 632dfe1f, abb2898a and fd5dce72, for whose fixes no bug is planted. All planted bugs still apply at a114ceda.
 
@@ -78,14 +78,13 @@ Most often a later fix covered the same case. The planted bug then got a new tes
 | 234, and the search of the lookback | The code had moved, so two planted bugs changed nothing that their scripts need | They are planted where it is now |
 | 236 | Its frozen scenario now passes without the fix | Its script is named instead |
 | 260, 261 | Their tests ended at the planner, so nothing showed that the status says what it has found | Two tests of the verdict |
+| 340 | The fix of 237 makes a plan soon after a revocation too | The planted bug undoes both |
 | 290 | Its test's request was refused without the fence too | A test that stops the command before it records the gap |
 
 ## What survives
 
-Two planted bugs, so a full run still ends with a failure. Why was not traced for either.
-
-- `a-revocation-is-no-news` (bug 340) passes its only test, `an_answer_from_the_sample_is_stored_at_once`. It failed that at beea26c6. No test guards this part of the fix now.
-- `171-wall-clocks-measure-an-interruption` passes `everything_is_restarted_with_a_clock_that_is_behind`, which it failed at beea26c6. Its other script still fails.
+`171-wall-clocks-measure-an-interruption` passes `everything_is_restarted_with_a_clock_that_is_behind`, which it failed at beea26c6. Why was not traced. Its other script still fails, so the fix is
+guarded, but a full run ends with a failure.
 
 The search for a test of `44-no-rewind-saves-traces` found a further case of [bug 44](bugs/44-lost-plan.md): parts that are damaged behind intact headers.
 

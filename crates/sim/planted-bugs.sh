@@ -840,6 +840,8 @@ plant a-part-stores-no-answers outlives_a_fault_at_any_moment \
     'self.tallies.answers_beyond(verdicts_of(self.verdicts_in.as_deref()))' 'Default::default()'
 file=core/src/planner/planning.rs
 plant a-revocation-is-no-news from_the_sample_is_stored 'self.learner.has_news()' 'false'
+# Either of these makes a plan soon enough.
+plant a-revocation-is-no-news '' 'self.has_unrecorded_saving()' 'false'
 file=core/src/planner/state.rs
 plant a-leader-recalls-no-answers outlives_a_fault_at_any_moment \
     'table.answers.clone()' 'crate::table::Answers::default()'
