@@ -9,7 +9,17 @@ pair of a twist and a kind in turn:
 
 What they led to in the tests is in [changed-tests.md](changed-tests.md#changes-that-fresh-seeds-led-to).
 
-## The last sweep
+## The last sweeps
+
+| Commit | `--from` | Seeds | Failed | Causes, by the bug's number |
+|---|---|---|---|---|
+| 8c93ebf0 | 93000000 | Over 13,000 | 21 | 105 (5), long waits or late trimming after storms (8), 236 (3), 238 (3), 62, 156 |
+| A draft of f5d7e01a | 94000000 | 4,270 | 8 | 105 (6), and two waits of 10.1 to 10.2 s on a slow bucket |
+
+The first run was stopped after 18 minutes, as some seed had not ended. No checker found a span lost or doubled, but the seed of bug 156 stalled before its traces were out. Failures were matched with entries by their faults and their message, and were not traced one by one.
+The long waits look like bugs 154 and 157. The six stops of a small log happen at 8c93ebf0 too. The wait in 196094000015 was caused by the claims of bug 190, and is fixed.
+
+## The sweep at 16bcc11e
 
 7,766 seeds ran at 16bcc11e, with `--from 92000000`, and 16 failed. No span was lost or doubled in them.
 
