@@ -47,22 +47,26 @@ Each [bug's entry](bugs/README.md) has its own cost. These are the ones that a u
 
 ## Benchmarks
 
-**At 2M spans a second, CPU time at 8fdb94a was 1 to 8% above bfd119b's, and the longest waits were under 10 s. A later run missed that limit.** These are medians of three alternating runs, with seeds 1 to 3,
-on an idle machine of 32 cores, with their range where it is wide. All 30 runs passed: every answer was right, and no trace was marked but the leaked one.
+**At 2M spans a second, CPU time at 1ad45f7 was 6 to 9% above bfd119b's, and one run of `real-burst` in three missed the limit of 10 s.** These are medians of three alternating runs, with seeds 1 to 3,
+on a virtual machine of 32 cores that ran nothing else, with their range where it is wide. They include the run that failed, and the other 29 passed. Every answer was right, and no trace was marked but the leaked one.
 
-| Scenario | Longest wait, bfd119b | Longest wait, 8fdb94a | CPU a span, bfd119b | CPU a span, 8fdb94a | Largest node | Store, without the log |
+| Scenario | Longest wait, bfd119b | Longest wait, 1ad45f7 | CPU a span, bfd119b | CPU a span, 1ad45f7 | Largest node | Store, without the log |
 |---|---|---|---|---|---|---|
-| `sale` | 0.43 s | 0.43 s | 289 ns (283 to 300) | 302 ns (294 to 310) | 28 to 31 MB | 5% more |
-| `burst` | 0.66 s (0.65 to 0.77) | 0.66 s (0.62 to 0.68) | 713 ns (696 to 738) | 753 ns (688 to 769) | 81 to 84 MB | 3% more |
-| `real-sale` | 7.4 s (7.3 to 7.5) | 7.7 s (7.3 to 7.8) | 1,777 ns (1,762 to 2,444) | 1,796 ns (1,757 to 1,840) | 297 to 300 MB | 2% more |
-| `real-burst` | 8.5 s (8.4 to 9.3) | 8.8 s (8.8 to 9.1) | 4,342 ns (4,259 to 4,998) | 4,707 ns (4,268 to 4,784) | 326 to 328 MB | 2% more |
-| `real-leaked-id` | 8.0 s | 9.2 s (8.9 to 9.2) | 2,777 ns (2,736 to 2,822) | 2,897 ns (2,848 to 3,043) | 317 to 318 MB | 14% more |
+| `sale` | 0.43 s | 0.43 s | 280 ns (275 to 294) | 307 ns (303 to 315) | 27 to 31 MB | 5% more |
+| `burst` | 0.66 s (0.64 to 0.83) | 0.66 s (0.62 to 0.69) | 716 ns (679 to 748) | 778 ns (738 to 805) | 80 to 84 MB | 3% more |
+| `real-sale` | 7.4 s (7.3 to 7.5) | 7.7 s (7.3 to 7.8) | 1,895 ns (1,731 to 2,338) | 2,006 ns (1,953 to 2,049) | 297 to 302 MB | 2% more |
+| `real-burst` | 8.7 s | 9.1 s (8.4 to **10.02**) | 4,620 ns (4,541 to 4,911) | 4,909 ns (4,785 to 5,531) | 327 MB in both | 2% more |
+| `real-leaked-id` | 8.0 s | 8.9 s (8.8 to 9.3) | 2,827 ns (2,825 to 2,838) | 3,015 ns (2,965 to 3,293) | 318 to 321 MB | 15% more |
 
 The commands are in [docs/performance.md](../docs/performance.md). The traffic lasted 10 s from files and 15 s through receivers, so these runs say nothing about longer loads.
+The assemblers' CPU time rose the most in the `real-*` scenarios, by 13 to 23%. The last fix of bug 190 and that of bug 343 are newer than these runs.
+
+**At 1ad45f7, `real-burst` failed with seed 1: two traces waited over 10 s, the longer 10.02 s.** Its median wait was 8.8 s, against 7.5 and 7.9 s with the other seeds. During the five scenarios of that turn,
+the machine's cores waited 44 s in all for its host's, against 5 to 30 s in the other turns. That may be the cause, but it has not been shown. bfd119b passed all three runs.
 
 **At e5d3335, `real-burst` failed its only run, with a longest wait of 11.6 s** and 6,173 ns a span (seed 1). Its answer was right and had no marks. `real-sale` and `real-leaked-id` passed one run each,
 with 7.8 and 9.3 s, and 2,711 and 3,424 ns. The cause is not known. That virtual machine sometimes had to wait for its host's cores, and no earlier commit ran beside these for comparison.
-It did not recur. At ce931a1, `real-burst` passed all three runs in turn with bfd119b (seed 1). The medians were 8.9 s against 8.8 s, and 4,713 against 4,260 ns, which is 11% more. At 16bcc11, one run each of
+At 8fdb94a and at ce931a1, `real-burst` passed all three runs in turn with bfd119b. At ce931a1 (seed 1) the medians were 8.9 s against 8.8 s, and 4,713 against 4,260 ns, which is 11% more. At 16bcc11, one run each of
 `real-burst` and `real-sale` passed on another machine, with 8.4 and 7.7 s.
 
 The `real-*` scenarios now name their callers from outside with `--silent-peer`, which bfd119b did not need. Without that, at 0216790, the longest waits were 61 to 62 s, and 310 to 922
