@@ -15,4 +15,4 @@ The mark is needed if that span is an error, and the rest of its trace was in th
 
 **Cost.** None.
 
-**Tests.** The command above fails, and its check is unchanged.
+**Tests.** The command above fails, and its check is unchanged. `delayed::a_quick_restart_soon_after_another_…` is a known failure that shows the wait in the simulator: the last trace is output at 91 s, and at 65 s with either restart alone. It does not show the mark.
