@@ -1,7 +1,7 @@
 # 85. After a peer or a caller has crashed, traces whose spans come late are partial and unmarked
 
 **Status:** partly fixed
-**Known issue:** `etg` learns which spans come from the failing traces, and under heavy traffic from a sample of the others and from one trace for each service, kind and name of span. A span can still be missed if a caller, a consumer or a peer sends it in only a very small share of the traces that could have it, and in no failing one, while spans of the same service and name are common in other traces, or that service has IDs in its span names. It is also missed if its only healthy trace comes in the seconds in which a node is lost. The span is then taken never to come, until the sample meets it. If it comes more than a reach late in that time, traces lack it and have no mark, until the first is a late record. The spans are in `etg cat --late`.
+**Known issue:** `etg` learns which spans come from the failing traces, and under heavy traffic from a sample of the others and from one trace for each service, kind and name of span. A span can still be missed if a caller, a consumer or a peer sends it in only a very small share of the traces that could have it, and in no failing one, while spans of the same service and name are common in other traces, or that service or many others have IDs in their span names. It is also missed if its only healthy trace is under way when a node is lost. The span is then taken never to come, until the sample meets it. If it comes more than a reach late in that time, traces lack it and have no mark, until the first is a late record. The spans are in `etg cat --late`.
 
 **How it showed.** An independent check sent 15 failing traces whose callee never came, and then one a second whose callee came 10 s late: 11 of 60 were partial and
 unmarked. It did the same with parents (25 of 60). For callees this was a regression by the fix of [69](69-needless-holds.md). A hold that was shorter than a callee's delay did the same.
@@ -27,14 +27,17 @@ An excused end was neither awaited nor marked.
   Whatever it seems to lack then, or beside a span that is too large to pull, is unconfirmed until 300 further traces have lacked it.
 - The sample is also stratified by the answering span. The index of each record and block names one trace for each service, kind and name of a span that calls, serves, sends or consumes (`core/src/index/examples.rs`). While the sample is thinned, a table
   looks at one such trace an hour for each of those, a reach after it has entered, and again after the hold if it lacked a parent (`cluster/src/assembler/table/rare.rs`). Only its answers count. So a span that is rare by its own service or name is found even if it comes just once.
-  A shard takes 128 traces at first and then one a second, and one service and kind at most one in 16 s, so names with IDs in them cannot use up the turns of other services. No more than 16 blocks and 4,096 spans of such a trace are read.
+  A shard takes 128 traces at first and then one a second, and one service and kind at most one in 16 s, but over 16 of those with IDs in their names use up the turns of all others. No more than 16 blocks and 4,096 spans of such a trace are read.
   A look that fails, or whose trace lacks the other span for good, is made up for only by the next hour's.
 
 One case cannot be decided. If no span of a caller, or of a peer that replies, has come for a day, then the input is the same whether it sends none or has crashed
 each time. One case demands that traces do not wait and are not marked (bug 69), and the other that they are. So the traces that are due before the first late span is
 read still lack it.
 
-What is left is a span that has come, but only in healthy traces that were not sampled, and that other spans look like: its endpoint also serves the calls to another peer, or its service has too many names. If it comes in a share *p* of the traces, *n* of them miss it with a chance of (1 − *p*)ⁿ, and the sample goes on after the 300th.
+A fault loses what the sample has not reported yet. A fix was built that repeats failed looks, stores the sample's answers in parts and the looks that are left in checkpoints, and has a new table take examples again.
+It made six of the seven scripts for this pass. Its first versions delayed traces after a takeover on a slow bucket and read a backlog again, and the last was not checked in full, so it is not in.
+
+What is left otherwise is a span that has come, but only in healthy traces that were not sampled, and that other spans look like: its endpoint also serves the calls to another peer, or its service has too many names. If it comes in a share *p* of the traces, *n* of them miss it with a chance of (1 − *p*)ⁿ, and the sample goes on after the 300th.
 
 | The span's share | Missed by 10 | Missed by 300 |
 |---|---|---|
@@ -69,4 +72,4 @@ Each takes 16 bytes in the log and in a collector, up to 64 KiB for a record or 
 Endpoints with an ID in their name can fill a plan's 4,096 verdicts once a minute. The new mark and verdicts raise the store's version to 7 and the protocol's to 10. `a_late_callee_revokes_the_excuse_of_its_peer` now earns its excuse by replies, and not by timeouts.
 
 **Tests.** `cargo test -p etg-sim --test scripted learning::`, and `lab/checks/receivers/run target/release/etg peer-crashes caller-crashes peer-slower-than-hold`.
-`learning::a_rare_span_of_a_common_endpoint_…` is a known failure.
+`learning::a_rare_span_of_a_common_endpoint_…` is a known failure, and so are the last seven scripts in `learning.rs`.

@@ -2,11 +2,12 @@
 
 use std::ops::Range;
 
+use etg_cluster::protocol;
 use etg_core::Doubt::{self, HoldExpired, NotAwaited};
 use etg_sim::Fault::{Crash, StoreUnsure};
 use etg_sim::Host::Assembler;
 use etg_sim::Role::{Call, Consumer, Internal, Message, Server};
-use etg_sim::{Fault, Script, SdkSpan, run, seconds};
+use etg_sim::{Fault, Moment, Script, SdkSpan, Step, Trap, run, seconds};
 
 use crate::hold::{busy, failed_root, store, timeout, with_short_retention};
 use crate::marks::{marked, trace_of};
@@ -618,4 +619,86 @@ fn a_late_consumer_teaches_although_it_names_a_span_below_its_message() {
     let record = run(&script.sdk_trace(&consumed(110.0, 118.0)).true_clocks().scenario());
     assert!(record.saw_end && record.panics == 0, "the work did not get done");
     assert_eq!(record.counts.late_spans, 1);
+}
+
+/// The peer is excused. Its span in one `healthy` trace is all that says to await it for the last failing one.
+fn with_one_answer(healthy: &[SdkSpan]) -> Script {
+    let script = taught_by(replied).lookback_seconds(60.0).nodes(1, 1);
+    script.sdk_trace(&overrun(150.0)).sdk_trace(healthy)
+}
+
+/// A healthy call, and its server span in the other stream.
+fn served_apart(call_at: f64, served_at: f64) -> Vec<SdkSpan> {
+    [healthy_call(call_at), vec![SdkSpan::new(Server).child_of(1).enters(1, served_at)]].concat()
+}
+
+/// Kills the collector as it is first asked for a span of the second stream.
+fn with_a_failing_pull(script: Script) -> Script {
+    let fault_at = |moment: &Moment| match moment.step {
+        Step::Serves(protocol::Call::Pull(pull)) => {
+            pull.slices.iter().any(|it| it.block.stream.index() == 1).then_some(Crash(moment.host))
+        }
+        _ => None,
+    };
+    script.trap(Trap { fault_at, skip: 0, lasts: Some(seconds(1.0)) })
+}
+
+#[test]
+fn a_look_at_a_rare_trace_that_fails_is_made_again() {
+    let script = crowded(with_one_answer(&served_call(5.0)), healthy_call);
+    assert_whole_or_marked(with_a_failing_pull(busy(script, 60)));
+}
+
+#[test]
+fn a_sampled_trace_that_cannot_be_pulled_is_looked_at_later() {
+    assert_whole_or_marked(with_a_failing_pull(with_one_answer(&served_call(60.0))));
+}
+
+#[test]
+fn the_only_healthy_answer_survives_a_fault_whenever_it_begins() {
+    let script = with_one_answer(&served_call(60.0));
+    for at in (0..10).map(|n| 60.0 + 0.4 * f64::from(n)) {
+        assert_whole_or_marked(script.clone().fault(at..at + 4.0, Crash(Assembler(0))));
+        assert_whole_or_marked(script.clone().fault(at..at + 4.0, StoreUnsure(script.hosts())));
+    }
+}
+
+/// The assembler is lost just after it has stored a part, so the tallies of that part reach no planner.
+#[test]
+fn the_only_healthy_answer_outlives_the_loss_of_any_reply() {
+    let fault_at = |moment: &Moment| match moment.step {
+        Step::Learns(etg_sim::Operation::Write, name) => {
+            name.ends_with(".part").then_some(Crash(moment.host))
+        }
+        _ => None,
+    };
+    let script = (0..12).fold(store(), |it, _| it.sdk_trace(&replied(1.0)));
+    let script = script.sdk_trace(&overrun(150.0)).sdk_trace(&served_call(60.0));
+    for skip in 0..12 {
+        let trap = Trap { fault_at, skip, lasts: Some(seconds(1.0)) };
+        assert_whole_or_marked(script.clone().lookback_seconds(10.0).nodes(1, 1).trap(trap));
+    }
+}
+
+#[test]
+fn a_takeover_between_a_healthy_call_and_its_answer_does_not_hide_that() {
+    for (call_at, served_at) in [(60.0, 80.0), (80.0, 60.0)] {
+        let script = with_one_answer(&served_apart(call_at, served_at));
+        assert_whole_or_marked(script.fault(70.0..71.0, Crash(Assembler(0))));
+    }
+}
+
+/// The server span comes long before its call, and the table is saved and lost between the two looks at it.
+#[test]
+fn a_new_table_makes_the_looks_that_its_predecessor_had_left() {
+    let script = crowded(with_one_answer(&served_apart(71.0, 61.0)), healthy_call);
+    let script = busy(crowded(script, |at| healthy_call(at + 60.0)), 100);
+    assert_whole_or_marked(script.fault(88.0..89.0, Crash(Assembler(0))));
+}
+
+/// The sample of the lost table had the call, which has left the lookback when its answer comes.
+#[test]
+fn a_takeover_hides_no_healthy_answer_that_comes_over_a_lookback_after_its_call() {
+    let script = with_one_answer(&served_apart(60.0, 85.0)).lookback_seconds(10.0);
+    assert_whole_or_marked(busy(script, 100).fault(75.0..76.0, Crash(Assembler(0))));
 }
