@@ -837,7 +837,7 @@ plant used-number-goes-unnoticed '' 'Cursor { check: header.id.writer, ..Cursor:
 
 file=cluster/src/assembler/table/mod.rs
 plant a-part-stores-no-answers outlives_a_fault_at_any_moment \
-    'self.tallies.answers_beyond(verdicts_of(self.verdicts_in.as_deref()))' 'Default::default()'
+    'sample.answers_beyond(verdicts_of(self.verdicts_in.as_deref()))' 'Default::default()'
 file=core/src/planner/planning.rs
 plant a-revocation-is-no-news from_the_sample_is_stored 'self.learner.has_news()' 'false'
 # Either of these makes a plan soon enough.
@@ -854,14 +854,14 @@ file=core/src/table/row.rs
 plant a-stop-uses-up-the-lookback lasted_through_a_stop 'outages.stops.is_empty()' 'true'
 file=cluster/src/assembler/table/listing.rs
 plant no-example-is-taken 'hardly_ever_sends far_from_its_call hardly_ever_links' \
-    'picker.is_thinned()' 'false'
+    'picker.may_miss_spans()' 'false'
 # The examples find what these bugs make the sample miss.
 for name in excuse-needs-no-confirming new-table-counts-as-exhaustive \
     quiet-failures-speak-for-busy-times thin-sample-counts-as-exhaustive; do
-    plant $name '' 'picker.is_thinned()' 'false'
+    plant $name '' 'picker.may_miss_spans()' 'false'
 done
 file=cluster/src/assembler/table/rare.rs
-plant an-example-gets-one-look far_from_its_call 'keys.remove(&key)' 'false'
+plant an-example-gets-one-look far_from_its_call 'look.is_first' 'false'
 
 file=store/src/sweep.rs
 plant records-go-with-their-plans the_records_that_still_count \

@@ -36,6 +36,25 @@ file=core/src/revision.rs
 plant 87-short-hold-is-no-hold although_the_hold_is_no_longer \
     'hold.max(self.bounds.behind().millis)' 'hold'
 
+file=cluster/src/assembler/table/rare.rs
+plant 85-a-failed-look-is-over a_look_at_a_rare_trace_that_fails \
+    'Some(Look { due: self.now.plus(self.reach_millis), ..look })' 'None'
+file=cluster/src/assembler/table/worker.rs
+plant 85-a-failed-pull-is-forgotten a_sampled_trace_that_cannot_be_pulled \
+    'table.rare.make_up_for(std::mem::take(failed))' 'failed.clear()'
+plant 85-no-part-has-the-samples-answers outlives_the_loss_of_any_reply \
+    'sampling.sample.lock().unwrap().tallies.clone()' 'Tallies::default()'
+file=cluster/src/assembler/table/sampling.rs
+plant 85-a-new-table-takes-no-example 'survives_a_fault_whenever a_takeover_between_a_healthy_call' \
+    'self.picks_max == 0 || self.thinning().recent_level > 0' 'self.is_on && self.level > 0'
+plant 85-lost-picks-are-read-again does_not_make_each_window_of_a_backlog 'self.has_examples = self.may_miss_spans()' '()'
+file=cluster/src/assembler/table/saving.rs
+plant 85-looks-are-not-saved its_predecessor_had_left 'self.looks.clone()' 'Vec::new()'
+
+suite=etg_cluster
+file=cluster/src/assembler/table/rare.rs
+plant 85-many-groups-take-all-turns leave_one_for_a_quiet_group 'u64::from(is_new)' '0'
+
 suite=frozen
 file=core/src/table/allowance.rs
 plant 161-eight-errors-are-pulled-ahead snapshot_is_late_during_a_drain \

@@ -1,7 +1,7 @@
 # 85. After a peer or a caller has crashed, traces whose spans come late are partial and unmarked
 
 **Status:** partly fixed
-**Known issue:** `etg` learns which spans come from the failing traces, and under heavy traffic from a sample of the others and from one trace for each service, kind and name of span. A span can still be missed if a caller, a consumer or a peer sends it in only a very small share of the traces that could have it, and in no failing one, while spans of the same service and name are common in other traces, or that service or many others have IDs in their span names. It is also missed if its only healthy trace is under way when a node is lost. The span is then taken never to come, until the sample meets it. If it comes more than a reach late in that time, traces lack it and have no mark, until the first is a late record. The spans are in `etg cat --late`.
+**Known issue:** `etg` learns which spans come from the failing traces, and under heavy traffic from a sample of the others and from one trace for each service, kind and name of span. A span can still be missed if a caller, a consumer or a peer sends it in only a very small share of the traces that could have it, and in no failing one, while spans of the same service and name are common in other traces, or that service or many others have IDs in their span names. If an assembler is lost, it can also be missed in its only healthy trace: if it comes more than a lookback after its call, if it is a parent that is neither a call nor a message, or if the saved tables are damaged too. The span is then taken never to come, until the sample meets it. If it comes more than a reach late in that time, traces lack it and have no mark, until the first is a late record. The spans are in `etg cat --late`.
 
 **How it showed.** An independent check sent 15 failing traces whose callee never came, and then one a second whose callee came 10 s late: 11 of 60 were partial and
 unmarked. It did the same with parents (25 of 60). For callees this was a regression by the fix of [69](69-needless-holds.md). A hold that was shorter than a callee's delay did the same.
@@ -9,7 +9,7 @@ unmarked. It did the same with parents (25 of 60). For callees this was a regres
 **Cause.** Only failing traces taught. In them, a peer that has crashed looks like one that sends no spans, and a killed caller like one from outside.
 An excused end was neither awaited nor marked.
 
-**Fix.** Eight things.
+**Fix.** Nine things.
 
 - Each table follows a sample of the healthy traces, beside its steps (`cluster/src/assembler/table/sampling.rs`). A peer or a consumer that has answered in it is not
   excused for a day, and a parent is not while over a quarter of the sample have it. The sample can only prevent an excuse.
@@ -27,15 +27,21 @@ An excused end was neither awaited nor marked.
   Whatever it seems to lack then, or beside a span that is too large to pull, is unconfirmed until 300 further traces have lacked it.
 - The sample is also stratified by the answering span. The index of each record and block names one trace for each service, kind and name of a span that calls, serves, sends or consumes (`core/src/index/examples.rs`). While the sample is thinned, a table
   looks at one such trace an hour for each of those, a reach after it has entered, and again after the hold if it lacked a parent (`cluster/src/assembler/table/rare.rs`). Only its answers count. So a span that is rare by its own service or name is found even if it comes just once.
-  A shard takes 128 traces at first and then one a second, and one service and kind at most one in 16 s, but over 16 of those with IDs in their names use up the turns of all others. No more than 16 blocks and 4,096 spans of such a trace are read.
-  A look that fails, or whose trace lacks the other span for good, is made up for only by the next hour's.
+  A shard takes 128 traces at first and then one a second, and one service and kind at most one in 16 s, and the last turns are kept for a service and kind that has had none for an hour. So names with IDs in them cannot use up the first turn of another service, but a rare name of a known service competes with them. An independent check found that 17 such groups took every turn before that. No more than 16 blocks and 4,096 spans of such a trace are read.
+  A look whose trace lacks the other span for good is made up for only by the next hour's.
+- A look stays until its answers are in a part. At first one that failed was not made again, and a takeover lost the sample of its last seconds: an independent check had 4 of about 150 scripts partial and unmarked by that.
+  Now a failed look is repeated every reach while its blocks last, and up to 256 traces that the random sample could not pull get a look too. Parts store the sample's answers, and checkpoints the looks that are left.
+  A new table takes the examples of the blocks that it lists again, and of all others for ten minutes, also under light traffic. That finds an answer whose call only the lost table had. A table that has looks left asks for windows, so quiet streams do not hold them up.
+  The first version made two tests fail. Its lookups delayed the windows after a takeover on a slow bucket, so looks now give way for a reach. And it read a backlog again for the picks that it had lost there, so those get a look only if no examples were being taken. Nor does a pending trace get one.
 
 One case cannot be decided. If no span of a caller, or of a peer that replies, has come for a day, then the input is the same whether it sends none or has crashed
 each time. One case demands that traces do not wait and are not marked (bug 69), and the other that they are. So the traces that are due before the first late span is
 read still lack it.
 
-A fault loses what the sample has not reported yet. A fix was built that repeats failed looks, stores the sample's answers in parts and the looks that are left in checkpoints, and has a new table take examples again.
-It made six of the seven scripts for this pass. Its first versions delayed traces after a takeover on a slow bucket and read a backlog again, and the last was not checked in full, so it is not in.
+That repair goes through the postings, so it fails if a takeover falls between a call and an answer that comes over a lookback later. The script for that still has a partial trace without a mark. It takes a hold that is longer than the lookback.
+The sample's spans would have to be saved with each checkpoint, which was not built. Taking all excuses for unconfirmed after a takeover was not built either, as `a_peer_whose_silence_the_sample_has_confirmed_…` forbids those marks.
+
+An independent check of 600 scripts with up to three faults found two more cases, for which no fix was tried and no test was added. Seven lost the answer when the saved tables were damaged or rolled back in those seconds. And a parent that makes no example, such as a root server span, is missed if a takeover falls between it and its earlier child.
 
 What is left otherwise is a span that has come, but only in healthy traces that were not sampled, and that other spans look like: its endpoint also serves the calls to another peer, or its service has too many names. If it comes in a share *p* of the traces, *n* of them miss it with a chance of (1 − *p*)ⁿ, and the sample goes on after the 300th.
 
@@ -69,7 +75,8 @@ While any excuse is unconfirmed, collectors open the 64 records a second.
 If more than about one in 300 of the traces that lack some span are too large for the sample to keep, its excuse is seldom confirmed, and the traces that use it stay marked unless it is named with `--silent-peer`. That raises the protocol's version to 12.
 The examples make indexing slower, from 210 to 258 ns a span in protobuf and from 1,830 to 1,930 ns in JSON (`cargo run -p etg-core --example index_speed`, on the traffic of `etg generate`, without link-time optimisation). That is a tenth of a core at 2M spans a second.
 Each takes 16 bytes in the log and in a collector, up to 64 KiB for a record or a block. A table remembers up to 3,700, and looks up postings for them at most twice in a reach. That raises the store's version to 10 and the protocol's to 13.
+A checkpoint has up to 1,024 looks of about 15 bytes. For ten minutes after a takeover a table makes looks under light traffic too, which can add two windows in a reach on quiet streams.
 Endpoints with an ID in their name can fill a plan's 4,096 verdicts once a minute. The new mark and verdicts raise the store's version to 7 and the protocol's to 10. `a_late_callee_revokes_the_excuse_of_its_peer` now earns its excuse by replies, and not by timeouts.
 
 **Tests.** `cargo test -p etg-sim --test scripted learning::`, and `lab/checks/receivers/run target/release/etg peer-crashes caller-crashes peer-slower-than-hold`.
-`learning::a_rare_span_of_a_common_endpoint_…` is a known failure, and so are the last seven scripts in `learning.rs`.
+`learning::a_rare_span_of_a_common_endpoint_…` and `learning::a_takeover_hides_no_healthy_answer_…` are known failures.

@@ -21,7 +21,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use etg_core::table::{FileIndex, IndexKind, Sharding, page_records};
+use etg_core::table::{FileIndex, IndexKind, Look, Sharding, page_records};
 use etg_core::{LogicalTime, TraceKey, WindowId};
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
@@ -51,6 +51,8 @@ pub struct TableCheckpoint {
     pub pulls_from: LogicalTime,
     /// Some block that entered before this time was dropped while its postings were lost, as this window has found.
     pub unknown_before: (LogicalTime, WindowId),
+    /// The healthy traces of those windows whose answers are in no part yet.
+    pub looks: Vec<Look>,
     /// The files.
     pub files: Vec<SortedFile>,
 }

@@ -30,6 +30,8 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::LogicalTime;
+
 /// A part reports no further signatures than so many, unless they have a verdict that may have to be revoked.
 const TALLIES_MAX: usize = 1_024;
 
@@ -179,6 +181,17 @@ impl Draw {
             Self::Exhaustive => Self::CONFIRMING_WEIGHT / 10,
         }
     }
+}
+
+/// A healthy trace that a table is yet to look at, for the answers in it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Look {
+    /// When it is due.
+    pub due: LogicalTime,
+    /// The [key](crate::TraceKey) of the trace.
+    pub key: u64,
+    /// If the trace lacks a parent, it gets another look after the hold.
+    pub is_first: bool,
 }
 
 /// So many traces that had one signature.

@@ -84,6 +84,7 @@ pub struct TableSummary {
     /// How many traces are held: their first error entered over a reach ago, and they are not released.
     pub held: u64,
     /// No hold of theirs runs out before this time. It has come if some of them still lack a snapshot.
+    /// It is earlier if the table needs a window for a [look](super::Look) at a healthy trace.
     pub next_due: Option<LogicalTime>,
     /// What its rows still need, if it has any.
     pub needs: Option<Needs>,

@@ -186,9 +186,15 @@ impl<'a> Table<'a> {
         let oldest = self.origins.keys().copied().take(1).chain(first_listed).min();
         self.spans.forget_before(oldest.unwrap_or(self.next));
         part.set_table_summary(self.summary(plan));
-        part.set_answers(self.tallies.answers_beyond(verdicts_of(self.verdicts_in.as_deref())));
+        self.set_answers(&mut part, Tallies::default());
         self.let_go();
         Ok(part)
+    }
+
+    /// Gives `part` the answers that are news, in the table's tallies and in those of a `sample`.
+    fn set_answers(&self, part: &mut PartWriter, mut sample: Tallies) {
+        sample.add_answers(self.tallies.clone());
+        part.set_answers(sample.answers_beyond(verdicts_of(self.verdicts_in.as_deref())));
     }
 
     async fn read_verdicts(&mut self, plan: &Plan) -> Result<(), CallError> {
@@ -259,9 +265,10 @@ impl<'a> Table<'a> {
         let window = window_of(plan, &self.unowned);
         let (held, next_due) = self.holds.held(&window);
         let next_due = self.holds.unshown(&window).next().map(|_| plan.indexed_until).or(next_due);
+        let look_due = self.rare.next_due().filter(|_| !plan.has_ended());
         TableSummary {
             held,
-            next_due,
+            next_due: next_due.into_iter().chain(look_due).min(),
             needs: self.origins.values().map(|(origin, _)| origin.needs).reduce(|a, b| a.and(b)),
             is_degraded: self.is_degraded,
             has_deferred: self.deferred.keys() > 0,

@@ -21,11 +21,12 @@ use std::convert::Infallible;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use etg_core::table::{Awaited, Draw, Signature, Tallies, Verdict, Verdicts};
+use etg_core::table::{Awaited, Draw, Look, Signature, Tallies, Verdict, Verdicts};
 use etg_core::{EntryHash, EntryKind, Filter, Format, LogicalTime, Plan, TraceKey};
 use etg_hold::{Outline, Service, SpanFacts, SpanId, examine};
 use tokio::sync::{Mutex, mpsc};
 
+use super::rare::Outcome;
 use super::wanted::{Want, Wanted};
 use crate::assembler::Assembler;
 use crate::assembler::fetch::{Fetcher, Reply, Sink, call_length};
@@ -54,6 +55,7 @@ const SHARD_ENTRIES_MIN: usize = 1 << 10;
 /// The pieces of one trace pass on no more signatures than this to its next piece.
 const UNSURE_MAX: usize = 128;
 const REPLY_BYTES: usize = 64 << 10;
+const TOO_LARGE: &str = "the span is too large for a sample";
 /// A sampled trace is kept for at least so many reaches after its last span was listed.
 const QUIET_REACHES: u64 = 3;
 
@@ -64,6 +66,8 @@ pub struct Thinning {
     level: u32,
     /// The most that it has needed of late.
     recent_level: u32,
+    /// The [examples](super::rare) of the whole window are taken, which makes up for any pick that is lost.
+    has_examples: bool,
 }
 
 impl Thinning {
@@ -90,6 +94,14 @@ impl Picked {
     pub fn is_empty(&self) -> bool {
         self.wanted.keys() == 0
     }
+
+    /// The traces that need a look if they are not pulled.
+    pub fn into_keys(self) -> impl Iterator<Item = TraceKey> {
+        self.wanted
+            .into_targets()
+            .filter(move |_| !self.thinning.has_examples)
+            .flat_map(|it| it.about.keys)
+    }
 }
 
 /// Chooses the sample from the entries that a shard is told of.
@@ -106,6 +118,8 @@ pub struct Picker {
     picks_max: u64,
     picks: u64,
     is_on: bool,
+    /// As [`Thinning::has_examples`].
+    has_examples: bool,
     /// As [`Sample::has_lack`].
     pub has_met_lack: bool,
     /// It gets the most picks for the sake of an excuse.
@@ -143,6 +157,7 @@ impl Picker {
             self.level = self.level.saturating_sub(doublings);
         }
         (self.picks_max, self.is_learning) = (picks_max, is_learning);
+        self.has_examples = self.may_miss_spans();
     }
 
     fn begin_period(&mut self) {
@@ -156,7 +171,11 @@ impl Picker {
     }
 
     pub fn thinning(&self) -> Thinning {
-        Thinning { level: self.level, recent_level: self.level.max(self.thinnest.0) }
+        Thinning {
+            level: self.level,
+            recent_level: self.level.max(self.thinnest.0),
+            has_examples: self.has_examples,
+        }
     }
 
     /// Notes that something which it has picked was not examined in full, so that the sample is no longer exhaustive.
@@ -170,9 +189,9 @@ impl Picker {
         Picked { plan: plan.clone(), wanted, thinning: self.thinning() }
     }
 
-    /// Whether it is sampling, and leaves some traces out.
-    pub fn is_thinned(&self) -> bool {
-        self.is_on && self.level > 0
+    /// Whether it leaves some traces out or has done so of late, or has not begun, as while its table is rebuilt.
+    pub fn may_miss_spans(&self) -> bool {
+        self.picks_max == 0 || self.thinning().recent_level > 0
     }
 
     /// Whether to pull the trace with `key` from a block in which it has so many `entries`.
@@ -198,8 +217,9 @@ pub struct Sample {
     pub has_lack: bool,
     /// Some trace could not be examined as a whole, since this was last taken.
     pub has_miss: bool,
-    /// The [rare](super::rare) traces that lacked a parent, since they were last taken.
-    pub orphans: Vec<TraceKey>,
+    /// The picked traces that could not be pulled, and the [looks](super::rare) that have ended, since they were last taken.
+    pub failed: BTreeSet<TraceKey>,
+    pub ended: Vec<(Look, Outcome)>,
 }
 
 /// The sampled traces of one shard that are not over yet.
@@ -307,20 +327,26 @@ impl<'a> Sampler<'a> {
     /// were not drawn at random, so nothing else of them counts.
     pub async fn run_on_rare(
         assembler: &Assembler,
-        mut wanted: mpsc::Receiver<(Arc<Plan>, Wanted)>,
+        mut wanted: mpsc::Receiver<(Arc<Plan>, Vec<Look>, Wanted)>,
         sample: &std::sync::Mutex<Sample>,
     ) -> Infallible {
-        while let Some((plan, wanted)) = wanted.recv().await {
+        while let Some((plan, looks, wanted)) = wanted.recv().await {
             let (format, own) = (assembler.manifest.input, std::sync::Mutex::default());
             let (traces, entries, thinning) = Default::default();
             let mut sampler = Sampler { format, sample: &own, traces, entries, plan, thinning };
             sampler.pull(assembler, wanted).await;
             sampler.tally();
-            let Sample { tallies, orphans, .. } = &mut *sample.lock().unwrap();
+            let Sample { tallies: found, failed, .. } = std::mem::take(&mut *own.lock().unwrap());
             let is_orphan =
                 |it: &Sampled| it.lacking.iter().any(|it| it.awaited() == Awaited::Parent);
-            orphans.extend(sampler.traces.iter().filter(|it| is_orphan(it.1)).map(|it| *it.0));
-            tallies.add_answers(std::mem::take(&mut own.lock().unwrap().tallies));
+            let outcome = |key| match sampler.traces.get(&key) {
+                _ if failed.contains(&key) => Outcome::Failed,
+                Some(trace) if is_orphan(trace) => Outcome::Orphan,
+                _ => Outcome::Done,
+            };
+            let Sample { tallies, ended, .. } = &mut *sample.lock().unwrap();
+            ended.extend(looks.into_iter().map(|it| (it, outcome(TraceKey(it.key)))));
+            tallies.add_answers(found);
         }
         std::future::pending().await
     }
@@ -335,22 +361,28 @@ impl<'a> Sampler<'a> {
                 let keys = job.targets.iter().flat_map(|target| &target.about.keys);
                 let filter = Filter::encode(u32::BITS, keys.map(|key| key.fingerprint()));
                 let count = call_length(&job.targets);
-                if fetcher.pull(&mut job, count, filter.into(), &sink).await.is_err()
+                if let Err(error) = fetcher.pull(&mut job, count, filter.into(), &sink).await
                     && let Some(target) = job.targets.pop_front()
                 {
-                    sink.lock().await.leave_out(&target.about.keys);
+                    sink.lock().await.leave_out(&target.about.keys, &error);
                 }
             }
         }
     }
 
     /// Does without the rest of a block, as when a span of one of the traces with these `keys` is too large.
-    fn leave_out(&mut self, keys: &[TraceKey]) {
+    fn leave_out(&mut self, keys: &[TraceKey], error: &CallError) {
         for &key in keys {
             let trace = self.traces.entry(key).or_default();
             (trace.listed_at, trace.is_partial) = (self.plan.indexed_until, true);
         }
-        self.sample.lock().unwrap().has_miss = true;
+        let sample = &mut *self.sample.lock().unwrap();
+        sample.has_miss = true;
+        if !self.thinning.has_examples
+            && !matches!(error, CallError::Declined(why) if why == TOO_LARGE)
+        {
+            sample.failed.extend(keys);
+        }
     }
 
     /// Examines the traces that have grown, and takes out those that are over.
@@ -396,7 +428,7 @@ impl<'a> Sampler<'a> {
 
 impl Sink<Want> for Sampler<'_> {
     async fn make_room_for(&mut self, _: usize) -> Result<(), CallError> {
-        Err(CallError::Declined("the span is too large for a sample".into()))
+        Err(CallError::Declined(TOO_LARGE.into()))
     }
 
     async fn take(&mut self, mut reply: Reply<'_, Want>) -> Result<(), CallError> {

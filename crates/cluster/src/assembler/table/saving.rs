@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use etg_core::table::{FileIndex, IndexKind, page_records};
+use etg_core::table::{FileIndex, IndexKind, Look, page_records};
 use etg_core::{Plan, Shard, WindowId};
 use etg_store::{KeyRange, SortedFile, TableCheckpoint};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -36,6 +36,8 @@ pub struct Saver<'a> {
     pub earlier: &'a Plan,
     /// The last saving of rows, up to the window of `plan`.
     pub rows: RowsSaved,
+    /// The looks that were left after that window.
+    pub looks: Vec<Look>,
 }
 
 impl Saver<'_> {
@@ -73,6 +75,7 @@ impl Saver<'_> {
             rows_from: table_of(self.earlier).pending_from.max(previous.rows_from),
             pulls_from: pulls_from.unwrap_or_default().max(previous.pulls_from),
             unknown_before,
+            looks: self.looks.clone(),
             files: Vec::new(),
         };
         files.retain(|it| {

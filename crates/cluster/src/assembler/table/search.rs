@@ -14,7 +14,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::{ControlFlow, Range};
 
-use etg_core::table::{BlockId, IndexKind, Needs, Posting, Row, State};
+use etg_core::table::{BlockId, IndexKind, Look, Needs, Posting, Row, State};
 use etg_core::{BlockEntry, Doubt, LogicalTime, Plan, TraceId, TraceKey, WindowId};
 use futures::TryStreamExt;
 
@@ -136,9 +136,21 @@ impl Table<'_> {
         Ok(())
     }
 
-    /// Finds the blocks of the [rare](super::rare) traces that are due after the window of `plan`.
-    pub(super) async fn find_rare(&mut self, plan: &Plan) -> Result<Wanted, CallError> {
-        let (keys, mut wanted) = (self.rare.take_due(), Wanted::default());
+    /// Finds the blocks of the [rare](super::rare) traces of some `looks`, after the window of `plan`.
+    pub(super) async fn find_rare(
+        &mut self,
+        plan: &Plan,
+        looks: &[Look],
+    ) -> Result<Wanted, CallError> {
+        let (mut keys, mut wanted) = (Vec::new(), Wanted::default());
+        for key in BTreeSet::from_iter(looks.iter().map(|it| TraceKey(it.key))) {
+            // A pending trace is tallied when it is released, so its blocks need not be read for this too.
+            let has_pending =
+                |rows: &mut Vec<Kept>| rows.iter().any(|it| it.row.as_pending().is_some());
+            let is_pending = self.rows.may_have(key)
+                && self.rows.with_key(key, has_pending).map_err(SpillError::from)?;
+            keys.extend((!is_pending).then_some(key));
+        }
         if keys.is_empty() {
             return Ok(wanted);
         }

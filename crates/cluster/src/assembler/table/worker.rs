@@ -14,7 +14,7 @@ use std::convert::Infallible;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use etg_core::table::Tallies;
+use etg_core::table::{Look, Tallies};
 use etg_core::{Plan, WindowId};
 use etg_store::{PartStatus, PartWriter, StoredPlan};
 use futures::StreamExt;
@@ -25,6 +25,7 @@ use tokio::time::Instant;
 use tracing::{info, warn};
 
 use super::indexes::{Indexes, RowsSaved};
+use super::rare::Outcome;
 use super::sampling::{Picked, Sample, Sampler};
 use super::saving::Saver;
 use super::wanted::Wanted;
@@ -40,7 +41,7 @@ const SAMPLED_WINDOWS_MAX: usize = 4;
 /// The way to a shard's sampler, and what that has found.
 struct Sampling {
     picked: mpsc::Sender<Picked>,
-    rare: mpsc::Sender<(Arc<Plan>, Wanted)>,
+    rare: mpsc::Sender<(Arc<Plan>, Vec<Look>, Wanted)>,
     sample: Mutex<Sample>,
 }
 
@@ -55,9 +56,9 @@ enum Publish<'a> {
     Existing(WindowId, Reply),
 }
 
-/// A table's indexes, the newest plan whose part it has published, and the last saving of rows by then.
+/// A table's indexes, the newest plan whose part it has published, and the last saving of rows and the looks left by then.
 #[derive(Clone)]
-struct Published(Arc<Indexes>, Arc<Plan>, RowsSaved);
+struct Published(Arc<Indexes>, Arc<Plan>, RowsSaved, Vec<Look>);
 
 impl Sampling {
     /// Hands on what `table` has picked in the window of `plan`.
@@ -67,25 +68,35 @@ impl Sampling {
         if std::mem::take(has_miss) {
             table.picker.note_miss();
         }
-        if self
-            .picked
-            .try_send(table.picker.take(plan))
-            .is_err_and(|it| !it.into_inner().is_empty())
+        if let Err(refused) = self.picked.try_send(table.picker.take(plan))
+            && let picked = refused.into_inner()
+            && !picked.is_empty()
         {
             table.picker.note_miss();
+            table.rare.make_up_for(picked.into_keys());
         }
+    }
+
+    /// Tells `table` which looks have ended and which pulls have failed. Their answers go into its next part.
+    fn report_to(&self, table: &mut Table) {
+        let Sample { ended, failed, .. } = &mut *self.sample.lock().unwrap();
+        ended.drain(..).for_each(|(look, outcome)| table.rare.end(look, outcome));
+        table.rare.make_up_for(std::mem::take(failed));
     }
 
     /// Hands on the rare traces that are due after the window of `plan`, unless earlier ones are still waiting.
     async fn offer_rare(&self, table: &mut Table<'_>, plan: &Arc<Plan>) {
-        let orphans = std::mem::take(&mut self.sample.lock().unwrap().orphans);
-        orphans.into_iter().for_each(|key| table.rare.note_orphan(key));
-        // A failure here will show in a step too, if it matters.
+        // After a failure the looks are still due. It will show in a step too, if it matters.
         if let Ok(permit) = self.rare.try_reserve()
-            && let Ok(wanted) = table.find_rare(plan).await
-            && wanted.keys() > 0
+            && let looks = table.rare.next_batch()
+            && !looks.is_empty()
+            && let Ok(wanted) = table.find_rare(plan, &looks).await
         {
-            permit.send((plan.clone(), wanted));
+            if wanted.keys() == 0 {
+                return looks.into_iter().for_each(|it| table.rare.end(it, Outcome::Done));
+            }
+            table.rare.is_looking = true;
+            permit.send((plan.clone(), looks, wanted));
         }
     }
 
@@ -186,10 +197,13 @@ impl Worker {
                     if is_new {
                         table.rebuild(&newest).await?;
                     }
+                    sampling.report_to(table);
                     table.step(plan).await
                 };
-                let part = step.await.inspect_err(|_| note_damage(&table.indexes, damaged_in))?;
+                let mut part =
+                    step.await.inspect_err(|_| note_damage(&table.indexes, damaged_in))?;
                 drop(permit);
+                table.set_answers(&mut part, sampling.sample.lock().unwrap().tallies.clone());
                 if is_new && table_of(&newest).follows > WindowId(0) {
                     let (shard, rows) = (self.shard.index(), table.holds.rows());
                     info!(
@@ -208,6 +222,7 @@ impl Worker {
                             table.indexes.clone(),
                             newest.clone(),
                             table.rows_saved,
+                            table.rare.left(),
                         ),
                         reply,
                     })
@@ -266,7 +281,7 @@ impl Worker {
                     let digest = part.digest();
                     let (summary, is_own) = watchdog.during(part.publish()).await?;
                     // The other assembler's part may lack the rows that this one had.
-                    let Published(indexes, _, rows) = &published;
+                    let Published(indexes, _, rows, _) = &published;
                     indexes.state.lock().unwrap().epoch += u32::from(!is_own && rows.is_in_parts);
                     if let Some((reply, tallies)) = reply {
                         // The caller may have hung up, and will then find the part in the store.
@@ -309,7 +324,7 @@ impl Worker {
             (None::<Arc<Plan>>, false, Throttle::new(1, Duration::from_secs(60)));
         loop {
             has_changed.notified().await;
-            let Some(Published(indexes, plan, rows)) = newest.lock().unwrap().take() else {
+            let Some(Published(indexes, plan, rows, looks)) = newest.lock().unwrap().take() else {
                 continue;
             };
             let saver = Saver {
@@ -319,6 +334,7 @@ impl Worker {
                 plan: &plan,
                 earlier: earlier.get_or_insert(plan.clone()),
                 rows,
+                looks,
             };
             if !saver.is_due() {
                 continue;
