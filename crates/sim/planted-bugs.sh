@@ -282,7 +282,7 @@ file=log/src/writer.rs
 plant lost-race-counts-as-written 'begin_on_one_slot wakes_below_the_floor' \
     'winner != id' 'false'
 # Writers race only if they heed no claims.
-plant lost-race-counts-as-written '' 'self.announcer.is_reporting()' 'false'
+plant lost-race-counts-as-written '' 'self.announcer.is_reporting() && self.claim != Some(floors.newest_claim(self.slot))' 'false'
 plant floor-is-not-read-after-a-write a_segment_below_the_floor \
     'at.segment >= self.floors.of(self.slot).segment' 'true'
 plant failed-write-counts-as-written an_unknown_outcome \

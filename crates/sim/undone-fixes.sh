@@ -318,7 +318,7 @@ plant 193-collectors-are-not-asked are_down_until_an_outage_before_the_first_pla
 file=log/src/writer.rs
 plant 190-held-slot-is-taken 'a_newcomer_leaves_the_slot so_does_one_that_writes_as_soon that_is_deleted_at_once
     shares_its_slot_writes_into_no_hole nor_does_one_that_has_just_written' \
-    'self.announcer.is_reporting()' 'false'
+    'self.announcer.is_reporting() && self.claim != Some(floors.newest_claim(self.slot))' 'false'
 plant 190-held-slot-is-taken '' 'self.is_lost(next.segment).await?' 'false'
 plant 190-own-number-is-used-again a_write_that_it_has_given_up 'it.1.contains(&at.segment)' 'false'
 plant 190-old-holder-is-not-fenced-off that_is_taken_for_dead '!self.is_fenced_off(&self.floors)' 'true'
@@ -951,3 +951,13 @@ plant_in_chart() {
 plant_in_chart 66-readers-keep-the-old-store an_upgrade_to_another_store readers.yaml 'sha256sum' 'kindOf'
 plant_in_chart 66-upgrade-reconfigures-nothing an_upgrade_to_other_settings reconfigure.yaml 'pre-upgrade' 'test'
 plant_in_chart 214-numbers-stay-numbers a_number_among readers.yaml '(toJson .)' '.'
+
+suite=scripted
+file=log/src/writer.rs
+plant 190-successor-leaves-its-slot loses_a_race_against_the_old_holder \
+    '!self.announcer.is_reporting() || winner.writer == 0' 'true'
+plant 190-old-holder-claims-again stops_before_the_old_holder_writes_again \
+    'it.slot == newest.slot && it.epoch < newest.epoch' 'false'
+file=log/src/rescue.rs
+plant 190-gap-hides-a-takeover 'before_the_lost_segments_are_planned that_is_lost_twice' \
+    'can_copy && floors.newest_claim(slot).epoch > 1' 'false'

@@ -16,6 +16,7 @@ use crate::damage::SlotDamage;
 use crate::floors::{Floors, Mark, SLOTS_MAX};
 use crate::log::Log;
 use crate::segment::{self, LENGTH_BYTES, Request, WriteId};
+use crate::writer::UNREPORTED_SEGMENTS_MAX;
 
 /// What [`Log::rescue`] has done with the intact segments among those that are given up.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -33,9 +34,20 @@ impl Log {
         store: &Store,
         manifest: &Manifest,
     ) -> Result<Vec<SlotDamage>, StoreError> {
-        let Some(latest) = store.latest_plan().await? else { return self.find_damage(&[]).await };
-        let reached = Vec::from_iter(latest.streams.iter().map(|it| it.indexed.end().offset));
+        let latest = store.latest_plan().await?;
+        let cursors = Vec::from_iter(latest.iter().flat_map(|it| &it.streams).map(|it| it.indexed));
+        let reached = Vec::from_iter(cursors.iter().map(|it| it.end().offset));
         let (mut damage, gaps) = (self.find_damage(&reached).await?, store.gaps(manifest).await?);
+        let floors = Floors::read_if_any(&self.objects).await?;
+        let can_copy =
+            !floors.is_sealed && floors.slot_count().max(damage.len() as u32) < SLOTS_MAX;
+        for (slot, damage) in (0..).zip(&mut damage) {
+            if can_copy && floors.newest_claim(slot).epoch > 1 {
+                let planned = cursors.get(slot as usize).copied().unwrap_or(Cursor::at(0));
+                self.extend_to_takeovers(StreamId(slot), planned, &gaps, damage).await?;
+            }
+        }
+        let Some(latest) = latest else { return Ok(damage) };
         for ((slot, damage), end) in (0..).map(StreamId).zip(&mut damage).zip(reached) {
             let Some(start) = self.first_replaced(slot, store, &latest, &gaps).await? else {
                 continue;
@@ -48,6 +60,37 @@ impl Log {
             damage.lost.sort_by_key(|it| it.start);
         }
         Ok(damage)
+    }
+
+    /// Lets each new run that lies beyond the cursor `planned` begin at the change of writer before it, if there is one.
+    ///
+    /// A leader may have indexed further than the plans show, up to a segment in that run. If the new writer has used the
+    /// numbers before it again, only that segment could tell the leader so, and it is about to be given up.
+    async fn extend_to_takeovers(
+        &self,
+        slot: StreamId,
+        planned: Cursor,
+        gaps: &Gaps,
+        damage: &mut SlotDamage,
+    ) -> Result<(), StoreError> {
+        let (mut from, mut writer) = (planned.end().offset.max(damage.floor), planned.check);
+        for run in damage.lost.iter_mut().filter(|it| !gaps.outside(slot, (*it).clone()).is_empty())
+        {
+            // Only numbers that no report has shown are used again.
+            let earliest = run.start.saturating_sub(UNREPORTED_SEGMENTS_MAX);
+            if from < earliest {
+                (from, writer) =
+                    (earliest, self.writer_of(slot.0, earliest - 1).await?.unwrap_or(0));
+            }
+            for segment in gaps.outside(slot, from..run.start).into_iter().flatten() {
+                let found = self.writer_of(slot.0, segment).await?;
+                if let Some(other) = found.filter(|&it| it != writer) {
+                    (run.start, writer) = (run.start.min(segment), other);
+                }
+            }
+            from = from.max(run.end);
+        }
+        Ok(())
     }
 
     /// Goes back through the blocks of `slot` until one still ends as it did, and returns the first segment after that one
