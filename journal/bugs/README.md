@@ -134,7 +134,7 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | 183 | [Output that waited for an absent receiver was called overdue, and put down to overload](183-overdue-without-a-culprit.md) | fixed |
 | 184 | [The status had a tick while `etg cat` could not get past an old damaged part or plan](184-old-damage-is-not-in-the-status.md) | fixed |
 | 185 | [A senseless call made a node exit, saying that the store had lost plans](185-garbage-names-a-plan.md) | fixed |
-| 190 | [If a segment is lost while its plan is being stored, the next request with its number is lost too](190-number-is-used-again-before-its-plan.md) | partly fixed |
+| 190 | [If a segment is lost while its plan is being stored, the next request with its number is lost too](190-number-is-used-again-before-its-plan.md) | fixed |
 | 191 | [Traces do not wait for senders that only one receiver hears, and refuses](191-refusals-show-that-senders-are-stranded.md) | fixed |
 | 192 | [Restarts within an outage of all receivers make whole traces be marked for longer](192-restarts-prolong-the-marks.md) | fixed |
 | 193 | [An outage before a new store's first plan is forgotten if the leader changes](193-outage-before-the-first-plan.md) | fixed |
