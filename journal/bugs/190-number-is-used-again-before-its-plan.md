@@ -25,7 +25,7 @@
    If a delayed write lands in a hole between two intact segments of its own writer, the work can halt while `etg accept-gap` finds nothing to give up there. The error then names `--window`, which ends that.
 6. *A gap does not hide a reuse.* A leader may have indexed further than the stored plans show. If the segment at its cursor is then given up, nothing tells it that those before were replaced.
    So where a lost run lies beyond the plans, in a slot that has been claimed more than once, `etg accept-gap` lets it begin at the change of writer before it, within 10,000 numbers. It copies those segments as in the third part.
-   It does not do so in a log that takes no copies, where that would give up intact requests.
+   It does not do so in a log that takes no copies, where that would give up intact requests. So that one case can still lose a request in a log that has all 256 slots.
 
 These were tried or weighed, and dropped:
 

@@ -175,3 +175,4 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | 342 | [A late consumer that names a span below its message revokes no excuse](342-consumer-names-a-span-below-its-message.md) | fixed |
 | 343 | [After a suspension of the machine, traces are partial and have no mark](343-suspended-machine.md) | fixed |
 | 360 | [Without a load balancer, a receiver's drain delays and marks traces](360-drain-without-a-balancer.md) | open |
+| 361 | [A repair of the newest part can be refused if the saved tables are damaged too](361-repair-beside-damaged-tables.md) | open |
