@@ -59,7 +59,7 @@ on a virtual machine of 32 cores that ran nothing else, with their range where i
 | `real-leaked-id` | 8.0 s | 8.9 s (8.8 to 9.3) | 2,827 ns (2,825 to 2,838) | 3,015 ns (2,965 to 3,293) | 318 to 321 MB | 15% more |
 
 The commands are in [docs/performance.md](../docs/performance.md). The traffic lasted 10 s from files and 15 s through receivers, so these runs say nothing about longer loads.
-The assemblers' CPU time rose the most in the `real-*` scenarios, by 13 to 23%. The last fix of bug 190 and that of bug 343 are newer than these runs.
+The assemblers' CPU time rose the most in the `real-*` scenarios, by 13 to 23%. The last fixes of bugs 85, 190 and 343 are newer than these runs.
 
 **At 1ad45f7, `real-burst` failed with seed 1: two traces waited over 10 s, the longer 10.02 s.** Its median wait was 8.8 s, against 7.5 and 7.9 s with the other seeds. During the five scenarios of that turn,
 the machine's cores waited 44 s in all for its host's, against 5 to 30 s in the other turns. That may be the cause, but it has not been shown. bfd119b passed all three runs.
@@ -75,3 +75,4 @@ traces were marked. That is what learning those callers costs a new cluster.
 **With faults**, all 41 scenarios of `etg-lab bench faults --seed 1` passed at e5d3335, at 2M spans a second. Each ran once. The median of their longest waits is 0.69 s, against 0.68 s in an earlier run of bfd119b,
 and only `assembler-mute` (0.45 to 0.93 s) and `planner-slowed` (1.18 to 1.35 s) rose by more than 0.06 s. When both sides ran in turn, at 217b146 and 7e64fc1, CPU time had risen by a median of 9%, and by 38% in `store-full`,
 which was not looked into.
+At 922a86d, 18 of the 41 ran once on each side, and all passed. CPU time had risen by a median of 6%, and only the wait in `stream-away` (0.44 to 0.55 s) by more than 0.06 s. The rises in `assembler-mute` and `store-full` did not recur.
