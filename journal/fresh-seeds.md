@@ -15,8 +15,10 @@ What they led to in the tests is in [changed-tests.md](changed-tests.md#changes-
 |---|---|---|---|---|
 | 8c93ebf0 | 93000000 | Over 13,000 | 21 | 105 (5), long waits or late trimming after storms (8), 236 (3), 238 (3), 62, 156 |
 | A draft of f5d7e01a | 94000000 | 4,270 | 8 | 105 (6), and two waits of 10.1 to 10.2 s on a slow bucket |
+| 9032909a, with all fixes | 95000000 | 6,316 | 6 | 105 (2), late trimming or a long wait after many faults (2), 62, 361 |
+| 9032909a | 96000000 | Over 7,000 | 11 | 105 (7), 362 (3), 237 |
 
-The first run was stopped after 18 minutes, as some seed had not ended. No checker found a span lost or doubled, but the seed of bug 156 stalled before its traces were out. Failures were matched with entries by their faults and their message, and were not traced one by one.
+The first and the last run were stopped, as some seed had not ended. No checker found a span lost or doubled, but the seed of bug 156 stalled before its traces were out. Failures were matched with entries by their faults and their message, and were not traced one by one.
 The long waits look like bugs 154 and 157. The six stops of a small log happen at 8c93ebf0 too. The wait in 196094000015 was caused by the claims of bug 190, and is fixed.
 
 ## The sweep at 16bcc11e
