@@ -6,10 +6,13 @@ No limit, timing, workload or seed of an existing scenario was changed. Scenario
 **The last full check was of f5d7e01a. It found no wrong answer that could be fixed.** Two scenarios lose data where [no design can help](../docs/guarantees.md#what-no-design-can-fix).
 No other lost a span that was owed, cut a trace short, doubled or missed one, left a mark out, crashed, or passed a budget.
 **It found one new breach:** since the fix of [bug 220](bugs/220-sender-hangs-at-a-stopped-receiver.md), a drain delays traces if senders have no load balancer (R16).
-The commits after f5d7e01a were not checked from outside. They include further changes for bugs 190 and 343.
+[The last fixes](#the-last-fixes), at 9032909a, had most of the check again. It found no new wrong answer.
 
 | Commit | Check | Seed | Scenarios | Broke a promise | Faults | Traces | Most memory |
 |---|---|---|---|---|---|---|---|
+| 9032909a | Receivers | 242916077 | 120 of 127 | 21 | 789 | 291,000 | 68% |
+| | Streams | 638132 | 79 of 109, but one gave no verdict | 4 | 862 | 263,000 | 70% |
+| | Scripts: all but those on ports | | 55 of 89 | 1 | | | |
 | f5d7e01a | Receivers | 837285935 | All 127 | 14 | 790 | 499,000 | 80% |
 | | Streams | 491967 | All 109 | 5, and one by its own fault | 1,355 | 450,000 | 78% |
 | | Scripts: real Collectors and SDKs, accidents, ports | | All 89 | 2 | | | |
@@ -34,6 +37,25 @@ So a wait that is only seconds too long is unconfirmed. A wrong answer is not ex
     lab/checks/receivers/run target/release/etg --seed 837285935 rolling-restart resize-bucket
     lab/checks/scripts/run target/release/etg same_id shortened_in_outage handshakes_and_uploads
     lab/checks/streams/run target/release/etg seldom-answers partitions-gained
+
+## The last fixes
+
+They changed slot claims and `etg accept-gap` (bug 190), the sample of healthy traces (85), readers with long names (95) and the restart after a suspension (343). The program had the product code of 9032909a.
+No check was changed, each scenario ran once, and the load was 14 to 87 on 32 cores. Only the two scenarios where no design can help lost data. No other lost, cut short, doubled or changed a trace, crashed, or passed a budget.
+`same_id.py`, `shortened_in_outage.py`, `seldom-answers`, `huge-resource` and `machine-pauses` held.
+
+| Promise | Scenario | What broke | Bug |
+|---|---|---|---|
+| S22, R45 | `first-start-all-lost`, `deleted_end.py reports=deleted` | As before: 40 of 40 traces were partial and unmarked, and 4 deleted ones were never given up | 193 and 190, where no design can help |
+| R14, R15 | 15 in which faults follow each other, among them both `accept-gap-*` | Whole traces waited up to 285 s | 157 |
+| R10, R15, R16, R19, R24, R25, R28 | `rolling-restart`, both `resize-*`, `all-at-once` | After a drain, waits of up to 45 s, needless `receiver_outage` and false statuses. `all-at-once` also had waits of 159 s under further faults | The cost of 220 |
+| R13, S12 | `takeover-slow-bucket`, `time-slow-dense` | Waits of 11.8 s and 15 s | 70 |
+| R19 | `ample-log` | One needless `began_before_lookback` | 62 |
+| S9, S43 | `slow-streams`, `never-comes` | Waits of 19.7 s and 12.6 s | No design can keep them |
+
+- One of the 15, `only-sender-cut`, had waits of 87 s, as at 8c93ebf0. The judge does not put 116 of its 490 late traces down to retries, and one was 0.9 s late before the second cut began. That was not traced.
+- `planted` gave no verdict: its record broke no promise, but the judge missed one of 52 planted faults, for S37. Its random damage hit only `.page` files, and one such plant needs `etg cat` to fail. That is the likely cause, and was not confirmed. The receivers' `plants` held.
+- **Not run**, for lack of time: the 34 scripts on ports, so the security list was last checked at f5d7e01a; 30 scenarios of streams, among them `brief`, `partitions-gained` and most of those on Kafka; and of receivers `backlog-small`, `heavy-small`, `medium-log`, `default-log-up`, `timeout-burst`, `overloaded`, `huge-job`.
 
 ## What broke at 8c93ebf0 or f5d7e01a, worst first
 
