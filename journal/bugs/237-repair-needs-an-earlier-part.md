@@ -10,7 +10,7 @@ The planner let the log be trimmed as soon as it knew that itself. On idle strea
 
 **Fix.** Such a part stays repairable until a stored plan says so, and the planner makes that plan even if nothing else is new.
 
-After the fix, the fresh seed 116096000058 gave the same refusal. That was not traced.
+After the fix, the fresh seed 116096000058 gave the same refusal. It passes at 8c93ebf0, so a later fix may have caused it, or only moved its timing. That was not traced.
 
 **Cost.** When the streams fall idle there can be one more plan, and the log is trimmed a second later.
 
