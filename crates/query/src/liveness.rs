@@ -3,7 +3,7 @@
 //! The store has only error traces, so both look like silence. But an incident is over only if its traces would have come.
 //! So silence counts up to the last moment at which the cluster's output was flowing and the index had all of it.
 
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use etg_status::{ClusterStatus, Condition, Observer};
@@ -25,12 +25,14 @@ pub struct Liveness {
     flowing_at: Mutex<Option<Instant>>,
     /// When the index last got new traces, other than while it was catching up.
     traces_at: Mutex<Option<Instant>>,
+    /// The earliest moment at which the index is known to have had all of the store's output.
+    first_complete_at: OnceLock<Instant>,
 }
 
 impl Liveness {
     pub fn new(observer: Observer) -> Self {
-        let (asking, flowing_at, traces_at) = Default::default();
-        Self { observer, asking, flowing_at, traces_at }
+        let (asking, flowing_at, traces_at, first_complete_at) = Default::default();
+        Self { observer, asking, flowing_at, traces_at, first_complete_at }
     }
 
     pub fn note_traces(&self) {
@@ -54,18 +56,20 @@ impl Liveness {
             let asking = tokio::spawn(async move { drop((this.status().await, turn)) });
             _ = tokio::time::timeout(PATIENCE, asking).await;
         }
-        let Some(until) = (*self.flowing_at.lock().unwrap()).min(complete_at) else {
+        let (Some(flowing_at), Some(complete_at)) = (*self.flowing_at.lock().unwrap(), complete_at)
+        else {
             return Quiet::Unknown;
         };
-        match *self.traces_at.lock().unwrap() {
-            Some(since) => Quiet::For(
-                until.duration_since(since).as_secs().saturating_sub(GRACE_SECONDS) as i64,
-            ),
-            None => {
-                let until =
-                    UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(until.elapsed());
-                Quiet::Until(until.as_secs().saturating_sub(DELAY_SECONDS) as i64)
-            }
+        let (until, traces_at) = (flowing_at.min(complete_at), *self.traces_at.lock().unwrap());
+        let since = traces_at.unwrap_or(*self.first_complete_at.get_or_init(|| complete_at));
+        let seconds = until.duration_since(since).as_secs().saturating_sub(GRACE_SECONDS) as i64;
+        if traces_at.is_some() {
+            return Quiet::For(seconds);
+        }
+        let until = UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(until.elapsed());
+        Quiet::AtLeast {
+            seconds,
+            until_second: until.as_secs().saturating_sub(DELAY_SECONDS) as i64,
         }
     }
 }

@@ -27,8 +27,9 @@ pub enum Quiet {
     Unknown,
     /// For so many seconds since the last one.
     For(i64),
-    /// Up to this second by our own clock. The last one had come before the index was opened.
-    Until(i64),
+    /// The last one had come before the index caught up, which was so many `seconds` ago. By our own clock it is
+    /// `until_second`, which shows a longer silence unless the spans' clock is ahead.
+    AtLeast { seconds: i64, until_second: i64 },
 }
 
 /// Which groups are wanted.
@@ -86,7 +87,9 @@ impl Reader {
         let quiet_seconds = match view.quiet {
             Quiet::Unknown => None,
             Quiet::For(seconds) => Some(seconds),
-            Quiet::Until(second) => Some((second - frame.newest_second).max(0)),
+            Quiet::AtLeast { seconds, until_second } => {
+                Some((until_second - frame.newest_second).max(seconds))
+            }
         };
         let period = frame.seconds();
         let end = view.period.end_second.map_or(period.end, i64::from);

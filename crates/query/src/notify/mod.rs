@@ -109,7 +109,12 @@ impl Notifier {
         };
         let mut ledger = match &self.ledger {
             Some((store, ledger)) if *store == source.manifest.id => ledger.clone(),
-            _ => source.store.ledger(&self.destination.name()).await?.unwrap_or_default(),
+            _ => {
+                // Until the nodes have answered once, a running cluster looks like a stopped one, in which a group
+                // whose traces come later than the others' seems to have recovered.
+                source.liveness.status().await;
+                source.store.ledger(&self.destination.name()).await?.unwrap_or_default()
+            }
         };
         if ledger.unsent.is_empty() {
             ledger = self.updated(ledger).await?;

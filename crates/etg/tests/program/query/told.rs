@@ -151,6 +151,25 @@ fn each_incident_fires_and_resolves_once_through_restarts_a_lost_index_and_an_ou
 }
 
 #[test]
+fn silence_ends_an_incident_from_before_the_pages_start_also_if_the_spans_clock_is_ahead() {
+    let (world, start) = (World::new(1), UNIX_EPOCH.elapsed().unwrap().as_secs() + 86_400);
+    let mut up = world.up_live("--collectors 1 --reach 0");
+    let usual = (0..300).map(|second| (second, "Usual"));
+    let failures = usual.chain((0..50).map(|number| (300 + number / 5, "Sudden")));
+    let line = |(id, (second, cause)): (u64, (u64, _))| {
+        let micros = (start + second) * 1_000_000;
+        format!("{id:x}|{micros}|1|0|5|pay|charge|h|error=1&exception.type={cause}\n")
+    };
+    world.append(0, (1..).zip(failures).map(line).collect::<String>());
+    world.await_traces(&mut up, 350);
+    let query = Query::start(&world, "");
+    query.await_traces(350);
+    up.runs_until("the incident's end", || {
+        get(&query.url, "/api/etg/groups").1["groups"][0]["surge"]["is_ongoing"] == false
+    });
+}
+
+#[test]
 fn prometheus_alerts_on_a_new_and_on_a_surging_group_among_a_bounded_number() {
     let mut failures =
         Failures::default().with_usual(0..400).add(380..400, 5.0, "exception.type=Declined", ANY);
