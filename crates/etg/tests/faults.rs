@@ -90,3 +90,22 @@ fn all_nodes_are_restarted() {
 fn streams_and_store_fail() {
     survive(&["stream-stalled", "stream-away", "store-away", "store-full", "store-slow"]);
 }
+
+/// The long reach keeps the traces whole even if a busy machine holds the senders up.
+#[test]
+fn a_burst_on_a_bucket_with_a_long_tail_reaches_the_store_the_backend_and_the_page() {
+    let bench = ["etg-lab", "--etg", env!("CARGO_BIN_EXE_etg"), "bench", "target-burst"];
+    let flags = "--json --seed 1 --rate 60000 --seconds 5 --kill collector-1 -- --reach-time 15s";
+    let mut output = Vec::new();
+    let result = Cli::parse_from(bench.into_iter().chain(flags.split(' '))).run(&mut output);
+    let run: Value = serde_json::from_slice(&output).unwrap_or_else(|_| panic!("{result:?}"));
+    for (nth, place) in ["store", "backend", "page"].into_iter().enumerate() {
+        let arrivals = &run["arrivals"][nth];
+        assert!(arrivals["place"] == place && arrivals["answer"] == "right", "{run:#}");
+        assert!(arrivals["traces"].as_u64() > Some(10), "{run:#}");
+    }
+    assert!(run["sent"]["spans_in_full_batches"].as_u64() > Some(0), "{run:#}");
+    for list in [&run["bill"]["requests"], &run["bill"]["flows"], &run["histograms"]] {
+        assert!(list[0].is_object(), "{run:#}");
+    }
+}

@@ -12,8 +12,6 @@ use crate::encoding::Encoding;
 const REACH_TIMES_STREAMS_MAX: u64 = 200_000_000;
 /// The limit of `--reach-time` and of the delays. Spans wait in memory for that long.
 const DELAY_MAX: Duration = Duration::from_secs(3600);
-/// The size of a span that `--fat-spans` chooses.
-pub const FAT_SPAN_BYTES: usize = 8_000;
 /// How many times longer than usual `--long-lines-in` makes a span.
 pub const LONG_SPAN_FACTOR: usize = 10;
 
@@ -58,6 +56,9 @@ pub struct Settings {
     /// Share of spans that are 8 KB long, from 0 to 1
     #[arg(long, default_value_t = 0.0, value_name = "SHARE")]
     pub fat_spans: f64,
+    /// The size of those, which is below a megabyte
+    #[arg(skip = 8_000_usize)]
+    pub fat_span_bytes: usize,
     /// Make this stream's spans ten times as long
     #[arg(long, value_name = "STREAM")]
     pub long_lines_in: Option<usize>,
@@ -154,7 +155,7 @@ impl Settings {
         let usual = self.format.usual_span_bytes() + if self.long_ids { 16 } else { 0 };
         let long_stream = self.long_lines_in.map_or(0, |_| (LONG_SPAN_FACTOR - 1) * usual);
         let thin = (usual + long_stream / self.streams) as f64 * (1.0 - self.fat_spans);
-        let span = thin + FAT_SPAN_BYTES as f64 * self.fat_spans;
+        let span = thin + self.fat_span_bytes as f64 * self.fat_spans;
         // A resource is about as large as two spans, and an export is on average half full.
         let resource = match self.format {
             Encoding::Lines => 0.0,

@@ -77,7 +77,7 @@ pub struct Args {
     show_log: bool,
     #[command(flatten)]
     real: real::Flags,
-    /// Further arguments for `etg up`
+    /// Further arguments for `etg up`, or for `etg init` in the target-* scenarios
     #[arg(last = true, value_name = "UP_ARGS")]
     up_args: Vec<String>,
 }
@@ -165,8 +165,10 @@ impl Args {
 
 impl ValueEnum for Scenario {
     fn value_variants<'a>() -> &'a [Self] {
-        static ALL: LazyLock<Vec<Scenario>> =
-            LazyLock::new(|| [SCENARIOS, real::SCENARIOS, &[SOAK, ALL_FAULTS], FAULTS].concat());
+        static ALL: LazyLock<Vec<Scenario>> = LazyLock::new(|| {
+            [SCENARIOS, real::SCENARIOS, real::TARGET_SCENARIOS, &[SOAK, ALL_FAULTS], FAULTS]
+                .concat()
+        });
         &ALL
     }
 

@@ -27,6 +27,7 @@ mod report;
 mod running;
 mod scenario;
 mod scratch;
+mod server;
 mod setup;
 mod trial;
 

@@ -86,6 +86,13 @@ impl Scratch {
         }
     }
 
+    /// The same for a process whose requests the stand-in bucket is to count under `role`.
+    pub fn etg_as(&self, program: &Path, role: &str) -> Etg {
+        let mut etg = self.etg(program);
+        etg.variables.extend(self.bucket.as_ref().and_then(|bucket| bucket.variable_for(role)));
+        etg
+    }
+
     pub fn run_dir(&self) -> PathBuf {
         self.path().join("run")
     }

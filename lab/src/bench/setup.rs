@@ -128,6 +128,11 @@ impl Setup {
         }
     }
 
+    /// The time from the first request of the traffic to the last.
+    pub fn traffic_length(&self) -> Duration {
+        self.traffic.time_at(self.traffic.lines_per_stream())
+    }
+
     pub fn limit_waits(&mut self, p99_ms: u64, max_ms: u64) {
         self.wait_p99_limit = Some(Duration::from_millis(p99_ms));
         self.wait_limit = Duration::from_millis(max_ms);

@@ -7,7 +7,7 @@ use super::model::Model;
 use super::tile::Trace;
 use crate::random::{derive, pick, popular};
 use crate::services::Services;
-use crate::settings::{FAT_SPAN_BYTES, LONG_SPAN_FACTOR};
+use crate::settings::LONG_SPAN_FACTOR;
 use crate::tags::{BURST_CAUSE, CAUSES, NEAR_MISSES, PROPAGATED, Tags, Variable};
 use crate::traces::trace_id;
 
@@ -45,7 +45,7 @@ pub fn write(out: &mut Vec<u8>, model: &Model, stream: usize, trace: &Trace, spa
     line.tags(&operation.tags, outcome);
 
     if line.rng.f64() < model.settings.fat_spans {
-        line.fill_to(line_start + FAT_SPAN_BYTES, &model.padding);
+        line.fill_to(line_start + model.settings.fat_span_bytes, &model.padding);
     } else if model.settings.long_lines_in == Some(stream) {
         let bytes = LONG_SPAN_FACTOR * model.settings.format.usual_span_bytes();
         line.fill_to(line_start + bytes, &model.padding);

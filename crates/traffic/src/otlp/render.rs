@@ -14,7 +14,7 @@ use super::templates::Template;
 use super::trees::Node;
 use crate::random::{derive, pick};
 use crate::services::clock_skew_us;
-use crate::settings::{FAT_SPAN_BYTES, LONG_SPAN_FACTOR};
+use crate::settings::LONG_SPAN_FACTOR;
 use crate::traces::otlp_trace_id;
 
 /// One request in so many continues a trace that a browser or a partner began. The parent of its
@@ -208,7 +208,7 @@ impl Renderer {
     fn add_padding(&mut self, sender: &Sender<'_>, rng: &mut Rng) {
         let Model { settings, encoder, padding, .. } = sender.model;
         let bytes = if rng.f64() < settings.fat_spans {
-            FAT_SPAN_BYTES.saturating_sub(self.attributes.len())
+            settings.fat_span_bytes.saturating_sub(self.attributes.len())
         } else if settings.long_lines_in == Some(sender.stream) {
             (LONG_SPAN_FACTOR - 1) * settings.format.usual_span_bytes()
         } else {

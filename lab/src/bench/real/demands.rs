@@ -1,8 +1,23 @@
-//! What the `real-*` scenarios ask of a cluster.
+//! What the `real-*` and `target-*` scenarios do to a cluster, and ask of it.
 
 use std::time::Duration;
 
+use etg_traffic::Settings;
+
+use super::tape::Layer;
+
 pub const WAIT_MAX: Duration = Duration::from_secs(10);
+/// Node `n` of each role is in zone `n % ZONES`. The zones are only names: all nodes are equally near each other.
+pub const ZONES: u32 = 3;
+/// The value of `--failover`, which the senders' balancer keeps.
+pub const FAILOVER: Duration = Duration::from_secs(10);
+/// For this long after a zone is lost, traces may be marked, and may wait for senders to time out and retry.
+pub const RECOVERY: Duration = Duration::from_secs(60);
+pub const WAIT_MAX_IN_RECOVERY: Duration = Duration::from_secs(35);
+/// In a `target-*` scenario. In the others no trace may be marked.
+pub const MARKED_SHARE_MAX: f64 = 0.01;
+/// A trace of this size must come out whole and delay no other, but has no limit on its own wait.
+pub const JOB_SPANS: u64 = 200_000;
 
 /// What a scenario asks of the cluster, besides the right answer, its budgets and no refusals.
 #[derive(Clone, Copy, Debug)]
@@ -11,14 +26,64 @@ pub struct Demands {
     pub is_bare: bool,
     /// The longest wait in a run that loses a node.
     pub wait_max_after_kill: Duration,
-    /// A backlog must be caught up at least as fast as it was sent.
-    pub must_keep_pace: bool,
+    /// The longest wait at the store in a run that loses none.
+    pub store_wait_max: Duration,
+    /// A backlog must be caught up this many times as fast as it was sent.
+    pub pace_min: f64,
     /// The aim for the CPU time of all nodes, in floors. It is shown, and not enforced.
     pub floors_aim: Option<f64>,
+    /// Set in the `target-*` scenarios.
+    pub target: Option<Target>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Target {
+    /// Makes the traffic from that of a calm sale, and its length in seconds.
+    pub layers: fn(Settings, u32) -> Vec<Layer>,
+    pub fault: Option<Fault>,
+    /// Receivers, collectors and assemblers, unless they follow the rate.
+    pub nodes: Option<[u32; 3]>,
+    pub dollars_max: Option<Dollars>,
+}
+
+/// What strikes the cluster while the traffic goes on.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Fault {
+    Loss(Victim),
+    /// All nodes of the first zone, which has the leader, fall silent for good.
+    ZoneLoss,
+    /// The busiest collector and the busiest assembler get a fifth of the time.
+    SlowMachine,
+}
+
+/// The node that is lost.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Victim {
+    Numbered {
+        role: &'static str,
+        id: u32,
+    },
+    /// The first assembler that `etg status` shows in this state.
+    InState(&'static str),
+    /// The node of this role that has used the most CPU time, apart from the first, which may be the leader.
+    Busiest(&'static str),
+}
+
+/// A limit on the cost of a month.
+#[derive(Clone, Copy, Debug)]
+pub enum Dollars {
+    /// On everything, for each million spans a second. It holds from that rate up.
+    PerMillion(f64),
+    /// On the bucket's requests.
+    Requests(f64),
 }
 
 impl Demands {
-    pub fn wait_max(&self, has_kill: bool) -> Duration {
-        if has_kill { self.wait_max_after_kill } else { WAIT_MAX }
+    pub fn wait_max(&self, is_at_store: bool, has_kill: bool) -> Duration {
+        match (has_kill, is_at_store) {
+            (true, _) => self.wait_max_after_kill,
+            (false, true) => self.store_wait_max,
+            (false, false) => WAIT_MAX,
+        }
     }
 }

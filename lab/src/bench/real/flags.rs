@@ -1,28 +1,33 @@
-//! The flags that only the `real-*` scenarios take.
+//! The flags that only the `real-*` and `target-*` scenarios take.
 
-use std::str::FromStr;
 use std::time::Duration;
 
-use anyhow::{Result, bail};
-use etg_harness::{ASSEMBLER, COLLECTOR, Cluster, Node};
+use anyhow::{Context, Result, bail, ensure};
+use etg_harness::{ASSEMBLER, COLLECTOR, RECEIVER};
+use serde::Serialize;
 
-use crate::bench::running::first_assembler_in_state;
+use super::demands::{Demands, Victim};
+use super::usage::{EXPORTER, PAGE};
+use crate::bench::bucket::{Choice, Latency};
 
 #[derive(clap::Args, Clone, Debug, Default, PartialEq)]
-#[command(next_help_heading = "Options of the real-* scenarios")]
+#[command(next_help_heading = "Options of the real-* and target-* scenarios")]
 pub struct Flags {
-    /// Number of receivers [default: one for each 500,000 spans a second]
-    #[arg(long, conflicts_with = "kafka", value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
-    pub receivers: Option<u16>,
-    /// The value of `--collectors`, if it was given. Otherwise `etg up` chooses.
+    /// Number of receivers [default: by the rate]
+    #[arg(long, conflicts_with = "kafka", value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
+    pub receivers: Option<u32>,
+    /// The value of `--collectors`, if it was given.
     #[arg(skip)]
     pub collectors: Option<u32>,
-    /// Number of assemblers [default: as `etg up` chooses]
+    /// Number of assemblers [default: as `etg up` chooses, or by the rate]
     #[arg(long, value_name = "N")]
     pub assemblers: Option<u32>,
-    /// Kill this node for good, halfway through the traffic: collector-ID, assembler-ID, leader or standby
-    #[arg(long, value_name = "NODE")]
+    /// Kill this node for good, halfway through the traffic: collector-ID, assembler-ID, receiver-ID, leader or standby
+    #[arg(long, value_name = "NODE", value_parser = victim)]
     pub kill: Option<Victim>,
+    /// A node that is killed falls silent instead, with its connections open, as when its machine is lost
+    #[arg(long)]
+    pub silently: bool,
     /// How long to generate before sending begins [default: what the machine's cores should need]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     pub head_start: Option<Duration>,
@@ -35,42 +40,70 @@ pub struct Flags {
     /// Keep the run's folder, with the store, `run/nodes.json` and the logs
     #[arg(long)]
     pub keep: bool,
+    #[command(flatten)]
+    pub target: TargetFlags,
 }
 
-/// The node that `--kill` names.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Victim {
-    Numbered {
-        role: &'static str,
-        id: u32,
-    },
-    /// The first assembler that `etg status` shows in this state.
-    InState(&'static str),
+#[derive(clap::Args, Clone, Debug, Default, PartialEq)]
+#[command(next_help_heading = "Options of the target-* scenarios")]
+pub struct TargetFlags {
+    /// Where to check the traces and take their waits. The other readers are not run [default: all]
+    #[arg(long, value_enum, value_delimiter = ',', value_name = "PLACE,..")]
+    readers: Vec<Place>,
+    /// Number of exporters, which all get the same name [default: 1]
+    #[arg(long, value_name = "N")]
+    pub exporters: Option<u32>,
+    /// How long the bucket takes. A connection moves 90 MB/s in any case [default: long-tail]
+    #[arg(long, value_enum, conflicts_with_all = ["store", "local_bucket"])]
+    pub latency: Option<Latency>,
+    /// The share of instances that send through Collectors, from 0 to 1 [default: 0.8]
+    #[arg(long, value_name = "SHARE")]
+    pub batched: Option<f64>,
+    /// A further argument for each node of a role, as in collector=--memory=2GB. In it, {id}, {zone} and {port} become
+    /// the node's number, its zone's, and a free port. May be repeated
+    #[arg(long = "flag", value_name = "ROLE=ARG", value_parser = role_and_argument)]
+    pub arguments: Vec<(String, String)>,
 }
 
-impl Victim {
-    pub fn find(self, cluster: &Cluster) -> Result<Node> {
-        let (role, id) = match self {
-            Self::Numbered { role, id } => (role, id),
-            Self::InState(state) => (ASSEMBLER, first_assembler_in_state(cluster, state)?),
-        };
-        match cluster.nodes.alive().into_iter().find(|node| node.role == role && node.id == id) {
-            Some(node) => Ok(node),
-            None => bail!("there is no {role} {id} to kill"),
-        }
+/// Where traces arrive.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, clap::ValueEnum, strum::Display)]
+#[serde(rename_all = "lowercase")]
+#[strum(serialize_all = "lowercase")]
+pub enum Place {
+    /// `etg cat --follow`
+    Store,
+    /// An OTLP endpoint behind `etg export otlp`, which takes 30 ms a request
+    Backend,
+    /// The API of `etg query`
+    Page,
+}
+
+impl Flags {
+    /// The bucket that the user has `chosen`, or else the scenario's.
+    pub fn bucket(&self, chosen: Option<Choice>, demands: Demands) -> Option<Choice> {
+        chosen.or(demands.target.map(|_| Choice::StandIn(self.target.latency.unwrap_or_default())))
     }
 }
 
-impl FromStr for Victim {
-    type Err = anyhow::Error;
-
-    fn from_str(text: &str) -> Result<Self> {
-        Ok(match (text, text.split_once('-')) {
-            ("leader", _) => Self::InState("planning"),
-            ("standby", _) => Self::InState("standing_by"),
-            (_, Some((COLLECTOR, id))) => Self::Numbered { role: COLLECTOR, id: id.parse()? },
-            (_, Some((ASSEMBLER, id))) => Self::Numbered { role: ASSEMBLER, id: id.parse()? },
-            _ => bail!("expected collector-ID, assembler-ID, leader or standby"),
-        })
+impl TargetFlags {
+    pub fn reads_at(&self, place: Place) -> bool {
+        self.readers.is_empty() || self.readers.contains(&place)
     }
+}
+
+fn victim(text: &str) -> Result<Victim> {
+    let role = |name| [COLLECTOR, ASSEMBLER, RECEIVER].into_iter().find(|&role| role == name);
+    Ok(match (text, text.split_once('-').map(|(name, id)| (role(name), id))) {
+        ("leader", _) => Victim::InState("planning"),
+        ("standby", _) => Victim::InState("standing_by"),
+        (_, Some((Some(role), id))) => Victim::Numbered { role, id: id.parse()? },
+        _ => bail!("expected collector-ID, assembler-ID, receiver-ID, leader or standby"),
+    })
+}
+
+fn role_and_argument(text: &str) -> Result<(String, String)> {
+    let (role, argument) = text.split_once('=').context("expected ROLE=ARG")?;
+    let roles = [RECEIVER, COLLECTOR, ASSEMBLER, EXPORTER, PAGE];
+    ensure!(roles.contains(&role), "the roles are {}", roles.join(", "));
+    Ok((role.into(), argument.into()))
 }

@@ -1,31 +1,51 @@
-//! The `real-*` scenarios: OTLP as SDKs send it, at up to 2M spans a second, through receivers or Kafka.
+//! The `real-*` and `target-*` scenarios: OTLP as SDKs and Collectors send it, at millions of spans a second.
 //!
-//! - `scenarios` is their table, and `flags` holds the options that only they have.
-//! - `tape` generates and compresses the requests ahead of time, and keeps a digest of each trace.
-//! - `sender` plays the tape on schedule, in one of the protocols of `wire`.
-//! - `reader` follows `etg cat --format items`, and makes the same digests of what it prints. Both
-//!   sides find their spans with `walk`.
-//! - `judge` compares the two. It is a pure function, whose tests plant each kind of fault.
-//! - `trial` runs all of these beside a cluster, and `usage` samples the cluster's nodes meanwhile.
-//!   `summary` holds the result against the scenario's demands, and prints it.
+//! - `scenarios` and `target` are their tables, `demands` is what a row can ask, and `flags` holds their options.
+//! - **The cluster** is one `etg up` (`up`), or nodes in three `zones`. A `fault` may strike it.
+//! - **Sending.** `tape` generates and compresses the requests ahead of time, and notes a digest of each trace in the
+//!   `ledger`. `sender` plays it on schedule to the `client`s of a `crowd`, which reach their receivers through a
+//!   `balancer`, in one of the protocols of `wire`.
+//! - **Checking.** `outputs` makes the same digests of what arrives at `etg cat` (`reader`), at a `backend` and at the
+//!   `page`. All sides find their spans with `walk`. `judge` compares each place with the ledger. It is a pure function,
+//!   whose tests plant each kind of fault.
+//! - **Measuring.** `usage` samples the nodes' CPU time and memory, `links` their bytes to each other, and `histograms`
+//!   their metrics. `dollars` puts prices on those and on the bucket's requests.
+//! - `trial` runs all of these. `arrivals` and `summary` hold the result against the demands, and `text` prints it.
 //!
 //! All times are counted from the *opening*, the whole second of the wall clock at which the first
 //! request of the traffic begins. The spans' own timestamps count from the same second.
 
+mod arrivals;
+mod backend;
+mod balancer;
+mod client;
+mod crowd;
 mod demands;
+mod dollars;
+mod fault;
 mod flags;
+mod histograms;
 mod judge;
+mod ledger;
+mod links;
+mod outputs;
+mod page;
 mod reader;
 mod scenarios;
 mod sender;
 mod summary;
 mod tape;
+mod target;
+mod text;
 mod trial;
+mod up;
 mod usage;
 mod walk;
 mod wire;
+mod zones;
 
 pub use demands::Demands;
 pub use flags::Flags;
 pub use scenarios::SCENARIOS;
+pub use target::SCENARIOS as TARGET_SCENARIOS;
 pub use trial::run;

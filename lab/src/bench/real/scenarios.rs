@@ -67,7 +67,7 @@ pub const SCENARIOS: &[Scenario] = &[
     Scenario::new(
         "real-backlog",
         "All of real-burst is sent first, and must be caught up at least as fast",
-        |setup| backlog(setup).must_keep_pace = true,
+        |setup| backlog(setup).pace_min = 1.0,
     ),
     Scenario::new("real-backlog-64mib", "real-backlog on nodes of 64MiB, at any pace", |setup| {
         backlog(setup);
@@ -75,14 +75,16 @@ pub const SCENARIOS: &[Scenario] = &[
     }),
 ];
 
-fn sale(setup: &mut Setup) -> &mut Demands {
+pub fn sale(setup: &mut Setup) -> &mut Demands {
     (setup.traffic.format, setup.traffic.reach_time) = (Encoding::OtlpProto, Some(TRAFFIC_REACH));
     setup.reach_time = Some(TRAFFIC_REACH);
     setup.real.insert(Demands {
         is_bare: false,
         wait_max_after_kill: WAIT_MAX,
-        must_keep_pace: false,
+        store_wait_max: WAIT_MAX,
+        pace_min: 0.0,
         floors_aim: None,
+        target: None,
     })
 }
 

@@ -7,6 +7,10 @@ use etg_harness::{Node, proc};
 
 /// The role of the `etg cat` that follows the traces.
 pub const READER: &str = "reader";
+/// The role of `etg export`.
+pub const EXPORTER: &str = "exporter";
+/// The role of an `etg query` that the lab has started.
+pub const PAGE: &str = "page";
 /// The role of this program.
 pub const LAB: &str = "lab";
 
@@ -18,7 +22,9 @@ pub struct Watched {
     /// From files. Sockets are read with other calls, which Linux does not count here.
     pub read_bytes: u64,
     pub is_dead: bool,
-    cpu: Duration,
+    pub cpu: Duration,
+    /// Only the nodes of the `target-*` scenarios have one.
+    pub zone: Option<u32>,
 }
 
 #[derive(Clone, Default)]
@@ -37,11 +43,19 @@ pub struct Usage {
 
 impl Usage {
     /// A node that reports a lower budget than `budget_bytes` is held to that.
-    pub fn watch(&mut self, node: Node, budget_bytes: Option<u64>) {
+    pub fn watch(&mut self, node: Node, budget_bytes: Option<u64>) -> &mut Watched {
         let own = || node.metric("etg_memory_budget_bytes").map_or(u64::MAX, |bytes| bytes as u64);
         let budget_bytes = budget_bytes.map(|bytes| bytes.min(own()));
-        let (peak_bytes, read_bytes, is_dead, cpu) = Default::default();
-        self.watched.push(Watched { node, budget_bytes, peak_bytes, read_bytes, is_dead, cpu });
+        let (peak_bytes, read_bytes, is_dead, cpu, zone) = Default::default();
+        self.watched.push_mut(Watched {
+            node,
+            budget_bytes,
+            peak_bytes,
+            read_bytes,
+            is_dead,
+            cpu,
+            zone,
+        })
     }
 
     /// Watches a process that is not in `nodes.json`, and has no budget.
@@ -85,5 +99,5 @@ impl Sample {
 
 /// Whether a role's CPU time counts as the cluster's.
 pub fn is_of_cluster(role: &str) -> bool {
-    role != READER && role != LAB
+    ![READER, EXPORTER, PAGE, LAB].contains(&role)
 }

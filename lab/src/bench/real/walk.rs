@@ -7,9 +7,12 @@ use anyhow::{Result, bail};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const RESOURCE_SPANS: u64 = 1;
+const RESOURCE: u64 = 1;
 /// `scope_spans` in a `ResourceSpans`, and `spans` in a `ScopeSpans`.
 const CHILDREN: u64 = 2;
 const STATUS_CODE_ERROR: u64 = 2;
+/// How the attribute begins that marks an exported trace as possibly incomplete.
+const MARK_KEY: &[u8] = b"\x0a\x17etg.possibly_incomplete";
 
 pub type TraceId = u128;
 
@@ -17,6 +20,7 @@ pub type TraceId = u128;
 #[derive(Clone, Copy, Default)]
 pub struct Span<'a> {
     pub trace_id: TraceId,
+    id: u64,
     pub start_ns: u64,
     pub is_error: bool,
     /// Of its resource and its scope, with their schema URLs.
@@ -28,31 +32,93 @@ pub struct Span<'a> {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Digest {
     pub spans: u64,
-    sum_of_hashes: u64,
+    pub sum_of_hashes: u64,
+    sum_of_ids: u64,
 }
 
 impl Digest {
     /// Covers every byte of the span, of its scope and of its resource.
     pub fn of(span: &Span<'_>) -> Self {
-        Self { spans: 1, sum_of_hashes: xxh3_64_with_seed(span.bytes, span.context_hash) }
+        let sum_of_hashes = xxh3_64_with_seed(span.bytes, span.context_hash);
+        Self { sum_of_hashes, ..Self::of_id(span.id) }
+    }
+
+    /// For a span of which only the ID is known.
+    pub fn of_id(span_id: u64) -> Self {
+        Self { spans: 1, sum_of_hashes: 0, sum_of_ids: span_id }
+    }
+
+    /// What [`Self::of_id`] would add up to for the same spans.
+    pub fn of_ids_alone(self) -> Self {
+        Self { sum_of_hashes: 0, ..self }
     }
 
     pub fn add(&mut self, other: Self) {
         self.spans += other.spans;
         self.sum_of_hashes = self.sum_of_hashes.wrapping_add(other.sum_of_hashes);
+        self.sum_of_ids = self.sum_of_ids.wrapping_add(other.sum_of_ids);
     }
 }
 
 /// Calls `visit` with each span of `request`.
 pub fn spans<'a>(request: &'a [u8], mut visit: impl FnMut(Span<'a>)) -> Result<()> {
     children(request, RESOURCE_SPANS, |resource| {
-        let resource_hash = hash_of_context(resource, 0)?;
-        children(resource, CHILDREN, |scope| {
-            let context_hash = hash_of_context(scope, resource_hash)?;
-            children(scope, CHILDREN, |span| {
-                visit(Span { context_hash, ..decode(span)? });
-                Ok(())
-            })
+        spans_of_resource(resource, hash_of_context(resource, 0)?, &mut visit)
+    })
+}
+
+/// The same for a request of `etg export`, which marks a trace by an attribute of its resources. `visit` is told
+/// whether the span is marked, and sees it as it would be without.
+pub fn exported_spans<'a>(request: &'a [u8], mut visit: impl FnMut(Span<'a>, bool)) -> Result<()> {
+    let mut unmarked = Vec::new();
+    children(request, RESOURCE_SPANS, |resource_spans| {
+        let (mut hash, mut is_marked) = (0, false);
+        fields(resource_spans, |number, value| {
+            hash = match (number, value) {
+                (RESOURCE, Value::Bytes(resource)) => {
+                    is_marked = copy_without_mark(resource, &mut unmarked)?;
+                    hash_field(hash, number, Value::Bytes(&unmarked))
+                }
+                (_, value) => hash_field(hash, number, value),
+            };
+            Ok(())
+        })?;
+        spans_of_resource(resource_spans, hash, &mut |span| visit(span, is_marked))
+    })
+}
+
+/// Returns whether there was a mark.
+fn copy_without_mark(mut resource: &[u8], copy: &mut Vec<u8>) -> Result<bool> {
+    let whole_bytes = resource.len();
+    copy.clear();
+    while !resource.is_empty() {
+        let field = resource;
+        match next_field(&mut resource) {
+            Some((_, Value::Bytes(attribute))) if attribute.starts_with(MARK_KEY) => {}
+            Some(_) => copy.extend_from_slice(&field[..field.len() - resource.len()]),
+            None => bail!("malformed protobuf"),
+        }
+    }
+    Ok(copy.len() < whole_bytes)
+}
+
+/// The hash of the last resource in `request`. In an SDK's export, that stands for its instance.
+pub fn resource_hash(request: &[u8]) -> Result<u64> {
+    let mut hash = 0;
+    children(request, RESOURCE_SPANS, |it| hash_of_context(it, 0).map(|found| hash = found))?;
+    Ok(hash)
+}
+
+fn spans_of_resource<'a>(
+    resource: &'a [u8],
+    resource_hash: u64,
+    visit: &mut impl FnMut(Span<'a>),
+) -> Result<()> {
+    children(resource, CHILDREN, |scope| {
+        let context_hash = hash_of_context(scope, resource_hash)?;
+        children(scope, CHILDREN, |span| {
+            visit(Span { context_hash, ..decode(span)? });
+            Ok(())
         })
     })
 }
@@ -62,6 +128,7 @@ fn decode(bytes: &[u8]) -> Result<Span<'_>> {
     fields(bytes, |number, value| {
         match (number, value) {
             (1, Value::Bytes(id)) => span.trace_id = u128::from_be_bytes(id.try_into()?),
+            (2, Value::Bytes(id)) => span.id = u64::from_be_bytes(id.try_into()?),
             (7, Value::Number(start_ns)) => span.start_ns = start_ns,
             (9, Value::Bytes(attribute)) => span.is_error |= is_error_attribute(attribute)?,
             (15, Value::Bytes(status)) => fields(status, |number, value| {
@@ -95,14 +162,19 @@ fn is_error_attribute(attribute: &[u8]) -> Result<bool> {
 /// Hashes all fields of `message` but its children, wherever they stand among those.
 fn hash_of_context(message: &[u8], mut hash: u64) -> Result<u64> {
     fields(message, |number, value| {
-        match value {
-            _ if number == CHILDREN => {}
-            Value::Bytes(bytes) => hash = xxh3_64_with_seed(bytes, hash ^ number),
-            Value::Number(value) => hash = xxh3_64_with_seed(&value.to_le_bytes(), hash ^ number),
-        }
+        hash = hash_field(hash, number, value);
         Ok(())
     })?;
     Ok(hash)
+}
+
+#[inline(always)]
+fn hash_field(hash: u64, number: u64, value: Value<'_>) -> u64 {
+    match value {
+        _ if number == CHILDREN => hash,
+        Value::Bytes(bytes) => xxh3_64_with_seed(bytes, hash ^ number),
+        Value::Number(value) => xxh3_64_with_seed(&value.to_le_bytes(), hash ^ number),
+    }
 }
 
 enum Value<'a> {

@@ -1,25 +1,34 @@
-//! The two protocols in which a request is sent: OTLP over HTTP, and Kafka's `Produce`.
+//! The protocols in which a request is sent: OTLP over HTTP or gRPC, and Kafka's `Produce`.
 //!
-//! Both are written out here because a client library would compress while it sends. This way a
+//! They are written out here because a client library would compress while it sends. This way a
 //! body is compressed in advance, and sending it costs little more than the write to the socket.
 
+use std::task::{self, Poll, Waker};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
+use bytes::{Buf, BufMut, Bytes};
+use h2::client::SendRequest;
 use libdeflater::{CompressionLvl, Compressor, Decompressor};
-use prost::bytes::{Buf, BufMut};
 use prost::encoding::{decode_varint, encode_varint};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
+use tonic::{Code, Status};
+use tonic_types::StatusExt;
 
 use crate::bench::broker::TOPIC;
 
-/// One export of one SDK, ready to be sent.
+/// A gRPC message begins with whether it is compressed, and its length in four bytes.
+pub const GRPC_PREFIX_BYTES: usize = 5;
+
+/// An SDK's export or a Collector's batch, ready to be sent.
 pub struct Request {
     pub due: Duration,
     pub stream: usize,
+    /// Its number in the crowd. Without one, the senders take turns.
+    pub sender: Option<usize>,
     pub spans: u64,
-    pub body: Vec<u8>,
+    pub body: Bytes,
 }
 
 /// How an OTLP request becomes the body of what is sent. That also decides the protocol.
@@ -31,7 +40,13 @@ pub enum Packing {
     KafkaRecord,
 }
 
-pub type Connection = BufReader<TcpStream>;
+type Socket = BufReader<TcpStream>;
+
+pub enum Connection {
+    /// For HTTP/1.1 or Kafka, with one request at a time.
+    Plain(Socket),
+    Grpc(SendRequest<Bytes>),
+}
 
 /// Why a server did not take a request.
 pub struct Refusal {
@@ -80,19 +95,45 @@ impl Packing {
         }
         Ok(plain)
     }
+}
+
+impl Connection {
+    pub async fn open(address: &str, uses_grpc: bool) -> Result<Self> {
+        let socket = TcpStream::connect(address).await?;
+        socket.set_nodelay(true)?;
+        if !uses_grpc {
+            return Ok(Self::Plain(Socket::new(socket)));
+        }
+        let (calls, driver) = h2::client::handshake(socket).await?;
+        tokio::spawn(driver);
+        Ok(Self::Grpc(calls))
+    }
+
+    /// Whether it can take a request, as far as is known without trying.
+    pub fn is_open(&mut self) -> bool {
+        let Self::Grpc(calls) = self else { return true };
+        !matches!(
+            calls.poll_ready(&mut task::Context::from_waker(Waker::noop())),
+            Poll::Ready(Err(_))
+        )
+    }
 
     /// Sends `request` and reads the answer. `unix_time` is when it was due.
     pub async fn exchange(
-        self,
-        connection: &mut Connection,
+        &mut self,
+        packing: Packing,
         request: &Request,
         unix_time: Duration,
     ) -> Result<Option<Refusal>> {
-        if self == Self::KafkaRecord {
+        let connection = match self {
+            Self::Plain(socket) => socket,
+            Self::Grpc(calls) => return call_export(calls.clone(), packing, &request.body).await,
+        };
+        if packing == Packing::KafkaRecord {
             connection.write_all(&produce_request(request, unix_time)).await?;
             return read_produce_response(connection).await;
         }
-        let encoding = if self == Self::Gzip { "content-encoding: gzip\r\n" } else { "" };
+        let encoding = if packing == Packing::Gzip { "content-encoding: gzip\r\n" } else { "" };
         let head = format!(
             "POST /v1/traces HTTP/1.1\r\nhost: 127.0.0.1\r\ncontent-type: application/x-protobuf\r\n\
              {encoding}content-length: {}\r\n\r\n",
@@ -103,7 +144,42 @@ impl Packing {
     }
 }
 
-async fn read_http_response(connection: &mut Connection) -> Result<Option<Refusal>> {
+async fn call_export(
+    calls: SendRequest<Bytes>,
+    packing: Packing,
+    body: &Bytes,
+) -> Result<Option<Refusal>> {
+    let head = http::Request::post(
+        "http://127.0.0.1/opentelemetry.proto.collector.trace.v1.TraceService/Export",
+    )
+    .header("content-type", "application/grpc")
+    .header("te", "trailers")
+    .header("grpc-encoding", "gzip");
+    let (response, mut message) = calls.ready().await?.send_request(head.body(())?, false)?;
+    let mut prefix = vec![u8::from(packing == Packing::Gzip)];
+    prefix.put_u32(body.len() as u32);
+    // A refusal can end the call before this, and the response then says why.
+    _ = message
+        .send_data(prefix.into(), false)
+        .and_then(|()| message.send_data(body.clone(), true));
+    let (head, mut reply) = response.await?.into_parts();
+    let status = match Status::from_header_map(&head.headers) {
+        Some(status) => status,
+        None => {
+            while let Some(data) = reply.data().await {
+                reply.flow_control().release_capacity(data?.len())?;
+            }
+            let trailers = reply.trailers().await?.unwrap_or_default();
+            Status::from_header_map(&trailers).context("the reply has no status")?
+        }
+    };
+    Ok((status.code() != Code::Ok).then(|| Refusal {
+        reason: format!("{:?} {}", status.code(), status.message()),
+        retry_after: status.get_details_retry_info().and_then(|info| info.retry_delay),
+    }))
+}
+
+async fn read_http_response(connection: &mut Socket) -> Result<Option<Refusal>> {
     let mut head = String::new();
     while !head.ends_with("\r\n\r\n") {
         if connection.read_line(&mut head).await? == 0 {
@@ -172,7 +248,7 @@ fn produce_request(request: &Request, unix_time: Duration) -> Vec<u8> {
     [&((head.len() + checked.len()) as u32).to_be_bytes()[..], &head, &checked].concat()
 }
 
-async fn read_produce_response(connection: &mut Connection) -> Result<Option<Refusal>> {
+async fn read_produce_response(connection: &mut Socket) -> Result<Option<Refusal>> {
     let mut response = vec![0; connection.read_u32().await? as usize];
     connection.read_exact(&mut response).await?;
     // It follows the correlation ID, one topic with its name, and one partition with its number.

@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
 
+use super::ledger::Expected;
 use super::reader::Printed;
-use super::tape::Expected;
 use super::walk::{Digest, TraceId};
 
 /// A way in which the output for one trace ID is wrong.
@@ -42,8 +42,17 @@ pub struct Output<'a> {
 #[derive(Default)]
 pub struct Verdict {
     pub flaws: BTreeMap<Flaw, Vec<TraceId>>,
-    /// For each trace that is not endless, when it was first printed and how long it had waited.
-    pub waits: Vec<(Duration, Duration)>,
+    /// One for each trace that is not endless.
+    pub waits: Vec<Wait>,
+}
+
+pub struct Wait {
+    pub trace_id: TraceId,
+    /// How many were sent.
+    pub spans: u64,
+    /// When the trace was first printed.
+    pub at: Duration,
+    pub length: Duration,
 }
 
 pub fn judge(expected: &Expected, endless: &HashSet<TraceId>, output: Output<'_>) -> Verdict {
@@ -57,7 +66,8 @@ pub fn judge(expected: &Expected, endless: &HashSet<TraceId>, output: Output<'_>
             Some(sent) => {
                 digests.insert(id, digest);
                 if !endless.contains(&id) {
-                    verdict.waits.push((at, at.saturating_sub(sent.last_due)));
+                    let (spans, length) = (sent.digest.spans, at.saturating_sub(sent.last_due));
+                    verdict.waits.push(Wait { trace_id: id, spans, at, length });
                 }
             }
         }

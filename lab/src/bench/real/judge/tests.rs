@@ -3,16 +3,22 @@
 //! The right output is made from a real tape with OpenTelemetry's own message types, so it shares no
 //! decoding with the judge.
 
+use std::sync::{Arc, Mutex};
+use std::time::Instant;
+
 use etg_traffic::{Encoding, Settings};
 use libdeflater::Decompressor;
 use opentelemetry_proto::tonic::collector::trace::v1::ExportTraceServiceRequest as Item;
+use opentelemetry_proto::tonic::common::v1::KeyValue;
 use opentelemetry_proto::tonic::common::v1::any_value::Value;
 use opentelemetry_proto::tonic::trace::v1::{ResourceSpans, ScopeSpans, Span};
 use prost::Message;
 
 use super::*;
+use crate::bench::real::ledger::Ledger;
+use crate::bench::real::tape::Layer;
 use crate::bench::real::wire::Packing;
-use crate::bench::real::{reader, tape};
+use crate::bench::real::{backend, reader, tape};
 
 const PRINTED_AT: Duration = Duration::from_secs(100);
 
@@ -77,7 +83,10 @@ impl Run {
             leaked: 0.1,
             ..Settings::default()
         };
-        let (tape, recorder) = tape::record(&traffic, Packing::KafkaRecord).unwrap();
+        let (layer, ledger) =
+            (Layer { start_s: 0, traffic: traffic.clone() }, Arc::<Ledger>::default());
+        let (tape, _) =
+            tape::record(vec![layer], None, Packing::KafkaRecord, ledger.clone()).unwrap();
         let (mut by_id, mut buffer) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
         for request in tape.into_iter().flatten() {
             let plain =
@@ -91,7 +100,7 @@ impl Run {
             by_id.into_values().partition(|trace| trace.iter().any(is_error));
         traces.sort_by_key(|trace| std::cmp::Reverse(trace.len()));
         Self {
-            expected: recorder.join().unwrap().unwrap(),
+            expected: ledger.expected(),
             endless: traffic.endless_trace_ids().collect(),
             traces,
             healthy: healthy.remove(0),
@@ -104,6 +113,18 @@ impl Run {
         let marked = Vec::from_iter(reader::marks(&self.log).map(|(id, _)| id));
         let (traces, late_records) = (&read(&self.traces), &read(&self.late_records));
         judge(&self.expected, &self.endless, Output { traces, late_records, marked: &marked })
+    }
+
+    /// Sends each trace and each late record to the backend as one request.
+    fn judge_at_backend(&self) -> Verdict {
+        let (received, now) = (Mutex::default(), Instant::now());
+        for items in self.traces.iter().chain(&self.late_records) {
+            let message = [0; 5].into_iter().chain(items.iter().flat_map(Item::encode_to_vec));
+            backend::take(&received, &Vec::from_iter(message), now).unwrap();
+        }
+        let received = received.into_inner().unwrap();
+        let (traces, marked) = (&received.traces(now), &received.marked());
+        judge(&self.expected, &self.endless, Output { traces, late_records: &[], marked })
     }
 
     fn make_last_span_late(&mut self, trace: usize) {
@@ -130,7 +151,7 @@ fn a_right_output_passes_with_a_wait_for_all_but_the_endless_trace() {
     assert_eq!(verdict.waits.len(), run.traces.len() - 1);
     // The traffic lasts 2 s, and its last spans are exported within a reach of 5 s.
     let waits = PRINTED_AT - Duration::from_secs(7)..PRINTED_AT;
-    assert!(verdict.waits.iter().all(|(_, wait)| waits.contains(wait)));
+    assert!(verdict.waits.iter().all(|wait| waits.contains(&wait.length)));
 }
 
 #[test]
@@ -161,4 +182,33 @@ fn each_planted_fault_is_named() {
             Vec::from_iter(run.judge().flaws.into_iter().map(|(flaw, ids)| (flaw, ids.len())));
         assert_eq!(found, [(*flaw, 1)], "fault {number}");
     }
+}
+
+#[test]
+fn a_dropped_doubled_or_altered_span_is_named_at_the_store_and_at_the_backend() {
+    type Plant = fn(&mut Vec<Item>);
+    let faults: [(Flaw, Plant); 3] = [
+        (Flaw::Partial, |trace| _ = trace.remove(1)),
+        (Flaw::Altered, |trace| trace.insert(1, trace[1].clone())),
+        (Flaw::Altered, |trace| trace[1].resource_spans[0].scope_spans[0].spans[0].kind ^= 8),
+    ];
+    let right = Run::right();
+    for (flaw, plant) in faults {
+        let mut run = right.clone();
+        plant(&mut run.traces[1]);
+        let flaws = BTreeMap::from([(flaw, vec![read(&run.traces[1..2])[0].trace_id])]);
+        assert_eq!(run.judge().flaws, flaws);
+        assert_eq!(run.judge_at_backend().flaws, flaws);
+    }
+}
+
+#[test]
+fn the_backend_takes_pieces_and_repeats_and_sees_through_a_mark() {
+    let mut run = Run::right();
+    run.make_last_span_late(2);
+    run.traces.push(run.traces[3].clone());
+    assert_eq!(run.judge_at_backend().flaws, BTreeMap::new());
+    let mark = KeyValue { key: "etg.possibly_incomplete".into(), ..KeyValue::default() };
+    run.resource().resource.as_mut().unwrap().attributes.push(mark);
+    assert_eq!(Vec::from_iter(run.judge_at_backend().flaws.into_keys()), [Flaw::Marked]);
 }

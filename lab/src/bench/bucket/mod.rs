@@ -1,5 +1,17 @@
-//! A bucket in place of the store's folder.
+//! A bucket in place of the store's folder: the user's, a real S3 server on this machine, or a stand-in.
+//!
+//! The real server cannot carry millions of spans a second, so the `stand_in` keeps its `objects` in memory. It reads each
+//! request as a `call`, draws its `latency`, and `counts` it.
 
+mod call;
+mod counts;
+mod latency;
+mod objects;
+mod stand_in;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -8,9 +20,12 @@ use anyhow::Result;
 use etg_harness::{Fate, Proxy, S3};
 use serde::Serialize;
 
-/// Amazon S3 Standard in us-east-1, in dollars a request.
-const WRITE_PRICE: f64 = 0.005 / 1000.0;
-const READ_PRICE: f64 = 0.0004 / 1000.0;
+pub use self::counts::{Class, Counts, Kind};
+pub use self::latency::Latency;
+use self::stand_in::StandIn;
+use crate::bench::server::LOOPBACK;
+
+const URL: &str = "s3://store";
 
 /// Which bucket a trial is to use.
 #[derive(Clone, Debug)]
@@ -19,6 +34,7 @@ pub enum Choice {
     Given(String),
     /// One on this machine, with so much added to each request.
     Local(Duration),
+    StandIn(Latency),
 }
 
 /// Requests, by what Amazon charges for them.
@@ -34,18 +50,20 @@ impl Requests {
     pub fn describe(self, seconds: f64) -> String {
         let [writes, reads] =
             [self.writes, self.reads].map(|count| count as f64 * 86_400.0 / seconds);
-        let dollars = writes * WRITE_PRICE + reads * READ_PRICE;
+        let dollars = writes * Kind::Put.price() + reads * Kind::Get.price();
         format!(
             "{writes:.0} writes and {reads:.0} reads a day, with one follower: ${dollars:.2} on S3"
         )
     }
 }
 
+#[derive(Default)]
 pub struct Bucket {
     pub url: String,
     pub variables: Vec<(&'static str, String)>,
     local: Option<(S3, Proxy)>,
     requests: Arc<Mutex<Requests>>,
+    stand_in: Option<StandIn>,
 }
 
 impl Bucket {
@@ -56,7 +74,12 @@ impl Bucket {
             Choice::Local(delay) => *delay,
             Choice::Given(url) => {
                 let url = format!("{}/{:016x}", url.trim_end_matches('/'), fastrand::u64(..));
-                return Ok(Self { url, variables: Vec::new(), local: None, requests });
+                return Ok(Self { url, ..Self::default() });
+            }
+            Choice::StandIn(latency) => {
+                let stand_in = StandIn::start(LOOPBACK, *latency)?;
+                let (url, variables) = (URL.into(), S3::variables(stand_in.server.address.port()));
+                return Ok(Self { url, variables, stand_in: Some(stand_in), ..Self::default() });
             }
         };
         let (server, counts) = (S3::start(scratch, "store")?, requests.clone());
@@ -70,7 +93,28 @@ impl Bucket {
             Fate::Pass
         })?;
         let variables = S3::variables(proxy.port);
-        Ok(Self { url: "s3://store".into(), variables, local: Some((server, proxy)), requests })
+        Ok(Self {
+            url: URL.into(),
+            variables,
+            local: Some((server, proxy)),
+            requests,
+            stand_in: None,
+        })
+    }
+
+    /// The variable by which the stand-in knows a caller's role.
+    pub fn variable_for(&self, role: &str) -> Option<(&'static str, String)> {
+        self.stand_in.as_ref().map(|_| ("AWS_ACCESS_KEY_ID", role.into()))
+    }
+
+    /// All requests so far, if this is the stand-in.
+    pub fn counts(&self) -> Option<Counts> {
+        Some(self.stand_in.as_ref()?.state.counts.lock().unwrap().clone())
+    }
+
+    /// The size of the objects under each prefix, if this is the stand-in.
+    pub fn stored_bytes(&self) -> Option<BTreeMap<String, u64>> {
+        Some(self.stand_in.as_ref()?.state.objects.bytes_by_prefix())
     }
 
     /// The requests since the last call. Only those of a local bucket can be counted.

@@ -1,0 +1,93 @@
+//! A bucket in memory that speaks S3's protocol, takes as long as S3, and counts its requests.
+
+use std::convert::Infallible;
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex};
+use std::time::Instant;
+
+use anyhow::Result;
+use bytes::Bytes;
+use http::request::Parts;
+use http::{Response, StatusCode, header};
+use http_body_util::StreamBody;
+use hyper::body::Frame;
+use tokio::time::sleep;
+
+use super::call::Call;
+use super::counts::{Counts, Kind};
+use super::latency::{Latency, transfer_time};
+use super::objects::{Objects, error};
+use crate::bench::server::Server;
+
+/// Dropping it stops the server.
+pub struct StandIn {
+    pub server: Server,
+    pub state: Arc<State>,
+}
+
+pub struct State {
+    pub objects: Objects,
+    pub counts: Mutex<Counts>,
+    latency: Latency,
+    started_at: Instant,
+}
+
+impl StandIn {
+    pub fn start(address: SocketAddr, latency: Latency) -> Result<Self> {
+        let (objects, counts) = Default::default();
+        let state = Arc::new(State { objects, counts, latency, started_at: Instant::now() });
+        let shared = state.clone();
+        let server = Server::start("bucket", address, move |head, body| {
+            // A request that has arrived takes effect, even if its client gives up meanwhile.
+            let answer = tokio::spawn(shared.clone().answer(head, body));
+            async move {
+                // The headers leave at once, and the body when a connection would have moved it.
+                Ok(answer.await?.map(|body| {
+                    StreamBody::new(futures::stream::once(async move {
+                        let time = transfer_time(body.len());
+                        // A timer would round a shorter time up to a millisecond.
+                        if time.as_micros() >= 500 {
+                            sleep(time).await;
+                        }
+                        Ok::<_, Infallible>(Frame::data(body))
+                    }))
+                }))
+            }
+        })?;
+        Ok(Self { server, state })
+    }
+}
+
+impl State {
+    async fn answer(self: Arc<Self>, head: Parts, body: Bytes) -> Response<Bytes> {
+        let sent_bytes = body.len();
+        let Some(call) = Call::parse(&head, body) else {
+            let request = format!("{} {}", head.method, head.uri);
+            self.counts.lock().unwrap().unsupported.get_or_insert(request);
+            return error(StatusCode::NOT_IMPLEMENTED, "NotImplemented");
+        };
+        let class = call.class(&head);
+        let fate =
+            self.latency.draw(class.kind, self.started_at.elapsed(), &mut fastrand::Rng::new());
+        sleep(fate.before + transfer_time(sent_bytes)).await;
+        let mut response = match fate.is_throttled {
+            true => error(StatusCode::SERVICE_UNAVAILABLE, "SlowDown"),
+            false => self.objects.apply(call, &head.headers),
+        };
+        let length = response.body().len();
+        response.headers_mut().insert(header::CONTENT_LENGTH, length.into());
+        if class.kind == Kind::Head {
+            response.body_mut().clear();
+        }
+        {
+            let mut counts = self.counts.lock().unwrap();
+            counts.stalled += u64::from(fate.is_stalled);
+            counts.throttled += u64::from(fate.is_throttled);
+            let count = counts.by_class.entry(class).or_default();
+            count.requests += 1;
+            count.bytes += (sent_bytes + response.body().len()) as u64;
+        }
+        sleep(fate.after).await;
+        response
+    }
+}
