@@ -1,7 +1,7 @@
 # The bugs that `plant-bugs` plants. Each has a name and the tests that must catch it, and then an
 # expression of the engine and what replaces it. A test is given by any part of its name.
 
-file=core/src/planner/windows.rs
+file=planner/src/windows.rs
 plant watermark-one-line-early 'otlp_records windows::spans_that_are' \
     'slowest.back(reach)' 'slowest.back(reach.saturating_sub(1))'
 plant ended-stream-holds-the-watermark a_stream_that_has_ended \
@@ -19,18 +19,18 @@ plant ended-stream-holds-the-lookback a_stream_that_has_ended \
 plant look-back-from-latest-entry time::spans_that_are \
     'first.entered.start' 'first.entered.end'
 
-file=core/src/planner/cuts.rs
+file=planner/src/cuts.rs
 plant no-outages 'a_leader_that_starts_during seen_while_the_store_is_away stays_away_while_no_assembler away_for_about_a_second
     retried_after_a_short_outage no_first_plan_can_be_stored the_leader_changes_in_an_outage_before near_the_end_of_an_outage_before
     all_assemblers_restart_in_an_outage_before' \
     'self.outages.open_since.take().or(has_stalled.then_some(self.covered_until))' 'None'
 plant any-hiccup-is-an-outage 'a_change_of_a_partitions_leader neither_an_election' \
     'slow_for >= OUTAGE_MIN' 'true'
-file=core/src/senders/model.rs plant short-outage-is-ignored stalls_for_under_a_second \
+file=senders/src/model.rs plant short-outage-is-ignored stalls_for_under_a_second \
     'caught_up(Backoff::Tcp, it.millis).min(during.end.plus(self.reach_millis))' 'during.start'
-file=core/src/senders/model.rs plant second-outage-of-a-topic-is-not-dated-back 'retries_into_a_second_outage runs_into_a_stall' \
+file=senders/src/model.rs plant second-outage-of-a-topic-is-not-dated-back 'retries_into_a_second_outage runs_into_a_stall' \
     'self.outages.retries_at(during.start, self.reach_millis, |_| true)' 'Retries { due_since: during.start, backed_off_millis: 0 }'
-file=core/src/senders/model.rs plant every-producer-backs-off is_down_for_as_long_costs \
+file=senders/src/model.rs plant every-producer-backs-off is_down_for_as_long_costs \
     'it.is_otlp && !it.is_log && failed_millis >= LOSS_MILLIS_MIN' 'true'
 plant cut-entered-by-its-request a_cut_that_takes_long \
     'Cut { ends: found.ends, covers_until: self.covered_until, answered_at: self.time }' 'Cut { ends: found.ends, covers_until: self.covered_until, answered_at: requested }'
@@ -39,7 +39,7 @@ plant cuts-ignore-deadlines a_cut_is_made_just_when \
 plant lost-end-stays-in-cuts is_taken_back \
     'end.min(*claimed)' '*claimed'
 
-file=core/src/senders/outages.rs
+file=senders/src/outages.rs
 plant outage-extends-no-wait a_span_that_is_retried \
     'begun.map(|it| it.delivered_by(due, reach_millis)).fold(due, Ord::max)' 'due'
 plant every-outage-restarts-the-wait keep_recurring \
@@ -47,11 +47,11 @@ plant every-outage-restarts-the-wait keep_recurring \
 plant retry-looks-back-no-further 'an_error_that_is_retried use_up_the_lookback' \
     'recent.map(first_due).fold(entered, Ord::min)' 'entered'
 
-file=core/src/planner/machine.rs
+file=planner/src/machine.rs
 plant any-delay-is-an-outage records_no_outage \
     'failure.cause == Cause::Source' 'true'
 
-file=core/src/planner/planning.rs
+file=planner/src/planning.rs
 plant outages-are-not-saved 'passed_on_to_the_next_leader is_added_just_after_a_long_outage' \
     'self.cuts.outages.clone()' 'Default::default()'
 plant silence-is-not-saved a_silence_of_almost_a_minute \
@@ -65,7 +65,7 @@ plant no-early-output a_stalled_stream \
 plant uncached-windows-are-sharded has_one_shard \
     'range.spans <= self.capacity.pullable_spans' 'true'
 
-file=core/src/planner/indexing.rs
+file=planner/src/indexing.rs
 plant markers-are-not-saved a_quiet_topic \
     'block.end != history.cursor' 'block.counts.positions > 0'
 plant backlog-skips-its-cuts a_backlog_of_many_cuts \
@@ -75,13 +75,13 @@ plant dense-block-is-never-asked-for more_error_spans_than \
 plant transaction-is-an-outage commits_every_two_seconds \
     'Some(Failure { cause: Cause::OpenTransaction, reason })' '{ let at = self.cuts.time_at(now); self.cuts.outages.record(crate::time::OutageKind::Total, at..at); None }'
 
-file=core/src/planner/state.rs
+file=planner/src/state.rs
 plant unfinished-windows-are-released records_are_released_only \
     'self.open_windows.front().map(|window| &window.plan)' 'None'
 plant windows-ignore-capacity 'window_by_window a_backlog_of_any_size steady_traffic_follows' \
     'capacity / 8' 'u64::MAX'
 
-file=core/src/planner/intervals.rs
+file=planner/src/intervals.rs
 plant open-transaction-ends-the-interval behind_an_open_transaction \
     'State::Ready(now + TRANSACTION_POLL_INTERVAL)' 'State::Done'
 plant error-allowance-never-grows more_error_spans_than \
@@ -103,7 +103,7 @@ file=source/src/cached_block.rs
 plant stale-leader-is-a-change does_not_know_of_a_commit \
     'SourceError::Unavailable("its server does not have all of it yet".into())' 'Change::Replaced.into()'
 
-file=cluster/src/coordinator/leadership.rs
+file=leader/src/leadership.rs
 plant standby-follows-a-stuck-leader 'has_lost_the_store cut_off_from_most_collectors receivers::the_leader_is_cut_off' \
     'self.probe(leader).await.filter(Health::is_fit)' 'self.probe(leader).await'
 plant stuck-standby-is-waited-for the_last_healthy_assembler \
@@ -131,7 +131,7 @@ plant leaving-is-not-announced hands_over_at_once \
 plant leaving-drops-its-parts finishes_its_part \
     'self.assembler.finish_parts().await' '()'
 
-file=cluster/src/dispatch/peers.rs
+file=rpc/src/dispatch/peers.rs
 plant never-hedge 'a_call_to_a_silent_collector a_collector_is_cut_from an_assembler_loses_power' \
     'self.should_hedge(&attempts, call, patience)' 'false'
 plant silent-node-is-no-suspect a_call_to_a_silent_collector \
@@ -177,7 +177,7 @@ plant restart-goes-unnoticed a_restarted_collector \
 plant short-copy-is-not-reported is_taken_back \
     'errors.into_iter().max_by_key(rank)' 'errors.into_iter().max_by_key(|error| rank(error).min(2) + 2 * i32::from(error.is_change()))'
 
-file=cluster/src/dispatch/lost_source.rs
+file=rpc/src/dispatch/lost_source.rs
 plant collectors-are-not-compared as_fast_as_dead_ones \
     'doubtful.is_empty()' 'true'
 plant neighbours-are-found-one-by-one as_fast_as_dead_ones \
@@ -189,31 +189,31 @@ plant source-is-not-checked-before slow_or_away_for_all \
 plant source-is-not-checked-after slow_or_away_for_all \
     'quickest_ping(collectors, round).await.is_some_and(|after| after * HANG_FACTOR <= limit)' 'true'
 
-file=cluster/src/dispatch/collectors.rs
+file=rpc/src/dispatch/collectors.rs
 plant slow-source-makes-the-leader-stuck 'losing_one_broker a_hung_broker' \
     'step.refresh()' '()'
 plant one-collector-is-asked-for-ends a_copy_that_stops_growing \
     'query % Route::ENDS_TURNS' '0'
 
-file=cluster/src/coordinator/event_loop.rs
+file=leader/src/event_loop.rs
 plant adopt-only-the-latest 'assembler_dies_at_each_step planner_dies_at_each_step' \
     'latest.finished_below.0..latest.window.0' 'latest.window.0..latest.window.0'
 plant shards-are-not-keyed chosen_trace_ids \
     'xxhash_rust::xxh3::xxh3_64(&manifest.id.to_le_bytes())' '0'
 
-file=cluster/src/coordinator/reading.rs
+file=leader/src/reading.rs
 plant new-partitions-are-ignored 'a_partition_that_is_added_while a_partition_that_is_added_and_fails' \
     'stream_count as usize > known' 'false'
 
-file=cluster/src/assembler/window_rule.rs
+file=assembler/src/window_rule.rs
 plant trust-the-fingerprint the_same_fingerprint \
     'evidence.is_output()' '(evidence.is_output() || evidence == Evidence::NONE)'
 
-file=cluster/src/assembler/sorter.rs
+file=assembler/src/sorter.rs
 plant spilled-runs-are-lost 'more_trace_ids_than_fit a_leaked_id_in_a_backlog' \
     '!self.runs.is_empty()' 'false'
 
-file=cluster/src/assembler/fetch.rs
+file=assembler/src/fetch.rs
 plant pulls-go-one-by-one a_few_round_trips \
     'running.len() < self.replies_bytes / reply_bytes' 'running.is_empty()'
 plant replies-have-no-limit more_than_their_memory \
@@ -251,30 +251,30 @@ file=store/src/low_watermark.rs
 plant needed-plan-goes created_again_after_retention \
     'oldest.first_plan_needed' 'oldest.window'
 
-file=core/src/planner/history.rs
+file=planner/src/history.rs
 plant oldest-summary-grows-for-ever with_many_partitions \
     'self.summaries[last].blocks + next.blocks <= blocks_max' 'place % 2 == 1'
 
 # Holding OTLP traces.
-file=core/src/id.rs
+file=span/src/id.rs
 plant last-overlapping-shard-is-missed different_numbers_of_shards \
     'end.div_ceil(count.into())' 'end / u64::from(count)'
 
-file=core/src/planner/planning.rs
+file=planner/src/planning.rs
 plant time-of-a-hold-is-not-saved does_not_start_a_hold_again \
     'self.table.needs.is_some()' 'false'
 
-file=core/src/planner/planning.rs
+file=planner/src/planning.rs
 plant link-waits-for-the-next-plan a_consumer_in_another_trace \
     'self.unplanned.has_moved && self.table.held != 0' 'false'
 
-file=cluster/src/assembler/node.rs
+file=assembler/src/node.rs
 plant part-is-made-for-each-call asked_for_again \
     'self.parts.available_permits() == 0' 'false'
 plant cut-off-assembler-seems-healthy gets_no_more_parts \
     'collectors.cut_off_for()' 'std::time::Duration::ZERO'
 
-file=core/src/planner/cutting.rs
+file=planner/src/cutting.rs
 plant cuts-ignore-holds just_when_a_hold_expires \
     'self.table.next_due' 'None'
 
@@ -302,11 +302,11 @@ plant log-is-never-trimmed 'goes_on_trimming a_full_log_is_trimmed needs_no_help
     a_few_seconds_more_than_its_lookback number_is_used_again_while get_the_numbers_of_planned' \
     'needed == trimmed' 'true'
 
-file=core/src/planner/progress.rs
+file=planner/src/progress.rs
 plant trimming-ignores-the-lookback 'trimming_spares keeps_its_segments all_collectors_or_all_assemblers' \
     'it.needed_from.offset' 'it.indexed.offset'
 
-file=cluster/src/plan_log.rs
+file=assembler/src/plan_log.rs
 plant cached-plans-are-read-again is_read_once \
     'self.cached(window)' '{ for _ in 0..3 { let store = self.store.clone(); tokio::spawn(async move { store.plan(window).await }); } self.cached(window) }'
 
@@ -328,49 +328,49 @@ file=log/src/writer.rs
 plant probe-writes-no-segment no_segment_can_be_written \
     'self.write(&[Request::padding(bytes.min(PROBE_BYTES_MAX))]).await' 'Ok(())'
 
-file=core/src/planner/watch.rs
+file=planner/src/watch.rs
 plant unwatched-time-is-no-outage 'a_whole_outage that_nobody_saw while_nobody_watches' \
     'availability == Availability::InDoubt' 'false'
 plant first-start-is-an-outage a_first_start_is_no_outage \
     'heard.is_none().then_some(0)' 'None'
 
-file=core/src/planner/receivers/mod.rs
-file=core/src/senders/model.rs plant failing-receiver-is-not-absent that_has_long_been_failing \
+file=planner/src/receivers/mod.rs
+file=senders/src/model.rs plant failing-receiver-is-not-absent that_has_long_been_failing \
     'self.outages.unite(outage(OutageKind::Absence, hung_until, None))' '()'
-file=core/src/planner/receivers/mod.rs plant stranded-senders-use-up-the-lookback 'that_goes_on_refusing_uses nor_does_one_that_cannot_report
+file=planner/src/receivers/mod.rs plant stranded-senders-use-up-the-lookback 'that_goes_on_refusing_uses nor_does_one_that_cannot_report
     kept_for_stranded_senders' \
     'self.record_stranded(times, faults)' '()'
-file=core/src/planner/receivers/failures.rs plant one-request-relieves-for-good stranded_only_after_another \
+file=planner/src/receivers/failures.rs plant one-request-relieves-for-good stranded_only_after_another \
     'times.requested.since(self.accepted_after) >= LULL_MILLIS_MIN' 'false'
-file=core/src/planner/receivers/failures.rs plant no-request-relieves no_longer_while_another_accepts \
+file=planner/src/receivers/failures.rs plant no-request-relieves no_longer_while_another_accepts \
     'failure.slot.is_none()' 'false'
-file=core/src/planner/receivers/interruption.rs plant restarts-cast-doubt-on-the-clocks restarts_within_a_fault_mark \
+file=planner/src/receivers/interruption.rs plant restarts-cast-doubt-on-the-clocks restarts_within_a_fault_mark \
     'self.left_at(it.time)' 'None'
-file=core/src/planner/receivers/mod.rs plant refusals-are-not-awaited while_one_receiver_refuses \
+file=planner/src/receivers/mod.rs plant refusals-are-not-awaited while_one_receiver_refuses \
     'self.record_refusals(times, faults)' '()'
 plant any-process-is-a-replacement that_was_replaced_elsewhere \
     'it.address() == Some(address)' 'it.report.map(|it| it.id) == process.report.map(|it| it.id)'
-file=core/src/senders/model.rs plant replaced-process-holds-retries-up a_second_total_outage \
+file=senders/src/model.rs plant replaced-process-holds-retries-up a_second_total_outage \
     'failure.back.unwrap_or(during.end).min(last_failed_at)' 'last_failed_at'
 plant receivers-are-not-awaited 'the_last_moment_of_a_reach one_receiver_is_paused_for_about' \
     'self.accepting().map(|it| it.confirmed).fold(times.requested, Ord::min)' 'times.requested'
-file=core/src/planner/receivers/mod.rs plant time-without-receivers-counts 'all_receivers_are_paused the_only_receiver_drains the_disk_is_full_for_a_minute' \
+file=planner/src/receivers/mod.rs plant time-without-receivers-counts 'all_receivers_are_paused the_only_receiver_drains the_disk_is_full_for_a_minute' \
     'self.judge_interruption(&departures, is_log_full, times, faults)' '()'
 plant planner-forgets-receivers an_old_fault_of_a_receiver \
     'known.collect()' 'BTreeMap::new()'
-file=core/src/planner/receivers/failures.rs plant absence-marks-nothing drops_its_span_long_after \
+file=planner/src/receivers/failures.rs plant absence-marks-nothing drops_its_span_long_after \
     'times.requested.since(since) >= LOSS_MILLIS_MIN' 'false'
 
-file=core/src/planner/receivers/interruption.rs
-file=core/src/senders/model.rs plant senders-never-back-off outlast_a_long_outage \
+file=planner/src/receivers/interruption.rs
+file=senders/src/model.rs plant senders-never-back-off outlast_a_long_outage \
     'backoff.catch_up_millis(failed_millis)' '2_000'
-file=core/src/senders/model.rs plant interruption-marks-nothing stopped_while_it_refuses \
+file=senders/src/model.rs plant interruption-marks-nothing stopped_while_it_refuses \
     'backed_off_millis >= LOSS_MILLIS_MIN' 'false'
-file=core/src/senders/model.rs plant short-interruptions-are-not-joined in_a_crash_loop \
+file=senders/src/model.rs plant short-interruptions-are-not-joined in_a_crash_loop \
     'backed_off_millis >= LOSS_MILLIS_MIN' 'it.millis >= LOSS_MILLIS_MIN'
 
-file=core/src/planner/receivers/process.rs
-file=core/src/senders/model.rs plant retries-meet-no-second-fault runs_into_a_second_failed \
+file=planner/src/receivers/process.rs
+file=senders/src/model.rs plant retries-meet-no-second-fault runs_into_a_second_failed \
     'due_since < during.start' 'false'
 plant stall-is-ignored as_long_after_a_short_pause \
     'report.last_stall.until_millis > self.saved.uptime_millis' 'false'
@@ -383,27 +383,27 @@ plant reported-fault-is-ignored a_receivers_replies_are_lost \
 plant drain-is-a-fault 'drain_one_by_one by_a_surge' \
     'self.saved.health = ReceiverHealth::Stopped' 'self.fail(false, outages)'
 
-file=core/src/senders/outages.rs
+file=senders/src/outages.rs
 plant no-fault-extends-a-wait 'less_than_a_senders_timeout everything_is_paused all_nodes_are_paused_for_longer all_receivers_lose_power
     a_folder_loses_power before_its_senders_notice' \
     'self.during.end.plus(queue_millis).min(due.plus(self.delay_millis_max()))' 'due'
 plant failover-is-a-full-outage 'five_seconds_to_spare a_receiver_that_flaps' \
     'self.delay_millis_max()' 'u64::MAX'
-file=core/src/senders/model.rs plant total-outage-is-not-dated-back 'in_a_crash_loop is_restarted_again_and_again' \
+file=senders/src/model.rs plant total-outage-is-not-dated-back 'in_a_crash_loop is_restarted_again_and_again' \
     'self.outages.retries_at(left, self.reach_millis, |_| true).due_since' 'left'
 plant absence-extends-no-wait 'a_quiet_sender_meets meets_a_killed_receiver_long' \
     'it.kind != OutageKind::FullLog' '!matches!(it.kind, OutageKind::FullLog | OutageKind::Absence)'
 plant absence-allows-no-backoff a_quiet_sender_that_backs_off \
     'SENDER_TIMEOUT_MILLIS + BACKOFF_MILLIS_FIRST' 'SENDER_TIMEOUT_MILLIS'
-file=core/src/senders/outages.rs plant every-trace-may-have-lost-spans prompt_and_unmarked \
+file=senders/src/outages.rs plant every-trace-may-have-lost-spans prompt_and_unmarked \
     'self.losses.iter().any(|loss| loss.may_have_cost(trace))' 'true'
-file=core/src/senders/losses.rs plant clock-clears-an-error-of-the-fault clears_no_error_that_enters_during \
+file=senders/src/losses.rs plant clock-clears-an-error-of-the-fault clears_no_error_that_enters_during \
     '*ended_by < trace.error_after' 'during.start < trace.error_after'
-file=core/src/senders/losses.rs plant backlog-is-marked-by-its-logical-time begin_after_a_fault \
+file=senders/src/losses.rs plant backlog-is-marked-by-its-logical-time begin_after_a_fault \
     'trace.do_clocks_agree' 'false'
 
 # The table of traces: the decisions on a row.
-file=core/src/table/row.rs
+file=table/src/row.rs
 plant last-window-holds-traces the_end_of_the_streams_releases \
     'time <= self.plan.indexed_until || self.is_last' 'time <= self.plan.indexed_until'
 plant copies-count-as-arrivals copies_neither_prolong \
@@ -451,13 +451,13 @@ plant old-start-alone-marks a_root_whose_clock_is_behind \
 plant late-error-is-not-marked marks::an_error_that_is_delivered \
     'findings.has_old_start && findings.has_old_error' 'false'
 
-file=core/src/table/records.rs
+file=table/src/records.rs
 plant copies-are-late 'copies_neither_prolong a_copy_after_the_lookback' \
     'hashes.iter().map(|hash| hash.0.to_le_bytes()).collect()' 'Vec::new()'
 plant released-trace-is-not-watched a_span_within_the_lookback \
     'self.active_in > self.released_in.filter(|_| plan.settings.bounds.lookback.is_none())' 'false'
 
-file=core/src/planner/learning.rs
+file=planner/src/learning.rs
 plant nothing-is-learned 'silence_the_sample_has_confirmed a_caller_from_outside a_peer_that_sends_no awaits_a_peer_whose second_consumer_group' \
     'history.judge(signature.awaited())' 'None'
 plant new-excuse-releases-nothing as_soon_as_its_open_end \
@@ -473,7 +473,7 @@ plant sample-does-not-keep-a-parent that_most_healthy_traces_have \
 plant new-leader-forgets-the-sample is_awaited_by_a_new_leader \
     'Recent { traces: answered, answered }' 'Recent::default()'
 
-file=cluster/src/assembler/table/sampling.rs
+file=assembler/src/table/sampling.rs
 plant nothing-is-sampled 'only_in_healthy_traces that_most_healthy_traces_have' \
     '(plan.settings.hold.is_some(), Wanted::default())' '(false, Wanted::default())'
 plant quiet-failures-speak-for-busy-times after_the_traffic_has_ebbed \
@@ -493,7 +493,7 @@ plant full-sample-follows-nothing fill_the_sample \
 plant sample-is-not-held as_slow_in_healthy \
     'if trace.has_lack() { hold_millis } else { kept_millis }' 'kept_millis'
 
-file=cluster/src/collector/reply.rs
+file=collector/src/reply.rs
 plant slow-pull-begins-anew longer_than_a_call_goes_on \
     'self.started.elapsed() > FETCHING_TIME_MAX' 'false'
 
@@ -515,18 +515,18 @@ plant a-proxy-excuses-its-timeouts 'had_behind_the_proxy behind_the_proxy_revoke
     'verdicts.is_proxy(peer)' 'false'
 plant a-missing-producer-is-confirmed always_runs_after_the_lookback 'self.is_job' 'false'
 
-file=cluster/src/assembler/table/survey.rs
+file=assembler/src/table/survey.rs
 plant any-start-counts missing_or_in_the_wrong_unit 'self.window.plan.version == Version::V10' 'true'
 
-file=core/src/table/learned.rs
+file=core/src/learned.rs
 plant late-callees-are-never-usual have_all_been_late_records \
     'signature.awaited() != Awaited::Consumer' 'signature.awaited() == Awaited::Parent'
 
-file=core/src/planner/learning.rs
+file=planner/src/learning.rs
 plant pieces-pass-for-traces too_large_to_pull \
     'tally.is_unsure' 'false'
 
-file=core/src/planner/cuts.rs
+file=planner/src/cuts.rs
 plant every-cut-is-indexed many_busy_streams \
     'self.is_too_soon(&cut, now, &schedule)' 'self.is_too_soon(&cut, now, &schedule) && false'
 
@@ -536,11 +536,11 @@ plant late-groups-teach-nothing only_as_a_late_record \
 plant late-consumers-count-as-groups of_the_same_group \
     '!groups.contains(&group)' 'true'
 
-file=core/src/table/pulled.rs
+file=table/src/pulled.rs
 plant undecodable-span-marks-nothing 'although_its_time_is_vague would_have_joined_it' \
     'hash.kind() == EntryKind::Undecodable' 'false'
 
-file=cluster/src/assembler/table/examining.rs
+file=assembler/src/table/examining.rs
 plant large-late-records-teach-nothing however_large_it_is \
     'self.tally_late_answers(spans, (key, kept), true, tallies).await?' '()'
 plant late-spans-are-not-remembered whatever_the_clock \
@@ -550,7 +550,7 @@ plant copies-are-not-remembered-anew a_chain_of_copies \
 plant large-traces-hashes-are-dropped copies_of_a_large_trace \
     'std::mem::take(&mut hashes)' '{ hashes.clear(); Vec::new() }'
 
-file=cluster/src/assembler/table/survey.rs
+file=assembler/src/table/survey.rs
 plant silent-peers-are-awaited a_silent_peer_is_not_awaited \
     '&hold.silent_peers' '&hold.silent_peers[..0]'
 plant only-the-errors-start-counts although_it_began_after \
@@ -560,7 +560,7 @@ plant root-proves-no-clock-wrong long_before_its_root \
 plant long-error-counts-as-late lookback_is_not_called_late \
     '!is_long' 'true'
 
-file=cluster/src/assembler/table/listing.rs
+file=assembler/src/table/listing.rs
 plant only-the-lookback-is-remembered 'a_copy_after_the_lookback a_further_error_after hours_of_silence' \
     'table_of(plan).records_from..plan.window' 'plan.first_plan_needed..plan.window'
 plant released-traces-are-forgotten turning_the_hold_off \
@@ -572,7 +572,7 @@ plant lost-errors-make-rows given_up_in_the_same_window \
 plant link-does-not-touch-a-held-trace a_consumer_in_another_trace \
     'is_held && block.window() >= *next' 'false'
 
-file=cluster/src/assembler/table/pulling.rs
+file=assembler/src/table/pulling.rs
 plant fresh-copy-of-an-old-span-is-late whatever_the_clock \
     'past.released_in < Some(plan.first_plan_needed)' 'false'
 plant old-spans-are-looked-up-like-fresh-ones a_healthy_span_that_is_delivered \
@@ -580,13 +580,13 @@ plant old-spans-are-looked-up-like-fresh-ones a_healthy_span_that_is_delivered \
 plant chance-spans-are-kept has_pulled_for_another_trace \
     'keys.binary_search(&key).is_err()' 'false'
 
-file=cluster/src/assembler/table/waking.rs
+file=assembler/src/table/waking.rs
 plant skipped-snapshots-are-forgotten held_traces_are_all_shown \
     'kept.row.lacks_snapshot(window)' 'false'
 plant held-traces-never-fall-due a_hold_expires_on_silent_streams \
     'kept.row.is_due(window)' 'false'
 
-file=cluster/src/assembler/table/search.rs
+file=assembler/src/table/search.rs
 # Only the first match is changed, and the search for examples has the same call. Braces tell the two apart.
 sed -i 's/=> \(wanted.add(block, entry, \[key\])\)/=> { \1 }/' "crates/$file"
 plant lookback-is-not-searched 'the_lookback_of_lost_collectors an_error_that_is_retried' \
@@ -600,22 +600,22 @@ plant lost-postings-mark-nothing whose_saved_table_is_lost \
 plant spans-from-before-the-lookback-are-pulled 'keeps_the_old_spans_that_its_snapshot pulled_by_chance' \
     'blocks.get(&block).is_some_and(|it| it.entered.end >= from)' 'blocks.get(&block).is_some_and(|it| it.entered.end >= from.min(plan.reads_from))'
 
-file=cluster/src/assembler/table/nearness.rs
+file=assembler/src/table/nearness.rs
 plant nothing-is-marked look_back_on_deleted_records \
     'Doubts::default().with(Doubt::NearGap, is_near)' 'Doubts::default()'
 plant held-traces-mark-their-window held_near_a_gap \
     'needs.owed_from.minus(lookback)' 'needs.owed_from.minus(lookback).min(remembers_from)'
 
-file=cluster/src/assembler/table/mod.rs
+file=assembler/src/table/mod.rs
 plant summary-has-no-needs keeps_its_first_spans \
     'self.origins.values().map(|(origin, _)| origin.needs).reduce(|a, b| a.and(b))' 'None'
 
-file=cluster/src/assembler/table/rows.rs
+file=assembler/src/table/rows.rs
 plant evicted-rows-are-overlooked a_table_without_memory \
     'self.overflow.as_ref().is_some_and(|it| it.filter.may_contain(key.fingerprint()))' 'false'
 
 # Its takeovers and its checkpoints.
-file=cluster/src/assembler/table/recovery.rs
+file=assembler/src/table/recovery.rs
 plant takeover-forgets-held-traces 'a_takeover_finds_held retention_keeps_what_a_takeover no_implausible_plan while_assemblers_flap' \
     'batches(table.pending_from)' 'batches(table.unowned_from)'
 plant takeover-skips-unsaved-records 'a_takeover_finds_held each_step_of_saving just_before_the_hold_expires two_assemblers_that_cannot' \
@@ -633,11 +633,11 @@ plant damaged-old-shards-are-used-again new_shards_do_without \
 plant new-shard-trusts-the-newest-old-one comes_before_the_new_shards \
     'checkpoints().map(|it| it.below).fold(plan.window, Ord::min)' 'plan.window'
 
-file=cluster/src/assembler/table/indexes.rs
+file=assembler/src/table/indexes.rs
 plant inherited-files-answer-for-nothing pass_to_more_and_to_fewer \
     'file.about.kind == kind' 'file.about.kind == kind && !matches!(file.place, Place::Inherited(..))'
 
-file=cluster/src/assembler/table/saving.rs
+file=assembler/src/table/saving.rs
 plant checkpoints-are-never-made 'asks_only_for_the_entries retention_does_not_wait_for_held' \
     'state.checkpoint.below <= self.plan.window' 'false'
 plant files-are-never-merged saved_files_are_merged \
@@ -647,7 +647,7 @@ plant expired-files-stay saved_files_are_merged \
 plant records-expire-with-the-postings 'hours_of_silence for_a_day_and_no_longer' \
     'table_of(self.earlier).records_from' 'self.earlier.first_plan_needed'
 
-file=cluster/src/assembler/table/worker.rs
+file=assembler/src/table/worker.rs
 plant old-shards-are-deleted-too-soon comes_before_the_new_shards \
     'table.earlier_sharding.is_none()' 'true'
 plant old-shards-are-never-deleted pass_to_more_and_to_fewer \
@@ -663,12 +663,12 @@ file=store/src/retention.rs
 plant unsaved-records-go the_parts_whose_records_are_not_saved \
     'saved_below.unwrap_or(self.window)' 'self.window'
 
-file=cluster/src/coordinator/retention.rs
+file=leader/src/retention.rs
 plant records-count-for-ever for_a_day_and_no_longer \
     'time.since(it.time) > REMEMBERED_MILLIS' 'false'
 
 # Its bounds in the plans.
-file=core/src/planner/table.rs
+file=planner/src/table.rs
 plant absence-counts-twice no_longer_while_another_accepts \
     'windows.earliest_error_due(admits.start)' 'owed_from'
 plant no-lookback a_span_within_the_lookback \
@@ -694,35 +694,35 @@ plant rows-need-only-their-own-window a_few_at_a_time \
 plant shards-never-change 'pass_to_more_and_to_fewer different_numbers_of_shards' \
     'count != wanted.count' 'false'
 
-file=core/src/planner/reconfiguring.rs
+file=planner/src/reconfiguring.rs
 plant longer-reach-stays-in-force a_mistyped_reach \
     'self.shorten_times(now)' '()'
 
-file=core/src/index/block_index.rs
+file=index/src/block_index.rs
 plant clock-that-is-ahead-counts marks_no_trace_of_another_host \
     'ends.filter(|it| *it.start() <= millis).map(|it| millis.min(*it.end())).max()' 'ends.map(|it| *it.end()).max()'
 
 # What it costs.
-file=core/src/planner/planning.rs
+file=planner/src/planning.rs
 plant blocks-ripen-with-the-lookback 'does_not_wait_for_the_lookback held_traces_keep_their_waits a_backlog_waits_no_longer
     ever_further_behind a_lookback_that_collectors_cannot_keep spans_that_were_pulled_before several_at_a_time' \
     'self.setup.settings.bounds.reach' 'self.setup.settings.bounds.behind()'
 plant backlog-is-owned-at-once only_a_little_too_large \
     'windows.piece(&ripe_end, self.next_window(), is_small)' 'ripe_end.clone()'
 
-file=core/src/table/row.rs
+file=table/src/row.rs
 plant late-span-has-its-trace-searched a_leaked_trace_id \
     'row.pulled.is_complete = true' '()'
 
-file=cluster/src/assembler/table/worker.rs
+file=assembler/src/table/worker.rs
 plant table-is-rebuilt-for-each-window 'takes_100_ms a_burst_on_a_slow_bucket later_errors' \
     'table.gaps != gaps' 'true'
 
-file=cluster/src/assembler/table/deciding.rs
+file=assembler/src/table/deciding.rs
 plant rows-are-pulled-for-each-decision 'a_burst_of_timeouts each_window_of_a_backlog long_lived_traces' \
     '!kept.row.pulled.is_complete' '{ kept.row.pulled = Default::default(); true }'
 
-file=cluster/src/assembler/table/held.rs
+file=assembler/src/table/held.rs
 plant rows-are-not-restored 'does_not_pull_the_held_traces_again comes_out_whole_through_any_takeover' \
     '!windows.contains(&saved.window)' 'true'
 plant rows-have-no-second-copy survives_the_loss_of_the_saved_tables \
@@ -732,39 +732,39 @@ file=store/src/low_watermark.rs
 plant second-copies-expire retention_keeps_the_parts_that_have \
     'table.pending_from' 'oldest.window'
 
-file=cluster/src/assembler/table/search.rs
+file=assembler/src/table/search.rs
 plant new-lookback-applies-to-held-traces loses_nothing_to_a_shorter_lookback \
     'entry.entered.end < needs.searches_from' 'entry.entered.end < table_of(plan).searches_from'
 plant deferred-spans-are-forgotten errors_that_all_come_late \
     '!is_deferred' '{ self.deferred = Default::default(); true }'
 
-file=core/src/senders/outages.rs
+file=senders/src/outages.rs
 plant full-log-delays-no-trace a_full_log_delays \
     'begun.map(|it| it.over_at(reach_millis)).fold(due, Ord::max)' 'due'
 
-file=cluster/src/dispatch/peers.rs
+file=rpc/src/dispatch/peers.rs
 plant stuck-is-not-compared slow_for_all_assemblers \
     '*it <= self.watchdog.stalled_lately() * STUCK_FACTOR' 'false'
 
-file=cluster/src/coordinator/writing.rs
+file=leader/src/writing.rs
 plant shard-is-handed-back-at-once holds_on_to_a_shard \
     'started < until' 'false'
 
-file=core/src/senders/outages.rs
-file=core/src/senders/losses.rs plant age-marks-nothing marked_by_its_own_age \
+file=senders/src/outages.rs
+file=senders/src/losses.rs plant age-marks-nothing marked_by_its_own_age \
     'began_after(0) == Some(false)' 'false'
 
 file=sim/src/runtime/topic.rs
 plant stalled-partition-seems-idle stalled_replication \
     'timeout(STALL_MIN, replicated).await' 'Ok(())'
 
-file=core/src/planner/room.rs
+file=planner/src/room.rs
 plant tight-log-is-trimmed-at-leisure of_a_slightly_larger_size \
     'it < TIGHT_HEADROOM' 'false'
 plant backlog-is-charged-to-the-lookback 'overdraws_a_small_budget stops_a_log_of_a_small_size' \
     'windows.entered_before(calm_end)' 'windows.entered_before(LogicalTime(u64::MAX))'
 
-file=core/src/planner/receivers/full_log.rs
+file=planner/src/receivers/full_log.rs
 plant full-log-is-not-pinned 'a_full_log_of_any_size stops_a_log_of_a_small_size a_full_log_loses_no' \
     'self.written_off_until.is_none()' 'false'
 plant gap-unpins-nothing once_a_gap_is_accepted \
@@ -775,65 +775,65 @@ plant port-closes-before-the-balancer-knows a_rolling_restart_behind \
     'sleep(DRAIN_DELAY * u32::from(self.awaits_balancer)).await' 'sleep(DRAIN_DELAY / 10).await'
 plant port-closes-before-the-balancer-knows '' 'self.receiver.watch_for_stragglers(sleep(LONGEST_DRAIN - DRAIN_DELAY)).await' '()'
 
-file=cluster/src/plan_log.rs
+file=assembler/src/plan_log.rs
 plant new-process-reads-few-plans-at-once takes_its_shard_back \
     'self.cache.lock().unwrap().plans.is_empty()' 'false'
 
 # Records outlive their parts, which makes these three bugs harmless by themselves.
-file=cluster/src/assembler/table/recovery.rs
+file=assembler/src/table/recovery.rs
 for name in unsaved-records-go new-shard-inherits-nothing shards-change-before-they-are-saved; do
     plant $name '' 'low_watermark.plans_from' 'low_watermark.window'
     plant $name '' 'from..self.plans_from.min(plan.window)' 'from..from'
 done
 
 # What these scripts show is guarded by several mechanisms, so each bug breaks them all. undone-fixes.sh has a bug for each alone.
-file=core/src/planner/cuts.rs
+file=planner/src/cuts.rs
 plant short-failure-goes-unnoticed 'rests_after_a_short_outage rests_for_longer_than_a_short also_beside_a_silent_collector
     vanishes_in_a_short_outage' \
     'query.has_failed = true' 'query.has_failed = false'
 plant new-leader-knows-of-no-outage just_before_a_broker_returns \
     'self.outages.open_since.is_some()' 'self.outages.open_since.take().is_some() && false'
-file=core/src/planner/clock.rs
+file=planner/src/clock.rs
 plant short-pause-goes-unnoticed all_nodes_are_paused_for_two_seconds \
     'since > 2 * TICK' 'false'
-file=cluster/src/collector/lookout.rs
+file=collector/src/lookout.rs
 for name in short-failure-goes-unnoticed new-leader-knows-of-no-outage short-pause-goes-unnoticed; do
     plant $name '' 'it.availability(now, period)' 'Availability::Steady'
 done
 
-file=core/src/senders/outages.rs
+file=senders/src/outages.rs
 plant lost-receiver-uses-up-the-lookback a_quiet_senders_timeout \
     'it.during.start.max(entered.minus(it.delay_millis_max()))' 'entered'
-file=core/src/planner/receivers/mod.rs
-file=core/src/planner/receivers/mod.rs plant restarts-use-up-the-lookback restarts_again_and_again_during \
+file=planner/src/receivers/mod.rs
+file=planner/src/receivers/mod.rs plant restarts-use-up-the-lookback restarts_again_and_again_during \
     'self.judge_interruption(&departures, is_log_full, times, faults)' '()'
 for name in lost-receiver-uses-up-the-lookback restarts-use-up-the-lookback; do
     plant $name '' 'self.record_stranded(times, faults)' '()'
 done
 
-file=cluster/src/dispatch/peers.rs
+file=rpc/src/dispatch/peers.rs
 plant every-slow-call-is-hedged many_slow_calls \
     'Throttle::new(8 + nodes.len() / 2, HEDGE_INTERVAL)' 'Throttle::new(1 << 30, HEDGE_INTERVAL)'
 plant every-slow-call-is-hedged '' 'self.slowest_call.get() * SLOWEST_FACTOR' 'Duration::ZERO'
 
-file=core/src/table/row.rs
+file=table/src/row.rs
 plant every-window-shows-all-held-traces an_outage_that_holds_every \
     'pending.shown.is_none_or(|(_, spans)| spans < findings.spans)' 'true'
-file=cluster/src/assembler/table/waking.rs
+file=assembler/src/table/waking.rs
 plant every-window-shows-all-held-traces '' 'window.table.examines_all' 'true'
-file=cluster/src/assembler/table/holds.rs
+file=assembler/src/table/holds.rs
 plant every-window-shows-all-held-traces '' 'window.table.examines_all' 'true'
 
-file=cluster/src/dispatch/peers.rs
+file=rpc/src/dispatch/peers.rs
 plant a-blind-collector-overrides-a-hang only_one_collector_sees_hang \
     'matches!(error, CallError::Source(_, SourceError::WritesHang(_)))' 'false'
 plant a-caller-that-hears-of-a-change-is-cut-off given_up_beside_a_silent_collector \
     '!errors.iter().any(CallError::is_change)' 'true'
 
-file=core/src/table/row.rs
+file=table/src/row.rs
 plant any-old-span-marks 'from_a_clock_that_is_behind after_the_lookback_was_lengthened' \
     'findings.has_old_start && findings.has_old_error' 'findings.has_old_start'
-file=cluster/src/assembler/table/survey.rs
+file=assembler/src/table/survey.rs
 plant any-old-span-marks '' 'self.has_old_start()' 'self.old.is_some()'
 
 file=log/src/writer.rs
@@ -844,24 +844,24 @@ plant used-number-goes-unnoticed '' 'self.headers.front().map_or(0, |it| it.0.id
 plant used-number-goes-unnoticed '' 'Cursor { check: header.id.writer, ..Cursor::at(self.cursor.offset + 1) }' \
     'Cursor::at(self.cursor.offset + 1)'
 
-file=cluster/src/assembler/table/mod.rs
+file=assembler/src/table/mod.rs
 plant a-part-stores-no-answers outlives_a_fault_at_any_moment \
     'sample.answers_beyond(verdicts_of(self.verdicts_in.as_deref()))' 'Default::default()'
-file=core/src/planner/planning.rs
+file=planner/src/planning.rs
 plant a-revocation-is-no-news from_the_sample_is_stored 'self.learner.has_news()' 'false'
 # Either of these makes a plan soon enough.
 plant a-revocation-is-no-news '' 'self.has_unrecorded_saving()' 'false'
-file=core/src/planner/state.rs
+file=planner/src/state.rs
 plant a-leader-recalls-no-answers outlives_a_fault_at_any_moment \
     'table.answers.clone()' 'crate::table::Answers::default()'
-file=cluster/src/assembler/table/examining.rs
+file=assembler/src/table/examining.rs
 plant late-answers-are-not-recorded in_different_late_records_add_up 'gained.is_empty()' \
     'gained.iter().for_each(|(&it, &most)| tallies.add_late_answer(it, most)) == ()'
 file=hold/src/open_ends.rs
 plant only-a-message-is-named a_span_below_its_message 'lacks[1].len() >= BELOW_MESSAGES_MAX' 'true'
-file=core/src/table/row.rs
+file=table/src/row.rs
 plant a-stop-uses-up-the-lookback lasted_through_a_stop 'outages.stops.is_empty()' 'true'
-file=cluster/src/assembler/table/listing.rs
+file=assembler/src/table/listing.rs
 plant no-example-is-taken 'hardly_ever_sends far_from_its_call hardly_ever_links' \
     'picker.may_miss_spans()' 'false'
 # The examples find what these bugs make the sample miss.
@@ -869,7 +869,7 @@ for name in excuse-needs-no-confirming new-table-counts-as-exhaustive \
     quiet-failures-speak-for-busy-times thin-sample-counts-as-exhaustive; do
     plant $name '' 'picker.may_miss_spans()' 'false'
 done
-file=cluster/src/assembler/table/rare.rs
+file=assembler/src/table/rare.rs
 plant an-example-gets-one-look far_from_its_call 'look.is_first' 'false'
 
 file=store/src/sweep.rs

@@ -2,16 +2,16 @@
 # in journal/bugs. The fixes whose undoing is in planted-bugs.sh are listed in journal/undoing-the-fixes.md.
 
 suite=scripted
-file=cluster/src/assembler/table/search.rs
+file=assembler/src/table/search.rs
 plant 14-giant-loses-its-past a_leaked_id_that_fails_late \
     'needs.looks_back_from' \
     'if found.of(key).map(|it| u64::from(it.entries)).sum::<u64>() >= 1 << 18 { needs.owed_from } else { needs.looks_back_from }'
 
-file=core/src/table/row.rs
+file=table/src/row.rs
 plant 31-large-trace-has-no-open-end a_large_trace_with_an_open_end \
     'findings.has_open_ends' 'findings.has_open_ends && !findings.is_large'
 
-file=cluster/src/assembler/table/recovery.rs
+file=assembler/src/table/recovery.rs
 plant 33-expired-records-are-not-read the_saved_tables_are_lost_after \
     'low_watermark.plans_from' 'low_watermark.window'
 plant 33-expired-records-are-not-read '' 'from..self.plans_from.min(plan.window)' 'from..from'
@@ -22,11 +22,11 @@ file=core/src/gap.rs
 plant 34-shifted-positions-mark-nothing a_gap_tears_apart \
     'gap.position > Position(0)' 'plan.streams.iter().all(|it| it.read.start <= gap.position)'
 
-file=cluster/src/coordinator/leadership.rs
+file=leader/src/leadership.rs
 plant 46-failing-leader-reads-no-gaps a_gap_is_accepted_while \
     'gaps.0.len() > driver.gaps.lock().unwrap().0.len()' 'false'
 
-file=core/src/table/row.rs
+file=table/src/row.rs
 plant 86-whole-giant-is-marked a_whole_trace_of_forty_thousand \
     'findings.is_unsearched' 'findings.is_large'
 plant 234-shortened-hold-ignores-an-outage a_hold_that_is_shortened_in_an_outage \
@@ -36,27 +36,27 @@ file=core/src/revision.rs
 plant 87-short-hold-is-no-hold although_the_hold_is_no_longer \
     'hold.max(self.bounds.behind().millis)' 'hold'
 
-file=cluster/src/assembler/table/rare.rs
+file=assembler/src/table/rare.rs
 plant 85-a-failed-look-is-over a_look_at_a_rare_trace_that_fails \
     'Some(Look { due: self.now.plus(self.reach_millis), ..look })' 'None'
-file=cluster/src/assembler/table/worker.rs
+file=assembler/src/table/worker.rs
 plant 85-a-failed-pull-is-forgotten a_sampled_trace_that_cannot_be_pulled \
     'table.rare.make_up_for(std::mem::take(failed))' 'failed.clear()'
 plant 85-no-part-has-the-samples-answers outlives_the_loss_of_any_reply \
     'sampling.sample.lock().unwrap().tallies.clone()' 'Tallies::default()'
-file=cluster/src/assembler/table/sampling.rs
+file=assembler/src/table/sampling.rs
 plant 85-a-new-table-takes-no-example 'survives_a_fault_whenever a_takeover_between_a_healthy_call' \
     'self.picks_max == 0 || self.thinning().recent_level > 0' 'self.is_on && self.level > 0'
 plant 85-lost-picks-are-read-again does_not_make_each_window_of_a_backlog 'self.has_examples = self.may_miss_spans()' '()'
-file=cluster/src/assembler/table/saving.rs
+file=assembler/src/table/saving.rs
 plant 85-looks-are-not-saved its_predecessor_had_left 'self.looks.clone()' 'Vec::new()'
 
-suite=etg_cluster
-file=cluster/src/assembler/table/rare.rs
+suite=etg_assembler
+file=assembler/src/table/rare.rs
 plant 85-many-groups-take-all-turns leave_one_for_a_quiet_group 'u64::from(is_new)' '0'
 
 suite=frozen
-file=core/src/table/allowance.rs
+file=table/src/allowance.rs
 plant 161-eight-errors-are-pulled-ahead snapshot_is_late_during_a_drain \
     'traces * u64::from(is_small)' 'traces.min(8) * u64::from(is_small)'
 
@@ -68,15 +68,15 @@ plant 106-placeholder-makes-records-up '' 'pending_from <= Some(window)' 'false'
 
 
 # Unit tests.
-suite=etg_core
-file=core/src/planner/receivers/interruption.rs
+suite=etg_planner
+file=planner/src/receivers/interruption.rs
 plant 192-any-clock-clears-a-mark a_restart_within_an_outage \
     'longest_wall_millis.saturating_add(LOSS_MILLIS_MIN)' 'u64::MAX'
-file=core/src/planner/history.rs
+file=planner/src/history.rs
 plant 201-summaries-double takes_little_more_memory \
     'self.summaries.len() == self.summaries.capacity()' 'false'
 
-file=core/src/planner/receivers/full_log.rs
+file=planner/src/receivers/full_log.rs
 plant 01-one-receivers-room-releases-all until_all_receivers_of_a_full_log \
     'self.now.since(since) < times.patience_millis' 'false'
 plant 01-gap-marks-no-later-trace after_a_gap_is_accepted_traces \
@@ -89,23 +89,23 @@ plant 06-budget-follows-the-disk-at-once a_disk_that_has_less_room \
 plant 07-least-limit-counts however_long_a_receiver_with_a_small \
     'self.rooms().map(fitting).max()' 'self.rooms().map(fitting).min()'
 
-file=core/src/planner/receivers/mod.rs
-file=core/src/planner/receivers/interruption.rs plant 21-senders-can-go-to-a-draining-receiver a_receiver_that_drains_delays_nothing \
+file=planner/src/receivers/mod.rs
+file=planner/src/receivers/interruption.rs plant 21-senders-can-go-to-a-draining-receiver a_receiver_that_drains_delays_nothing \
     '!it.saved.is_draining' 'true'
 plant 30-any-replacement-ends-a-hang a_quick_replacement_at_another_address \
     'it.address() == Some(address)' 'true'
 
-file=core/src/planner/receivers/process.rs
+file=planner/src/receivers/process.rs
 plant 240-old-fault-is-present a_dead_receivers_last_fault \
     'cut > last.last_cut + SILENT_CUTS_MIN' 'false'
 plant 22-grpc-channels-never-back-off senders_on_a_grpc_library \
     'report.has_grpc_senders' 'false'
 
-file=core/src/senders/outages.rs
-plant 13-lookback-follows-one-outage overlapping_outages_back \
+file=senders/src/outages.rs
+suite=etg_senders plant 13-lookback-follows-one-outage overlapping_outages_back \
     'entered.since(during.start) <= self.patience_millis()' 'false'
 
-file=core/src/planner/learning.rs
+file=planner/src/learning.rs
 plant any-lack-excuses excused_while_most_recent \
     'self.are_most(self.traces - self.answered, was_so)' 'was_so || self.traces - self.answered >= ENOUGH'
 
@@ -113,10 +113,10 @@ file=core/src/receiver.rs
 plant 30-refusals-are-not-joined refusals_that_are_seconds_apart \
     'apart_millis <= next.millis + BACKOFF_MILLIS_FIRST' 'apart_millis <= next.millis'
 
-file=core/src/table/row.rs
-plant 31-reach-runs-from-the-change each_mark_needs_its_cause \
+file=table/src/row.rs
+suite=etg_table plant 31-reach-runs-from-the-change each_mark_needs_its_cause \
     'grown_at.unwrap_or_default()' 'LogicalTime(0)'
-plant 31-hold-that-is-turned-off-marks-nothing because_the_hold_was_turned_off \
+suite=etg_table plant 31-hold-that-is-turned-off-marks-nothing because_the_hold_was_turned_off \
     'self.began_by(window.plan.revision.hold_ended_at)' 'false'
 
 suite=etg_hold
@@ -188,7 +188,7 @@ plant 08-nodes-outlive-their-store nodes_neither_acknowledge \
 plant 08-nodes-outlive-a-restore 'put_back_object_by_object has_lost_its_newest_windows' \
     'matches!(witness.is_put_back().await, Ok(true))' 'false'
 
-file=cluster/src/assembler/table/recovery.rs
+file=assembler/src/table/recovery.rs
 plant 08-newer-table-is-believed newer_than_the_windows_of_a_copy \
     'watchdog.during(is_of_lost_windows(store, &checkpoint, shard)).await?' 'false'
 
@@ -204,7 +204,7 @@ plant 10-receiver-ignores-the-plans where_the_plans_have_read_already \
 plant 21-port-closes-at-once after_sigterm_a_receiver_is_not_ready \
     'args.drain / 5 * 2' 'Duration::ZERO'
 
-file=core/src/index/record_index.rs
+file=index/src/record_index.rs
 plant 15-expanding-record-is-skipped a_record_that_expands_greatly \
     'indexer.request.expansion.check_usual()' 'indexer.request.expansion.check_request(0)'
 
@@ -242,7 +242,7 @@ file=receive/src/lost_replies.rs
 plant 27-silent-senders-are-idle 'cut_off_from_its_idle_senders cut_off_from_its_only_sender' \
     'self.sentinels.keys().filter_map(unanswered).min().unwrap_or(0)' '0'
 
-file=cluster/src/assembler/table/examining.rs
+file=assembler/src/table/examining.rs
 plant 32-giant-is-not-remembered no_copy_of_a_giant_trace \
     'late_span_key(trace, hash)' 'late_span_key(trace, EntryHash(0))'
 plant 32-giant-late-record-is-not-compared no_copy_of_a_giant_trace \
@@ -258,13 +258,13 @@ file=export/src/kafka/session.rs
 plant 34-late-commit-is-not-fenced a_commit_that_arrives_after_its_own_retry \
     'connections()? == before' 'true'
 
-file=cluster/src/assembler/node.rs
+file=assembler/src/node.rs
 plant 50-shards-share-nothing stands_in_for_fifteen \
     'self.tables.shared_plan(window)' 'Arc::default()'
 
-file=cluster/src/assembler/table/mod.rs
+file=assembler/src/table/mod.rs
 plant 50-shards-share-nothing '' 'self.let_go()' '()'
-file=cluster/src/assembler/table/rows.rs
+file=assembler/src/table/rows.rs
 plant 50-shards-share-nothing '' '(2 * filter_bytes / 1024).clamp(32, 1024)' '1024'
 plant 50-shards-share-nothing '' 'self.slots.shrink_to_fit()' '()'
 
@@ -274,22 +274,22 @@ plant 92-part-is-not-fetched-again before_it_has_read_a_part_that_was_put_back \
 
 # The later fixes of lost data.
 suite=scripted
-file=cluster/src/coordinator/reading.rs
+file=leader/src/reading.rs
 plant 170-short-gap-is-no-outage 'a_short_outage_falls_within a_short_outage_passes_while' \
     'self.collectors.recall(open, gap).await' \
     'if gap.as_secs() < 5 { Availability::Steady } else { Availability::InDoubt }'
 plant 170-no-collector-vouches 'a_time_without_a_leader_is_no_outage time_that_passed_in_silence a_quick_takeover_or_restart' \
     'self.collectors.recall(open, gap).await' 'Availability::InDoubt'
 
-file=cluster/src/collector/lookout.rs
+file=collector/src/lookout.rs
 plant 170-collectors-vouch-for-anything 'a_short_outage_passes_while a_quick_restart_of_all_nodes is_added_and_fails_while' \
     'now - self.vouches_from < period' 'false'
 
-file=core/src/time.rs
+file=stream/src/time.rs
 plant 171-clocks-of-two-boots-are-compared no_wall_clock_shortens \
     'self.boot == earlier.boot' 'true'
 
-file=core/src/planner/receivers/process.rs
+file=planner/src/receivers/process.rs
 plant 171-wall-clocks-measure-an-interruption 'is_restarted_with_a_clock_that_is_behind no_wall_clock_shortens' \
     'match self.previous {
             None => BACKOFF_SETTLED_MILLIS,
@@ -297,7 +297,7 @@ plant 171-wall-clocks-measure-an-interruption 'is_restarted_with_a_clock_that_is
             Some(_) => self.elapsed_millis,
         }' '0'
 
-file=core/src/planner/planning.rs
+file=planner/src/planning.rs
 plant 193-first-plan-needs-a-span 'no_collector_answers_before_the_first_plan is_down_that_has_read_nothing the_first_plan_outlasts' \
     'self.is_first_plan_due()' 'false'
 plant 193-failure-makes-no-first-plan all_nodes_are_restarted_in_an_outage_before_the_first_plan \
@@ -305,13 +305,13 @@ plant 193-failure-makes-no-first-plan all_nodes_are_restarted_in_an_outage_befor
     'self.stored.as_ref().is_some_and(|it| it.outages.open_since.is_none())'
 plant 193-failure-makes-no-first-plan '' 'self.is_first_plan_due()' 'false'
 
-file=cluster/src/coordinator/event_loop.rs
+file=leader/src/event_loop.rs
 plant 193-first-outage-is-not-dated as_old_as_the_store \
     'planner.date_first_outage(boot_time.since(made_at))' '()'
 plant 193-a-wait-for-the-store-is-no-gap the_store_is_away_until_an_outage \
     'self.assembler.age()' 'std::time::Duration::ZERO'
 
-file=cluster/src/coordinator/reading.rs
+file=leader/src/reading.rs
 plant 193-collectors-are-not-asked are_down_until_an_outage_before_the_first_plan \
     'planner.is_first_watch()' 'false'
 
@@ -323,13 +323,13 @@ plant 190-held-slot-is-taken '' 'self.is_lost(next.segment).await?' 'false'
 plant 190-own-number-is-used-again a_write_that_it_has_given_up 'it.1.contains(&at.segment)' 'false'
 plant 190-old-holder-is-not-fenced-off that_is_taken_for_dead '!self.is_fenced_off(&self.floors)' 'true'
 
-file=core/src/planner/receivers/mod.rs
+file=planner/src/receivers/mod.rs
 suite=frozen
 plant 238-any-receiver-may-have-written segment_is_fetched_often \
     'it.claim.is_some_and(|it| it.slot == slot.0)' 'it.written.slot == slot.0'
 suite=scripted
 
-file=core/src/planner/indexing.rs
+file=planner/src/indexing.rs
 plant 190-superseded-writer-is-trusted hide_a_request_of_its_successor \
     'self.cuts.receivers.may_be_superseded(stream, cursor.check)' 'false'
 plant 190-nothing-notices-a-takeover lost_its_slot_in_a_rest \
@@ -346,7 +346,7 @@ file=log/src/source.rs
 plant 190-reported-ends-are-not-read halts_at_a_reported_end \
     'found.max(reported.get(stream.index()).copied().unwrap_or(0))' 'found'
 
-file=core/src/planner/cutting.rs
+file=planner/src/cutting.rs
 plant 190-idle-slots-are-not-checked halts_at_an_idle_slot \
     'is_due && is_idle' 'false'
 
@@ -354,37 +354,37 @@ file=log/src/damage.rs
 plant 190-reports-show-no-damage only_a_report_shows \
     'reached.max(reported)' 'reached'
 
-file=cluster/src/coordinator/writing.rs
+file=leader/src/writing.rs
 plant 241-old-settings-are-stored indexes_nothing_new_with_the_old \
     'self.has_used_old_settings().await?' 'false'
 
-file=cluster/src/collector/lookout.rs
+file=collector/src/lookout.rs
 plant 221-nobody-vouches-for-a-new-stream added_during_a_takeover_delays_no_trace \
     '*known..stream_count.min(known.saturating_add(NEW_STREAMS_MAX))' '0..0'
 
-file=core/src/planner/receivers/full_log.rs
+file=planner/src/receivers/full_log.rs
 plant 07-small-size-holds-the-output one_receivers_small_size_does_not \
     'self.had_more_room()' 'false'
 
 suite=frozen
-file=cluster/src/assembler/table/nearness.rs
+file=assembler/src/table/nearness.rs
 plant 280-short-log-hides-a-gap 'short_log_drops_past_a_gap gap_takes_in_trimmed_segments' \
     'has_overlap || is_remembered' 'has_overlap'
 
-file=cluster/src/dispatch/collectors.rs
+file=rpc/src/dispatch/collectors.rs
 plant 222-one-report-names-nothing never_named_by_one_collector_of_two \
     'change.filter(|_| self.peers.share_their_streams)' 'change.filter(|_| false)'
 
-file=core/src/planner/receivers/interruption.rs
-file=core/src/senders/model.rs plant 159-full-log-is-not-dated-back retry_after_a_lost_receiver_meets_a_full_log \
+file=planner/src/receivers/interruption.rs
+file=senders/src/model.rs plant 159-full-log-is-not-dated-back retry_after_a_lost_receiver_meets_a_full_log \
     'self.outages.retries_at(left, self.reach_millis, |_| true).due_since' 'left'
 
-file=core/src/senders/outages.rs
-file=core/src/senders/losses.rs plant 158-any-clock-clears-an-error fast_clock_hides_a_bucket_outage \
+file=senders/src/outages.rs
+file=senders/src/losses.rs plant 158-any-clock-clears-an-error fast_clock_hides_a_bucket_outage \
     '*ended_by < trace.error_after' 'true'
 
-file=core/src/planner/receivers/mod.rs
-file=core/src/planner/receivers/mod.rs plant 163-no-sender-is-stranded senders_can_reach_only_a_refusing_receiver \
+file=planner/src/receivers/mod.rs
+file=planner/src/receivers/mod.rs plant 163-no-sender-is-stranded senders_can_reach_only_a_refusing_receiver \
     'self.record_stranded(times, faults)' '()'
 
 suite=log
@@ -412,15 +412,15 @@ plant 290-new-segments-are-given-up a_wiped_slot_is_given_up_only \
 plant 290-fence-falls-with-the-floor only_after_the_fence_has_fallen \
     '2 * READ_TOGETHER_WITHIN' 'Duration::ZERO'
 
-suite=etg_core
-file=core/src/planner/receivers/mod.rs
-file=core/src/planner/receivers/failures.rs plant 171-unseen-absence-marks-nothing an_unseen_absence_beside \
+suite=etg_planner
+file=planner/src/receivers/mod.rs
+file=planner/src/receivers/failures.rs plant 171-unseen-absence-marks-nothing an_unseen_absence_beside \
     'bound_millis >= LOSS_MILLIS_MIN' 'false'
 
-file=core/src/planner/receivers/full_log.rs
+file=planner/src/receivers/full_log.rs
 plant 07-small-receiver-holds-the-output holds_traces_only_while_it_goes_on \
     'self.had_more_room()' 'false'
-file=core/src/senders/model.rs plant 07-small-receivers-senders-are-not-awaited holds_traces_only_while_it_goes_on \
+file=senders/src/model.rs plant 07-small-receivers-senders-are-not-awaited holds_traces_only_while_it_goes_on \
     'self.outages.prolong_refusals(during.clone(), 0)' '()'
 
 suite=etg_receive
@@ -502,7 +502,7 @@ file=store/src/lost_plans.rs
 plant 44-lost-parts-are-not-salvaged a_trace_of_a_lost_part_does_not_come_again \
     'self.saved_releases(sharding, &windows).await?' 'BTreeMap::new()'
 
-file=cluster/src/coordinator/event_loop.rs
+file=leader/src/event_loop.rs
 plant 44-last-stand-in-lists-the-blocks still_gets_late_records \
     'first_lost.unwrap_or(window)' 'window'
 
@@ -617,7 +617,7 @@ plant 55-handled-error-is-the-origin a_handled_error_is_not_the_origin \
     'has_succeeded || is_handled' 'false'
 
 suite=planner
-file=core/src/planner/clock.rs
+file=planner/src/clock.rs
 plant 80-clock-runs-on-at-once the_clock_gains_no_time \
     'time.0.min(1)' '0'
 
@@ -626,12 +626,12 @@ file=reference/src/check.rs
 plant 91-only-the-first-copy-counts identical_otlp_spans_count_once \
     'self.expected.has_reach_in_time' 'false'
 
-suite=etg_core
-file=core/src/planner/receivers/process.rs
+suite=etg_planner
+file=planner/src/receivers/process.rs
 plant 110-old-report-is-fresh although_the_clock_stands_still \
     'report.uptime_millis <= last.uptime_millis' 'false'
 
-file=core/src/planner/receivers/mod.rs
+file=planner/src/receivers/mod.rs
 plant 115-late-report-undoes-a-replacement arrives_after_its_replacements \
     'it.0.started_at > made_at' 'false'
 plant 59-wall-clocks-tell-the-replacement a_replacement_whose_clock_is_behind \
@@ -642,18 +642,18 @@ plant 235-rewind-marks-nothing a_rewind_marks_the_backlog \
 plant 261-late-report-counts-as-fresh a_report_that_comes_late \
     'self.now.since(it.made_by)' 'self.now.since(it.heard_at)'
 
-file=core/src/planner/receivers/rewind.rs
+file=planner/src/receivers/rewind.rs
 plant 235-no-report-is-ever-deleted a_rewind_marks_the_backlog \
     'newest < complete_until' 'true'
 plant 235-every-rewind-marks a_rewind_marks_the_backlog \
     'newest < complete_until' 'false'
 
-file=core/src/planner/receivers/full_log.rs
+file=planner/src/receivers/full_log.rs
 plant 260-late-draining-goes-unnoticed an_operator_hears_of_a_full_log \
     'since < outages.end()' 'false'
 
-file=core/src/table/row.rs
-plant 62-first-reach-is-before-the-lookback no_span_began_before \
+file=table/src/row.rs
+suite=etg_table plant 62-first-reach-is-before-the-lookback no_span_began_before \
     'from == LogicalTime(0)' 'false'
 
 suite=etg_export
@@ -661,15 +661,15 @@ file=export/src/otlp/http.rs
 plant 134-path-follows-the-query the_path_for_traces \
     'url.set_path(&path)' '*url = Url::parse(&format!("{}{PATH}", url.as_str().trim_end_matches("/").trim_end_matches(PATH))).unwrap()'
 
-suite=etg_cluster
-file=cluster/src/dispatch/peers.rs
+suite=etg_rpc
+file=rpc/src/dispatch/peers.rs
 plant 151-silent-minority-is-awaited a_silent_minority \
     'is_change_confirmed(&errors, attempts.len())' 'false'
 
-file=cluster/src/plan_log.rs
-plant large-plans-are-read-one-by-one the_cache_has_room_for_none \
+file=assembler/src/plan_log.rs
+suite=etg_assembler plant large-plans-are-read-one-by-one the_cache_has_room_for_none \
     'at_once.unwrap_or(0).clamp(LARGE_READS_AT_ONCE, READS_AT_ONCE_MAX)' 'at_once.unwrap_or(0).clamp(1, READS_AT_ONCE_MAX)'
-plant 211-read-ahead-is-timed an_assembler_stalls_while \
+suite=etg_assembler plant 211-read-ahead-is-timed an_assembler_stalls_while \
     'store.existing_plan(window).await' 'self.watchdog.during(store.existing_plan(window)).await'
 
 suite=etg_store
@@ -689,57 +689,57 @@ file=status/src/receivers.rs
 plant 261-status-ignores-a-late-report whose_report_has_come_late \
     'it.is_overdue' 'false'
 
-file=core/src/planner/room.rs
+file=planner/src/room.rs
 plant 260-only-a-stopped-log-is-named the_ways_on_are_named \
     'self.is_stopped || self.is_draining_late' 'self.is_stopped'
 
 # Bugs that no scripted scenario reaches.
-suite=etg_cluster
-file=cluster/src/dispatch/peers.rs
+suite=etg_rpc
+file=rpc/src/dispatch/peers.rs
 plant parts-are-hedged a_long_part_is_not_made_twice \
     'matches!(call, Call::Assemble { .. })' 'false'
 plant hedges-have-no-budget hedged_only_a_few_at_a_time \
     'Throttle::new(8 + nodes.len() / 2, HEDGE_INTERVAL)' 'Throttle::new(1 << 30, HEDGE_INTERVAL)'
 
-suite=etg_core
-file=core/src/planner/cuts.rs
+suite=etg_planner
+file=planner/src/cuts.rs
 plant failed-requests-are-a-stall a_whole_reach_after_any_failure \
     'query.has_failed = true' 'query.has_failed = false'
 plant open-outage-is-not-inherited only_the_last_planner_has_seen \
     'self.outages.open_since.is_some()' 'self.outages.open_since.take().is_some() && false'
 
-file=core/src/planner/clock.rs
+file=planner/src/clock.rs
 plant short-pause-counts a_pause_of_the_planner_takes_no_time \
     'since > 2 * TICK' 'false'
 
-file=core/src/planner/watch.rs
+file=planner/src/watch.rs
 plant outage-before-the-first-plan-is-forgotten a_store_without_a_plan_has_a_gap \
     'heard.is_none().then_some(0)' 'Some(0)'
 plant every-takeover-is-long a_little_behind_hides_no_gap \
     'by_plan.into_iter().chain(heard).fold(BACKOFF_SETTLED_MILLIS, Ord::min)' 'by_plan.unwrap_or(0)'
 
-file=core/src/senders/outages.rs
-plant absence-looks-back-no-further in_an_absence_the_lookback \
+file=senders/src/outages.rs
+suite=etg_senders plant absence-looks-back-no-further in_an_absence_the_lookback \
     'it.during.start.max(entered.minus(it.delay_millis_max()))' 'entered'
 
-file=core/src/table/row.rs
-plant released-blocks-are-wanted-again wants_only_the_blocks \
+file=table/src/row.rs
+suite=etg_table plant released-blocks-are-wanted-again wants_only_the_blocks \
     'block.window() >= self.wants_from()' 'true'
-plant snapshots-are-written-again shown_again_only_if_it_has_grown \
+suite=etg_table plant snapshots-are-written-again shown_again_only_if_it_has_grown \
     'pending.shown.is_none_or(|(_, spans)| spans < findings.spans)' 'true'
 
-file=core/src/planner/receivers/process.rs
-file=core/src/senders/model.rs plant failed-receiver-is-no-outage 'in_the_last_moment_of_the_reach a_quick_restart_delays' \
+file=planner/src/receivers/process.rs
+file=senders/src/model.rs plant failed-receiver-is-no-outage 'in_the_last_moment_of_the_reach a_quick_restart_delays' \
     'self.outages.begin_failover(outage(OutageKind::Failover, end, None))' '()'
 plant later-refusals-mark-nothing for_as_long_as_senders_are_refused \
     'report.refused_requests.saturating_sub(last.refused_requests)' '0'
 
 file=core/src/plan.rs
-plant old-lookback-is-forgotten a_lookback_was_raised_twice \
+suite=etg_table plant old-lookback-is-forgotten a_lookback_was_raised_twice \
     'self.revision.kept_millis.unwrap_or(0)' '0'
 
 suite=program
-file=cluster/src/coordinator/event_loop.rs
+file=leader/src/event_loop.rs
 plant 235-rewind-forgets-faults keeps_its_mark_if_its_window \
     'gaps.rewound_to() == Some(next_window)' 'false'
 
@@ -776,7 +776,7 @@ plant 64-held-trace-awaits-the-reach show_gives_no_false_reason \
     'Completeness { is_arriving: true, ..Completeness::default() }.headline()' \
     'Completeness { is_arriving: true, ..Completeness::default() }.sentences().concat()'
 
-file=cluster/src/dispatch/collectors.rs
+file=rpc/src/dispatch/collectors.rs
 plant 182-slow-try-hides-the-failure the_status_keeps_naming \
     'at.elapsed() < FAILURE_KEPT' 'false'
 
@@ -791,17 +791,17 @@ plant 40-faulty-file-keeps-the-tokens a_token_that_is_removed \
 plant 40-other-encoding-keeps-the-tokens a_token_that_is_removed \
     'String::from_utf8_lossy(&bytes)' 'std::str::from_utf8(&bytes)?.into()'
 
-file=cluster/src/coordinator/leadership.rs
+file=leader/src/leadership.rs
 plant 43-any-node-comes-first misplaced:: \
     'health.place == Some(place as u32)' 'true'
 
-file=cluster/src/coordinator/retention.rs
+file=leader/src/retention.rs
 plant 114-log-gets-no-room-to-grow leave_room_for_the_log \
     'growth_bytes.min(disk.total_bytes / GROWTH_DIVISOR)' '0'
 plant 114-log-gets-no-room-to-grow '' 'log.is_limited_by_disk && log.is_tight()' 'false'
 
-file=cluster/src/assembler/table/held.rs
-file=cluster/src/assembler/table/mod.rs plant 116-released-spans-need-room a_held_trace_does_not_keep_the_log \
+file=assembler/src/table/held.rs
+file=assembler/src/table/mod.rs plant 116-released-spans-need-room a_held_trace_does_not_keep_the_log \
     'self.rows.pending_bytes()' 'u64::MAX'
 
 suite=log
@@ -823,12 +823,12 @@ plant 67-retention-waits-for-held-traces retention_does_not_wait_for_held \
         plan.deletable_below(newest).min(short.map_or(plan.window, |it| it.pending_from)) }'
 
 suite=frozen
-file=core/src/planner/machine.rs
+file=planner/src/machine.rs
 plant 155-failed-trimming-is-ignored idle_leader_cannot_trim \
     'self.has_trimming_failed = true' '()'
 
-suite=etg_cluster
-file=cluster/src/dispatch/peers.rs
+suite=etg_rpc
+file=rpc/src/dispatch/peers.rs
 plant 213-no-new-reason-is-logged 'a_silent_node_that_then_refuses with_the_wrong_certificate' \
     'state.logged_reason != hash(reason)' 'false'
 
@@ -887,12 +887,12 @@ plant 51-snappy-batch-is-held never_held_beside_its_content \
     'bytes <= self.small_bytes_max' 'true'
 
 suite=scripted
-file=cluster/src/assembler/table/recovery.rs
+file=assembler/src/table/recovery.rs
 plant 236-records-without-plans-are-not-read the_records_that_still_count \
     'from..self.plans_from.min(plan.window)' 'from..from'
 
 suite=frozen
-file=cluster/src/assembler/table/survey.rs
+file=assembler/src/table/survey.rs
 plant 62-outage-lengthens-a-filling-lookback copy_of_a_forgotten_span \
     'self.row.least_lookback_millis(self.window, findings.searched_from)' 'lookback_millis'
 
@@ -918,18 +918,18 @@ plant 330-shared-record-is-measured-whole the_second_gap_has_a_shared_record \
     'needed.until.1.offset.clamp(hole.start, hole.end)' 'hole.start'
 
 suite=scripted
-file=core/src/planner/reconfiguring.rs
+file=planner/src/reconfiguring.rs
 plant 234-reach-is-shortened-at-once a_reach_that_is_shortened_in_an_outage \
     'is_after_change(outages.due_at_the_earliest(indexed_until, queue_millis))' 'true'
 plant 234-lookback-is-shortened-at-once a_lookback_that_is_shortened_in_an_outage \
     'self.revision.time <= due' 'true'
 
 suite=frozen
-file=core/src/planner/table.rs
+file=planner/src/table.rs
 plant 237-parts-are-released-before-a-plan-clears-them repair_needs_an_earlier_part \
     'saved_below.max(recorded_below.unwrap_or_default())' 'if has_unsaved { saved_below } else { plan.window }'
 
-file=core/src/planner/cuts.rs
+file=planner/src/cuts.rs
 plant 239-no-cut-is-timed-for-an-outage wait_is_just_too_long_after \
     'self.outages.next_over_at(requested, it)' 'None'
 

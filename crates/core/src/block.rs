@@ -2,12 +2,11 @@
 
 use std::ops::{AddAssign, Range};
 
+use etg_span::{MalformedLine, TraceId};
+use etg_stream::{Cursor, Interval, LogicalTime, Position, Positions, StreamId};
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    Cursor, ErrorSpan, ErrorSpans, Interval, LogicalTime, MalformedLine, Notice, Position,
-    Positions, StreamId, TraceId,
-};
+use crate::{ErrorSpan, ErrorSpans, Notice};
 
 /// What a range of a stream holds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -10,9 +10,8 @@
 //! ```
 
 use bytes::Bytes;
+use etg_span::{Fingerprint, TraceId};
 use serde::{Deserialize, Serialize};
-
-use crate::{Fingerprint, TraceId};
 
 /// The error spans of one block, in the order of the stream.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,7 +30,7 @@ pub struct ErrorSpan<'a> {
 
 impl<'a> ErrorSpan<'a> {
     /// The size of the largest entry.
-    pub(crate) const BYTES_MAX: usize = 4 + 4 + 1 + TraceId::DIGITS_MAX / 2;
+    pub const BYTES_MAX: usize = 4 + 4 + 1 + TraceId::DIGITS_MAX / 2;
 
     /// The ID of its trace.
     pub fn trace_id(&self) -> TraceId {
@@ -41,7 +40,7 @@ impl<'a> ErrorSpan<'a> {
     }
 
     /// Appends an entry to a list that is being made.
-    pub(crate) fn append(list: &mut Vec<u8>, line: u32, id: TraceId) {
+    pub fn append(list: &mut Vec<u8>, line: u32, id: TraceId) {
         list.extend(line.to_le_bytes());
         list.extend(id.fingerprint().0.to_le_bytes());
         list.push(id.digits());
@@ -65,7 +64,7 @@ impl<'a> ErrorSpan<'a> {
 
 impl ErrorSpans {
     /// The list that [`ErrorSpan::append`] has made.
-    pub(crate) fn from_packed(list: Vec<u8>) -> Self {
+    pub fn from_packed(list: Vec<u8>) -> Self {
         Self(list.into_boxed_slice().into())
     }
 

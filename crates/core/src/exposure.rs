@@ -18,9 +18,10 @@
 
 use std::ops::Range;
 
+use etg_stream::{LogicalTime, StreamId};
 use serde::{Deserialize, Serialize};
 
-use crate::{ConnectionId, LogicalTime, ResourceId, StreamId};
+use crate::{ConnectionId, ResourceId};
 
 /// A way by which spans come. Two that share a number only make each other's traces wait.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -73,14 +74,15 @@ pub enum Failed {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Exposures {
     /// In the order of their routes.
-    pub(crate) all: Vec<Exposure>,
+    pub all: Vec<Exposure>,
     /// From the first start to the last end of those that are due to a receiver.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     stuck: Option<Range<LogicalTime>>,
 }
 
 impl Exposures {
-    pub(crate) fn new(mut all: Vec<Exposure>) -> Self {
+    /// Collects exposures that come in any order.
+    pub fn new(mut all: Vec<Exposure>) -> Self {
         all.sort_by_key(|it| it.route);
         let stuck = all
             .iter()

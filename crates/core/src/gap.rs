@@ -18,9 +18,10 @@
 
 use std::ops::Range;
 
+use etg_stream::{Cursor, LogicalTime, Offset, Position, StreamId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Block, Cursor, LogicalTime, Offset, Plan, Position, StreamId, WindowId};
+use crate::{Block, Plan, WindowId};
 
 /// An operator's consent that work may go on without some ranges of the streams.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -65,7 +65,7 @@ pub fn deserialize<'de, T: Deserialize<'de>, D: Deserializer<'de>>(
 }
 
 /// The struct whose first so many fields are encoded in `bytes`.
-pub(crate) fn from_fields<'de, T: Deserialize<'de>>(bytes: &'de [u8]) -> postcard::Result<T> {
+pub fn from_fields<'de, T: Deserialize<'de>>(bytes: &'de [u8]) -> postcard::Result<T> {
     T::deserialize(SeqAccessDeserializer::new(Fields(bytes)))
 }
 

@@ -6,13 +6,14 @@
 
 use std::ops::Range;
 
+use etg_senders::{Faults, Outages};
+use etg_span::{Fingerprint, Rule, Rules, Secret, Shard, TraceId};
+use etg_stream::{Cursor, Cut, LogicalTime, Offset, Position, Positions, StreamEnd};
 use serde::{Deserialize, Serialize};
 
-use crate::table::{TablePlan, TableSummary};
 use crate::{
-    Counts, Cursor, Cut, Doubt, Doubts, Faults, Fingerprint, KnownReceivers, LogicalTime, Offset,
-    Outages, Position, Positions, Revision, Rule, Rules, Secret, Settings, Shard, StreamEnd,
-    TraceId, Version, WindowId,
+    Counts, Doubt, Doubts, KnownReceivers, Revision, Settings, TablePlan, TableSummary, Version,
+    WindowId,
 };
 
 /// The plan of one window. That it exists is the evidence that the window's traces are whole. The
@@ -139,7 +140,7 @@ impl Plan {
     }
 
     /// The faults that later windows must still allow for. A plan of version 10 has only their outages.
-    pub(crate) fn faults(&self) -> Faults {
+    pub fn faults(&self) -> Faults {
         self.faults.clone().unwrap_or_else(|| Faults::after(&self.outages))
     }
 

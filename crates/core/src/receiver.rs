@@ -3,10 +3,9 @@
 //! The planner decides from these when senders may have been kept from delivering their spans. Its
 //! module `receivers` has the rules.
 
+use etg_senders::BACKOFF_MILLIS_FIRST;
+use etg_stream::{BootTime, LogicalTime, Moment, Offset};
 use serde::{Deserialize, Serialize};
-
-use crate::senders::BACKOFF_MILLIS_FIRST;
-use crate::{BootTime, LogicalTime, Moment, Offset};
 
 /// What a receiver writes into the log of requests, a few times a second.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -146,7 +145,7 @@ impl ReceiverReport {
     }
 
     /// The time since its machine's boot at which the receiver's wall clock showed `at_millis`.
-    pub(crate) fn boot_time(&self, at_millis: u64) -> BootTime {
+    pub fn boot_time(&self, at_millis: u64) -> BootTime {
         self.started.plus(at_millis.saturating_sub(self.started_at))
     }
 }
@@ -264,7 +263,7 @@ impl KnownReceivers {
     }
 
     /// Whether both have the same receivers in the same health.
-    pub(crate) fn is_like(&self, other: &Self) -> bool {
+    pub fn is_like(&self, other: &Self) -> bool {
         let health = |it: &KnownReceiver| (it.process, it.health, it.has_grpc_senders);
         let phase = |it: &Self| (it.interruption.map(|it| (it.left, it.back)), it.is_log_pinned());
         self.processes.iter().map(health).eq(other.processes.iter().map(health))

@@ -23,9 +23,11 @@
 
 use std::time::Duration;
 
+use etg_span::Rule;
+use etg_stream::{LogicalTime, Position};
 use serde::{Deserialize, Serialize};
 
-use crate::{Distance, LogicalTime, Position, Rule, Settings, WindowId};
+use crate::{Distance, Settings, WindowId};
 
 /// Which entry in the log of settings a plan was made under, and what is left of the earlier ones.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,11 +62,18 @@ pub struct Revision {
 }
 
 impl Revision {
+    /// The [`Self::shortened_reach`] after a change at `time`, which has shortened the reach from `old` if that is given.
+    pub fn shorten_reach(&self, time: LogicalTime, old: Option<u64>) -> Option<(LogicalTime, u64)> {
+        let Some(old) = old else { return self.shortened_reach };
+        let unexpired = self.shortened_reach.filter(|&(at, millis)| time < at.plus(millis));
+        Some((time, unexpired.map_or(old, |(_, millis)| millis.max(old))))
+    }
+
     /// `etg reconfigure` waits at least this long for a plan before it takes the cluster to be stopped.
     pub const UNANSWERED_AFTER: Duration = Duration::from_secs(3);
 
     /// How far back from `time` postings are still searched, for the sake of a lookback that was shortened.
-    pub(crate) fn searched_millis(&self, time: LogicalTime) -> u64 {
+    pub fn searched_millis(&self, time: LogicalTime) -> u64 {
         self.shortened_lookback.filter(|&(at, millis)| time < at.plus(millis)).map_or(0, |it| it.1)
     }
 
@@ -94,7 +103,7 @@ impl Settings {
     }
 
     /// Whether the hold of some trace runs out later than with the `other` settings.
-    pub(crate) fn may_hold_longer_than(&self, other: &Self) -> bool {
+    pub fn may_hold_longer_than(&self, other: &Self) -> bool {
         let hold = |it: &Self| it.hold.as_ref().map(|it| it.millis).max(it.bounds.reach.millis);
         let longest = |it: &Self| hold(it).max(it.bounds.behind().millis);
         self.can_hold()

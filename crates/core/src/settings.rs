@@ -4,9 +4,9 @@
 use std::fmt;
 use std::time::Duration;
 
+use etg_senders::SenderModel;
+use etg_span::{Rule, Rules};
 use serde::{Deserialize, Serialize};
-
-use crate::{Rule, Rules, SenderModel};
 
 /// A distance between spans. Where both measures are given, both hold.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

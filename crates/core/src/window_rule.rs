@@ -11,7 +11,9 @@
 //! watermark and have an error beyond it ([`Plan::early`]). Later windows recognise these traces by
 //! the same two facts, and leave them out.
 
-use crate::{Plan, Position, StreamId};
+use etg_stream::{Position, StreamId};
+
+use crate::Plan;
 
 bitflags::bitflags! {
     /// What a window has seen of one trace, as far as the window rule cares. Evidence from several

@@ -120,7 +120,7 @@ impl Features {
 
 #[cfg(test)]
 mod tests {
-    use etg_core::{Format, Rules};
+    use etg_span::{Format, Rules};
     use etg_trace::Decoder;
 
     use super::*;

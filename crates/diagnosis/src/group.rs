@@ -114,7 +114,7 @@ pub(crate) fn peer_at(trace: &Trace, index: usize) -> String {
 
 #[cfg(test)]
 mod tests {
-    use etg_core::{Format, Rules};
+    use etg_span::{Format, Rules};
     use etg_trace::Decoder;
 
     use super::*;

@@ -85,7 +85,7 @@ fn masked(text: &str) -> String {
 
 #[cfg(test)]
 mod tests {
-    use etg_core::{Format, Rules};
+    use etg_span::{Format, Rules};
     use etg_trace::Decoder;
 
     use super::*;

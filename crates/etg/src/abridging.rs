@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
 use etg_conventions::synonyms;
-use etg_core::Format;
-use etg_core::otlp::{Item, Level, write_item};
 use etg_otlp::{KEPT_TEXT_BYTES, KEYS_IN_LINES, abridge_keeping};
+use etg_span::Format;
+use etg_span::otlp::{Item, Level, write_item};
 use etg_store::{Abridger, SharedContext, TracePiece};
 use etg_trace::{Criteria, DECISIVE_KEYS};
 

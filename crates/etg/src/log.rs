@@ -16,7 +16,7 @@ use std::sync::{Mutex, OnceLock};
 use std::time::{Duration, SystemTime};
 
 use anstyle::{AnsiColor, Style};
-use etg_cluster::Throttle;
+use etg_rpc::Throttle;
 use etg_status::words::sanitize;
 use serde_json::{Map, Value};
 use tracing::callsite::Identifier;

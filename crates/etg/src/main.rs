@@ -31,7 +31,7 @@ fn main() -> ExitCode {
         Ok(code) => code,
         Err(ref error) if let Some(error) = error.downcast_ref() => usage::report(error),
         Err(error) => {
-            let halt = error.downcast_ref::<etg_cluster::Halt>();
+            let halt = error.downcast_ref::<etg_leader::Halt>();
             // Several assemblers may halt for one reason, so `etg up` prints it for them.
             if !halt.is_some_and(node::supervised::tell_supervisor) {
                 log::fatal(&format!("error: {error:#}"));

@@ -13,7 +13,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use etg_core::table::{Sighting, Signature, Verdict, Verdicts};
+use etg_core::{Sighting, Signature, Verdict, Verdicts};
 
 use crate::outline::{ExitKind, Outline, Sorted};
 use crate::span::SpanId;

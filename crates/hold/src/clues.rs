@@ -7,8 +7,7 @@
 //! proxy that sends none and the parent of such a span, the upstream of a server span that has given up and has no direct
 //! child to show for it, and the consumer of a message that names the request to the broker as its parent.
 
-use etg_core::Version;
-use etg_core::table::{Verdict, Verdicts};
+use etg_core::{Verdict, Verdicts, Version};
 
 use crate::open_ends::{expected, is_doubted};
 use crate::outline::{CallEnd, Exit, ExitKind, Outline};

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use etg_core::table::{Awaited, Lack, Signature};
+use etg_core::{Awaited, Lack, Signature};
 
 use crate::open_ends::CONSUMERS_MAX;
 use crate::outline::Service;

@@ -16,7 +16,7 @@
 //! Other evidence is never resolved for a whole class of spans: a browser sends a `traceparent` and no span, a bank is
 //! not instrumented, or nobody reads a queue. Such ends are awaited too, until earlier traces have shown that it is
 //! in vain. Those also show what a trace cannot: how many groups consume a message, and which peers send a server
-//! span. [`etg_core::table::Verdicts`] has what was learned. That decides how long a trace waits, and never what it is
+//! span. [`etg_core::Verdicts`] has what was learned. That decides how long a trace waits, and never what it is
 //! called: one that was released with an excused end is [open-ended](Examined::is_open_ended), and not complete.
 //!
 //! For example, with a reach of 6 s: a call times out after 1 s, and its callee works for 12 s. The

@@ -4,8 +4,7 @@ use std::cmp::Ordering;
 use std::fmt;
 use std::time::Duration;
 
-use etg_core::Version;
-use etg_core::table::{Awaited, Signature};
+use etg_core::{Awaited, Signature, Version};
 
 use crate::conventions::{Conventions, Outcome};
 

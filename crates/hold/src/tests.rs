@@ -1,8 +1,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use etg_core::Version;
-use etg_core::table::{Awaited, Signature, Verdict, Verdicts};
+use etg_core::{Awaited, Signature, Verdict, Verdicts, Version};
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::select;

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use etg_core::table::Signature;
+use etg_core::Signature;
 
 use crate::outline::{CallEnd, ExitKind, Outline, Sorted};
 use crate::span::SpanId;

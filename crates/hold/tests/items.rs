@@ -4,11 +4,10 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use etg_core::{
-    BlockIndex, Entry, EntryHash, EntryKind, Filter, Format, Frame, Framing, Malformed, OpenRecord,
-    Rules, Secret, TraceId,
-};
 use etg_hold::{SpanFacts, SpanId, SpanKind, consumer_links, open_ends};
+use etg_index::{BlockIndex, Entry, EntryHash, EntryKind, Filter, Frame, OpenRecord};
+use etg_span::{Format, Malformed, Rules, Secret, TraceId};
+use etg_stream::Framing;
 use opentelemetry_proto::tonic::common::v1::any_value::Value;
 use opentelemetry_proto::tonic::common::v1::{AnyValue, KeyValue};
 use opentelemetry_proto::tonic::trace::v1::span::{Link, SpanKind as Kind};
@@ -180,7 +179,7 @@ proptest! {
                 count += consumers.len() as u64;
                 for item in consumers.chunks(1).map(|span| request(format, span)) {
                     let own = format.sort_key(&item).unwrap().0;
-                    let span = etg_core::otlp::Item::parse(format, &item, None).unwrap().span.to_vec();
+                    let span = etg_span::otlp::Item::parse(format, &item, None).unwrap().span.to_vec();
                     spans.extend(wanted.contains(&own).then_some((number, own.key(SECRET), span)));
                     for (trace, message) in consumer_links(format, &item) {
                         let link = Entry { key: trace.key(SECRET), hash: EntryHash::of_link(message.0) };

@@ -9,7 +9,7 @@ use std::io;
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
-use etg_core::Cursor;
+use etg_stream::Cursor;
 use kafka_protocol::messages::fetch_response::AbortedTransaction;
 
 use crate::batch::{Batch, Values};

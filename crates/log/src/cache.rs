@@ -14,9 +14,9 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
-use etg_core::{Cursor, Interval, Offset, StreamId};
 use etg_source::{Change, SourceError};
 use etg_store::StoreError;
+use etg_stream::{Cursor, Interval, Offset, StreamId};
 use futures::future::join_all;
 use tokio::sync::{OnceCell, Semaphore};
 

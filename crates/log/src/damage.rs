@@ -13,9 +13,9 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use etg_core::{Cursor, Interval, Offset, StreamEnd, StreamId};
 use etg_source::{More, Reader, SourceError};
 use etg_store::StoreError;
+use etg_stream::{Cursor, Interval, Offset, StreamEnd, StreamId};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::cache::{FETCH_BYTES_MAX, SegmentCache};

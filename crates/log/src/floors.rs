@@ -13,8 +13,9 @@
 
 use std::collections::BTreeMap;
 
-use etg_core::{Offset, SlotClaim};
+use etg_core::SlotClaim;
 use etg_store::StoreError;
+use etg_stream::Offset;
 
 use crate::objects::{Objects, log_is_gone};
 

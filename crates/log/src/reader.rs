@@ -17,8 +17,10 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use etg_core::{ConnectionId, Cursor, Interval, Notice, Offset, Rules};
+use etg_core::{ConnectionId, Notice};
 use etg_source::{Change, Filled, IndexedRecord, More, Reader, SourceError};
+use etg_span::Rules;
+use etg_stream::{Cursor, Interval, Offset};
 use futures::future::try_join_all;
 
 use crate::cache::{

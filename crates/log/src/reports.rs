@@ -7,11 +7,10 @@
 
 use std::collections::BTreeMap;
 
-use etg_core::planner::Progress;
-use etg_core::{
-    BootTime, Delay, LogRoom, Offset, ReceiverReport, ReceiverState, SlotClaim, SlotEnd,
-};
+use etg_core::{Delay, LogRoom, ReceiverReport, ReceiverState, SlotClaim, SlotEnd};
+use etg_planner::Progress;
 use etg_store::StoreError;
+use etg_stream::{BootTime, Offset};
 
 use crate::floors::SLOTS_MAX;
 use crate::log::Log;

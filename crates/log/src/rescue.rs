@@ -10,8 +10,9 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use bytes::Bytes;
-use etg_core::{Block, Cursor, Gaps, Offset, Plan, StreamId, WindowId};
+use etg_core::{Block, Gaps, Plan, WindowId};
 use etg_store::{Manifest, Store, StoreError};
+use etg_stream::{Cursor, Offset, StreamId};
 
 use crate::damage::SlotDamage;
 use crate::floors::{Floors, Mark, RECEIVERS_MAX};

@@ -6,9 +6,9 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use async_trait::async_trait;
-use etg_core::{Cursor, Interval, Offset, StreamEnd, StreamId};
 use etg_source::{Ending, Ends, Reader, Readers, Source, SourceError, Upcoming};
 use etg_store::StoreError;
+use etg_stream::{Cursor, Interval, Offset, StreamEnd, StreamId};
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use tokio::time::Instant;

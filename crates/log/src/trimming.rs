@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use etg_core::ReceiverState;
-use etg_core::planner::Progress;
+use etg_planner::Progress;
 use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
 

@@ -2,9 +2,9 @@
 
 use std::borrow::Cow;
 
-use etg_core::Format;
-use etg_core::otlp::Level;
-use etg_core::otlp::protobuf::{Fields, Value, put_header};
+use etg_span::Format;
+use etg_span::otlp::Level;
+use etg_span::otlp::protobuf::{Fields, Value, put_header};
 
 use crate::parts::with_current_scope_key;
 use crate::{KEPT_TEXT_BYTES, abbreviate, from_json, schema, to_json};
@@ -17,7 +17,7 @@ const RESOURCE_ATTRIBUTES: u32 = 1;
 const SCOPE_NAME_AND_VERSION: [u32; 2] = [1, 2];
 const SCOPE_ATTRIBUTES: u32 = 3;
 
-/// Of the `fields` of an item's [context](etg_core::otlp::Item::context), the attributes with one of `keys`, and a
+/// Of the `fields` of an item's [context](etg_span::otlp::Item::context), the attributes with one of `keys`, and a
 /// scope's name and version. Long strings among them are [abbreviated](abbreviate()). The result is in the same format.
 /// Nothing is decoded, so it takes little memory.
 pub fn abridge(format: Format, level: Level, fields: &[u8], keys: &[impl AsRef<str>]) -> Vec<u8> {

@@ -2,8 +2,9 @@
 
 use std::borrow::Cow;
 
-use etg_core::otlp::Item;
-use etg_core::{Format, Plan, Rules, Version};
+use etg_core::{Plan, Version};
+use etg_span::otlp::Item;
+use etg_span::{Format, Rules};
 use opentelemetry_proto::tonic::collector::trace::v1::ExportTraceServiceRequest;
 use opentelemetry_proto::tonic::common::v1::{AnyValue, InstrumentationScope, KeyValue, any_value};
 use opentelemetry_proto::tonic::resource::v1::Resource;

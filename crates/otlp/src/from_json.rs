@@ -6,8 +6,8 @@
 use std::fmt;
 
 use base64::prelude::{BASE64_STANDARD_NO_PAD, BASE64_URL_SAFE_NO_PAD, Engine};
-use etg_core::otlp::json::{Reader, Value};
-use etg_core::otlp::protobuf::put_header;
+use etg_span::otlp::json::{Reader, Value};
+use etg_span::otlp::protobuf::put_header;
 use prost::encoding::{bool, bytes, double, fixed32, fixed64, int32, int64, uint32};
 
 use crate::schema::{Kind, Message, REQUEST, SPAN};
@@ -78,7 +78,7 @@ pub enum JsonError {
 /// there on it is treated like a bad span in protobuf. The first such value is returned too.
 pub fn request_from_json(json: &[u8]) -> Result<(Vec<u8>, Option<InvalidValue>), JsonError> {
     let mut converter = Converter { rejects_spans: true, ..Converter::default() };
-    let json = etg_core::otlp::as_request(json);
+    let json = etg_span::otlp::as_request(json);
     let mut reader = Reader::new(&json);
     let is_json = converter.put_fields(&REQUEST, &mut reader).is_some() && reader.peek().is_none();
     match converter.invalid {
@@ -91,7 +91,7 @@ pub fn request_from_json(json: &[u8]) -> Result<(Vec<u8>, Option<InvalidValue>),
 /// Converts a record of a JSON stream as readers of the store would, without its invalid values. Returns `None` if it is
 /// not one JSON object.
 pub fn request_from_record(record: &[u8]) -> Option<Vec<u8>> {
-    let (json, mut converter) = (etg_core::otlp::as_request(record), Converter::default());
+    let (json, mut converter) = (etg_span::otlp::as_request(record), Converter::default());
     let mut reader = Reader::new(&json);
     if !json.is_empty() {
         converter.put_fields(&REQUEST, &mut reader)?;

@@ -1,12 +1,12 @@
 //! A span line as OTLP.
 
-use etg_core::{Rules, TraceId};
-use prost::Message;
-
-use crate::parts::Parts;
+use etg_span::{Rules, TraceId};
 use opentelemetry_proto::tonic::common::v1::{AnyValue, KeyValue, any_value};
 use opentelemetry_proto::tonic::resource::v1::Resource;
 use opentelemetry_proto::tonic::trace::v1::{ResourceSpans, Span, Status, status::StatusCode};
+use prost::Message;
+
+use crate::parts::Parts;
 
 /// The tag that becomes the message of an error's status.
 const MESSAGE_KEY: &[u8] = b"error.message";

@@ -1,4 +1,4 @@
-//! Turns stored spans of any [`Format`](etg_core::Format) into OTLP.
+//! Turns stored spans of any [`Format`](etg_span::Format) into OTLP.
 //!
 //! An [`Encoder`] takes a trace's items and gives one `ExportTraceServiceRequest`: as protobuf, as
 //! JSON, or decoded. A [`JsonWriter`] writes one request for a trace that comes in pieces.

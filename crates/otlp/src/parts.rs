@@ -2,10 +2,10 @@
 
 use std::borrow::Cow;
 
-use etg_core::Format;
-use etg_core::otlp::json::Reader;
-use etg_core::otlp::protobuf::{self, Fields, Value};
-use etg_core::otlp::{Item, Level};
+use etg_span::Format;
+use etg_span::otlp::json::Reader;
+use etg_span::otlp::protobuf::{self, Fields, Value};
+use etg_span::otlp::{Item, Level};
 
 use crate::schema;
 

@@ -3,8 +3,8 @@
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 
-use etg_core::otlp::json::Reader;
-use etg_core::otlp::{Level, protobuf};
+use etg_span::otlp::json::Reader;
+use etg_span::otlp::{Level, protobuf};
 
 use crate::parts::Parts;
 

@@ -3,7 +3,7 @@
 //! Generated types cannot do that here: they refuse a whole request for one bad byte, and their JSON
 //! lacks forms that producers use, such as enums by name.
 
-use etg_core::otlp::Level;
+use etg_span::otlp::Level;
 
 use self::Kind::{Bool, Bytes, Double, Enum, Flags, Id, Int64, List, One, Text, Time, Uint32};
 

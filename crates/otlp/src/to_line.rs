@@ -2,8 +2,8 @@
 
 use std::fmt::Write;
 
-use etg_core::otlp::Level;
-use etg_core::otlp::protobuf::{self, Fields};
+use etg_span::otlp::Level;
+use etg_span::otlp::protobuf::{self, Fields};
 use opentelemetry_proto::tonic::common::v1::KeyValue;
 use opentelemetry_proto::tonic::common::v1::any_value::Value;
 use opentelemetry_proto::tonic::resource::v1::Resource;

@@ -4,8 +4,8 @@
 //! length does not bound its decoded size, and any service can emit such a span. Readers that limit
 //! their memory charge each item its weighted size instead of its length.
 
-use etg_core::Format;
-use etg_core::otlp::protobuf::{Fields, Value};
+use etg_span::Format;
+use etg_span::otlp::protobuf::{Fields, Value};
 
 use crate::schema::{Kind, Message, REQUEST};
 

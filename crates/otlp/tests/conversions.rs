@@ -1,6 +1,5 @@
 //! Conversions, held against `opentelemetry-proto`'s own encodings and against JSON written by hand.
 
-use etg_core::{Format, Rules};
 use etg_otlp::proto::common::v1::any_value::Value;
 use etg_otlp::proto::common::v1::{
     AnyValue, ArrayValue, InstrumentationScope, KeyValue, KeyValueList,
@@ -9,6 +8,7 @@ use etg_otlp::proto::resource::v1::Resource;
 use etg_otlp::proto::trace::v1::span::{Event, Link};
 use etg_otlp::proto::trace::v1::{ResourceSpans, ScopeSpans, Span, Status};
 use etg_otlp::{Encoder, ExportTraceServiceRequest};
+use etg_span::{Format, Rules};
 use proptest::collection::vec;
 use proptest::prelude::*;
 use prost::Message;

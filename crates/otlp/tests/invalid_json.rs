@@ -1,7 +1,8 @@
 //! A receiver's conversion from JSON takes all that OTLP allows, and reports all else.
 
-use etg_core::{Format, SpanCounts};
+use etg_index::SpanCounts;
 use etg_otlp::{JsonError, request_from_json};
+use etg_span::Format;
 
 const TRACE: &str = r#""traceId":"000000000000000000000000000000Ab""#;
 

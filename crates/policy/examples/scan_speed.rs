@@ -3,8 +3,9 @@
 use std::hint::black_box;
 use std::time::Instant;
 
-use etg_core::{Format, RecordIndex, Rules, Secret};
+use etg_index::RecordIndex;
 use etg_policy::Scanner;
+use etg_span::{Format, Rules, Secret};
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let mut arguments = std::env::args().skip(1);

@@ -1,6 +1,6 @@
 //! Conditions on one span. Attribute policies, `status_code` and OTTL all become these.
 
-use etg_core::attribute::{AttributeTest, ValueTest};
+use etg_span::attribute::{AttributeTest, ValueTest};
 
 use crate::evidence::CONDITIONS_MAX;
 

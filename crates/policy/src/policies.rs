@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use etg_core::attribute::KeyFilter;
+use etg_span::attribute::KeyFilter;
 
 use crate::Evidence;
 use crate::condition::Conditions;

@@ -1,8 +1,8 @@
 //! Gathers the evidence of spans in protobuf, in one pass over each and without allocating.
 
-use etg_core::attribute::Attribute;
-use etg_core::otlp::key_and_value;
-use etg_core::otlp::protobuf::{Fields, Value};
+use etg_span::attribute::Attribute;
+use etg_span::otlp::key_and_value;
+use etg_span::otlp::protobuf::{Fields, Value};
 
 use crate::Policies;
 use crate::condition::{Condition, Field, KeyedTest};
@@ -68,7 +68,7 @@ impl<'a> Scanner<'a> {
 
     /// Calls `visit` with the trace ID, the evidence and the bytes of each valid span of an `ExportTraceServiceRequest`.
     pub fn request(&mut self, request: &'a [u8], mut visit: impl FnMut([u8; 16], Evidence, &[u8])) {
-        use etg_core::otlp::Level;
+        use etg_span::otlp::Level;
         let children =
             |level: Level, message| fields(message).filter(move |it| level.holds_children(it.0));
         for resource in all(request, number::RESOURCE_SPANS) {

@@ -6,7 +6,7 @@ use axum::Json;
 use axum::extract::Query;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use etg_core::TraceId;
+use etg_span::TraceId;
 use serde_json::json;
 
 /// An error response. By default it is rendered in the format of Jaeger's legacy API.

@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex};
 
 use anyhow::Result;
-use etg_cluster::grpc::Tls;
+use etg_rpc::grpc::Tls;
 use etg_status::Observer;
 use etg_store::{History, Location, Manifest, Store};
 use etg_trace::Pattern;

@@ -6,8 +6,8 @@
 
 use std::ops::Range;
 
-use etg_core::Format;
-use etg_core::otlp::{Facts, Level};
+use etg_span::Format;
+use etg_span::otlp::{Facts, Level};
 
 use crate::split::fields;
 

@@ -9,15 +9,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use etg_core::{
-    BlockIndex, Bounds, Cursor, Distance, Format, Framing, Interval, Malformed, Rules, Secret,
-    Settings, StreamId,
-};
+use etg_core::{Bounds, Distance, Settings};
+use etg_index::BlockIndex;
 use etg_log::{AppendLimits, Log};
 use etg_otlp::ExportTraceServiceRequest;
 use etg_otlp::proto::trace::v1::{ResourceSpans, ScopeSpans, Span, span::Link};
 use etg_source::{Ending, More, Source, open_one};
+use etg_span::{Format, Malformed, Rules, Secret};
 use etg_store::Manifest;
+use etg_stream::{Cursor, Framing, Interval, StreamId};
 use http_body_util::StreamBody;
 use hyper::body::Frame;
 use proptest::collection::vec;

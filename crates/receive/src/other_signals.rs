@@ -2,8 +2,8 @@
 //!
 //! OTLP's partial success is the one answer that says so without causing retries. It has the number of rejected items.
 
-use etg_core::otlp::json::Reader;
-use etg_core::otlp::protobuf::{Fields, Value};
+use etg_span::otlp::json::Reader;
+use etg_span::otlp::protobuf::{Fields, Value};
 
 use crate::route::Signal;
 

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use etg_core::otlp::{EXPANDED_BYTES_MAX, RECORD_BYTES_MAX};
 use etg_otlp::InvalidValue;
+use etg_span::otlp::{EXPANDED_BYTES_MAX, RECORD_BYTES_MAX};
 use http::StatusCode;
 use tonic::Code;
 

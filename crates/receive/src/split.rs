@@ -7,8 +7,8 @@
 //! Each piece is a request with the same resources and scopes around its spans, byte for byte. So a span is recognised as a
 //! copy however its request was split, and a request of which only some pieces were stored can be retried.
 
-use etg_core::otlp::Level;
-use etg_core::otlp::protobuf::{Fields, Value, put_header};
+use etg_span::otlp::Level;
+use etg_span::otlp::protobuf::{Fields, Value, put_header};
 
 /// A request with more failing spans is split. That is about as many as a Collector's usual batch has in all.
 pub const ERRORS_MAX: usize = 8 << 10;
@@ -74,7 +74,8 @@ pub fn fields(message: &[u8], level: Level) -> impl Iterator<Item = (&[u8], Opti
 
 #[cfg(test)]
 mod tests {
-    use etg_core::{Format, RecordIndex, Rules, Secret};
+    use etg_index::RecordIndex;
+    use etg_span::{Format, Rules, Secret};
 
     use super::*;
 

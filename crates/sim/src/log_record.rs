@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use etg_core::Offset;
+use etg_stream::Offset;
 
 /// A request: the number of its sender, and its place in that sender's queue.
 pub type RequestId = (usize, usize);

@@ -9,8 +9,9 @@ use std::collections::BTreeMap;
 use std::ops::{Bound, Range, RangeBounds};
 use std::time::Duration;
 
-use etg_core::{Bounds, Distance, Format};
+use etg_core::{Bounds, Distance};
 use etg_source::ReaderLimits;
+use etg_span::Format;
 use fastrand::Rng;
 
 use crate::checkers::check;

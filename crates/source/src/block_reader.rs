@@ -4,11 +4,10 @@ use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 use std::time::Duration;
 
-use etg_core::planner::{IndexRequest, Stop};
-use etg_core::{
-    Block, Cursor, ErrorSpans, Fingerprint, Format, Framing, Interval, MalformedLine, Notice,
-    OpenRecord, Rules, Secret,
-};
+use etg_core::{Block, ErrorSpans, IndexRequest, Notice, Stop};
+use etg_index::OpenRecord;
+use etg_span::{Fingerprint, Format, MalformedLine, Rules, Secret};
+use etg_stream::{Cursor, Framing, Interval};
 use futures::StreamExt;
 use futures::future::OptionFuture;
 use serde::{Deserialize, Serialize};
@@ -241,7 +240,7 @@ impl BlockReader {
         }
     }
 
-    /// See [`etg_core::BlockIndex::read_verbatim`].
+    /// See [`etg_index::BlockIndex::read_verbatim`].
     async fn index_as(&self, block: Block, is_verbatim: bool) -> Result<CachedBlock, SourceError> {
         let (mut turn, interval) = (self.turn().await, [block.interval()]);
         self.make_room_for_fetch();

@@ -3,7 +3,9 @@
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use etg_core::{Block, BlockIndex, ConnectionId, Cursor, StreamId};
+use etg_core::{Block, ConnectionId};
+use etg_index::BlockIndex;
+use etg_stream::{Cursor, StreamId};
 
 use crate::byte_cache::ByteCache;
 use crate::source::{Change, Filled, More, Reader, SourceError};

@@ -9,7 +9,7 @@ use std::path::{Component, Path, PathBuf};
 use std::time::Duration;
 
 use async_trait::async_trait;
-use etg_core::{Cursor, Interval, Offset, StreamEnd, StreamId};
+use etg_stream::{Cursor, Interval, Offset, StreamEnd, StreamId};
 use futures::{StreamExt, stream};
 
 use crate::source::{Change, Ends, Filled, More, Reader, Readers, Source, SourceError};

@@ -3,13 +3,12 @@
 use std::ops::Range;
 use std::sync::LazyLock;
 
-use etg_core::line::LINE_BYTES_MAX;
-use etg_core::otlp::RECORD_BYTES_MAX;
-use etg_core::planner::Stop;
-use etg_core::{
-    Block, BlockIndex, Counts, Cursor, Format, Framing, Interval, RECORD_INDEX_BYTES_MAX, Rules,
-    Secret,
-};
+use etg_core::{Block, Counts, Stop};
+use etg_index::{BlockIndex, RECORD_INDEX_BYTES_MAX};
+use etg_span::line::LINE_BYTES_MAX;
+use etg_span::otlp::RECORD_BYTES_MAX;
+use etg_span::{Format, Rules, Secret};
+use etg_stream::{Cursor, Framing, Interval};
 use tokio::sync::{Mutex, MutexGuard};
 
 use crate::byte_cache::ByteCache;

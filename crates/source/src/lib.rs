@@ -20,7 +20,7 @@ mod truncated;
 
 pub use block_reader::{BlockReader, NewBlock, ReaderLimits};
 pub use cached_block::CachedBlock;
-pub use etg_core::planner::Stop;
+pub use etg_core::Stop;
 pub use files::{Files, TAIL_CHECKSUM_BYTES};
 pub use source::{
     Change, Ending, Ends, Filled, IndexedRecord, More, Reader, Readers, Source, SourceError,

@@ -10,7 +10,10 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use etg_core::{Block, Fingerprint, FingerprintSet, Offset, OpenRecord, StreamId};
+use etg_core::Block;
+use etg_index::{FingerprintSet, OpenRecord};
+use etg_span::Fingerprint;
+use etg_stream::{Offset, StreamId};
 
 /// A larger record is not copied, as the memory may have no room for it twice.
 const SHRUNK_BYTES_MAX: usize = 4 << 20;

@@ -10,10 +10,10 @@ use std::ops::Range;
 use std::path::PathBuf;
 
 use async_trait::async_trait;
-use etg_core::{
-    ConnectionId, Cursor, Interval, Notice, Offset, ReceiverReport, RecordIndex, Rules, StreamEnd,
-    StreamId,
-};
+use etg_core::{ConnectionId, Notice, ReceiverReport};
+use etg_index::RecordIndex;
+use etg_span::Rules;
+use etg_stream::{Cursor, Interval, Offset, StreamEnd, StreamId};
 use futures::StreamExt;
 use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};

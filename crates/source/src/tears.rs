@@ -13,10 +13,11 @@ use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
-use etg_core::otlp::RECORD_BYTES_MAX;
-use etg_core::{
-    Cursor, Format, Framing, Gaps, Malformed, Offset, RecordIndex, Rules, Secret, StreamId,
-};
+use etg_core::Gaps;
+use etg_index::RecordIndex;
+use etg_span::otlp::RECORD_BYTES_MAX;
+use etg_span::{Format, Malformed, Rules, Secret};
+use etg_stream::{Cursor, Framing, Offset, StreamId};
 
 const LENGTH_BYTES: u64 = 4;
 /// Each field of a request with spans begins with this byte.

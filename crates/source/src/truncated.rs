@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use async_trait::async_trait;
-use etg_core::{ConnectionId, Cursor, Interval, Notice, Rules, StreamId};
+use etg_core::{ConnectionId, Notice};
+use etg_span::Rules;
+use etg_stream::{Cursor, Interval, StreamId};
 use futures::StreamExt;
 
 use crate::source::{Ends, Filled, IndexedRecord, More, Reader, Readers, Source, SourceError};

@@ -4,12 +4,13 @@ use std::fs;
 use std::io::Write;
 use std::ops::ControlFlow;
 
-use etg_core::line::LINE_BYTES_MAX;
-use etg_core::planner::IndexRequest;
-use etg_core::{Counts, Cursor, Format, Interval, Rules, StreamId};
+use etg_core::{Counts, IndexRequest};
 use etg_source::{
     BlockReader, Change, Files, ReaderLimits, Source, SourceError, Stop, check_cursor,
 };
+use etg_span::line::LINE_BYTES_MAX;
+use etg_span::{Format, Rules};
+use etg_stream::{Cursor, Interval, StreamId};
 use futures::FutureExt;
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -26,7 +27,7 @@ impl Rig {
         let dir = tempfile::tempdir().unwrap();
         let files = Box::new(Files::new(dir.path(), &["a.log".into()], true));
         let limits = ReaderLimits { readers: 1, cached_bytes: 0, open_bytes: 0 };
-        Self { dir, reader: BlockReader::new(files, Format::Lines, etg_core::Secret::NONE, limits) }
+        Self { dir, reader: BlockReader::new(files, Format::Lines, etg_span::Secret::NONE, limits) }
     }
 
     fn append(&self, name: &str, bytes: &[u8]) {

@@ -9,8 +9,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use etg_cluster::Node;
-use etg_cluster::grpc::{CallLimits, Credentials, OTHER_STORE, Remote};
+use etg_rpc::Node;
+use etg_rpc::grpc::{CallLimits, Credentials, OTHER_STORE, Remote};
 use etg_store::{Store, StoreError};
 use futures::future::join_all;
 use tokio::net::TcpStream;

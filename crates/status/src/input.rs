@@ -1,7 +1,9 @@
 //! Warnings about input that could not be used.
 
-use etg_core::{Counts, Format, StreamId};
+use etg_core::Counts;
+use etg_span::Format;
 use etg_store::Manifest;
+use etg_stream::StreamId;
 
 use crate::words::several;
 

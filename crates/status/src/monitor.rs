@@ -5,8 +5,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, OnceLock};
 
 use async_trait::async_trait;
-use etg_cluster::protocol::{Answer, Call};
-use etg_cluster::{CallError, Node};
+use etg_rpc::protocol::{Answer, Call};
+use etg_rpc::{CallError, Node};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::registry::Registry;
 use rustix::time::{ClockId, clock_gettime};

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use etg_cluster::Node;
-use etg_cluster::grpc::{CallLimits, Credentials, Remote, Tls};
+use etg_rpc::Node;
+use etg_rpc::grpc::{CallLimits, Credentials, Remote, Tls};
 use etg_store::{Manifest, Store};
 use futures::future::join_all;
 use tokio::sync::Mutex;

@@ -1,6 +1,6 @@
 //! What the status says while the store keeps more than its limits allow, because an exporter has yet to send it.
 
-use etg_core::planner::Progress;
+use etg_planner::Progress;
 use etg_store::Pin;
 
 use crate::receivers;

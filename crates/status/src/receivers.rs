@@ -1,7 +1,7 @@
 //! The receivers' part of the status: whether spans can get in.
 
-use etg_core::planner::{LogProgress, Progress, ReceiverProgress, Task};
 use etg_core::{ReceiverHealth, ReceiverReport, ReceiverState as Reported};
+use etg_planner::{LogProgress, Progress, ReceiverProgress, Task};
 use tokio::time::Instant;
 
 use crate::snapshot::{Condition, ReceiverState, ReceiverStatus, Verdict};

@@ -4,9 +4,9 @@
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use etg_cluster::protocol::{Answer, Call};
-use etg_cluster::{CallError, Node};
 use etg_core::Distance;
+use etg_rpc::protocol::{Answer, Call};
+use etg_rpc::{CallError, Node};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
 

@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use etg_core::{Doubt, Offset, OutputCounts, Position};
+use etg_core::{Doubt, OutputCounts};
 use etg_store::{Manifest, ReaderHealth, ReaderKind};
+use etg_stream::{Offset, Position};
 use serde::{Deserialize, Serialize};
 
 /// A cluster at one moment. No text in it has a control character, but it is not escaped for HTML.

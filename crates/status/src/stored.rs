@@ -1,8 +1,8 @@
 //! How far the work has got according to the store alone, for when no leader can be asked.
 
-use etg_core::table::TableSummary;
-use etg_core::{OutputCounts, Position, Settings, StreamId, StreamPlan, WindowId};
+use etg_core::{OutputCounts, Settings, StreamPlan, TableSummary, WindowId};
 use etg_store::{Manifest, PartStatus, Store, StoreError};
+use etg_stream::{Position, StreamId};
 
 use crate::snapshot::{StreamState, StreamStatus, set_leads};
 

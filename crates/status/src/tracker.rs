@@ -14,7 +14,7 @@
 
 use std::collections::VecDeque;
 
-use etg_core::planner::Progress;
+use etg_planner::Progress;
 use tokio::time::Instant;
 
 use crate::report::{Overview, now_millis};

@@ -12,9 +12,10 @@
 
 use std::time::Duration;
 
-use etg_core::planner::{Cause, Progress, Task, Wait};
-use etg_core::{Format, StreamId};
+use etg_planner::{Cause, Progress, Task, Wait};
+use etg_span::Format;
 use etg_store::{Manifest, Pin};
+use etg_stream::StreamId;
 use tokio::time::Instant;
 
 use crate::snapshot::{
@@ -270,11 +271,9 @@ impl Situation<'_> {
 
 #[cfg(test)]
 mod tests {
-    use etg_core::planner::{Failure, ReceiverProgress, StreamProgress};
-    use etg_core::{
-        BootTime, Bounds, Distance, LogRoom, Position, ReceiverHealth, ReceiverReport, Settings,
-        WindowId,
-    };
+    use etg_core::{Bounds, Distance, LogRoom, ReceiverHealth, ReceiverReport, Settings, WindowId};
+    use etg_planner::{Failure, ReceiverProgress, StreamProgress};
+    use etg_stream::{BootTime, Position};
 
     use super::*;
 

@@ -6,7 +6,9 @@ use std::convert::Infallible;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use etg_cluster::{Assembler, Coordinator, Halt, Node};
+use etg_assembler::Assembler;
+use etg_leader::{Coordinator, Halt};
+use etg_rpc::Node;
 use etg_store::{Manifest, Pin, Store, StoreError};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};

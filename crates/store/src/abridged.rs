@@ -12,8 +12,8 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 
-use etg_core::Format;
-use etg_core::otlp::{Item, Level, RECORD_BYTES_MAX, write_item};
+use etg_span::Format;
+use etg_span::otlp::{Item, Level, RECORD_BYTES_MAX, write_item};
 
 /// The contexts of one record fit, however its spans alternate between them in the output.
 const KEPT_BYTES_MAX: usize = RECORD_BYTES_MAX;

@@ -11,8 +11,8 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use etg_core::Format;
-use etg_core::otlp::{Item, Level, write_item};
+use etg_span::Format;
+use etg_span::otlp::{Item, Level, write_item};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -27,7 +27,7 @@ const ADDRESSES_MAX: usize = 1 << 10;
 pub(crate) enum Head {
     /// A whole item, or an empty one that ends a trace.
     Item(usize),
-    /// One of the three contexts of an [`Item`](etg_core::otlp::Item). Those of a page are numbered from 0.
+    /// One of the three contexts of an [`Item`](etg_span::otlp::Item). Those of a page are numbered from 0.
     Context(usize),
     /// A span with the contexts of these numbers.
     Span([u32; 3], usize),
@@ -35,7 +35,7 @@ pub(crate) enum Head {
     Shared(u64, usize),
 }
 
-/// One of the three contexts of an [`Item`](etg_core::otlp::Item), as a part is given it.
+/// One of the three contexts of an [`Item`](etg_span::otlp::Item), as a part is given it.
 #[derive(Clone, Copy)]
 pub enum Context<'a> {
     /// Its bytes.

@@ -2,7 +2,9 @@
 
 use std::ops::Range;
 
-use etg_core::{Format, Gap, Gaps, Offset, Position, StreamId, WindowId};
+use etg_core::{Gap, Gaps, WindowId};
+use etg_span::Format;
+use etg_stream::{Offset, Position, StreamId};
 use object_store::path::Path;
 
 use crate::envelope::Envelope;

@@ -14,8 +14,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use etg_core::table::{IndexKind, LateSpan, Record, Sharding};
-use etg_core::{OutputCounts, PartSummary, Shard, TraceId, TraceKey, WindowId};
+use etg_core::{OutputCounts, PartSummary, Sharding, WindowId};
+use etg_span::{Shard, TraceId, TraceKey};
+use etg_table::{IndexKind, LateSpan, Record};
 
 use crate::envelope::{Content, Envelope};
 use crate::part::{

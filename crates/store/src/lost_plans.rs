@@ -20,9 +20,10 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use etg_core::{
-    Block, BlockEntry, Counts, Cursor, Gap, IndexedBlock, LogicalTime, Offset, Plan, Position,
-    RestartPoint, Shard, StreamId, StreamPlan, WindowId,
+    Block, BlockEntry, Counts, Gap, IndexedBlock, Plan, RestartPoint, StreamPlan, WindowId,
 };
+use etg_span::Shard;
+use etg_stream::{Cursor, LogicalTime, Offset, Position, StreamId};
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 

@@ -1,6 +1,8 @@
 //! What a store is made with, and keeps for life.
 
-use etg_core::{BootTime, Format, Offset, Plan, Rules, Secret, Settings, StreamId, Version};
+use etg_core::{Plan, Settings, Version};
+use etg_span::{Format, Rules, Secret};
+use etg_stream::{BootTime, Offset, StreamId};
 use serde::{Deserialize, Serialize};
 
 use crate::StoreError;

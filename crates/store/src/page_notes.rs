@@ -6,7 +6,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use etg_core::{TraceId, TraceNotes};
+use etg_core::TraceNotes;
+use etg_span::TraceId;
 
 use crate::envelope::Envelope;
 

@@ -18,8 +18,8 @@ use std::collections::VecDeque;
 use std::io::{Read, Seek, SeekFrom, Write};
 use std::sync::Arc;
 
-use etg_core::table::{Answers, TableSummary};
-use etg_core::{Doubts, Format, OutputCounts, PartSummary, Shard, TraceId, TraceNotes, WindowId};
+use etg_core::{Answers, Doubts, OutputCounts, PartSummary, TableSummary, TraceNotes, WindowId};
+use etg_span::{Format, Shard, TraceId};
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::GetRange;
 use object_store::path::Path;

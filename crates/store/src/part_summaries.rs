@@ -4,7 +4,8 @@
 //! A window's summaries are in the first plan that records the window as finished, or else in
 //! `end`.
 
-use etg_core::{PartSummary, Shard, WindowId};
+use etg_core::{PartSummary, WindowId};
+use etg_span::Shard;
 
 use crate::store::{END, End};
 use crate::{Store, StoreError};

@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use etg_core::Shard;
+use etg_span::Shard;
 use futures::FutureExt;
 use futures::future::{MaybeDone, maybe_done};
 use tokio::task::{JoinHandle, spawn, spawn_blocking};

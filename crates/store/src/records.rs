@@ -1,4 +1,4 @@
-//! The sections of a part that have its records and saved rows for the [table of traces](etg_core::table).
+//! The sections of a part that have its records and saved rows for the [table of traces](etg_table).
 //!
 //! If the saved tables are lost, only these say which traces are output already, and which spans a held trace had in
 //! segments that were dropped. So their pages outlive the part, and are then found by their names.
@@ -6,8 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use etg_core::table::IndexKind;
-use etg_core::{Shard, TraceKey, WindowId};
+use etg_core::WindowId;
+use etg_span::{Shard, TraceKey};
+use etg_table::IndexKind;
 use futures::TryStreamExt;
 use object_store::path::Path;
 

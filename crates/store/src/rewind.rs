@@ -9,8 +9,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use etg_core::table::{Sharding, TablePlan};
-use etg_core::{Plan, Settings, WindowId};
+use etg_core::{Plan, Settings, Sharding, TablePlan, WindowId};
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;

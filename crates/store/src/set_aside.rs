@@ -1,6 +1,6 @@
 //! Copies of the spans that an exporter's backend has refused. Retention need not keep their windows.
 
-use etg_core::Format;
+use etg_span::Format;
 use object_store::path::Path;
 
 use crate::envelope::{Content, Envelope};

@@ -2,8 +2,10 @@
 
 use std::ops::Range;
 
-use etg_core::table::{IndexKind, Look};
-use etg_core::{LogicalTime, TraceKey, Version, WindowId};
+use etg_core::{Look, Version, WindowId};
+use etg_span::TraceKey;
+use etg_stream::LogicalTime;
+use etg_table::IndexKind;
 use serde::{Deserialize, Serialize};
 
 /// The files that hold one shard's indexes, up to some window. It is stored as JSON.
@@ -40,7 +42,7 @@ pub struct SortedFile {
     pub kind: IndexKind,
     /// The checkpoint that it was written for.
     pub written_for: u64,
-    /// A hash of its [`FileIndex`](etg_core::table::FileIndex), which has a checksum for each page.
+    /// A hash of its [`FileIndex`](etg_lsm::FileIndex), which has a checksum for each page.
     pub checksum: u64,
     /// Where that index lies. It ends the file.
     pub index: Range<u32>,

@@ -1,4 +1,4 @@
-//! The saved state of the [table of traces](etg_core::table): sorted files, and checkpoints that list them.
+//! The saved state of the [table of traces](etg_table): sorted files, and checkpoints that list them.
 //!
 //! All of it can be worked out again from the records in the parts and from the streams, as far as the streams still
 //! reach. It is saved so that another assembler can take a shard over without doing that, and so that a small log can be trimmed.
@@ -21,8 +21,9 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use etg_core::table::{FileIndex, Sharding, page_records};
-use etg_core::{DecodeError, TraceKey, WindowId};
+use etg_core::{DecodeError, Sharding, WindowId};
+use etg_lsm::{FileIndex, page_records};
+use etg_span::TraceKey;
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::str::FromStr;
 use std::sync::Arc;
 
-use etg_core::{Doubts, Format, Shard, TraceId, TraceNotes, WindowId};
+use etg_core::{Doubts, TraceNotes, WindowId};
+use etg_span::{Format, Shard, TraceId};
 use serde_with::{DeserializeFromStr, SerializeDisplay};
 
 use crate::store::part_name;

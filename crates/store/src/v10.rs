@@ -2,8 +2,9 @@
 
 use std::ops::Range;
 
-use etg_core::table::{self, IndexKind};
-use etg_core::{LogicalTime, Version, WindowId};
+use etg_core::{Version, WindowId};
+use etg_stream::LogicalTime;
+use etg_table::IndexKind;
 use serde::Deserialize;
 
 #[derive(Deserialize)]
@@ -40,7 +41,7 @@ struct SortedFile {
 
 pub(crate) fn table_checkpoint(content: &[u8]) -> Option<crate::TableCheckpoint> {
     let old: TableCheckpoint = postcard::from_bytes(content).ok()?;
-    let look = |Look { due, key, is_first }| table::Look { due, key, is_first };
+    let look = |Look { due, key, is_first }| etg_core::Look { due, key, is_first };
     let file = |SortedFile { kind, written_for, checksum, index, windows, keys, level }| {
         crate::SortedFile { kind, written_for, checksum, index, windows, keys, level }
     };

@@ -4,7 +4,8 @@ mod common;
 
 use std::sync::Arc;
 
-use etg_core::{Format, Shard, WindowId};
+use etg_core::WindowId;
+use etg_span::{Format, Shard};
 use etg_store::{Next, Output, PartWriter, Store, StoredPlan};
 
 /// A part of one trace with `shard + 1` spans, and a page for each.

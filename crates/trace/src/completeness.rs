@@ -3,8 +3,9 @@
 
 use std::collections::BTreeSet;
 
-use etg_core::{Doubt, Doubts, Format};
+use etg_core::{Doubt, Doubts};
 use etg_hold::{Absentee, OpenEnd, SpanFacts, absentees, consumer_links, open_ends};
+use etg_span::Format;
 
 /// A sentence names at most this many awaited spans, and a trace suggests as many silent peers.
 const LISTED_MAX: usize = 4;

@@ -1,7 +1,7 @@
 //! Search criteria for traces. The module `syntax` reads them from text.
 
 use etg_conventions::synonyms;
-use etg_core::TraceId;
+use etg_span::TraceId;
 
 use crate::{Condition, Span, Trace};
 

@@ -3,9 +3,10 @@
 
 use std::borrow::Cow;
 
-use etg_core::{Format, Plan, Rules, TraceId, line};
+use etg_core::Plan;
 use etg_otlp::Encoder;
 use etg_otlp::proto::trace::v1 as otlp;
+use etg_span::{Format, Rules, TraceId, line};
 
 use crate::{Event, Link, Span, Tag, Trace, Value, from_otlp};
 

@@ -98,7 +98,7 @@ fn likeliest(spans: &[Span], siblings: &[Suspect]) -> Option<Suspect> {
 
 #[cfg(test)]
 mod tests {
-    use etg_core::{Format, Rules};
+    use etg_span::{Format, Rules};
 
     use crate::Decoder;
 

@@ -95,7 +95,7 @@ pub fn separate_shared_ids(spans: &mut [Identity]) {
 
 #[cfg(test)]
 mod tests {
-    use etg_core::{Format, Rules};
+    use etg_span::{Format, Rules};
 
     use crate::Decoder;
 

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use etg_conventions::{Ending, Key};
-use etg_core::TraceId;
+use etg_span::TraceId;
 
 use crate::shared_ids::Identity;
 use crate::times::Timing;

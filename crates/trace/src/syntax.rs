@@ -5,7 +5,7 @@ use std::str::FromStr;
 
 use chrono::{DateTime, NaiveDateTime};
 use etg_conventions::Value;
-use etg_core::TraceId;
+use etg_span::TraceId;
 
 use crate::condition::{Comparison, Condition, Pattern, Test};
 use crate::{CALLEE_PREFIX, Criteria};
@@ -297,7 +297,7 @@ pub fn parse_time_nanos(text: &str) -> Result<u64, CriteriaError> {
 
 #[cfg(test)]
 mod tests {
-    use etg_core::{Format, Rules};
+    use etg_span::{Format, Rules};
 
     use super::*;
     use crate::Decoder;

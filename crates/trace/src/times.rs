@@ -69,7 +69,7 @@ impl PossibleTimes {
 
 #[cfg(test)]
 mod tests {
-    use etg_core::{Format, Rules};
+    use etg_span::{Format, Rules};
 
     use crate::Decoder;
 

@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use etg_core::TraceId;
+use etg_span::TraceId;
 
 use crate::call_order::{TreeNode, call_order};
 use crate::{PossibleTimes, Span, Timing, Value, origin, separate_shared_ids};
@@ -149,7 +149,7 @@ fn parents(spans: &mut [Span]) -> Vec<Option<usize>> {
 
 #[cfg(test)]
 mod tests {
-    use etg_core::{Format, Rules};
+    use etg_span::{Format, Rules};
 
     use crate::Decoder;
 

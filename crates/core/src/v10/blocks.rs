@@ -2,9 +2,11 @@
 
 use std::ops::Range;
 
+use etg_span::MalformedLine;
+use etg_stream::{Cursor, LogicalTime, Position, StreamId};
 use serde::Deserialize;
 
-use crate::{Cursor, ErrorSpans, LogicalTime, MalformedLine, NodeIncarnation, Position, StreamId};
+use crate::{ErrorSpans, NodeIncarnation};
 
 /// A `BlockEntry`, with the fields of its `IndexedBlock`, `Block` and `Counts` in their order.
 #[derive(Deserialize)]

@@ -1,12 +1,10 @@
 //! What stores of [version 10](crate::Version::V10) hold, and how today's types are made from it.
 //!
 //! That version wrote its structs in the postcard format without their lengths, so only the very same structs can read
-//! them. **Nothing here may ever change.** The same goes for the types that they contain, such as [`Cursor`](crate::Cursor),
+//! them. **Nothing here may ever change.** The same goes for the types that they contain, such as [`Cursor`](etg_stream::Cursor),
 //! apart from further variants of enums. Its JSON needs no such copies.
 
 mod blocks;
-mod pulled;
 mod rules;
 
 pub use blocks::take_blocks;
-pub use pulled::take_pulled;

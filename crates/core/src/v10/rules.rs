@@ -1,6 +1,8 @@
 //! The error rules of version 10, which took a rule's key and value as they were written.
 
-use crate::{Plan, Rules, Version};
+use etg_span::Rules;
+
+use crate::{Plan, Version};
 
 impl Plan {
     /// [`Self::rules`] as they were understood when the plan was made. Whatever bears on a part's bytes, or on how

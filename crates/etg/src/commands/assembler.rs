@@ -4,9 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use etg_cluster::{Assembler, AssemblerLimits, Coordinator, leave_room_for_partitions};
-use etg_core::planner::Pace;
+use etg_assembler::{Assembler, AssemblerLimits, leave_room_for_partitions};
+use etg_leader::Coordinator;
 use etg_log::Log;
+use etg_planner::Pace;
 use etg_status::{Monitor, Role, Watch};
 use etg_store::{Manifest, Store, StoreError};
 use futures::future::OptionFuture;

@@ -4,11 +4,13 @@ use std::process::ExitCode;
 
 use anstyle::AnsiColor;
 use anyhow::{Context, Result, bail, ensure};
-use etg_cluster::grpc::{CallLimits, Credentials};
-use etg_cluster::protocol::Call;
-use etg_cluster::{CollectorLimits, Placement};
-use etg_core::{Format, StreamId};
+use etg_collector::CollectorLimits;
+use etg_rpc::Placement;
+use etg_rpc::grpc::{CallLimits, Credentials};
+use etg_rpc::protocol::Call;
+use etg_span::Format;
 use etg_store::Manifest;
+use etg_stream::StreamId;
 use futures::future::join_all;
 
 use super::{assembler, collector, init, receiver};

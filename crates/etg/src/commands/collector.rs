@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::Result;
-use etg_cluster::{Collector, CollectorLimits};
+use etg_collector::{Collector, CollectorLimits};
 use etg_status::{Monitor, Role};
 use tokio::time::timeout;
 

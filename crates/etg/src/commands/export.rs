@@ -6,10 +6,10 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use bytesize::ByteSize;
 use clap::{Args, FromArgMatches};
-use etg_core::Format;
 use etg_export::otlp::Variable;
 use etg_export::{Health, kafka, otlp};
 use etg_kafka::Address;
+use etg_span::Format;
 use etg_store::{ExporterName, Manifest, ReaderKind, Store};
 
 use crate::flags::{KafkaConfigFlag, StoreFlag};

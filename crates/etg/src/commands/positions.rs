@@ -3,9 +3,10 @@
 use std::io::Write;
 
 use anyhow::Result;
-use etg_core::{RestartPoint, StreamId, WindowId};
+use etg_core::{RestartPoint, WindowId};
 use etg_source::TAIL_CHECKSUM_BYTES;
 use etg_store::{Manifest, Store, StoreError};
+use etg_stream::StreamId;
 use serde::Serialize;
 
 use crate::flags::StoreFlag;

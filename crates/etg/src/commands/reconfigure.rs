@@ -6,7 +6,8 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use etg_core::{Plan, Revision, Rule, Settings};
+use etg_core::{Plan, Revision, Settings};
+use etg_span::Rule;
 use etg_status::{NodeState, Observer, Role, Verdict};
 use etg_store::{Manifest, Store, StoredPlan};
 use tracing::info;

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use anyhow::{Result, bail};
-use etg_cluster::{Assembler, AssemblerLimits, Collector, CollectorLimits, Repair, RepairReport};
+use etg_assembler::{Assembler, AssemblerLimits};
+use etg_collector::{Collector, CollectorLimits};
+use etg_recovery::{Repair, RepairReport};
 use etg_status::words::several;
 use etg_store::{Location, Manifest, Store};
 

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use etg_cluster::Node;
-use etg_cluster::grpc::{CallLimits, Credentials, Remote};
-use etg_cluster::protocol::{Answer, Call};
 use etg_core::Version;
+use etg_rpc::Node;
+use etg_rpc::grpc::{CallLimits, Credentials, Remote};
+use etg_rpc::protocol::{Answer, Call};
 use etg_status::{Addresses, ClusterInfo};
 use futures::future::join_all;
 use tokio::net::TcpStream;

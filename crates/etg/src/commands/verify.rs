@@ -7,13 +7,15 @@ use std::path::Path;
 use std::process::ExitCode;
 
 use anyhow::{Result, bail};
-use etg_core::{Cursor, Format, Gaps, Interval, Offset, StreamEnd, StreamId};
+use etg_core::Gaps;
 use etg_kafka::{Client, Edge};
 use etg_log::{Log, LogSource};
 use etg_reference::{Expected, Flaw, Report, Rules};
 use etg_source::{Change, Ending, Files, Filled, More, SourceError, open_one};
+use etg_span::Format;
 use etg_status::words::several;
 use etg_store::{Manifest, Output, Sections, Store};
+use etg_stream::{Cursor, Interval, Offset, StreamEnd, StreamId};
 use tempfile::TempDir;
 
 use super::cat;

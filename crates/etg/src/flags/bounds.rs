@@ -1,7 +1,9 @@
 //! The flags for the reach, the lookback, the hold and the senders.
 
 use anyhow::{Result, bail, ensure};
-use etg_core::{Bounds, Distance, Format, Hold, Rule, SenderModel, Settings};
+use etg_core::{Bounds, Distance, Hold, Settings};
+use etg_senders::SenderModel;
+use etg_span::{Format, Rule};
 
 use super::senders::{self, SendersFlags};
 use super::time::{format_millis as time, millis};

@@ -2,7 +2,8 @@
 
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
-use etg_cluster::{MEMORY_BYTES_MIN, STREAM_RESERVE_BYTES, STREAMS_INCLUDED};
+use etg_assembler::{STREAM_RESERVE_BYTES, STREAMS_INCLUDED};
+use etg_core::MEMORY_BYTES_MIN;
 
 pub const MEMORY_DEFAULT: &str = "512MB";
 

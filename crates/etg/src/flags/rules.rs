@@ -1,7 +1,7 @@
 //! Refuses error rules that would miss the spans which they seem to ask for.
 
 use anyhow::{Result, anyhow};
-use etg_core::{Format, Rule};
+use etg_span::{Format, Rule};
 use tracing::warn;
 
 /// Fails for the first of the `rules` that cannot do what it says. One that the store has `already` only gets a

@@ -1,6 +1,6 @@
 //! The flags by which an operator declares what the senders do when a receiver fails.
 
-use etg_core::SenderModel;
+use etg_senders::SenderModel;
 
 use super::time::{format_millis, millis};
 

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 
 use anyhow::{Context, Result, ensure};
-use etg_cluster::grpc::Tls;
+use etg_rpc::grpc::Tls;
 
 /// The file names are those of a Kubernetes TLS secret from cert-manager.
 pub const FILES: [&str; 3] = ["ca.crt", "tls.crt", "tls.key"];

@@ -4,7 +4,7 @@ use std::hash::{BuildHasher, RandomState};
 use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
-use etg_core::BootTime;
+use etg_stream::BootTime;
 
 /// The present time. If the system does not name its boot, each process counts as a boot of its own.
 pub fn now() -> BootTime {

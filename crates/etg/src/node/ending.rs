@@ -4,10 +4,9 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use async_trait::async_trait;
-use etg_cluster::protocol::{Answer, Call};
-use etg_cluster::{CallError, Node};
-use etg_core::WindowId;
-use etg_core::planner::IndexOutcome;
+use etg_core::{IndexOutcome, WindowId};
+use etg_rpc::protocol::{Answer, Call};
+use etg_rpc::{CallError, Node};
 use etg_store::Store;
 use tokio::time::{Instant, sleep};
 

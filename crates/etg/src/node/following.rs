@@ -13,8 +13,8 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use etg_cluster::grpc::Credentials;
 use etg_core::{ReceiverReport, ReceiverState};
+use etg_rpc::grpc::Credentials;
 use etg_source::Files;
 use etg_status::Followers;
 use etg_store::{Location, Manifest, Store};

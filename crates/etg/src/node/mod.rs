@@ -19,8 +19,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use etg_cluster::Node;
-use etg_cluster::grpc::{self, CallLimits, Credentials};
+use etg_rpc::Node;
+use etg_rpc::grpc::{self, CallLimits, Credentials};
 use etg_status::{Monitor, Role};
 use etg_store::{Manifest, Store};
 use tokio::net::TcpListener;

@@ -29,7 +29,7 @@ pub fn die_with_supervisor() -> Result<()> {
 
 /// Sends `etg up` the reason for a halt through a pipe, because the store may be what has failed.
 /// Returns whether there is an `etg up` that has been told.
-pub fn tell_supervisor(halt: &etg_cluster::Halt) -> bool {
+pub fn tell_supervisor(halt: &etg_leader::Halt) -> bool {
     // Truncate the text to fit into the pipe, which is read only after this process has exited.
     is_supervised() && write!(std::io::stdout(), "{:.1000}", halt.to_string()).is_ok()
 }

@@ -4,9 +4,9 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use etg_cluster::Assembler;
-use etg_core::planner::StreamProgress;
+use etg_assembler::Assembler;
 use etg_kafka::Client;
+use etg_planner::StreamProgress;
 use etg_status::Monitor;
 use tokio::time::sleep;
 use tracing::{debug, info, warn};

@@ -5,9 +5,9 @@ use std::fs::{self, File};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use etg_core::Format::OtlpProto;
 use etg_harness::Kafka;
 use etg_otlp::ExportTraceServiceRequest;
+use etg_span::Format::OtlpProto;
 use prost::Message;
 use rdkafka::ClientConfig;
 use rdkafka::producer::{BaseProducer, BaseRecord, Producer};

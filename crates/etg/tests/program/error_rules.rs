@@ -1,7 +1,7 @@
 //! An error rule means what its user meant, or is refused.
 
-use etg_core::Format;
 use etg_otlp::{ExportTraceServiceRequest, request_from_json};
+use etg_span::Format;
 use prost::Message;
 use serde_json::{Value, json};
 

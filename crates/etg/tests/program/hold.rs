@@ -3,11 +3,11 @@
 use std::fs;
 use std::time::{Duration, Instant};
 
-use etg_core::Format;
 use etg_otlp::ExportTraceServiceRequest;
 use etg_otlp::proto::common::v1::{AnyValue, KeyValue, any_value};
 use etg_otlp::proto::trace::v1::span::SpanKind;
 use etg_otlp::proto::trace::v1::{ResourceSpans, ScopeSpans, Span, Status};
+use etg_span::Format;
 use prost::Message;
 use rustix::process::Signal;
 
@@ -284,7 +284,7 @@ fn a_leaked_trace_id_is_output_once_and_loses_no_span() {
         spans[0] = failed(spans[0].clone());
         send(&world, 1, &spans);
         // It has no root, so it is held until it is over the cap.
-        let traces = usize::from((round + 1) * SPANS > etg_core::table::HELD_ENTRIES_MAX);
+        let traces = usize::from((round + 1) * SPANS > etg_table::HELD_ENTRIES_MAX);
         assert_eq!(await_marker(&world, &mut up, 900 + u128::from(round)).len(), traces);
     }
     let ((traces, warnings), (late, _)) = (cat(&world, ""), cat(&world, "--late"));

@@ -5,10 +5,11 @@ use std::net::TcpStream;
 use std::time::Duration;
 
 use bytes::Bytes;
-use etg_cluster::grpc::headers;
-use etg_cluster::protocol::{Call, Pull, Slice, encode};
-use etg_core::{Block, StreamId, WindowId};
+use etg_core::{Block, WindowId};
+use etg_rpc::grpc::headers;
+use etg_rpc::protocol::{Call, Pull, Slice, encode};
 use etg_store::Location;
+use etg_stream::StreamId;
 use futures::channel::oneshot;
 use futures::future::{join_all, poll_fn, select};
 use h2::client::SendRequest;

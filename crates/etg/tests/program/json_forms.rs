@@ -1,6 +1,8 @@
 //! OTLP JSON as tools really write it.
 
-use etg_core::{BlockIndex, Format, Framing, Rules, Secret};
+use etg_index::BlockIndex;
+use etg_span::{Format, Rules, Secret};
+use etg_stream::Framing;
 use serde_json::{Value, json};
 
 use crate::harness::World;
@@ -70,8 +72,9 @@ fn a_receiver_takes_spans_under_both_names_once_and_keeps_the_old_librarys_name(
 
 #[tokio::test]
 async fn a_block_that_version_10_has_indexed_is_still_read_as_it_was() {
-    use etg_core::{Block, Cursor, StreamId};
+    use etg_core::Block;
     use etg_source::{BlockReader, Files, ReaderLimits};
+    use etg_stream::{Cursor, StreamId};
 
     let (world, bytes) = (World::new(1), records().join("\n") + "\n");
     world.append(0, &bytes);

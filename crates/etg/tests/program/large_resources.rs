@@ -1,7 +1,7 @@
 //! Readers behind one record that has many traces under a large resource and scope.
 
-use etg_core::Format;
 use etg_harness::proc;
+use etg_span::Format;
 use serde_json::{Value, json};
 
 use crate::harness::{Process, World, wait_for};

@@ -106,7 +106,7 @@ fn resume(world: &World, flags: &str, spans: &[etg_otlp::proto::trace::v1::Span]
     sender.send(spans);
     // Each item is a request, and so are several together.
     let output = [printed_then(world, "items"), printed_then(world, "late")].concat();
-    let copies = Vec::from_iter(etg_core::Format::OtlpProto.items(&output)).concat();
+    let copies = Vec::from_iter(etg_span::Format::OtlpProto.items(&output)).concat();
     let agent = ureq::Agent::from(ureq::Agent::config_builder().proxy(None).build());
     let post = agent.post(format!("http://{}/v1/traces", sender.address));
     post.content_type("application/x-protobuf").send(&copies).unwrap();

@@ -2,10 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use etg_core::Format;
 use etg_harness::proc;
 use etg_otlp::ExportTraceServiceRequest;
 use etg_otlp::proto::trace::v1::{ResourceSpans, ScopeSpans, Span, Status};
+use etg_span::Format;
 use prost::Message;
 use serde_json::{Value, json};
 

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use etg_core::Format;
 use etg_harness::{Fate, free_address};
 use etg_otlp::ExportTraceServiceRequest;
 use etg_otlp::proto::trace::v1::{ResourceSpans, ScopeSpans, Span, Status};
+use etg_span::Format;
 use prost::Message;
 
 use crate::bucket;

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use etg_core::Format;
+use etg_span::Format;
 
 use crate::harness::World;
 use crate::otlp::{giant_record, record, span};

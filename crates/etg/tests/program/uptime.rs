@@ -3,14 +3,14 @@
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 
-use etg_core::Format;
-use etg_core::table::IndexKind;
 use etg_otlp::ExportTraceServiceRequest;
 use etg_otlp::proto::common::v1::KeyValue;
 use etg_otlp::proto::resource::v1::Resource;
 use etg_otlp::proto::trace::v1::span::SpanKind;
 use etg_otlp::proto::trace::v1::{ResourceSpans, ScopeSpans, Span};
+use etg_span::Format;
 use etg_store::Store;
+use etg_table::IndexKind;
 use prost::Message;
 
 use crate::harness::{Node, SMALL_BUDGET_BYTES, World};

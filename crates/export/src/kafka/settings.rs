@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use etg_core::Format;
+use etg_span::Format;
 use rdkafka::ClientConfig;
 
 /// Where and how to export.

@@ -1,6 +1,6 @@
 //! Proxies with and without spans of their own, jobs, and spans that share an ID.
 
-use etg_core::table::Sighting;
+use etg_core::Sighting;
 
 use super::*;
 

@@ -1,9 +1,9 @@
 //! A broker that has lost the controller. It never hears that it was deposed, and goes on answering.
 
-use etg_core::Cursor;
 use etg_harness::{Kafka, KafkaOptions, Signal, send_signal};
 use etg_kafka::{Ending, Properties};
 use etg_source::{BlockReader, SourceError};
+use etg_stream::Cursor;
 use rdkafka::metadata::MetadataPartition;
 use rdkafka::producer::{BaseRecord, Producer};
 

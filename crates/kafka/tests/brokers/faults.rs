@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use etg_core::{Block, Cursor};
+use etg_core::Block;
 use etg_harness::KafkaOptions;
 use etg_kafka::{Edge, Ending};
 use etg_source::{Change, Stop, check_cursor};
+use etg_stream::Cursor;
 use futures::FutureExt;
 use rustix::process::{Pid, Signal, kill_process};
 

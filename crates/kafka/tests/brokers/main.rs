@@ -11,11 +11,12 @@ use std::fs;
 use std::ops::{ControlFlow, Range};
 use std::time::{Duration, Instant};
 
-use etg_core::planner::IndexRequest;
-use etg_core::{Block, Cursor, Format, Interval, Rules, StreamEnd, StreamId};
+use etg_core::{Block, IndexRequest};
 use etg_harness::{Kafka, KafkaOptions};
 use etg_kafka::{Client, Delimiter, Ending, Properties, Topic};
 use etg_source::{BlockReader, Ends, ReaderLimits, SourceError, Stop};
+use etg_span::{Format, Rules};
+use etg_stream::{Cursor, Interval, StreamEnd, StreamId};
 use rdkafka::ClientConfig;
 use rdkafka::producer::{BaseProducer, BaseRecord, Producer};
 
@@ -78,7 +79,7 @@ fn client_of(brokers: &str, properties: &Properties) -> Client {
 fn reader_of(client: Client, topic_id: String, ending: Ending) -> BlockReader {
     let topic = Topic::new(client, topic_id, Delimiter::Newline, ending, 8 << 20);
     let limits = ReaderLimits { readers: 4, cached_bytes: 24 << 20, open_bytes: 0 };
-    BlockReader::new(Box::new(topic), Format::Lines, etg_core::Secret::NONE, limits)
+    BlockReader::new(Box::new(topic), Format::Lines, etg_span::Secret::NONE, limits)
 }
 
 /// A span of about 250 bytes, without a newline, that compresses to about a quarter.

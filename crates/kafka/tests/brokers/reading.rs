@@ -3,10 +3,11 @@
 use std::fs;
 use std::time::{Duration, Instant};
 
-use etg_core::{Block, Cursor, StreamEnd};
+use etg_core::Block;
 use etg_harness::KafkaOptions;
 use etg_kafka::{Edge, Ending};
 use etg_source::{BlockReader, Stop};
+use etg_stream::{Cursor, StreamEnd};
 use rdkafka::producer::{BaseRecord, Producer};
 
 use crate::{

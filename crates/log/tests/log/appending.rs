@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 use std::sync::Mutex;
 use std::time::Duration;
 
-use etg_core::StreamId;
 use etg_log::{AppendError, Log};
 use etg_source::{Ending, Source};
+use etg_stream::StreamId;
 use futures::future::join_all;
 use object_store::ObjectStoreExt;
 use object_store::memory::InMemory;

@@ -4,10 +4,10 @@ use std::io::Write;
 use std::sync::Arc;
 use std::time::Duration;
 
-use etg_core::{Cursor, Interval, StreamEnd, StreamId};
 use etg_log::{AppendLimits, Appender, Compression, Log, Request};
 use etg_source::{Ending, More, Source, SourceError, open_one};
 use etg_store::Location;
+use etg_stream::{Cursor, Interval, StreamEnd, StreamId};
 use object_store::memory::InMemory;
 use tempfile::TempDir;
 

@@ -4,10 +4,12 @@ use std::ops::ControlFlow;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use etg_core::planner::IndexRequest;
-use etg_core::{Block, Cursor, Format, Interval, RecordIndex, Rules, Secret, StreamEnd, StreamId};
+use etg_core::{Block, IndexRequest};
+use etg_index::RecordIndex;
 use etg_log::{Compression, Log, Request, encode_index};
 use etg_source::{BlockReader, Change, Ending, NewBlock, ReaderLimits, SourceError};
+use etg_span::{Format, Rules, Secret};
+use etg_stream::{Cursor, Interval, StreamEnd, StreamId};
 use fastrand::Rng;
 use futures::future::try_join_all;
 use object_store::memory::InMemory;

@@ -4,9 +4,9 @@ use std::io::Write;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use etg_core::{Cursor, Interval, StreamEnd, StreamId};
 use etg_log::{Compression, Log, Request};
 use etg_source::{Change, Ending, Source, open_one};
+use etg_stream::{Cursor, Interval, StreamEnd, StreamId};
 use fastrand::Rng;
 use futures::future::try_join_all;
 use object_store::memory::InMemory;

@@ -3,9 +3,9 @@
 use std::future::pending;
 use std::time::{Duration, SystemTime};
 
-use etg_core::{BootTime, Cursor, StreamId};
 use etg_log::{AppendError, Appender, Log, RECEIVERS_MAX, Rescue, SlotDamage};
 use etg_source::{Ending, check_cursor};
+use etg_stream::{BootTime, Cursor, StreamId};
 use futures::TryStreamExt;
 use object_store::{ObjectStore, ObjectStoreExt};
 

@@ -9,7 +9,7 @@ mod yaml;
 
 use std::time::Duration;
 
-use etg_core::attribute::KeyFilter;
+use etg_span::attribute::KeyFilter;
 use serde::de::Error;
 
 pub use self::node::Refusal;

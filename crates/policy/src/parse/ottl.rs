@@ -13,7 +13,7 @@ use std::cmp::Ordering::{self, Equal, Greater, Less};
 use std::sync::LazyLock;
 
 use etg_conventions::Value;
-use etg_core::attribute::ValueTest;
+use etg_span::attribute::ValueTest;
 use regex::Regex;
 
 use crate::condition::{Condition, Conditions, Field};

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
-use etg_core::attribute::ValueTest;
+use etg_span::attribute::ValueTest;
 
 use super::node::{Content, Node, Result, advice};
 use super::ottl;

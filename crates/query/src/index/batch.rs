@@ -7,8 +7,9 @@ use std::mem;
 use std::sync::Arc;
 
 use anyhow::Result;
-use etg_core::{Format, Hold, Plan, Rule};
+use etg_core::{Hold, Plan};
 use etg_diagnosis::{Group, reason, truncated};
+use etg_span::{Format, Rule};
 use etg_store::{Abridger, Checkpoint, Originals, SharedContext, StoredPlan, TracePiece};
 use etg_trace::{Completeness, DECISIVE_KEYS, Decoder, Trace};
 use foldhash::HashSet;

@@ -7,8 +7,8 @@
 use std::ops::Range;
 
 use anyhow::{Context as _, Result};
-use etg_core::Format;
-use etg_core::otlp::Item;
+use etg_span::Format;
+use etg_span::otlp::Item;
 use rusqlite::{Transaction, params};
 
 use super::reader::Reader;

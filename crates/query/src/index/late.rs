@@ -14,8 +14,8 @@
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use etg_core::{Format, TraceId};
 use etg_diagnosis::{Group, reason, truncated};
+use etg_span::{Format, TraceId};
 use etg_trace::Trace;
 use rusqlite::{OptionalExtension, Transaction, params};
 

@@ -4,8 +4,9 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use anyhow::{Context, Result};
-use etg_core::{Doubts, Format, Rule, Rules, TraceId, WindowId};
+use etg_core::{Doubts, WindowId};
 use etg_otlp::Encoder;
+use etg_span::{Format, Rule, Rules, TraceId};
 use etg_store::Checkpoint;
 use etg_trace::{Completeness, Decoder, Trace};
 

@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 
-use etg_core::{Doubts, TraceId};
+use etg_core::Doubts;
 use etg_diagnosis::Group;
+use etg_span::TraceId;
 use etg_store::Checkpoint;
 use etg_trace::Trace;
 use foldhash::HashMap;

@@ -7,7 +7,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use etg_conventions::synonyms;
-use etg_core::{Doubts, Format};
+use etg_core::Doubts;
+use etg_span::Format;
 use etg_trace::{Criteria, Meaning, State};
 use rusqlite::named_params;
 use serde::Serialize;

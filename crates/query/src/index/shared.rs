@@ -5,8 +5,8 @@
 
 use std::sync::{Arc, Weak};
 
-use etg_core::Format;
-use etg_core::otlp::write_item;
+use etg_span::Format;
+use etg_span::otlp::write_item;
 use etg_store::SharedContext;
 use etg_trace::Decoder;
 use foldhash::HashMap;

@@ -4,8 +4,8 @@
 
 use std::ops::RangeInclusive;
 
-use etg_core::TraceId;
 use etg_otlp::{KEPT_TEXT_BYTES, abbreviate};
+use etg_span::TraceId;
 use etg_trace::Trace;
 use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128_with_seed};
 

@@ -8,7 +8,7 @@ use anyhow::Result;
 use axum::Json;
 use axum::extract::{Path, State};
 use axum::response::{IntoResponse, Response};
-use etg_core::TraceId;
+use etg_span::TraceId;
 use etg_trace::Criteria;
 use serde_json::{Value, json};
 

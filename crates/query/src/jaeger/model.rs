@@ -4,10 +4,10 @@ use std::collections::HashMap;
 use std::io::Write;
 
 use anyhow::Result;
-use etg_core::{Format, TraceId};
 use etg_otlp::proto::common::v1::InstrumentationScope;
 use etg_otlp::proto::resource::v1::Resource;
 use etg_otlp::proto::trace::v1::{Span, span::Event, span::Link};
+use etg_span::{Format, TraceId};
 use etg_trace::{Identity, Tag, Value as TagValue, from_otlp, separate_shared_ids};
 use serde::Serialize;
 use serde_json::{Value, json};

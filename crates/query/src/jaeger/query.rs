@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::ops::ControlFlow;
 
 use anyhow::{Result, ensure};
-use etg_core::TraceId;
+use etg_span::TraceId;
 use etg_trace::Criteria;
 
 use crate::api::ApiError;

@@ -2,10 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use etg_core::otlp::write_item;
-use etg_core::{
-    BlockIndex, EntryKind, Filter, Format, Frame, Framing, OpenRecord, Rules, Secret, TraceId,
-};
+use etg_index::{BlockIndex, EntryKind, Filter, Frame, OpenRecord};
+use etg_span::otlp::write_item;
+use etg_span::{Format, Rules, Secret, TraceId};
+use etg_stream::Framing;
 
 const SECRET: Secret = Secret(7);
 

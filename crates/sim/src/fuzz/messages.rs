@@ -3,9 +3,9 @@
 use std::sync::{Arc, Mutex};
 
 use arbitrary::Unstructured;
-use etg_cluster::Node;
-use etg_cluster::protocol::{Answer, Call, Pull, decode};
-use etg_core::planner::{Capacity, IndexOutcome};
+use etg_core::{Capacity, IndexOutcome};
+use etg_rpc::Node;
+use etg_rpc::protocol::{Answer, Call, Pull, decode};
 use object_store::ObjectStoreExt;
 use object_store::memory::InMemory;
 

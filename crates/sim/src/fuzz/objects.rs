@@ -1,8 +1,8 @@
 //! Stored objects: none may make a reader or a resuming planner panic, whatever its checksum.
 
 use arbitrary::Unstructured;
-use etg_cluster::protocol::{decode, encode};
 use etg_core::BlockEntry;
+use etg_rpc::protocol::{decode, encode};
 use etg_store::{Next, Output};
 use object_store::ObjectStoreExt;
 use object_store::memory::InMemory;

@@ -2,9 +2,9 @@
 //! whatever it stores must convert.
 
 use arbitrary::Unstructured;
-use etg_core::{Format, Rules};
 use etg_otlp::Encoder;
 use etg_reference::Expected;
+use etg_span::{Format, Rules};
 use serde_json::value::RawValue;
 
 use super::indexing::{index, trace, write_trace};

@@ -4,14 +4,16 @@ use std::sync::{Arc, LazyLock, Mutex};
 use std::time::Duration;
 
 use async_trait::async_trait;
-use etg_cluster::protocol::{Answer, Call};
-use etg_cluster::{
-    Assembler, AssemblerLimits, CallError, Collector, CollectorLimits, Coordinator, Node, Retention,
-};
-use etg_core::planner::Pace;
-use etg_core::{Bounds, Cursor, Interval, Settings, StreamEnd, StreamId};
+use etg_assembler::{Assembler, AssemblerLimits};
+use etg_collector::{Collector, CollectorLimits};
+use etg_core::{Bounds, Settings};
+use etg_leader::{Coordinator, Retention};
+use etg_planner::Pace;
+use etg_rpc::protocol::{Answer, Call};
+use etg_rpc::{CallError, Node};
 use etg_source::{Change, Ends, Filled, More, Reader, ReaderLimits, Readers, Source, SourceError};
 use etg_store::{Manifest, Store};
+use etg_stream::{Cursor, Interval, StreamEnd, StreamId};
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::memory::InMemory;
 use object_store::path::Path;
@@ -91,7 +93,7 @@ pub async fn plan(store: &Store, tap: impl Fn(&Call, &mut Answer) + Send + Sync 
         vec![assembler],
         pace,
         Retention::default(),
-        etg_core::BootTime::default(),
+        etg_stream::BootTime::default(),
     );
     // Halting is a fine answer to a lie.
     let _ = timeout(PATIENCE, coordinator.run()).await;

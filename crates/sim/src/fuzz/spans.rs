@@ -1,7 +1,7 @@
 //! Span lines: the product's reading of any bytes, in any pieces, must be the reference's.
 
-use etg_core::{Format, Rules};
 use etg_reference::Expected;
+use etg_span::{Format, Rules};
 
 use super::indexing::{index, trace, write_trace};
 

@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use etg_core::line::LINE_BYTES_MAX;
-use etg_core::{Bounds, Format, TraceId};
+use etg_core::Bounds;
+use etg_span::line::LINE_BYTES_MAX;
+use etg_span::{Format, TraceId};
 use fastrand::Rng;
 
 use crate::random::{chance, millis, pick};

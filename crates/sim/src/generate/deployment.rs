@@ -3,9 +3,10 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use etg_cluster::{AssemblerLimits, CollectorLimits, MEMORY_BYTES_MIN};
-use etg_core::planner::Pace;
-use etg_core::{Bounds, Distance};
+use etg_assembler::AssemblerLimits;
+use etg_collector::CollectorLimits;
+use etg_core::{Bounds, Distance, MEMORY_BYTES_MIN};
+use etg_planner::Pace;
 use fastrand::Rng;
 
 use super::exports::{self, Load};

@@ -5,7 +5,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use etg_core::{Bounds, Distance, Format};
+use etg_core::{Bounds, Distance};
+use etg_span::Format;
 use fastrand::Rng;
 
 use super::clocks;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use etg_core::Format;
+use etg_span::Format;
 use fastrand::Rng;
 
 use crate::random::{chance, millis, pick};

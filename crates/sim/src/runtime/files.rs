@@ -6,10 +6,10 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use async_trait::async_trait;
-use etg_core::{Cursor, Interval, Offset, StreamEnd, StreamId};
 use etg_source::{
     Change, Ends, Filled, More, Reader, Readers, Source, SourceError, TAIL_CHECKSUM_BYTES,
 };
+use etg_stream::{Cursor, Interval, Offset, StreamEnd, StreamId};
 use futures::{StreamExt, stream};
 use tokio::time::sleep;
 

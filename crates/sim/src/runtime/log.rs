@@ -8,9 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use etg_core::{Cursor, Interval, StreamId};
 use etg_log::LogSource;
 use etg_source::{Ending, Ends, Readers, Source, SourceError, Upcoming};
+use etg_stream::{Cursor, Interval, StreamId};
 use futures::StreamExt;
 use object_store::ObjectStore;
 use tokio::time::sleep;

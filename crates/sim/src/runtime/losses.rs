@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
-use etg_core::{Shard, StreamId};
+use etg_span::Shard;
 use etg_store::{ProposedGap, Store, StoreError};
+use etg_stream::StreamId;
 use fastrand::Rng;
 use futures::TryStreamExt;
 use object_store::path::Path;

@@ -8,9 +8,9 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use etg_cluster::grpc::{CONTROL_CALLS_PER_CALLER, CallLimits};
-use etg_cluster::protocol::{Answer, Call, decode, encode};
-use etg_cluster::{CallError, Node};
+use etg_rpc::grpc::{CONTROL_CALLS_PER_CALLER, CallLimits};
+use etg_rpc::protocol::{Answer, Call, decode, encode};
+use etg_rpc::{CallError, Node};
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 

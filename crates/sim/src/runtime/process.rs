@@ -7,7 +7,10 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::task::{Poll, Waker};
 
-use etg_cluster::{Assembler, Collector, Coordinator, Node};
+use etg_assembler::Assembler;
+use etg_collector::Collector;
+use etg_leader::Coordinator;
+use etg_rpc::Node;
 use futures::FutureExt;
 use tokio::sync::{Notify, Semaphore};
 use tokio::task::{AbortHandle, JoinHandle};

@@ -7,8 +7,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use etg_cluster::{Assembler, Collector, CollectorLimits, Node, RebuildError, Repair};
+use etg_assembler::Assembler;
+use etg_collector::{Collector, CollectorLimits};
 use etg_core::{Plan, WindowId};
+use etg_recovery::{RebuildError, Repair};
+use etg_rpc::Node;
 use etg_source::Ending;
 use etg_store::{PartStatus, Store, StoreError, StoredPlan};
 use futures::TryStreamExt;

@@ -3,8 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use etg_core::WindowId;
-use etg_core::table::Sharding;
+use etg_core::{Sharding, WindowId};
 use etg_store::Store;
 use futures::TryStreamExt;
 use object_store::memory::InMemory;

@@ -9,8 +9,8 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use async_trait::async_trait;
-use etg_core::{Cursor, Interval, Offset, StreamEnd, StreamId};
 use etg_source::{Change, Ends, Filled, More, Reader, Readers, Source, SourceError};
+use etg_stream::{Cursor, Interval, Offset, StreamEnd, StreamId};
 use futures::StreamExt;
 use futures::future::{join_all, select_ok};
 use futures::stream::FuturesUnordered;

@@ -3,7 +3,7 @@
 //! A line whose tags begin with `kind` is *structured*: its span also gets an ID, a parent, a kind, an
 //! end, a link, and the other tags as attributes. The tag `service` names the service of its resource.
 
-use etg_core::Format;
+use etg_span::Format;
 use prost::Message;
 use serde_json::{Value, json};
 

@@ -8,7 +8,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use etg_core::Offset;
+use etg_stream::Offset;
 use fastrand::Rng;
 use serde::{Deserialize, Serialize};
 

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use etg_core::{Bounds, Format};
+use etg_core::Bounds;
+use etg_span::Format;
 use serde::{Deserialize, Serialize};
 
 use super::otlp::resource_of;

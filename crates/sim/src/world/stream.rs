@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use etg_core::{Format, StreamEnd};
+use etg_span::Format;
+use etg_stream::StreamEnd;
 use fastrand::Rng;
 use serde::{Deserialize, Serialize};
 

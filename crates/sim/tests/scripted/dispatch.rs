@@ -1,6 +1,6 @@
 //! Node health and hedged requests.
 
-use etg_cluster::protocol::{Answer, Call};
+use etg_rpc::protocol::{Answer, Call};
 use etg_sim::Fault::*;
 use etg_sim::Host::{Assembler, Collector};
 use etg_sim::{

@@ -1,7 +1,7 @@
 //! Transactions, deletion and failing brokers.
 
-use etg_core::planner::Cause;
 use etg_core::{Bounds, StreamPlan};
+use etg_planner::Cause;
 use etg_sim::Fault::*;
 use etg_sim::Host::{Assembler, Collector};
 use etg_sim::{Script, error, seconds, span};

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use etg_cluster::protocol::Answer;
+use etg_rpc::protocol::Answer;
 use etg_sim::Fault::*;
 use etg_sim::Host::{Assembler, Collector};
 use etg_sim::{CallKind, Host, Moment, Script, Step, Trap, error, seconds};

@@ -2,8 +2,8 @@
 
 use std::ops::Range;
 
-use etg_cluster::protocol;
 use etg_core::Doubt::{self, HoldExpired, NotAwaited};
+use etg_rpc::protocol;
 use etg_sim::Fault::{Crash, StoreUnsure};
 use etg_sim::Host::Assembler;
 use etg_sim::Role::{Call, Consumer, Internal, Message, Server};

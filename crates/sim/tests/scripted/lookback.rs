@@ -1,9 +1,10 @@
 //! A lookback of minutes, which is searched through the postings of the table of traces.
 
-use etg_core::{Format, StreamPlan};
+use etg_core::StreamPlan;
 use etg_sim::Fault::*;
 use etg_sim::Host::{Assembler, Collector};
 use etg_sim::{Script, TableDamage, error, seconds, span};
+use etg_span::Format;
 
 /// Two minutes of traffic. The first trace has a span long before its error, and the second a span
 /// and another error long after it.

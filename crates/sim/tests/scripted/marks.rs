@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use etg_core::Doubt::{self, *};
-use etg_core::table::HELD_ENTRIES_MAX;
 use etg_sim::Fault::{Assemblers, Crash, Pause, RecordsDeleted, StoreRepliesLost, Tables};
 use etg_sim::Host::{Assembler, Collector, Receiver};
 use etg_sim::Role::{Call, Internal, Server, Timeout};
 use etg_sim::{ReceiverFlags, Record, Scenario, Script, SdkSpan, TableDamage, run, seconds};
+use etg_table::HELD_ENTRIES_MAX;
 
 use crate::hold::{busy, failed_root, store, with_short_retention};
 

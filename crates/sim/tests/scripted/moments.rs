@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use etg_cluster::protocol::{Answer, Call};
-use etg_core::planner::IndexOutcome;
+use etg_core::IndexOutcome;
+use etg_rpc::protocol::{Answer, Call};
 use etg_sim::{Fault, Host, Moment, Operation, Record, Script, Step, Trap};
 
 const PLANNER: Host = Host::Assembler(0);

@@ -1,12 +1,14 @@
 //! Catching up after a receiver was overloaded.
 
-use etg_cluster::{AssemblerLimits, CollectorLimits};
-use etg_core::planner::Pace;
-use etg_core::{Format, Settings};
+use etg_assembler::AssemblerLimits;
+use etg_collector::CollectorLimits;
+use etg_core::Settings;
+use etg_planner::Pace;
 use etg_sim::Fault::SegmentsRefused;
 use etg_sim::Host::Receiver;
 use etg_sim::Role::{Internal, Server, Timeout};
 use etg_sim::{Script, SdkSpan, seconds};
+use etg_span::Format;
 use etg_store::Manifest;
 
 const BUDGET_BYTES: u64 = 64 << 20;

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use etg_cluster::Retention;
+use etg_leader::Retention;
 use etg_sim::Fault::*;
 use etg_sim::Host::Assembler;
 use etg_sim::Role::{Call, Internal, Server};

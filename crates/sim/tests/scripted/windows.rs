@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use etg_cluster::protocol::Call;
-use etg_cluster::{AssemblerLimits, Retention};
-use etg_core::{Fingerprint, Format, Shard, TraceId};
+use etg_assembler::AssemblerLimits;
+use etg_leader::Retention;
+use etg_rpc::protocol::Call;
 use etg_sim::Fault::*;
 use etg_sim::Host::{Assembler, Collector};
 use etg_sim::{CallKind, Moment, Script, ScriptedSpan, Step, Trap, error, seconds, span};
+use etg_span::{Fingerprint, Format, Shard, TraceId};
 
 /// Two streams that gain a line every 0.1 s. The trace that starts at a position of the first has its
 /// other span `distance` lines further on in the second.

@@ -2,10 +2,8 @@
 
 use std::sync::Arc;
 
-use etg_core::table::Sharding;
-use etg_core::{
-    Bounds, Doubt, Format, Plan, Settings, Shard, TraceId, TraceNotes, Version, WindowId,
-};
+use etg_core::{Bounds, Doubt, Plan, Settings, Sharding, TraceNotes, Version, WindowId};
+use etg_span::{Format, Shard, TraceId};
 use serde_json::{Value, json};
 
 use crate::envelope::Envelope;

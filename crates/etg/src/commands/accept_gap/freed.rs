@@ -7,9 +7,11 @@ use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use etg_core::{Cursor, Format, Gap, Offset, StreamId, WindowId};
+use etg_core::{Gap, WindowId};
 use etg_source::{Files, RecordFile, SourceError, TAIL_CHECKSUM_BYTES, check_cursor};
+use etg_span::Format;
 use etg_store::{ProposedGap, StoredPlan};
+use etg_stream::{Cursor, Offset, StreamId};
 
 use super::Search;
 use crate::terminal::say;

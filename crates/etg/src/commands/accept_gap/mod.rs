@@ -17,13 +17,15 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use etg_cluster::{PartId, RebuildError, Repair};
-use etg_core::{Gap, Gaps, Offset, Shard, StreamId, WindowId};
+use etg_core::{Gap, Gaps, WindowId};
 use etg_kafka::{Address, Edge};
 use etg_log::{Log, Rescue, SlotDamage};
+use etg_recovery::{PartId, RebuildError, Repair};
 use etg_source::{Files, check_cursor};
+use etg_span::Shard;
 use etg_status::words::several;
 use etg_store::{LogOrigin, Manifest, Placeholder, ProposedGap, Store, StoreError, StoredPlan};
+use etg_stream::{Offset, StreamId};
 use tokio::time::timeout;
 
 use super::repair;

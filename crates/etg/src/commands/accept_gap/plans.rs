@@ -3,12 +3,13 @@
 use std::ops::Range;
 
 use anyhow::{Context, Result, ensure};
-use etg_core::{Cursor, Gap, Gaps, Interval, StreamId, StreamPlan, WindowId};
+use etg_core::{Gap, Gaps, StreamPlan, WindowId};
 use etg_log::Log;
 use etg_source::open_one;
 use etg_status::Observer;
 use etg_status::words::several;
 use etg_store::{LostPlans, LostRun, StoredPlan};
+use etg_stream::{Cursor, Interval, StreamId};
 
 use super::Search;
 use super::freed::freed_bytes;

@@ -9,15 +9,14 @@
 use std::ops::Range;
 
 use anyhow::{Context, Result, bail};
-use etg_cluster::{RebuildError, Repair};
-use etg_core::{
-    Block, BlockEntry, Cursor, Format, Gap, Gaps, IndexedBlock, Interval, Offset, Plan, Position,
-    RestartPoint, StreamEnd, StreamId, WindowId,
-};
+use etg_core::{Block, BlockEntry, Gap, Gaps, IndexedBlock, Plan, RestartPoint, WindowId};
 use etg_kafka::Edge;
 use etg_log::Log;
+use etg_recovery::{RebuildError, Repair};
 use etg_source::{Files, Truncated};
+use etg_span::Format;
 use etg_store::{LostRun, StoredPlan, Stretch};
+use etg_stream::{Cursor, Interval, Offset, Position, StreamEnd, StreamId};
 
 use super::Search;
 use crate::commands::repair;

@@ -3,9 +3,11 @@
 use std::path::Path;
 
 use anyhow::Result;
-use etg_core::{Cursor, Format, Gap, StreamId};
+use etg_core::Gap;
 use etg_source::Files;
+use etg_span::Format;
 use etg_store::ProposedGap;
+use etg_stream::{Cursor, StreamId};
 
 use super::Search;
 use crate::terminal::say;

@@ -97,7 +97,7 @@ async fn print(args: &Args, store: Store, manifest: Manifest, warnings: Warnings
     let (input, out) = (manifest.input, terminal::raw_stdout());
     let encoder = Encoder::new(input, manifest.rules());
     let mut out: Box<dyn Sink> = match (args.format, input) {
-        (Format::Items, _) | (Format::Lines, etg_core::Format::Lines) => Box::new(Verbatim(out)),
+        (Format::Items, _) | (Format::Lines, etg_span::Format::Lines) => Box::new(Verbatim(out)),
         (Format::Lines, _) => Box::new(ParallelPrinter::<Lines, _>::new(input, encoder, out)),
         (Format::OtlpJson, _) => {
             Box::new(ParallelPrinter::<JsonWriter, _>::new(input, encoder, out))

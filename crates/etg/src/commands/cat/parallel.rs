@@ -9,8 +9,9 @@ use std::io::{self, Write};
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::{mem, thread};
 
-use etg_core::{Format, Plan};
+use etg_core::Plan;
 use etg_otlp::Encoder;
+use etg_span::Format;
 
 use super::printer::{Printer, Shown, Sink, Style};
 
@@ -142,8 +143,8 @@ impl<S: Style, W: Write> Sink for ParallelPrinter<S, W> {
 
 #[cfg(test)]
 mod tests {
-    use etg_core::Rules;
     use etg_otlp::JsonWriter;
+    use etg_span::Rules;
 
     use super::*;
 

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::sync::Arc;
 
-use etg_core::{Format, Plan};
+use etg_core::Plan;
+use etg_span::Format;
 use etg_trace::{Decoder, Span, Tag, Trace};
 use parquet::basic::{Compression, ZstdLevel};
 use parquet::data_type::{BoolType, ByteArray, ByteArrayType, Int64Type};

@@ -2,8 +2,9 @@
 
 use std::io::{self, Write};
 
-use etg_core::{Format, Plan};
+use etg_core::Plan;
 use etg_otlp::{Encoder, JsonWriter};
+use etg_span::Format;
 
 /// The output buffer is flushed at this size, even in the middle of a trace.
 const HELD_BYTES_MAX: usize = 256 << 10;

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
-use etg_core::TraceId;
+use etg_span::TraceId;
 use etg_store::{
     Checkpoint, History, Manifest, NextTrace, Sections, Store, StoreError, TracePiece, Traces,
 };

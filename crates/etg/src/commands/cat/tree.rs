@@ -3,9 +3,10 @@
 use std::collections::HashMap;
 use std::fmt::{self, Write as _};
 
-use etg_core::line::{self, LINE_BYTES_MAX, Span};
-use etg_core::{Plan, TraceId, Version};
+use etg_core::{Plan, Version};
 use etg_otlp::Encoder;
+use etg_span::TraceId;
+use etg_span::line::{self, LINE_BYTES_MAX, Span};
 use etg_status::words::{sanitize, several};
 use etg_trace::{
     Completeness, Identity, PossibleTimes, State, Timing, TreeNode, call_order, separate_shared_ids,
@@ -199,7 +200,7 @@ impl fmt::Display for Printable<'_> {
 mod tests {
     use std::io::Write;
 
-    use etg_core::{Format, Rules};
+    use etg_span::{Format, Rules};
 
     use super::printer::Printer;
     use super::*;

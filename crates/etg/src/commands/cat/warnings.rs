@@ -7,7 +7,8 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use etg_core::{Doubts, Format, TraceId};
+use etg_core::Doubts;
+use etg_span::{Format, TraceId};
 use etg_status::words::several;
 use etg_store::TracePiece;
 use tracing::warn;

@@ -6,9 +6,10 @@ use std::io::{BufRead, BufReader, Read};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use etg_core::otlp::{Facts, RECORD_BYTES_MAX};
-use etg_core::{Format, Rules, SpanCounts};
+use etg_index::SpanCounts;
 use etg_policy::{Evidence, Policies, Scanner};
+use etg_span::otlp::{Facts, RECORD_BYTES_MAX};
+use etg_span::{Format, Rules};
 
 const FORMS: &str = "give uncompressed OTLP: JSON with a request on each line, or protobuf with each request after its length";
 

@@ -4,10 +4,12 @@ use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use anyhow::Result;
-use etg_core::{Rule, StreamId, TraceId, WindowId};
+use etg_core::WindowId;
+use etg_span::{Rule, TraceId};
 use etg_status::words::{count, sanitize, several};
 use etg_status::{ClusterStatus, StoredProgress, Verdict};
 use etg_store::{Manifest, Store};
+use etg_stream::StreamId;
 use etg_trace::Completeness;
 use serde::Serialize;
 

@@ -1,6 +1,6 @@
 //! The flags of `etg show`.
 
-use etg_core::TraceId;
+use etg_span::TraceId;
 
 use crate::commands::status::ClusterFlags;
 use crate::flags::{KafkaConfigFlag, Source};

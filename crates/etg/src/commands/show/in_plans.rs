@@ -2,9 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use etg_core::{BlockEntry, Position, StreamId, TraceId, WindowId};
+use etg_core::{BlockEntry, WindowId};
+use etg_span::TraceId;
 use etg_status::StoredProgress;
 use etg_store::{Store, StoreError};
+use etg_stream::{Position, StreamId};
 use futures::{StreamExt, TryStreamExt, stream};
 
 const PLANS_AT_ONCE: usize = 8;

@@ -4,7 +4,8 @@
 use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex};
 
-use etg_core::{Doubts, Format, Shard, TraceId, WindowId};
+use etg_core::{Doubts, WindowId};
+use etg_span::{Format, Shard, TraceId};
 use etg_store::{
     Checkpoint, Manifest, NextTrace, Sections, Store, StoreError, StoredPlan, TracePiece, Traces,
 };

@@ -4,17 +4,16 @@ use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
 use anyhow::{Context, Result};
-use etg_cluster::CollectorLimits;
-use etg_core::otlp::Facts;
-use etg_core::planner::IndexRequest;
-use etg_core::{
-    Block, Cursor, Filter, Format, Frame, Interval, Offset, PendingFrame, Rule, Rules, StreamId,
-    TraceId,
-};
+use etg_collector::CollectorLimits;
+use etg_core::{Block, IndexRequest};
+use etg_index::{Filter, Frame, PendingFrame};
 use etg_kafka::Edge;
 use etg_source::{BlockReader, CachedBlock, NewBlock, Stop, check_cursor};
+use etg_span::otlp::Facts;
+use etg_span::{Format, Rule, Rules, TraceId};
 use etg_status::StoredProgress;
 use etg_store::{Location, Manifest, Store};
+use etg_stream::{Cursor, Interval, Offset, StreamId};
 use indicatif::ProgressBar;
 
 use crate::flags::{EndFlags, Source, StreamsFlags};

@@ -13,10 +13,12 @@ use std::fmt::Write;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
-use etg_core::{Doubt, Format, Plan, StreamId, TraceId};
+use etg_core::{Doubt, Plan};
+use etg_span::{Format, TraceId};
 use etg_status::StoredProgress;
 use etg_status::words::{count, sanitize, several};
 use etg_store::{Manifest, Store};
+use etg_stream::StreamId;
 use etg_trace::{Completeness, Decoder, Span, State, Trace};
 use serde_json::{Value, json};
 

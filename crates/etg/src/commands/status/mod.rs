@@ -35,7 +35,7 @@ impl ClusterFlags {
         Ok(Observer::new(store, manifest, self.tls()?))
     }
 
-    pub fn tls(&self) -> Result<Option<etg_cluster::grpc::Tls>> {
+    pub fn tls(&self) -> Result<Option<etg_rpc::grpc::Tls>> {
         self.tls.as_deref().map(TlsFlags::read).transpose()
     }
 

@@ -17,8 +17,9 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use etg_cluster::grpc::Credentials;
-use etg_core::{Counts, Format};
+use etg_core::Counts;
+use etg_rpc::grpc::Credentials;
+use etg_span::Format;
 use etg_status::Observer;
 use etg_store::{Location, Manifest, Store, StoreError};
 use tokio::signal::unix::{SignalKind, signal};

@@ -7,10 +7,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use etg_cluster::grpc::{CallLimits, Credentials, Remote};
-use etg_cluster::{Node, Readable};
-use etg_core::StreamId;
+use etg_rpc::grpc::{CallLimits, Credentials, Remote};
+use etg_rpc::{Node, Readable};
 use etg_store::Manifest;
+use etg_stream::StreamId;
 use tokio::net::lookup_host;
 
 /// An address that has disappeared from DNS stays a member for this long. A restarting node drops

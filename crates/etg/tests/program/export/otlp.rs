@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
-use etg_core::Format;
 use etg_harness::{free_port, start_otelcol};
+use etg_span::Format;
 use serde_json::Value;
 
 use super::receiver::{Answer, Receiver, THROTTLE};

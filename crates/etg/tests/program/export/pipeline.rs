@@ -61,7 +61,7 @@ fn the_files_of_the_collector_are_streams() {
         up.succeeds();
 
         let output = world.etg("cat --store store --format otlp-json").succeeds().stdout();
-        let lines: Vec<_> = etg_core::Format::OtlpJson.items(&output).collect();
+        let lines: Vec<_> = etg_span::Format::OtlpJson.items(&output).collect();
         assert_eq!(lines.len(), failed.len());
         assert_same(&sorted(span_ids(lines.into_iter().map(from_json))), &failed);
     }

@@ -369,7 +369,7 @@ fn a_record_of_indented_json_is_one_request_and_an_ignored_setting_is_named() {
     let site = Site::new(1);
     let request = |trace| {
         let record = crate::otlp::record(
-            etg_core::Format::OtlpJson,
+            etg_span::Format::OtlpJson,
             &[crate::otlp::span(trace, 1, "failing", true)],
         );
         serde_json::from_slice::<serde_json::Value>(&record).unwrap()

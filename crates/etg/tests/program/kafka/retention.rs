@@ -2,8 +2,10 @@
 
 use std::fs;
 
-use etg_core::{Format, Gap, StreamId};
+use etg_core::Gap;
+use etg_span::Format;
 use etg_store::Store;
+use etg_stream::StreamId;
 use rdkafka::producer::Producer;
 
 use super::{BY_LINES, PATIENCE, Site, put};

@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 use std::fs;
 
-use etg_core::Format::OtlpProto;
 use etg_harness::{free_port, start_otelcol_with};
 use etg_otlp::ExportTraceServiceRequest;
 use etg_otlp::proto::common::v1::{AnyValue, KeyValue, any_value};
 use etg_otlp::proto::trace::v1::Span;
+use etg_span::Format::OtlpProto;
 use prost::Message;
 use serde_json::{Value, json};
 

@@ -5,7 +5,7 @@ use std::net::TcpStream;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
-use etg_core::otlp::protobuf::put_header;
+use etg_span::otlp::protobuf::put_header;
 
 use super::{Query, get_bytes, giant};
 use crate::harness::{World, linger, span, wait_for};

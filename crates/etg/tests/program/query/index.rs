@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::process::Command;
 
-use etg_core::{Format, Rules};
 use etg_diagnosis::Group;
 use etg_harness::Fate;
+use etg_span::{Format, Rules};
 use etg_trace::{Criteria, Decoder, Trace};
 use rustix::process::Signal;
 

@@ -3,8 +3,8 @@
 use std::fs;
 use std::time::UNIX_EPOCH;
 
-use etg_core::Format;
 use etg_otlp::proto::trace::v1::span::SpanKind;
+use etg_span::Format;
 use etg_store::{PartWriter, Section, Store};
 
 use super::{Query, escape, get, get_bytes, list, text};

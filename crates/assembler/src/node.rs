@@ -1,0 +1,286 @@
+//! The calls that an assembler answers, and what it shares with its coordinator.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use etg_core::{DecodeError, Gaps, PartSummary, Tallies, WindowId};
+use etg_planner::{Event, Planner, Progress};
+use etg_rpc::protocol::{Answer, Call, CallError, Health, Node};
+use etg_rpc::{Collectors, Readable, Watchdog};
+use etg_span::Shard;
+use etg_store::{Manifest, PartStatus, PartWriter, Store, StoredPlan};
+use futures::future::{OptionFuture, try_join};
+use tokio::sync::{Notify, RwLock, Semaphore};
+use tokio::time::Instant;
+
+use super::fetch::Fetcher;
+use super::pull::Puller;
+use super::queues::Tables;
+use super::window_rule::{PartMaker, Sorters};
+use crate::limits::AssemblerLimits;
+use crate::plan_log::PlanLog;
+
+/// An assembler is stuck after this many times as long as it takes a collector to count as silent,
+/// which is enough to get past a few silent ones.
+const STUCK_FACTOR: u32 = 3;
+/// It is stuck sooner if, in all that time, no collector has answered any of its calls or probes.
+const CUT_OFF_FACTOR: u32 = 2;
+
+/// Writes parts. It keeps only caches from one to the next, so any assembler can write any part.
+pub struct Assembler {
+    /// Where plans and parts are.
+    pub store: Store,
+    /// The store's manifest.
+    pub manifest: Arc<Manifest>,
+    /// The plans, with a cache of the recent ones.
+    pub plans: PlanLog,
+    /// Notices when this node's own requests to the store hang.
+    pub watchdog: Arc<Watchdog>,
+    /// While this node's coordinator is the leader: the planner, once it has read the stored plans.
+    pub leadership: Mutex<Option<Option<Planner>>>,
+    /// Its place among the assemblers, once it has a coordinator.
+    pub place: Mutex<Option<u32>>,
+    /// How long it had waited for the store when it was made, and when that was.
+    waited: (Duration, Instant),
+    /// How old the newest cut was that it has heard of, and when that was.
+    last_cut: Mutex<Option<(Duration, Instant)>>,
+    /// Notified when another assembler says that it is shutting down.
+    pub peer_leaves: Notify,
+    /// It takes no more parts, and wants another assembler to lead.
+    pub is_leaving: AtomicBool,
+    /// A call keeps the list that it began with.
+    collectors: Mutex<Arc<Collectors>>,
+    pub(super) limits: AssemblerLimits,
+    /// It has no memory for leading with more.
+    pub streams_max: usize,
+    /// One permit for each part that is being made.
+    pub(super) parts: Semaphore,
+    /// Every call for a part holds this for reading.
+    calls: RwLock<()>,
+    pub(super) tables: Tables,
+    /// Kept for their memory, which costs more to touch for the first time than to sort in.
+    spare_sorters: Mutex<Vec<Sorters>>,
+}
+
+impl Assembler {
+    /// An assembler for `store`. Every assembler should list the `collectors` in the same order, or
+    /// blocks are read more than once.
+    pub fn new(
+        store: Store,
+        manifest: Manifest,
+        collectors: Vec<(Arc<dyn Node>, Readable)>,
+        limits: AssemblerLimits,
+    ) -> Self {
+        let (manifest, plans) =
+            (Arc::new(manifest), PlanLog::new(store.clone(), limits.plan_cache_bytes));
+        let (leadership, peer_leaves, is_leaving, spare_sorters) = Default::default();
+        Self {
+            collectors: Mutex::new(Arc::new(Collectors::new(collectors, manifest.clone()))),
+            watchdog: plans.watchdog.clone(),
+            parts: Semaphore::new(limits.parts),
+            calls: RwLock::default(),
+            streams_max: usize::MAX,
+            tables: Tables::default(),
+            place: Mutex::default(),
+            waited: (Duration::ZERO, Instant::now()),
+            last_cut: Mutex::default(),
+            store,
+            manifest,
+            plans,
+            leadership,
+            peer_leaves,
+            is_leaving,
+            limits,
+            spare_sorters,
+        }
+    }
+
+    /// Goes on with these collectors. A coordinator that is running must be started again.
+    pub fn set_collectors(&self, collectors: Vec<(Arc<dyn Node>, Readable)>) {
+        *self.collectors.lock().unwrap() =
+            Arc::new(Collectors::new(collectors, self.manifest.clone()));
+    }
+
+    /// The collectors that are known now.
+    pub fn collectors(&self) -> Arc<Collectors> {
+        self.collectors.lock().unwrap().clone()
+    }
+
+    /// Connects to every collector ahead of need, or the first part would wait for hundreds of
+    /// handshakes. Each assembler starts elsewhere in the list, by its `id`.
+    pub async fn connect_to_collectors(&self, id: usize) -> std::convert::Infallible {
+        self.collectors().peers.connect(id).await;
+        std::future::pending().await
+    }
+
+    /// Where its planner stands, if this node is the leader and has read the stored plans.
+    pub fn progress(&self) -> Option<Progress> {
+        self.leadership.lock().unwrap().as_ref()?.as_ref().map(Planner::progress)
+    }
+
+    /// Tells its planner, if it has one, that the log of requests could not be trimmed.
+    pub fn note_failed_trimming(&self) {
+        if let Some(Some(planner)) = &mut *self.leadership.lock().unwrap() {
+            planner.handle(Instant::now().into_std(), Event::TrimmingFailed);
+        }
+    }
+
+    /// Makes it halt as the leader, should there be more streams than this.
+    pub fn with_streams_max(self, streams_max: usize) -> Self {
+        Self { streams_max, ..self }
+    }
+
+    /// Tells it that its process has found the store out of reach for so long.
+    pub fn after_waiting(mut self, duration: Duration) -> Self {
+        self.waited.0 = duration;
+        self
+    }
+
+    /// For how long it has been running, or would have been with the store in reach.
+    pub fn age(&self) -> Duration {
+        self.waited.0 + self.waited.1.elapsed()
+    }
+
+    /// How long ago some planner last made a cut, as far as it knows.
+    pub fn cut_age(&self) -> Option<Duration> {
+        let heard = self.last_cut.lock().unwrap().map(|(age, at)| age.saturating_add(at.elapsed()));
+        let leadership = self.leadership.lock().unwrap();
+        let own =
+            leadership.iter().flatten().filter_map(|it| it.cut_age(Instant::now().into_std()));
+        own.chain(heard).min()
+    }
+
+    /// Takes in the [`Self::cut_age`] of another assembler, or of a planner that is about to be dropped.
+    pub fn hear_of_cut(&self, age: Option<Duration>) {
+        let age = age.into_iter().chain(self.cut_age()).min();
+        *self.last_cut.lock().unwrap() = age.map(|age| (age, Instant::now()));
+    }
+
+    /// What it tells those who probe it.
+    pub fn health(&self) -> Health {
+        let collectors = &self.collectors().peers;
+        let limit = collectors.silence() * STUCK_FACTOR;
+        let next_window = |planner: &Option<Planner>| {
+            planner.as_ref().map_or(WindowId(0), Planner::stored_windows)
+        };
+        // Once others have taken its parts, an assembler that has lost all collectors has no step that
+        // is stuck. If it called itself healthy then, it would be given parts and delay them again.
+        let cut_off_for =
+            Some(collectors.cut_off_for()).filter(|&it| it > collectors.silence() * CUT_OFF_FACTOR);
+        Health {
+            cut_age: self.cut_age(),
+            newest_plan: self.store.newest_known_plan(),
+            first_query_age: None,
+            newest_version: etg_core::Version::NEWEST,
+            stuck_for: Some(self.watchdog.stalled()).filter(|&it| it > limit).max(cut_off_for),
+            is_leaving: self.is_leaving.load(Relaxed),
+            planning: self.leadership.lock().unwrap().as_ref().map(next_window),
+            place: *self.place.lock().unwrap(),
+            ..Health::default()
+        }
+    }
+
+    /// The collectors that it asks last, because it has found them silent.
+    pub fn suspected_collectors(&self) -> Vec<usize> {
+        self.collectors().peers.suspects()
+    }
+
+    /// Returns once the parts that it was asked for so far are written or given up.
+    pub async fn finish_parts(&self) {
+        drop(self.calls.write().await);
+    }
+
+    async fn assemble(
+        &self,
+        window: WindowId,
+        shard: u32,
+    ) -> Result<(PartSummary, Tallies), CallError> {
+        let _call = self.calls.read().await;
+        // A table has a queue of its own, which it works through in the order of the windows.
+        let has_table = self.manifest.settings.bounds.reach.millis.is_some();
+        let must_wait = !has_table && self.parts.available_permits() == 0;
+        let _permit = OptionFuture::from((!has_table).then(|| self.parts.acquire())).await;
+        let shared = if has_table { self.tables.shared_plan(window) } else { Arc::default() };
+        let plan = shared.get_or_try_init(|| self.store.existing_plan(window));
+        let (plan, gaps) =
+            self.watchdog.during(try_join(plan, self.store.gaps(&self.manifest))).await?;
+        let plan = plan.clone();
+        // A giant must be freed as soon as its blocks are decoded.
+        let _shared = Some(shared).filter(|_| !self.plans.is_giant(plan.bytes() as usize));
+        self.store.note_plan(window);
+        let shard = Shard::new(shard, plan.shards).ok_or(DecodeError("shard"))?;
+        if plan.table.is_some() {
+            return self.tables.request(plan, shard, gaps).await;
+        }
+        // The call may have waited behind another for the same part.
+        if must_wait
+            && let PartStatus::Written(summary) =
+                self.watchdog.during(self.store.part_status(window, shard)).await?
+        {
+            return Ok((summary, Tallies::default()));
+        }
+        let part = self.prepare(plan, shard, &gaps).await?;
+        Ok((self.watchdog.during(part.finish()).await?, Tallies::default()))
+    }
+
+    /// All of a part's making but the last step, so that a repair can look at it first. It succeeds
+    /// only with an answer for every block that the window reads, outside of `gaps`.
+    pub async fn prepare(
+        &self,
+        stored: StoredPlan,
+        shard: Shard,
+        gaps: &Gaps,
+    ) -> Result<PartWriter<'_>, CallError> {
+        if stored.table.is_some() {
+            return self.prepare_from_rebuilt_table(stored, shard, gaps, None).await;
+        }
+        let (part, plan) = (self.new_part(&stored, shard, gaps), stored.shared());
+        self.plans.remember(stored)?;
+        let (collectors, Self { plans, limits, .. }) = (self.collectors(), self);
+        let puller =
+            Puller { fetcher: self.fetcher(&collectors), plans, plan: &plan, shard, gaps, limits };
+        let spare = self.spare_sorters.lock().unwrap().pop();
+        let mut sorters = spare.unwrap_or_else(|| Sorters::new(limits.sort_bytes));
+        let part = PartMaker { puller, format: self.manifest.input, sorters: &mut sorters, part }
+            .run()
+            .await?;
+        self.spare_sorters.lock().unwrap().push(sorters);
+        Ok(part)
+    }
+
+    pub(super) fn new_part(&self, plan: &StoredPlan, shard: Shard, gaps: &Gaps) -> PartWriter<'_> {
+        let mut part =
+            PartWriter::new(&self.store, plan, shard, self.manifest.input, self.limits.page_bytes);
+        part.set_gaps(gaps.0.len());
+        part
+    }
+
+    pub(super) fn fetcher<'a>(&'a self, collectors: &'a Collectors) -> Fetcher<'a> {
+        Fetcher::new(collectors, &self.watchdog, self.manifest.input, self.limits.replies_bytes)
+    }
+}
+
+#[async_trait]
+impl Node for Assembler {
+    async fn call(&self, call: Call) -> Result<Answer, CallError> {
+        match call {
+            Call::Probe { is_leaving } => {
+                if is_leaving {
+                    self.peer_leaves.notify_one();
+                }
+                Ok(Answer::Health(self.health()))
+            }
+            Call::Assemble { .. } if self.is_leaving.load(Relaxed) => {
+                Err(CallError::Declined("it is leaving".into()))
+            }
+            Call::Assemble { window, shard, cut_off } => {
+                self.collectors().avoid_cut_off(&cut_off);
+                let (summary, tallies) = self.assemble(window, shard).await?;
+                Ok(Answer::Assembled(summary, tallies))
+            }
+            _ => Err(CallError::Declined("this node is an assembler".into())),
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! The calls that wait for each shard's table of traces. The module `table` works through them.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, Weak};
+
+use etg_core::{Gaps, PartSummary, Sharding, Tallies, WindowId};
+use etg_rpc::protocol::CallError;
+use etg_span::Shard;
+use etg_store::StoredPlan;
+use tokio::sync::{Notify, OnceCell, mpsc, oneshot};
+
+/// A table is dropped once its shard has gone to others for so many windows.
+const IDLE_WINDOWS_MAX: u64 = 8;
+
+pub type Reply = oneshot::Sender<(PartSummary, Tallies)>;
+
+/// A call for the part of `plan`.
+pub struct Request {
+    pub plan: StoredPlan,
+    pub gaps: Gaps,
+    pub reply: Reply,
+}
+
+/// The shards that an assembler works on.
+#[derive(Default)]
+pub struct Tables {
+    queues: Mutex<BTreeMap<(Sharding, u32), Queue>>,
+    /// The plans of the calls that are under way.
+    plans: Mutex<BTreeMap<WindowId, Weak<OnceCell<StoredPlan>>>>,
+    /// Workers that have a queue, and are yet to be run.
+    pub unstarted: Mutex<Vec<(Worker, mpsc::UnboundedReceiver<Request>)>>,
+    pub has_unstarted: Notify,
+}
+
+struct Queue {
+    requests: mpsc::UnboundedSender<Request>,
+    /// The newest window that was asked for.
+    window: WindowId,
+    /// Why the shard's table was last dropped.
+    failure: Arc<Mutex<Option<CallError>>>,
+}
+
+/// Who works through the queue of one shard.
+pub struct Worker {
+    pub shard: Shard,
+    pub failure: Arc<Mutex<Option<CallError>>>,
+}
+
+impl Tables {
+    pub fn count(&self) -> usize {
+        self.queues.lock().unwrap().len()
+    }
+
+    /// A place for the plan of `window`, which the calls for all its shards share while any of them holds it.
+    pub fn shared_plan(&self, window: WindowId) -> Arc<OnceCell<StoredPlan>> {
+        let mut plans = self.plans.lock().unwrap();
+        plans.retain(|_, plan| plan.strong_count() > 0);
+        let plan = plans.get(&window).and_then(Weak::upgrade).unwrap_or_default();
+        plans.insert(window, Arc::downgrade(&plan));
+        plan
+    }
+
+    /// Has the part of `shard` written, and all before it.
+    pub async fn request(
+        &self,
+        plan: StoredPlan,
+        shard: Shard,
+        gaps: Gaps,
+    ) -> Result<(PartSummary, Tallies), CallError> {
+        let (reply, answer) = oneshot::channel();
+        let failure = {
+            let mut queues = self.queues.lock().unwrap();
+            let (table, window) = (plan.table.as_ref().expect("the plan has a table"), plan.window);
+            let queue = queues.entry((table.sharding, shard.index())).or_insert_with(|| {
+                let ((requests, queued), failure) =
+                    (mpsc::unbounded_channel(), Arc::<Mutex<_>>::default());
+                self.unstarted
+                    .lock()
+                    .unwrap()
+                    .push((Worker { shard, failure: failure.clone() }, queued));
+                self.has_unstarted.notify_one();
+                Queue { requests, window, failure }
+            });
+            let (follows, failure) = (table.follows, queue.failure.clone());
+            queue.window = queue.window.max(window);
+            _ = queue.requests.send(Request { plan, gaps, reply });
+            queues.retain(|_, queue| queue.window.0 + IDLE_WINDOWS_MAX >= follows.0);
+            failure
+        };
+        let dropped = || CallError::Declined("it has dropped its table".into());
+        answer.await.map_err(|_| failure.lock().unwrap().clone().unwrap_or_else(dropped))
+    }
+}

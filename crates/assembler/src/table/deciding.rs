@@ -1,0 +1,239 @@
+//! The last phase of a step: deciding on the rows that the window has touched, in the order of their IDs, and
+//! writing the part.
+
+use std::collections::BTreeSet;
+use std::ops::{ControlFlow, Range};
+
+use etg_core::{Needs, Plan, WindowId};
+use etg_rpc::protocol::CallError;
+use etg_span::{TraceId, TraceKey};
+use etg_store::PartWriter;
+use etg_table::{BlockId, IndexKind, NextStep, Record, SnapshotAllowance, Window, late_span_key};
+
+use super::examining::{Due, Examiner};
+use super::rows::Kept;
+use super::wanted::Wanted;
+use super::{Table, table_of, verdicts_of, window_of};
+use crate::sorter::{Sorter, SpillError};
+use crate::yield_now_and_then;
+
+/// A part with so many rows to decide on is compressed on another thread.
+const BACKGROUND_ROWS_MIN: usize = 256;
+
+impl<'a> Table<'a> {
+    pub(super) async fn decide_touched(
+        &mut self,
+        plan: &Plan,
+        owned: &[BlockId],
+        part: &mut PartWriter<'a>,
+    ) -> Result<(), CallError> {
+        let unowned = self.unowned.clone();
+        let window = window_of(plan, &unowned);
+        self.touch_due(&window).await?;
+        self.touch_unshown(&window).await?;
+
+        let mut sorter = std::mem::replace(&mut self.sorter, Sorter::new(0));
+        let (mut sorted, mut allowance, mut steps) =
+            (sorter.sorted().await?, SnapshotAllowance::new(plan), 0);
+        let (indexes, verdicts_in) = (self.indexes.clone(), self.verdicts_in.clone());
+        let verdicts = verdicts_of(verdicts_in.as_deref());
+        let mut examiner = Examiner::new(self.assembler, part, &indexes, (&window, verdicts));
+        loop {
+            let mut batch = Vec::new();
+            while batch.len() < self.batch_length()
+                && let Some(id) = sorted.next()?.map(|(key, _)| key.trace_id())
+            {
+                batch.extend(self.due(&window, id, owned)?);
+                self.yield_if_busy().await;
+                yield_now_and_then(&mut steps).await;
+            }
+            if batch.is_empty() {
+                break;
+            }
+            if batch.len() >= BACKGROUND_ROWS_MIN {
+                examiner.write_in_background();
+            }
+            self.complete(&window, &mut batch).await?;
+            self.pull_ahead(&window, &mut batch, &mut allowance).await?;
+            let copies = self.late_copies(plan, &batch).await?;
+            for due in batch {
+                self.conclude(&window, due, &copies, &mut examiner).await?;
+                steps += 64;
+                yield_now_and_then(&mut steps).await;
+            }
+        }
+        examiner.finish()?;
+        drop(sorted);
+        sorter.clear();
+        self.sorter = sorter;
+        Ok(())
+    }
+
+    /// The row of `id`, unless it is sure to wait.
+    fn due(
+        &mut self,
+        window: &Window,
+        id: TraceId,
+        owned: &[BlockId],
+    ) -> Result<Option<Due>, SpillError> {
+        let key = id.key(self.secret);
+        let look = |Kept { row, .. }: &mut Kept| {
+            row.pass_owned(window);
+            self.holds.note(row);
+            let Some(pending) = row.as_pending() else { return Some(false) };
+            let is_error_new = owned.binary_search(&pending.first_error.1).is_ok();
+            let may_act = || {
+                !row.pulled.is_complete
+                    || row.next_step(window) != NextStep::Wait
+                    || row.wants_snapshot(window, is_error_new)
+            };
+            (row.is_ready(window) && may_act()).then_some(is_error_new)
+        };
+        let is_error_new = self.rows.with(key, id, look)?.flatten();
+        let draw = self.picker.thinning().draw(key);
+        Ok(is_error_new.map(|is_error_new| Due { key, id, is_error_new, is_chosen: false, draw }))
+    }
+
+    /// Searches for the rows of `batch`, unless all are complete.
+    async fn complete(&mut self, window: &Window<'_>, batch: &mut [Due]) -> Result<(), CallError> {
+        let mut needed = Vec::new();
+        for &mut Due { key, id, .. } in batch {
+            let check = |kept: &mut Kept| {
+                needed.extend((!kept.row.pulled.is_complete).then_some(id));
+            };
+            self.rows.with(key, id, check).map_err(SpillError::from)?;
+        }
+        if needed.is_empty() { Ok(()) } else { self.search(window.plan, needed).await }
+    }
+
+    /// Takes the rows that turn out to wait out of `batch`, and pulls what is ahead for those that need it.
+    async fn pull_ahead(
+        &mut self,
+        window: &Window<'_>,
+        batch: &mut Vec<Due>,
+        allowance: &mut SnapshotAllowance,
+    ) -> Result<(), CallError> {
+        let (mut wanted, mut kept) = (Wanted::default(), Vec::with_capacity(batch.len()));
+        for mut due @ Due { key, id, .. } in batch.drain(..) {
+            let look = |Kept { row, .. }: &mut Kept| {
+                self.holds.note(row);
+                if row.as_pending().is_some() && !row.is_ready(window) {
+                    return false;
+                }
+                due.is_chosen = row.wants_snapshot(window, due.is_error_new)
+                    && allowance.take(row, due.is_error_new);
+                let step = row.next_step(window);
+                if step == NextStep::PullAhead || due.is_chosen {
+                    for block in row.take_ahead() {
+                        wanted.add(block, &self.listed[&block].entry, [key]);
+                    }
+                }
+                step != NextStep::Wait || due.is_chosen
+            };
+            let is_kept = self.rows.with(key, id, look).map_err(SpillError::from)?;
+            kept.extend((is_kept == Some(true)).then_some(due));
+        }
+        *batch = kept;
+        self.pull(wanted).await
+    }
+
+    /// The [`late_span_key`]s of those spans of the released rows in `batch` that were output already. A row that
+    /// has overflowed does not know its spans, so the examiner looks those up.
+    async fn late_copies(
+        &mut self,
+        plan: &Plan,
+        batch: &[Due],
+    ) -> Result<BTreeSet<TraceKey>, CallError> {
+        let mut copies = self.released_copies(plan, batch).await?;
+        for from in BTreeSet::from([plan.first_plan_needed, table_of(plan).records_from]) {
+            if !self.indexes.has_any(IndexKind::LateSpans, &(from..plan.window)) {
+                continue;
+            }
+            let (mut keys, mut rest) = (Vec::new(), batch.iter());
+            while let Some(&Due { key, id, .. }) = rest.next() {
+                let gather = |Kept { row, .. }: &mut Kept| {
+                    if row.copies_from(plan) == Some(from) {
+                        keys.extend(row.pulled.spans().map(|hash| late_span_key(key, hash)));
+                    }
+                };
+                self.rows.with(key, id, gather).map_err(SpillError::from)?;
+                if rest.len() == 0 || size_of_val(&keys[..]) > self.assembler.limits.set_bytes {
+                    let windows = from..plan.window;
+                    self.indexes
+                        .find_copies(self.assembler, windows, &mut keys, &mut copies)
+                        .await?;
+                }
+            }
+        }
+        Ok(copies)
+    }
+
+    /// The same for the spans that the records of their releases have.
+    async fn released_copies(
+        &mut self,
+        plan: &Plan,
+        batch: &[Due],
+    ) -> Result<BTreeSet<TraceKey>, CallError> {
+        let (mut keys, mut copies) = (Vec::new(), BTreeSet::new());
+        for &Due { key, id, .. } in batch {
+            let is_late = |it: &mut Kept| it.row.as_pending().is_none() && it.spans.bytes > 0;
+            let is_late = self.rows.with(key, id, is_late).map_err(SpillError::from)?;
+            keys.extend((is_late == Some(true)).then_some(key));
+        }
+        keys.sort_unstable();
+        keys.dedup();
+        let take = |key, value: &[u8], windows: &Range<WindowId>| {
+            for record in IndexKind::decode::<Record>(value) {
+                let record = record?;
+                let (id, hashes) = (record.id(), record.hashes(windows));
+                let gather = |Kept { row, .. }: &mut Kept| {
+                    let hashes =
+                        hashes.filter(|&it| row.pulled.has_overflowed || row.pulled.has(it));
+                    copies.extend(hashes.map(|hash| late_span_key(key, hash)));
+                };
+                self.rows.with(key, id, gather).map_err(SpillError::from)?;
+            }
+            Ok(ControlFlow::Continue(()))
+        };
+        let index = (IndexKind::Records, table_of(plan).records_from..plan.window);
+        _ = self.indexes.find(self.assembler, index, &keys, take).await?;
+        Ok(copies)
+    }
+
+    async fn conclude(
+        &mut self,
+        window: &Window<'_>,
+        due: Due,
+        copies: &BTreeSet<TraceKey>,
+        examiner: &mut Examiner<'_, 'a>,
+    ) -> Result<(), CallError> {
+        let mut kept =
+            self.rows.remove(due.key, due.id).map_err(SpillError::from)?.expect("it was touched");
+        let Some(pending) = kept.row.as_pending().cloned() else {
+            examiner.near_gap = self.nearness.doubts(
+                &self.gaps,
+                window.plan,
+                window.table,
+                Needs::of(window.table),
+            );
+            return examiner.write_late(&self.spans, due, &kept, copies, &mut self.tallies).await;
+        };
+        let origin = self.origins[&pending.since].0;
+        examiner.near_gap =
+            self.nearness.doubts(&self.gaps, window.plan, window.table, origin.needs);
+        if examiner.decide(&self.spans, &origin, due, &mut kept, &mut self.tallies).await? {
+            self.holds.remove(pending.first_error);
+            let (_, rows) = self.origins.get_mut(&pending.since).expect("each row is counted");
+            *rows -= 1;
+            if *rows == 0 {
+                self.origins.remove(&pending.since);
+            }
+            return Ok(());
+        }
+        if kept.row.lacks_snapshot(window) {
+            self.holds.set_unshown(pending.first_error, Some(0));
+        }
+        kept.spans_ahead = Default::default();
+        Ok(self.rows.insert(due.key, kept).map_err(SpillError::from)?)
+    }
+}

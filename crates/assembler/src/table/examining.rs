@@ -1,0 +1,491 @@
+//! Reads the spans of one row, and writes them as a trace, a snapshot or a late record, with the records for that.
+//!
+//! Copies count once. Of those from owned blocks the one that comes first in the output's order is kept, and one
+//! that is ahead only if there is none.
+
+use std::borrow::Cow;
+use std::collections::BTreeSet;
+
+use etg_core::{Doubt, Doubts, Draw, Tallies, TraceNotes, Verdicts, Version};
+use etg_hold::{Examined, LateAnswers, SpanFacts};
+use etg_index::EntryHash;
+use etg_lsm::Extent;
+use etg_rpc::protocol::CallError;
+use etg_span::otlp::write_item;
+use etg_span::{Format, TraceId, TraceKey};
+use etg_store::{PartWriter, Section};
+use etg_stream::{Position, StreamId};
+use etg_table::{
+    Decision, Findings, IndexKind, LateSpan, NextStep, Origin, Record, State, TRACE_BYTES_MAX,
+    Window, held_bytes, late_span_key,
+};
+
+use super::copies::SeenHashes;
+use super::indexes::{Additions, Indexes};
+use super::reader::{SpanReader, Stored};
+use super::rows::{Kept, KeyMap};
+use super::spans::{Span, Spans};
+use super::survey::{Survey, start_time};
+use crate::large_contexts::{self, GIANT_SPAN_BYTES_MIN, resolve, write_span};
+use crate::sorter::{SortKey, Sorter, SpillError};
+use crate::{Assembler, yield_now_and_then};
+
+/// A row that the window is about to decide on.
+#[derive(Clone, Copy)]
+pub struct Due {
+    pub key: TraceKey,
+    pub id: TraceId,
+    /// The window owns its first error.
+    pub is_error_new: bool,
+    /// It is pulled ahead for the sake of a snapshot.
+    pub is_chosen: bool,
+    /// How the sample would have drawn it, had it been healthy.
+    pub draw: Draw,
+}
+
+/// A part takes no further snapshot once their spans have this size.
+pub const SNAPSHOTS_BYTES_MAX: usize = 1 << 20;
+/// Each lookup of copies may read much of an index, so none is for fewer spans than this.
+const LOOKED_UP_MIN: usize = 16 << 10;
+
+/// How the sorter has a span of a large trace.
+mod form {
+    /// As its start and its size in the arena, which has it in memory.
+    pub const EXTENT: u8 = 0;
+    /// As a copy of those bytes, since reading a temporary file in the sorted order would be slow.
+    pub const COPY: u8 = 1;
+    /// As a whole item, so that a giant need not be copied again.
+    pub const ITEM: u8 = 2;
+    /// As its hash alone, since an earlier window has output it.
+    pub const KNOWN: u8 = 3;
+}
+
+/// Writes the part of one window.
+pub struct Examiner<'p, 'a> {
+    assembler: &'a Assembler,
+    format: Format,
+    part: &'p mut PartWriter<'a>,
+    indexes: &'p Indexes,
+    window: &'p Window<'p>,
+    verdicts: &'p Verdicts,
+    /// Has the mark if the current row lies near a gap. Whatever is written of that row gets it.
+    pub near_gap: Doubts,
+    /// The records and the late spans that were written.
+    additions: [Additions; 2],
+    snapshots_bytes: usize,
+    /// The spans of the current row, if they are few enough, and where each is.
+    buffer: Vec<u8>,
+    buffered: Vec<Buffered>,
+    places: KeyMap<usize>,
+}
+
+/// In the order of the output.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Buffered {
+    start_time: u64,
+    place: (StreamId, Position),
+    pushed_at: u64,
+    at: usize,
+}
+
+impl<'p, 'a> Examiner<'p, 'a> {
+    pub fn new(
+        assembler: &'a Assembler,
+        part: &'p mut PartWriter<'a>,
+        indexes: &'p Indexes,
+        (window, verdicts): (&'p Window<'p>, &'p Verdicts),
+    ) -> Self {
+        let (additions, snapshots_bytes, buffer, buffered, places) = Default::default();
+        let format = assembler.manifest.input;
+        Self {
+            assembler,
+            format,
+            part,
+            indexes,
+            window,
+            verdicts,
+            near_gap: Doubts::default(),
+            additions,
+            snapshots_bytes,
+            buffer,
+            buffered,
+            places,
+        }
+    }
+
+    pub fn write_in_background(&mut self) {
+        self.part.write_in_background();
+    }
+
+    /// Decides on a pending row, and writes what follows from that. Returns whether the trace is released.
+    pub async fn decide(
+        &mut self,
+        spans: &Spans,
+        origin: &Origin,
+        Due { key, id, is_chosen, draw, .. }: Due,
+        kept: &mut Kept,
+        tallies: &mut Tallies,
+    ) -> Result<bool, CallError> {
+        let (window, number) = (self.window, self.window.plan.window);
+        if !is_chosen && kept.row.next_step(window) == NextStep::Wait {
+            return Ok(false);
+        }
+        let mut survey = Survey::new(self.format, &kept.row, (window, origin, self.verdicts));
+        let is_large = !self.read_small(spans, kept, |_| true)?;
+        match is_large {
+            true => {
+                let sorter = Sorter::new(self.assembler.limits.sort_bytes);
+                survey.add_large(SpanReader::new(spans, kept), sorter).await?
+            }
+            false => self.sort_small(spans, |span| survey.add(span)),
+        }
+        let (findings, Examined { answers, replied, sightings, lacks, is_open_ended, .. }) =
+            survey.finish();
+        let findings = Findings { is_large, ..findings };
+        match kept.row.decide(window, &findings, is_chosen) {
+            Decision::Release(doubts) => {
+                // A trace that may have lost spans in some other way does not show that they never come.
+                let is_telling =
+                    doubts.iter().all(|it| matches!(it, Doubt::HoldExpired | Doubt::NotAwaited));
+                for (signature, count) in answers.into_iter().filter(|it| is_telling || it.1 > 0) {
+                    tallies.add(signature, count, draw, self.verdicts);
+                }
+                replied.into_iter().for_each(|signature| tallies.add_reply(signature));
+                // A span that such a trace has lost may be the parent of one that seems to be behind a proxy.
+                for (signature, sighting) in sightings.into_iter().filter(|_| is_telling) {
+                    tallies.add_sighting(signature, sighting);
+                }
+                // A line has no copies, but the stand-in for a lost plan may list it again.
+                let mut hashes = Vec::new();
+                self.begin(Section::Traces, id, doubts);
+                if window.plan.version >= Version::V11 {
+                    self.part.set_trace_notes(id, &TraceNotes { is_open_ended });
+                }
+                if is_large {
+                    let sorter = self.sort_large(spans, key, kept, &BTreeSet::new()).await?;
+                    self.write_large(spans, sorter, key).await?;
+                } else {
+                    self.write_small(spans).await?;
+                    let buffered = self.buffered.iter();
+                    hashes.extend(buffered.map(|it| spans.parse(&self.buffer[it.at..]).0.hash));
+                }
+                if hashes.len() > Record::HASHES_MAX {
+                    self.remember(key, std::mem::take(&mut hashes)).await?;
+                }
+                let lacks_from = kept.row.leaves_ahead(window).then_some(window.table.unowned_from);
+                let record = Record::released(id, number, &hashes)
+                    .with_lacks(&lacks)
+                    .lacking_from(lacks_from);
+                self.record(IndexKind::Records, key, &record).await?;
+                return Ok(true);
+            }
+            Decision::Show if self.snapshots_bytes < SNAPSHOTS_BYTES_MAX => {
+                self.begin(Section::Arriving, id, Doubts::default());
+                self.snapshots_bytes += self.write_small(spans).await?;
+                self.record(IndexKind::Records, key, &Record::shown(id, number, findings.spans))
+                    .await?;
+                if let State::Pending(pending) = &mut kept.row.state {
+                    pending.shown = Some((number, findings.spans));
+                }
+            }
+            Decision::Show | Decision::Hold => {}
+        }
+        Ok(false)
+    }
+
+    /// Writes the late record of a released row, if any of its spans is not among the `copies`. All are remembered
+    /// anew, as retention may let the first record of a span expire.
+    pub async fn write_late(
+        &mut self,
+        spans: &Spans,
+        Due { key, id, .. }: Due,
+        kept: &Kept,
+        copies: &BTreeSet<TraceKey>,
+        tallies: &mut Tallies,
+    ) -> Result<(), CallError> {
+        let is_new =
+            |hash: EntryHash| copies.is_empty() || !copies.contains(&late_span_key(key, hash));
+        let format = self.format;
+        self.begin(Section::Late, id, kept.row.late_doubts());
+        let has_new_span = if self.read_small(spans, kept, is_new)? {
+            self.sort_small(spans, |span| start_time(format, id, span.bytes));
+            self.tally_late_answers(spans, (key, kept), false, tallies).await?;
+            self.write_small(spans).await?;
+            self.remember(key, kept.row.pulled.spans().collect()).await?;
+            !self.buffered.is_empty()
+        } else {
+            self.tally_late_answers(spans, (key, kept), true, tallies).await?;
+            let sorter = self.sort_large(spans, key, kept, copies).await?;
+            self.write_large(spans, sorter, key).await?
+        };
+        match kept.row.renewal(self.window.plan, has_new_span) {
+            Some(record) => self.record(IndexKind::Records, key, &record).await,
+            None => Ok(()),
+        }
+    }
+
+    /// Counts the lacks of a released row that its links or its late spans answer, and records those answers. The spans are
+    /// buffered, unless they `are_large`.
+    async fn tally_late_answers(
+        &mut self,
+        spans: &Spans,
+        (key, kept): (TraceKey, &Kept),
+        are_large: bool,
+        tallies: &mut Tallies,
+    ) -> Result<(), CallError> {
+        let lacks = match &kept.row.state {
+            State::Released(released) if !released.past.lacks.is_empty() => &released.past.lacks,
+            _ => return Ok(()),
+        };
+        let (format, mut answers) = (self.format, LateAnswers::new(lacks));
+        let version = self.window.plan.version;
+        let mut take = |Span { bytes, context, .. }: Span| {
+            if let Some((_, Some(span))) = SpanFacts::of_span(format, bytes, version) {
+                answers.add(&span, || large_contexts::service(format, context[1], &[]));
+            }
+        };
+        self.buffered.iter().for_each(|it| take(spans.parse(&self.buffer[it.at..]).0));
+        let (mut reader, mut steps) = (SpanReader::new(spans, kept), 0);
+        while are_large && let Some(Stored { span, .. }) = reader.next()? {
+            take(span);
+            yield_now_and_then(&mut steps).await;
+        }
+        let (gained, lacks) = answers.finish(|id| kept.row.is_linked(id.0));
+        if gained.is_empty() {
+            return Ok(());
+        }
+        gained.into_iter().for_each(|(signature, most)| tallies.add_late_answer(signature, most));
+        let record = Record::answered(kept.row.id, self.window.plan.window, lacks);
+        self.record(IndexKind::Records, key, &record).await
+    }
+
+    /// Hands the last of its records to the indexes.
+    pub fn finish(mut self) -> Result<(), SpillError> {
+        let window = self.window.plan.window;
+        self.indexes.add(IndexKind::Records, window, &mut self.additions[0])?;
+        self.indexes.add(IndexKind::LateSpans, window, &mut self.additions[1])
+    }
+
+    /// Buffers the spans of `kept` that are `wanted`, without copies. Returns false if they are too large for that.
+    fn read_small(
+        &mut self,
+        spans: &Spans,
+        kept: &Kept,
+        is_wanted: impl Fn(EntryHash) -> bool,
+    ) -> Result<bool, SpillError> {
+        self.buffer.clear();
+        self.buffered.clear();
+        self.places.clear();
+        let mut bytes = if kept.row.pulled.is_large() { u64::MAX } else { 0 };
+        for (mut chain, is_ahead) in [(kept.spans, false), (kept.spans_ahead, true)] {
+            while bytes <= TRACE_BYTES_MAX
+                && let Some((mut at, mut pushed_at)) =
+                    spans.pop_chunk(&mut chain, &mut self.buffer)?
+            {
+                // Spans that are not kept are written over by those after them.
+                let mut end = at;
+                while at < self.buffer.len() {
+                    let (span, length) = spans.parse(&self.buffer[at..]);
+                    let (hash, found) = (
+                        span.hash,
+                        Buffered { start_time: 0, place: span.place, pushed_at, at: end },
+                    );
+                    if is_wanted(hash) && !(is_ahead && kept.row.pulled.has(hash)) {
+                        let place = *self.places.entry(hash.0).or_insert(self.buffered.len());
+                        if let Some(first) = self.buffered.get_mut(place) {
+                            *first = Buffered { at: first.at, ..found.min(*first) };
+                        } else {
+                            bytes += held_bytes(span.item_bytes());
+                            self.buffered.push(found);
+                            if at > end {
+                                self.buffer.copy_within(at..at + length, end);
+                            }
+                            end += length;
+                        }
+                    }
+                    (at, pushed_at) = (at + length, pushed_at + length as u64);
+                }
+                self.buffer.truncate(end);
+            }
+        }
+        if bytes > TRACE_BYTES_MAX {
+            (self.buffer, self.buffered, self.places) = Default::default();
+        }
+        Ok(bytes <= TRACE_BYTES_MAX)
+    }
+
+    /// Sorts the buffered spans, and drops those that have no `start_time`.
+    fn sort_small(&mut self, spans: &Spans, mut start_time: impl FnMut(Span) -> Option<u64>) {
+        self.buffered.retain_mut(|buffered| {
+            let (span, _) = spans.parse(&self.buffer[buffered.at..]);
+            start_time(span).map(|time| buffered.start_time = time).is_some()
+        });
+        self.buffered.sort_unstable();
+    }
+
+    /// Puts the spans of `kept` into a sorter, each in some [`form`] and followed by its hash and that. If it is a
+    /// released row that has overflowed, its copies are looked up on the way, and `copies` need not have them all.
+    async fn sort_large(
+        &mut self,
+        spans: &Spans,
+        key: TraceKey,
+        kept: &Kept,
+        copies: &BTreeSet<TraceKey>,
+    ) -> Result<Sorter, CallError> {
+        let (row, format, plan) = (&kept.row, self.format, self.window.plan);
+        if row.pulled.has_overflowed {
+            self.write_in_background();
+        }
+        let copies_from = row.copies_from(plan).filter(|_| row.pulled.has_overflowed);
+        let batch_length = (self.assembler.limits.set_bytes / 16).max(LOOKED_UP_MIN);
+        let mut sorter = Sorter::new(self.assembler.limits.sort_bytes);
+        let (mut scout, mut reader, mut steps) =
+            (SpanReader::new(spans, kept), SpanReader::new(spans, kept), 0);
+        let (mut keys, mut found, mut looked_up) = (Vec::new(), BTreeSet::new(), 0);
+        while let Some(Stored { span, pushed_at, encoded }) = reader.next()? {
+            if let Some(from) = copies_from.filter(|_| looked_up == 0) {
+                while keys.len() < batch_length
+                    && let Some(next) = scout.next()?
+                {
+                    keys.push(late_span_key(key, next.span.hash));
+                }
+                (looked_up, found) = (keys.len(), BTreeSet::new());
+                self.indexes
+                    .find_copies(self.assembler, from..plan.window, &mut keys, &mut found)
+                    .await?;
+            }
+            looked_up = looked_up.saturating_sub(1);
+            let Some(start_time) = start_time(format, row.id, span.bytes) else { continue };
+            let span_key = late_span_key(key, span.hash);
+            let form = match spans.arena.is_in_memory(pushed_at) {
+                _ if copies.contains(&span_key) || found.contains(&span_key) => form::KNOWN,
+                _ if span.bytes.len() > GIANT_SPAN_BYTES_MIN => form::ITEM,
+                true => form::EXTENT,
+                false => form::COPY,
+            };
+            let context = if form == form::ITEM { span.context } else { [&[][..]; 3] };
+            let context = resolve(context, &spans.arena).map_err(SpillError::from)?;
+            let context = context.each_ref().map(|it| &it[..]);
+            let pieces = |write: &mut dyn FnMut(&[u8])| {
+                let extent = [pushed_at, encoded.len() as u64].map(u64::to_le_bytes);
+                match form {
+                    form::EXTENT => write(extent.as_flattened()),
+                    form::COPY => write(encoded),
+                    form::ITEM => write_item(format, context, span.bytes, &mut *write),
+                    _ => {}
+                }
+                write(&span.hash.0.to_le_bytes());
+                write(&[form]);
+            };
+            let (stream, position) = span.place;
+            sorter
+                .push_with(SortKey::within_trace(start_time, stream, position, pushed_at), pieces)
+                .await?;
+            yield_now_and_then(&mut steps).await;
+        }
+        Ok(sorter)
+    }
+
+    fn begin(&mut self, section: Section, id: TraceId, doubts: Doubts) {
+        self.part.select(section);
+        self.part.set_trace_doubts(id, doubts.and(self.near_gap));
+    }
+
+    /// Writes the spans that were buffered, if there are any, and returns their size.
+    async fn write_small(&mut self, spans: &Spans) -> Result<usize, CallError> {
+        let mut bytes = 0;
+        for buffered in &self.buffered {
+            let (span, _) = spans.parse(&self.buffer[buffered.at..]);
+            bytes += span.bytes.len();
+            write_span(
+                self.part,
+                &self.assembler.watchdog,
+                &spans.arena,
+                (span.context, span.bytes),
+            )
+            .await?;
+        }
+        if !self.buffered.is_empty() {
+            self.part.end_trace();
+        }
+        Ok(bytes)
+    }
+
+    /// Writes the spans in `sorter`, and returns whether there were any. It remembers each under the key of its `trace`.
+    async fn write_large(
+        &mut self,
+        spans: &Spans,
+        mut sorter: Sorter,
+        trace: TraceKey,
+    ) -> Result<bool, CallError> {
+        let (mut sorted, mut has_written, mut steps) = (sorter.sorted().await?, false, 0);
+        // Copies have the same start time, so only the spans with one start time are compared.
+        let (mut start_time, mut seen) = (0, SeenHashes::default());
+        while let Some((key, item)) = sorted.next_owning_giants()? {
+            if std::mem::replace(&mut start_time, key.start_time_within_trace()) != start_time {
+                seen = SeenHashes::default();
+            }
+            let (rest, &[hash @ .., form]) = item.split_last_chunk::<9>().expect("it has them");
+            let (bytes, hash) = (rest.len(), EntryHash(u64::from_le_bytes(hash)));
+            if self.format != Format::Lines && !seen.insert(hash).map_err(SpillError::from)? {
+                continue;
+            }
+            let watchdog = &self.assembler.watchdog;
+            if form == form::EXTENT {
+                let [start, length] = [0, 1].map(|it| u64::from_le_bytes(item.as_chunks().0[it]));
+                self.buffer.clear();
+                let extent = Extent { start, bytes: length as u32 };
+                spans.arena.read(extent, &mut self.buffer).map_err(SpillError::from)?;
+            }
+            if matches!(form, form::EXTENT | form::COPY) {
+                let (span, _) = spans.parse(if form == form::COPY { &item } else { &self.buffer });
+                write_span(self.part, watchdog, &spans.arena, (span.context, span.bytes)).await?;
+            } else if form == form::ITEM {
+                let is_full = match item {
+                    Cow::Borrowed(item) => self.part.push_span(&item[..bytes]),
+                    Cow::Owned(mut item) => {
+                        item.truncate(bytes);
+                        self.part.push_giant_span(item)
+                    }
+                };
+                if is_full {
+                    watchdog.during(self.part.flush_pages()).await?;
+                }
+            }
+            has_written |= form != form::KNOWN;
+            let output = LateSpan::new(self.window.plan, trace);
+            self.record(IndexKind::LateSpans, late_span_key(trace, hash), &output).await?;
+            yield_now_and_then(&mut steps).await;
+        }
+        if has_written {
+            self.part.end_trace();
+        }
+        Ok(has_written)
+    }
+
+    /// Remembers that the spans with these `hashes` are output, of the trace with this `key`.
+    async fn remember(&mut self, key: TraceKey, hashes: Vec<EntryHash>) -> Result<(), CallError> {
+        let output = LateSpan::new(self.window.plan, key);
+        for hash in hashes {
+            self.record(IndexKind::LateSpans, late_span_key(key, hash), &output).await?;
+        }
+        Ok(())
+    }
+
+    async fn record(
+        &mut self,
+        kind: IndexKind,
+        key: TraceKey,
+        element: &(impl serde::Serialize + Sync),
+    ) -> Result<(), CallError> {
+        let additions = &mut self.additions[usize::from(kind == IndexKind::LateSpans)];
+        let encoded = additions.push(key, |value| IndexKind::encode(element, value));
+        if self.part.push_record(kind, key, encoded) {
+            self.assembler.watchdog.during(self.part.flush_pages()).await?;
+        }
+        if additions.bytes() > self.assembler.limits.set_bytes / 2 {
+            self.indexes.add(kind, self.window.plan.window, additions)?;
+        }
+        Ok(())
+    }
+}

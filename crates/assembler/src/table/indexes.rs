@@ -1,0 +1,515 @@
+//! The sorted files of one shard, and lookups in them.
+//!
+//! What a window adds becomes a *local* file, in an arena. `saving` merges those into *stored* files, which a
+//! checkpoint lists. The stored files answer for the windows before the checkpoint's, and the local ones for the rest.
+
+use std::collections::VecDeque;
+use std::ops::{ControlFlow, Range};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, OnceLock, Weak};
+
+use bytes::Bytes;
+use etg_core::{TableSummary, WindowId};
+use etg_lsm::{Arena, Extent, FileIndex, Filter, FilterFile, SortedFileWriter, page_records};
+use etg_rpc::protocol::CallError;
+use etg_span::TraceKey;
+use etg_store::{KeyRange, SortedFile, TableCheckpoint, TableFolder};
+use etg_stream::LogicalTime;
+use etg_table::IndexKind;
+use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio::sync::Semaphore;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::Assembler;
+use crate::sorter::SpillError;
+
+/// One read of a lookup has no more pages than fit in this, of which so many in a row may be unwanted.
+const READ_BYTES: usize = 256 << 10;
+const GAP_PAGES_MAX: usize = 8;
+const READS_AT_ONCE_MAX: usize = 64;
+/// No checkpoint has this number.
+const NO_CHECKPOINT: u64 = u64::MAX;
+
+/// A sorted file, wherever it is.
+pub struct File {
+    pub about: SortedFile,
+    pub place: Place,
+    /// Its index, if there was memory to keep that.
+    pub index: OnceLock<Arc<FileIndex>>,
+    /// Its filter on disk, once a lookup has found no memory for its index.
+    filter: OnceLock<Filter>,
+}
+
+pub enum Place {
+    /// At this start in the arena.
+    Local(u64),
+    /// In the shard's own folder.
+    Stored,
+    /// In the folder of a shard of the sharding before. Its values count only for the windows before this one.
+    Inherited(TableFolder, WindowId),
+}
+
+pub struct Indexes {
+    pub folder: TableFolder,
+    pub state: Mutex<State>,
+    /// The memory for the indexes of files, and how much of it they take.
+    index_bytes_max: AtomicUsize,
+    index_bytes: AtomicUsize,
+    filters: FilterFile,
+    /// Set once a stored file was found damaged or missing: the number of the checkpoint that is to blame.
+    pub damaged_in: OnceLock<u64>,
+}
+
+pub struct State {
+    /// The newest checkpoint that is known. A table that could not use it has taken its files out.
+    pub checkpoint: TableCheckpoint,
+    /// The stored files answer for the windows before this one.
+    pub stored_below: WindowId,
+    pub files: Vec<Arc<File>>,
+    /// See [`TableCheckpoint::unknown_before`].
+    pub unknown_before: (LogicalTime, WindowId),
+    /// Counts the checkpoints and parts of other assemblers that have taken the place of this table's. Those may have saved other rows than
+    /// it has, so a row counts as saved only in the epoch in which that was done.
+    pub epoch: u32,
+    arena: Arena,
+    /// All local files, oldest first. A lookup may still be reading one that has been saved.
+    local: VecDeque<(u64, Weak<File>)>,
+}
+
+/// The last saving of rows, as a checkpoint must know it.
+#[derive(Clone, Copy, Default)]
+pub struct RowsSaved {
+    /// The time of its plan.
+    pub at: LogicalTime,
+    /// See [`State::epoch`].
+    pub epoch: u32,
+    /// What a checkpoint of that epoch may give as its [`pulls_from`](etg_store::TableCheckpoint::pulls_from).
+    pub pulls_from: LogicalTime,
+    /// The parts get a second copy.
+    pub is_in_parts: bool,
+}
+
+/// Elements that are on their way into a local file.
+#[derive(Default)]
+pub struct Additions {
+    elements: Vec<(TraceKey, Range<u32>)>,
+    encoded: Vec<u8>,
+}
+
+impl Additions {
+    #[inline]
+    pub fn push(&mut self, key: TraceKey, encode: impl FnOnce(&mut Vec<u8>)) -> &[u8] {
+        let start = self.encoded.len();
+        encode(&mut self.encoded);
+        self.elements.push((key, start as u32..self.encoded.len() as u32));
+        &self.encoded[start..]
+    }
+
+    pub fn bytes(&self) -> usize {
+        size_of_val(&self.elements[..]) + self.encoded.len()
+    }
+
+    /// The elements by key. Those of one key stay in their order.
+    pub fn sorted(&mut self) -> impl Iterator<Item = (TraceKey, &[u8])> {
+        self.elements.sort_by_key(|it| it.0);
+        self.elements
+            .iter()
+            .map(|(key, at)| (*key, &self.encoded[at.start as usize..at.end as usize]))
+    }
+
+    /// Removes each element that repeats the one before it under its key.
+    pub fn dedup(&mut self) {
+        let bytes = |at: &Range<u32>| &self.encoded[at.start as usize..at.end as usize];
+        self.elements.sort_by_key(|it| it.0);
+        self.elements.dedup_by(|a, b| a.0 == b.0 && bytes(&a.1) == bytes(&b.1));
+    }
+
+    /// Empties it into a sorted file, unless it is empty.
+    pub fn take_file(
+        &mut self,
+        kind: IndexKind,
+        windows: Range<WindowId>,
+    ) -> Option<(SortedFile, Vec<u8>, FileIndex)> {
+        let mut writer = Some(SortedFileWriter::default()).filter(|_| !self.elements.is_empty())?;
+        self.sorted().for_each(|(key, element)| writer.value_of(key).extend_from_slice(element));
+        self.elements.clear();
+        self.encoded.clear();
+        let (bytes, index) = writer.finish();
+        let checksum = xxh3_64(&bytes[index.pages_bytes() as usize..]);
+        let at = index.pages_bytes()..bytes.len() as u32;
+        Some((
+            SortedFile {
+                kind,
+                written_for: 0,
+                checksum,
+                index: at,
+                windows,
+                keys: KeyRange::default(),
+                level: 0,
+            },
+            bytes,
+            index,
+        ))
+    }
+}
+
+/// Whether a lookup is to go on after a value, or why that value was of no use.
+pub type Taken = Result<ControlFlow<()>, CallError>;
+
+impl Indexes {
+    /// The indexes in `folder`, whose `checkpoint` answers for the windows before `stored_below`.
+    pub fn new(
+        folder: TableFolder,
+        checkpoint: TableCheckpoint,
+        stored_below: WindowId,
+        memory_bytes: usize,
+    ) -> Self {
+        let files =
+            checkpoint.files.iter().map(|about| File::new(about.clone(), Place::Stored)).collect();
+        let (unknown_before, arena, local) =
+            (checkpoint.unknown_before, Arena::new(memory_bytes), VecDeque::new());
+        let state = Mutex::new(State {
+            checkpoint,
+            stored_below,
+            files,
+            unknown_before,
+            epoch: 0,
+            arena,
+            local,
+        });
+        let (index_bytes_max, index_bytes, filters, damaged_in) = Default::default();
+        Self { folder, state, index_bytes_max, index_bytes, filters, damaged_in }
+    }
+
+    /// Sets the memory for the indexes of files, and for local files.
+    pub fn set_memory(&self, index_bytes: usize, local_bytes: usize) {
+        let State { files, arena, local, .. } = &mut *self.state.lock().unwrap();
+        while local.pop_front_if(|(_, file)| file.strong_count() == 0).is_some() {}
+        arena.forget_before(local.front().map_or(arena.end(), |it| it.0));
+        arena.set_memory(local_bytes);
+        let mut kept_bytes = self.filters.bytes();
+        for file in files.iter_mut().rev() {
+            let bytes = file.index.get().map_or(0, |index| index.heap_bytes());
+            match Arc::get_mut(file).filter(|_| kept_bytes + bytes > index_bytes) {
+                Some(file) => drop(file.index.take()),
+                None => kept_bytes += bytes,
+            }
+        }
+        self.index_bytes_max.store(index_bytes, Relaxed);
+        self.index_bytes.store(kept_bytes, Relaxed);
+    }
+
+    /// The memory that it takes.
+    pub fn bytes(&self) -> usize {
+        self.index_bytes.load(Relaxed) + self.state.lock().unwrap().arena.bytes()
+    }
+
+    /// What is saved, as a summary without rows. `listed_below` follows the last window that has listed a block.
+    pub fn saved(&self, listed_below: WindowId) -> TableSummary {
+        let State { checkpoint, files, .. } = &*self.state.lock().unwrap();
+        let has_unsaved = checkpoint.below < listed_below
+            || files.iter().any(|file| !matches!(file.place, Place::Stored));
+        TableSummary {
+            saved_below: checkpoint.below,
+            saved_until: checkpoint.saved_until,
+            pulls_from: checkpoint.pulls_from,
+            has_unsaved,
+            ..TableSummary::default()
+        }
+    }
+
+    /// Makes a local file of `additions`, which are all of `window`.
+    pub fn add(
+        &self,
+        kind: IndexKind,
+        window: WindowId,
+        additions: &mut Additions,
+    ) -> Result<(), SpillError> {
+        let Some((about, bytes, index)) = additions.take_file(kind, window..window.next()) else {
+            return Ok(());
+        };
+        let State { files, arena, local, .. } = &mut *self.state.lock().unwrap();
+        let start = arena.append(&bytes)?.start;
+        let file = File::new(about, Place::Local(start));
+        self.keep_index(&file, Arc::new(index));
+        local.push_back((start, Arc::downgrade(&file)));
+        files.push(file);
+        Ok(())
+    }
+
+    pub fn keep_index(&self, file: &File, index: Arc<FileIndex>) {
+        let bytes = index.heap_bytes();
+        if self.index_bytes.load(Relaxed) + bytes <= self.index_bytes_max.load(Relaxed)
+            && file.index.set(index).is_ok()
+        {
+            self.index_bytes.fetch_add(bytes, Relaxed);
+        }
+    }
+
+    /// The files of `kind` that answer for some of `windows`, each with the windows that it answers for.
+    fn files_for(
+        &self,
+        kind: IndexKind,
+        windows: &Range<WindowId>,
+    ) -> Vec<(Arc<File>, Range<WindowId>)> {
+        let state = self.state.lock().unwrap();
+        let files = state.files.iter().filter(|file| file.about.kind == kind).map(|file| {
+            let below = match file.place {
+                // A saved row stands by itself, whichever files there are beside it.
+                _ if kind == IndexKind::Rows => windows.end,
+                Place::Local(_) => windows.end,
+                Place::Stored => state.stored_below,
+                Place::Inherited(_, below) => below,
+            };
+            let held = &file.about.windows;
+            (file.clone(), windows.start.max(held.start)..windows.end.min(held.end).min(below))
+        });
+        files.filter(|(_, windows)| !windows.is_empty()).collect()
+    }
+
+    /// Fetches the indexes of the newest files, as far as one round of requests and the memory for them go.
+    pub async fn load(&self, assembler: &Assembler) -> Result<(), CallError> {
+        let (mut files, mut bytes) = (self.state.lock().unwrap().files.clone(), 0);
+        files.sort_by_key(|file| std::cmp::Reverse(file.about.windows.end));
+        let bytes_max = self.index_bytes_max.load(Relaxed).min(assembler.limits.replies_bytes);
+        let fitting = files.iter().take(READS_AT_ONCE_MAX).take_while(|file| {
+            bytes += file.about.index.len();
+            bytes <= bytes_max
+        });
+        let loads = try_join_all(fitting.map(|file| self.index_of(file)));
+        assembler.watchdog.during(loads).await.map(drop)
+    }
+
+    /// Whether [`Self::find`] could find anything.
+    pub fn has_any(&self, kind: IndexKind, windows: &Range<WindowId>) -> bool {
+        !self.files_for(kind, windows).is_empty()
+    }
+
+    /// Gives `take` the values that the index `kind` has for `keys`, which are sorted and distinct, in any order.
+    /// Each comes with the part of `windows` for which its elements count. It ends early if `take` breaks.
+    pub async fn find(
+        &self,
+        assembler: &Assembler,
+        (kind, windows): (IndexKind, Range<WindowId>),
+        keys: &[TraceKey],
+        mut take: impl FnMut(TraceKey, &[u8], &Range<WindowId>) -> Taken + Send,
+    ) -> Result<ControlFlow<()>, CallError> {
+        let at_once = (assembler.limits.replies_bytes / READ_BYTES).clamp(2, READS_AT_ONCE_MAX);
+        // A page with a saved row can be much larger than a usual read.
+        let room = Semaphore::new(at_once * READ_BYTES);
+        let lookups = self.files_for(kind, &windows).into_iter().filter_map(|(file, windows)| {
+            let (first, last) = file.about.keys.ends();
+            let keys = &keys
+                [keys.partition_point(|&it| it < first)..keys.partition_point(|&it| it <= last)];
+            (!keys.is_empty()).then_some(Lookup { file, windows, keys })
+        });
+        let reads = stream::iter(Vec::from_iter(lookups))
+            .map(|lookup| self.plan_reads(assembler, lookup))
+            .buffer_unordered(at_once);
+        let reads = reads.map_ok(|reads| stream::iter(reads).map(Ok)).try_flatten();
+        let mut reads = reads
+            .map_ok(|read| async {
+                let bytes = read.bytes();
+                let room = room.acquire_many(bytes.len().min(at_once * READ_BYTES) as u32).await;
+                let bytes = assembler.watchdog.during(self.read(&read.file, bytes)).await?;
+                Ok::<_, CallError>((read, bytes, room))
+            })
+            .try_buffer_unordered(at_once)
+            .boxed();
+        while let Some((Read { file, windows, index, wanted }, bytes, _room)) =
+            reads.try_next().await?
+        {
+            for in_page in wanted.chunk_by(|a, b| a.0 == b.0) {
+                let page = index
+                    .page(in_page[0].0, wanted[0].0, &bytes)
+                    .ok_or_else(|| self.damaged(&file))?;
+                let mut keys = in_page.iter().map(|it| it.1).peekable();
+                for (key, value) in page_records(page) {
+                    while keys.next_if(|&it| it < key).is_some() {}
+                    match keys.peek() {
+                        Some(&next) if next == key && take(key, value, &windows)?.is_break() => {
+                            return Ok(ControlFlow::Break(()));
+                        }
+                        Some(_) => {}
+                        None => break,
+                    }
+                }
+            }
+        }
+        Ok(ControlFlow::Continue(()))
+    }
+
+    async fn plan_reads(
+        &self,
+        assembler: &Assembler,
+        lookup: Lookup<'_>,
+    ) -> Result<Vec<Read>, CallError> {
+        let Lookup { file, windows, keys } = lookup;
+        let Some(index) = assembler.watchdog.during(self.index_for(&file, keys)).await? else {
+            return Ok(Vec::new());
+        };
+        let mut reads = Vec::<Read>::new();
+        for (page, key) in index.find(keys) {
+            let is_near = |it: &&mut Read| {
+                index.bytes_of(&(it.wanted[0].0..page + 1)).len() <= READ_BYTES
+                    && page <= it.wanted[it.wanted.len() - 1].0 + GAP_PAGES_MAX
+                    || page == it.wanted[it.wanted.len() - 1].0
+            };
+            match reads.last_mut().filter(is_near) {
+                Some(read) => read.wanted.push((page, key)),
+                None => reads.push(Read {
+                    file: file.clone(),
+                    windows: windows.clone(),
+                    index: index.clone(),
+                    wanted: vec![(page, key)],
+                }),
+            }
+        }
+        Ok(reads)
+    }
+
+    /// The index of `file`, unless the file is known to have none of the sorted `keys`.
+    async fn index_for(
+        &self,
+        file: &File,
+        keys: &[TraceKey],
+    ) -> Result<Option<Arc<FileIndex>>, CallError> {
+        if let (None, Some(filter)) = (file.index.get(), file.filter.get())
+            && !filter.may_have_any(keys).map_err(SpillError::from)?
+        {
+            return Ok(None);
+        }
+        let index = self.index_of(file).await?;
+        // Postings last only a lookback, and a search usually finds some.
+        let is_worth_it =
+            file.about.kind != IndexKind::Postings && !matches!(file.place, Place::Local(_));
+        if is_worth_it && file.index.get().is_none() && file.filter.get().is_none() {
+            _ = file.filter.set(self.filters.add(index.fingerprints()).map_err(SpillError::from)?);
+        }
+        Ok(Some(index))
+    }
+
+    pub async fn index_of(&self, file: &File) -> Result<Arc<FileIndex>, CallError> {
+        if let Some(index) = file.index.get() {
+            return Ok(index.clone());
+        }
+        let bytes = self.read(file, file.about.index.clone()).await?;
+        let index = Some(bytes)
+            .filter(|it| xxh3_64(it) == file.about.checksum)
+            .and_then(|it| FileIndex::decode(&it));
+        let index = Arc::new(index.ok_or_else(|| self.damaged(file))?);
+        self.keep_index(file, index.clone());
+        Ok(index)
+    }
+
+    pub async fn read(&self, file: &File, bytes: Range<u32>) -> Result<Bytes, CallError> {
+        let folder = match &file.place {
+            Place::Local(start) => {
+                let (extent, mut read) = (
+                    Extent { start: start + u64::from(bytes.start), bytes: bytes.len() as u32 },
+                    Vec::new(),
+                );
+                self.state
+                    .lock()
+                    .unwrap()
+                    .arena
+                    .read(extent, &mut read)
+                    .map_err(SpillError::from)?;
+                return Ok(read.into());
+            }
+            Place::Stored => &self.folder,
+            Place::Inherited(folder, _) => folder,
+        };
+        folder.read(&file.about, bytes).await.map_err(|error| match error.into() {
+            CallError::Damaged(_) => self.damaged(file),
+            error => error,
+        })
+    }
+
+    /// Notes that this table must be dropped, and that the next must do without the checkpoint unless there is a newer
+    /// one by then. The checkpoint is not to blame for a file that it does not list: a table that is behind another
+    /// assembler's goes on using files which that one is free to delete.
+    pub fn damaged(&self, file: &File) -> CallError {
+        let checkpoint = &self.state.lock().unwrap().checkpoint;
+        let is_to_blame = checkpoint.files.contains(&file.about) || checkpoint.below == WindowId(0);
+        _ = self.damaged_in.set(if is_to_blame { checkpoint.number } else { NO_CHECKPOINT });
+        CallError::Declined(format!(
+            "it is rebuilding its table, as {}",
+            self.folder.damaged(&file.about)
+        ))
+    }
+}
+
+impl File {
+    pub fn new(about: SortedFile, place: Place) -> Arc<Self> {
+        Arc::new(Self { about, place, index: OnceLock::new(), filter: OnceLock::new() })
+    }
+}
+
+/// The keys that one file is to be searched for.
+struct Lookup<'a> {
+    file: Arc<File>,
+    windows: Range<WindowId>,
+    keys: &'a [TraceKey],
+}
+
+/// Some neighbouring pages of a file, and the keys that they may have.
+struct Read {
+    file: Arc<File>,
+    windows: Range<WindowId>,
+    index: Arc<FileIndex>,
+    wanted: Vec<(usize, TraceKey)>,
+}
+
+impl Read {
+    fn bytes(&self) -> Range<u32> {
+        self.index.bytes_of(&(self.wanted[0].0..self.wanted[self.wanted.len() - 1].0 + 1))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use etg_core::Sharding;
+    use etg_store::Store;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_file_whose_index_does_not_fit_is_fetched_only_for_keys_that_it_may_have() {
+        let root = tempfile::tempdir().unwrap();
+        std::fs::write(root.path().join("manifest"), "").unwrap();
+        let folder = Store::in_folder(root.path()).unwrap().table(Sharding::default(), 0);
+        let (mut additions, key) = (Additions::default(), |n: u64| TraceKey(n << 40));
+        (0..5_000).for_each(|n| _ = additions.push(key(2 * n), |value| value.push(1)));
+        let (about, bytes, _) =
+            additions.take_file(IndexKind::Records, WindowId(0)..WindowId(1)).unwrap();
+        folder.create(&about, bytes.into()).await.unwrap();
+        let indexes = Indexes::new(folder, TableCheckpoint::default(), WindowId(1), 0);
+        let file = File::new(about, Place::Stored);
+        assert!(indexes.index_for(&file, &[key(1)]).await.is_ok());
+        assert!(indexes.index_for(&file, &[key(1), key(7_000)]).await.unwrap().is_some());
+
+        std::fs::remove_dir_all(root.path().join("tables")).unwrap();
+        let absent = Vec::from_iter((0..5_000).map(|n| key(2 * n + 1)));
+        assert!(indexes.index_for(&file, &absent).await.unwrap().is_none());
+    }
+
+    #[test]
+    fn a_checkpoint_is_not_blamed_for_a_missing_file_that_it_does_not_list() {
+        let folder = tempfile::tempdir().unwrap();
+        let folder = Store::in_folder(folder.path()).unwrap().table(Sharding::default(), 0);
+        let [old, listed] = [1, 2].map(|key| {
+            let mut additions = Additions::default();
+            additions.push(TraceKey(key), |value| value.push(1));
+            additions.take_file(IndexKind::Records, WindowId(0)..WindowId(1)).unwrap().0
+        });
+        let (below, files) = (WindowId(9), vec![listed.clone()]);
+        let checkpoint = TableCheckpoint { number: 7, below, files, ..TableCheckpoint::default() };
+        for (about, is_blamed) in [(old, false), (listed, true)] {
+            let indexes = Indexes::new(folder.clone(), checkpoint.clone(), below, 0);
+            indexes.damaged(&File::new(about, Place::Stored));
+            assert_eq!(indexes.damaged_in.get().map(|&it| it == 7), Some(is_blamed));
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! Looks up what the records say about many traces, in bounded memory.
+//!
+//! Few of a block's traces have a record as a rule, so it pays to look for very many keys at once. But all of them may
+//! have one, as when the callees of a burst of held traces come, and a [`Past`] takes some 25 times the memory of its key.
+
+use std::collections::BTreeMap;
+use std::ops::{ControlFlow, Range};
+
+use etg_core::WindowId;
+use etg_rpc::protocol::CallError;
+use etg_span::{TraceId, TraceKey};
+use etg_table::{IndexKind, Past, Record};
+
+use super::indexes::Indexes;
+use crate::Assembler;
+
+pub type Pasts = BTreeMap<(TraceKey, TraceId), Past>;
+
+/// A lookup in the records of some windows. It tries all keys at once, and goes by batches if that finds too much.
+pub struct PastLookup {
+    /// Sorted and distinct.
+    keys: Vec<TraceKey>,
+    windows: Range<WindowId>,
+    batch_length: usize,
+    /// How many keys are done.
+    done: usize,
+    is_dense: bool,
+}
+
+impl PastLookup {
+    pub fn new(mut keys: Vec<TraceKey>, windows: Range<WindowId>, batch_length: usize) -> Self {
+        keys.sort();
+        keys.dedup();
+        Self { keys, windows, batch_length, done: 0, is_dense: false }
+    }
+
+    /// The whole pasts of up to a batch of the traces, until there are no more keys.
+    pub async fn next(
+        &mut self,
+        assembler: &Assembler,
+        indexes: &Indexes,
+    ) -> Result<Option<Pasts>, CallError> {
+        while self.done < self.keys.len() {
+            let (rest, mut pasts) = (&self.keys[self.done..], Pasts::new());
+            let keys =
+                if self.is_dense { &rest[..rest.len().min(self.batch_length)] } else { rest };
+            let take = |key, value: &[u8], windows: &Range<WindowId>| {
+                for record in IndexKind::decode::<Record>(value) {
+                    let record = record?;
+                    pasts.entry((key, record.id())).or_default().add(record, windows);
+                }
+                match pasts.len().min(keys.len()) > self.batch_length {
+                    true => Ok(ControlFlow::Break(())),
+                    false => Ok(ControlFlow::Continue(())),
+                }
+            };
+            let index = (IndexKind::Records, self.windows.clone());
+            if indexes.find(assembler, index, keys, take).await?.is_continue() {
+                self.done += keys.len();
+                return Ok(Some(pasts));
+            }
+            self.is_dense = true;
+        }
+        Ok(None)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use etg_core::{Bounds, Distance, MEMORY_BYTES_MIN, Settings, Sharding};
+    use etg_rpc::protocol::{Answer, Call, Node};
+    use etg_store::{Manifest, Store, TableCheckpoint};
+
+    use super::super::indexes::Additions;
+    use super::*;
+    use crate::limits::AssemblerLimits;
+
+    struct Unused;
+
+    #[async_trait::async_trait]
+    impl Node for Unused {
+        async fn call(&self, _: Call) -> Result<Answer, CallError> {
+            unreachable!("a lookup needs no collector")
+        }
+    }
+
+    #[tokio::test]
+    async fn the_pasts_of_very_many_traces_come_whole_and_a_batch_at_a_time() {
+        const TRACES: u64 = 10_000;
+        const BATCH_LENGTH: usize = 300;
+        let folder = tempfile::tempdir().unwrap();
+        let store = Store::in_folder(folder.path()).unwrap();
+        let (table, checkpoint) = (store.table(Sharding::default(), 0), TableCheckpoint::default());
+        let indexes = Indexes::new(table, checkpoint, WindowId(0), 1 << 20);
+        let bounds = Bounds { reach: Distance::millis(1_000), lookback: None };
+        let manifest = Manifest::new(1, Vec::new(), Settings::new(bounds, Vec::new()));
+        let limits = AssemblerLimits::within(MEMORY_BYTES_MIN);
+        let assembler = Assembler::new(store, manifest, vec![(Arc::new(Unused), None)], limits);
+        let key = |number: u64| TraceKey(number << 32);
+        let (shown_in, released_in) = (WindowId(1), WindowId(2));
+        for window in [shown_in, released_in] {
+            let mut additions = Additions::default();
+            for number in 0..TRACES {
+                let id = TraceId::new(number.into(), 32);
+                let record = match window == shown_in {
+                    true => Record::shown(id, window, 1),
+                    false => Record::released(id, window, &[]),
+                };
+                additions.push(key(number), |value| IndexKind::encode(&record, value));
+            }
+            indexes.add(IndexKind::Records, window, &mut additions).unwrap();
+        }
+
+        let keys = (0..2 * TRACES).map(key).collect();
+        let mut lookup = PastLookup::new(keys, WindowId(0)..WindowId(3), BATCH_LENGTH);
+        let mut found = Vec::new();
+        while let Some(pasts) = lookup.next(&assembler, &indexes).await.unwrap() {
+            assert!(pasts.len() <= BATCH_LENGTH, "{} pasts are in memory at once", pasts.len());
+            assert!(pasts.values().all(|it| it.shown.is_some() && it.released_in.is_some()));
+            found.extend(pasts.keys().map(|it| it.0));
+        }
+        assert_eq!(found, Vec::from_iter((0..TRACES).map(key)));
+    }
+}

@@ -1,0 +1,206 @@
+//! Chooses the healthy traces that are looked at because they have a rare span.
+//!
+//! Under heavy traffic the [random sample](super::sampling) can miss every trace in which some peer, caller or consumer
+//! has sent its span, and would then confirm its silence. So the sample is also stratified: for each service, kind and name
+//! of span, one [`Example`] is looked at in every hour in which there is any. Its spans are found through the postings a
+//! reach after it was listed, and once more after the hold if it lacked a parent.
+//!
+//! The same makes up for what the random sample has lost in a fault: the traces that it could not pull, and those that an
+//! earlier table was following.
+//!
+//! # Invariants
+//!
+//! - No part depends on it, and only answers count. So it can prevent or revoke an excuse, but never give or confirm one.
+//! - Beyond a first burst, a shard takes one example a second, whatever the traffic. That also bounds what it remembers.
+//! - A group whose names have IDs in them gets a small share of that, and gives way to groups that have been quiet.
+//!   An example that finds no turn is dropped, and its stratum is taken up with a later one.
+//! - A [`Look`] stays until its answers are on their way into a part, or its blocks are gone. Checkpoints have the looks that
+//!   are left, and a new table takes the examples of the later blocks again. So no takeover or failed pull loses one.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use etg_core::{Look, Plan, WindowId};
+use etg_index::Example;
+use etg_span::TraceKey;
+use etg_stream::LogicalTime;
+
+const REMEMBERED_MILLIS: u64 = 3_600_000;
+/// Each example puts the shard and its group into debt for so long.
+const SHARD_MILLIS: u64 = 1_000;
+const GROUP_MILLIS: u64 = 16_000;
+/// One is taken only while the shard owes for fewer examples than this, and those of its own group count fourfold on top.
+/// A group that has had no turn of late may go a little further, so that no number of others takes all turns from it.
+const BURST: u64 = 128;
+const GROUP_WEIGHT: u64 = 4;
+/// No more traces than this wait to be looked at, or are looked at together.
+const WAITING_MAX: usize = 1_024;
+const BATCH_LENGTH_MAX: usize = 64;
+/// Traces of the random sample are taken only while fewer than this wait, which leaves room for examples.
+const MISSED_MAX: usize = WAITING_MAX / 4;
+
+/// How a look has ended.
+#[derive(Clone, Copy)]
+pub enum Outcome {
+    Done,
+    /// The trace lacks a parent, which may come within the hold.
+    Orphan,
+    /// Some of its spans could not be pulled.
+    Failed,
+}
+
+#[derive(Default)]
+pub struct RareTraces {
+    is_on: bool,
+    now: LogicalTime,
+    reach_millis: u64,
+    /// The hold, as far as the postings last.
+    hold_millis: u64,
+    lookback_millis: u64,
+    /// A table that has been rebuilt is catching up until then.
+    busy_until: LogicalTime,
+    /// When each stratum last had an example taken.
+    taken_at: BTreeMap<u64, LogicalTime>,
+    /// Until when the shard is in debt, and each group that has had a turn of late.
+    owes_until: LogicalTime,
+    groups: BTreeMap<u32, LogicalTime>,
+    /// The looks that have not ended.
+    waiting: BTreeSet<Look>,
+    /// Some of them are under way, and when the last batch began.
+    pub is_looking: bool,
+    looked_at: LogicalTime,
+}
+
+impl RareTraces {
+    pub fn begin_window(&mut self, plan: &Plan) {
+        const TIDYING_MILLIS: u64 = 60_000;
+        let now = plan.indexed_until;
+        if std::mem::replace(&mut self.now, now).0 / TIDYING_MILLIS != now.0 / TIDYING_MILLIS {
+            self.taken_at.retain(|_, at| now.since(*at) < REMEMBERED_MILLIS);
+            self.groups.retain(|_, owes_until| now.since(*owes_until) < REMEMBERED_MILLIS);
+        }
+        self.is_on = plan.settings.hold.is_some();
+        self.reach_millis = plan.settings.bounds.reach.millis.unwrap_or(0);
+        let hold_millis = plan.settings.hold.as_ref().map_or(0, |it| it.millis);
+        self.lookback_millis = plan.settings.bounds.behind().millis.unwrap_or(0);
+        self.hold_millis =
+            hold_millis.min(self.lookback_millis.saturating_sub(2 * self.reach_millis));
+    }
+
+    /// Gets ready for the examples that a table takes as it is rebuilt before the window of `plan`.
+    pub fn begin_rebuild(&mut self, plan: &Plan) {
+        self.begin_window(plan);
+        if plan.window > WindowId(0) {
+            self.busy_until = self.now.plus(self.reach_millis);
+        }
+    }
+
+    /// Takes `example` if its stratum has had none of late, and it has its turn. It had `entered` by this time, which in a
+    /// backlog lies ahead of what all streams have listed.
+    pub fn offer(&mut self, example: Example, entered: LogicalTime) {
+        if !self.is_on
+            || self.taken_at.contains_key(&example.stratum())
+            || self.waiting.len() >= WAITING_MAX
+        {
+            return;
+        }
+        let (now, group) = (self.now, self.groups.get(&example.group).copied().unwrap_or_default());
+        let owed = self.owes_until.since(now) / SHARD_MILLIS;
+        let is_new = !self.groups.contains_key(&example.group);
+        let burst = BURST + GROUP_WEIGHT * u64::from(is_new);
+        if owed + GROUP_WEIGHT * group.since(now).div_ceil(GROUP_MILLIS) < burst {
+            self.owes_until = self.owes_until.max(now).plus(SHARD_MILLIS);
+            self.groups.insert(example.group, group.max(now).plus(GROUP_MILLIS));
+            self.taken_at.insert(example.stratum(), now);
+            let due = entered.plus(self.reach_millis);
+            self.waiting.insert(Look { due, key: example.key().0, is_first: true });
+        }
+    }
+
+    /// Takes the traces with these `keys`, which the random sample has picked and could not pull.
+    pub fn make_up_for(&mut self, keys: impl IntoIterator<Item = TraceKey>) {
+        let due = self.now.plus(self.reach_millis);
+        for TraceKey(key) in keys.into_iter().take(MISSED_MAX.saturating_sub(self.waiting.len())) {
+            self.waiting.insert(Look { due, key, is_first: true });
+        }
+    }
+
+    /// Takes over the `looks` of a checkpoint.
+    pub fn resume(&mut self, looks: impl IntoIterator<Item = Look>) {
+        self.waiting.extend(looks.into_iter().take(WAITING_MAX.saturating_sub(self.waiting.len())));
+    }
+
+    /// The looks that have not ended.
+    pub fn left(&self) -> Vec<Look> {
+        self.waiting.iter().copied().collect()
+    }
+
+    /// When it needs a window, even if the streams are quiet: to begin a look, or to store what one has found.
+    pub fn next_due(&self) -> Option<LogicalTime> {
+        Some(self.waiting.first()?.due.max(self.now.plus(self.reach_millis / 2)))
+    }
+
+    /// The looks to begin now. Each lookup of postings may read from the store, so they are gathered for half a reach.
+    /// After a takeover they give way to the windows that it has delayed, if their postings last long enough.
+    pub fn next_batch(&mut self) -> Vec<Look> {
+        let lasts =
+            |it: &Look| it.due.plus(self.lookback_millis) > self.busy_until.plus(self.reach_millis);
+        let gives_way = self.now < self.busy_until && self.waiting.first().is_some_and(lasts);
+        if gives_way || self.is_looking || self.now.since(self.looked_at) < self.reach_millis / 2 {
+            return Vec::new();
+        }
+        let due = self.waiting.iter().take_while(|it| it.due <= self.now);
+        let batch = Vec::from_iter(due.take(BATCH_LENGTH_MAX).copied());
+        if !batch.is_empty() {
+            self.looked_at = self.now;
+        }
+        batch
+    }
+
+    /// Ends `look`, and plans the next at its trace if that needs one.
+    pub fn end(&mut self, look: Look, outcome: Outcome) {
+        self.is_looking = false;
+        let next = match outcome {
+            Outcome::Failed => Some(Look { due: self.now.plus(self.reach_millis), ..look }),
+            Outcome::Orphan if look.is_first => {
+                Some(Look { due: self.now.plus(self.hold_millis), is_first: false, ..look })
+            }
+            Outcome::Orphan | Outcome::Done => None,
+        };
+        if self.waiting.remove(&look) {
+            self.waiting.extend(next);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use etg_span::otlp::Operation;
+
+    use super::*;
+
+    #[test]
+    fn names_with_ids_take_few_turns_and_leave_one_for_a_quiet_group() {
+        [8, 20, 40, 200].into_iter().for_each(assert_a_turn_is_left_by);
+    }
+
+    fn assert_a_turn_is_left_by(groups: u32) {
+        let (mut rare, mut names, mut taken) =
+            (RareTraces { is_on: true, ..RareTraces::default() }, 0.., 0);
+        for second in 0..600 {
+            rare.now = LogicalTime(second * 1_000);
+            for (kind, name) in (0..800).map(|n| (n % groups) as u8).zip(&mut names) {
+                rare.offer(Example::new(Operation { kind, name }, TraceKey(name.into())), rare.now);
+            }
+            for look in rare.next_batch() {
+                rare.end(look, Outcome::Done);
+                taken += 1;
+            }
+        }
+        assert!(taken < BURST + 600, "{taken} examples were taken");
+        rare.offer(
+            Example::new(Operation { kind: u8::MAX, name: 0 }, TraceKey(u64::MAX)),
+            rare.now,
+        );
+        assert_eq!(Vec::from_iter(rare.next_batch().iter().map(|it| it.key)), [u64::MAX]);
+    }
+}

@@ -1,0 +1,53 @@
+//! Reads the spans of a large row, a chunk at a time.
+
+use etg_lsm::Extent;
+
+use super::rows::Kept;
+use super::spans::{Span, Spans};
+use crate::sorter::SpillError;
+
+/// Gives a row's spans from owned blocks, and then those ahead that it does not know to be copies of them.
+pub struct SpanReader<'a> {
+    spans: &'a Spans,
+    kept: &'a Kept,
+    /// What is left of the current chain, and whether that is the one of the spans ahead.
+    chain: (Extent, bool),
+    chunk: Vec<u8>,
+    /// Where the next span is in `chunk`, and in the arena.
+    next: (usize, u64),
+}
+
+/// A span as the arena has it.
+pub struct Stored<'a> {
+    pub span: Span<'a>,
+    pub pushed_at: u64,
+    /// What [`Spans::parse`] takes.
+    pub encoded: &'a [u8],
+}
+
+impl<'a> SpanReader<'a> {
+    pub fn new(spans: &'a Spans, kept: &'a Kept) -> Self {
+        Self { spans, kept, chain: (kept.spans, false), chunk: Vec::new(), next: (0, 0) }
+    }
+
+    pub fn next(&mut self) -> Result<Option<Stored<'_>>, SpillError> {
+        loop {
+            let (at, pushed_at) = self.next;
+            if at < self.chunk.len() {
+                let (Span { hash, .. }, length) = self.spans.parse(&self.chunk[at..]);
+                self.next = (at + length, pushed_at + length as u64);
+                if self.chain.1 && self.kept.row.pulled.has(hash) {
+                    continue;
+                }
+                let encoded = &self.chunk[at..at + length];
+                return Ok(Some(Stored { span: self.spans.parse(encoded).0, pushed_at, encoded }));
+            }
+            self.chunk.clear();
+            match self.spans.pop_chunk(&mut self.chain.0, &mut self.chunk)? {
+                Some(next) => self.next = next,
+                None if self.chain.1 => return Ok(None),
+                None => self.chain = (self.kept.spans_ahead, true),
+            }
+        }
+    }
+}

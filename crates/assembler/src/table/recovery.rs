@@ -1,0 +1,381 @@
+//! Builds the table of one shard as it stands before some window. That is all there is to a takeover.
+//!
+//! 1. The newest checkpoint has the postings and the records up to a few seconds ago. The records since then are
+//!    read from the parts, and the postings since then are made from entries that the collectors send again.
+//! 2. The errors of the plans from [`pending_from`](etg_core::TablePlan::pending_from) on make the rows,
+//!    except for the traces that have a record of their release.
+//! 3. The entries of the blocks that are not owned yet say what those rows have ahead.
+//!
+//! No span is pulled here. A row gets the spans that were saved with it, if any were. It counts as not searched yet, so
+//! the first step finds the rest.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use etg_core::{BlockEntry, Gaps, Plan, TableSummary, WindowId};
+use etg_rpc::protocol::CallError;
+use etg_span::{Shard, TraceKey};
+use etg_store::{
+    PartWriter, RecordPages, Store, StoreError, StoredPlan, TableCheckpoint, TableFolder,
+};
+use etg_table::IndexKind;
+use futures::future::{try_join, try_join_all, try_join3};
+use futures::{StreamExt, TryStreamExt, stream};
+use tracing::warn;
+
+use super::indexes::{Additions, File, Indexes, Place, RowsSaved};
+use super::listing::blocks_of;
+use super::rare::RareTraces;
+use super::spans::Spans;
+use super::{Table, table_of};
+use crate::Assembler;
+use crate::guesses::Guesses;
+use crate::plan_log::Listing;
+use crate::sorter::Sorter;
+
+const PARTS_AT_ONCE: usize = 16;
+
+impl Assembler {
+    /// Makes a part from a table that is built for the purpose, and saves nothing.
+    pub async fn prepare_from_rebuilt_table<'a>(
+        &'a self,
+        plan: StoredPlan,
+        shard: Shard,
+        gaps: &Gaps,
+        guesses: Option<(&'a Guesses, &'a Store)>,
+    ) -> Result<PartWriter<'a>, CallError> {
+        let mut damaged_in = None;
+        loop {
+            let mut table = Table::open(self, &plan, shard, gaps.clone(), damaged_in).await?;
+            table.guesses = guesses;
+            let part = async {
+                table.rebuild(&plan).await?;
+                table.step(plan.clone()).await
+            };
+            match (part.await, table.indexes.damaged_in.get().copied()) {
+                (Err(_), Some(number)) if damaged_in != Some(number) => damaged_in = Some(number),
+                (part, _) => return part,
+            }
+        }
+    }
+}
+
+impl<'a> Table<'a> {
+    /// A table that has the shard's stored files, and must be [rebuilt](Self::rebuild) next. It does without the
+    /// checkpoint that has the number `damaged_in`.
+    pub(super) async fn open(
+        assembler: &'a Assembler,
+        plan: &Plan,
+        shard: Shard,
+        gaps: Gaps,
+        damaged_in: Option<u64>,
+    ) -> Result<Self, CallError> {
+        let (Assembler { store, watchdog, limits, .. }, table) = (assembler, table_of(plan));
+        let folder = store.table(table.sharding, shard.index());
+        let (mut checkpoint, low_watermark) =
+            watchdog.during(try_join(folder.newest(), store.low_watermark())).await?;
+        let is_damaged = damaged_in == Some(checkpoint.number)
+            || checkpoint.below > plan.window
+                && watchdog.during(is_of_lost_windows(store, &checkpoint, shard)).await?;
+        if is_damaged || checkpoint.number > 0 && checkpoint.below == WindowId(0) {
+            warn_of_damage(shard);
+            checkpoint =
+                TableCheckpoint { number: checkpoint.number, ..TableCheckpoint::default() };
+        }
+        let (stored_below, has_checkpoint) =
+            (checkpoint.below.min(plan.window), checkpoint.below > WindowId(0));
+        let rows_saved = RowsSaved { at: checkpoint.saved_until, ..RowsSaved::default() };
+        let table_bytes = limits.table_bytes / assembler.tables.count().max(1);
+        let mut rare = RareTraces::default();
+        rare.resume(std::mem::take(&mut checkpoint.looks));
+        let indexes = Indexes::new(folder, checkpoint, stored_below, table_bytes);
+        let earlier = table.earlier_sharding.filter(|_| !has_checkpoint && !is_damaged).into_iter();
+        let earlier = earlier.flat_map(|it| {
+            shard.overlapping(plan.shards, it.count).map(move |old| store.table(it, old.index()))
+        });
+        let earlier = earlier
+            .map(|folder| async move { folder.newest().await.map(|newest| (folder, newest)) });
+        let earlier = watchdog.during(try_join_all(Vec::from_iter(earlier))).await?;
+        let inherited = earlier.iter().flat_map(|it| &it.1.looks).copied();
+        let is_own = |key| TraceKey(key).shard(table.sharding.count) == shard.index();
+        rare.resume(inherited.filter(|it| is_own(it.key)));
+        let (postings_from, records_from) = indexes.choose_files(plan, earlier);
+        let (rows, listed, unowned, origins, holds, unsearched, touched) = Default::default();
+        Ok(Self {
+            assembler,
+            guesses: None,
+            sharding: table.sharding,
+            shard,
+            secret: assembler.manifest.secret(),
+            stream_count: plan.streams.len(),
+            gaps,
+            nearness: Default::default(),
+            next: plan.window,
+            listed_below: plan.window.next(),
+            unsaved_from: (postings_from, records_from),
+            parts_from: low_watermark.window,
+            plans_from: low_watermark.plans_from,
+            rows,
+            spans: Spans::new(table_bytes),
+            compaction: Default::default(),
+            indexes: Arc::new(indexes),
+            listed,
+            unowned,
+            origins,
+            holds,
+            unsearched,
+            deferred: Default::default(),
+            turned_at: table.owed_from,
+            rows_saved,
+            verdicts_in: None,
+            tallies: Default::default(),
+            picker: Default::default(),
+            rare,
+            yielded_at: 0,
+            is_degraded: false,
+            touched,
+            sorter: Sorter::new(limits.sort_bytes / 2),
+        })
+    }
+
+    /// Brings it to where it stood before the window of `plan`. All earlier parts of the shard must be published.
+    pub(super) async fn rebuild(&mut self, plan: &Plan) -> Result<(), CallError> {
+        let (assembler, table) = (self.assembler, table_of(plan));
+        self.divide_memory();
+        self.spans.begin_window(plan.window);
+        self.rare.begin_rebuild(plan);
+        let (postings_from, records_from) = self.unsaved_from;
+        assembler.plans.sample((table.pending_from.0..plan.window.0).map(WindowId)).await?;
+        let batches =
+            |from: WindowId| assembler.plans.batches((from.0..plan.window.0).map(WindowId));
+        let mut listings = batches(table.pending_from);
+        // The first plans and the indexes of the files are fetched meanwhile, as each round takes a bucket long.
+        let indexes = self.indexes.clone();
+        let first = async { Ok(listings.try_next().await?) };
+        let ((), (), first) =
+            try_join3(self.read_records(plan, records_from), indexes.load(assembler), first)
+                .await?;
+        let mut listings = stream::iter(first.map(Ok)).chain(listings).boxed();
+        while let Some(listings) = listings.try_next().await? {
+            self.add_errors(plan, &listings).await?;
+            self.divide_memory();
+        }
+        let mut listings = batches(postings_from.min(table.unowned_from));
+        while let Some(listings) = listings.try_next().await? {
+            self.list_again(plan, &listings, postings_from).await?;
+            self.divide_memory();
+        }
+        Ok(())
+    }
+
+    /// Takes in the entries of the blocks of `listings`, as they stand before the window of `plan`. Those of
+    /// blocks that are owned by then matter only for their postings, from the window `postings_from` on.
+    async fn list_again(
+        &mut self,
+        plan: &Plan,
+        listings: &[Arc<Listing>],
+        postings_from: WindowId,
+    ) -> Result<(), CallError> {
+        let is_owned =
+            |it: &BlockEntry| it.ends_by(plan.streams[it.indexed.block.stream.index()].owned.start);
+        let is_dropped = |it: &BlockEntry| is_owned(it) && it.entered.end < plan.reads_from;
+        let blocks = || listings.iter().flat_map(|it| blocks_of(it));
+        let owned = Vec::from_iter(blocks().filter(|it| is_owned(it.1)).map(|it| it.0));
+        listings.iter().for_each(|listing| self.add_blocks(listing));
+        owned.iter().for_each(|block| _ = Arc::make_mut(&mut self.unowned).remove(block));
+        let windows = listings[0].plan.window..listings[listings.len() - 1].plan.window.next();
+        self.add_entries(windows, postings_from, |block, it| {
+            !is_owned(it) || block.window() >= postings_from && !is_dropped(it)
+        })
+        .await?;
+        // No block is dropped before its postings are saved, so this happens only if a checkpoint was lost.
+        // Unless the streams still have such a block, any trace may have had a span in it.
+        let is_remembered =
+            |it: &BlockEntry| is_dropped(it) && it.entered.end >= table_of(plan).remembers_from;
+        for Listing { plan: listed_by, blocks, is_stand_in, .. } in listings.iter().map(|it| &**it)
+        {
+            let (window, mut dropped) =
+                (listed_by.window, blocks.iter().filter(|it| is_remembered(it)));
+            let dropped_until = dropped.clone().map(|it| it.entered.end).max();
+            let Some(dropped_until) = dropped_until.filter(|_| window >= postings_from) else {
+                continue;
+            };
+            let added = self.add_entries(window..window.next(), window, |_, it| is_remembered(it));
+            let is_unknown = match added.await {
+                Err(CallError::StreamChanged(_)) => true,
+                result => result.map(|()| *is_stand_in && dropped.any(BlockEntry::is_blank))?,
+            };
+            if is_unknown && self.guesses.is_none() {
+                let unknown_before = &mut self.indexes.state.lock().unwrap().unknown_before;
+                *unknown_before = (dropped_until.plus(1), plan.window).max(*unknown_before);
+            }
+        }
+        owned.iter().for_each(|block| _ = self.listed.remove(block));
+        Ok(())
+    }
+
+    /// Adds the records of the parts from `from` up to the window of `plan` to the indexes.
+    async fn read_records(&mut self, plan: &Plan, from: WindowId) -> Result<(), CallError> {
+        let (assembler @ Assembler { store, watchdog, plans, limits, .. }, indexes) =
+            (self.assembler, &*self.indexes);
+        let (shard, count) = (self.shard, self.sharding.count);
+        let add = move |window: WindowId, mut pages: RecordPages<'a>| async move {
+            let mut additions = BTreeMap::<_, Additions>::new();
+            while let Some(page) = watchdog.during(pages.next()).await? {
+                for (kind, key, element) in page.elements() {
+                    if kind.is_of_shard(key, element, shard, count) {
+                        additions
+                            .entry(kind)
+                            .or_default()
+                            .push(key, |value| value.extend_from_slice(element));
+                    }
+                }
+                for (&kind, additions) in &mut additions {
+                    indexes.add(kind, window, additions)?;
+                }
+            }
+            Ok::<_, CallError>(())
+        };
+        // Records outlive their plans for as long as they count. Nothing then says which shard's they are.
+        let unplanned = from..self.plans_from.min(plan.window);
+        let listed = watchdog.during(store.list_records(unplanned, plan.window)).await?;
+        for (window, pages) in Vec::from_iter(listed.by_part(store)) {
+            add(window, pages).await?;
+        }
+        let from = from.max(self.plans_from);
+        if from >= plan.window {
+            return Ok(());
+        }
+        // Retention deletes no part that has records which are not saved, unless they were lost afterwards.
+        let (expired, held_from) =
+            (from..self.parts_from.min(plan.window), table_of(plan).pending_from);
+        let listed = &watchdog.during(store.list_records(expired.clone(), held_from)).await?;
+        let expired = &expired;
+        let parts = plans
+            .read_all((from.0..plan.window.0).map(WindowId))
+            .map_err(CallError::from)
+            .map_ok(|listing| {
+                let (window, shards) = (listing.plan.window, listing.plan.shards);
+                stream::iter(shard.overlapping(count, shards).map(move |it| Ok((window, it))))
+            });
+        // A repair reads from before the checkpoint if that has let go of the oldest records. It still has the later ones.
+        let saved = &{
+            let checkpoint = &indexes.state.lock().unwrap().checkpoint;
+            checkpoint.records_from..checkpoint.below
+        };
+        let guesses = self.guesses.map(|it| it.0);
+        let read_own = move |window: WindowId, part: Shard| async move {
+            let pages = match expired.contains(&window) {
+                true => listed.of(store, window, part),
+                false => watchdog.during(open_records(assembler, window, part, from)).await?,
+            };
+            add(window, pages).await
+        };
+        let read = |(window, part): (WindowId, Shard)| async move {
+            match (read_own(window, part).await, guesses) {
+                (Err(CallError::Damaged(_)), _) if saved.contains(&window) => Ok(()),
+                (Err(CallError::Damaged(_)), Some(guesses)) => {
+                    add(window, guess_records(store, guesses, window, part).await?).await
+                }
+                (result, _) => result,
+            }
+        };
+        let at_once = (limits.replies_bytes >> 20).clamp(2, PARTS_AT_ONCE);
+        parts.try_flatten().map_ok(read).try_buffer_unordered(at_once).boxed().try_collect().await
+    }
+}
+
+fn warn_of_damage(shard: Shard) {
+    let shard = shard.index();
+    warn!(
+        "the saved table of shard {shard} is damaged, and is rebuilt from the parts and the streams"
+    );
+}
+
+/// Whether the last part that `checkpoint` was saved behind is yet to be written. The store was then put back from a
+/// copy, and the checkpoint has the records of windows that are being planned anew.
+async fn is_of_lost_windows(
+    store: &Store,
+    checkpoint: &TableCheckpoint,
+    shard: Shard,
+) -> Result<bool, StoreError> {
+    let last = WindowId(checkpoint.below.0 - 1);
+    // In this order: retention and a repair delete only the parts of finished windows.
+    Ok(!store.has_part(last, shard).await?
+        && store.latest_plan().await?.is_some_and(|it| it.finished_below <= last))
+}
+
+/// The records of a part, for a table whose checkpoint lacks those from the window `unsaved_from` on.
+///
+/// A part that has no records is not kept repairable, so its damage must not stop a takeover. Such a part is known by a
+/// later plan, which says that nothing was left to save.
+async fn open_records(
+    Assembler { store, plans, .. }: &Assembler,
+    window: WindowId,
+    shard: Shard,
+    unsaved_from: WindowId,
+) -> Result<RecordPages<'_>, StoreError> {
+    let damage = match store.records(window, shard).await {
+        Err(damage @ StoreError::Damaged { .. }) => damage,
+        records => return records,
+    };
+    let newest = store.latest_plan().await?.map_or(window, |it| it.window);
+    let mut later = plans.read_all((window.0 + 1..=newest.0).map(WindowId));
+    while let Some(listing) = later.try_next().await? {
+        let TableSummary { saved_below, has_unsaved, .. } = table_of(&listing.plan).finished;
+        if saved_below > unsaved_from {
+            break;
+        }
+        if listing.plan.finished_below > window && !has_unsaved {
+            let listed = store.list_records(window..window.next(), window).await?;
+            return Ok(listed.of(store, window, shard));
+        }
+    }
+    Err(damage)
+}
+
+/// What stands in for the records of a part that is damaged.
+async fn guess_records<'a>(
+    store: &'a Store,
+    guesses: &'a Guesses,
+    window: WindowId,
+    shard: Shard,
+) -> Result<RecordPages<'a>, StoreError> {
+    let left = store.list_records(window..window.next(), window).await?.of(store, window, shard);
+    match guesses.store_of(window, shard).filter(|_| left.is_empty()) {
+        Some(guessed) => guessed.records(window, shard).await,
+        None => Ok(left),
+    }
+}
+
+impl Indexes {
+    /// Decides which stored files the table of the window of `plan` uses: its own, or else those of the shards
+    /// `earlier` than a new sharding. Returns the first windows whose postings and whose records those lack.
+    fn choose_files(
+        &self,
+        plan: &Plan,
+        earlier: Vec<(TableFolder, TableCheckpoint)>,
+    ) -> (WindowId, WindowId) {
+        let state = &mut *self.state.lock().unwrap();
+        let checkpoints = || {
+            earlier.iter().map(|it| &it.1).chain(earlier.is_empty().then_some(&state.checkpoint))
+        };
+        let below = checkpoints().map(|it| it.below).fold(plan.window, Ord::min);
+        // Only a repair can be of so old a window that the files have let go of what it needs.
+        let has_postings = checkpoints().all(|it| it.postings_from <= plan.first_plan_needed);
+        let has_records = checkpoints().all(|it| it.records_from <= table_of(plan).records_from);
+        state.unknown_before = checkpoints().map(|it| it.unknown_before).max().unwrap_or_default();
+        for (folder, checkpoint) in &earlier {
+            let files = checkpoint.files.iter();
+            state
+                .files
+                .extend(files.map(|about| {
+                    File::new(about.clone(), Place::Inherited(folder.clone(), below))
+                }));
+        }
+        state.files.retain(|file| has_postings || file.about.kind != IndexKind::Postings);
+        let from =
+            |is_covered, needed: WindowId| if is_covered { below.max(needed) } else { needed };
+        (from(has_postings, plan.first_plan_needed), from(has_records, table_of(plan).records_from))
+    }
+}

@@ -1,0 +1,488 @@
+//! Looks at a few of the traces that have not failed, to [learn](etg_core::Verdicts) which spans usually come.
+//!
+//! Failing traces are a poor witness to that. While a peer crashes they all lack its spans, just as if it sent none.
+//!
+//! A trace is sampled if its key has enough trailing zeros, so it is followed through all its blocks without being
+//! remembered. The [`Picker`] chooses that number by the traffic. The [`Sampler`] pulls the spans as they are listed,
+//! while collectors still have them. It tallies an answer at once, and a lack when the trace has been quiet for the hold.
+//!
+//! # Invariants
+//!
+//! - No step waits for the sample, and no part depends on it. What cannot be pulled promptly is left out.
+//! - So a sampled trace may lack spans that it has. Such a lack never excuses anything. It can only confirm an excuse
+//!   that the failing traces have given, and only if the trace was followed for the whole hold: see [`Draw`].
+//! - No trace is left out for its size, as a span may come only in large traces. A large one counts as several picks,
+//!   which thins the sample for all alike. One that is too large to keep is examined a piece at a time. A span that it
+//!   seems to lack may then be in another piece, so the confirmation of that excuse starts again.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use etg_core::{
+    Awaited, Draw, Look, Plan, Sighting, Signature, Tallies, Verdict, Verdicts, Version,
+};
+use etg_hold::{Outline, Service, SpanFacts, SpanId, examine};
+use etg_index::{EntryHash, EntryKind, Filter};
+use etg_rpc::Watchdog;
+use etg_rpc::protocol::CallError;
+use etg_span::{Format, TraceKey};
+use etg_stream::LogicalTime;
+use tokio::sync::{Mutex, mpsc};
+
+use super::rare::Outcome;
+use super::wanted::{Want, Wanted};
+use crate::Assembler;
+use crate::fetch::{Fetcher, Reply, Sink, call_length};
+use crate::plan_log::Listing;
+
+/// All shards together pick a trace from a block about once for so many records, within these bounds for a period.
+/// Each pick has a collector open a record or two.
+const RECORDS_PER_PICK: u64 = 64;
+const PICKS: RangeInclusive<u64> = 32..=512;
+const PERIOD_MILLIS: u64 = 8_000;
+/// The fewest picks may open so many records. If a period has no more, further picks cost nothing, so it gets the most.
+const FEW_RECORDS: u64 = 2 * *PICKS.start();
+/// It also gets the most while an excuse awaits confirmation, and in a store's first minute once the sample has met a
+/// lack. The first excuses are given after that minute, and so need not wait.
+const YOUTH_MILLIS: u64 = 60_000;
+/// After heavy traffic, the share of failing traces that count as drawn doubles once in so many periods.
+const THINNEST_PERIODS: u64 = 75;
+/// A trace counts as one pick for every so many entries that it has in a block.
+const ENTRIES_PER_PICK: usize = 128;
+/// The samplers of all shards together keep no more entries than this, which take about 100 bytes each. But each has
+/// room for some, however many shards there are. One trace may take half of a sampler's.
+const ENTRIES_MAX: usize = 8 << 10;
+const SHARD_ENTRIES_MIN: usize = 1 << 10;
+/// The pieces of one trace pass on no more signatures than this to its next piece.
+const UNSURE_MAX: usize = 128;
+const REPLY_BYTES: usize = 64 << 10;
+const TOO_LARGE: &str = "the span is too large for a sample";
+/// A sampled trace is kept for at least so many reaches after its last span was listed.
+const QUIET_REACHES: u64 = 3;
+
+/// How thin the sample is, by the trailing zeros that a key needs.
+#[derive(Clone, Copy, Default)]
+pub struct Thinning {
+    /// Those that it needs now.
+    level: u32,
+    /// The most that it has needed of late.
+    recent_level: u32,
+    /// The [examples](super::rare) of the whole window are taken, which makes up for any pick that is lost.
+    has_examples: bool,
+}
+
+impl Thinning {
+    /// How the failing trace with `key` counts. That goes by the thinnest sample of late, or the failures of a quiet
+    /// minute would speak for the healthy traces that were missed in the busy one before.
+    pub fn draw(self, key: TraceKey) -> Draw {
+        if key.0.trailing_zeros() < self.recent_level { Draw::Biased } else { self.sampled() }
+    }
+
+    /// How a sampled trace counts that was followed to its end.
+    fn sampled(self) -> Draw {
+        if self.recent_level == 0 { Draw::Exhaustive } else { Draw::Random }
+    }
+}
+
+/// What was picked in the window of `plan`.
+pub struct Picked {
+    plan: Arc<Plan>,
+    wanted: Wanted,
+    thinning: Thinning,
+}
+
+impl Picked {
+    pub fn is_empty(&self) -> bool {
+        self.wanted.keys() == 0
+    }
+
+    /// The traces that need a look if they are not pulled.
+    pub fn into_keys(self) -> impl Iterator<Item = TraceKey> {
+        self.wanted
+            .into_targets()
+            .filter(move |_| !self.thinning.has_examples)
+            .flat_map(|it| it.about.keys)
+    }
+}
+
+/// Chooses the sample from the entries that a shard is told of.
+#[derive(Default)]
+pub struct Picker {
+    /// The trailing zeros that a key needs.
+    level: u32,
+    /// The highest level of late, and the period since which it has been that.
+    thinnest: (u32, u64),
+    /// The current period, and how many records were listed in the one before and in this.
+    period: u64,
+    records: [u64; 2],
+    /// How many picks this period allows, and how many it has had.
+    picks_max: u64,
+    picks: u64,
+    is_on: bool,
+    /// As [`Thinning::has_examples`].
+    has_examples: bool,
+    /// As [`Sample::has_lack`].
+    pub has_met_lack: bool,
+    /// It gets the most picks for the sake of an excuse.
+    is_learning: bool,
+    pub picked: Wanted,
+}
+
+impl Picker {
+    /// Gets ready for the blocks of `listing`. Until then it picks nothing.
+    pub fn begin_window(&mut self, Listing { plan, blocks, .. }: &Listing, verdicts: &Verdicts) {
+        (self.is_on, self.picked) = (plan.settings.hold.is_some(), Wanted::default());
+        let period = plan.indexed_until.0 / PERIOD_MILLIS;
+        if std::mem::replace(&mut self.period, period) != period {
+            self.begin_period();
+        }
+        let listed = blocks.iter().map(|it| it.indexed.block.counts.positions).sum::<u64>();
+        self.records[1] += listed;
+        let (is_first, all) =
+            (self.picks_max == 0, plan.streams.iter().map(|it| it.totals.positions));
+        if is_first && all.sum::<u64>() > listed {
+            // Nothing says how thinly another table has sampled the earlier records.
+            self.thinnest = (1, period);
+        }
+        let is_learning = self.has_met_lack && plan.indexed_until.0 < YOUTH_MILLIS
+            || verdicts.as_slice().iter().any(|it| it.1 == Verdict::Unconfirmed);
+        let picks = match is_learning || self.records.iter().all(|&it| it <= FEW_RECORDS) {
+            true => *PICKS.end(),
+            false => (self.records[0] / RECORDS_PER_PICK).clamp(*PICKS.start(), *PICKS.end()),
+        };
+        let picks_max = picks.div_ceil(plan.shards.max(1).into()).max(4);
+        if is_learning && !self.is_learning {
+            // By itself, the level would fall by only one in a period.
+            let doublings = (picks_max / self.picks_max.max(1)).max(1).ilog2();
+            self.thinnest = self.thinnest.max((self.level, period));
+            self.level = self.level.saturating_sub(doublings);
+        }
+        (self.picks_max, self.is_learning) = (picks_max, is_learning);
+        self.has_examples = self.may_miss_spans();
+    }
+
+    fn begin_period(&mut self) {
+        self.records = [self.records[1], 0];
+        let (thinnest, since) = self.thinnest;
+        if self.level >= thinnest || self.period >= since + THINNEST_PERIODS {
+            self.thinnest = (self.level.max(thinnest.saturating_sub(1)), self.period);
+        }
+        let is_idle = std::mem::take(&mut self.picks) < self.picks_max / 4;
+        self.level = self.level.saturating_sub(is_idle.into());
+    }
+
+    pub fn thinning(&self) -> Thinning {
+        Thinning {
+            level: self.level,
+            recent_level: self.level.max(self.thinnest.0),
+            has_examples: self.has_examples,
+        }
+    }
+
+    /// Notes that something which it has picked was not examined in full, so that the sample is no longer exhaustive.
+    pub fn note_miss(&mut self) {
+        self.thinnest = self.thinnest.max((1, self.period));
+    }
+
+    /// Takes what it has picked in the window of `plan`.
+    pub fn take(&mut self, plan: &Arc<Plan>) -> Picked {
+        let wanted = std::mem::take(&mut self.picked);
+        Picked { plan: plan.clone(), wanted, thinning: self.thinning() }
+    }
+
+    /// Whether it leaves some traces out or has done so of late, or has not begun, as while its table is rebuilt.
+    pub fn may_miss_spans(&self) -> bool {
+        self.picks_max == 0 || self.thinning().recent_level > 0
+    }
+
+    /// Whether to pull the trace with `key` from a block in which it has so many `entries`.
+    #[inline]
+    pub fn picks(&mut self, key: TraceKey, entries: usize) -> bool {
+        if key.0.trailing_zeros() < self.level || !self.is_on {
+            return false;
+        }
+        self.picks += entries.div_ceil(ENTRIES_PER_PICK) as u64;
+        if self.picks > self.picks_max {
+            (self.level, self.picks) = (self.level + 1, self.picks / 2);
+        }
+        true
+    }
+}
+
+/// What a [`Sampler`] has found.
+#[derive(Default)]
+pub struct Sample {
+    /// Since they were last taken.
+    pub tallies: Tallies,
+    /// Some trace has lacked a span, if only for a time.
+    pub has_lack: bool,
+    /// Some trace could not be examined as a whole, since this was last taken.
+    pub has_miss: bool,
+    /// The picked traces that could not be pulled, and the [looks](super::rare) that have ended, since they were last taken.
+    pub failed: BTreeSet<TraceKey>,
+    pub ended: Vec<(Look, Outcome)>,
+}
+
+/// The sampled traces of one shard that are not over yet.
+pub struct Sampler<'a> {
+    format: Format,
+    sample: &'a std::sync::Mutex<Sample>,
+    traces: BTreeMap<TraceKey, Sampled>,
+    entries: usize,
+    /// The plan whose blocks are being pulled, and how thin the sample was then.
+    plan: Arc<Plan>,
+    thinning: Thinning,
+}
+
+#[derive(Default)]
+struct Sampled {
+    outlines: Vec<Outline>,
+    links: Vec<EntryHash>,
+    listed_at: LogicalTime,
+    /// It has gained entries since it was last examined.
+    has_grown: bool,
+    /// It has lost spans by chance: the sample has thinned since it was picked, or has been short of room.
+    is_dropped: bool,
+    /// It has lost spans for its size, or for theirs.
+    is_partial: bool,
+    /// Its signatures that have an answer, those that have none yet, and those that had none in its earlier pieces.
+    answered: Vec<Signature>,
+    lacking: Vec<Signature>,
+    unsure: BTreeSet<Signature>,
+    /// What it shows of spans behind its peers, unless that has been tallied since it last grew.
+    sightings: BTreeMap<Signature, Sighting>,
+}
+
+impl Sampled {
+    fn entries(&self) -> usize {
+        self.outlines.len() + self.links.len()
+    }
+
+    fn has_lack(&self) -> bool {
+        !(self.lacking.is_empty() && self.unsure.is_empty())
+    }
+
+    /// Tallies the answers that are new.
+    fn examine(&mut self, tallies: &mut Tallies) {
+        let is_linked = |id: SpanId| self.links.contains(&EntryHash::of_link(id.0));
+        let examined = examine(self.outlines.clone(), is_linked, &Verdicts::NONE, Version::NEWEST);
+        self.sightings = examined.sightings;
+        self.lacking.clear();
+        for (signature, answers) in examined.answers {
+            match answers {
+                _ if self.answered.contains(&signature) => {}
+                0 => self.lacking.push(signature),
+                _ => {
+                    self.answered.push(signature);
+                    tallies.add_sampled(signature, answers, Draw::Biased);
+                }
+            }
+        }
+        examined.replied.into_iter().for_each(|it| tallies.add_reply(it));
+    }
+
+    /// Tallies what it shows of spans behind its peers. Until its calls have all come, or if it has lost some, any server
+    /// span may seem to be behind another call.
+    fn tally_sightings(&mut self, tallies: &mut Tallies) {
+        let sightings = std::mem::take(&mut self.sightings).into_iter();
+        for (signature, sighting) in sightings.filter(|_| !self.is_dropped && !self.is_partial) {
+            tallies.add_sighting(signature, sighting);
+        }
+    }
+
+    /// Examines its entries, and lets them go to make room for its next piece.
+    fn end_piece(&mut self, tallies: &mut Tallies) {
+        self.examine(tallies);
+        self.unsure.extend(std::mem::take(&mut self.lacking));
+        if self.unsure.len() > UNSURE_MAX {
+            std::mem::take(&mut self.unsure).into_iter().for_each(|it| tallies.add_unsure(it));
+        }
+        (self.outlines, self.links, self.answered) = Default::default();
+        self.is_partial = true;
+    }
+
+    /// Tallies what it lacks.
+    fn finish(self, draw: Draw, tallies: &mut Tallies) {
+        match self.is_partial {
+            true => {
+                self.lacking.into_iter().chain(self.unsure).for_each(|it| tallies.add_unsure(it))
+            }
+            false => self.lacking.into_iter().for_each(|it| tallies.add_sampled(it, 0, draw)),
+        }
+    }
+}
+
+impl<'a> Sampler<'a> {
+    /// Pulls what was `picked` in each window, and adds what it shows to `sample`.
+    pub async fn run(
+        assembler: &Assembler,
+        mut picked: mpsc::Receiver<Picked>,
+        sample: &'a std::sync::Mutex<Sample>,
+    ) -> Infallible {
+        let (format, mut sampler) = (assembler.manifest.input, None);
+        while let Some(Picked { plan, wanted, thinning }) = picked.recv().await {
+            let sampler = sampler.get_or_insert_with(|| Self {
+                format,
+                sample,
+                traces: BTreeMap::new(),
+                entries: 0,
+                plan: plan.clone(),
+                thinning,
+            });
+            (sampler.plan, sampler.thinning) = (plan, thinning);
+            sampler.pull(assembler, wanted).await;
+            sampler.tally();
+        }
+        std::future::pending().await
+    }
+
+    /// Pulls the [rare](super::rare) traces that are `wanted` in each window, and adds their answers to `sample`. They
+    /// were not drawn at random, so nothing else of them counts.
+    pub async fn run_on_rare(
+        assembler: &Assembler,
+        mut wanted: mpsc::Receiver<(Arc<Plan>, Vec<Look>, Wanted)>,
+        sample: &std::sync::Mutex<Sample>,
+    ) -> Infallible {
+        while let Some((plan, looks, wanted)) = wanted.recv().await {
+            let (format, own) = (assembler.manifest.input, std::sync::Mutex::default());
+            let (traces, entries, thinning) = Default::default();
+            let mut sampler = Sampler { format, sample: &own, traces, entries, plan, thinning };
+            sampler.pull(assembler, wanted).await;
+            sampler.tally();
+            let Sample { tallies: mut found, failed, .. } =
+                std::mem::take(&mut *own.lock().unwrap());
+            sampler.traces.values_mut().for_each(|it| it.tally_sightings(&mut found));
+            let is_orphan =
+                |it: &Sampled| it.lacking.iter().any(|it| it.awaited() == Awaited::Parent);
+            let outcome = |key| match sampler.traces.get(&key) {
+                _ if failed.contains(&key) => Outcome::Failed,
+                Some(trace) if is_orphan(trace) => Outcome::Orphan,
+                _ => Outcome::Done,
+            };
+            let Sample { tallies, ended, .. } = &mut *sample.lock().unwrap();
+            ended.extend(looks.into_iter().map(|it| (it, outcome(TraceKey(it.key)))));
+            tallies.add_answers(found);
+        }
+        std::future::pending().await
+    }
+
+    async fn pull(&mut self, assembler: &Assembler, wanted: Wanted) {
+        // It has a watchdog of its own, so that the assembler never counts as stuck for it.
+        let (collectors, watchdog) = (assembler.collectors(), Watchdog::default());
+        let fetcher = Fetcher::new(&collectors, &watchdog, self.format, REPLY_BYTES);
+        let (jobs, sink) = (fetcher.jobs(wanted.into_targets()), Mutex::new(self));
+        for mut job in jobs {
+            while !job.targets.is_empty() {
+                let keys = job.targets.iter().flat_map(|target| &target.about.keys);
+                let filter = Filter::encode(u32::BITS, keys.map(|key| key.fingerprint()));
+                let count = call_length(&job.targets);
+                if let Err(error) = fetcher.pull(&mut job, count, filter.into(), &sink).await
+                    && let Some(target) = job.targets.pop_front()
+                {
+                    sink.lock().await.leave_out(&target.about.keys, &error);
+                }
+            }
+        }
+    }
+
+    /// Does without the rest of a block, as when a span of one of the traces with these `keys` is too large.
+    fn leave_out(&mut self, keys: &[TraceKey], error: &CallError) {
+        for &key in keys {
+            let trace = self.traces.entry(key).or_default();
+            (trace.listed_at, trace.is_partial) = (self.plan.indexed_until, true);
+        }
+        let sample = &mut *self.sample.lock().unwrap();
+        sample.has_miss = true;
+        if !self.thinning.has_examples
+            && !matches!(error, CallError::Declined(why) if why == TOO_LARGE)
+        {
+            sample.failed.extend(keys);
+        }
+    }
+
+    /// Examines the traces that have grown, and takes out those that are over.
+    ///
+    /// Room is made by emptying the oldest, but each trailing zero of a key halves its trace's age for that. So
+    /// however short the room is, a random share of the traces stays for the whole hold, and shows the slow spans.
+    fn tally(&mut self) {
+        let Sample { tallies, has_lack, has_miss, .. } = &mut *self.sample.lock().unwrap();
+        let Plan { settings, indexed_until, .. } = &*self.plan;
+        let reach_millis = settings.bounds.reach.millis.unwrap_or(0);
+        let kept_millis = QUIET_REACHES * reach_millis;
+        let hold_millis = settings.hold.as_ref().map_or(0, |it| it.millis).max(kept_millis);
+        let mut by_age = Vec::from_iter(self.traces.iter().map(|(&key, it)| (it.listed_at, key)));
+        by_age.sort_by_key(|&(listed_at, key)| {
+            Reverse(u128::from(indexed_until.since(listed_at) + 1) << 64 >> key.0.trailing_zeros())
+        });
+        let entries_max = self.entries_max() / 4 * 3;
+        for (listed_at, key) in by_age {
+            let trace = self.traces.get_mut(&key).expect("it was listed");
+            if std::mem::take(&mut trace.has_grown) {
+                trace.examine(tallies);
+                *has_lack |= trace.has_lack();
+            }
+            let millis = if trace.has_lack() { hold_millis } else { kept_millis };
+            trace.is_dropped |= key.0.trailing_zeros() < self.thinning.level;
+            if indexed_until.since(listed_at) > reach_millis {
+                trace.tally_sightings(tallies);
+            }
+            if indexed_until.since(listed_at) > millis {
+                self.entries -= trace.entries();
+                let draw = if trace.is_dropped { Draw::Biased } else { self.thinning.sampled() };
+                self.traces.remove(&key).expect("it was listed").finish(draw, tallies);
+            } else if self.entries > entries_max {
+                self.entries -= trace.entries();
+                *has_miss |= trace.has_lack();
+                // What is left keeps its further spans from passing for a whole trace.
+                let rest = Sampled { listed_at, is_dropped: true, ..Sampled::default() };
+                std::mem::replace(trace, rest).finish(Draw::Biased, tallies);
+            }
+        }
+    }
+
+    fn entries_max(&self) -> usize {
+        (ENTRIES_MAX / self.plan.shards.max(1) as usize).max(SHARD_ENTRIES_MIN)
+    }
+}
+
+impl Sink<Want> for Sampler<'_> {
+    async fn make_room_for(&mut self, _: usize) -> Result<(), CallError> {
+        Err(CallError::Declined(TOO_LARGE.into()))
+    }
+
+    async fn take(&mut self, mut reply: Reply<'_, Want>) -> Result<(), CallError> {
+        let (plan, entries_max, mut service) = (self.plan.clone(), self.entries_max(), None);
+        let silent_peers = plan.settings.hold.as_ref().map_or(&[][..], |it| &it.silent_peers);
+        while let Some(pulled) = reply.next()? {
+            service.take_if(|_| pulled.has_new_context);
+            let Some(entry) = pulled.entry else { continue };
+            if self.entries >= entries_max {
+                self.tally();
+            }
+            let trace = self.traces.entry(entry.key).or_default();
+            if trace.entries() >= entries_max / 2 {
+                let sample = &mut *self.sample.lock().unwrap();
+                self.entries -= trace.entries();
+                trace.end_piece(&mut sample.tallies);
+                sample.has_miss = true;
+            }
+            (trace.listed_at, trace.has_grown) = (plan.indexed_until, true);
+            if entry.hash.kind() == EntryKind::Link {
+                trace.links.push(entry.hash);
+                self.entries += 1;
+            } else if let Some((_, Some(span))) =
+                SpanFacts::of_span(self.format, pulled.span, Version::NEWEST)
+            {
+                let of_resource =
+                    || Service::of_resource(self.format, pulled.context[1], silent_peers);
+                let service = *service.get_or_insert_with(of_resource);
+                trace.outlines.push(span.outline(service, silent_peers));
+                self.entries += 1;
+            }
+        }
+        Ok(())
+    }
+}

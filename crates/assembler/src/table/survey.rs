@@ -1,0 +1,233 @@
+//! Adds up the [`Findings`] of one trace, a span at a time and in any order.
+
+use std::collections::BTreeSet;
+
+use etg_conventions::{duration_nanos, is_possible_time};
+use etg_core::{Verdicts, Version};
+use etg_hold::{Clue, Examined, Outline, Reckoning, Service, SpanFacts, SpanId, examine};
+use etg_index::EntryHash;
+use etg_span::otlp::Facts;
+use etg_span::{Format, Rules, TraceId};
+use etg_stream::{Position, StreamId};
+use etg_table::{Findings, HASHES_MAX, Origin, Row, Window};
+
+use super::reader::{SpanReader, Stored};
+use super::spans::Span;
+use crate::sorter::{SortKey, Sorter, SpillError};
+use crate::{large_contexts, yield_now_and_then};
+
+pub struct Survey<'a> {
+    format: Format,
+    row: &'a Row,
+    window: &'a Window<'a>,
+    origin: &'a Origin,
+    verdicts: &'a Verdicts,
+    rules: Option<Rules>,
+    /// The first and the last start, of those that no clock can have shown and of the others.
+    starts: [Option<(u64, u64)>; 2],
+    longest_logical_millis: u64,
+    /// The last end of the spans that began before the lookback, and whether one of those is an error.
+    old: Option<(u64, bool)>,
+    /// The first start of a span without a parent.
+    root_millis: Option<u64>,
+    /// The fields of the last span's resource, and the service that they name.
+    service: (Vec<u8>, Service),
+    outlines: Vec<Outline>,
+    findings: Findings,
+    /// Its clues show that it [is open-ended](Examined::is_open_ended).
+    is_open_ended: bool,
+}
+
+/// The start time of `span`, unless it is of another trace with the same key as `id`.
+#[inline]
+pub fn start_time(format: Format, id: TraceId, span: &[u8]) -> Option<u64> {
+    let found = match format {
+        Format::Lines => format.sort_key(span),
+        _ => Facts::of(format, span, None).map(|it| (it.trace_id, it.start_nanos)),
+    };
+    found.filter(|it| it.0 == id).map(|it| it.1)
+}
+
+impl<'a> Survey<'a> {
+    pub fn new(
+        format: Format,
+        row: &'a Row,
+        (window, origin, verdicts): (&'a Window, &'a Origin, &'a Verdicts),
+    ) -> Self {
+        let findings = Findings {
+            is_unsearched: row.is_flood(window),
+            searched_from: Some(origin.needs.searches_from),
+            ..Findings::default()
+        };
+        let (rules, service, outlines) = Default::default();
+        Self {
+            format,
+            row,
+            window,
+            origin,
+            verdicts,
+            rules,
+            starts: [None; 2],
+            longest_logical_millis: 0,
+            old: None,
+            root_millis: None,
+            service,
+            outlines,
+            findings,
+            is_open_ended: false,
+        }
+    }
+
+    /// Takes in the spans of a row that are too large to be buffered. If they are also too many for their outlines to
+    /// be kept, those go into `sorter` as clues.
+    pub async fn add_large(
+        &mut self,
+        mut reader: SpanReader<'_>,
+        mut sorter: Sorter,
+    ) -> Result<(), SpillError> {
+        let (row, mut seen, mut steps) = (self.row, BTreeSet::new(), 0);
+        let mut is_giant = row.pulled.has_overflowed;
+        while let Some(Stored { span, .. }) = reader.next()? {
+            // Clues may come twice.
+            if is_giant || seen.insert(span.hash) {
+                self.add(span);
+            }
+            is_giant |= seen.len() > HASHES_MAX;
+            while is_giant && let Some(outline) = self.outlines.pop() {
+                let is_linked = |id: SpanId| row.is_linked(id.0);
+                for Clue { about, says } in
+                    outline.clues(is_linked, self.verdicts, self.window.plan.version)
+                {
+                    let key = SortKey::within_trace(about, StreamId(0), Position(says), 0);
+                    sorter.push(key, &says.to_le_bytes()).await?;
+                }
+            }
+            yield_now_and_then(&mut steps).await;
+        }
+        let (mut sorted, mut reckoning) = (sorter.sorted().await?, Reckoning::default());
+        while let Some((key, says)) = sorted.next()? {
+            let says = u64::from_le_bytes(says.as_chunks().0[0]);
+            reckoning.add(Clue { about: key.start_time_within_trace(), says });
+            yield_now_and_then(&mut steps).await;
+        }
+        self.findings.has_open_ends = reckoning.has_open_ends;
+        self.findings.has_doubtful_excuse = reckoning.has_doubtful_excuse;
+        self.is_open_ended = reckoning.is_open_ended;
+        Ok(())
+    }
+
+    /// Takes in a span, and returns its [`start_time`].
+    #[inline]
+    pub fn add(&mut self, span: Span) -> Option<u64> {
+        let hold = self.window.plan.settings.hold.as_ref().filter(|_| !self.findings.is_unsearched);
+        let (facts, decoded) = match hold {
+            Some(_) => {
+                SpanFacts::of_span(self.format, span.bytes, self.window.plan.version).unzip()
+            }
+            None => (Facts::of(self.format, span.bytes, None), None),
+        };
+        let Some(facts) = facts else {
+            return start_time(self.format, self.row.id, span.bytes)
+                .inspect(|_| self.findings.spans += 1);
+        };
+        Some(()).filter(|()| facts.trace_id == self.row.id)?;
+        self.findings.spans += 1;
+        if let Some((decoded, hold)) = decoded.flatten().zip(hold) {
+            let (resource, silent_peers) = (span.context[1], &hold.silent_peers);
+            if self.service.0 != resource {
+                let service = large_contexts::service(self.format, resource, silent_peers);
+                self.service = (resource.into(), service);
+            }
+            self.outlines.push(decoded.outline(self.service.1, silent_peers));
+            let root_millis = decoded.parent.is_none().then_some(facts.start_nanos / 1_000_000);
+            self.root_millis = self.root_millis.into_iter().chain(root_millis).min();
+        }
+        // A start that is missing or in the wrong unit says nothing about when the trace began.
+        let takes_any_time = self.window.plan.version == Version::V10;
+        let has_length =
+            takes_any_time || duration_nanos(facts.start_nanos, facts.end_nanos).is_some();
+        let has_start = takes_any_time || is_possible_time(facts.start_nanos);
+        self.add_start(facts.start_nanos, has_start);
+        let length = if has_length { facts.end_nanos.saturating_sub(facts.start_nanos) } else { 0 };
+        self.add_length(span.hash, length.div_ceil(1_000_000));
+        if has_start && facts.start_nanos > 0 {
+            self.add_age(span.bytes, facts);
+        }
+        Some(facts.start_nanos)
+    }
+
+    #[inline]
+    fn add_start(&mut self, nanos: u64, is_possible: bool) {
+        let (first, last) = self.starts[usize::from(is_possible)].get_or_insert((nanos, nanos));
+        (*first, *last) = (nanos.min(*first), nanos.max(*last));
+        let (first, last) = self.starts[1].or(self.starts[0]).unwrap_or_default();
+        self.findings.starts_millis = (last - first) / 1_000_000;
+    }
+
+    #[inline]
+    fn add_length(&mut self, hash: EntryHash, millis: u64) {
+        let (findings, pulled) = (&mut self.findings, &self.row.pulled);
+        findings.longest_millis = findings.longest_millis.max(millis);
+        // A row that has overflowed knows only when its oldest span entered.
+        let oldest = pulled.oldest.as_ref().filter(|_| pulled.has_overflowed).map(|it| it.end);
+        let entered = pulled.entered(hash);
+        let millis = entered.map_or(millis, |it| self.window.logical_millis(it, millis));
+        self.longest_logical_millis = self.longest_logical_millis.max(millis);
+        if let Some(entered) = entered.or(oldest) {
+            findings.has_begun_early |=
+                self.row.began_before_lookback(self.window, self.origin, entered, millis);
+        }
+    }
+
+    /// Compares the span's own times with those of the spans that have left the lookback.
+    #[inline]
+    fn add_age(&mut self, span: &[u8], Facts { start_nanos, end_nanos, .. }: Facts) {
+        let (findings, bounds) = (&mut self.findings, self.window.plan.settings.bounds);
+        let start_millis = start_nanos / 1_000_000;
+        let plausible = Some(start_millis).filter(|&it| self.origin.is_plausible_start(it));
+        findings.began_at_millis = findings.began_at_millis.into_iter().chain(plausible).min();
+        let forgotten_millis @ 1.. = self.origin.forgotten_until_millis else { return };
+        let due_millis = end_nanos / 1_000_000 + bounds.reach.millis.unwrap_or(0);
+        let lookback_millis = self.row.lookback_millis(self.window, findings.searched_from);
+        let (is_old, mut is_error) = (start_millis <= forgotten_millis, false);
+        // A span that lasted longer than the lookback began that early however promptly it was delivered.
+        let is_long = (end_nanos / 1_000_000).saturating_sub(start_millis) > lookback_millis;
+        // A lookback that is still filling starts at the same time however late the error enters.
+        let least_millis = self.row.least_lookback_millis(self.window, findings.searched_from);
+        if is_old && !is_long || due_millis <= forgotten_millis.saturating_add(least_millis) {
+            let rules = self.rules.get_or_insert_with(|| self.window.plan.rules_as_planned());
+            is_error = Facts::of(self.format, span, Some(rules)).is_some_and(|it| it.is_error);
+            findings.has_old_error |= is_error;
+        }
+        if is_old {
+            let (end_millis, has_error) = self.old.unwrap_or_default();
+            let end_millis = end_millis.max(end_nanos / 1_000_000).max(start_millis);
+            self.old = Some((end_millis, has_error || is_error));
+        }
+    }
+
+    /// See [`Findings::has_old_start`]. No span begins before its root. So healthy spans that seem to have ended over a
+    /// lookback before that have a wrong clock, and say nothing about when the trace began.
+    fn has_old_start(&self) -> bool {
+        let Some((end_millis, has_error)) = self.old else { return false };
+        let lookback_millis = self.row.lookback_millis(self.window, self.findings.searched_from);
+        let root_millis = self.root_millis.filter(|&it| self.origin.is_plausible_start(it));
+        has_error || root_millis.is_none_or(|it| it <= end_millis.saturating_add(lookback_millis))
+    }
+
+    /// What was found, for the decision and for learning. A trace that was searched by its clues teaches nothing.
+    pub fn finish(mut self) -> (Findings, Examined) {
+        self.findings.has_old_start = self.has_old_start();
+        self.findings.stopped_millis = self.findings.longest_millis - self.longest_logical_millis;
+        let mut examined = examine(
+            self.outlines,
+            |id| self.row.is_linked(id.0),
+            self.verdicts,
+            self.window.plan.version,
+        );
+        self.findings.has_open_ends |= !examined.open_ends.is_empty();
+        self.findings.has_doubtful_excuse |= examined.has_doubtful_excuse;
+        examined.is_open_ended |= self.is_open_ended;
+        (self.findings, examined)
+    }
+}

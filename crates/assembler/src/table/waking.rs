@@ -1,0 +1,115 @@
+//! Touches the rows that a window must look at although it has nothing new of them. `holds` says where they are.
+
+use std::collections::BTreeMap;
+
+use etg_rpc::protocol::CallError;
+use etg_span::TraceId;
+use etg_table::{Pending, Window};
+use futures::TryStreamExt;
+
+use super::Table;
+use super::examining::SNAPSHOTS_BYTES_MAX;
+use super::holds::FirstError;
+use super::rows::Kept;
+use crate::sorter::SpillError;
+
+/// Rows that lack a snapshot are looked for among so many errors at a time, as few of them fit a window.
+const UNSHOWN_BATCH_MAX: usize = 512;
+
+impl Table<'_> {
+    /// Touches the rows that [are due](etg_table::Row::is_due), or all if the plan says so.
+    pub(super) async fn touch_due(&mut self, window: &Window<'_>) -> Result<(), CallError> {
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        for first_error in self.holds.take_due(window) {
+            groups.entry(first_error.1.window()).or_default().push(first_error);
+        }
+        let mut listings =
+            self.assembler.plans.read_all(Vec::from_iter(groups.keys().copied()).into_iter());
+        while let Some(listing) = listings.try_next().await? {
+            for &group in &groups[&listing.plan.window] {
+                let mut errors = listing.blocks[group.1.place()].indexed.errors.iter().peekable();
+                while errors.peek().is_some() {
+                    let batch = errors.by_ref().take(self.batch_length());
+                    let ids = Vec::from_iter(batch.map(|error| error.trace_id()));
+                    self.complete_members(window, group, &ids, |_| true).await?;
+                    for id in ids {
+                        let look = member(group, |kept| {
+                            self.holds.note(&kept.row);
+                            if window.table.examines_all || kept.row.is_due(window) {
+                                kept.touch(window.plan.window, &mut self.touched);
+                            }
+                        });
+                        self.rows.with(id.key(self.secret), id, look).map_err(SpillError::from)?;
+                    }
+                    self.sort_touched().await?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Touches the oldest rows that [lack a snapshot](etg_table::Row::lacks_snapshot), as many as a part has
+    /// room for. Those that are touched already do not count. Any that stays without one is noted again afterwards.
+    pub(super) async fn touch_unshown(&mut self, window: &Window<'_>) -> Result<(), CallError> {
+        let (groups, mut bytes) = (Vec::from_iter(self.holds.unshown(window)), 0);
+        let windows = Vec::from_iter(groups.iter().map(|((_, block), _)| block.window()));
+        let mut listings = self.assembler.plans.read_all(windows.into_iter());
+        for (group, mut place) in groups {
+            let listing = listings.try_next().await?.expect("there is one for each group");
+            let errors = listing.blocks[group.1.place()].indexed.errors.iter();
+            let mut errors = errors.skip(place).peekable();
+            while errors.peek().is_some() {
+                let batch = errors.by_ref().take(UNSHOWN_BATCH_MAX);
+                let ids = Vec::from_iter(batch.map(|error| error.trace_id()));
+                self.complete_members(window, group, &ids, |it| it.shown.is_none()).await?;
+                for id in ids {
+                    if bytes >= SNAPSHOTS_BYTES_MAX as u64 {
+                        self.holds.set_unshown(group, Some(place));
+                        return self.sort_touched().await;
+                    }
+                    let look = member(group, |kept| {
+                        if kept.touched_in != Some(window.plan.window)
+                            && kept.row.lacks_snapshot(window)
+                        {
+                            kept.touch(window.plan.window, &mut self.touched);
+                            bytes += kept.row.pulled.bytes();
+                        }
+                    });
+                    self.rows.with(id.key(self.secret), id, look).map_err(SpillError::from)?;
+                    place += 1;
+                }
+            }
+            self.holds.set_unshown(group, None);
+        }
+        self.sort_touched().await
+    }
+
+    /// Searches for those of `ids` that have a row in `group` which is wanted, and is not complete.
+    async fn complete_members(
+        &mut self,
+        window: &Window<'_>,
+        group: FirstError,
+        ids: &[TraceId],
+        is_wanted: fn(&Pending) -> bool,
+    ) -> Result<(), CallError> {
+        self.yield_if_busy().await;
+        let mut needed = Vec::new();
+        for &id in ids {
+            let look = member(group, |Kept { row, .. }| {
+                let is_needed = !row.pulled.is_complete && row.as_pending().is_some_and(is_wanted);
+                needed.extend(is_needed.then_some(id));
+            });
+            self.rows.with(id.key(self.secret), id, look).map_err(SpillError::from)?;
+        }
+        if needed.is_empty() { Ok(()) } else { self.search(window.plan, needed).await }
+    }
+}
+
+/// Does `work` on a row only if it is in `group`.
+fn member(group: FirstError, work: impl FnOnce(&mut Kept)) -> impl FnOnce(&mut Kept) {
+    move |kept| {
+        if kept.row.as_pending().is_some_and(|it| it.first_error == group) {
+            work(kept);
+        }
+    }
+}

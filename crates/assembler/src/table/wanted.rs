@@ -1,0 +1,83 @@
+//! What is to be pulled, block by block.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use etg_core::BlockEntry;
+use etg_span::TraceKey;
+use etg_stream::LogicalTime;
+use etg_table::BlockId;
+
+use crate::fetch::Target;
+
+/// The traces whose entries are to be pulled from some blocks.
+#[derive(Default)]
+pub struct Wanted {
+    blocks: BTreeMap<BlockId, Target<Want>>,
+    keys: usize,
+}
+
+pub struct Want {
+    pub block: BlockId,
+    pub entered: Range<LogicalTime>,
+    pub keys: Vec<TraceKey>,
+}
+
+impl Wanted {
+    #[inline]
+    pub fn add(
+        &mut self,
+        block: BlockId,
+        entry: &BlockEntry,
+        keys: impl IntoIterator<Item = TraceKey>,
+    ) {
+        let want = || Want { block, entered: entry.entered.clone(), keys: Vec::new() };
+        let wanted = &mut self
+            .blocks
+            .entry(block)
+            .or_insert_with(|| Target::new(entry, block.window(), want()))
+            .about
+            .keys;
+        self.keys -= wanted.len();
+        wanted.extend(keys);
+        self.keys += wanted.len();
+    }
+
+    pub fn into_targets(self) -> impl DoubleEndedIterator<Item = Target<Want>> {
+        self.blocks.into_values()
+    }
+
+    pub fn has(&self, block: BlockId) -> bool {
+        self.blocks.contains_key(&block)
+    }
+
+    pub fn keys(&self) -> usize {
+        self.keys
+    }
+
+    /// Takes out the blocks that are `chosen`, by their IDs and by when they had entered.
+    pub fn take(&mut self, chosen: impl Fn(BlockId, LogicalTime) -> bool) -> Self {
+        let blocks = BTreeMap::from_iter(
+            self.blocks.extract_if(.., |&block, it| chosen(block, it.about.entered.end)),
+        );
+        let keys = blocks.values().map(|it| it.about.keys.len()).sum();
+        self.keys -= keys;
+        Self { blocks, keys }
+    }
+
+    pub fn append(&mut self, more: Self) {
+        self.keys += more.keys;
+        for (block, mut target) in more.blocks {
+            target
+                .about
+                .keys
+                .extend(self.blocks.remove(&block).into_iter().flat_map(|it| it.about.keys));
+            self.blocks.insert(block, target);
+        }
+    }
+
+    /// About the memory that it takes.
+    pub fn bytes(&self) -> usize {
+        self.keys * size_of::<TraceKey>() + self.blocks.len() * size_of::<Target<Want>>()
+    }
+}

@@ -1,0 +1,12 @@
+//! The collector: indexes blocks when the planner asks, and answers assemblers' questions about them.
+//!
+//! It is only a cache. It keeps nothing on disk, and can answer for any block by reading it again.
+
+mod cache;
+mod limits;
+mod lookout;
+mod node;
+mod reply;
+
+pub use limits::CollectorLimits;
+pub use node::Collector;

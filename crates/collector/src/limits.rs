@@ -1,0 +1,87 @@
+//! How a collector divides its memory budget.
+
+use etg_core::{BATCH_BYTES, data_bytes};
+use etg_rpc::protocol::REPLY_BYTES_MAX;
+use etg_source::ReaderLimits;
+use etg_span::Format;
+use etg_store::Manifest;
+use serde::{Deserialize, Serialize};
+
+/// Kept free for the largest OTLP record and its index, beyond the slack that any budget has.
+const GIANT_RECORD_BYTES: usize = 20 << 20;
+/// What one reader of a remote source takes for a fetch and its decompression.
+const FETCH_BYTES: usize = 6 << 20;
+/// With such a reach, a topic's lines have left the cache by the time that they are pulled.
+const LONG_REACH_MILLIS: u64 = 60_000;
+
+/// How a collector spends its memory.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct CollectorLimits {
+    /// Beyond this, indexes are dropped, and their blocks are read again when asked about.
+    pub index_bytes: usize,
+    /// A reply takes no more spans once it has this many bytes.
+    pub reply_bytes: usize,
+    /// For reading the source.
+    pub reading: ReaderLimits,
+}
+
+impl CollectorLimits {
+    /// Limits that keep the whole process within `memory_bytes`, with half of the data for indexes.
+    pub fn within(memory_bytes: u64) -> Self {
+        let data_bytes = data_bytes(memory_bytes);
+        let readers = (data_bytes / (80 << 20)).clamp(1, 4);
+        Self {
+            index_bytes: data_bytes / 2,
+            reply_bytes: (data_bytes / 128).min(REPLY_BYTES_MAX),
+            reading: ReaderLimits {
+                readers,
+                cached_bytes: data_bytes / 2 - readers * FETCH_BYTES,
+                open_bytes: 0,
+            },
+        }
+    }
+
+    /// The same, but divided as suits the streams of the store that has this `manifest`.
+    pub fn for_store(memory_bytes: u64, manifest: &Manifest) -> Self {
+        let mut limits = Self::within(memory_bytes);
+        if manifest.input != Format::Lines {
+            let shared_bytes = limits.index_bytes + limits.reading.cached_bytes;
+            let shared_bytes = shared_bytes.saturating_sub(GIANT_RECORD_BYTES).max(BATCH_BYTES);
+            // The shards pull from a record up to a second apart, and it should be decompressed once for all.
+            // A log's cache holds compressed bytes, and so needs less than a topic's.
+            let cached_percent = if manifest.log.is_some() { 25 } else { 40 };
+            limits.index_bytes = shared_bytes / 5;
+            limits.reading.open_bytes = shared_bytes / 100 * (80 - cached_percent);
+            limits.reading.cached_bytes = shared_bytes / 100 * cached_percent;
+        }
+        // Files are cached by the kernel.
+        if !manifest.has_record_offsets() {
+            let spare_bytes = std::mem::take(&mut limits.reading.cached_bytes);
+            let is_lines = manifest.input == Format::Lines;
+            limits.index_bytes += if is_lines { spare_bytes / 2 } else { spare_bytes };
+        } else if manifest.input == Format::Lines
+            && manifest.settings.bounds.reach.millis >= Some(LONG_REACH_MILLIS)
+        {
+            limits.reading.cached_bytes /= 2;
+            limits.index_bytes += limits.reading.cached_bytes;
+        }
+        limits
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use etg_core::{Bounds, Distance, Settings};
+
+    use super::*;
+
+    #[test]
+    fn the_default_budget_holds_a_reach_of_five_minutes_of_a_sale_for_two_collectors() {
+        let bounds = Bounds { reach: Distance::millis(300_000), lookback: None };
+        for topic in [None, Some(Default::default())] {
+            let manifest = Manifest::new(1, Vec::new(), Settings::new(bounds, Vec::new()));
+            let limits = CollectorLimits::for_store(512_000_000, &Manifest { topic, ..manifest });
+            assert!(limits.index_bytes > 2 * 305 * 31_250 * 12);
+        }
+    }
+}

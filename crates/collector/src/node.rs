@@ -1,0 +1,445 @@
+//! The calls that a collector answers.
+//!
+//! A call covers many streams or blocks, and is answered for as many of them as go quickly and well.
+//! It fails only if it gets nowhere. The caller asks again for the rest, of this or another collector,
+//! so one slow or missing stream does not hold up the others.
+
+use std::convert::Infallible;
+use std::ops::ControlFlow;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, OnceLock};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use etg_core::{
+    Capacity, Counts, DecodeError, IndexOutcome, IndexedBlock, NodeIncarnation, WindowId,
+};
+use etg_index::{Entry, Filter};
+use etg_rpc::protocol::{
+    Answer, Call, CallError, Entries, Health, Index, ListEntries, ListSpans, Node, Place, Pull,
+    Slice,
+};
+use etg_source::{BlockReader, CachedBlock, NewBlock, Source, SourceError};
+use etg_span::{Format, Rules, Shard};
+use etg_store::Manifest;
+use etg_stream::{Cursor, StreamId};
+use futures::FutureExt;
+use tokio::time::{Instant, sleep};
+
+use super::cache::Cache;
+use super::lookout::Lookout;
+use super::reply::Reply;
+use crate::CollectorLimits;
+
+/// A span that ended longer ago than this is taken to come from a replay or a wrong clock, and not to be late.
+const DAY_MILLIS: u64 = 24 * 3_600_000;
+/// A call that makes the collector read again is answered in part after this long. If the collector is
+/// only standing in, the caller can then spread the rest over others.
+const REREAD_TIME_MAX: Duration = Duration::from_millis(50);
+/// The blocks that are read again together take no more than the memory for indexes divided by this.
+const REREAD_DIVISOR: usize = 8;
+/// Only a very dense record makes a larger index. The cache gives way to that before the record is read again.
+const GIANT_INDEX_BYTES_MIN: usize = 2 << 20;
+/// A leaving collector is no longer needed after this long without a question. That is longer than the
+/// time between two windows.
+const UNASKED_FOR: Duration = Duration::from_millis(1500);
+/// A block that was just indexed is listed in one of so many plans, unless planning is far behind.
+const PLANS_UNTIL_LISTED: u64 = 2;
+
+/// A cache of some blocks of the streams. Losing it costs only the time to read them again.
+pub struct Collector {
+    reader: BlockReader,
+    limits: CollectorLimits,
+    /// Whether the reach is in time.
+    has_table: bool,
+    cache: Mutex<Cache>,
+    /// Set if the reach is in time, and the streams are no log of requests.
+    lookout: Option<Lookout>,
+    /// When a planner first asked it where streams end.
+    first_query_at: OnceLock<Instant>,
+    /// When it started, on the wall clock in milliseconds and on the monotonic one.
+    started: (u64, Instant),
+    /// One of these is held while a block is read again. Several parts may want the same block, and then wait
+    /// for one reading instead of making one each.
+    rereading: Vec<tokio::sync::Mutex<()>>,
+    /// All that it has indexed, and the memory that this took, for estimating its capacity.
+    indexed: Mutex<(Counts, u64)>,
+    /// It reads nothing more, and only answers from its cache.
+    is_leaving: AtomicBool,
+    /// Counts the blocks that it has answered for.
+    blocks_served: AtomicU64,
+}
+
+impl Collector {
+    /// A collector for the store of `manifest` that has read nothing yet. `started_millis` is the present time
+    /// on the wall clock. It should be greater than that of any earlier run of this collector.
+    pub fn new(
+        source: Box<dyn Source>,
+        manifest: &Manifest,
+        limits: CollectorLimits,
+        started_millis: u64,
+    ) -> Self {
+        let (indexed, is_leaving, blocks_served) = Default::default();
+        let has_table = manifest.settings.bounds.reach.millis.is_some();
+        Self {
+            reader: BlockReader::new(source, manifest.input, manifest.secret(), limits.reading),
+            limits,
+            has_table,
+            lookout: (has_table && manifest.log.is_none()).then(Lookout::default),
+            first_query_at: OnceLock::new(),
+            cache: Mutex::new(Cache::new(limits.index_bytes)),
+            started: (started_millis, Instant::now()),
+            rereading: (0..limits.reading.readers).map(|_| Default::default()).collect(),
+            indexed,
+            is_leaving,
+            blocks_served,
+        }
+    }
+
+    /// Watches the streams for outages, also while no planner asks for their ends. Run it beside the calls.
+    pub async fn watch_streams(&self) -> Infallible {
+        let Some(lookout) = &self.lookout else { return std::future::pending().await };
+        lookout.watch(self.reader.source()).await
+    }
+
+    /// Leaves new blocks to others, and returns once its own are no longer asked about. No one then
+    /// has to read them again.
+    pub async fn leave(&self) {
+        self.is_leaving.store(true, Relaxed);
+        loop {
+            let served = self.blocks_served.load(Relaxed);
+            sleep(UNASKED_FOR).await;
+            if self.blocks_served.load(Relaxed) == served {
+                return;
+            }
+        }
+    }
+
+    fn check_not_leaving(&self) -> Result<(), CallError> {
+        match self.is_leaving.load(Relaxed) {
+            true => Err(CallError::Declined("it is leaving".into())),
+            false => Ok(()),
+        }
+    }
+
+    /// A ping that is slow is made a second time, as a bucket is slow at one request in a hundred.
+    async fn ping(&self, limit: Duration) -> Result<Answer, CallError> {
+        let ping = || self.reader.source().ping();
+        let source = tokio::select! {
+            biased;
+            first = ping() => first,
+            second = sleep(limit / 3).then(|()| ping()) => second,
+            () = sleep(limit) => return Err(CallError::TimedOut),
+        };
+        source.map(|()| Answer::Pinged).map_err(|error| CallError::Declined(error.to_string()))
+    }
+
+    async fn ends(&self, streams: &[StreamId]) -> Result<Answer, CallError> {
+        self.check_not_leaving()?;
+        let first = *streams.first().ok_or(DecodeError("request"))?;
+        self.first_query_at.get_or_init(Instant::now);
+        let ends = self.reader.source().ends(streams).await;
+        let ends = ends.map_err(|error| CallError::Source(first, error))?;
+        if let Some(lookout) = &self.lookout {
+            let found = streams.iter().zip(&ends.ends).filter(|(_, end)| end.is_ok());
+            lookout.on_asked(found.map(|(&stream, _)| stream), ends.stream_count);
+        }
+        let hung = streams.iter().zip(&ends.ends).find_map(|(&stream, end)| match end {
+            Err(error @ SourceError::WritesHang(_)) => {
+                Some(CallError::Source(stream, error.clone()))
+            }
+            _ => None,
+        });
+        hung.map_or(Ok(()), Err)?;
+        match &ends.ends[..] {
+            [Err(error), others @ ..] if others.iter().all(Result::is_err) => {
+                Err(CallError::Source(first, error.clone()))
+            }
+            _ => Ok(Answer::Ends(ends)),
+        }
+    }
+
+    async fn index(&self, index: Index) -> Result<Answer, CallError> {
+        self.check_not_leaving()?;
+        let Index { requests, error_rules, window, first_plan_needed } = index;
+        self.cache.lock().unwrap().forget_before(first_plan_needed);
+        let listed_in = WindowId(window.0.saturating_add(PLANS_UNTIL_LISTED));
+        let (mut outcomes, mut error_bytes) = (vec![IndexOutcome::Deferred; requests.len()], 0);
+        let mut failure = CallError::from(DecodeError("request"));
+        let take = |place: usize, block: Result<NewBlock, SourceError>| {
+            match block {
+                Ok(block) if block.error_bytes > requests[place].error_bytes_max => {
+                    outcomes[place] = IndexOutcome::TooManyErrors(block.error_bytes);
+                }
+                Ok(block) => {
+                    error_bytes += block.errors.bytes();
+                    outcomes[place] = self.keep(block, listed_in);
+                }
+                Err(_) if failure.is_change() => {}
+                Err(error) => failure = CallError::Source(requests[place].interval.stream, error),
+            }
+            if error_bytes < self.limits.reply_bytes / 4 + 1 {
+                ControlFlow::Continue(())
+            } else {
+                ControlFlow::Break(())
+            }
+        };
+        self.reader.index(&requests, &Rules::new(&error_rules), take).await;
+        if outcomes.iter().all(|outcome| *outcome == IndexOutcome::Deferred) {
+            return Err(failure);
+        }
+        Ok(Answer::Indexed(outcomes, self.capacity()))
+    }
+
+    fn keep(&self, block: NewBlock, listed_in: WindowId) -> IndexOutcome {
+        let NewBlock { cached, stop, errors, malformed, notices, .. } = block;
+        // Only the planner knows this collector's place in its list.
+        let indexed_by = NodeIncarnation { node: 0, incarnation: self.started.0 };
+        let indexed_at_millis = self.started.0 + self.started.1.elapsed().as_millis() as u64;
+        let ended_millis = Some(cached.index.latest_end(indexed_at_millis))
+            .filter(|it| it + DAY_MILLIS > indexed_at_millis);
+        let indexed = IndexedBlock {
+            block: cached.block,
+            errors,
+            malformed,
+            indexed_by,
+            indexed_at_millis,
+            ended_millis: ended_millis.unwrap_or(0),
+            notices,
+        };
+        if cached.block.counts.positions > 0 {
+            let (totals, index_bytes) = &mut *self.indexed.lock().unwrap();
+            *totals += cached.block.counts;
+            *index_bytes += Cache::bytes_of(&cached) as u64;
+            self.cache.lock().unwrap().insert(listed_in, Arc::new(cached));
+        }
+        IndexOutcome::Block(indexed, stop)
+    }
+
+    /// How many spans like those so far it can keep.
+    fn capacity(&self) -> Capacity {
+        // A few tiny blocks would say little, so the averages start from a megabyte of usual spans.
+        const PRIOR: (u64, u64, u64) = (2_000, 1 << 20, 32 << 10);
+        let (totals, index_bytes) = *self.indexed.lock().unwrap();
+        let spans = totals.spans.max(totals.positions) + PRIOR.0;
+        let fitting = |limit: usize, bytes: u64| limit as u64 / bytes.div_ceil(spans);
+        let searchable_spans = fitting(self.limits.index_bytes, index_bytes + PRIOR.2);
+        // Where a record must be decompressed to be pulled from, only those that are open come free.
+        let is_compressed =
+            self.reader.source().is_remote() && self.reader.format() != Format::Lines;
+        let open_bytes = is_compressed.then_some(self.reader.open_bytes());
+        let cached_spans = self
+            .reader
+            .cached_bytes()
+            .or(open_bytes)
+            .map(|limit| fitting(limit, totals.bytes + PRIOR.1));
+        Capacity {
+            searchable_spans,
+            pullable_spans: cached_spans.map_or(searchable_spans, |it| it.min(searchable_spans)),
+        }
+    }
+
+    fn held(&self, slice: &Slice) -> Option<Arc<CachedBlock>> {
+        self.cache.lock().unwrap().get(&slice.block, slice.listed_in)
+    }
+
+    /// The index of the first slice's block, which is read again if it is not held. `None` if it would have to
+    /// be, but the call has got somewhere and should be answered first.
+    ///
+    /// The blocks of the later slices are then read again too, as far as their stored indexes can be fetched
+    /// along with its own. So a collector that stands in does not wait for a bucket once for each block.
+    async fn block(
+        &self,
+        slices: &[Slice],
+        is_first: bool,
+        started: Instant,
+    ) -> Result<Option<Arc<CachedBlock>>, CallError> {
+        let slice = &slices[0];
+        let cached = match self.held(slice) {
+            Some(cached) => cached,
+            None if !is_first && started.elapsed() > REREAD_TIME_MAX => return Ok(None),
+            None => {
+                self.check_not_leaving()?;
+                if !slice.block.is_plausible() {
+                    return Err(DecodeError("block").into());
+                }
+                let mut missing = self.missing(slices);
+                let intervals = Vec::from_iter(missing.iter().map(|it| it.block.interval()));
+                missing.truncate(self.reader.source().prefetch_indexes(&intervals).await);
+                let cached = self.read_again(slice).await?;
+                for slice in missing.into_iter().skip(1) {
+                    if self.read_again(slice).await.is_err() {
+                        break;
+                    }
+                }
+                cached
+            }
+        };
+        self.blocks_served.fetch_add(1, Relaxed);
+        Ok(Some(cached))
+    }
+
+    /// The first few of `slices` whose blocks are not held.
+    fn missing<'a>(&self, slices: &'a [Slice]) -> Vec<&'a Slice> {
+        let missing = slices.iter().filter(|it| it.block.is_plausible() && self.held(it).is_none());
+        let mut bytes = 0;
+        let fits = |slice: &&Slice| {
+            let fits = bytes <= self.limits.index_bytes / REREAD_DIVISOR;
+            bytes += Cache::estimate(&slice.block);
+            fits
+        };
+        missing.take_while(fits).collect()
+    }
+
+    /// Where the records of `slices` are that have an entry which passes `filter`, as far as the blocks are held.
+    fn wanted_records<'a>(
+        &'a self,
+        slices: &'a [Slice],
+        filter: &'a Filter,
+    ) -> Box<dyn Iterator<Item = (StreamId, Cursor)> + Send + 'a> {
+        let held = slices.iter().map_while(|slice| Some((slice, self.held(slice)?)));
+        Box::new(held.flat_map(|(slice, cached)| {
+            let mut lines = Vec::from_iter(cached.index.find(&slice.lines, filter).map(|it| it.0));
+            lines.dedup();
+            lines.into_iter().map(move |line| cached.cursor_of(line))
+        }))
+    }
+
+    async fn read_again(&self, slice: &Slice) -> Result<Arc<CachedBlock>, CallError> {
+        // Probes, and calls for blocks that are held, go first.
+        tokio::task::yield_now().await;
+        let _one_at_a_time =
+            self.rereading[slice.block.digest as usize % self.rereading.len()].lock().await;
+        if let Some(cached) = self.held(slice) {
+            return Ok(cached);
+        }
+        let bytes = Cache::estimate(&slice.block);
+        let is_giant = self.reader.format() != Format::Lines && bytes > GIANT_INDEX_BYTES_MIN;
+        self.cache.lock().unwrap().make_room(if is_giant { bytes } else { 0 });
+        tracing::debug!(
+            "the block of stream {} at offset {} is read again",
+            slice.block.stream.0,
+            slice.block.start.offset
+        );
+        let cached = self.reader.index_again(slice.block).await;
+        let cached =
+            Arc::new(cached.map_err(|error| CallError::Source(slice.block.stream, error))?);
+        let insert = if self.has_table { Cache::insert } else { Cache::insert_briefly };
+        insert(&mut self.cache.lock().unwrap(), slice.listed_in, cached.clone());
+        Ok(cached)
+    }
+
+    async fn list_entries(&self, list: ListEntries) -> Result<Answer, CallError> {
+        let (started, mut answer) = (Instant::now(), Entries::default());
+        let mut room = list.bytes_max.min(self.limits.reply_bytes).div_ceil(Entry::BYTES).max(1);
+        let (slices, old_millis): (Vec<_>, Vec<_>) = list.blocks.into_iter().unzip();
+        for (number, old_millis) in old_millis.into_iter().enumerate() {
+            let cached = match self.block(&slices[number..], number == 0, started).await {
+                Ok(Some(cached)) => cached,
+                Err(error) if number == 0 => return Err(error),
+                Ok(None) | Err(_) => break,
+            };
+            let first = if number == 0 { list.first_entry } else { 0 };
+            let mut entries = cached.index.entries(first, (list.shard, list.shards), old_millis);
+            let mut encoded = [Vec::new(), Vec::new()];
+            for (_, entry, is_old) in entries.by_ref().take(room) {
+                encoded[usize::from(is_old)].extend(entry.to_bytes());
+                room -= 1;
+            }
+            if first == 0 {
+                answer.examples.extend(cached.index.examples((list.shard, list.shards)));
+            }
+            answer.blocks.push(encoded.map(Into::into));
+            answer.resume = entries.next().map(|(number, ..)| number);
+            if room == 0 {
+                break;
+            }
+        }
+        Ok(Answer::Entries(answer))
+    }
+
+    async fn list_spans(&self, list: ListSpans) -> Result<Answer, CallError> {
+        let ListSpans { slices, shard, shards, shard_key, bits } = list;
+        let (started, shard) = (Instant::now(), Shard::new(shard, shards));
+        let (mut held, mut listed, mut bytes) = (Vec::new(), 0, 0);
+        // A filter of all of them must fit a request, and the pull that follows should still find the
+        // bytes of any block that had to be read again.
+        let bytes_max = self.reader.cached_bytes().map_or(u64::MAX, |bytes| bytes as u64 / 4);
+        while listed < slices.len()
+            && held.len() <= self.limits.reply_bytes / 32
+            && bytes <= bytes_max
+        {
+            let cached = match self.block(&slices[listed..], listed == 0, started).await {
+                Ok(Some(cached)) => cached,
+                Err(error) if listed == 0 => return Err(error),
+                Ok(None) | Err(_) => break,
+            };
+            let fingerprints = cached.index.fingerprints(&slices[listed].lines);
+            held.extend(fingerprints.filter(|&it| Shard::of(it, shard_key, shards) == shard));
+            (listed, bytes) = (listed + 1, bytes + cached.block.counts.bytes);
+        }
+        let filter = Filter::encode(bits.clamp(1, u32::BITS), held.into_iter());
+        Ok(Answer::Fingerprints(filter.into(), listed))
+    }
+
+    async fn pull(&self, pull: Pull) -> Result<Answer, CallError> {
+        let filter = Filter::decode(&pull.filter)?;
+        let mut reply = Reply::new(&pull, &filter, self.limits.reply_bytes);
+        let (started, mut has_fetched) = (Instant::now(), false);
+        for (number, slice) in pull.slices.iter().enumerate() {
+            let added = async {
+                let is_overdue = has_fetched && started.elapsed() > REREAD_TIME_MAX;
+                if is_overdue {
+                    return Ok(None);
+                }
+                let cached = self.block(&pull.slices[number..], number == 0, started).await?;
+                let Some(cached) = cached else { return Ok(None) };
+                let mut later = self.wanted_records(&pull.slices[number + 1..], &filter);
+                let added = reply.add(number, &cached, &self.reader, &mut *later).await;
+                added.map(Some).map_err(|error| CallError::Source(slice.block.stream, error))
+            };
+            match added.await {
+                Ok(Some(is_fetched)) => has_fetched |= is_fetched,
+                Err(error) if number == 0 => return Err(error),
+                Ok(None) | Err(_) => {
+                    reply.resume =
+                        Some((Place { slice: number as u32, line: slice.lines.start }, 0))
+                }
+            }
+            if reply.resume.is_some() {
+                break;
+            }
+        }
+        Ok(Answer::Spans(reply.finish()))
+    }
+}
+
+#[async_trait]
+impl Node for Collector {
+    async fn call(&self, call: Call) -> Result<Answer, CallError> {
+        match call {
+            Call::Probe { .. } => Ok(Answer::Health(Health {
+                incarnation: self.started.0,
+                newest_version: etg_core::Version::NEWEST,
+                first_query_age: self.first_query_at.get().map(Instant::elapsed),
+                ..Health::default()
+            })),
+            Call::Ping(limit) => self.ping(limit).await,
+            Call::Expect(traces) => {
+                self.reader.expect(&Filter::list(&traces, u32::BITS)?);
+                Ok(Answer::Pinged)
+            }
+            Call::Ends(streams) => self.ends(&streams).await,
+            Call::Recall(period) => {
+                Ok(Answer::Recalled(self.lookout.iter().flat_map(|it| it.recall(period)).collect()))
+            }
+            Call::Index(index) => self.index(index).await,
+            Call::ListEntries(list) => self.list_entries(list).await,
+            Call::ListSpans(list) => self.list_spans(list).await,
+            Call::Pull(pull) => self.pull(pull).await,
+            Call::Assemble { .. } | Call::Report { .. } => {
+                Err(CallError::Declined("this node is a collector".into()))
+            }
+        }
+    }
+}

@@ -1,0 +1,392 @@
+//! What earlier traces have shown about which spans come, and which never do.
+//!
+//! A trace cannot tell a span that is slow from one that will never come: a caller outside the system looks like a
+//! caller whose exporter is behind. So every open end is awaited at first. Each has a [`Signature`], and as a table
+//! releases a trace, it [tallies](Tallies) how the trace's signatures were answered. The planner adds the tallies up
+//! and puts its [`Verdicts`] into the plans.
+//!
+//! An excuse must not feed itself. A trace that has one leaves after the reach, so a span that is merely slow would
+//! count as missing again. Nor must a span pass for missing because it came after the hold. So the record of a
+//! release keeps the trace's [`Lack`]s, excused or not, and a late span that answers one is tallied too.
+//!
+//! Nor must a crash pass for silence. Failing traces cannot tell the two apart, so a sample of the others is tallied
+//! as well. It can prevent an excuse, but never gives one by itself.
+//!
+//! That the sample has shown no answer means little if it has hardly met the signature, as with a peer that is seldom
+//! called under heavy traffic. So an excuse is [unconfirmed](Verdict::Unconfirmed), and its traces are marked, until the
+//! lack has been seen in enough traces that were [drawn](Draw) at random, failing or not.
+//!
+//! # Invariants
+//!
+//! - A window decides by the verdicts that its plan names, and by nothing else that was learned. So tallies may be lost
+//!   or counted twice, and a part is still a function of the plans and the streams.
+//! - A lost answer could leave an excuse standing. So a part stores the [`Answers`] that are news, and the plans that count
+//!   the part as finished have them until the verdicts do. Both have room for only so many, and keep revocations first.
+//! - A plan names verdicts by [the plan that has them](crate::TablePlan::verdicts_in), and that is always among the
+//!   plans that it needs anyway.
+
+use std::collections::BTreeMap;
+
+use etg_stream::LogicalTime;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// A part reports no further signatures than so many, unless they have a verdict that may have to be revoked.
+const TALLIES_MAX: usize = 1_024;
+
+/// A part stores no more answers than this.
+const ANSWERS_MAX: usize = 128;
+
+/// The span that an open end is waiting for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Awaited {
+    /// The parent of a span with which the trace entered a process.
+    Parent,
+    /// The server span of a call.
+    Callee,
+    /// A consumer of a message.
+    Consumer,
+    /// A server span behind the peer of a call, which is then a proxy that sends no span of its own.
+    Behind,
+}
+
+/// Stands for all open ends that are alike: the parents of one endpoint, the calls to one peer, or the messages to
+/// one destination. It has an [`Awaited`] in its lowest two bits, and a hash of those names in the others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Signature(u64);
+
+impl Signature {
+    /// The signature of the open ends that await this kind of span and have these `names`.
+    #[inline]
+    pub fn new(awaited: Awaited, names: [&[u8]; 2]) -> Self {
+        let hash = names.iter().fold(0, |seed, name| xxh3_64_with_seed(name, seed));
+        Self(hash << 2 | awaited as u64)
+    }
+
+    /// The kind of span that it awaits.
+    pub fn awaited(self) -> Awaited {
+        match self.0 & 3 {
+            0 => Awaited::Parent,
+            1 => Awaited::Callee,
+            2 => Awaited::Consumer,
+            _ => Awaited::Behind,
+        }
+    }
+
+    /// The signature of the spans behind the peer that has this one.
+    pub fn behind(self) -> Self {
+        Self(self.0 | Awaited::Behind as u64)
+    }
+
+    /// The signature whose excuse an answer to this one calls into question: itself, or the peer that it is behind.
+    pub fn concerns(self) -> Self {
+        match self.awaited() {
+            Awaited::Behind => Self(self.0 & !3 | Awaited::Callee as u64),
+            _ => self,
+        }
+    }
+}
+
+/// What was learned about one signature. Without a verdict, it awaits one span.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Verdict {
+    /// Its span does not come, and is not awaited.
+    Excused,
+    /// It was answered, but has hardly been met. It awaits one span, and only keeps a new leader from excusing that.
+    Seen,
+    /// It has been answered by so many services or consumer groups, and awaits as many.
+    Answered(u8),
+    /// Its peer usually sends a server span, so that is awaited even for a call that got its reply. Or it is a parent
+    /// that the sample has too often for it to be excused.
+    Usual,
+    /// It is a parent that has come, but that most traces lack. It is not awaited, and a trace without it is marked.
+    Rare,
+    /// Its span has not been seen, but the sample may have missed it. It is not awaited, and a trace without it is marked.
+    Unconfirmed,
+}
+
+impl Verdict {
+    /// Whether its span is not awaited.
+    pub fn excuses(self) -> bool {
+        self == Self::Excused || self.is_doubtful()
+    }
+
+    /// The most answers that one trace is known to have had.
+    pub fn answers(self) -> u8 {
+        match self {
+            Self::Excused | Self::Unconfirmed => 0,
+            Self::Seen | Self::Usual | Self::Rare => 1,
+            Self::Answered(most) => most,
+        }
+    }
+
+    /// Whether its span is not awaited although it may come.
+    pub fn is_doubtful(self) -> bool {
+        matches!(self, Self::Rare | Self::Unconfirmed)
+    }
+}
+
+/// The verdicts, in the order of their signatures.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Verdicts(Vec<(Signature, Verdict)>);
+
+impl Verdicts {
+    /// Nothing was learned.
+    pub const NONE: Self = Self(Vec::new());
+
+    /// The verdict on `signature`.
+    #[inline]
+    pub fn of(&self, signature: Signature) -> Option<Verdict> {
+        self.0.binary_search_by_key(&signature, |it| it.0).ok().map(|place| self.0[place].1)
+    }
+
+    /// Whether a span has been seen behind `peer`, so that a call to it which was abandoned is never excused.
+    pub fn is_proxy(&self, peer: Signature) -> bool {
+        self.of(peer.behind()).is_some()
+    }
+
+    /// All of them.
+    pub fn as_slice(&self) -> &[(Signature, Verdict)] {
+        &self.0
+    }
+
+    /// Whether nothing was learned.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+}
+
+impl FromIterator<(Signature, Verdict)> for Verdicts {
+    fn from_iter<T: IntoIterator<Item = (Signature, Verdict)>>(verdicts: T) -> Self {
+        Self(BTreeMap::from_iter(verdicts).into_iter().collect())
+    }
+}
+
+/// A parent or a callee that a trace was released without, or a message of it, which may always get a further consumer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lack {
+    /// Its signature.
+    pub signature: Signature,
+    /// The ID of the missing parent, of the call, or of the span that has sent the message.
+    pub span_id: [u8; 8],
+    /// The groups that had consumed the message. `None` stands for all that only link to it.
+    pub groups: Vec<Option<u32>>,
+    /// Some consumer had linked to it, perhaps one of those groups.
+    pub was_linked: bool,
+}
+
+/// How a trace came to be looked at, which decides what its lack of a span says about the traces that were not.
+///
+/// A sample of `n` traces misses a span that comes in a share `p` of them with a chance of `(1 - p)^n`. So it takes
+/// hundreds to confirm an excuse: 300 miss a share of a hundredth once in twenty times, and a thirtieth all but never.
+/// Under light traffic the sample takes every trace and has missed nothing, so ten will do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Draw {
+    /// It is not part of a random sample, or was not followed to its end.
+    Biased,
+    /// It is one of a random sample.
+    Random,
+    /// All other traces of its time are looked at too.
+    Exhaustive,
+}
+
+impl Draw {
+    /// The weight of the lacks that confirm an excuse.
+    pub const CONFIRMING_WEIGHT: u32 = 300;
+
+    fn weight(self) -> u32 {
+        match self {
+            Self::Biased => 0,
+            Self::Random => 1,
+            Self::Exhaustive => Self::CONFIRMING_WEIGHT / 10,
+        }
+    }
+}
+
+/// What one trace shows of a server span behind a peer that it has called.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Sighting {
+    /// It has no server span that could be.
+    None,
+    /// One lacks its parent, but its times do not single that peer out.
+    Possible,
+    /// One lacks its parent, and began during a call to that peer and to no other.
+    Sure,
+}
+
+/// A healthy trace that a table is yet to look at, for the answers in it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Look {
+    /// When it is due.
+    pub due: LogicalTime,
+    /// The [key](etg_span::TraceKey) of the trace.
+    pub key: u64,
+    /// If the trace lacks a parent, it gets another look after the hold.
+    pub is_first: bool,
+}
+
+/// So many traces that had one signature.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Share {
+    /// How many they are.
+    pub traces: u32,
+    /// In how many of them it had an answer.
+    pub answered: u32,
+}
+
+impl Share {
+    fn add(&mut self, answers: u8) {
+        self.traces += 1;
+        self.answered += u32::from(answers > 0);
+    }
+}
+
+/// How one signature was answered in some traces.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
+pub struct Tally {
+    /// In those that were released.
+    pub released: Share,
+    /// The weight of the [draws](Draw) of all these traces, released or sampled.
+    pub drawn: u32,
+    /// In a sample of the others.
+    pub sampled: Share,
+    /// The most answers that it had in one.
+    pub most: u8,
+    /// It is that of a peer, and a call to that got its reply.
+    pub has_reply: bool,
+    /// A trace of the sample was too large to tell whether it had an answer.
+    pub is_unsure: bool,
+}
+crate::growable!(Tally);
+
+/// The tallies of the traces that were released or sampled for one part.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tallies(pub BTreeMap<Signature, Tally>);
+
+/// Signatures, each with the most answers that it has had in one trace. It does no harm to count them twice.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Answers(Vec<(Signature, u8)>);
+
+impl Answers {
+    /// Whether there are none.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+}
+
+impl FromIterator<(Signature, u8)> for Answers {
+    fn from_iter<T: IntoIterator<Item = (Signature, u8)>>(answers: T) -> Self {
+        Self(answers.into_iter().collect())
+    }
+}
+
+impl From<Answers> for Tallies {
+    fn from(Answers(answers): Answers) -> Self {
+        let tally = |(signature, most)| (signature, Tally { most, ..Tally::default() });
+        Self(answers.into_iter().map(tally).collect())
+    }
+}
+
+impl Tallies {
+    /// Its answers that the `verdicts` do not know of. If they are too many, those that overturn a verdict come first,
+    /// and then those of peers and destinations.
+    pub fn answers_beyond(&self, verdicts: &Verdicts) -> Answers {
+        let answers = self.0.iter().map(|(&signature, tally)| (signature, tally.most));
+        let known = |signature| verdicts.of(signature).map_or(0, Verdict::answers);
+        let mut news = Vec::from_iter(answers.filter(|&(it, most)| most > known(it)));
+        news.sort_by_key(|&(it, _)| {
+            (verdicts.of(it.concerns()).is_none(), it.awaited() == Awaited::Parent)
+        });
+        news.truncate(ANSWERS_MAX);
+        Answers(news)
+    }
+
+    /// All its answers, without the counts that another assembler may have reported too.
+    #[must_use]
+    pub fn answers_alone(self) -> Self {
+        let answered = self.0.into_iter().filter(|it| it.1.most > 0);
+        Answers(answered.map(|(signature, tally)| (signature, tally.most)).collect()).into()
+    }
+
+    /// Takes in the answers of `others`, and nothing else.
+    pub fn add_answers(&mut self, others: Self) {
+        for (signature, Tally { most, .. }) in others.answers_alone().0 {
+            let tally = self.0.entry(signature).or_default();
+            tally.most = tally.most.max(most);
+        }
+    }
+
+    /// Counts a late answer to a [`Lack`], with which that has so many `answers`. For a parent or a callee, it takes back
+    /// the lack that was counted at the release.
+    pub fn add_late_answer(&mut self, signature: Signature, answers: u8) {
+        let tally = self.0.entry(signature).or_default();
+        tally.released.answered += u32::from(signature.awaited() != Awaited::Consumer);
+        tally.most = tally.most.max(answers);
+    }
+
+    /// Counts a trace in which `signature` had so many `answers`, in a window that has these `verdicts`.
+    pub fn add(&mut self, signature: Signature, answers: u8, draw: Draw, verdicts: &Verdicts) {
+        if self.has_room_for(signature) || verdicts.of(signature).is_some() {
+            let tally = self.0.entry(signature).or_default();
+            tally.released.add(answers);
+            tally.drawn = tally.drawn.saturating_add(draw.weight());
+            tally.most = tally.most.max(answers);
+        }
+    }
+
+    /// The same for a trace of the sample, of which it only counts whether it had any.
+    pub fn add_sampled(&mut self, signature: Signature, answers: u8, draw: Draw) {
+        if self.has_room_for(signature) {
+            let tally = self.0.entry(signature).or_default();
+            tally.sampled.add(answers);
+            tally.drawn = tally.drawn.saturating_add(draw.weight());
+            tally.most = tally.most.max(answers.min(1));
+        }
+    }
+
+    /// Counts a trace, released or sampled, that has this `sighting` [behind](Signature::behind) a peer.
+    pub fn add_sighting(&mut self, signature: Signature, sighting: Sighting) {
+        // As for `add`, a flood of other signatures must not keep an excuse from being revoked.
+        if self.has_room_for(signature)
+            || sighting == Sighting::Sure && self.0.len() < 2 * TALLIES_MAX
+        {
+            let tally = self.0.entry(signature).or_default();
+            tally.sampled.add((sighting > Sighting::None).into());
+            tally.most = tally.most.max((sighting == Sighting::Sure).into());
+        }
+    }
+
+    /// Notes that `signature` may have had an answer in a trace of the sample that was not examined as a whole.
+    pub fn add_unsure(&mut self, signature: Signature) {
+        if self.has_room_for(signature) {
+            self.0.entry(signature).or_default().is_unsure = true;
+        }
+    }
+
+    /// Notes that a call with `signature` got its reply.
+    pub fn add_reply(&mut self, signature: Signature) {
+        if self.has_room_for(signature) {
+            self.0.entry(signature).or_default().has_reply = true;
+        }
+    }
+
+    /// These tallies of released traces, together with those of a `sample`.
+    #[must_use]
+    pub fn and(mut self, sample: Self) -> Self {
+        for (signature, Tally { drawn, sampled, most, has_reply, is_unsure, .. }) in sample.0 {
+            let tally = self.0.entry(signature).or_default();
+            tally.sampled.traces += sampled.traces;
+            tally.sampled.answered += sampled.answered;
+            tally.most = tally.most.max(most);
+            tally.drawn = tally.drawn.saturating_add(drawn);
+            tally.has_reply |= has_reply;
+            tally.is_unsure |= is_unsure;
+        }
+        self
+    }
+
+    fn has_room_for(&self, signature: Signature) -> bool {
+        self.0.len() < TALLIES_MAX || self.0.contains_key(&signature)
+    }
+}

@@ -1,0 +1,170 @@
+//! What plans tell the table of traces, and what its parts tell the planner.
+
+use std::ops::Range;
+
+use etg_stream::LogicalTime;
+use serde::{Deserialize, Serialize};
+
+use super::learned::{Answers, Verdicts};
+use crate::{Exposures, WindowId};
+
+/// The share of a [`Plan`](crate::Plan) that only the table of traces needs.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TablePlan {
+    /// How the traces are divided. A window has a part for each shard, or none if nothing happens in it.
+    pub sharding: Sharding,
+    /// How they were divided before, until every new shard has saved a checkpoint.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub earlier_sharding: Option<Sharding>,
+    /// The window after the last one that has parts.
+    pub follows: WindowId,
+    /// The window takes in the errors that these plans list. That is just its own, unless so many errors wait to
+    /// be owned that their rows would not fit the assemblers' memory, as in a backlog. Each is then taken in
+    /// shortly before it is owned.
+    pub admits: Range<WindowId>,
+    /// No earlier plan lists the first error of a trace that is not released yet.
+    pub pending_from: WindowId,
+    /// No earlier plan lists a block that this window or a later one owns.
+    pub unowned_from: WindowId,
+    /// The records of earlier windows than this no longer count.
+    pub records_from: WindowId,
+    /// No span that this window or a later one owns was due to enter before this time.
+    pub owed_from: LogicalTime,
+    /// The lookback of a trace whose first error this window admits starts at this time.
+    pub looks_back_from: LogicalTime,
+    /// Such a trace gets the blocks from this time on, however long it is held. If it has anything in an earlier block
+    /// of its lookback, it is marked.
+    pub searches_from: LogicalTime,
+    /// No trace that is not released yet has a lookback that starts before this time.
+    pub remembers_from: LogicalTime,
+    /// When the newest span ended that entered before `looks_back_from`, in milliseconds on its host's clock.
+    /// A trace that began before that may have had spans which can no longer be found.
+    pub forgotten_until_millis: u64,
+    /// When the newest block was indexed that this plan or an earlier one lists, on its collector's wall clock.
+    #[serde(default)]
+    pub indexed_at_millis: u64,
+    /// Set while the log of requests is too small for the lookback: how far back it reaches.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub kept_millis: Option<u64>,
+    /// The log of requests is nearly full. It is trimmed only behind checkpoints, so this window is to be followed by one.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_log_tight: bool,
+
+    /// The plan that has the verdicts by which the window decides, unless nothing was learned yet. It is this plan if
+    /// they have changed, or if the last that had them is no longer needed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub verdicts_in: Option<WindowId>,
+    /// Those verdicts, if this is that plan.
+    #[serde(default, skip_serializing_if = "Verdicts::is_empty")]
+    pub verdicts: Verdicts,
+    /// The answers that have come since those verdicts. They decide nothing yet, and are for the next leader, which reads
+    /// no part of a finished window.
+    #[serde(default, skip_serializing_if = "Answers::is_empty")]
+    pub answers: Answers,
+    /// Any row may have become due: the settings have changed, an open end was excused, or senders have had time to retry after a full log.
+    pub examines_all: bool,
+    /// Set while rows may have to wait for senders, although their blocks are owned. The wait is now over for the traces
+    /// whose last new span had entered by the end of this, and not by its start.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub settles: Option<Range<LogicalTime>>,
+    /// The plan lists a piece of a backlog.
+    pub is_catching_up: bool,
+    /// What the newest finished window had left in the table.
+    pub finished: TableSummary,
+    /// The senders for which only their own traces wait.
+    #[serde(default, skip_serializing_if = "Exposures::is_empty")]
+    pub exposures: Exposures,
+}
+
+/// A division of all traces into shards, by their keys.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Sharding {
+    /// The first window that is divided in this way.
+    pub since: WindowId,
+    /// How many shards there are.
+    pub count: u32,
+}
+
+/// The state of one shard's table after a window, or of all of them. Nothing in it changes what that window
+/// has output, so it is no part of a digest.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
+pub struct TableSummary {
+    /// How many traces are held: their first error entered over a reach ago, and they are not released.
+    pub held: u64,
+    /// No hold of theirs runs out before this time. It has come if some of them still lack a snapshot.
+    /// It is earlier if the table needs a window for a [look](crate::Look) at a healthy trace.
+    pub next_due: Option<LogicalTime>,
+    /// What its rows still need, if it has any.
+    pub needs: Option<Needs>,
+    /// The postings and records of all earlier windows than this are in a checkpoint.
+    pub saved_below: WindowId,
+    /// So are the postings of all that entered before this time.
+    pub saved_until: LogicalTime,
+    /// A checkpoint has all that the rows need of the blocks that entered before this time.
+    pub pulls_from: LogicalTime,
+    /// A later window than those has listed a block or made a record.
+    pub has_unsaved: bool,
+    /// Something that was saved is lost, and so are its blocks. The table has marked traces for that, which an
+    /// earlier one may not have done in the same window.
+    pub is_degraded: bool,
+    /// Its rows want much from old blocks, which the next windows are to pull.
+    pub has_deferred: bool,
+    /// While rows [wait for senders](TablePlan::settles), about the size of their spans.
+    #[serde(default)]
+    pub held_bytes: u64,
+}
+crate::growable!(TableSummary);
+
+/// How far back some rows reach. Each field is the least of that field in the plans that made them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Needs {
+    /// The start of its [`TablePlan::admits`].
+    pub window: WindowId,
+    /// Its [`TablePlan::owed_from`].
+    pub owed_from: LogicalTime,
+    /// Its [`TablePlan::searches_from`].
+    pub searches_from: LogicalTime,
+    /// Its [`TablePlan::looks_back_from`].
+    pub looks_back_from: LogicalTime,
+}
+
+impl Needs {
+    /// What the rows need that the window of `plan` makes.
+    pub fn of(plan: &TablePlan) -> Self {
+        Self {
+            window: plan.admits.start,
+            owed_from: plan.owed_from,
+            searches_from: plan.searches_from,
+            looks_back_from: plan.looks_back_from,
+        }
+    }
+
+    /// What the rows of both need.
+    pub fn and(self, more: Self) -> Self {
+        Self {
+            window: self.window.min(more.window),
+            owed_from: self.owed_from.min(more.owed_from),
+            searches_from: self.searches_from.min(more.searches_from),
+            looks_back_from: self.looks_back_from.min(more.looks_back_from),
+        }
+    }
+}
+
+impl TableSummary {
+    /// The summary of both shards together.
+    pub fn and(self, more: Self) -> Self {
+        Self {
+            held: self.held.saturating_add(more.held),
+            next_due: self.next_due.into_iter().chain(more.next_due).min(),
+            needs: self.needs.into_iter().chain(more.needs).reduce(Needs::and),
+            saved_below: self.saved_below.min(more.saved_below),
+            saved_until: self.saved_until.min(more.saved_until),
+            pulls_from: self.pulls_from.min(more.pulls_from),
+            has_unsaved: self.has_unsaved || more.has_unsaved,
+            is_degraded: self.is_degraded || more.is_degraded,
+            has_deferred: self.has_deferred || more.has_deferred,
+            held_bytes: self.held_bytes.saturating_add(more.held_bytes),
+        }
+    }
+}

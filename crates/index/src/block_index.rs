@@ -1,0 +1,298 @@
+//! The index of one block, and the questions that it answers.
+
+use std::borrow::Cow;
+use std::ops::{Range, RangeInclusive};
+
+use etg_core::{Counts, ErrorSpan, ErrorSpans};
+use etg_span::{Fingerprint, Format, Malformed, MalformedLine, Secret, TraceId, TraceKey};
+use etg_stream::Framing;
+
+use super::entry::{Entry, EntryHash};
+use super::examples::{Example, Examples};
+use super::folds::Folds;
+use super::record_index::RecordIndex;
+use crate::Filter;
+
+/// Malformed lines beyond this many in a block are counted, but not kept for a report.
+const MALFORMED_KEPT_MAX: usize = 32;
+
+/// The index of one block, built by feeding it the block's bytes in pieces of any size.
+///
+/// Lines, records and entries are numbered from the block's start, and so are bytes.
+#[derive(Debug, PartialEq, Eq)]
+pub struct BlockIndex {
+    pub(super) format: Format,
+    pub(super) secret: Secret,
+    /// See [`Self::read_verbatim`].
+    pub(super) is_verbatim: bool,
+    /// How the next byte that is fed is to be read.
+    pub(super) framing: Framing,
+    pub(super) counts: Counts,
+    pub(super) digest: u64,
+    /// The block ends the stream with a line that has no newline.
+    pub(super) lacks_last_newline: bool,
+    /// The high half of each entry's key.
+    pub(super) fingerprints: Vec<Fingerprint>,
+    /// The low halves. Without a secret they are of no use, and are left out.
+    low_halves: Vec<u32>,
+    /// Each entry's hash. That of a line follows from its place, and is left out.
+    pub(super) hashes: Vec<EntryHash>,
+    /// For each record, or each entry of a line, the byte after it.
+    pub(super) line_ends: Vec<u32>,
+    /// Empty for records.
+    pub(super) folds: Folds,
+    /// One for each record. Empty for lines.
+    pub(super) records: Vec<RecordSummary>,
+    /// Empty for lines.
+    pub(super) examples: Examples,
+    /// The packed [`ErrorSpans`], until they are taken.
+    errors: Vec<u8>,
+    /// See [`Self::limit_errors`].
+    error_bytes_max: usize,
+    dropped_error_bytes: usize,
+    malformed: Vec<MalformedLine>,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub(super) struct RecordSummary {
+    /// The number of entries up to the record's end.
+    pub entries_end: u32,
+    /// As in [`RecordIndex`].
+    pub ended: Option<RangeInclusive<u64>>,
+}
+
+impl BlockIndex {
+    /// The index of an empty block whose first byte is to be read according to `framing`.
+    pub fn new(format: Format, secret: Secret, framing: Framing) -> Self {
+        let (counts, digest, lacks_last_newline, errors, malformed) = Default::default();
+        let (fingerprints, low_halves, hashes, line_ends, records) = Default::default();
+        Self {
+            format,
+            secret,
+            is_verbatim: false,
+            framing,
+            counts,
+            digest,
+            lacks_last_newline,
+            fingerprints,
+            low_halves,
+            hashes,
+            line_ends,
+            folds: Folds::default(),
+            records,
+            examples: Examples::default(),
+            errors,
+            error_bytes_max: usize::MAX,
+            dropped_error_bytes: 0,
+            malformed,
+        }
+    }
+
+    /// Says that a list of error spans of over `bytes_max` is of no use. It is then cut short, and only measured.
+    pub fn limit_errors(&mut self, bytes_max: usize) {
+        self.error_bytes_max = bytes_max;
+    }
+
+    /// Takes every JSON record for a plain request, without [`otlp::as_request`](etg_span::otlp::as_request). The blocks in
+    /// stores of version 10 were indexed like that, and have another digest if one of their records has another form.
+    pub fn read_verbatim(&mut self) {
+        self.is_verbatim = true;
+    }
+
+    /// The request that the index takes `record` to stand for.
+    pub fn request_in<'a>(&self, record: &'a [u8]) -> Cow<'a, [u8]> {
+        let may_differ = self.format == Format::OtlpJson && !self.is_verbatim;
+        if may_differ { etg_span::otlp::as_request(record) } else { record.into() }
+    }
+
+    /// What was indexed so far.
+    pub fn counts(&self) -> Counts {
+        match self.format {
+            Format::Lines => {
+                Counts { spans: self.counts.positions - self.counts.malformed, ..self.counts }
+            }
+            _ => self.counts,
+        }
+    }
+
+    /// The [`Block::digest`] of what was indexed so far.
+    pub fn digest(&self) -> u64 {
+        self.digest.wrapping_add(self.folds.lines().into())
+    }
+
+    /// How the bytes after the indexed ones are to be read.
+    pub fn framing(&self) -> Framing {
+        self.framing
+    }
+
+    /// The memory that the index needs, error spans aside. It depends only on the block's bytes.
+    pub fn bytes(&self) -> usize {
+        size_of_val(&self.fingerprints[..])
+            + size_of_val(&self.low_halves[..])
+            + size_of_val(&self.hashes[..])
+            + size_of_val(&self.line_ends[..])
+            + size_of_val(&self.records[..])
+            + size_of_val(&self.examples.0[..])
+            + self.folds.bytes()
+    }
+
+    /// The size of the list that [`Self::finish`] will return, unless it is [cut short](Self::limit_errors).
+    pub fn error_bytes(&self) -> usize {
+        self.errors.len() + self.dropped_error_bytes
+    }
+
+    /// Ends indexing, and gives back all spare memory. Returns the block's error spans and its first few
+    /// malformed lines, which the index itself has no further use for.
+    pub fn finish(&mut self) -> (ErrorSpans, Vec<MalformedLine>) {
+        self.fingerprints.shrink_to_fit();
+        self.low_halves.shrink_to_fit();
+        self.hashes.shrink_to_fit();
+        self.line_ends.shrink_to_fit();
+        self.records.shrink_to_fit();
+        self.examples.0.shrink_to_fit();
+        (self.error_bytes_max, self.dropped_error_bytes) = (usize::MAX, 0);
+        let errors = ErrorSpans::from_packed(std::mem::take(&mut self.errors));
+        (errors, std::mem::take(&mut self.malformed))
+    }
+
+    /// The latest end of any of its spans that is no later than `millis`, or else 0. A span from a host
+    /// whose clock is ahead says nothing about the others, and so counts only up to `millis`.
+    pub fn latest_end(&self, millis: u64) -> u64 {
+        let ends = self.records.iter().filter_map(|it| it.ended.as_ref());
+        ends.filter(|it| *it.start() <= millis).map(|it| millis.min(*it.end())).max().unwrap_or(0)
+    }
+
+    /// The fingerprints of the entries in `lines`.
+    pub fn fingerprints(&self, lines: &Range<u32>) -> impl Iterator<Item = Fingerprint> {
+        let all = self.fingerprints[self.entries_in(lines)].iter().copied();
+        all.filter(|&fingerprint| fingerprint != Fingerprint::NONE)
+    }
+
+    /// The fingerprint of each entry of the record `line`, by its number there.
+    pub fn fingerprints_of(&self, line: u32) -> &[Fingerprint] {
+        &self.fingerprints[self.entries_in(&(line..line + 1))]
+    }
+
+    /// The entries from number `first` on that belong to shard number `shard` of `shards`. Each comes with
+    /// its number, and with whether its record has a span that ended before `old_millis`.
+    pub fn entries(
+        &self,
+        first: usize,
+        (shard, shards): (u32, u32),
+        old_millis: u64,
+    ) -> impl Iterator<Item = (usize, Entry, bool)> {
+        let halves = self.low_halves.iter().enumerate().skip(first);
+        let numbers = halves.filter(move |&(_, &low)| TraceKey(low.into()).shard(shards) == shard);
+        let mut records = &self.records[..];
+        let entries = numbers.map(move |(number, _)| {
+            while records.first().is_some_and(|it| it.entries_end as usize <= number) {
+                records = &records[1..];
+            }
+            let ended = records.first().and_then(|it| it.ended.as_ref());
+            (number, self.entry(number), ended.is_some_and(|it| *it.start() < old_millis))
+        });
+        entries.filter(|(_, entry, _)| entry.key != TraceKey::NONE)
+    }
+
+    /// Those of its examples that belong to shard number `shard` of `shards`.
+    pub fn examples(&self, (shard, shards): (u32, u32)) -> impl Iterator<Item = Example> {
+        self.examples.iter().filter(move |it| it.key().shard(shards) == shard)
+    }
+
+    /// Entry number `number`. Without a secret, only the fingerprint of its key is known.
+    #[inline]
+    pub fn entry(&self, number: usize) -> Entry {
+        let low = self.low_halves.get(number).copied().unwrap_or(0);
+        let key = TraceKey(u64::from(self.fingerprints[number].0) << 32 | u64::from(low));
+        let hash = self.hashes.get(number).copied();
+        Entry {
+            key,
+            hash: hash.unwrap_or_else(|| EntryHash::of_unplaced_line(self.folds.line_of(number))),
+        }
+    }
+
+    /// The entries in `lines` whose trace passes `filter`, in order. Each comes as its line or record, and
+    /// its number in the block.
+    pub fn find<'a>(
+        &'a self,
+        lines: &Range<u32>,
+        filter: &'a Filter,
+    ) -> impl Iterator<Item = (u32, usize)> + use<'a> {
+        let entries = self.entries_in(lines);
+        let found =
+            filter.find(&self.fingerprints[entries.clone()]).map(move |at| entries.start + at);
+        found.filter(|&entry| self.fingerprints[entry] != Fingerprint::NONE).map(|entry| {
+            let line = match self.format {
+                Format::Lines => self.folds.line_of(entry) as usize,
+                _ => self.records.partition_point(|it| it.entries_end as usize <= entry),
+            };
+            (line as u32, entry)
+        })
+    }
+
+    /// Where a record, or the line of a span, lies in the block, with its framing.
+    #[inline]
+    pub fn bytes_of(&self, line: u32) -> Range<u32> {
+        let place = self.folds.entry_from(line);
+        place.checked_sub(1).map_or(0, |previous| self.line_ends[previous])..self.line_ends[place]
+    }
+
+    /// Whether `line` is the last of a stream, and has no newline there.
+    #[inline]
+    pub fn lacks_newline(&self, line: u32) -> bool {
+        self.lacks_last_newline && u64::from(line) + 1 == self.counts.positions
+    }
+
+    /// Whether `text`, which was read again, can still be line number `line`.
+    pub fn recognises(&self, line: u32, text: &[u8]) -> bool {
+        let id = &text[..memchr::memchr(b'|', text).unwrap_or(0)];
+        TraceKey::of(id, self.secret).fingerprint()
+            == self.fingerprints[self.folds.entry_from(line)]
+    }
+
+    /// Which of the entries belong to `lines`.
+    pub fn entries_in(&self, lines: &Range<u32>) -> Range<usize> {
+        let end = self.line_ends.len().min(self.folds.entry_from(lines.end));
+        let start = end.min(self.folds.entry_from(lines.start));
+        let before = |line: usize| line.checked_sub(1).map_or(0, |it| self.records[it].entries_end);
+        match self.format {
+            Format::Lines => start..end,
+            _ => before(start) as usize..before(end) as usize,
+        }
+    }
+
+    #[inline(always)]
+    pub(super) fn push_key(&mut self, key: TraceKey) {
+        self.fingerprints.push(key.fingerprint());
+        if self.secret != Secret::NONE {
+            self.low_halves.push(key.0 as u32);
+        }
+    }
+
+    pub(super) fn reserve_exact(&mut self, record: &RecordIndex) {
+        let entries = record.entries.len();
+        self.fingerprints.reserve_exact(entries);
+        self.low_halves.reserve_exact(if self.secret == Secret::NONE { 0 } else { entries });
+        self.hashes.reserve_exact(entries);
+        self.errors.reserve_exact(record.errors.len() * ErrorSpan::BYTES_MAX);
+    }
+
+    /// Records an error span in the line or record that is being indexed.
+    pub(super) fn record_error(&mut self, id: TraceId) {
+        let kept_bytes = self.errors.len();
+        ErrorSpan::append(&mut self.errors, self.counts.positions as u32, id);
+        if kept_bytes > self.error_bytes_max {
+            self.dropped_error_bytes += self.errors.len() - kept_bytes;
+            self.errors.truncate(kept_bytes);
+        }
+        self.counts.errors += 1;
+    }
+
+    /// Records a defect of the line or record that is being indexed.
+    pub(super) fn record_malformed(&mut self, defect: Malformed) {
+        if self.malformed.len() < MALFORMED_KEPT_MAX {
+            self.malformed.push(MalformedLine { line: self.counts.positions as u32, defect });
+        }
+        self.counts.malformed += 1;
+    }
+}

@@ -1,0 +1,302 @@
+//! Which assembler plans.
+//!
+//! There is no election, because two leaders do no harm: the store accepts one plan for each window,
+//! and the leader whose plan is refused steps down. The rules here only avoid wasted work.
+//!
+//! - A standby probes the leader four times a second. When that is silent or stuck, the first healthy
+//!   assembler in the list takes over.
+//! - An assembler gives way only to one that agrees on its own place in the list. A stale name or a wrong `--id` may
+//!   lead it to itself or to a collector, and it would wait for that one for ever.
+//! - Leadership is not handed back, since every change costs traces a second of waiting. An assembler
+//!   that returns finds a healthy leader, and stands by.
+//! - Two leaders that make no plans, as on idle streams, would never notice each other through the
+//!   store. So a leader also probes the others, and yields to one that has got further or comes first.
+//! - A leader that has slept may ask for records or windows that a successor has since deleted. It then
+//!   never gets to write the plan that the store would refuse, and the successor may be dead by now. So
+//!   while any of its steps is failing, a leader also looks for a newer plan, and starts again from there.
+//!   It does the same on finding a new gap, as it has not halted on the loss unless most collectors confirmed that.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use etg_assembler::Assembler;
+use etg_core::WindowId;
+use etg_planner::{Cause, Pace, Wait};
+use etg_rpc::protocol::{Health, Node};
+use etg_rpc::{Peers, Throttle};
+use etg_stream::BootTime;
+use futures::future::join_all;
+use tokio::time::{Instant, sleep, timeout};
+use tracing::{info, warn};
+
+use super::driver::{Driver, Outcome};
+use super::halt::{Halt, retry};
+use super::retention::{Retainer, Retention};
+use super::wait_log::WaitLog;
+
+/// An assembler's thread may be busy with a part for some tens of milliseconds at a time.
+const SILENCE_MIN: Duration = Duration::from_millis(500);
+const PROBE_INTERVAL: Duration = Duration::from_millis(250);
+/// How soon a standby looks again, after finding that another is about to take over.
+const TAKEOVER_INTERVAL: Duration = Duration::from_millis(100);
+const RIVAL_PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// No operator has accepted a gap for a step that has been failing more briefly.
+const GAP_PROBE_AFTER: Duration = Duration::from_secs(10);
+/// When a cluster starts, the first assembler is given this long to begin listening.
+const START_GRACE: Duration = Duration::from_secs(1);
+/// A leader that can reach the store makes a plan within this time, if it has anything to plan.
+const YIELD_INTERVAL: Duration = Duration::from_millis(700);
+
+/// One assembler's part in planning, whether it is the leader or a standby.
+pub struct Coordinator {
+    assembler: Arc<Assembler>,
+    /// This assembler's place among `assemblers`.
+    id: usize,
+    assemblers: Peers,
+    pace: Pace,
+    retainer: Retainer,
+    warnings: Throttle,
+    /// It was the first of these at the second.
+    started: (BootTime, Instant),
+}
+
+/// Marks the assembler as the leader until it is dropped.
+struct Leading<'a>(&'a Assembler);
+
+impl Drop for Leading<'_> {
+    fn drop(&mut self) {
+        self.0.hear_of_cut(self.0.cut_age());
+        *self.0.leadership.lock().unwrap() = None;
+    }
+}
+
+/// Whether the node that answers for some place in the list takes that place for its own.
+fn is_in_its_place(&(place, health): &(usize, Health)) -> bool {
+    health.place == Some(place as u32)
+}
+
+impl Coordinator {
+    /// The coordinator of `assembler`, which is number `id` of `assemblers`. It is `now` on its machine.
+    pub fn new(
+        assembler: Arc<Assembler>,
+        id: usize,
+        assemblers: Vec<Arc<dyn Node>>,
+        pace: Pace,
+        retention: Retention,
+        now: BootTime,
+    ) -> Self {
+        assert!(id < assemblers.len(), "an assembler is one of the assemblers");
+        *assembler.place.lock().unwrap() = Some(id as u32);
+        Self {
+            assemblers: Peers::new("assembler", assemblers, SILENCE_MIN)
+                .compared_with(assembler.watchdog.clone()),
+            assembler,
+            id,
+            pace,
+            retainer: Retainer::new(retention),
+            warnings: Throttle::new(2, Duration::from_secs(10)),
+            started: (now, Instant::now()),
+        }
+    }
+
+    /// The exporters for which this node, when it last led, kept more than the limits of retention allow.
+    pub fn retention_holders(&self) -> Vec<etg_store::Pin> {
+        self.retainer.holders()
+    }
+
+    /// The assemblers that it asks last, because it has found them silent or stuck.
+    pub fn suspected_assemblers(&self) -> Vec<usize> {
+        self.assemblers.suspects()
+    }
+
+    /// The collectors that are cut off from the streams, which other collectors reach.
+    pub fn cut_off_collectors(&self) -> Vec<usize> {
+        self.assembler.collectors().without_source()
+    }
+
+    /// Runs for as long as the assembler does and its collectors are the same. Returns once all work
+    /// is done, if this node was the leader then or has become it since.
+    pub async fn run(&self) -> Result<(), Halt> {
+        let collectors = self.assembler.collectors();
+        tokio::select! {
+            biased;
+            never = collectors.watch() => match never {},
+            never = self.assemblers.watch_suspects() => match never {},
+            result = self.lead_when_needed() => result,
+        }
+    }
+
+    /// Has another assembler take over, and finishes the parts that this one is writing. Call it once
+    /// [`Self::run`] was dropped.
+    pub async fn leave(&self) {
+        self.assembler.is_leaving.store(true, Relaxed);
+        self.assemblers.announce_leaving().await;
+        self.assembler.finish_parts().await;
+    }
+
+    async fn lead_when_needed(&self) -> Result<(), Halt> {
+        let grace_until = Instant::now() + START_GRACE * u32::from(self.id > 0);
+        // The newest plan that was found to be the work of a leader whom we cannot hear.
+        let mut rival_plan = None;
+        loop {
+            let healthy = self.healthy_others().await;
+            if let Some(&(leader, _)) = healthy.iter().find(|(_, health)| health.planning.is_some())
+            {
+                self.follow(leader).await;
+                rival_plan = None;
+                continue;
+            }
+            let comes_first = |it: &(usize, Health)| it.0 < self.id && is_in_its_place(it);
+            if healthy.iter().any(comes_first) || Instant::now() < grace_until {
+                sleep(TAKEOVER_INTERVAL).await;
+                continue;
+            }
+            let newest_known = healthy.iter().filter_map(|(_, health)| health.newest_plan).max();
+            let asked = Instant::now();
+            let latest = self.latest_window(newest_known).await?;
+            // If the store was away, the leader was probably stuck for that reason. It should go on, as
+            // it alone knows when the backlog entered the streams.
+            if asked.elapsed() > YIELD_INTERVAL && self.assemblers.count() > 1 {
+                sleep(YIELD_INTERVAL).await;
+                if self.healthy_others().await.iter().any(|(_, health)| health.planning.is_some()) {
+                    continue;
+                }
+            }
+            if rival_plan.is_some_and(|seen| latest > seen) {
+                rival_plan = Some(latest);
+                sleep(YIELD_INTERVAL).await;
+                continue;
+            }
+            match self.lead(latest).await? {
+                Outcome::AllDone => return Ok(()),
+                Outcome::Overtaken => rival_plan = Some(None),
+            }
+            info!("this assembler stands by, as another one plans");
+        }
+    }
+
+    async fn probe(&self, other: usize) -> Option<Health> {
+        self.assemblers.probe(other).await.inspect(|it| self.assembler.hear_of_cut(it.cut_age))
+    }
+
+    /// The other assemblers that answer a probe, and are neither stuck nor leaving. Suspects are not waited for.
+    async fn healthy_others(&self) -> Vec<(usize, Health)> {
+        let others = (0..self.assemblers.count())
+            .filter(|&it| it != self.id && !self.assemblers.is_suspect(it));
+        let probe = |other| async move { Some((other, self.probe(other).await?)) };
+        let answers = join_all(others.map(probe)).await;
+        answers.into_iter().flatten().filter(|(_, health)| health.is_fit()).collect()
+    }
+
+    /// Returns when `leader` no longer plans, or cannot.
+    async fn follow(&self, leader: usize) {
+        loop {
+            _ = timeout(PROBE_INTERVAL, self.assembler.peer_leaves.notified()).await;
+            match self.probe(leader).await.filter(Health::is_fit) {
+                // That saves a search for the newest plan, should the leader be lost.
+                Some(Health { planning: Some(WindowId(next)), .. }) => {
+                    next.checked_sub(1).inspect(|&it| self.assembler.store.note_plan(WindowId(it)));
+                }
+                Some(_) => return,
+                None => return self.assemblers.suspect(leader, "it is silent, stuck or leaving"),
+            }
+        }
+    }
+
+    /// Returns once another healthy leader has the better claim.
+    async fn await_rival(&self) {
+        loop {
+            sleep(RIVAL_PROBE_INTERVAL).await;
+            let claim = |id: usize, health: Health| {
+                health.planning.map(|windows| (windows, std::cmp::Reverse(id)))
+            };
+            let others = self.healthy_others().await;
+            let own_claim = claim(self.id, self.assembler.health());
+            let mut others = others.into_iter().filter(is_in_its_place);
+            if others.any(|(id, health)| claim(id, health) > own_claim) {
+                return;
+            }
+        }
+    }
+
+    /// Returns once a step of this leader is failing, and the store has a plan that it did not make.
+    /// It also returns if an operator has accepted a gap since `driver` resumed.
+    async fn await_newer_plan(&self, driver: &Driver<'_>) {
+        let is_failing = |wait: &Wait| {
+            wait.failure.as_ref().is_some_and(|it| it.cause != Cause::OpenTransaction)
+        };
+        loop {
+            sleep(RIVAL_PROBE_INTERVAL).await;
+            // An outage of the store is reported by the steps that it delays.
+            let waits = self.assembler.progress().into_iter().flat_map(|it| it.waits);
+            let Some(since) = waits.filter(is_failing).map(|it| it.since).min() else { continue };
+            if Instant::from_std(since).elapsed() >= GAP_PROBE_AFTER
+                && let Ok(gaps) = self.assembler.store.gaps(&self.assembler.manifest).await
+                && gaps.0.len() > driver.gaps.lock().unwrap().0.len()
+            {
+                return;
+            }
+            if let Ok(Some(latest)) = self.assembler.store.latest_window().await
+                && let Some(Some(planner)) = &*self.assembler.leadership.lock().unwrap()
+                && latest >= planner.next_window()
+            {
+                return;
+            }
+        }
+    }
+
+    async fn latest_window(&self, hint: Option<WindowId>) -> Result<Option<WindowId>, Halt> {
+        let Assembler { store, watchdog, .. } = &*self.assembler;
+        watchdog
+            .during(retry(|failure| self.warn(&failure.reason), || store.latest_window_from(hint)))
+            .await
+    }
+
+    async fn count_gaps(&self) -> Result<usize, Halt> {
+        let Assembler { store, manifest, watchdog, .. } = &*self.assembler;
+        let gaps = retry(|failure| self.warn(&failure.reason), || store.gaps(manifest));
+        Ok(watchdog.during(gaps).await?.0.len())
+    }
+
+    fn warn(&self, reason: &str) {
+        if self.warnings.allows() {
+            warn!(reason, "traces are waiting: {reason}");
+        }
+    }
+
+    /// Plans until all work is done, or until another leader has taken over. `latest` is the newest window.
+    async fn lead(&self, latest: Option<WindowId>) -> Result<Outcome, Halt> {
+        if self.id > 0 {
+            info!("this assembler plans now, as no other does");
+        }
+        *self.assembler.leadership.lock().unwrap() = Some(None);
+        let _leading = Leading(&self.assembler);
+        let driver = Driver::new(&self.assembler, self.id, &self.assemblers, &self.retainer);
+        let mut known = latest;
+        let records_from = || {
+            let leadership = self.assembler.leadership.lock().unwrap();
+            let planner = leadership.as_ref().and_then(Option::as_ref);
+            planner.and_then(|it| it.oldest_plan()).map(|it| it.records_from()).unwrap_or_default()
+        };
+        let result = tokio::select! {
+            biased;
+            result = driver.run(self.pace, self.started, &mut known, |failure| self.warn(&failure.reason)) => result,
+            () = self.await_rival() => Ok(Outcome::Overtaken),
+            () = self.await_newer_plan(&driver) => Ok(Outcome::Overtaken),
+            never = self.retainer.run(&self.assembler.store, records_from) => match never {},
+            never = WaitLog::default().run(&self.assembler) => match never {},
+        };
+        // A leader that has fallen behind another may find its windows deleted, or the records that they
+        // read. That is no damage, so only a leader that is up to date may halt the cluster. The same
+        // goes for one that has run into a gap which an operator has accepted since it resumed.
+        let known_gaps = driver.gaps.lock().unwrap().0.len();
+        match result {
+            Err(_) if self.latest_window(None).await? > known => Ok(Outcome::Overtaken),
+            Err(Halt::StreamChanged(_)) if self.count_gaps().await? > known_gaps => {
+                Ok(Outcome::Overtaken)
+            }
+            result => result,
+        }
+    }
+}

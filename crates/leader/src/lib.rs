@@ -1,0 +1,21 @@
+//! The coordinator: the part of an assembler that drives the planner, while this node is the leader.
+//!
+//! `leadership` decides which node that is. There a `driver` performs the planner's actions: its
+//! `event_loop` starts them, `reading` has those on the collectors, and `writing` those on the store.
+//! The leader also looks for new settings (`reconfiguring`), deletes old windows (`retention`), and logs
+//! what traces wait for (`wait_log`).
+
+mod driver;
+mod event_loop;
+mod gaps;
+mod halt;
+mod leadership;
+mod reading;
+mod reconfiguring;
+mod retention;
+mod wait_log;
+mod writing;
+
+pub use halt::Halt;
+pub use leadership::Coordinator;
+pub use retention::Retention;

@@ -1,0 +1,305 @@
+//! Performs the planner's actions on the collectors: finding where the streams end, and indexing them.
+//! No answer reaches the planner before it was checked, so the planner can rely on its events.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use etg_core::{Availability, BlockEntry, Capacity, IndexOutcome, IndexRequest, Plan, Stop};
+use etg_index::Filter;
+use etg_planner::{Cause, Event, Task};
+use etg_rpc::Route;
+use etg_rpc::protocol::{Answer, Call, CallError, Index};
+use etg_source::{Ends, SourceError};
+use etg_stream::{Interval, StreamEnd, StreamId};
+use futures::future::try_join_all;
+use tokio::time::{Instant, sleep};
+use tracing::info;
+
+use super::driver::{Driver, Performed};
+use super::gaps;
+use super::halt::{Halt, StepError, retry};
+
+/// A shorter read is not staggered, as it is over before it can get in another's way.
+const STAGGERED_BYTES_MIN: u64 = 64 << 10;
+/// A slot's turn ends if it has had none of so many requests.
+const TURNS_MAX: usize = 256;
+/// A collector that has taken this long to find the streams' ends loses its turn for a while.
+const SLOW_QUERY_MIN: Duration = Duration::from_millis(600);
+const SLOW_QUERY_PENALTY: Duration = Duration::from_secs(30);
+/// A source that claims to have more streams is not believed.
+const STREAMS_MAX: u32 = 100_000;
+
+/// So many traces fit one request.
+const HINTED_MAX: usize = 128 << 10;
+
+impl Driver<'_> {
+    /// Asks one collector of each group of streams, and again for whatever that leaves open.
+    pub async fn query_ends(&self, mut streams: Vec<StreamId>, mut known: usize) -> Performed {
+        let (query, started, mut found) = (self.next_query(), Instant::now(), Vec::new());
+        let mut reports = Vec::new();
+        while !streams.is_empty() {
+            let mut groups = BTreeMap::<_, Vec<_>>::new();
+            for stream in streams.drain(..) {
+                groups.entry(self.collectors.group(stream)).or_default().push(stream);
+            }
+            let answers =
+                try_join_all(groups.values().map(|group| self.ends_of(group, query))).await?;
+            for (group, answer) in groups.into_values().zip(answers) {
+                let Ends { stream_count, ends, receivers } = answer;
+                reports = receivers;
+                for (stream, end) in group.into_iter().zip(ends) {
+                    match end {
+                        Ok(end) => found.push((stream, end)),
+                        Err(_) => streams.push(stream),
+                    }
+                }
+                if stream_count as usize > known && self.assembler.manifest.may_gain_streams() {
+                    Halt::unless_streams_fit(stream_count as usize, self.assembler.streams_max)?;
+                    let added = stream_count as usize - known;
+                    info!("there are {stream_count} streams now, {added} of them new");
+                    streams.extend((known as u32..stream_count).map(StreamId));
+                    known = stream_count as usize;
+                }
+            }
+        }
+        if started.elapsed() >= SLOW_QUERY_MIN && self.assembler.manifest.log.is_none() {
+            *self.slow_query.lock().unwrap() = Some((query, Instant::now()));
+        }
+        // Collectors that were out of reach at the start may know more.
+        if started.elapsed() >= self.collectors.peers.silence() {
+            self.look_for_earlier_planner().await;
+        }
+        self.account_for_gap(&found).await;
+        self.handle(Event::Ends(found, reports));
+        Ok(None)
+    }
+
+    /// If the store has had no plan, asks the collectors whether it has had a planner all the same.
+    pub async fn look_for_earlier_planner(&self) {
+        if self.with_planner(|planner| planner.is_first_watch())
+            && let Some(ago) = self.collectors.first_query_age().await
+        {
+            self.with_planner(|planner| planner.on_first_query(Instant::now().into_std(), ago));
+        }
+    }
+
+    /// Tells the planner how available the streams have been since its last cut. If that is long ago, collectors are asked.
+    async fn account_for_gap(&self, ends: &[(StreamId, StreamEnd)]) {
+        let until = Instant::now().into_std();
+        let open = ends.iter().filter(|(_, end)| !end.is_final).map(|&(stream, _)| stream);
+        let availability = match self.with_planner(|planner| planner.gap_in_cuts(until)) {
+            Some(gap) => self.collectors.recall(open, gap).await,
+            None => Availability::Steady,
+        };
+        self.handle(Event::Watched { until, availability });
+    }
+
+    /// The number of the next query, which says whose turn it is. A slow query passes for a stall of the streams, but may
+    /// be one collector's alone. So the turn that was slow last is left out for a while.
+    fn next_query(&self) -> u64 {
+        let slow =
+            self.slow_query.lock().unwrap().filter(|(_, at)| at.elapsed() < SLOW_QUERY_PENALTY);
+        let query = self.queries.fetch_add(1, Relaxed);
+        match slow.is_some_and(|(slow, _)| slow % Route::ENDS_TURNS == query % Route::ENDS_TURNS) {
+            true => self.queries.fetch_add(1, Relaxed),
+            false => query,
+        }
+    }
+
+    async fn ends_of(&self, streams: &[StreamId], query: u64) -> Result<Ends, Halt> {
+        let (call, step) = (Call::Ends(streams.to_vec()), self.assembler.watchdog.step());
+        let (route, on_delay) = (Route::Ends(streams[0], query), self.on_delay(Task::QueryEnds));
+        let is_sound = |Ends { stream_count, ends, receivers }: &Ends| {
+            let is_possible = |end: &StreamEnd| end.offset <= i64::MAX as u64;
+            *stream_count <= STREAMS_MAX
+                && (receivers.is_empty() || self.assembler.manifest.log.is_some())
+                && ends.len() == streams.len()
+                && ends.iter().any(Result::is_ok)
+                && ends.iter().flatten().all(is_possible)
+        };
+        let on_errors = |errors: &[CallError]| {
+            if errors.iter().any(CallError::is_outage) {
+                self.handle(Event::SourceFailed);
+            }
+        };
+        let attempt = || async {
+            let answer = self.collectors.ask_each(route, &call, &step, &on_delay, on_errors).await;
+            let answer = answer.inspect_err(|error| on_errors(std::slice::from_ref(error)));
+            match answer.map_err(|error| self.collectors.conclude(route, error))? {
+                (_, Answer::Ends(ends)) if is_sound(&ends) => Ok(ends),
+                _ => Err(StepError::malformed_answer(Cause::Collectors)),
+            }
+        };
+        retry(&on_delay, attempt).await
+    }
+
+    /// While the shards pull much from old blocks, tells the collectors which traces have failed in `entries`.
+    pub fn hint_errors(
+        &self,
+        plan: &Plan,
+        entries: &[BlockEntry],
+    ) -> Option<impl Future<Output = Performed> + use<>> {
+        plan.table.as_ref().filter(|it| it.finished.has_deferred)?;
+        let (collectors, secret) = (self.collectors.clone(), self.assembler.manifest.secret());
+        let errors = entries.iter().flat_map(|it| it.indexed.errors.iter()).take(HINTED_MAX);
+        let traces =
+            Filter::encode(u32::BITS, errors.map(|it| it.trace_id().key(secret).fingerprint()));
+        Some(async move {
+            collectors.peers.hint(Call::Expect(traces.into())).await;
+            Ok(None)
+        })
+    }
+
+    /// One call for each collector, and more only where one has several intervals of the same stream.
+    pub fn index_calls(&self, requests: Vec<IndexRequest>) -> Vec<Vec<IndexRequest>> {
+        let (mut calls, mut counts) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, usize>::new());
+        for mut request in requests {
+            let stream = request.interval.stream;
+            if self.assembler.manifest.log.is_some() {
+                // The placement adds the number of the slot.
+                request.turn = self.shared_turn(request).wrapping_sub(stream.0.into());
+            }
+            let destination = self.collectors.destination(Route::Index(stream, request.turn));
+            let count = counts.entry((destination, stream)).or_default();
+            calls.entry((*count, destination)).or_default().push(request);
+            *count += 1;
+        }
+        calls.into_values().collect()
+    }
+
+    /// The slots of a log share all collectors, and so take them in one rotation. Otherwise some collectors would
+    /// have several large segments of a window to decompress, while others have none.
+    ///
+    /// A segment that makes several blocks stays with the collector that has fetched its index for the first.
+    fn shared_turn(&self, request: IndexRequest) -> u64 {
+        let (Interval { stream, from, until }, mut turns) =
+            (request.interval, self.turns.lock().unwrap());
+        let goes_on = |it: &IndexRequest| match from.skip_bytes {
+            0 => it.turn == request.turn,
+            _ => it.interval.until == until,
+        };
+        let earlier =
+            turns.iter().rev().find(|(it, _)| it.interval.stream == stream && goes_on(it));
+        let next = || turns.iter().map(|it| it.1 + 1).max().unwrap_or(0);
+        let shared = earlier.map_or_else(next, |it| it.1);
+        if from.skip_bytes == 0 {
+            turns.push_back((request, shared));
+        }
+        if turns.len() > TURNS_MAX {
+            turns.pop_front();
+        }
+        shared
+    }
+
+    pub async fn index(&self, mut requests: Vec<IndexRequest>, stagger: Duration) -> Performed {
+        let gaps = self.gaps.lock().unwrap().clone();
+        requests.retain(|request| {
+            let Some(outcome) = gaps::pass(&gaps, request) else { return true };
+            self.handle(Event::Indexed(request.interval, outcome));
+            false
+        });
+        if !requests.is_empty() {
+            let shortened = requests.iter().map(|&it| match self.assembler.manifest.log {
+                Some(_) => gaps::without_lost_check(&gaps, gaps::shorten(&gaps, it)),
+                None => gaps::shorten(&gaps, it),
+            });
+            let shortened = shortened.collect();
+            for (request, outcome) in requests.iter().zip(self.outcomes(shortened, stagger).await?)
+            {
+                let outcome = gaps::lengthen(&gaps, request, outcome);
+                self.handle(Event::Indexed(request.interval, outcome));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Has a collector index `requests`.
+    async fn outcomes(
+        &self,
+        requests: Vec<IndexRequest>,
+        stagger: Duration,
+    ) -> Result<Vec<IndexOutcome>, Halt> {
+        let IndexRequest { interval, bytes_max, turn, .. } = requests[0];
+        // A backlog is never delayed. Kafka's offsets are far fewer than bytes, so neither is a topic.
+        let offsets = interval.until.offset.saturating_sub(interval.from.offset);
+        if (STAGGERED_BYTES_MIN..=bytes_max as u64).contains(&offsets) && !stagger.is_zero() {
+            sleep(stagger).await;
+        }
+        self.note_use_of_settings();
+        let (window, first_plan_needed, error_rules) = self.with_planner(|it| {
+            (it.next_window(), it.first_plan_needed(), it.error_rules().to_vec())
+        });
+        let index = Index { requests: requests.clone(), error_rules, window, first_plan_needed };
+        let (call, route) = (Call::Index(index), Route::Index(interval.stream, turn));
+        let step = self.assembler.watchdog.step();
+        let on_delay = self.on_delay(Task::Index(interval.stream));
+        let attempt = || async {
+            match self.collectors.ask(route, &call, &step, &on_delay).await {
+                Ok((node, Answer::Indexed(outcomes, capacity))) => {
+                    self.accept(&requests, node, outcomes, capacity)
+                }
+                Ok(_) => Err(StepError::malformed_answer(Cause::Collectors)),
+                Err(CallError::Source(short, SourceError::BeyondEnd)) => {
+                    let outcome = |request: &IndexRequest| match request.interval.stream == short {
+                        true => IndexOutcome::BeyondEnd,
+                        false => IndexOutcome::Deferred,
+                    };
+                    Ok(requests.iter().map(outcome).collect())
+                }
+                Err(error) => Err(error.into()),
+            }
+        };
+        retry(&on_delay, attempt).await
+    }
+
+    /// Checks what `node` has answered to `requests`, and marks the blocks as indexed by it.
+    fn accept(
+        &self,
+        requests: &[IndexRequest],
+        node: usize,
+        mut outcomes: Vec<IndexOutcome>,
+        capacity: Capacity,
+    ) -> Result<Vec<IndexOutcome>, StepError> {
+        let has_record_offsets = self.assembler.manifest.has_record_offsets();
+        let fits = |(request, outcome)| is_possible(request, outcome, has_record_offsets);
+        let has_progress = outcomes.iter().any(|outcome| *outcome != IndexOutcome::Deferred);
+        let is_whole = outcomes.len() == requests.len();
+        if !(is_whole && has_progress && requests.iter().zip(&outcomes).all(fits)) {
+            return Err(StepError::malformed_answer(Cause::Collectors));
+        }
+        for outcome in &mut outcomes {
+            if let IndexOutcome::Block(indexed, _) = outcome {
+                indexed.indexed_by.node = node as u32;
+            }
+        }
+        let of_all = |spans: u64| spans.saturating_mul(self.collectors.peers.count() as u64);
+        let Capacity { searchable_spans, pullable_spans } = capacity;
+        self.handle(Event::Capacity(Capacity {
+            searchable_spans: of_all(searchable_spans),
+            pullable_spans: of_all(pullable_spans),
+        }));
+        Ok(outcomes)
+    }
+}
+
+/// Whether a collector that works as it should could have answered `request` with `outcome`.
+fn is_possible(request: &IndexRequest, outcome: &IndexOutcome, has_record_offsets: bool) -> bool {
+    let (indexed, stop) = match outcome {
+        IndexOutcome::Block(indexed, stop) => (indexed, stop),
+        IndexOutcome::TooManyErrors(bytes) => return *bytes > request.error_bytes_max,
+        IndexOutcome::Deferred => return true,
+        IndexOutcome::BeyondEnd => return false,
+    };
+    let (Interval { stream, from, until }, block) = (request.interval, indexed.block);
+    let end = block.end.end();
+    // Only a file can have bytes after the last whole line, which are left for the next block.
+    let may_leave_bytes = !has_record_offsets && !until.is_final;
+    let ends_as_stated = match stop {
+        Stop::IntervalEnd => may_leave_bytes || (end == until && block.end.skip_bytes == 0),
+        Stop::Full => !end.is_final && block.end != block.start,
+        Stop::OpenTransaction => !end.is_final,
+    };
+    let is_within = (block.stream, block.start) == (stream, from) && end <= until.max(from.end());
+    indexed.is_plausible() && is_within && ends_as_stated
+}

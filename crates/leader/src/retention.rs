@@ -1,0 +1,301 @@
+//! Retention: deciding where the low watermark should be, and deleting what is below it.
+//!
+//! Each plan carries the store's clock and a running total of bytes. Both only rise, so the windows
+//! to give up are found by bisection, with no listing. No wall clock has a say.
+//!
+//! The limits give way to the exporters: the store is *overdrawn* while it keeps more for one of them.
+
+use std::convert::Infallible;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use etg_core::{Plan, WindowId};
+use etg_planner::LogProgress;
+use etg_rpc::Throttle;
+use etg_store::{Disk, LowWatermark, Pin, Store, StoreError, StoredPlan};
+use etg_stream::LogicalTime;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
+use tokio::time::{Instant, timeout};
+use tracing::{info, warn};
+
+/// How often the leader looks which records of the table of traces have expired, unless retention looks more often.
+const EXPIRY_INTERVAL: Duration = Duration::from_secs(60);
+/// A trace is remembered for this long, if it is kept for so long.
+const REMEMBERED_MILLIS: u64 = 24 * 3_600_000;
+/// How often a disk that has enough free space is measured. That visits every file of the store.
+const ROOM_INTERVAL: Duration = Duration::from_secs(300);
+/// The low watermark moves in steps of this share of a limit, as each step costs every reader a listing.
+const STEP_DIVISOR: u32 = 32;
+/// At most this share of the disk is kept free for a log of requests to grow.
+const GROWTH_DIVISOR: u64 = 4;
+/// The pin of an exporter that keeps up is no further behind than this.
+const PIN_LAG_MAX: Duration = Duration::from_secs(3);
+
+/// How much of the output to keep. The default is all of it.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Retention {
+    /// A window may go once it has been finished for this long.
+    pub age: Option<Duration>,
+    /// The oldest windows go when all together are larger than this.
+    pub bytes: Option<u64>,
+    /// How often to look.
+    pub interval: Duration,
+}
+
+pub struct Retainer {
+    retention: Retention,
+    /// The newest window, and when it was first seen. An idle store's clock is in no plan.
+    newest: Mutex<Option<(WindowId, Instant)>>,
+    swept: Mutex<LowWatermark>,
+    /// The largest size that the output was seen to have, up to its limit.
+    peak_bytes: AtomicU64,
+    /// How the log of requests is doing, if that is on the store's disk.
+    log: Mutex<LogProgress>,
+    /// Notified while the disk leaves that log too little room to wait for the next regular pass.
+    log_is_tight: Notify,
+    /// The pins that kept the last pass from deleting what was due.
+    holders: Mutex<Vec<Pin>>,
+    /// The windows below the first have been due for [`PIN_LAG_MAX`], and those below the second since that time.
+    due: Mutex<(WindowId, Option<(Instant, WindowId)>)>,
+    warnings: Throttle,
+    overdraft_warnings: Throttle,
+}
+
+impl Retainer {
+    pub fn new(retention: Retention) -> Self {
+        let (newest, swept, peak_bytes, log, log_is_tight, holders, due) = Default::default();
+        let [warnings, overdraft_warnings] =
+            [(); 2].map(|()| Throttle::new(1, Duration::from_secs(60)));
+        Self {
+            retention,
+            newest,
+            swept,
+            peak_bytes,
+            log,
+            log_is_tight,
+            holders,
+            due,
+            warnings,
+            overdraft_warnings,
+        }
+    }
+
+    /// The exporters for which the store is overdrawn, the one that is furthest behind first.
+    pub fn holders(&self) -> Vec<Pin> {
+        self.holders.lock().unwrap().clone()
+    }
+
+    /// The `log` of requests shares the store's disk.
+    pub fn leave_room_for(&self, log: LogProgress) {
+        *self.log.lock().unwrap() = log;
+        if log.is_limited_by_disk && log.is_tight() {
+            self.log_is_tight.notify_one();
+        }
+    }
+
+    /// How much of `disk` is to stay free for the log. Receivers refuse requests unless as much is free as it takes.
+    ///
+    /// Room that is made only then comes too late, as a refusal pins the log until it stops. So there is also room for
+    /// it to grow in a fault, which takes each byte twice.
+    fn set_aside_bytes(&self, disk: Disk) -> u64 {
+        let log = *self.log.lock().unwrap();
+        let growth_bytes =
+            log.bytes_per_second.saturating_mul(2 * LogProgress::AMPLE_HEADROOM.as_secs());
+        log.kept_bytes + growth_bytes.min(disk.total_bytes / GROWTH_DIVISOR)
+    }
+
+    fn is_off(&self) -> bool {
+        self.retention.age.is_none() && self.retention.bytes.is_none()
+    }
+
+    /// `records_from` gives the [`Plan::records_from`] of the oldest window that is not finished.
+    pub async fn run(&self, store: &Store, records_from: impl Fn() -> WindowId) -> Infallible {
+        if self.is_off() {
+            return std::future::pending().await;
+        }
+        let mut room_due = Instant::now();
+        loop {
+            if self.retention.bytes.is_some() && Instant::now() >= room_due {
+                // This records the room, by which a later shortage is judged.
+                _ = store.own_shortage_bytes(0).await;
+                room_due = Instant::now() + ROOM_INTERVAL;
+            }
+            _ = timeout(self.retention.interval, self.log_is_tight.notified()).await;
+            match self.enforce(store, records_from()).await {
+                // Another node was at it too.
+                Ok(()) | Err(StoreError::Expired { .. }) => {}
+                Err(error) => warn!("retention is behind: {error}"),
+            }
+        }
+    }
+
+    /// One pass. It also finishes the deletions of a node that died in the middle of one.
+    pub async fn enforce(&self, store: &Store, records_from: WindowId) -> Result<(), StoreError> {
+        if self.is_off() {
+            return Ok(());
+        }
+        let mut low_watermark = store.low_watermark().await?;
+        let mut holders = Vec::new();
+        if let Some((witness, is_early)) = self.find_witness(store, low_watermark.window).await?
+            && witness.finished_below > low_watermark.window
+        {
+            let before = low_watermark;
+            low_watermark = store.raise_low_watermark(&witness, is_early).await?;
+            if is_early && low_watermark != before && self.warnings.allows() {
+                warn!(
+                    "the store's disk is nearly full, so traces are deleted before they reach \
+                     --retain-size; free some space, or lower that limit"
+                );
+            }
+            if low_watermark.window < witness.finished_below {
+                let overdue_below = self.overdue_below(witness.finished_below);
+                holders = store.pins().await?;
+                holders.retain(|pin| pin.window < overdue_below);
+            }
+        }
+        if let Some(Pin { exporter, .. }) =
+            holders.first().filter(|_| self.overdraft_warnings.allows())
+        {
+            warn!(
+                "the store keeps more than its limit, because the exporter {exporter} has yet to send it; to let \
+                 retention delete those traces unsent, run `etg export release {exporter}`"
+            );
+        }
+        *self.holders.lock().unwrap() = holders;
+        if *self.swept.lock().unwrap() != low_watermark {
+            let deleted = store.sweep_keeping(records_from).await?;
+            info!(
+                "retention deleted {deleted} objects; output starts at window {}",
+                low_watermark.window
+            );
+            *self.swept.lock().unwrap() = low_watermark;
+        }
+        Ok(())
+    }
+
+    /// Of the windows that should go now, which are those below `due_below`, those that should have gone a while ago.
+    fn overdue_below(&self, due_below: WindowId) -> WindowId {
+        let (overdue_below, newer) = &mut *self.due.lock().unwrap();
+        if let Some((_, window)) = newer.take_if(|(since, _)| since.elapsed() >= PIN_LAG_MAX) {
+            *overdue_below = window;
+        }
+        newer.get_or_insert((Instant::now(), due_below));
+        due_below.min(*overdue_below)
+    }
+
+    /// If a step is due: a plan whose finished windows are those that should go, and whether that is early.
+    async fn find_witness(
+        &self,
+        store: &Store,
+        low_watermark: WindowId,
+    ) -> Result<Option<(StoredPlan, bool)>, StoreError> {
+        // Their blocks are not kept, as they may take megabytes.
+        let Some(latest) = store.latest_plan().await?.map(|it| it.shared()) else {
+            return Ok(None);
+        };
+        let idle = self.idle_since(latest.window).elapsed();
+        let age =
+            |plan: &Plan| Duration::from_millis(latest.time.since(plan.time)).saturating_add(idle);
+        let bytes_since = |plan: &Plan| latest.stored_bytes.saturating_sub(plan.stored_bytes);
+        let oldest = store.existing_plan(low_watermark).await?.shared();
+        let (mut witness, mut is_early) = (None, false);
+        // Nothing goes before its age, and a size is not exceeded for long: so the step is taken
+        // late for the one, and in advance for the other.
+        if let Some(limit) = self.retention.age
+            && age(&oldest) >= limit.saturating_add(limit / STEP_DIVISOR)
+        {
+            witness =
+                Some(last(store, low_watermark, latest.window, |plan| age(plan) >= limit).await?);
+        }
+        if let Some(limit) = self.size_limit(store, bytes_since(&oldest)).await?
+            && bytes_since(&oldest) > limit
+        {
+            let aim = limit - limit / u64::from(STEP_DIVISOR);
+            let too_much =
+                last(store, low_watermark, latest.window, |plan| bytes_since(plan) > aim).await?;
+            let by_size = Some(too_much.next().min(latest.window));
+            is_early = by_size > witness && Some(limit) < self.retention.bytes;
+            witness = witness.max(by_size);
+        }
+        match witness {
+            Some(witness) => Ok(Some((store.existing_plan(witness).await?, is_early))),
+            None => Ok(None),
+        }
+    }
+
+    /// The limit on the output's size, given that it is `stored_bytes` now.
+    ///
+    /// A user who limits the size has chosen new traces over old ones. So if the disk is smaller than the
+    /// limit has assumed, the limit is lowered until receivers have room again. It is not lowered for space
+    /// that another program has taken. Nor is it lowered by more than half of what was once stored, or a log
+    /// that grows for a while would wipe the store. But traces that an exporter has delivered all give way to a log that
+    /// is full. It must take what the senders have queued during an overdraft, or it stops.
+    async fn size_limit(
+        &self,
+        store: &Store,
+        stored_bytes: u64,
+    ) -> Result<Option<u64>, StoreError> {
+        let Some(limit) = self.retention.bytes else { return Ok(None) };
+        let within_limit = stored_bytes.min(limit);
+        let peak_bytes = self.peak_bytes.fetch_max(within_limit, Relaxed).max(within_limit);
+        let disk = store.disk().await?.map(|disk| (disk, self.set_aside_bytes(disk)));
+        let shortage_bytes = match disk {
+            Some((disk, set_aside_bytes)) if disk.less(set_aside_bytes).shortage_bytes() > 0 => {
+                store.own_shortage_bytes(set_aside_bytes).await?
+            }
+            _ => 0,
+        };
+        let is_log_full = self.log.lock().unwrap().is_pinned;
+        let gives_way = shortage_bytes > 0 && is_log_full && !store.pins().await?.is_empty();
+        let kept_bytes = if gives_way { 0 } else { peak_bytes / 2 };
+        let lowered = stored_bytes.saturating_sub(shortage_bytes).max(kept_bytes);
+        Ok(Some(if lowered < within_limit { lowered } else { limit }))
+    }
+
+    fn idle_since(&self, latest: WindowId) -> Instant {
+        let mut newest = self.newest.lock().unwrap();
+        newest.take_if(|(window, _)| *window != latest);
+        newest.get_or_insert((latest, Instant::now())).1
+    }
+}
+
+impl Retainer {
+    /// How often the planner should be told [which records](oldest_remembered) still count.
+    pub fn expiry_interval(&self) -> Duration {
+        if self.is_off() { EXPIRY_INTERVAL } else { self.retention.interval.min(EXPIRY_INTERVAL) }
+    }
+}
+
+/// The first window whose records still count. `newest` is a recent window with the time of its plan.
+pub async fn oldest_remembered(
+    store: &Store,
+    newest: Option<(WindowId, LogicalTime)>,
+) -> Result<WindowId, StoreError> {
+    let low_watermark = store.low_watermark().await?.window;
+    match newest.filter(|&(window, time)| window > low_watermark && time.0 > REMEMBERED_MILLIS) {
+        Some((window, time)) => {
+            last(store, low_watermark, window, |it| time.since(it.time) > REMEMBERED_MILLIS).await
+        }
+        None => Ok(low_watermark),
+    }
+}
+
+/// The last window up to `high` of whose plan `holds` is true, given that it is of `low`'s.
+async fn last(
+    store: &Store,
+    mut low: WindowId,
+    mut high: WindowId,
+    holds: impl Fn(&Plan) -> bool,
+) -> Result<WindowId, StoreError> {
+    while low < high {
+        let middle = WindowId(u64::midpoint(low.0, high.0 + 1));
+        if holds(&*store.existing_plan(middle).await?) {
+            low = middle;
+        } else {
+            high = WindowId(middle.0 - 1);
+        }
+    }
+    Ok(low)
+}

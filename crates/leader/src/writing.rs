@@ -1,0 +1,243 @@
+//! Performs the planner's actions on the store: creating plans, having parts written, and the end.
+
+use std::iter::repeat;
+use std::sync::Arc;
+use std::time::Duration;
+
+use etg_assembler::Assembler;
+use etg_core::{BlockEntry, PartSummary, Plan, WindowId};
+use etg_planner::{Cause, Event, Failure, Task};
+use etg_rpc::protocol::{Answer, Call, CallError};
+use etg_rpc::{CallStatus, Patience};
+use etg_span::{Format, Shard};
+use etg_store::{PartStatus, StoreError};
+use futures::future::join;
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio::time::{Instant, sleep, timeout};
+use tracing::{debug, info, warn};
+
+use super::driver::{Driver, Outcome, Performed};
+use super::halt::{Halt, StepError, retry};
+
+/// While a part is slow to be made, the leader looks this often whether an operator has given it up.
+const PLACEHOLDER_POLL_INTERVAL: Duration = Duration::from_secs(5);
+/// At the end, the saved tables are deleted if that takes no longer than this.
+const TIDYING_TIME_MAX: Duration = Duration::from_secs(10);
+/// The end waits for the last pass of retention, and no other work needs the store then.
+const LAST_DELETIONS_AT_ONCE: usize = 4;
+/// While retention makes its last pass, the leader checks this often that it still reaches the store.
+const STORE_PROBE_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Whoever takes a shard over in a backlog must read much of that again, which takes seconds and slows all others.
+/// So its assembler is first given this long, in which a busy machine or disk usually recovers.
+const BACKLOG_PATIENCE: Duration = Duration::from_secs(3);
+/// A takeover takes at least this long for each held row that does not fit the memory. If that adds up to a dear one,
+/// an assembler may be silent for as long, which at most doubles the wait if it is really gone.
+const SPILLED_ROW_TIME: Duration = Duration::from_micros(40);
+const DEAR_TAKEOVER: Duration = Duration::from_secs(1);
+
+/// So many numbers fit a request to an assembler.
+const CUT_OFF_NAMED_MAX: usize = 256;
+/// Handing a shard back is a takeover too. So a stand-in keeps it for this many times as long as its own has taken.
+const KEPT_FACTOR: u32 = 8;
+/// It keeps it at least until the traces that its own has delayed are out, which is this long after their reach.
+const KEPT_BEYOND_REACH: Duration = Duration::from_secs(4);
+const KEPT_MAX: Duration = Duration::from_secs(60);
+
+impl Driver<'_> {
+    pub async fn create_plan(&self, plan: Arc<Plan>, entries: Vec<BlockEntry>) -> Performed {
+        if self.has_used_old_settings().await? {
+            info!(
+                "the settings have changed while this assembler could not read them, so it starts again"
+            );
+            return Ok(Some(Outcome::Overtaken));
+        }
+        let create = || self.assembler.store.create_plan(plan.clone(), &entries);
+        let Some(stored) = self.with_store(Task::CreatePlan, create).await? else {
+            return Ok(Some(Outcome::Overtaken));
+        };
+        debug!(window = plan.window.0, shards = plan.shards, "window {} has its plan", plan.window);
+        self.report_malformed(&plan, &entries);
+        self.handle(Event::PlanCreated { bytes: stored.bytes() });
+        Ok(None)
+    }
+
+    fn report_malformed(&self, plan: &Plan, entries: &[BlockEntry]) {
+        let manifest = &self.assembler.manifest;
+        let unit = if manifest.input == Format::Lines { "line" } else { "record" };
+        let lines = entries.iter().flat_map(|entry| repeat(entry).zip(&entry.indexed.malformed));
+        for (entry, malformed) in lines.take_while(|_| self.malformed_reports.allows()) {
+            let (stream, position) =
+                (entry.indexed.block.stream, entry.first + malformed.line.into());
+            let (name, count) =
+                (manifest.stream_name(stream), plan.streams[stream.index()].totals.malformed);
+            warn!(
+                stream = name,
+                position = position.0,
+                "malformed {unit} in stream {name} at position {position}: {} ({count} in this stream so far)",
+                malformed.defect,
+            );
+        }
+    }
+
+    /// Returns once every part of the window is in the store.
+    pub async fn assemble(&self, plan: Arc<Plan>, is_adopted: bool) -> Performed {
+        let parts =
+            stream::iter(plan.shards()).map(|shard| self.finish_part(&plan, shard, is_adopted));
+        let parts: Vec<_> =
+            parts.buffer_unordered(self.assemblers.count()).boxed().try_collect().await?;
+        let parts: Vec<_> = parts.into_iter().flatten().collect();
+        debug!(window = plan.window.0, "window {} has all its parts", plan.window);
+        let late_spans =
+            parts.iter().map(|part| part.output.late_spans).fold(0, u64::saturating_add);
+        if late_spans > 0 && self.late_reports.allows() {
+            warn!(
+                "producers are breaking the reach of {}, as spans have come after their traces were \
+                 output (window {}, late spans: {late_spans}; `etg cat --late` prints them)",
+                plan.settings.bounds.reach, plan.window
+            );
+        }
+        self.handle(Event::WindowFinished(plan.window, parts));
+        Ok(None)
+    }
+
+    /// A part that is found damaged has no summary. It holds up readers, but not later windows.
+    async fn finish_part(
+        &self,
+        plan: &Plan,
+        shard: Shard,
+        is_adopted: bool,
+    ) -> Result<Option<PartSummary>, Halt> {
+        let task = Task::Assemble(plan.window);
+        let existing = || async {
+            let status = || self.learn_from_part(plan.window, shard);
+            Ok(match self.with_store(task, status).await? {
+                PartStatus::Written(summary) => Some(Some(summary)),
+                PartStatus::Damaged => Some(None),
+                PartStatus::Absent => None,
+            })
+        };
+        if is_adopted && let Some(summary) = existing().await? {
+            return Ok(summary);
+        }
+        let assembled = tokio::select! {
+            biased;
+            assembled = retry(self.on_delay(task), || self.have_assembled(plan, shard)) => assembled,
+            summary = self.await_part(plan.window, shard) => Ok(summary),
+        };
+        match assembled {
+            Ok(summary) => Ok(Some(summary)),
+            // Another leader may have had the part written, and then released its records for deletion.
+            Err(halt) => existing().await?.ok_or(halt),
+        }
+    }
+
+    /// Returns once the store has the part, whoever has put it there.
+    async fn await_part(&self, window: WindowId, shard: Shard) -> PartSummary {
+        loop {
+            sleep(PLACEHOLDER_POLL_INTERVAL).await;
+            let status = self.learn_from_part(window, shard).await;
+            if let Ok(PartStatus::Written(summary)) = status {
+                return summary;
+            }
+        }
+    }
+
+    /// Looks for a part in the store, and tells the planner of the answers in it.
+    async fn learn_from_part(
+        &self,
+        window: WindowId,
+        shard: Shard,
+    ) -> Result<PartStatus, StoreError> {
+        let (status, answers) = self.assembler.store.part_with_answers(window, shard).await?;
+        if !answers.is_empty() {
+            self.handle(Event::Tallied(answers.into()));
+        }
+        Ok(status)
+    }
+
+    async fn have_assembled(&self, plan: &Plan, shard: Shard) -> Result<PartSummary, StepError> {
+        let (window, count) = (plan.window, self.assemblers.count());
+        // A shard of a table stays with one assembler. Other parts are given to each in turn.
+        let turn = if plan.table.is_some() { 0 } else { window.0.wrapping_mul(plan.shards.into()) };
+        let home = (turn.wrapping_add(shard.index().into()) % count as u64) as usize;
+        let (started, keeper) =
+            (Instant::now(), self.keepers.lock().unwrap().get(&shard.index()).copied());
+        let first = keeper.filter(|&(_, until)| started < until).map_or(home, |(node, _)| node);
+        // Among many assemblers the leader is asked last, as a part would slow its planning.
+        let is_spared = |&node: &usize| node == self.id && count >= 8 && plan.table.is_none();
+        let order = (first..count).chain(0..first);
+        let order = order.clone().filter(|node| !is_spared(node)).chain(order.filter(is_spared));
+        let on_status = |status: CallStatus| {
+            if let CallStatus::Silent = status {
+                let reason = format!("no assembler gets on with window {window}");
+                self.on_delay(Task::Assemble(window))(Failure { cause: Cause::Assemblers, reason });
+            }
+        };
+        let cut_off =
+            self.collectors.without_source().into_iter().take(CUT_OFF_NAMED_MAX).collect();
+        let call = Call::Assemble { window, shard: shard.index(), cut_off };
+        let patience = self.patience();
+        match self.assemblers.ask_patiently(order, &call, patience, on_status).await {
+            Ok((node, Answer::Assembled(summary, tallies))) => {
+                self.handle(Event::Tallied(tallies));
+                if plan.table.is_some() && (node != first || keeper.is_none_or(|it| it.0 != node)) {
+                    let reach =
+                        Duration::from_millis(plan.settings.bounds.reach.millis.unwrap_or(0));
+                    let kept = (started.elapsed() * KEPT_FACTOR).max(reach + KEPT_BEYOND_REACH);
+                    let until = Instant::now() + kept.min(KEPT_MAX);
+                    self.keepers.lock().unwrap().insert(shard.index(), (node, until));
+                }
+                Ok(summary)
+            }
+            Ok(_) => Err(StepError::malformed_answer(Cause::Assemblers)),
+            Err(error) => Err(with_remedy(error, window).into()),
+        }
+    }
+
+    fn patience(&self) -> Patience {
+        let (is_backlog, rows) = self.with_planner(|it| (it.is_in_lockstep(), it.spilled_rows()));
+        let takeover = SPILLED_ROW_TIME.saturating_mul(rows.try_into().unwrap_or(u32::MAX));
+        Patience {
+            at_first: if is_backlog { BACKLOG_PATIENCE } else { Duration::ZERO },
+            with_silence: if takeover < DEAR_TAKEOVER {
+                Duration::ZERO
+            } else {
+                takeover.min(KEPT_MAX)
+            },
+        }
+    }
+
+    pub async fn finish(&self, last: WindowId, part_summaries: Vec<PartSummary>) -> Performed {
+        let Assembler { store, manifest, watchdog, .. } = self.assembler;
+        // Best effort, and before the end is recorded, at which the nodes stop.
+        // A pass can take many requests. As one step it would count as stuck, and each new leader would begin it again.
+        let watch_store = async {
+            loop {
+                sleep(STORE_PROBE_INTERVAL).await;
+                _ = watchdog.during(store.has_ended()).await;
+            }
+        };
+        let delete_tables = async {
+            if manifest.settings.bounds.reach.millis.is_some() {
+                _ = timeout(TIDYING_TIME_MAX, store.delete_tables_before(last.next())).await;
+            }
+        };
+        let hurried = store.clone().deleting_at_once(LAST_DELETIONS_AT_ONCE);
+        tokio::select! {
+            biased;
+            _ = join(self.retainer.enforce(&hurried, last.next()), delete_tables) => {}
+            () = watch_store => {}
+        }
+        self.with_store(Task::CreatePlan, || store.end(last, &part_summaries)).await?;
+        Ok(Some(Outcome::AllDone))
+    }
+}
+
+/// Adds a way out to `error`, if it is the assemblers' own failure to make a part of `window`.
+fn with_remedy(error: CallError, window: WindowId) -> CallError {
+    let CallError::Declined(reason) = error else { return error };
+    CallError::Declined(format!(
+        "{reason}; if that cannot be put right, `etg accept-gap --window {window}` gives the window up"
+    ))
+}

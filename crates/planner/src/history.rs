@@ -1,0 +1,302 @@
+//! What the planner remembers of one stream's blocks: enough to place windows, and no error spans.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::Instant;
+
+use etg_core::{BlockEntry, Counts, RestartPoint, StreamPlan, WindowId};
+use etg_stream::{Cursor, LogicalTime, Offset, Position, Positions};
+
+/// The newest summaries are never merged, so that those within the reach keep their exact times.
+const UNMERGED: usize = 64;
+/// However many streams there are, each has room for so many older ones.
+const OLDER_MIN: usize = 16;
+
+/// One block, or several consecutive ones.
+#[derive(Clone, Debug)]
+pub struct Summary {
+    pub positions: Positions,
+    offsets: Range<Offset>,
+    /// Running totals before and after it, from an arbitrary start.
+    totals: Range<Counts>,
+    /// From its first error span to just past its last.
+    errors: Positions,
+    pub entered: Range<LogicalTime>,
+    /// The real time after which it entered, if this planner saw that.
+    pub entered_after: Option<Instant>,
+    /// The first plan that lists any of it.
+    pub listed_in: WindowId,
+    /// The last.
+    pub last_listed_in: WindowId,
+    /// The greatest [`ended_millis`](etg_core::IndexedBlock::ended_millis) in the stream so far.
+    ended_millis: u64,
+    /// How many blocks it stands for.
+    blocks: usize,
+}
+
+impl Summary {
+    /// Whether it may have an error span at `positions`.
+    fn has_errors_at(&self, positions: &Positions) -> bool {
+        self.errors.start.max(positions.start) < self.errors.end.min(positions.end)
+    }
+
+    /// What a quantity that grows evenly over `values` in this summary is at `position`.
+    fn interpolate(&self, values: Range<u64>, position: Position) -> u64 {
+        let Range { start, end } = self.positions;
+        let growth = u128::from(values.end - values.start) * u128::from(position.min(end) - start);
+        values.start + (growth / u128::from(end - start)) as u64
+    }
+
+    fn absorb(&mut self, next: &Self) {
+        (self.positions.end, self.offsets.end) = (next.positions.end, next.offsets.end);
+        (self.totals.end, self.entered.end) = (next.totals.end, next.entered.end);
+        (self.blocks, self.ended_millis) = (self.blocks + next.blocks, next.ended_millis);
+        self.last_listed_in = next.last_listed_in;
+        match (self.errors.is_empty(), next.errors.is_empty()) {
+            (_, true) => {}
+            (true, false) => self.errors = next.errors.clone(),
+            (false, false) => self.errors.end = next.errors.end,
+        }
+    }
+}
+
+/// One stream, from the oldest block that a window may still read up to where it is indexed.
+#[derive(Debug)]
+pub struct History {
+    /// Consecutive, and none without positions.
+    summaries: VecDeque<Summary>,
+    /// How far the stream is indexed.
+    pub cursor: Cursor,
+    /// What it holds up to there.
+    pub totals: Counts,
+    /// Where the next window's owned range starts.
+    pub owned_until: Position,
+    /// The last window's read range.
+    pub read: Positions,
+}
+
+impl History {
+    /// The stream as `last` left it. Its blocks must then be [added](Self::add) again.
+    pub fn after(last: &StreamPlan) -> Self {
+        Self {
+            summaries: VecDeque::new(),
+            cursor: last.indexed,
+            totals: last.totals,
+            owned_until: last.owned.end,
+            read: last.read.clone(),
+        }
+    }
+
+    /// The position after the last one that is indexed.
+    pub fn end(&self) -> Position {
+        Position(self.totals.positions)
+    }
+
+    /// Whether some window has yet to own a position of this stream.
+    pub fn has_more(&self) -> bool {
+        !self.cursor.has_ended() || self.owned_until < self.end()
+    }
+
+    /// Remembers the next block, within a bound of `summaries_max`. Older blocks are merged to keep
+    /// that bound, which makes windows read a little more and never less.
+    pub fn add(
+        &mut self,
+        entry: &BlockEntry,
+        listed_in: WindowId,
+        entered_after: Option<Instant>,
+        summaries_max: usize,
+    ) {
+        let block = &entry.indexed.block;
+        let before = self.summaries.back().map(|last| last.totals.end).unwrap_or_default();
+        let mut totals = before..before;
+        totals.end += block.counts;
+        let mut errors = entry.indexed.errors.iter().map(|span| entry.first + span.line.into());
+        let errors = errors.next().map(|first| first..errors.last().unwrap_or(first) + 1);
+        // Doubling would waste megabytes over hundreds of streams.
+        if self.summaries.len() == self.summaries.capacity() {
+            self.summaries.reserve_exact(self.summaries.len() / 8 + 1);
+        }
+        self.summaries.push_back(Summary {
+            positions: entry.positions(),
+            offsets: block.start.offset..block.end.offset,
+            totals,
+            errors: errors.unwrap_or_default(),
+            entered: entry.entered.clone(),
+            entered_after,
+            listed_in,
+            last_listed_in: listed_in,
+            ended_millis: entry
+                .indexed
+                .ended_millis
+                .max(self.summaries.back().map_or(0, |it| it.ended_millis)),
+            blocks: 1,
+        });
+        let mut older = self.summaries.len().saturating_sub(UNMERGED);
+        // Among hundreds of streams there is no room to spare those that are owned, for whose times no window waits.
+        if summaries_max < 2 * UNMERGED {
+            older = older.max(self.place_of(self.owned_until));
+        }
+        if older >= summaries_max.saturating_sub(UNMERGED).max(OLDER_MIN) {
+            self.merge_older(older);
+        }
+    }
+
+    /// Merges the first `older` summaries into at most two thirds as many, of about equal size.
+    ///
+    /// A summary is forgotten only once all of it has left the lookback. If the oldest were merged
+    /// with its neighbour every time, its end would move forward faster than a long lookback does,
+    /// and windows would go on reading from its start for ever.
+    fn merge_older(&mut self, older: usize) {
+        let blocks: usize = self.summaries.range(..older).map(|summary| summary.blocks).sum();
+        let blocks_max = (3 * blocks).div_ceil(older);
+        let mut last = 0;
+        for place in 1..older {
+            let next = self.summaries[place].clone();
+            if self.summaries[last].blocks + next.blocks <= blocks_max {
+                self.summaries[last].absorb(&next);
+            } else {
+                last += 1;
+                self.summaries[last] = next;
+            }
+        }
+        self.summaries.drain(last + 1..older);
+    }
+
+    pub fn forget_before(&mut self, position: Position) {
+        self.summaries.drain(..self.place_of(position));
+    }
+
+    fn place_of(&self, position: Position) -> usize {
+        self.summaries.partition_point(|summary| summary.positions.end <= position)
+    }
+
+    /// The summary that holds `position`, or the oldest if that one is forgotten.
+    pub fn at(&self, position: Position) -> Option<&Summary> {
+        self.summaries.get(self.place_of(position))
+    }
+
+    /// The last summary that passes `is_old`. The test must be true of the older summaries and false of the
+    /// newer ones.
+    fn last_old(&self, is_old: impl Fn(&Summary) -> bool) -> Option<&Summary> {
+        self.summaries.get(self.summaries.partition_point(is_old).checked_sub(1)?)
+    }
+
+    /// The position after that summary, or 0 if there is none.
+    pub fn end_of_old(&self, is_old: impl Fn(&Summary) -> bool) -> Position {
+        self.last_old(is_old).map_or(Position(0), |last| last.positions.end)
+    }
+
+    /// When the newest span ended of those that had entered before `time`, or 0 if that is unknown.
+    pub fn ended_before(&self, time: LogicalTime) -> u64 {
+        self.last_old(|it| it.entered.end < time).map_or(0, |last| last.ended_millis)
+    }
+
+    /// Where the source must be read from to get at `position`.
+    pub fn restart_point(&self, position: Position) -> RestartPoint {
+        match self.at(position) {
+            Some(it) => RestartPoint { position: it.positions.start, offset: it.offsets.start },
+            None => RestartPoint { position: self.end(), offset: self.cursor.offset },
+        }
+    }
+
+    /// About the offset of `position`. It is exact between blocks.
+    pub fn offset_near(&self, position: Position) -> Offset {
+        let near = |summary: &Summary| summary.interpolate(summary.offsets.clone(), position);
+        self.at(position).map_or(self.cursor.offset, near)
+    }
+
+    /// The oldest summary with an error span at or after `position`.
+    pub fn first_with_errors(&self, position: Position) -> Option<&Summary> {
+        self.summaries.range(self.place_of(position)..).find(|it| position < it.errors.end)
+    }
+
+    /// About how many spans and bytes lie at `positions`, and at most how many error spans.
+    pub fn estimate(&self, positions: &Positions) -> Counts {
+        let oldest = self.summaries.front().map_or(Position(0), |it| it.positions.start);
+        let positions = &(positions.start.max(oldest)..positions.end);
+        let last = self.at(positions.end.back(1)).filter(|_| !positions.is_empty());
+        let Some((first, last)) = self.at(positions.start).zip(last) else {
+            return Counts::default();
+        };
+        let between = |of: fn(&Counts) -> u64| {
+            let at = |it: &Summary, position| {
+                it.interpolate(of(&it.totals.start)..of(&it.totals.end), position)
+            };
+            at(last, positions.end) - at(first, positions.start)
+        };
+        let before =
+            if first.has_errors_at(positions) { first.totals.start } else { first.totals.end };
+        let after = if last.has_errors_at(positions) { last.totals.end } else { last.totals.start };
+        Counts {
+            positions: positions.end - positions.start,
+            bytes: between(|counts| counts.bytes),
+            spans: between(|counts| counts.spans),
+            empty_lines: between(|counts| counts.empty_lines),
+            errors: after.errors.saturating_sub(before.errors),
+            malformed: 0,
+            stored_bytes: between(|counts| counts.stored_bytes),
+            skipped_records: between(|counts| counts.skipped_records),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use etg_core::{Block, IndexedBlock};
+    use etg_stream::StreamId;
+
+    use super::super::state::SUMMARIES_MAX;
+    use super::*;
+
+    /// The memory for the histories of so many `streams`, each with so many `blocks` in the lookback.
+    fn bytes(streams: usize, blocks: u64) -> usize {
+        bytes_with_unowned(streams, blocks, blocks)
+    }
+
+    /// The same if all but the newest `unowned` blocks are owned.
+    fn bytes_with_unowned(streams: usize, blocks: u64, unowned: u64) -> usize {
+        let mut history = History::after(&StreamPlan::default());
+        for number in 0..blocks {
+            let (start, end) = (Cursor::at(number), Cursor::at(number + 1));
+            let counts = Counts { positions: 1, ..Counts::default() };
+            let indexed = IndexedBlock {
+                block: Block { stream: StreamId(0), start, end, counts, digest: 0 },
+                errors: Default::default(),
+                malformed: Vec::new(),
+                indexed_by: Default::default(),
+                indexed_at_millis: 0,
+                ended_millis: 0,
+                notices: Vec::new(),
+            };
+            let entered = LogicalTime(number)..LogicalTime(number + 1);
+            let entry = BlockEntry { indexed, first: Position(number), entered };
+            history.owned_until = Position(number.saturating_sub(unowned));
+            history.add(&entry, WindowId(number), None, SUMMARIES_MAX / streams);
+            let waiting = history.summaries.range(history.place_of(history.owned_until)..);
+            let is_exact = waiting.rev().take(UNMERGED).all(|it| it.blocks == 1);
+            assert!(is_exact, "a window would wait for later blocks");
+        }
+        streams * history.summaries.capacity() * size_of::<Summary>()
+    }
+
+    #[test]
+    fn a_history_takes_little_more_memory_than_its_summaries() {
+        assert!(bytes(500, 65) <= 500 * 75 * size_of::<Summary>());
+    }
+
+    /// That is with a reach of 6 s and a lookback of 5 minutes.
+    #[test]
+    fn the_histories_of_hundreds_of_streams_take_a_third_of_the_smallest_budget_at_most() {
+        for streams in [300, 500, 900] {
+            let bytes = bytes_with_unowned(streams, 750, 15);
+            assert!(bytes <= 8 << 20, "{streams} streams take {bytes} bytes");
+        }
+    }
+
+    /// An assembler sets 32 KiB of its budget aside for each stream beyond 512, and does not start if that is too much.
+    #[test]
+    fn the_histories_of_two_thousand_streams_fit_what_is_set_aside_for_them() {
+        let bytes = bytes(2_000, 1_000);
+        assert!(bytes <= (2_000 - 512) * (32 << 10), "the histories take {bytes} bytes");
+    }
+}

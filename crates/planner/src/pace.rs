@@ -1,0 +1,108 @@
+//! The planner's sizes and intervals. None of them changes which traces are output.
+
+use std::time::Duration;
+
+use etg_core::{Block, ErrorSpan};
+
+/// Rows get three sixteenths of what an assembler's budget has beyond this, and a usual one takes under 700 bytes.
+const ROWLESS_BYTES: u64 = 44 << 20;
+const BUDGET_BYTES_PER_ROW: u64 = 3_700;
+/// No more than one row is admitted for every so many bytes of [`Pace::error_bytes_max`].
+const PLANNED_BYTES_PER_ROW: usize = 128;
+/// The smallest budget has this much for the blocks that wait to be owned, and larger ones an eighth of what they add.
+const UNOWNED_BYTES_MIN: u64 = 12 << 20;
+const BUDGET_BYTES_MIN: u64 = 64 << 20;
+/// About what such a block takes in one table.
+const UNOWNED_BLOCK_BYTES: u64 = 500;
+
+/// The planner's sizes and intervals. Only the simulator and tests use other than the defaults.
+#[derive(Clone, Copy, Debug)]
+pub struct Pace {
+    /// How often the streams are cut. With a reach in time alone it is half as often, because there
+    /// every cut makes a window that searches the whole lookback.
+    pub cut_interval: Duration,
+    /// Whatever has changed is recorded in a plan after this long, even if no window is due.
+    pub plan_interval: Duration,
+    /// When catching up, a window owns about this many spans, over all streams.
+    pub window_spans_max: u64,
+    /// Backpressure: no plan is made while this many windows lack parts. Indexing then stops too,
+    /// once another window's worth is waiting.
+    pub unfinished_max: usize,
+    /// The size of a block.
+    pub block_bytes: usize,
+    /// How much of a stream one collector indexes before the next takes its turn. The longer a turn,
+    /// the fewer collectors a window has to call.
+    pub turn_bytes: u64,
+    /// The memory for error spans that were asked for, or have come, and are in no stored plan yet.
+    pub error_bytes_max: usize,
+    /// How many rows of the table of traces fit the memory of one assembler.
+    /// A window goes through its rows several times, so if they are only a few too many, each is
+    /// moved to a temporary file and back every time.
+    pub rows_max: u64,
+    /// With a reach in time, about so many blocks may wait to be owned, counted once for each shard. An assembler may
+    /// have to stand in for all others. Beyond that the streams are indexed less often, so traces wait longer.
+    pub unowned_blocks_max: u64,
+    /// A window gets a shard for about this much output, while there are assemblers to take them.
+    pub shard_bytes: u64,
+}
+
+impl Default for Pace {
+    fn default() -> Self {
+        Self {
+            cut_interval: Duration::from_millis(200),
+            plan_interval: Duration::from_secs(1),
+            window_spans_max: 4 << 20,
+            unfinished_max: 4,
+            block_bytes: Block::BYTES_MAX,
+            turn_bytes: 32 << 20,
+            error_bytes_max: 16 << 20,
+            rows_max: u64::MAX,
+            unowned_blocks_max: u64::MAX,
+            shard_bytes: 32 << 20,
+        }
+    }
+}
+
+impl Pace {
+    /// The defaults, for a planner in a process with a memory budget of `memory_bytes`.
+    pub fn within(memory_bytes: u64) -> Self {
+        let defaults = Self::default();
+        let unowned_bytes = UNOWNED_BYTES_MIN + memory_bytes.saturating_sub(BUDGET_BYTES_MIN) / 8;
+        Self {
+            unowned_blocks_max: unowned_bytes / UNOWNED_BLOCK_BYTES,
+            error_bytes_max: defaults.error_bytes_max.min((memory_bytes / 32) as usize),
+            rows_max: (memory_bytes.saturating_sub(ROWLESS_BYTES) / BUDGET_BYTES_PER_ROW).max(1),
+            ..defaults
+        }
+    }
+
+    /// The same for the table of traces on so many `assemblers`. A window admits whole plans, so the errors of a full
+    /// plan, which take a quarter of `error_bytes_max`, must be no more than half of the rows that fit.
+    pub(super) fn for_table(self, assemblers: usize) -> Self {
+        let rows_max = self.rows_max.min((self.error_bytes_max / PLANNED_BYTES_PER_ROW) as u64);
+        let fitting = self.rows_max.saturating_mul((2 * assemblers * ErrorSpan::BYTES_MAX) as u64);
+        Self {
+            rows_max,
+            unowned_blocks_max: self.unowned_blocks_max / assemblers.max(1) as u64,
+            error_bytes_max: fitting.min(self.error_bytes_max as u64) as usize,
+            ..self
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_rows_of_two_full_plans_fit_the_smallest_assemblers() {
+        const ROWS_BYTES: usize = 4 << 20;
+        const ROW_BYTES: usize = 700;
+        for assemblers in [1, 2] {
+            let pace = Pace::within(64 << 20).for_table(assemblers);
+            let errors = pace.error_bytes_max / 4 / ErrorSpan::BYTES_MAX;
+            assert!(2 * errors <= pace.rows_max as usize * assemblers);
+            assert!(pace.rows_max as usize * ROW_BYTES <= ROWS_BYTES);
+        }
+    }
+}

@@ -1,0 +1,125 @@
+//! Records the refusals and the failures of single receivers, and until when their senders may have been stranded.
+
+use etg_core::{ReceiverHealth, ReceiverReport, ReceiverState};
+use etg_senders::{
+    BACKOFF_MILLIS_FIRST, Cause, Failure, Faults, How, LOSS_MILLIS_MIN, Loss, SENDER_TIMEOUT_MILLIS,
+};
+use etg_stream::{LogicalTime, Moment};
+
+use super::Receivers;
+use super::process::{CutTimes, Process};
+
+/// Once no request has been accepted for this long, nothing shows that senders still reach a receiver.
+const LULL_MILLIS_MIN: u64 = 5_000;
+
+impl Receivers {
+    /// Records the refusals that reports have told of. Those of a log that is full for all receivers are a break.
+    pub(super) fn record_refusals(&mut self, times: CutTimes, faults: &mut Faults) {
+        let is_log_full = self.is_log_pinned() || self.written_off_until.is_some();
+        for (since, refusals) in self.known.values_mut().filter_map(|it| it.refusals.take()) {
+            if !(is_log_full && refusals.has_failed) {
+                faults.record_refusals(since..times.answered, refusals);
+            }
+        }
+    }
+
+    /// Records the failures that go on, those that have come and gone since the last cut, and the ends of all others.
+    pub(super) fn record_failures(&mut self, times: CutTimes, faults: &mut Faults) {
+        let heard = Vec::from_iter(self.known.values_mut().map(|it| it.heard.take()));
+        let have_others_room = !self.is_log_pinned() && self.has_receiver_with_more_room();
+        let how =
+            |is_log_full| if is_log_full && !have_others_room { How::LogFull } else { How::Failed };
+        let mut lasting = Vec::new();
+        for (process, heard) in self.known.values().zip(heard) {
+            let mut record = |since: LogicalTime, how, back: Option<LogicalTime>, loss| {
+                let failure = Failure {
+                    process: process.saved.process,
+                    address: process.address(),
+                    how,
+                    slot: process.used_slot(),
+                    was_never_used: process.was_never_used(),
+                    has_grpc_senders: process.saved.has_grpc_senders,
+                    back,
+                    loss,
+                };
+                let until = if back.is_some() { since } else { times.answered };
+                faults.record(since..until, Cause::Failure(failure));
+            };
+            if let Some(heard) = heard {
+                record(heard.since, how(heard.is_log_full), None, heard.loss);
+            }
+            let is_silent = process.is_silent(times.requested);
+            let is_log_full = process.report.is_some_and(|it| it.state == ReceiverState::LogFull);
+            let (since, how) = match (process.saved.health, process.saved.stopped_at) {
+                (ReceiverHealth::Failed { since }, _) => (since, how(is_log_full && !is_silent)),
+                // Without another receiver, its stop is a break.
+                (ReceiverHealth::Stopped, Some(since))
+                    if self.accepting().any(|it| it.address() != process.address()) =>
+                {
+                    (since, How::Stopped)
+                }
+                _ => continue,
+            };
+            let successor = self.successor(process).filter(|_| is_silent || how == How::Stopped);
+            let successor = successor.map(|(report, found_at)| (report, found_at.max(since)));
+            let loss = self.loss_in_silence(process, since, successor, times).filter(|_| is_silent);
+            record(since, how, successor.map(|it| it.1), loss);
+            lasting.push((process.saved.process, since, how));
+        }
+        for (since, failure) in faults.open_failures() {
+            let is_over = match self.known.contains_key(&failure.process) {
+                true => !lasting.contains(&(failure.process, since, failure.how)),
+                false => self.accepting().any(|it| it.address() == failure.address),
+            };
+            failure.back = is_over.then_some(times.answered);
+        }
+    }
+
+    /// A silent receiver cannot say how long its fault has lasted, but the start of its `successor` does.
+    fn loss_in_silence(
+        &self,
+        process: &Process,
+        since: LogicalTime,
+        successor: Option<(ReceiverReport, LogicalTime)>,
+        times: CutTimes,
+    ) -> Option<Loss> {
+        let Some((last, (successor, found_at))) = process.report.zip(successor) else {
+            let now = Moment { time: times.answered, at_millis: self.reported_at };
+            let loss = Loss::new(since..times.answered.plus(SENDER_TIMEOUT_MILLIS), now, false);
+            return (times.requested.since(since) >= LOSS_MILLIS_MIN).then_some(loss);
+        };
+        let away_millis = successor.started.since(last.boot_time(last.made_at()));
+        let bound_millis = process.saved.unwatched_millis.min(away_millis.unwrap_or(u64::MAX));
+        let is_long = successor.started_at >= last.made_at() + LOSS_MILLIS_MIN;
+        let ended = Moment { time: found_at, at_millis: successor.started_at };
+        let end = found_at.plus(BACKOFF_MILLIS_FIRST);
+        (self.confirmed < end && (is_long || bound_millis >= LOSS_MILLIS_MIN))
+            .then(|| Loss::new(since..end, ended, !is_long))
+    }
+
+    /// Records that the senders of a failed receiver may have reached no other. If it is not known to have had any, that is
+    /// only while it refuses requests or no other accepts one.
+    pub(super) fn record_stranded(&self, times: CutTimes, faults: &mut Faults) {
+        let is_lull = times.requested.since(self.accepted_after) >= LULL_MILLIS_MIN;
+        let stranded = faults.open_failures().filter_map(|(since, failure)| {
+            let refused_at = self.known.get(&failure.process).map(|it| it.saved.refused_at);
+            if refused_at.is_none() && times.requested.since(since) >= times.patience_millis {
+                return None;
+            }
+            let is_relieved = failure.slot.is_none()
+                && since.plus(ReceiverReport::SILENCE_MILLIS_MAX) <= self.accepted_after
+                && refused_at <= Some(self.accepted_after);
+            let start = if is_relieved { self.accepted_after } else { since };
+            let cause = Cause::Stranded {
+                since,
+                how: failure.how,
+                has_grpc_senders: failure.has_grpc_senders,
+            };
+            (failure.how != How::LogFull && !failure.was_never_used && (is_lull || !is_relieved))
+                .then_some((start, cause))
+        });
+        for (start, cause) in Vec::from_iter(stranded) {
+            faults.record(start..times.answered, cause);
+        }
+    }
+}

@@ -1,0 +1,375 @@
+//! One receiver's process: what each of its reports, or its silence, means for its own senders.
+
+use etg_core::{Delay, KnownReceiver, ReceiverHealth, ReceiverReport, ReceiverState};
+use etg_senders::{
+    BACKOFF_SETTLED_MILLIS, Cause, FAILOVER_MILLIS, Faults, LOSS_MILLIS_MIN, Loss, Refusals,
+    SENDER_TIMEOUT_MILLIS,
+};
+use etg_stream::{LogicalTime, Moment, StreamId};
+
+/// So many cuts take longer than a receiver may be silent, even at their fastest.
+const SILENT_CUTS_MIN: u64 = 16;
+
+/// A report has the sizes of the requests that were refused in at least so long.
+const SIZES_KEPT_MILLIS: u64 = 5_000;
+
+/// For so long after a failure, a receiver finds the requests that have hung in it, and reports on those.
+const AFTERMATH_MILLIS: u64 = 2_000;
+
+/// The times of the cut that has brought some reports.
+#[derive(Clone, Copy, Debug)]
+pub struct CutTimes {
+    /// When the cut before it was requested, if this planner has made one.
+    pub previous: Option<LogicalTime>,
+    pub requested: LogicalTime,
+    pub answered: LogicalTime,
+    /// The real time since the cut before it was answered, or else since this planner started.
+    pub elapsed_millis: u64,
+    /// How long senders keep trying.
+    pub patience_millis: u64,
+}
+
+impl CutTimes {
+    /// How long there may have been no cut before this one, if a receiver can have come or gone unseen in that time.
+    /// A new planner cannot know, and takes the time after which senders back off no further.
+    pub fn unwatched_millis(&self) -> u64 {
+        match self.previous {
+            None => BACKOFF_SETTLED_MILLIS,
+            Some(_) if self.elapsed_millis < ReceiverReport::SILENCE_MILLIS_MAX => 0,
+            Some(_) => self.elapsed_millis,
+        }
+    }
+}
+
+/// A failure that a report has told of. It may be over already.
+#[derive(Clone, Debug)]
+pub struct Heard {
+    pub since: LogicalTime,
+    pub is_log_full: bool,
+    pub loss: Option<Loss>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Process {
+    pub saved: KnownReceiver,
+    /// Unknown for one that only a plan has named so far.
+    pub report: Option<ReceiverReport>,
+    /// When the cut was answered that found `report`.
+    pub heard_at: LogicalTime,
+    /// By when it had made `report`, which a slow process may take seconds to write. This is only shown.
+    pub made_by: LogicalTime,
+    /// It was accepting up to this time, or has had its outage.
+    pub confirmed: LogicalTime,
+    /// What its count of faults was before the present one.
+    fault_millis_before: u64,
+    /// When its last failure began, and when a cut found that over.
+    recovered: Option<(LogicalTime, LogicalTime)>,
+    /// When a cut first found it draining or not ready, if it still is.
+    unready_at: Option<LogicalTime>,
+    /// For at least so long after that, requests have still come to it. This is only shown.
+    pub used_millis: u64,
+    /// What its newest report has told, until that is recorded. The refusals come with the time after which they were.
+    pub heard: Option<Heard>,
+    pub refusals: Option<(LogicalTime, Refusals)>,
+}
+
+impl Process {
+    pub fn resume(saved: KnownReceiver, confirmed: LogicalTime, now: LogicalTime) -> Self {
+        let fault_millis_before = saved.fault_millis;
+        Self {
+            saved,
+            report: None,
+            heard_at: now,
+            made_by: now,
+            confirmed,
+            fault_millis_before,
+            recovered: None,
+            unready_at: None,
+            used_millis: 0,
+            heard: None,
+            refusals: None,
+        }
+    }
+
+    /// A process whose first `report` the cut of this number has found. It has yet to [hear](Self::hear) that.
+    pub fn found(
+        report: ReceiverReport,
+        cut: u64,
+        confirmed: LogicalTime,
+        times: CutTimes,
+    ) -> Self {
+        let saved = KnownReceiver {
+            process: report.process,
+            uptime_millis: 0,
+            fault_millis: 0,
+            has_grpc_senders: false,
+            is_draining: false,
+            refused_requests: 0,
+            refused_at: LogicalTime(0),
+            stopped_at: None,
+            health: ReceiverHealth::Accepting,
+            arrived: Moment { time: times.answered, at_millis: report.started_at },
+            accepted_at: report.started,
+            unwatched_millis: 0,
+            found_at: times.answered,
+            first_cut: cut,
+            last_cut: cut,
+        };
+        Self::resume(saved, confirmed, times.answered)
+    }
+
+    /// What senders know it by. A receiver that is restarted keeps that.
+    pub fn address(&self) -> Option<u64> {
+        self.report.map(|it| it.address)
+    }
+
+    /// The slot that it has claimed. It may have acknowledged requests there that no report has counted yet.
+    pub fn used_slot(&self) -> Option<StreamId> {
+        Some(StreamId(self.report?.claim?.slot))
+    }
+
+    pub fn is_accepting(&self) -> bool {
+        self.saved.health == ReceiverHealth::Accepting
+    }
+
+    pub fn is_silent(&self, now: LogicalTime) -> bool {
+        now.since(self.heard_at) >= ReceiverReport::SILENCE_MILLIS_MAX
+    }
+
+    /// For how long it had been accepting again before a planner saw that, if it is more than a cut can take.
+    pub fn unseen_millis(&self, times: CutTimes) -> u64 {
+        const CUT_MILLIS_MAX: u64 = 1_000;
+        let Moment { time, at_millis } = self.saved.arrived;
+        let accepting_millis = self.report.map_or(0, |it| it.made_at().saturating_sub(at_millis));
+        accepting_millis.saturating_sub(times.answered.since(time) + CUT_MILLIS_MAX)
+    }
+
+    /// How long after it was last accepting the `next` began to, if both have run in one boot of one machine.
+    pub fn millis_until(&self, next: &Self) -> Option<u64> {
+        next.report?.boot_time(next.saved.arrived.at_millis).since(self.saved.accepted_at)
+    }
+
+    /// It has made no report for too long. Returns when it was last accepting, if that is news.
+    pub fn fall_silent(&mut self) -> Option<Moment> {
+        let at_millis = self.report.map_or(self.saved.arrived.at_millis, |it| it.made_at());
+        let left = self.is_accepting().then_some(Moment { time: self.confirmed, at_millis });
+        self.fail();
+        left
+    }
+
+    /// Returns since when it has failed.
+    fn fail(&mut self) -> Option<LogicalTime> {
+        if self.is_accepting() {
+            self.saved.health = ReceiverHealth::Failed { since: self.confirmed };
+        }
+        let ReceiverHealth::Failed { since } = self.saved.health else { return None };
+        Some(since)
+    }
+
+    /// Takes in a report that the cut of this number has found. If it shows that the process has ceased to accept, if
+    /// only for a while, this returns when. Single refusals among requests that it took are no such break.
+    pub fn hear(
+        &mut self,
+        report: ReceiverReport,
+        cut: u64,
+        times: CutTimes,
+        faults: &mut Faults,
+    ) -> Option<Moment> {
+        if self.report.is_some_and(|last| report.uptime_millis <= last.uptime_millis) {
+            return None;
+        }
+        let (last, was_accepting) = (self.saved, self.is_accepting());
+        let new_fault_millis = report.fault_millis.saturating_sub(last.fault_millis);
+        let is_refusing = !matches!(report.state, ReceiverState::Ready | ReceiverState::Stopped);
+        let last_report = self.report.replace(report);
+        let had_break = is_refusing || new_fault_millis >= ReceiverReport::SILENCE_MILLIS_MAX;
+        let recovered_at = report.started_at + report.last_fault.until_millis;
+        let aftermath = self.aftermath_of(times).filter(|_| was_accepting && !had_break);
+        self.record_delays(&report, !had_break && aftermath.is_none(), times, faults);
+        let count = report.refused_requests.saturating_sub(last.refused_requests);
+        let has_refused = count > 0 && (new_fault_millis > 0 || is_refusing);
+        let is_overloaded = has_refused && was_accepting && !had_break;
+        // What it has refused while it could not report is part of its failure.
+        if has_refused && aftermath.is_none() && (was_accepting || !self.is_silent(times.requested))
+        {
+            self.refusals = Some((self.confirmed, self.refusals(&report, count, is_overloaded)));
+        }
+        if has_refused {
+            self.saved.refused_at = times.requested;
+        }
+        // A new planner finds the last report of a receiver that had fallen silent before. If that tells of a fault, only the
+        // cuts that have found no other show that its receiver is gone.
+        let is_stale = !was_accepting
+            && report.uptime_millis <= last.uptime_millis
+            && (report.state == ReceiverState::Ready
+                || is_refusing && cut > last.last_cut + SILENT_CUTS_MIN);
+        if new_fault_millis > 0 && !is_overloaded || is_refusing && !is_stale {
+            // The report that ends a fault does not say what it was.
+            let was_log_full =
+                !was_accepting && last_report.is_none_or(|it| it.state == ReceiverState::LogFull);
+            let is_log_full =
+                if is_refusing { report.state == ReceiverState::LogFull } else { was_log_full };
+            self.heard = aftermath.or_else(|| self.fail()).map(|since| Heard {
+                since,
+                is_log_full,
+                loss: self.loss(since, &report, has_refused, times),
+            });
+        } else {
+            self.fault_millis_before = report.fault_millis;
+        }
+        self.time_late_requests(last_report, &report, times);
+        let ran_millis = last_report.map(|it| report.uptime_millis - it.uptime_millis);
+        let made_by = ran_millis.map_or(times.answered, |it| self.heard_at.plus(it));
+        self.made_by = made_by.min(times.answered);
+        self.heard_at = match is_stale {
+            true => times.requested.minus(ReceiverReport::SILENCE_MILLIS_MAX),
+            false => times.answered,
+        };
+        self.saved.fault_millis += new_fault_millis;
+        self.saved.refused_requests += count;
+        self.saved.has_grpc_senders = report.has_grpc_senders;
+        self.saved.is_draining = report.is_draining;
+        if report.uptime_millis > last.uptime_millis {
+            (self.saved.uptime_millis, self.saved.last_cut) = (report.uptime_millis, cut);
+        }
+
+        let is_leaving = report.state == ReceiverState::Stopped || report.is_draining;
+        let left = match had_break {
+            true => Moment {
+                time: self.confirmed,
+                at_millis: recovered_at.saturating_sub(new_fault_millis),
+            },
+            false => Moment { time: self.confirmed, at_millis: report.made_at() },
+        };
+        if was_accepting && !last.is_draining {
+            self.saved.accepted_at = report.boot_time(left.at_millis);
+            self.saved.unwatched_millis = if had_break { last.unwatched_millis } else { 0 };
+        }
+        if had_break || !was_accepting {
+            self.saved.arrived = Moment { time: times.answered, at_millis: recovered_at };
+        }
+        self.judge_health(&report, last.health, times);
+        (was_accepting && !last.is_draining && (had_break || is_leaving)).then_some(left)
+    }
+
+    /// When the failure began whose requests it may still be finding.
+    fn aftermath_of(&self, times: CutTimes) -> Option<LogicalTime> {
+        self.recovered.filter(|it| times.answered.since(it.1) < AFTERMATH_MILLIS).map(|it| it.0)
+    }
+
+    /// A write that a failure has kept waiting is part of that. It counts by itself only if the receiver `is_well`.
+    fn record_delays(
+        &self,
+        report: &ReceiverReport,
+        is_well: bool,
+        times: CutTimes,
+        faults: &mut Faults,
+    ) {
+        if report.last_stall.until_millis > self.saved.uptime_millis {
+            faults.record(self.confirmed..times.answered, Cause::Stall(report.last_stall.millis));
+        }
+        if let Delay { until_millis, millis } = report.last_slow_write
+            && until_millis > self.saved.uptime_millis
+            && is_well
+        {
+            let cause = Cause::SlowWrite(millis, report.started_at + until_millis);
+            faults.record(self.confirmed..times.answered, cause);
+        }
+    }
+
+    /// The `count` refusals that `report` is the first to tell of.
+    fn refusals(&self, report: &ReceiverReport, count: u64, is_overloaded: bool) -> Refusals {
+        // Nothing says when they were since its last report that a planner has seen.
+        let ran_millis = report.uptime_millis.saturating_sub(self.saved.uptime_millis);
+        let apart_millis = if count > 1 { ran_millis } else { 0 };
+        let are_sizes_known = report.refused_sizes != 0 && ran_millis < SIZES_KEPT_MILLIS;
+        Refusals {
+            address: Some(report.address),
+            has_failed: !is_overloaded,
+            seemed_ready: self.is_accepting() && report.state == ReceiverState::Ready,
+            count,
+            sizes: if are_sizes_known { report.refused_sizes } else { u64::MAX },
+            millis: apart_millis.max(if is_overloaded { report.last_fault.millis } else { 0 }),
+            ended_at_millis: report.started_at + report.last_fault.until_millis,
+        }
+    }
+
+    /// Brings [`Self::used_millis`] up to date.
+    fn time_late_requests(
+        &mut self,
+        last_report: Option<ReceiverReport>,
+        report: &ReceiverReport,
+        times: CutTimes,
+    ) {
+        let requests = |it: ReceiverReport| (it.accepted_requests, it.refused_requests);
+        if let Some(since) =
+            self.unready_at.filter(|_| last_report.map(requests) != Some(requests(*report)))
+        {
+            self.used_millis = self.made_by.since(since);
+        }
+        self.unready_at = self
+            .unready_at
+            .or(Some(times.answered))
+            .filter(|_| report.state != ReceiverState::Ready || report.is_draining);
+    }
+
+    /// Takes it for what `report` says, if it had this `health` before.
+    fn judge_health(&mut self, report: &ReceiverReport, health: ReceiverHealth, times: CutTimes) {
+        // What a planner finds in its first cut may be of any age.
+        match (report.state, times.previous) {
+            (ReceiverState::Stopped, _) if health != ReceiverHealth::Stopped => {
+                self.saved.health = ReceiverHealth::Stopped;
+                self.saved.stopped_at = Some(self.confirmed);
+            }
+            (ReceiverState::Ready, Some(previous)) => {
+                if let ReceiverHealth::Failed { since } = self.saved.health
+                    && times.answered.since(since) >= LOSS_MILLIS_MIN
+                {
+                    self.recovered = Some((since, times.answered));
+                }
+                self.saved.health = ReceiverHealth::Accepting;
+                self.confirmed = self.confirmed.max(previous.minus(report.behind_millis));
+            }
+            (ReceiverState::Ready, None) if health == ReceiverHealth::Accepting => {
+                self.saved.health = ReceiverHealth::Accepting;
+            }
+            _ => {}
+        }
+    }
+
+    /// Whether it has ended before it can have had a sender, as one does that cannot start.
+    pub fn was_never_used(&self) -> bool {
+        self.saved.uptime_millis == 0 && !self.is_accepting()
+    }
+
+    /// A time after which it has accepted a request, if its next `report` shows one and no fault.
+    pub fn accepted_after(&self, report: &ReceiverReport) -> Option<LogicalTime> {
+        let has_accepted = self.report?.accepted_requests < report.accepted_requests;
+        (has_accepted && report.state == ReceiverState::Ready).then_some(self.confirmed)
+    }
+
+    /// When spans may have been lost in the failure that `report` tells of, if that has lasted long enough.
+    ///
+    /// Senders leave a receiver that is not ready, and have all done so by the end of its failover. After that only
+    /// a refusal, a request that waits or a lost reply shows that it still has any.
+    fn loss(
+        &self,
+        since: LogicalTime,
+        report: &ReceiverReport,
+        has_refused: bool,
+        times: CutTimes,
+    ) -> Option<Loss> {
+        let fault = report.last_fault;
+        let lasted_millis =
+            fault.millis.max(report.fault_millis.saturating_sub(self.fault_millis_before));
+        let is_in_use = times.requested.since(since) < FAILOVER_MILLIS
+            || has_refused
+            || report.behind_millis > 0
+            || report.state == ReceiverState::RepliesLost;
+        let start = since.max(times.requested.minus(FAILOVER_MILLIS));
+        let end = times.answered.plus(SENDER_TIMEOUT_MILLIS);
+        let ended =
+            Moment { time: times.answered, at_millis: report.started_at + fault.until_millis };
+        (lasted_millis >= LOSS_MILLIS_MIN && is_in_use).then(|| Loss::new(start..end, ended, false))
+    }
+}

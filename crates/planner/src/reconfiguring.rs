@@ -1,0 +1,148 @@
+//! Adopting new settings between two windows. [`Revision`] has the invariants.
+//!
+//! The planner keeps two sets of settings: those that were requested, and those in force, which the
+//! plans record. They differ only for a while after a reach or a lookback was shortened.
+
+use std::time::Instant;
+
+use etg_core::{Bounds, Revision, Settings};
+use etg_span::Rule;
+use etg_stream::LogicalTime;
+
+use super::history::History;
+use super::state::Planner;
+
+/// A lookback that is shortened before it has filled still marks the traces that lose by that, if it was no longer
+/// than this. One that was mistyped must not keep its postings for days.
+const UNFILLED_MILLIS_MAX: u64 = 600_000;
+/// After an outage, a shorter reach waits no longer than this for senders to work off their queues. The old one may have
+/// been mistyped.
+const QUEUE_MILLIS_MAX: u64 = 60_000;
+
+impl Planner {
+    /// The number of the newest revision of the settings that it knows.
+    pub fn revision(&self) -> u64 {
+        self.revision.number
+    }
+
+    /// The rules with which a block is to be indexed if it is requested now.
+    pub fn error_rules(&self) -> &[Rule] {
+        &self.setup.settings.error_rules
+    }
+
+    pub(super) fn on_settings(&mut self, now: Instant, number: u64, requested: Settings) {
+        if number < self.revision.number {
+            return;
+        }
+        if number > self.revision.number {
+            let (old, time) = (&self.setup.settings, self.cuts.time_at(now));
+            let mut removed_rules = [&old.error_rules[..], &self.revision.removed_rules].concat();
+            removed_rules.retain(|rule| !requested.error_rules.contains(rule));
+            removed_rules.sort();
+            let mut settings = requested.clone();
+            if settings.bounds.reach.lines.is_some() {
+                settings.bounds.reach.lines =
+                    settings.bounds.reach.lines.max(old.bounds.reach.lines);
+            } else {
+                settings.bounds.reach = settings.bounds.reach.max(old.bounds.reach);
+                if requested.bounds.behind().millis < old.bounds.lookback.and_then(|it| it.millis) {
+                    settings.bounds.lookback = old.bounds.lookback;
+                }
+            }
+            self.revision = Revision {
+                number,
+                first_window: self.next_window(),
+                time,
+                position: None,
+                removed_rules,
+                ..self.revision.clone()
+            };
+            self.put_in_force(time, settings);
+        }
+        self.requested = requested;
+    }
+
+    /// Applies `new` from the next window on, and records what traces can lose by that.
+    fn put_in_force(&mut self, time: LogicalTime, new: Settings) {
+        let old = &self.setup.settings;
+        let old_millis = old.bounds.behind().millis;
+        let grows_from = old_millis.filter(|_| old_millis < new.bounds.behind().millis);
+        let kept_from = grows_from.and_then(|millis| time.0.checked_sub(millis).map(LogicalTime));
+        let old_reach = old.bounds.reach.millis.filter(|&it| Some(it) > new.bounds.reach.millis);
+        let last = self.stored.as_ref().and_then(|it| it.table.as_ref());
+        let (looks_back_from, owed_from) =
+            last.map(|it| (it.looks_back_from, it.owed_from)).unwrap_or_default();
+        // The lookback has gone on filling since the last plan.
+        let filled = old_millis
+            .map(|millis| millis.min(time.since(looks_back_from).max(UNFILLED_MILLIS_MAX)));
+        let covered = filled.max(Some(owed_from.since(looks_back_from)));
+        // In a young store that is next to nothing, but a trace that began before now was promised its reach.
+        // An earlier change may have promised more.
+        let searched = self.revision.searched_millis(owed_from);
+        let covered = covered.max(old.bounds.reach.millis.map(|reach| reach.max(searched)));
+        let covered = covered.filter(|_| new.bounds.behind().millis < old_millis);
+        self.revision = Revision {
+            kept_from: kept_from.max(self.revision.kept_from),
+            kept_millis: grows_from.into_iter().chain(self.revision.kept_millis).min(),
+            shortened_reach: self.revision.shorten_reach(time, old_reach),
+            hold_ended_at: (old.can_hold() && !new.can_hold())
+                .then_some(time)
+                .or(self.revision.hold_ended_at),
+            hold_shortened_at: old
+                .may_hold_longer_than(&new)
+                .then_some(time)
+                .or(self.revision.hold_shortened_at),
+            shortened_lookback: covered.map(|it| (time, it)).or(self.revision.shortened_lookback),
+            ..self.revision.clone()
+        };
+        self.setup.settings = new;
+        self.cuts.derive_outages(self.setup.settings.senders, self.reach_millis());
+    }
+
+    /// Applies a shorter reach in time once all spans are indexed that were due before it was adopted, and a shorter
+    /// lookback once the errors among them have their rows. A full log cannot wait for that, as it refuses those spans.
+    fn shorten_times(&mut self, now: Instant) {
+        let (old, requested) = (self.setup.settings.bounds, self.requested.bounds);
+        if old == requested || old.reach.lines.is_some() {
+            return;
+        }
+        let (outages, queue_millis) =
+            (&self.cuts.outages, self.reach_millis().min(QUEUE_MILLIS_MAX));
+        let is_after_change =
+            |due| self.revision.time <= due || self.cuts.receivers.is_log_pinned();
+        let indexed_until = self.cuts.indexed_until.logical;
+        if !is_after_change(outages.due_at_the_earliest(indexed_until, queue_millis)) {
+            return;
+        }
+        let errors_due = outages.due_at_the_earliest(self.unadmitted_from(), queue_millis);
+        let has_rows = is_after_change(outages.stranded_since(errors_due, queue_millis));
+        let bounds = if has_rows { requested } else { Bounds { reach: requested.reach, ..old } };
+        if bounds != old {
+            self.put_in_force(
+                self.cuts.time_at(now),
+                Settings { bounds, ..self.requested.clone() },
+            );
+        }
+    }
+
+    /// Lets go of whatever is left of earlier settings, as far as the next window can do without it.
+    pub(super) fn retire_old_settings(&mut self, now: Instant) {
+        if self.revision.is_first() {
+            return;
+        }
+        self.shorten_times(now);
+        if self.revision.position.is_none() && self.cuts.indexed_until.logical > self.revision.time
+        {
+            self.revision.position = self.histories.iter().map(History::end).max();
+        }
+        if self.stored.as_ref().is_some_and(|plan| plan.reads_from > self.revision.time) {
+            self.revision.removed_rules.clear();
+        }
+        let (windows, reach) = (self.windows(), self.setup.settings.bounds.reach.lines);
+        if let Some((changed_at, reach)) = self.revision.position.zip(reach)
+            && changed_at + reach <= windows.lowest_unowned(&windows.start())
+        {
+            self.setup.settings.bounds = self.requested.bounds;
+        }
+    }
+}

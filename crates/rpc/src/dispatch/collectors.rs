@@ -1,0 +1,260 @@
+//! The collectors as an assembler sees them: which one to ask, and what a failure means.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use etg_core::{Availability, Block, NodeIncarnation};
+use etg_planner::{Cause, Failure};
+use etg_source::SourceError;
+use etg_store::Manifest;
+use etg_stream::StreamId;
+use futures::StreamExt;
+use futures::future::join_all;
+use futures::stream::FuturesUnordered;
+use tokio::time::{Instant, timeout};
+
+use super::lost_source;
+use super::peers::{CallStatus, Peers};
+use super::placement::{Placement, Readable};
+use crate::protocol::{Answer, Call, CallError, Node};
+use crate::watchdog::Step;
+
+/// Ten times what a call takes at peak load, and a tenth of the wait that a fault may cost.
+const SILENCE_MIN: Duration = Duration::from_millis(300);
+/// For so long, a call that is merely slow is put down to the source's last failure. It is most likely the next try.
+const FAILURE_KEPT: Duration = Duration::from_secs(10);
+
+/// One list of collectors. It is replaced as a whole when collectors are added or removed.
+pub struct Collectors {
+    /// The collectors' health, and the calls to them.
+    pub peers: Peers,
+    placement: Placement,
+    manifest: Arc<Manifest>,
+    /// When the source was last found unavailable, and why.
+    last_failure: Mutex<Option<(Instant, String)>>,
+}
+
+/// What decides the order in which collectors are asked.
+#[derive(Clone, Copy, Debug)]
+pub enum Route<'a> {
+    /// For the ends of some streams of this one's group, in the query of this number. Four collectors
+    /// from all over the list take turns, so that a copy of a file that has stopped growing cannot make
+    /// its stream look silent.
+    Ends(StreamId, u64),
+    /// For a new block of this stream, in the turn of this number.
+    Index(StreamId, u64),
+    /// For a block that this collector has indexed. If that one has since restarted it has nothing, and
+    /// its blocks are left with those that stood in for it.
+    Block(&'a Block, NodeIncarnation),
+}
+
+impl Route<'_> {
+    /// After so many queries for the ends, the same collector is asked again.
+    pub const ENDS_TURNS: u64 = 4;
+
+    fn stream(&self) -> StreamId {
+        match *self {
+            Self::Ends(stream, _) | Self::Index(stream, _) => stream,
+            Self::Block(block, _) => block.stream,
+        }
+    }
+}
+
+impl Collectors {
+    /// The `collectors`, each with what it can read of the streams in the `manifest`.
+    pub fn new(collectors: Vec<(Arc<dyn Node>, Readable)>, manifest: Arc<Manifest>) -> Self {
+        let (nodes, readable): (_, Vec<_>) = collectors.into_iter().unzip();
+        let placement = Placement::new(manifest.streams.len(), &readable);
+        let mut peers = Peers::new("collector", nodes, SILENCE_MIN);
+        peers.share_their_streams = manifest.topic.is_some() || manifest.log.is_some();
+        Self { peers, placement, manifest, last_failure: Mutex::default() }
+    }
+
+    /// Looks for collectors that have lost their source, and gives suspects their work back.
+    pub async fn watch(&self) -> Infallible {
+        tokio::select! {
+            biased;
+            never = self.peers.watch_suspects() => never,
+            never = lost_source::watch(&self.peers) => never,
+        }
+    }
+
+    /// Those that are cut off from the streams, which others reach.
+    pub fn without_source(&self) -> Vec<usize> {
+        (0..self.peers.count()).filter(|&node| self.peers.has_lost_source(node)).collect()
+    }
+
+    /// Takes another assembler's word that these are cut off, until they show otherwise.
+    pub fn avoid_cut_off(&self, nodes: &[usize]) {
+        for &node in
+            nodes.iter().filter(|&&it| it < self.peers.count() && !self.peers.has_lost_source(it))
+        {
+            lost_source::give_up_on(&self.peers, node);
+            self.peers.found_slow.notify_one();
+        }
+    }
+
+    /// How available the worst of `streams` has been in the last `period`. For each stream the best report counts, as
+    /// any other may be due to that collector alone.
+    pub async fn recall(
+        &self,
+        streams: impl Iterator<Item = StreamId>,
+        period: Duration,
+    ) -> Availability {
+        let mut best = BTreeMap::from_iter(streams.map(|stream| (stream, Availability::InDoubt)));
+        let ask = |node| {
+            // An answer that is missed can cost traces a reach, which is worth some patience.
+            let limit = self.peers.silence() * if self.peers.is_suspect(node) { 1 } else { 3 };
+            timeout(limit, self.peers.node(node).call(Call::Recall(period)))
+        };
+        let mut answers = FuturesUnordered::from_iter((0..self.peers.count()).map(ask));
+        while best.values().any(|&it| it != Availability::Steady)
+            && let Some(answer) = answers.next().await
+        {
+            let Ok(Ok(Answer::Recalled(reports))) = answer else { continue };
+            for (stream, reported) in reports {
+                best.entry(stream).and_modify(|it| *it = reported.max(*it));
+            }
+        }
+        best.into_values().min().unwrap_or(Availability::Steady)
+    }
+
+    /// How long ago a planner first asked one of them where streams end, as far as they answer.
+    pub async fn first_query_age(&self) -> Option<Duration> {
+        let answers = join_all((0..self.peers.count()).map(|node| self.peers.probe(node))).await;
+        answers.into_iter().filter_map(|health| health?.first_query_age).max()
+    }
+
+    /// The collector that is preferred above all for `route`, if there is one, and the key for the
+    /// rendezvous order of the others.
+    fn preferred(&self, route: Route) -> (Option<usize>, u64) {
+        let readers = self.placement.readers(route.stream());
+        match route {
+            Route::Ends(_, query) => {
+                let quarter = [0, 2, 1, 3][(query % Route::ENDS_TURNS) as usize];
+                (readers.get(readers.len() * quarter / 4).copied(), quarter as u64)
+            }
+            Route::Block(block, NodeIncarnation { node, incarnation }) => {
+                let has_it = |&node: &usize| {
+                    readers.binary_search(&node).is_ok() && self.peers.is_current(node, incarnation)
+                };
+                (Some(node as usize).filter(has_it), block.digest ^ block.start.offset)
+            }
+            Route::Index(..) => (None, 0),
+        }
+    }
+
+    fn order(&self, route: Route) -> Box<dyn Iterator<Item = usize> + Send + '_> {
+        if let Route::Index(stream, turn) = route {
+            return Box::new(self.placement.for_indexing(stream, turn));
+        }
+        let (preferred, key) = self.preferred(route);
+        let others = self.placement.by_rendezvous(route.stream(), key);
+        Box::new(preferred.into_iter().chain(others.filter(move |&node| Some(node) != preferred)))
+    }
+
+    /// Streams of one group can be read by the same collectors.
+    pub fn group(&self, stream: StreamId) -> usize {
+        self.placement.group(stream)
+    }
+
+    /// Requests with the same destination can share a call. It is the collector that would be asked
+    /// first, and the group of streams whose collectors would stand in for it.
+    pub fn destination(&self, route: Route) -> (Option<usize>, usize) {
+        let is_healthy = |&node: &usize| !self.peers.is_suspect(node);
+        let preferred = self.preferred(route).0.filter(is_healthy);
+        let first = preferred.or_else(|| self.order(route).find(is_healthy));
+        (first, self.placement.group(route.stream()))
+    }
+
+    /// Makes a hedged call, and returns who answered what. Meanwhile it keeps `step` alive for as long
+    /// as any collector answers, and tells `on_delay` what the call is waiting for.
+    ///
+    /// It fails with [`CallError::StreamChanged`], with [`SourceError::BeyondEnd`], or else with
+    /// [`CallError::Blocked`].
+    pub async fn ask(
+        &self,
+        route: Route<'_>,
+        call: &Call,
+        step: &Step,
+        on_delay: impl Fn(Failure) + Send + Sync,
+    ) -> Result<(usize, Answer), CallError> {
+        self.ask_each(route, call, step, on_delay, |_| ())
+            .await
+            .map_err(|it| self.conclude(route, it))
+    }
+
+    /// The same, but if all collectors fail, this does with the most telling of their own errors. While only silent
+    /// ones are left to be awaited, `on_exhausted` hears the errors of the others.
+    pub async fn ask_each(
+        &self,
+        route: Route<'_>,
+        call: &Call,
+        step: &Step,
+        on_delay: impl Fn(Failure) + Send + Sync,
+        on_exhausted: impl Fn(&[CallError]) + Send + Sync,
+    ) -> Result<(usize, Answer), CallError> {
+        let name = || self.manifest.stream_name(route.stream());
+        let on_status = |status: CallStatus| {
+            let failure = match status {
+                CallStatus::Working => {
+                    let reason = match &*self.last_failure.lock().unwrap() {
+                        Some((at, reason)) if at.elapsed() < FAILURE_KEPT => reason.clone(),
+                        _ => format!("stream {} is slow to be read", name()),
+                    };
+                    Failure { cause: Cause::Source, reason }
+                }
+                CallStatus::Silent => Failure {
+                    cause: Cause::Collectors,
+                    reason: format!("no collector answers for stream {}", name()),
+                },
+                CallStatus::Failed(error) => self.explain(route, error),
+                CallStatus::Exhausted(errors) => {
+                    on_exhausted(errors);
+                    // Too few say so to halt the work. But it is the likely cause, and no other leader would get further.
+                    let change = errors.iter().find(|error| error.is_change());
+                    match change.filter(|_| self.peers.share_their_streams) {
+                        Some(change) => self.explain(route, change),
+                        None => return,
+                    }
+                }
+            };
+            if failure.cause == Cause::Source {
+                step.refresh();
+            }
+            on_delay(failure);
+        };
+        self.peers.ask(self.order(route), call, on_status).await
+    }
+
+    /// What an `error` of [`Self::ask_each`] means for the step.
+    pub fn conclude(&self, route: Route, error: CallError) -> CallError {
+        match error {
+            CallError::Source(stream, SourceError::Changed(change)) => {
+                CallError::StreamChanged(format!(
+                    "stream {} {}",
+                    self.manifest.stream_name(stream),
+                    change.with_remedy(self.manifest.log.is_some())
+                ))
+            }
+            CallError::Source(_, SourceError::BeyondEnd) => error,
+            _ => CallError::Blocked(self.explain(route, &error)),
+        }
+    }
+
+    fn explain(&self, route: Route, error: &CallError) -> Failure {
+        let (cause, stream) = match *error {
+            CallError::Source(stream, _) => (Cause::Source, stream),
+            CallError::TimedOut => (Cause::Source, route.stream()),
+            _ => (Cause::Collectors, route.stream()),
+        };
+        let name = self.manifest.stream_name(stream);
+        let reason = format!("no collector can read stream {name} ({error})");
+        if error.is_outage() {
+            *self.last_failure.lock().unwrap() = Some((Instant::now(), reason.clone()));
+        }
+        Failure { cause, reason }
+    }
+}

@@ -1,0 +1,321 @@
+//! What nodes ask of each other, and the one trait through which they do so.
+//!
+//! Every call may be repeated, dropped, or sent to another node of the same role. None changes
+//! anything that an answer depends on. A call to a collector covers all streams that the caller
+//! wants from that collector, so the number of calls grows with the nodes and not with the streams.
+//!
+//! Nodes of two releases must understand each other. So a message gains only what an older node may ignore: fields at the
+//! end of its [growable](mod@etg_core::growable) structs. A new variant is sent only under a new [`etg_core::Version`].
+
+use std::ops::Range;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use etg_core::{
+    Availability, Block, Capacity, DecodeError, IndexOutcome, IndexRequest, PartSummary, Tallies,
+    WindowId,
+};
+use etg_index::Examples;
+use etg_planner::{Cause, Failure};
+use etg_source::{Ends, SourceError};
+use etg_span::Rule;
+use etg_store::StoreError;
+use etg_stream::StreamId;
+use serde::{Deserialize, Serialize};
+
+/// A reply has no more bytes of spans than this.
+pub const REPLY_BYTES_MAX: usize = 2 << 20;
+
+/// A collector or an assembler, here or far away.
+#[async_trait]
+pub trait Node: Send + Sync {
+    /// Makes a call. Dropping the future abandons it, which is always harmless.
+    async fn call(&self, call: Call) -> Result<Answer, CallError>;
+}
+
+/// A request to a node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Call {
+    /// To any node: are you there? Answered with [`Answer::Health`].
+    Probe {
+        /// The caller is an assembler that is shutting down, so a standby should look for a leader.
+        is_leaving: bool,
+    },
+    /// To any node, for `etg status`: how are you doing? Answered with [`Answer::Report`].
+    Report {
+        /// Leave out streams, nodes and history.
+        is_brief: bool,
+    },
+    /// Planner to collector: where do these streams end? Answered with [`Answer::Ends`].
+    Ends(Vec<StreamId>),
+    /// Planner to collector. Answered with [`Answer::Indexed`].
+    Index(Index),
+    /// Assembler to collector. Answered with [`Answer::Fingerprints`].
+    ListSpans(ListSpans),
+    /// Assembler to collector. Answered with [`Answer::Spans`].
+    Pull(Pull),
+    /// Planner to assembler: write this part. Answered with [`Answer::Assembled`].
+    Assemble {
+        /// Its plan is in the store.
+        window: WindowId,
+        /// Which of the window's parts.
+        shard: u32,
+        /// Some collectors that the planner has found to be cut off from the streams, so that the assembler need not
+        /// lose the time to find that out too.
+        cut_off: Vec<usize>,
+    },
+    /// Assembler to collector. Answered with [`Answer::Entries`].
+    ListEntries(ListEntries),
+    /// Assembler to collector: does your source answer within this time? Answered with
+    /// [`Answer::Pinged`], or with [`CallError::TimedOut`] if it does not.
+    Ping(Duration),
+    /// Planner to collector: the traces in this encoded [`etg_index::Filter`] have failed. It is only a hint for
+    /// the collector's cache. Answered with [`Answer::Pinged`].
+    Expect(Bytes),
+    /// Planner to collector: how available were the streams in this period, which ends now? Answered with
+    /// [`Answer::Recalled`].
+    Recall(Duration),
+}
+
+impl Call {
+    /// Whether it must be answered even while the node is busy with as much work as it takes.
+    pub fn is_control(&self) -> bool {
+        matches!(self, Self::Probe { .. } | Self::Report { .. } | Self::Ping(_) | Self::Recall(_))
+    }
+}
+
+/// Index one block for each of these requests.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
+pub struct Index {
+    /// Each for another stream.
+    pub requests: Vec<IndexRequest>,
+    /// The rules that the user has added, as in force for these blocks.
+    pub error_rules: Vec<Rule>,
+    /// The window whose plan is likely to list the blocks.
+    pub window: WindowId,
+    /// Blocks that only earlier plans list will not be asked for again.
+    pub first_plan_needed: WindowId,
+}
+etg_core::growable!(Index);
+
+/// Some lines or records of one block.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
+pub struct Slice {
+    /// All that a collector needs to read the block again, if it does not hold its index.
+    pub block: Block,
+    /// Which of its lines or records, numbered from 0.
+    pub lines: Range<u32>,
+    /// The plan that lists the block.
+    pub listed_in: WindowId,
+}
+etg_core::growable!(Slice);
+
+/// Send the entries that one shard of the table of traces has in these blocks.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
+pub struct ListEntries {
+    /// Whole blocks. Each comes with the time before which a span must have ended to make its record old.
+    pub blocks: Vec<(Slice, u64)>,
+    /// The entries of the first block before this number were received already.
+    pub first_entry: usize,
+    /// The shard's number.
+    pub shard: u32,
+    /// The number of shards.
+    pub shards: u32,
+    /// The reply is to have no more bytes of entries than this.
+    pub bytes_max: usize,
+}
+etg_core::growable!(ListEntries);
+
+/// The entries that a [`ListEntries`] has found, as far as they fit one reply.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
+pub struct Entries {
+    /// For each of the first so many blocks: its encoded [`etg_index::Entry`]s, those of old records apart.
+    pub blocks: Vec<[Bytes; 2]>,
+    /// Where to go on in the last of those blocks, unless that was all of it.
+    pub resume: Option<usize>,
+    /// The shard's examples in those blocks.
+    pub examples: Examples,
+}
+etg_core::growable!(Entries);
+
+/// List the fingerprints of one shard's spans in these slices.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
+pub struct ListSpans {
+    /// Where to look.
+    pub slices: Vec<Slice>,
+    /// The shard's number.
+    pub shard: u32,
+    /// The plan's number of shards.
+    pub shards: u32,
+    /// The plan's key for sharding.
+    pub shard_key: u64,
+    /// How many bits of each fingerprint to send.
+    pub bits: u32,
+}
+etg_core::growable!(ListSpans);
+
+/// Send the spans in these slices that pass a filter.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
+pub struct Pull {
+    /// Where to look.
+    pub slices: Vec<Slice>,
+    /// How many bytes of the pieces of the first slice's first line were received already.
+    pub skip_bytes: u64,
+    /// An encoded [`etg_index::Filter`].
+    pub filter: Bytes,
+    /// The reply is to have no more bytes of spans than this.
+    pub bytes_max: usize,
+}
+etg_core::growable!(Pull);
+
+/// A reply from a node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Answer {
+    /// How a node is.
+    Health(Health),
+    /// JSON that the crate `etg-status` defines.
+    Report(Bytes),
+    /// The collector had an end for at least one of the streams.
+    Ends(Ends),
+    /// One outcome for each request, of which at least one is not deferred, and an estimate of what
+    /// this collector can keep.
+    Indexed(Vec<IndexOutcome>, Capacity),
+    /// An encoded [`etg_index::Filter`] of the first so many slices, which are at least one.
+    Fingerprints(Bytes, usize),
+    /// The spans that were pulled.
+    Spans(Spans),
+    /// The part that is in the store, whoever has written it, and the tallies of its traces if this node has.
+    Assembled(PartSummary, Tallies),
+    /// The entries that were listed.
+    Entries(Entries),
+    /// The collector's source has answered, or there was nothing to ask it.
+    Pinged,
+    /// What the collector has seen of each stream that it watches.
+    Recalled(Vec<(StreamId, Availability)>),
+}
+
+/// How a node is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
+pub struct Health {
+    /// A collector's [`etg_core::NodeIncarnation::incarnation`].
+    pub incarnation: u64,
+    /// Set by an assembler that cannot reach the store or any collector, to how long that has been so.
+    pub stuck_for: Option<Duration>,
+    /// An assembler that is shutting down. It finishes the parts that it has begun.
+    pub is_leaving: bool,
+    /// If it is an assembler that plans: the window that its next plan is for.
+    pub planning: Option<WindowId>,
+    /// If it is an assembler: the place in the list of assemblers that it takes for its own.
+    pub place: Option<u32>,
+    /// If it is an assembler: how long ago some planner last made a cut, as far as it knows.
+    pub cut_age: Option<Duration>,
+    /// If it is an assembler: the newest window that it knows to have a plan. That spares a new process the search.
+    pub newest_plan: Option<WindowId>,
+    /// If it is a collector: how long ago a planner first asked it where streams end.
+    pub first_query_age: Option<Duration>,
+    /// The newest version of a store that its release knows.
+    #[serde(default)]
+    pub newest_version: etg_core::Version,
+}
+etg_core::growable!(Health);
+
+impl Health {
+    /// Whether the node should be given new work, or be left to lead.
+    pub fn is_fit(&self) -> bool {
+        self.stuck_for.is_none() && !self.is_leaving
+    }
+}
+
+/// The spans that a [`Pull`] has found, as far as they fit one reply.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
+pub struct Spans {
+    /// Lines with their newlines, or [`etg_index::Frame`]s, in the order of the slices. A piece that is larger
+    /// than a reply comes in fragments, each in a reply of its own.
+    pub pieces: Bytes,
+    /// Where each piece lies that ends in this reply.
+    pub places: Vec<Place>,
+    /// Where to go on, unless this is all: at a line, and after so many bytes of its pieces.
+    pub resume: Option<(Place, u64)>,
+}
+etg_core::growable!(Spans);
+
+/// A line or record among the slices of one call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Place {
+    /// Which slice.
+    pub slice: u32,
+    /// Which line or record of that slice's block.
+    pub line: u32,
+}
+
+/// Why a call has no answer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum CallError {
+    /// The node did not answer, and should be avoided for a while.
+    #[error("{0}")]
+    Unreachable(String),
+    /// The node is well, but will not do this, so another should be asked.
+    #[error("{0}")]
+    Declined(String),
+    /// A collector is well, but its source has failed it for this stream.
+    #[error("{1}")]
+    Source(StreamId, SourceError),
+    /// An assembler is well, but something that it depends on has failed it.
+    #[error("{}", .0.reason)]
+    Blocked(Failure),
+    /// An assembler is well, but an object in the store that it needs is damaged or missing.
+    #[error("{0}")]
+    Damaged(String),
+    /// Most collectors have found that a stream is not the one that was read before.
+    #[error("{0}")]
+    StreamChanged(String),
+    /// A collector is well, and has itself ended a call that took too long, as a slow source can make it.
+    #[error("the call took too long")]
+    TimedOut,
+}
+
+impl CallError {
+    /// Whether it says that a stream has changed.
+    pub fn is_change(&self) -> bool {
+        matches!(self, Self::Source(_, SourceError::Changed(_)) | Self::StreamChanged(_))
+    }
+
+    /// Whether the node has found a stream out of reach, for itself or for producers.
+    pub fn is_outage(&self) -> bool {
+        matches!(self, Self::Source(_, SourceError::Unavailable(_) | SourceError::WritesHang(_)))
+    }
+}
+
+impl From<DecodeError> for CallError {
+    fn from(error: DecodeError) -> Self {
+        Self::Declined(error.to_string())
+    }
+}
+
+impl From<StoreError> for CallError {
+    fn from(error: StoreError) -> Self {
+        match error {
+            StoreError::Damaged { .. } => Self::Damaged(error.to_string()),
+            _ => Self::Blocked(Failure { cause: Cause::Store, reason: error.to_string() }),
+        }
+    }
+}
+
+/// The bytes of a [`Call`], or of the result of one.
+pub fn encode(message: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(message).expect("messages are plain data")
+}
+
+/// The message that [`encode`] has made.
+pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError> {
+    postcard::from_bytes(bytes).map_err(|_| DecodeError("message"))
+}

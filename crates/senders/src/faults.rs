@@ -1,0 +1,239 @@
+//! The facts that plans record about faults: who failed, when and how.
+
+use std::ops::Range;
+
+use etg_stream::{LogicalTime, Moment, StreamId};
+use serde::{Deserialize, Serialize};
+
+use super::backoff::BACKOFF_MILLIS_FIRST;
+use super::losses::Loss;
+use super::outages::Outages;
+
+/// Refusals that go on are recorded as a new fault after so long, so that the wait for the first ones has an end.
+const REFUSALS_MILLIS_MAX: u64 = 60_000;
+
+/// The faults that may still keep a span from entering, or may have cost one.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Faults {
+    /// In the order of their starts.
+    pub(super) recent: Vec<Fault>,
+    /// What the faults have left that are no longer listed.
+    pub(super) earlier: Outages,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Fault {
+    /// From when all was last known to be well, to the last cut that has found the fault.
+    pub during: Range<LogicalTime>,
+    pub cause: Cause,
+}
+
+/// What has kept senders from delivering. Faults with the same start are considered in this order.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Cause {
+    /// A receiver did not run, or its replies did not arrive, for so many milliseconds.
+    Stall(u64),
+    /// The log has delayed an acknowledgement by so many milliseconds, which ended at that time on a wall clock.
+    SlowWrite(u64, u64),
+    /// One receiver has failed or stopped.
+    Failure(Failure),
+    /// Receivers have turned requests away.
+    Refusals(Refusals),
+    /// No receiver was accepting, or the log was full.
+    Break(Break),
+    /// Nothing has shown that the senders of a receiver reach any other. The fields are those of its failure.
+    Stranded {
+        /// When the receiver failed.
+        since: LogicalTime,
+        /// The way in which it failed.
+        how: How,
+        /// Some of its senders used gRPC.
+        has_grpc_senders: bool,
+    },
+    /// An operator has given up what a full log keeps for the requests that it refuses. The log was last found full at
+    /// this time on a wall clock.
+    WriteOff(u64),
+    /// Collectors could not read the streams, or nobody knows whether they could have.
+    StreamsAway(StreamsAway),
+}
+
+/// See [`Cause::Failure`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Failure {
+    /// Its [`ReceiverReport::process`](etg_core::ReceiverReport::process).
+    pub process: u64,
+    /// Its [`ReceiverReport::address`](etg_core::ReceiverReport::address), unless its report is gone.
+    pub address: Option<u64>,
+    /// The way in which the receiver failed.
+    pub how: How,
+    /// It has ended before it can have had a sender, as one does that cannot start.
+    pub was_never_used: bool,
+    /// The slot that it had claimed, if it is known to have accepted any request.
+    pub slot: Option<StreamId>,
+    /// Its [`ReceiverReport::has_grpc_senders`](etg_core::ReceiverReport::has_grpc_senders).
+    pub has_grpc_senders: bool,
+    /// When a receiver was accepting at its address again.
+    pub back: Option<LogicalTime>,
+    /// When requests hung in it or were refused, if that has gone on for long enough to cost one.
+    pub loss: Option<Loss>,
+}
+
+/// How a receiver has ceased to accept.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum How {
+    /// It is silent, or says that it cannot take requests.
+    Failed,
+    /// It has drained and stopped.
+    Stopped,
+    /// It has found the log full, and senders would fare no better at another.
+    LogFull,
+}
+
+/// See [`Cause::Refusals`]. They follow each other so closely that one sender may have met them all.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Refusals {
+    /// The address of the receiver, if it was only one.
+    pub address: Option<u64>,
+    /// It had failed, and was not just overloaded.
+    pub has_failed: bool,
+    /// No planner has seen it other than ready, so load balancers may have gone on using it.
+    #[serde(default)]
+    pub seemed_ready: bool,
+    /// How many requests were refused.
+    pub count: u64,
+    /// Their [`ReceiverReport::refused_sizes`](etg_core::ReceiverReport::refused_sizes).
+    pub sizes: u64,
+    /// The real time from the first to the last.
+    pub millis: u64,
+    /// When the last was, on a wall clock.
+    pub ended_at_millis: u64,
+}
+
+/// See [`Cause::Break`]. The logical clock stands still in it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Break {
+    /// The cause was a full log.
+    pub is_log_full: bool,
+    /// Some receiver had senders that use gRPC.
+    pub has_grpc_senders: bool,
+    /// The real time that it may have lasted.
+    pub millis: u64,
+    /// When some receiver was accepting again, if one has been.
+    pub back: Option<Moment>,
+    /// For how long it had been accepting before a planner saw that.
+    pub unseen_millis: u64,
+    /// The wall clock of `back` may be behind.
+    pub is_clock_in_doubt: bool,
+}
+
+/// See [`Cause::StreamsAway`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StreamsAway {
+    /// The real time that it may have lasted.
+    pub millis: u64,
+    /// Producers' requests may have failed, and were not just slow.
+    pub has_failed: bool,
+    /// The producers may be OpenTelemetry Collectors, which back off for long after a request has timed out.
+    pub is_otlp: bool,
+    /// The streams are a log of requests, whose receivers report their own faults.
+    pub is_log: bool,
+}
+
+impl Cause {
+    /// Faults with the same start and the same key are one.
+    fn key(&self) -> (u8, u64, u8) {
+        match self {
+            Self::Stall(_) => (0, 0, 0),
+            Self::SlowWrite(..) => (1, 0, 0),
+            Self::Failure(it) => (2, it.process, it.how as u8),
+            Self::Refusals(it) => (3, 0, it.has_failed.into()),
+            Self::Break(it) => (4, 0, it.is_log_full.into()),
+            Self::Stranded { since, how, .. } => (5, since.0, *how as u8),
+            Self::WriteOff(_) => (6, 0, 0),
+            Self::StreamsAway(it) => (7, it.millis, it.has_failed.into()),
+        }
+    }
+
+    /// Takes in what was known of the same fault `before`.
+    fn recall(&mut self, before: &Self) {
+        match (self, before) {
+            (Self::Stall(millis), Self::Stall(known))
+            | (Self::SlowWrite(millis, _), Self::SlowWrite(known, _)) => {
+                *millis = (*millis).max(*known);
+            }
+            (Self::Failure(it), Self::Failure(known)) => {
+                it.address = it.address.or(known.address);
+                it.slot = it.slot.or(known.slot);
+                it.loss = it.loss.iter().chain(&known.loss).cloned().reduce(|a, b| a.and(&b));
+            }
+            _ => {}
+        }
+    }
+}
+
+impl Faults {
+    /// Goes on from a plan that has only these `outages`, as those of version 10 do.
+    pub fn after(outages: &Outages) -> Self {
+        Self { recent: Vec::new(), earlier: outages.times() }
+    }
+
+    /// Whether there is none.
+    pub fn is_empty(&self) -> bool {
+        self.recent.is_empty() && self.earlier.is_empty()
+    }
+
+    /// Records a fault, or brings the one with this start and this kind of `cause` up to date.
+    pub fn record(&mut self, during: Range<LogicalTime>, mut cause: Cause) {
+        let key = (during.start, cause.key());
+        match self.recent.binary_search_by_key(&key, |it| (it.during.start, it.cause.key())) {
+            Ok(place) => {
+                let known = &mut self.recent[place];
+                cause.recall(&known.cause);
+                (known.during.end, known.cause) = (known.during.end.max(during.end), cause);
+            }
+            Err(place) => self.recent.insert(place, Fault { during, cause }),
+        }
+    }
+
+    /// Records `new` refusals, as one fault with the last ones if a sender may have run from those into these.
+    pub fn record_refusals(&mut self, mut during: Range<LogicalTime>, mut new: Refusals) {
+        let last = self.recent.iter().rev().find_map(|it| match it.cause {
+            Cause::Refusals(last) if last.has_failed == new.has_failed => Some((&it.during, last)),
+            _ => None,
+        });
+        if let Some((known, last)) = last
+            && let apart_millis @ ..=BACKOFF_MILLIS_FIRST = during.end.since(known.end)
+            && during.start.since(known.start) < REFUSALS_MILLIS_MAX
+        {
+            during.start = known.start;
+            new.address = new.address.filter(|_| new.address == last.address);
+            new.count = new.count.saturating_add(last.count);
+            new.sizes |= last.sizes;
+            new.seemed_ready |= last.seemed_ready;
+            new.millis = new.millis.max(last.millis.saturating_add(apart_millis));
+            new.ended_at_millis = new.ended_at_millis.max(last.ended_at_millis);
+        }
+        self.record(during, Cause::Refusals(new));
+    }
+
+    /// Records a loss that follows from no listed fault.
+    pub fn record_loss(&mut self, loss: Loss) {
+        self.earlier.record_loss(loss);
+    }
+
+    /// When the newest write-off began.
+    pub fn written_off_at(&self) -> Option<LogicalTime> {
+        let last = self.recent.iter().rfind(|it| matches!(it.cause, Cause::WriteOff(_)));
+        last.map(|it| it.during.start)
+    }
+
+    /// The failures after which no receiver is back at that address, with their starts.
+    pub fn open_failures(&mut self) -> impl Iterator<Item = (LogicalTime, &mut Failure)> {
+        self.recent.iter_mut().filter_map(|it| match &mut it.cause {
+            Cause::Failure(failure @ Failure { back: None, .. }) => {
+                Some((it.during.start, failure))
+            }
+            _ => None,
+        })
+    }
+}

@@ -1,0 +1,349 @@
+//! The one model of a sender, from which every wait and mark for a fault follows.
+//!
+//! A try that meets a fault hangs for up to 10 s, or fails at once. Its sender then rests, for half as long again after
+//! each failure, and tries anew until its patience is over. It leaves a receiver that has failed for one that accepts, but
+//! comes back to one that has only turned it away. A request that is held up for 5 s may be dropped.
+//!
+//! | Fault | Spans enter by | With `--failover` | With `--sender-retry` |
+//! |---|---|---|---|
+//! | A stall, or a slow write | Its end, and as long again for a stall | The same | The same |
+//! | A receiver fails | 20 s later. After that, one try and one rest later for as long as it is away | That time and one rest later | That time later |
+//! | A receiver stops | As if it had failed, unless senders are balanced | Nothing | As if it had failed |
+//! | Refusals | One rest after the last | The same | The same |
+//! | No receiver, or a full log | One rest after its end | The same | The same |
+
+use std::ops::Range;
+
+use etg_stream::{LogicalTime, Moment, StreamId};
+use serde::{Deserialize, Serialize};
+
+use super::backoff::{
+    BACKOFF_MILLIS_FIRST, Backoff, FAILOVER_MILLIS, LOSS_MILLIS_MIN, SENDER_TIMEOUT_MILLIS,
+};
+use super::faults::{Break, Cause, Failure, Fault, Faults, How, Refusals, StreamsAway};
+use super::losses::Loss;
+use super::outages::{Culprit, Outage, OutageKind, Outages, Retries};
+
+/// Beyond so many faults, those that are over are kept only as their outages.
+const FAULTS_MAX: usize = 32;
+/// Once a slow write is done, a sender's next request has entered within this time.
+const NEXT_REQUEST_MILLIS: u64 = 500;
+
+/// What is assumed of the senders. By default that is the worst ordinary one, and an operator can declare better.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct SenderModel {
+    /// Senders come only through a load balancer that obeys `/readyz`.
+    pub is_balanced: bool,
+    /// Within this time after a receiver fails or stops, no sender uses it.
+    pub failover_millis: Option<u64>,
+    /// Within this time, a request that met a failed receiver has been acknowledged by another.
+    pub retry_millis: Option<u64>,
+    /// A sender that cannot deliver keeps trying for at most this long.
+    pub patience_millis: u64,
+}
+
+impl Default for SenderModel {
+    fn default() -> Self {
+        Self {
+            is_balanced: false,
+            failover_millis: None,
+            retry_millis: None,
+            patience_millis: 3_600_000,
+        }
+    }
+}
+
+impl SenderModel {
+    /// Whether nothing is declared.
+    pub fn is_default(&self) -> bool {
+        *self == Self::default()
+    }
+
+    /// Whether senders leave a receiver while it drains.
+    pub fn follows_drains(&self) -> bool {
+        self.is_balanced || self.failover_millis.is_some()
+    }
+
+    /// Whether a sender may stay with a receiver that has ceased to accept in this way, until that is back.
+    pub(crate) fn may_stay(&self, how: How) -> bool {
+        self.failover_millis.or(self.retry_millis).is_none()
+            && !(how == How::Stopped && self.is_balanced)
+    }
+
+    /// The slots of the failed receivers whose senders may be stuck there, and for which time.
+    pub fn stuck(self, faults: &Faults) -> Vec<(StreamId, Range<LogicalTime>)> {
+        let stuck = |Fault { during, cause }: &Fault| {
+            let Cause::Failure(failure) = cause else { return None };
+            let (since, backoff) = (during.start, Backoff::of_senders(failure.has_grpc_senders));
+            let caught_up =
+                |back: LogicalTime| back.plus(backoff.catch_up_millis(back.since(since)));
+            let end = failure
+                .back
+                .map(caught_up)
+                .into_iter()
+                .fold(since.plus(self.patience_millis), Ord::min);
+            (failure.how != How::LogFull && self.may_stay(failure.how))
+                .then_some((failure.slot?, since..end))
+        };
+        faults.recent.iter().filter_map(stuck).collect()
+    }
+
+    /// What `faults` mean for traces whose producers keep this reach.
+    pub fn outages(self, faults: &Faults, reach_millis: u64) -> Outages {
+        self.derive(faults.earlier.clone(), &faults.recent, reach_millis)
+    }
+
+    /// Keeps only the outages of the `faults` that were over before `time`, and of the oldest if they are too many.
+    /// Forgets those that have no bearing on what entered from then on.
+    pub fn settle(self, faults: &mut Faults, time: LogicalTime, reach_millis: u64) {
+        let Faults { recent, earlier } = faults;
+        let newest = recent.iter().map(|it| it.during.end).max().unwrap_or_default();
+        let mut excess = recent.len().saturating_sub(FAULTS_MAX);
+        let is_settled = |it: &mut Fault| {
+            let is_open = matches!(it.cause, Cause::Failure(Failure { back: None, .. }));
+            let is_excess = !is_open && excess > 0 && it.during.end < newest;
+            excess -= usize::from(is_excess);
+            let is_forgotten = it.during.start.plus(self.patience_millis) < time;
+            is_excess || it.during.end < time && (!is_open || is_forgotten)
+        };
+        let settled = Vec::from_iter(recent.extract_if(.., is_settled));
+        *earlier = self.derive(std::mem::take(earlier), &settled, reach_millis).times();
+        earlier.forget_before(time, reach_millis);
+    }
+
+    fn derive(self, mut outages: Outages, faults: &[Fault], reach_millis: u64) -> Outages {
+        outages.patience_millis = Some(self.patience_millis);
+        let mut derived = Derived { model: self, faults, reach_millis, outages, last_break: None };
+        for Fault { during, cause } in faults {
+            derived.add(during.clone(), cause);
+        }
+        derived.outages
+    }
+}
+
+/// The outages of the faults up to some start.
+struct Derived<'a> {
+    model: SenderModel,
+    faults: &'a [Fault],
+    reach_millis: u64,
+    outages: Outages,
+    /// When the last break ended, how far senders had backed off by then, and by when they had all tried again.
+    last_break: Option<(LogicalTime, u64, LogicalTime)>,
+}
+
+impl Derived<'_> {
+    fn add(&mut self, during: Range<LogicalTime>, cause: &Cause) {
+        let Range { start, end } = during;
+        match *cause {
+            Cause::Stall(millis) => {
+                let end = end.plus(Backoff::Tcp.catch_up_millis(millis));
+                self.outages.record(OutageKind::Stall, start..end);
+            }
+            Cause::SlowWrite(millis, at_millis) => {
+                // A sender that has cancelled its request rests before it goes on with those behind it.
+                let rest_millis = if millis >= LOSS_MILLIS_MIN { BACKOFF_MILLIS_FIRST } else { 0 };
+                self.outages
+                    .record(OutageKind::Stall, start..end.plus(rest_millis + NEXT_REQUEST_MILLIS));
+                self.hold_requests_up(during, millis, at_millis);
+            }
+            Cause::Failure(ref failure) => self.add_failure(during, failure),
+            Cause::Refusals(refusals) => self.add_refusals(during, refusals),
+            Cause::Break(it) => self.add_break(during, it),
+            Cause::Stranded { since, how, has_grpc_senders } if self.model.may_stay(how) => {
+                let rest_millis =
+                    Backoff::of_senders(has_grpc_senders).catch_up_millis(end.since(since));
+                // A sender may have been between two tries when it began.
+                let start = start.minus(SENDER_TIMEOUT_MILLIS + rest_millis).max(since);
+                self.outages.unite(Outage::new(OutageKind::Stranded, start..end.plus(rest_millis)));
+            }
+            Cause::Stranded { .. } => {}
+            Cause::WriteOff(at_millis) => {
+                let rest_millis = Backoff::Sender.catch_up_millis(u64::MAX);
+                let (since, time) = (self.outages.refused_since(start), end.plus(rest_millis));
+                self.outages.unite(Outage::new(OutageKind::WrittenOff, since..time));
+                self.outages.give_up_refused(start);
+                let ended = Moment { time, at_millis: at_millis.saturating_add(rest_millis) };
+                self.outages.record_loss(Loss::new(start..time, ended, false));
+            }
+            Cause::StreamsAway(it) => self.add_streams_away(during, it),
+        }
+    }
+
+    /// Requests were held up for so many `millis`, up to the time `at_millis` on a wall clock.
+    fn hold_requests_up(&mut self, during: Range<LogicalTime>, millis: u64, at_millis: u64) {
+        if millis >= LOSS_MILLIS_MIN {
+            let ended = Moment { time: during.end, at_millis };
+            let during = during.start..during.end.plus(SENDER_TIMEOUT_MILLIS);
+            self.outages.record_loss(Loss::new(during, ended, false));
+        }
+    }
+
+    fn add_failure(&mut self, during: Range<LogicalTime>, failure: &Failure) {
+        let SenderModel { failover_millis, retry_millis, .. } = self.model;
+        if failure.how == How::Stopped && self.model.follows_drains() {
+            return;
+        }
+        let (since, has_nowhere_to_go) = (during.start, failure.how == How::LogFull);
+        let is_open = |it: &Fault| matches!(it.cause, Cause::Break(Break { back: None, .. }));
+        let last_break = self.faults.iter().rfind(|it| matches!(it.cause, Cause::Break(_)));
+        let used_until = since.plus(failover_millis.unwrap_or(u64::MAX));
+        // A break has its own loss only once it is over, and the streams may end before that.
+        let loss = match has_nowhere_to_go || last_break.is_some_and(is_open) {
+            true => failure.loss.clone(),
+            false if retry_millis.is_some() => None,
+            false => failure.loss.as_ref().and_then(|it| it.until(used_until)),
+        };
+        loss.into_iter().for_each(|it| self.outages.record_loss(it));
+        if has_nowhere_to_go {
+            return;
+        }
+
+        let culprit = |backed_off_millis| {
+            failure.address.map(|address| Culprit { address, backed_off_millis, sizes: 0 })
+        };
+        let outage = |kind, end, delay_millis| Outage {
+            kind,
+            during: since..end,
+            delay_millis,
+            culprit: culprit(0),
+        };
+        let hung_until = during.end.plus(SENDER_TIMEOUT_MILLIS);
+        if let Some(millis) = retry_millis {
+            let end = hung_until.min(used_until).plus(millis);
+            return self.outages.unite(outage(OutageKind::Absence, end, Some(millis)));
+        }
+        // Its own outages come last, or it would seem to have sent retries to itself.
+        if !failure.was_never_used {
+            let last_failed_at = since.plus(failover_millis.unwrap_or(SENDER_TIMEOUT_MILLIS));
+            let until = failure.back.unwrap_or(during.end).min(last_failed_at);
+            self.fail_retries(since..until, failure.address, culprit);
+        }
+        if failover_millis.is_some() {
+            // A try that meets a failed receiver takes time too, so only part of the failover goes into rests.
+            let used_millis = used_until.min(hung_until).since(since);
+            let millis =
+                used_millis.saturating_add(Backoff::Sender.catch_up_millis(used_millis / 5 * 2));
+            self.outages.add(outage(OutageKind::Failover, since.plus(millis), Some(millis)));
+        } else {
+            let end = since.plus(FAILOVER_MILLIS);
+            self.outages.begin_failover(outage(OutageKind::Failover, end, None));
+            self.outages.unite(outage(OutageKind::Absence, hung_until, None));
+        }
+    }
+
+    /// The requests that other faults have sent to the receiver at `address` may fail there too, `during` this time.
+    fn fail_retries(
+        &mut self,
+        during: Range<LogicalTime>,
+        address: Option<u64>,
+        culprit: impl Fn(u64) -> Option<Culprit>,
+    ) {
+        let counts = |it: Culprit| self.is_another_in_use(it, address);
+        let Retries { due_since, backed_off_millis } =
+            self.outages.retries_at(during.start, self.reach_millis, counts);
+        if due_since < during.start {
+            let end = during.end.plus(Backoff::Sender.catch_up_millis(backed_off_millis));
+            let outage = Outage::new(OutageKind::Total, due_since..end);
+            self.outages.add(Outage { culprit: culprit(backed_off_millis), ..outage });
+        }
+        self.outages.prolong_refusals(during, 0);
+    }
+
+    /// Whether `culprit` may have had senders, and is not the receiver at `address`.
+    fn is_another_in_use(&self, culprit: Culprit, address: Option<u64>) -> bool {
+        let is_unused = |it: &Fault| match &it.cause {
+            Cause::Failure(it) => it.was_never_used && it.address == Some(culprit.address),
+            _ => false,
+        };
+        Some(culprit.address) != address && !self.faults.iter().any(is_unused)
+    }
+
+    fn add_refusals(&mut self, during: Range<LogicalTime>, refusals: Refusals) {
+        let Refusals { address, has_failed, count, sizes, millis, ended_at_millis, .. } = refusals;
+        if !refusals.seemed_ready && !self.model.may_stay(How::Failed) {
+            return;
+        }
+        // The outages of a receiver's failure allow for a refusal by that receiver.
+        let counts = |it: Culprit| match it.sizes {
+            0 => self.is_another_in_use(it, address),
+            _ => it.sizes & sizes != 0,
+        };
+        let Retries { due_since, backed_off_millis: first } =
+            self.outages.retries_at(during.start, self.reach_millis, counts);
+        let again =
+            std::iter::successors(Some(first), |&it| Some(Backoff::after_another_failure(it)));
+        let again = again.take(count.min(8) as usize).take_while(|&it| it - first <= millis);
+        let backed_off_millis = again.last().unwrap_or(first);
+        // The next try may take until a Collector's timeout to be refused, and a reach is waited for anyway.
+        let try_millis = LOSS_MILLIS_MIN.saturating_sub(self.reach_millis);
+        let end = during.end.plus(Backoff::Sender.catch_up_millis(backed_off_millis) + try_millis);
+        let culprit = Some(Culprit { address: address.unwrap_or(0), backed_off_millis, sizes });
+        self.outages.add(Outage { culprit, ..Outage::new(OutageKind::Total, due_since..end) });
+        self.outages.prolong_refusals(during.clone(), 0);
+        if !has_failed {
+            // The requests that wait behind a refused one in its sender get as long as after a failure.
+            let end = during.end.plus(FAILOVER_MILLIS).plus(self.reach_millis);
+            let outage = Outage::new(OutageKind::Stall, during.start..end);
+            self.outages.add(Outage { delay_millis: Some(FAILOVER_MILLIS), ..outage });
+            self.hold_requests_up(during, millis, ended_at_millis);
+        }
+    }
+
+    fn add_break(&mut self, during: Range<LogicalTime>, it: Break) {
+        let left = during.start;
+        // The receivers of a full log keep their connections.
+        let backoff = Backoff::of_senders(it.has_grpc_senders && !it.is_log_full);
+        let earlier = self.last_break.filter(|&(.., caught_up)| left <= caught_up);
+        let earlier_millis = earlier.map_or(0, |(back, millis, _)| millis + left.since(back));
+        let backed_off_millis = earlier_millis.saturating_add(it.millis);
+        let due_since = self.outages.retries_at(left, self.reach_millis, |_| true).due_since;
+        let failovers = if it.is_log_full { left..left } else { self.outages.take_failovers(left) };
+        let start = due_since.min(failovers.start);
+        let failed_millis = backed_off_millis.max(left.since(start).saturating_add(it.millis));
+        let rest_millis = backoff.catch_up_millis(failed_millis);
+        let end = during.end.plus(rest_millis.saturating_sub(it.unseen_millis));
+        if it.is_log_full {
+            // The retries may fill the log again, and some sender may be refused each time.
+            self.outages.unite(Outage::new(OutageKind::FullLog, start..end));
+        } else {
+            // One more request may have hung in it.
+            let backed_off_millis = Backoff::after_another_failure(failed_millis);
+            let culprit = Culprit { backed_off_millis, ..Culprit::default() };
+            let culprit = Some(culprit).filter(|_| backoff == Backoff::Sender);
+            let outage = Outage::new(OutageKind::Total, start..end.max(failovers.end));
+            self.outages.add(Outage { culprit, ..outage });
+            self.outages.prolong_refusals(during.clone(), end.since(during.end));
+        }
+        let Some(back) = it.back else { return };
+        let caught_up = back.time.plus(backoff.catch_up_millis(backed_off_millis));
+        self.last_break = Some((back.time, backed_off_millis, caught_up));
+        if backed_off_millis >= LOSS_MILLIS_MIN {
+            let dropped_by = back.time.plus(SENDER_TIMEOUT_MILLIS);
+            let end = if it.is_clock_in_doubt { dropped_by.max(end) } else { dropped_by };
+            let during = left.minus(earlier_millis).max(start)..end;
+            self.outages.record_loss(Loss::new(during, back, it.is_clock_in_doubt));
+        }
+    }
+
+    fn add_streams_away(&mut self, during: Range<LogicalTime>, it: StreamsAway) {
+        let caught_up = |backoff: Backoff, millis| during.end.plus(backoff.catch_up_millis(millis));
+        // One collector that hangs can take a few seconds to get past. That must cost no more than a reach.
+        let end = match it.millis >= LOSS_MILLIS_MIN {
+            true => caught_up(Backoff::Tcp, it.millis),
+            false => caught_up(Backoff::Tcp, it.millis).min(during.end.plus(self.reach_millis)),
+        };
+        let Retries { due_since, backed_off_millis } = match it.is_log {
+            true => Retries { due_since: during.start, backed_off_millis: 0 },
+            false => self.outages.retries_at(during.start, self.reach_millis, |_| true),
+        };
+        self.outages.record(OutageKind::Stall, due_since..end);
+        if it.has_failed {
+            let failed_millis = backed_off_millis.saturating_add(it.millis);
+            let has_timed_out = it.is_otlp && !it.is_log && failed_millis >= LOSS_MILLIS_MIN;
+            let end =
+                if has_timed_out { caught_up(Backoff::Sender, failed_millis) } else { during.end };
+            self.outages.record(OutageKind::Total, due_since..end);
+        }
+    }
+}

@@ -1,0 +1,21 @@
+//! What a span is, in each input format. Nothing in this crate does I/O.
+//!
+//! A stream has a [`Format`]. [`mod@line`] parses a span line, [`otlp`] walks a record of spans without decoding it, and
+//! [`Rules`] say whether a span is an error. A [`Secret`] turns a [`TraceId`] into the [`TraceKey`] that chooses its [`Shard`].
+
+pub mod attribute;
+mod format;
+mod id;
+pub mod line;
+mod malformed;
+pub mod otlp;
+mod rule;
+mod rules;
+pub mod skim;
+mod sort_key;
+
+pub use format::Format;
+pub use id::{Fingerprint, Secret, Shard, TraceId, TraceKey};
+pub use malformed::{Malformed, MalformedLine};
+pub use rule::{Rule, RuleError};
+pub use rules::Rules;

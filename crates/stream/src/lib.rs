@@ -1,0 +1,9 @@
+//! Places in streams, and the engine's time.
+//!
+//! A [`Cursor`] is a place in one stream. A [`Cut`] says where all streams ended at one [`LogicalTime`].
+
+mod stream;
+mod time;
+
+pub use stream::{Cursor, Framing, Interval, Offset, Position, Positions, StreamEnd, StreamId};
+pub use time::{BootTime, Cut, LogicalTime, Moment, Stops};

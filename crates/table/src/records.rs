@@ -1,0 +1,323 @@
+//! What the table keeps in sorted files. Each value is a list, and lists under one key are joined when
+//! files are merged. Every element names its window, so a file may hold more than a reader wants.
+//!
+//! The digests of parts cover these elements, so none of their types ever changes. A later [version](etg_core::Version)
+//! appends a variant to [`IndexKind`] or to `Event` instead.
+
+use std::ops::Range;
+
+use etg_core::{DecodeError, Lack, Plan, Version, WindowId};
+use etg_index::EntryHash;
+use etg_span::{Shard, TraceId, TraceKey};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+/// The indexes of a shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum IndexKind {
+    /// From a trace's key to its [`Posting`]s, for all traces in the lookback.
+    Postings,
+    /// From a trace's key to its [`Record`]s.
+    Records,
+    /// From a [`late_span_key`] to the [`LateSpan`]s that say when that span was output. It also has the spans of large
+    /// traces, so that a record stays small.
+    LateSpans,
+    /// From a trace's key to the copies of its row that were saved, with their spans, while it was held.
+    Rows,
+}
+
+impl IndexKind {
+    /// Those whose files are merged. Saved rows are large and short-lived, so theirs are not.
+    pub const MERGED: [Self; 3] = [Self::Postings, Self::Records, Self::LateSpans];
+
+    /// Appends `element` to a value.
+    pub fn encode(element: &impl Serialize, value: &mut Vec<u8>) {
+        *value = postcard::to_extend(element, std::mem::take(value)).expect("it is plain data");
+    }
+
+    /// The elements of `value`. One that cannot be decoded is an error, and the last: without it, a trace could be
+    /// output twice or lack a span.
+    pub fn decode<T: DeserializeOwned>(
+        mut value: &[u8],
+    ) -> impl Iterator<Item = Result<T, DecodeError>> {
+        std::iter::from_fn(move || {
+            let unread = Some(std::mem::take(&mut value)).filter(|it| !it.is_empty())?;
+            let Ok((element, rest)) = postcard::take_from_bytes(unread) else {
+                return Some(Err(DecodeError("element of the table of traces")));
+            };
+            value = rest;
+            Some(Ok(element))
+        })
+    }
+}
+
+/// Names a block by the plan that lists it, and its place there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(from = "(u64, u32)", into = "(u64, u32)")]
+pub struct BlockId(u64);
+
+impl BlockId {
+    const PLACE_BITS: u32 = 20;
+
+    /// Block number `place` in the plan of `window`.
+    pub fn new(window: WindowId, place: usize) -> Self {
+        Self(window.0 << Self::PLACE_BITS | place as u64)
+    }
+
+    /// The plan that lists it.
+    pub fn window(self) -> WindowId {
+        WindowId(self.0 >> Self::PLACE_BITS)
+    }
+
+    /// Its place in that plan.
+    pub fn place(self) -> usize {
+        (self.0 % (1 << Self::PLACE_BITS)) as usize
+    }
+}
+
+impl From<(u64, u32)> for BlockId {
+    fn from((window, place): (u64, u32)) -> Self {
+        Self::new(WindowId(window), place as usize)
+    }
+}
+
+impl From<BlockId> for (u64, u32) {
+    fn from(id: BlockId) -> Self {
+        (id.window().0, id.place() as u32)
+    }
+}
+
+/// Says that a block has entries of some trace. One block may have several postings for it, which add up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Posting {
+    /// The block.
+    pub block: BlockId,
+    /// How many entries.
+    pub entries: u32,
+}
+
+impl Posting {
+    /// Appends it to a value. There is one for most spans, so this is quicker than [`IndexKind::encode`].
+    #[inline]
+    pub fn encode(self, value: &mut Vec<u8>) {
+        let mut encoded = [0; 20];
+        value.extend_from_slice(postcard::to_slice(&self, &mut encoded).expect("it fits"));
+    }
+
+    /// The postings in `value`.
+    #[inline]
+    pub fn decode(value: &[u8]) -> impl Iterator<Item = Result<Self, DecodeError>> {
+        IndexKind::decode(value)
+    }
+}
+
+/// Something that a window has done with a trace.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Record {
+    /// The trace's ID, as its digits and its value.
+    id: (u8, [u8; 16]),
+    window: WindowId,
+    event: Event,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Event {
+    /// It was output, with these spans unless they are among the late spans.
+    Released { hashes: Vec<[u8; 8]>, lacks: Vec<Lack>, lacks_from: Option<WindowId> },
+    /// It has had a further error or a new late span, since it was released in this window.
+    Renewed { released_in: Option<WindowId> },
+    /// A snapshot of so many spans was stored.
+    Shown { spans: u32 },
+    /// Late spans or links have answered some of its lacks. These are all of them, with their answers so far.
+    Answered { lacks: Vec<Lack> },
+}
+
+impl Record {
+    /// The hashes of a larger trace go among the late spans.
+    pub const HASHES_MAX: usize = 256;
+
+    fn new(id: TraceId, window: WindowId, event: Event) -> Self {
+        Self { id: (id.digits(), id.to_otlp()), window, event }
+    }
+
+    /// The trace was output with the spans of these `hashes`. No block that was listed by then has a late span of it.
+    pub fn released(id: TraceId, window: WindowId, hashes: &[EntryHash]) -> Self {
+        let hashes = hashes.iter().map(|hash| hash.0.to_le_bytes()).collect();
+        Self::new(id, window, Event::Released { hashes, lacks: Vec::new(), lacks_from: None })
+    }
+
+    /// The same record of a release, with the first few of the trace's `lacks`.
+    #[must_use]
+    pub fn with_lacks(mut self, lacks: &[Lack]) -> Self {
+        const LACKS_MAX: usize = 32;
+        if let Event::Released { lacks: kept, .. } = &mut self.event {
+            kept.extend(lacks.iter().take(LACKS_MAX).cloned());
+        }
+        self
+    }
+
+    /// The same, if the trace was released without the blocks that were ahead. No earlier plan than `window` lists those.
+    #[must_use]
+    pub fn lacking_from(mut self, window: Option<WindowId>) -> Self {
+        if let Event::Released { lacks_from, .. } = &mut self.event {
+            *lacks_from = window;
+        }
+        self
+    }
+
+    /// Late spans of a trace with this `past` are to be looked for, for another lookback from `window` on.
+    pub fn renewed(id: TraceId, window: WindowId, past: &Past) -> Self {
+        Self::new(id, window, Event::Renewed { released_in: past.released_in })
+    }
+
+    /// The trace may have been output, but it is unknown with which spans. All that are pulled from now on are late.
+    pub fn given_up(id: TraceId, window: WindowId) -> Self {
+        Self::renewed(id, window, &Past::default())
+    }
+
+    /// The `lacks` of a released trace have gained answers, to which later ones must be added.
+    pub fn answered(id: TraceId, window: WindowId, lacks: Vec<Lack>) -> Self {
+        Self::new(id, window, Event::Answered { lacks })
+    }
+
+    /// A snapshot of the trace with so many `spans` was stored.
+    pub fn shown(id: TraceId, window: WindowId, spans: u32) -> Self {
+        Self::new(id, window, Event::Shown { spans })
+    }
+
+    /// The spans that the trace was released with, if they are few and that was in one of `windows`.
+    pub fn hashes(self, windows: &Range<WindowId>) -> impl Iterator<Item = EntryHash> + use<> {
+        let hashes = match self.event {
+            Event::Released { hashes, .. } if windows.contains(&self.window) => hashes,
+            _ => Vec::new(),
+        };
+        hashes.into_iter().map(|it| EntryHash(u64::from_le_bytes(it)))
+    }
+
+    /// Whether it says that the trace was output.
+    pub fn is_release(&self) -> bool {
+        matches!(self.event, Event::Released { .. })
+    }
+
+    /// The window that has made it.
+    pub fn window(&self) -> WindowId {
+        self.window
+    }
+
+    /// The trace that it is about.
+    pub fn id(&self) -> TraceId {
+        TraceId::new(u128::from_be_bytes(self.id.1), self.id.0)
+    }
+}
+
+/// What the records of one trace add up to.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Past {
+    /// The last window that released it or [renewed](Record::renewed) it. `None` unless it is released.
+    pub active_in: Option<WindowId>,
+    /// The window that released it, unless that was [given up](Record::given_up). If it was released
+    /// [without what was ahead](Record::lacking_from), the last window of whose blocks it has all.
+    pub released_in: Option<WindowId>,
+    /// The spans that it was released without.
+    pub lacks: Vec<Lack>,
+    /// The window of the newest record that has those.
+    pub lacks_in: Option<WindowId>,
+    /// The window and the size of its last snapshot.
+    pub shown: Option<(WindowId, u32)>,
+}
+
+impl Past {
+    /// Whether late spans of it are output. Without a lookback they are only near a further error.
+    pub fn is_watched(&self, plan: &Plan) -> bool {
+        self.active_in > self.released_in.filter(|_| plan.settings.bounds.lookback.is_none())
+    }
+
+    /// Whether it was active within the lookback, so that the window of `plan` looks for it among all spans.
+    pub fn is_recent(&self, plan: &Plan) -> bool {
+        self.active_in >= Some(plan.first_plan_needed)
+    }
+
+    /// Whether `block` can have anything of the trace that its release did not have.
+    #[inline]
+    pub fn lacks(&self, block: BlockId) -> bool {
+        Some(block.window()) > self.released_in
+    }
+
+    /// Takes in a record of the trace, if it is of one of `windows`.
+    pub fn add(&mut self, record: Record, windows: &Range<WindowId>) {
+        let window = Some(record.window);
+        match record.event {
+            _ if !windows.contains(&record.window) => {}
+            Event::Released { lacks, lacks_from, .. } => {
+                let has_all_of = lacks_from.map_or(window, |it| it.0.checked_sub(1).map(WindowId));
+                if self.lacks_in < window {
+                    (self.lacks, self.lacks_in) = (lacks, window);
+                }
+                self.active_in = self.active_in.max(window);
+                self.released_in = self.released_in.max(has_all_of);
+            }
+            Event::Renewed { released_in } => {
+                self.active_in = self.active_in.max(window);
+                self.released_in = self.released_in.max(released_in);
+            }
+            Event::Answered { lacks } if self.lacks_in < window => {
+                (self.lacks, self.lacks_in) = (lacks, window);
+            }
+            Event::Answered { .. } => {}
+            Event::Shown { spans } => self.shown = self.shown.max(Some((record.window, spans))),
+        }
+    }
+}
+
+/// An element of [`IndexKind::LateSpans`]: the window that has output a span, and which shard has the span's trace.
+///
+/// The window is in the low bits. Above it are a bit that version 10 left clear, and the first of the bits that choose the
+/// trace's shard. Without those, each new shard would have to copy all elements of the old shards that it overlaps.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LateSpan(u64);
+
+impl LateSpan {
+    const WINDOW_BITS: u32 = 44;
+    /// So many of the 32 bits that choose a shard are left out.
+    const OMITTED_BITS: u32 = 13;
+
+    /// For a span of the trace with this `key`, which the window of `plan` outputs.
+    pub fn new(plan: &Plan, key: TraceKey) -> Self {
+        let shard_bits = u64::from(key.0 as u32 >> Self::OMITTED_BITS) << 1 | 1;
+        Self(
+            plan.window.0
+                | if plan.version >= Version::V11 { shard_bits << Self::WINDOW_BITS } else { 0 },
+        )
+    }
+
+    /// The window that has output the span.
+    pub fn window(self) -> WindowId {
+        WindowId(self.0 % (1 << Self::WINDOW_BITS))
+    }
+
+    /// False only if the span's trace is in another shard than `shard` of so many `shards`.
+    pub fn may_be_in(self, shard: Shard, shards: u32) -> bool {
+        let shard_bits = self.0 >> Self::WINDOW_BITS;
+        let lowest = shard_bits >> 1 << Self::OMITTED_BITS;
+        let [first, last] =
+            [lowest, lowest + (1 << Self::OMITTED_BITS) - 1].map(|it| TraceKey(it).shard(shards));
+        shard_bits == 0 || (first..=last).contains(&shard.index())
+    }
+}
+
+impl IndexKind {
+    /// Whether `shard` of so many `shards` needs this `value` of `key`.
+    pub fn is_of_shard(self, key: TraceKey, value: &[u8], shard: Shard, shards: u32) -> bool {
+        match self {
+            // One that cannot be decoded is kept, so that a lookup reports it.
+            Self::LateSpans => Self::decode::<LateSpan>(value)
+                .any(|it| it.map_or(true, |it| it.may_be_in(shard, shards))),
+            _ => key.shard(shards) == shard.index(),
+        }
+    }
+}
+
+/// The key of one span in [`IndexKind::LateSpans`]. It says nothing about the shard of its trace.
+pub fn late_span_key(trace: TraceKey, span: EntryHash) -> TraceKey {
+    TraceKey(xxhash_rust::xxh3::xxh3_64_with_seed(&span.0.to_le_bytes(), trace.0))
+}
