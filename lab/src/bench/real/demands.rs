@@ -4,8 +4,6 @@ use std::time::Duration;
 
 use etg_traffic::Settings;
 
-use super::tape::Layer;
-
 pub const WAIT_MAX: Duration = Duration::from_secs(10);
 /// Node `n` of each role is in zone `n % ZONES`. The zones are only names: all nodes are equally near each other.
 pub const ZONES: u32 = 3;
@@ -44,6 +42,14 @@ pub struct Target {
     /// Receivers, collectors and assemblers, unless they follow the rate.
     pub nodes: Option<[u32; 3]>,
     pub dollars_max: Option<Dollars>,
+}
+
+/// Traffic at a steady rate. That of a run is the sum of its layers.
+#[derive(Clone)]
+pub struct Layer {
+    /// When it begins, in seconds after the opening.
+    pub start_s: u32,
+    pub traffic: Settings,
 }
 
 /// What strikes the cluster while the traffic goes on.

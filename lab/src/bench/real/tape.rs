@@ -12,10 +12,11 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use anyhow::Result;
-use etg_traffic::{Round, Rounds, Settings};
+use etg_traffic::{Round, Rounds};
 use rayon::prelude::*;
 
 use super::crowd::{BATCH_SPANS, BATCH_TIMEOUT, Crowd};
+use super::demands::Layer;
 use super::ledger::{Entry, Ledger};
 use super::walk::{self, Digest};
 use super::wire::{Packing, Request};
@@ -27,14 +28,6 @@ const STEP: Duration = Duration::from_millis(50);
 const STEPS_COMPRESSING: usize = 6;
 /// What one core generates and compresses in a second, with a margin for a busy machine.
 const SPANS_PER_CORE_SECOND: u64 = 120_000;
-
-/// Traffic at a steady rate. That of a run is the sum of its layers.
-#[derive(Clone)]
-pub struct Layer {
-    /// When it begins, in seconds after the opening.
-    pub start_s: u32,
-    pub traffic: Settings,
-}
 
 /// The requests of each step, in the order in which they are due.
 pub type Tape = Receiver<Vec<Request>>;

@@ -6,9 +6,8 @@ use std::time::Duration;
 use etg_harness::{ASSEMBLER, COLLECTOR};
 use etg_traffic::{Burst, Settings};
 
-use super::demands::{Demands, Dollars, Fault, JOB_SPANS, Target, Victim};
+use super::demands::{Demands, Dollars, Fault, JOB_SPANS, Layer, Target, Victim};
 use super::scenarios::sale;
-use super::tape::Layer;
 use crate::bench::scenario::Scenario;
 use crate::bench::setup::{Load, Setup};
 

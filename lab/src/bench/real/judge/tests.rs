@@ -15,8 +15,8 @@ use opentelemetry_proto::tonic::trace::v1::{ResourceSpans, ScopeSpans, Span};
 use prost::Message;
 
 use super::*;
+use crate::bench::real::demands::Layer;
 use crate::bench::real::ledger::Ledger;
-use crate::bench::real::tape::Layer;
 use crate::bench::real::wire::Packing;
 use crate::bench::real::{backend, reader, tape};
 
