@@ -1,6 +1,7 @@
 //! Requests to a bucket by role, kind and prefix, and their prices.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -43,12 +44,20 @@ pub struct Count {
 #[derive(Clone, Debug, Default)]
 pub struct Counts {
     pub by_class: BTreeMap<Class, Count>,
+    pub troubles: Troubles,
+    /// The first request that the bucket has no operation for.
+    pub unsupported: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Deserialize, Serialize)]
+pub struct Troubles {
+    pub of_requests: u64,
     /// Those that took a second or more on top of the usual.
     pub stalled: u64,
     /// Those that got a 503.
     pub throttled: u64,
-    /// The first request that the bucket has no operation for.
-    pub unsupported: Option<String>,
+    /// How much longer all took than they were meant to, because the bucket itself was slow.
+    pub overshoot: Duration,
 }
 
 /// A key without its numbers: `windows/*.plan` for `windows/0001/0002.plan`.

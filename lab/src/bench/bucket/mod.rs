@@ -20,7 +20,7 @@ use anyhow::Result;
 use etg_harness::{Fate, Proxy, S3};
 use serde::Serialize;
 
-pub use self::counts::{Class, Counts, Kind};
+pub use self::counts::{Class, Counts, Kind, Troubles};
 pub use self::latency::Latency;
 use self::stand_in::StandIn;
 use crate::bench::server::LOOPBACK;

@@ -11,7 +11,7 @@ use http::request::Parts;
 use http::{Response, StatusCode, header};
 use http_body_util::StreamBody;
 use hyper::body::Frame;
-use tokio::time::sleep;
+use tokio::time::{sleep, sleep_until};
 
 use super::call::Call;
 use super::counts::{Counts, Kind};
@@ -60,7 +60,7 @@ impl StandIn {
 
 impl State {
     async fn answer(self: Arc<Self>, head: Parts, body: Bytes) -> Response<Bytes> {
-        let sent_bytes = body.len();
+        let (arrived_at, sent_bytes) = (Instant::now(), body.len());
         let Some(call) = Call::parse(&head, body) else {
             let request = format!("{} {}", head.method, head.uri);
             self.counts.lock().unwrap().unsupported.get_or_insert(request);
@@ -69,7 +69,8 @@ impl State {
         let class = call.class(&head);
         let fate =
             self.latency.draw(class.kind, self.started_at.elapsed(), &mut fastrand::Rng::new());
-        sleep(fate.before + transfer_time(sent_bytes)).await;
+        let before = fate.before + transfer_time(sent_bytes);
+        sleep_until((arrived_at + before).into()).await;
         let mut response = match fate.is_throttled {
             true => error(StatusCode::SERVICE_UNAVAILABLE, "SlowDown"),
             false => self.objects.apply(call, &head.headers),
@@ -79,15 +80,15 @@ impl State {
         if class.kind == Kind::Head {
             response.body_mut().clear();
         }
-        {
-            let mut counts = self.counts.lock().unwrap();
-            counts.stalled += u64::from(fate.is_stalled);
-            counts.throttled += u64::from(fate.is_throttled);
-            let count = counts.by_class.entry(class).or_default();
-            count.requests += 1;
-            count.bytes += (sent_bytes + response.body().len()) as u64;
-        }
-        sleep(fate.after).await;
+        sleep_until((arrived_at + before + fate.after).into()).await;
+        let mut counts = self.counts.lock().unwrap();
+        counts.troubles.of_requests += 1;
+        counts.troubles.stalled += u64::from(fate.is_stalled);
+        counts.troubles.throttled += u64::from(fate.is_throttled);
+        counts.troubles.overshoot += arrived_at.elapsed().saturating_sub(before + fate.after);
+        let count = counts.by_class.entry(class).or_default();
+        count.requests += 1;
+        count.bytes += (sent_bytes + response.body().len()) as u64;
         response
     }
 }

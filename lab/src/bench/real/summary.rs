@@ -15,7 +15,7 @@ use super::flags::Flags;
 use super::histograms;
 use super::outputs::Delivery;
 use super::usage::{Sample, Usage, is_of_cluster};
-use crate::bench::bucket::{Choice, Counts, Latency};
+use crate::bench::bucket::{Choice, Counts, Latency, Troubles};
 use crate::bench::setup::Setup;
 
 /// With more lag than this, the tape itself may have broken the reach.
@@ -52,8 +52,9 @@ pub struct Summary {
     pub fetched_times: Option<f64>,
     pub stored_bytes: BTreeMap<String, u64>,
     pub takeovers: Option<usize>,
-    /// The requests that the stand-in bucket has stalled, and those that it has answered with a 503.
-    pub stalled_and_throttled: Option<[u64; 2]>,
+    pub bucket: Option<Troubles>,
+    /// The share of the traffic's time in which threads waited for a core. Waits mean little if it is high.
+    pub starved_share: f64,
     pub floor_ns: f64,
     pub floors_aim: Option<f64>,
     pub roles: Vec<Role>,
@@ -103,6 +104,7 @@ impl Summary {
         let mut failures = failed_nodes(&observed);
         failures.extend(failures_of_sending(demands, &observed));
         failures.extend(arrivals.iter().flat_map(|it| it.failures.clone()));
+        let [start, end] = [Duration::ZERO, setup.traffic_length()].map(|it| observed.usage.at(it));
         let mut summary = Self {
             scenario: setup.name,
             path: path(setup, demands, flags),
@@ -115,7 +117,8 @@ impl Summary {
             caught_up_spans_per_second: released_at.map(pace),
             fetched_times: observed.fetched_times,
             takeovers: observed.takeovers,
-            stalled_and_throttled: observed.bucket.as_ref().map(|it| [it.stalled, it.throttled]),
+            bucket: observed.bucket.as_ref().map(|it| it.troubles),
+            starved_share: (end.starved - start.starved).div_duration_f64(end.at),
             floor_ns: tally.floor_cpu.as_nanos() as f64 / tally.floor_spans as f64,
             floors_aim: demands.floors_aim.filter(|_| !setup.is_on_kafka && setup.bucket.is_none()),
             roles: roles(setup, &observed, done_at),

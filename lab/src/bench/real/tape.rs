@@ -32,6 +32,14 @@ const SPANS_PER_CORE_SECOND: u64 = 120_000;
 /// The requests of each step, in the order in which they are due.
 pub type Tape = Receiver<Vec<Request>>;
 
+pub struct Recording {
+    pub tape: Tape,
+    /// Is disconnected once the tape is as far ahead as it gets.
+    pub filling: Receiver<()>,
+    /// Ends with the traffic, or when the tape is dropped.
+    pub recorder: JoinHandle<Result<()>>,
+}
+
 /// A request that is not compressed yet.
 #[derive(Default)]
 struct Draft {
@@ -51,13 +59,13 @@ pub fn time_to_fill(layers: &[Layer]) -> Duration {
 }
 
 /// Starts to record, and to note all spans in `ledger`. Without a `crowd`, each export is a request that has no sender
-/// of its own. The thread ends with the traffic, or when the tape is dropped.
+/// of its own.
 pub fn record(
     layers: Vec<Layer>,
     crowd: Option<Crowd>,
     packing: Packing,
     ledger: Arc<Ledger>,
-) -> Result<(Tape, JoinHandle<Result<()>>)> {
+) -> Result<Recording> {
     let sources = layers.into_iter().map(|mut layer| {
         layer.traffic.opening += layer.start_s;
         Ok((Rounds::new(&layer.traffic)?, layer))
@@ -65,11 +73,15 @@ pub fn record(
     let sources = sources.collect::<Result<Vec<_>>>()?;
     let (generated, to_merge) = mpsc::sync_channel(2);
     let (merged, compressing) = mpsc::sync_channel::<JoinHandle<_>>(STEPS_COMPRESSING);
-    let (compressed, tape) = mpsc::sync_channel(LEAD_MAX.div_duration_f64(STEP) as usize);
+    let steps_ahead = LEAD_MAX.div_duration_f64(STEP) as usize;
+    let ((compressed, tape), (is_filling, filling)) =
+        (mpsc::sync_channel(steps_ahead), mpsc::channel());
     thread::spawn(move || generate(sources, &generated));
     thread::spawn(move || {
         let mut steps =
             compressing.into_iter().map(|it| it.join().expect("packing does not panic"));
+        steps.by_ref().take(steps_ahead).try_for_each(|requests| compressed.send(requests))?;
+        drop(is_filling);
         steps.try_for_each(|requests| compressed.send(requests))
     });
     let recorder = thread::spawn(move || {
@@ -88,7 +100,7 @@ pub fn record(
         finish(batches.merge(Vec::new(), Duration::MAX));
         Ok(())
     });
-    Ok((tape, recorder))
+    Ok(Recording { tape, filling, recorder })
 }
 
 /// Sends the rounds of each step, with the time at which it begins.

@@ -7,6 +7,7 @@ use super::dollars::{Bill, dollars_between_zones};
 use super::flags::Place;
 use super::histograms::Row;
 use super::summary::{CLUSTER, Second, Summary, megabytes};
+use crate::bench::bucket::Troubles;
 
 /// These two keep the summary short, however much has gone wrong.
 const FAILURES_SHOWN: usize = 8;
@@ -120,8 +121,12 @@ impl Summary {
             sent.timeouts,
             sent.broken_connections,
         )?;
-        if let Some([stalled, throttled]) = self.stalled_and_throttled {
-            writeln!(f, "Bucket   stalled {stalled} requests, and gave {throttled} a 503")?;
+        if let Some(Troubles { of_requests, stalled, throttled, overshoot }) = self.bucket {
+            let mean_ms = overshoot.as_secs_f64() * 1e3 / of_requests as f64;
+            writeln!(
+                f,
+                "Bucket   {of_requests} requests: {stalled} stalled, {throttled} got a 503; {mean_ms:.1} ms slower than meant"
+            )?;
         }
         if let Some(pace) = self.caught_up_spans_per_second {
             writeln!(f, "Backlog  caught up at {pace:.0} spans/s")?;
@@ -161,6 +166,7 @@ impl Summary {
             ("failed_requests", 0, Some(self.sent.failed_attempts as f64)),
             ("takeovers", 0, self.takeovers.map(|it| it as f64)),
             ("pace", 2, self.caught_up_spans_per_second.map(|it| it / self.rate as f64)),
+            ("starved_percent", 0, Some(100.0 * self.starved_share)),
             ("peak_mb", 0, budgeted.map(|it| it.peak_bytes).max().map(|it| it as f64 / 1e6)),
             ("ns", 0, nanos),
             ("floors", 2, nanos.map(|nanos| nanos / self.floor_ns)),

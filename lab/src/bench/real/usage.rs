@@ -33,6 +33,8 @@ pub struct Sample {
     pub accepted_spans: u64,
     /// Of all processes of each role, since they started.
     pub cpu: BTreeMap<String, Duration>,
+    /// For how long some thread on this machine has waited for a core, as a mean over the cores. Zero if that is unknown.
+    pub starved: Duration,
 }
 
 #[derive(Default)]
@@ -64,7 +66,8 @@ impl Usage {
     }
 
     pub fn sample(&mut self, at: Duration, accepted_spans: u64) {
-        let mut sample = Sample { at, accepted_spans, cpu: BTreeMap::new() };
+        let starved = starved().unwrap_or_default();
+        let mut sample = Sample { at, accepted_spans, cpu: BTreeMap::new(), starved };
         for process in &mut self.watched {
             let pid = process.node.pid;
             match proc::cpu(pid).zip(proc::peak_bytes(pid)).filter(|_| !process.is_dead) {
@@ -95,6 +98,12 @@ impl Sample {
         };
         sum(self) - sum(earlier)
     }
+}
+
+/// From Linux's pressure stall information, whose first line ends with `total=MICROSECONDS`.
+fn starved() -> Option<Duration> {
+    let text = std::fs::read_to_string("/proc/pressure/cpu").ok()?;
+    text.lines().next()?.rsplit_once('=')?.1.parse().ok().map(Duration::from_micros)
 }
 
 /// Whether a role's CPU time counts as the cluster's.

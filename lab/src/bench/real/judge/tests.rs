@@ -85,7 +85,7 @@ impl Run {
         };
         let (layer, ledger) =
             (Layer { start_s: 0, traffic: traffic.clone() }, Arc::<Ledger>::default());
-        let (tape, _) =
+        let tape::Recording { tape, .. } =
             tape::record(vec![layer], None, Packing::KafkaRecord, ledger.clone()).unwrap();
         let (mut by_id, mut buffer) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
         for request in tape.into_iter().flatten() {
