@@ -7,6 +7,8 @@ use etg_senders::BACKOFF_MILLIS_FIRST;
 use etg_stream::{BootTime, LogicalTime, Moment, Offset};
 use serde::{Deserialize, Serialize};
 
+use crate::Version;
+
 /// What a receiver writes into the log of requests, a few times a second.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(remote = "Self")]
@@ -57,6 +59,9 @@ pub struct ReceiverReport {
     /// the same length. All bits are set if some length is unknown, and none in a report of version 10.
     #[serde(default)]
     pub refused_sizes: u64,
+    /// The newest version of the store that its release knows, for `etg upgrade`.
+    #[serde(default)]
+    pub newest_version: Version,
 }
 crate::growable!(ReceiverReport);
 

@@ -10,6 +10,8 @@
 //!    end of [growable](mod@crate::growable) structs, and tagged sections. Two releases can then work side by side.
 //! 3. **Anything else takes a new version**, and is written only once the store's manifest has that version. So an
 //!    object that is intact but cannot be decoded is damaged only if the manifest's version is a known one.
+//! 4. **Only `etg upgrade` raises a store above [`Version::OLDEST_WRITTEN`].** A new version therefore changes
+//!    [`Version::NEWEST`] alone, and its release can be rolled back until the operator has run that command.
 
 use derive_more::Display;
 use serde::{Deserialize, Serialize};
@@ -23,19 +25,21 @@ impl Version {
     pub const V10: Self = Self(10);
     /// The first whose formats can grow.
     pub const V11: Self = Self(11);
+    /// The first from which an upgrade goes one node at a time, and can be rolled back.
+    pub const V12: Self = Self(12);
 
     /// The oldest that this release reads.
     pub const OLDEST: Self = Self::V10;
     /// The oldest that it writes. An older store is raised to this one by the first write.
-    pub const OLDEST_WRITTEN: Self = Self::V11;
+    pub const OLDEST_WRITTEN: Self = Self::V12;
     /// The newest that it knows, and that of a new store.
-    pub const NEWEST: Self = Self::V11;
-}
+    pub const NEWEST: Self = Self::V12;
 
-const _: () = assert!(
-    Version::OLDEST_WRITTEN.0 == Version::NEWEST.0,
-    "the planner always writes the newest version; it must now write the manifest's until `etg upgrade` has raised that"
-);
+    /// The version of new windows in a store whose manifest has this one.
+    pub fn written(self) -> Self {
+        self.max(Self::OLDEST_WRITTEN)
+    }
+}
 
 /// The version of an object that names none.
 impl Default for Version {

@@ -10,6 +10,7 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use anyhow::Result;
+use etg_core::Version;
 use etg_status::STORE_TIMEOUT;
 use etg_store::{Location, ReaderHealth, ReaderKind, ReaderReport, Store, StoreError};
 use tokio::signal::unix::{SignalKind, signal};
@@ -129,7 +130,15 @@ impl Reporter {
 
     async fn write(&self, store: &Store, health: ReaderHealth) -> Result<(), StoreError> {
         let (name, kind, nonce) = (self.name.clone(), self.kind, fastrand::u64(..));
-        store.write_reader_report(&ReaderReport { name, kind, nonce, health }).await
+        store
+            .write_reader_report(&ReaderReport {
+                name,
+                kind,
+                nonce,
+                health,
+                newest_version: Version::NEWEST,
+            })
+            .await
     }
 
     async fn conclude(&mut self, error: Option<String>) -> Option<()> {

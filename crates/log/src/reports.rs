@@ -7,7 +7,7 @@
 
 use std::collections::BTreeMap;
 
-use etg_core::{Delay, LogRoom, ReceiverReport, ReceiverState, SlotClaim, SlotEnd};
+use etg_core::{Delay, LogRoom, ReceiverReport, ReceiverState, SlotClaim, SlotEnd, Version};
 use etg_planner::Progress;
 use etg_store::StoreError;
 use etg_stream::{BootTime, Offset};
@@ -126,6 +126,7 @@ fn name(report: &ReceiverReport) -> String {
         report.last_slow_write.until_millis,
         report.last_slow_write.millis,
         report.refused_sizes,
+        report.newest_version.0.into(),
     ];
     let numbers = numbers.map(in_base_36).join("-");
     let end = report.written.end;
@@ -185,6 +186,7 @@ fn parse(name: &str) -> Option<ReceiverReport> {
             millis: number().unwrap_or(0),
         },
         refused_sizes: number().unwrap_or(0),
+        newest_version: number().map(|it| Version(it as u32)).unwrap_or_default(),
     })
 }
 

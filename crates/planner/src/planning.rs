@@ -284,7 +284,7 @@ impl Planner {
         let part_bytes = self.finished_parts.iter().map(|part| part.bytes);
         Plan {
             window,
-            version: etg_core::Version::NEWEST,
+            version: self.version(),
             settings: self.setup.settings.clone(),
             revision: self.revision.clone(),
             streams: streams.map(stream_plan).collect(),

@@ -5,7 +5,7 @@
 
 use std::time::Instant;
 
-use etg_core::{Bounds, Revision, Settings};
+use etg_core::{Bounds, Revision, Settings, Version};
 use etg_span::Rule;
 use etg_stream::LogicalTime;
 
@@ -20,6 +20,17 @@ const UNFILLED_MILLIS_MAX: u64 = 600_000;
 const QUEUE_MILLIS_MAX: u64 = 60_000;
 
 impl Planner {
+    /// The version of the next plan. It never falls, even if this leader has yet to notice an upgrade.
+    pub(super) fn version(&self) -> Version {
+        let stored = self.stored.as_ref().map(|plan| plan.version).unwrap_or_default();
+        self.setup.version.max(stored).written()
+    }
+
+    /// Tells the planner that the store's manifest now has this `version`.
+    pub fn adopt_version(&mut self, version: Version) {
+        self.setup.version = self.setup.version.max(version);
+    }
+
     /// The number of the newest revision of the settings that it knows.
     pub fn revision(&self) -> u64 {
         self.revision.number

@@ -67,7 +67,7 @@ impl Planner {
         let since = self.stored.as_ref().map(|it| it.indexed_until).unwrap_or_default();
         !self.revision.is_first() && self.revision.first_window == self.next_window()
             || self.stored.as_ref().is_some_and(|it| it.settings != self.setup.settings)
-            || self.stored.as_ref().is_some_and(|it| it.version != etg_core::Version::NEWEST)
+            || self.stored.as_ref().is_some_and(|it| it.version != self.version())
             || self.exposures().1
             || self.learner.is_examination_due(self.cuts.indexed_until.logical, self.table.held)
             || self

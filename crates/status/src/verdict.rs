@@ -378,6 +378,7 @@ mod tests {
             written: Default::default(),
             last_slow_write: Default::default(),
             refused_sizes: 0,
+            newest_version: etg_core::Version::NEWEST,
             claim: None,
         };
         progress.receivers.push(ReceiverProgress {

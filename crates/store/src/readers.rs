@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use etg_core::Version;
 use futures::future::try_join_all;
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
@@ -62,6 +63,9 @@ pub struct ReaderReport {
     pub nonce: u64,
     /// How it is doing.
     pub health: ReaderHealth,
+    /// The newest version of the store that its release knows, for `etg upgrade`.
+    #[serde(default)]
+    pub newest_version: Version,
 }
 
 fn report_name(reader: &str) -> Path {
@@ -97,7 +101,14 @@ impl Store {
         let trouble = Some(format!("`etg {command}` has stopped at damage: {damage}"));
         let health = ReaderHealth { trouble, ..ReaderHealth::default() };
         let (name, kind) = (COMMAND.into(), ReaderKind::Command);
-        self.write_reader_report(&ReaderReport { name, kind, nonce, health }).await
+        self.write_reader_report(&ReaderReport {
+            name,
+            kind,
+            nonce,
+            health,
+            newest_version: Version::NEWEST,
+        })
+        .await
     }
 
     /// The last [report of damage](Self::report_damage), unless it is forgotten.

@@ -183,6 +183,7 @@ fn bare_plan(manifest: &Manifest, settings: &Settings, window: WindowId, shards:
     let sharding = Sharding { since: window, count: shards.max(1) };
     let table = TablePlan { sharding, ..TablePlan::default() };
     Plan {
+        version: manifest.version.written(),
         shards,
         errors_max: shards.into(),
         table: settings.bounds.reach.millis.map(|_| table),

@@ -3,24 +3,30 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use etg_core::Version;
+use etg_core::{ReceiverReport, ReceiverState, Version};
 use etg_rpc::Node;
 use etg_rpc::grpc::{CallLimits, Credentials, Remote};
 use etg_rpc::protocol::{Answer, Call};
 use etg_status::{Addresses, ClusterInfo};
+use etg_store::{Manifest, ReaderKind, ReaderReport, Store};
 use futures::future::join_all;
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 use super::status::ClusterFlags;
+use crate::flags::{Source, open_log};
 use crate::terminal::say;
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
+const OLDER_AT_LAST_REPORT: &str = "was of an older release when it last reported";
 
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
     cluster: ClusterFlags,
+    /// The folder or bucket of the log of requests, unless it is kept with the store
+    #[arg(long, value_name = "DIR")]
+    streams: Option<Source>,
     /// Do so although nodes are older or do not answer. The older ones then exit
     #[arg(long)]
     force: bool,
@@ -33,6 +39,17 @@ pub async fn run(args: Args) -> Result<()> {
         say!("the store has version {newest} already");
         return Ok(());
     }
+    if !args.force {
+        let obstacles = obstacles(&args, &store, &manifest).await?.join("; ");
+        ensure!(obstacles.is_empty(), "{obstacles}; upgrade every node first, or give --force");
+    }
+    store.raise_version(newest).await?;
+    say!("the store had version {version}, and now has version {newest}");
+    Ok(())
+}
+
+/// A clause about each node and reader that may be running a release which does not know the newest version.
+async fn obstacles(args: &Args, store: &Store, manifest: &Manifest) -> Result<Vec<String>> {
     let credentials = Credentials { store_id: manifest.id, tls: args.cluster.tls()? };
     let info = store.cluster_info::<ClusterInfo>().await?.unwrap_or_default();
     let Addresses { collectors, assemblers, .. } = info.addresses;
@@ -42,15 +59,30 @@ pub async fn run(args: Args) -> Result<()> {
     });
     let obstacles =
         join_all(nodes.map(|(name, address)| obstacle(name, address, &credentials))).await;
-    let obstacles = Vec::from_iter(obstacles.into_iter().flatten());
-    ensure!(
-        args.force || obstacles.is_empty(),
-        "{}; upgrade every node first, or give --force",
-        obstacles.join("; ")
-    );
-    store.raise_version(newest).await?;
-    say!("the store had version {version}, and now has version {newest}");
-    Ok(())
+    let mut obstacles = Vec::from_iter(obstacles.into_iter().flatten());
+    if manifest.log.is_some() {
+        let log = open_log(args.streams.as_ref(), &args.cluster.store.location, manifest).await?;
+        obstacles.extend(older_receivers(&log.reports().await?));
+    }
+    obstacles.extend(store.reader_reports().await?.iter().filter_map(older_reader));
+    Ok(obstacles)
+}
+
+/// Receivers are known only by their last reports, which do not tell a dead receiver from a paused one. So an older
+/// receiver counts until it has stopped cleanly or a later process has taken its ID.
+fn older_receivers(reports: &[ReceiverReport]) -> impl Iterator<Item = String> {
+    let may_run = |report: &&ReceiverReport| {
+        report.state != ReceiverState::Stopped
+            && !reports.iter().any(|it| it.id == report.id && it.started_at > report.started_at)
+    };
+    let older = reports.iter().filter(may_run).filter(|it| it.newest_version < Version::NEWEST);
+    older.map(|it| format!("receiver {} {OLDER_AT_LAST_REPORT}", it.id))
+}
+
+/// An exporter or a page that stops cleanly deletes its report, and its successor replaces the report.
+fn older_reader(report: &ReaderReport) -> Option<String> {
+    (report.kind != ReaderKind::Command && report.newest_version < Version::NEWEST)
+        .then(|| format!("{} {} {OLDER_AT_LAST_REPORT}", report.kind.name(), report.name))
 }
 
 /// Why the node at `address` may not know the newest version, unless it does or is not running.

@@ -6,6 +6,7 @@ with its streams and, under `printed/`, what that release printed for it. The ar
 of what a release wrote, so never make one again: add a folder for each new version of the store.
 """
 
+import http.client
 import json
 import os
 import random
@@ -26,6 +27,7 @@ from pathlib import Path
 Span = dict[str, object]
 INTERNAL, SERVER, CLIENT, CONSUMER = 1, 2, 3, 5
 NODES = "--collectors 1 --assemblers 2"
+JSON = {"Content-Type": "application/json"}
 
 
 def span(trace: int, number: int, parent: int, kind: int, failed: bool = False) -> Span:
@@ -58,6 +60,11 @@ def timeout(trace: int, host: str = "seats") -> list[Span]:
     return [span(trace, 1, 0, SERVER), call]
 
 
+def request(spans: list[Span], service: str = "shop") -> bytes:
+    resource = {"attributes": [attribute("service.name", service)]}
+    return json.dumps({"resourceSpans": [{"resource": resource, "scopeSpans": [{"spans": spans}]}]}).encode()
+
+
 def line(trace: int, start: int, tags: str) -> bytes:
     return f"{trace:x}|{start}|1f|0|1259|checkout|op|10.0.3.7|{tags}\n".encode()
 
@@ -76,9 +83,9 @@ def wait_for(what: str, condition: Callable[[], object]) -> None:
 
 
 def fetch(url: str, body: bytes | None = None) -> bytes | None:
-    request = urllib.request.Request(url, body, {"Content-Type": "application/json"})
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     try:
-        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request) as answer:
+        with opener.open(urllib.request.Request(url, body, JSON)) as answer:
             return bytes(answer.read())
     except OSError:
         return None
@@ -121,10 +128,8 @@ class World:
         (self.root / "printed/address").write_text(self.address)
         return self.start(f"up --run-dir run --listen-otlp {self.address} {NODES} {flags}")
 
-    def send(self, spans: list[Span]) -> None:
-        resource = {"attributes": [attribute("service.name", "shop")]}
-        request = {"resourceSpans": [{"resource": resource, "scopeSpans": [{"spans": spans}]}]}
-        url, body = f"http://{self.address}/v1/traces", json.dumps(request).encode()
+    def send(self, spans: list[Span], service: str = "shop") -> None:
+        url, body = f"http://{self.address}/v1/traces", request(spans, service)
         wait_for("an acknowledgement", lambda: fetch(url, body) is not None)
 
     def append(self, stream: int, data: bytes) -> None:
@@ -155,10 +160,10 @@ class World:
             server.shutdown()
         (self.root / "printed/exported").write_bytes(self.run("cat --format items").stdout)
 
-    def index(self, traces: int) -> None:
+    def index(self, traces: int, flags: str = "") -> None:
         """Starts the page, and waits until its index has so many traces."""
         address = free_address()
-        self.start(f"query --index index --listen {address}")
+        self.start(f"query --index index --listen {address} {flags}")
         url = f"http://{address}/api/etg/status"
         wait_for("the index", lambda: json.loads(fetch(url) or "{}").get("traces") == traces)
         time.sleep(2)
@@ -322,7 +327,46 @@ def lines_in_time(world: World) -> None:
     write_lines(world, range(81, 101))
 
 
-STORES = {it.__name__: it for it in [requests, gap, outage, learned, short_log, lines, lines_in_time]}
+def exposed(world: World) -> None:
+    """From version 11: a trace that waits for its sender, whose next request was cut off."""
+    world.receive("--reach-time 5s --lookback 2h --hold 1h --failover 10m")
+    world.send(exception(1))
+    world.await_trace(1)
+    connection = http.client.HTTPConnection(world.address)
+    connection.request("POST", "/v1/traces", request(exception(10)), JSON)
+    connection.getresponse().read()
+    connection.request("POST", "/v1/traces", b"{", JSON | {"Content-Length": "500"})
+    connection.close()
+    time.sleep(2)
+    world.send(exception(2), "other")
+    world.await_trace(2)
+    time.sleep(5)
+    world.signal_nodes("assembler", signal.SIGSTOP)
+    world.send(exception(30), "other")
+
+
+def told(world: World) -> None:
+    """From version 11: an incident in the year 2100 of which a webhook has been told, but not of its end."""
+
+    def write(seconds: range, causes: list[str]) -> None:
+        for second in seconds:
+            for number, cause in enumerate(causes):
+                micros = (4_102_444_800 + second) * 1_000_000
+                world.append(0, line(second * 8 + number, micros, f"error=1&exception.type={cause}"))
+
+    write(range(1, 301), ["Usual"])
+    world.start(f"up --run-dir run --streams streams --follow --reach 0 {NODES}")
+    with HTTPServer(("127.0.0.1", 19093), Backend) as webhook:
+        world.index(300, "--notify-webhook http://127.0.0.1:19093/")
+        write(range(301, 311), ["Usual"] + ["First"] * 5)
+        webhook.handle_request()
+        time.sleep(3)
+    world.kill()
+    write(range(311, 401), ["Usual"])
+
+
+ALL = [requests, gap, outage, learned, short_log, lines, lines_in_time, exposed, told]
+STORES = {it.__name__: it for it in ALL}
 
 
 def make(name: str) -> None:

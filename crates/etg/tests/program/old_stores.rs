@@ -5,30 +5,52 @@ use std::fs;
 use std::process::Command;
 
 use etg_otlp::proto::trace::v1::span::SpanKind;
+use etg_store::Store;
 
 use crate::export::receiver::{Answer, Receiver};
 use crate::harness::{Sender, World};
 use crate::hold::{callee, cat, exception, failed, span};
 use crate::query::Query;
 
-/// Each store, and the first window whose spans its streams still have.
-const STORES: [(&str, u64); 7] = [
-    ("requests", 0),
-    ("gap", 1),
-    ("outage", 0),
-    ("learned", 0),
-    ("short_log", 15),
-    ("lines", 0),
-    ("lines_in_time", 0),
+const VERSIONS: [u64; 2] = [10, 11];
+/// Each store with its version, and the first window whose spans its streams still have.
+const STORES: [(u64, &str, u64); 16] = [
+    (10, "requests", 0),
+    (10, "gap", 1),
+    (10, "outage", 0),
+    (10, "learned", 0),
+    (10, "short_log", 15),
+    (10, "lines", 0),
+    (10, "lines_in_time", 0),
+    (11, "requests", 0),
+    (11, "gap", 2),
+    (11, "outage", 0),
+    (11, "learned", 0),
+    (11, "short_log", 15),
+    (11, "lines", 0),
+    (11, "lines_in_time", 0),
+    (11, "exposed", 0),
+    (11, "told", 0),
 ];
 const LONG: &str = "--reach-time 300ms --lookback 10m --hold 10m";
 
-pub fn unpack(name: &str) -> World {
+pub fn unpack(version: u64, name: &str) -> World {
     let world = World::new(0);
-    let archive = format!("{}/tests/old-stores/10/{name}.tar.gz", env!("CARGO_MANIFEST_DIR"));
+    let archive =
+        format!("{}/tests/old-stores/{version}/{name}.tar.gz", env!("CARGO_MANIFEST_DIR"));
     let tar = Command::new("tar").args(["-xzf", &archive, "-C"]).arg(world.path("")).status();
     assert!(tar.unwrap().success());
     world
+}
+
+fn in_each_version<T: Copy>(cases: [T; 2]) -> impl Iterator<Item = (u64, T)> {
+    VERSIONS.into_iter().flat_map(move |version| cases.map(|case| (version, case)))
+}
+
+/// Does `work` on the world's store.
+fn with_store<T>(world: &World, work: impl AsyncFnOnce(Store) -> T) -> T {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    runtime.block_on(work(Store::in_folder(&world.path("store")).unwrap()))
 }
 
 /// Deletes the parts of the windows from `first` on, with their pages.
@@ -69,31 +91,31 @@ fn begins_as_then(world: &World) -> bool {
     is_all
 }
 
-fn version(world: &World) -> u64 {
+pub fn version_of(world: &World) -> u64 {
     let manifest = zstd::decode_all(fs::File::open(world.path("store/manifest")).unwrap()).unwrap();
     serde_json::from_slice::<serde_json::Value>(&manifest).unwrap()["format"].as_u64().unwrap()
 }
 
 #[test]
 fn each_is_read_as_the_release_read_it_and_is_left_as_it_was() {
-    for (name, _) in STORES {
-        let world = unpack(name);
-        assert!(begins_as_then(&world), "{name}");
+    for (version, name, _) in STORES {
+        let world = unpack(version, name);
+        assert!(begins_as_then(&world), "{version}/{name}");
         let json = world.etg("cat --store store --format otlp-json").succeeds().stdout();
-        assert!(json == printed_then(&world, "otlp-json"), "{name}");
-        assert_eq!(version(&world), 10);
+        assert!(json == printed_then(&world, "otlp-json"), "{version}/{name}");
+        assert_eq!(version_of(&world), version);
     }
 }
 
 /// A repair publishes a part only if it has the digest of the lost one, so this shows that old windows decide as they did.
 #[test]
 fn every_part_is_rebuilt_as_it_was() {
-    for (name, first) in STORES {
-        let world = unpack(name);
+    for (version, name, first) in STORES {
+        let world = unpack(version, name);
         lose_parts(&world, first);
-        let streams = if name.starts_with("lines") { "--streams streams" } else { "" };
+        let streams = if world.stream(0).exists() { "--streams streams" } else { "" };
         world.etg(&format!("repair --store store {streams}")).succeeds();
-        assert!(begins_as_then(&world), "{name}");
+        assert!(begins_as_then(&world), "{version}/{name}");
     }
 }
 
@@ -115,7 +137,7 @@ fn resume(world: &World, flags: &str, spans: &[etg_otlp::proto::trace::v1::Span]
     let nodes = "--run-dir run --collectors 1 --assemblers 2";
     world.etg(&format!("up --store store --request-log --stop-at-end {nodes} {flags}")).succeeds();
     assert!(!begins_as_then(world));
-    assert!(version(world) > 10, "the old release must not write to it again");
+    assert!(version_of(world) > 11, "the old release must not write to it again");
     [("", before[0]), ("--late", before[1])].map(|(flags, before)| {
         let mut new = cat(world, flags).0.split_off(before);
         new.sort_by_key(|it| it.split(':').next().unwrap().parse::<u64>().unwrap());
@@ -125,8 +147,8 @@ fn resume(world: &World, flags: &str, spans: &[etg_otlp::proto::trace::v1::Span]
 
 #[test]
 fn held_traces_records_and_unread_requests_are_resumed_with_the_saved_tables_or_without() {
-    for has_tables in [true, false] {
-        let world = unpack("requests");
+    for (version, has_tables) in in_each_version([true, false]) {
+        let world = unpack(version, "requests");
         if !has_tables {
             fs::remove_dir_all(world.path("store/tables")).unwrap();
         }
@@ -143,8 +165,8 @@ fn held_traces_records_and_unread_requests_are_resumed_with_the_saved_tables_or_
 
 #[test]
 fn held_traces_that_only_their_saved_rows_have_are_resumed_from_the_tables_or_the_parts() {
-    for has_tables in [true, false] {
-        let world = unpack("short_log");
+    for (version, has_tables) in in_each_version([true, false]) {
+        let world = unpack(version, "short_log");
         if !has_tables {
             fs::remove_dir_all(world.path("store/tables")).unwrap();
         }
@@ -155,27 +177,28 @@ fn held_traces_that_only_their_saved_rows_have_are_resumed_from_the_tables_or_th
 
 #[test]
 fn a_gap_and_a_revision_of_the_settings_stay_in_force() {
-    let world = unpack("gap");
-    assert_eq!(resume(&world, LONG, &[callee(10)]), ["10:1,2,3 30:1", ""]);
-    assert!(cat(&world, "").1.contains("1e is possibly incomplete: it lies near a gap"));
+    for version in VERSIONS {
+        let world = unpack(version, "gap");
+        assert_eq!(resume(&world, LONG, &[callee(10)]), ["10:1,2,3 30:1", ""]);
+        assert!(cat(&world, "").1.contains("1e is possibly incomplete: it lies near a gap"));
+    }
 }
 
 #[test]
 fn a_store_is_resumed_in_the_middle_of_an_outage_or_with_learned_verdicts() {
-    for (name, hold) in [("outage", "2s"), ("learned", "1s")] {
+    for (version, (name, hold)) in in_each_version([("outage", "2s"), ("learned", "1s")]) {
         let flags = format!("--reach-time 300ms --lookback 10m --hold {hold}");
         let spans = [span(30, 2, 1, SpanKind::Internal), exception(31)];
-        let [traces, late] = resume(&unpack(name), &flags, &spans);
-        assert_eq!([traces, late], ["30:1,2 31:1", ""], "{name}");
+        let [traces, late] = resume(&unpack(version, name), &flags, &spans);
+        assert_eq!([traces, late], ["30:1,2 31:1", ""], "{version}/{name}");
     }
 }
 
 #[test]
 fn files_of_lines_are_resumed() {
-    for (name, flags) in
-        [("lines", "--reach 10"), ("lines_in_time", "--reach-time 300ms --lookback 10m")]
-    {
-        let world = unpack(name);
+    let stores = [("lines", "--reach 10"), ("lines_in_time", "--reach-time 300ms --lookback 10m")];
+    for (version, (name, flags)) in in_each_version(stores) {
+        let world = unpack(version, name);
         world.up(&format!("{flags} --collectors 1")).succeeds();
         assert!(!begins_as_then(&world));
         let output = String::from_utf8(world.cat()).unwrap();
@@ -187,47 +210,100 @@ fn files_of_lines_are_resumed() {
         });
         let mut traces = Vec::from_iter(traces);
         traces.sort_unstable();
-        assert_eq!(traces, Vec::from_iter((3..=100).step_by(3).map(|id| (id, 2))), "{name}");
+        // Trace 4 has its error before CR LF, which version 10 did not count.
+        let failing = (1..=100).filter(|id| id % 3 == 0 || *id == 4 && version > 10);
+        assert_eq!(traces, Vec::from_iter(failing.map(|id| (id, 2))), "{version}/{name}");
     }
 }
 
 #[test]
 fn the_exporter_and_the_page_go_on_from_their_checkpoints() {
-    let world = unpack("requests");
-    resume(&world, LONG, &[callee(10)]);
-    let backend = Receiver::start(|_, _| Answer::Accept);
-    let to = format!("--to http://127.0.0.1:{}", backend.port);
-    world.etg(&format!("export otlp --store store --name backend {to}")).succeeds();
-    let sent = backend.taken().into_iter();
-    let sent = sent.map(|(id, spans)| (u128::from_str_radix(&id, 16).unwrap(), spans.len()));
-    // Traces 1 to 3 were sent by the release, but for the late span of the second.
-    let unsent =
-        [(2, 1), (4, 3), (5, 1), (6, 1), (10, 3), (11, 3), (12, 1), (13, 2), (30, 1), (31, 1)];
-    assert_eq!(Vec::from_iter(sent), unsent);
+    for version in VERSIONS {
+        let world = unpack(version, "requests");
+        resume(&world, LONG, &[callee(10)]);
+        let backend = Receiver::start(|_, _| Answer::Accept);
+        let to = format!("--to http://127.0.0.1:{}", backend.port);
+        world.etg(&format!("export otlp --store store --name backend {to}")).succeeds();
+        let sent = backend.taken().into_iter();
+        let sent = sent.map(|(id, spans)| (u128::from_str_radix(&id, 16).unwrap(), spans.len()));
+        // Traces 1 to 3 were sent by the release, but for the late span of the second.
+        let unsent =
+            [(2, 1), (4, 3), (5, 1), (6, 1), (10, 3), (11, 3), (12, 1), (13, 2), (30, 1), (31, 1)];
+        assert_eq!(Vec::from_iter(sent), unsent);
 
-    let query = Query::start(&world, "--index index");
-    query.await_end();
-    let ids = query.search("").into_iter().map(|id| u128::from_str_radix(&id, 16).unwrap());
-    assert_eq!(BTreeSet::from_iter(ids), [1, 2, 3, 4, 5, 6, 10, 11, 12, 13, 30, 31].into());
-    query.await_traces(12);
-    assert!(!query.process.stderr().contains("not the one that was indexed"));
+        let query = Query::start(&world, "--index index");
+        query.await_end();
+        let ids = query.search("").into_iter().map(|id| u128::from_str_radix(&id, 16).unwrap());
+        assert_eq!(BTreeSet::from_iter(ids), [1, 2, 3, 4, 5, 6, 10, 11, 12, 13, 30, 31].into());
+        query.await_traces(12);
+        assert!(!query.process.stderr().contains("not the one that was indexed"));
+    }
+}
+
+#[test]
+fn notes_of_open_ends_and_the_pin_of_an_exporter_are_read() {
+    let tree = unpack(11, "learned").etg("cat --store store --format tree").succeeds().stdout();
+    assert!(String::from_utf8(tree).unwrap().contains("No span from"));
+    for version in VERSIONS {
+        let pins = with_store(&unpack(version, "requests"), async |store| store.pins().await);
+        let [pin] = &pins.unwrap()[..] else { panic!("not one pin in version {version}") };
+        assert!(pin.exporter.to_string() == "otlp-backend" && pin.window.0 > 0, "{pin:?}");
+    }
+}
+
+#[test]
+fn a_trace_that_was_exposed_gets_the_span_of_its_sender() {
+    let world = unpack(11, "exposed");
+    let flags = "--reach-time 5s --lookback 2h --hold 1h --failover 10m";
+    let spans = [span(10, 2, 1, SpanKind::Internal)];
+    assert_eq!(resume(&world, flags, &spans), ["10:1,2 30:1", ""]);
+}
+
+#[test]
+fn an_upgrade_waits_for_receivers_exporters_and_pages() {
+    for version in VERSIONS {
+        let world = unpack(version, "requests");
+        // The ports of its collector and assemblers may now be those of other tests.
+        fs::remove_file(world.path("store/cluster-info")).unwrap();
+        let refusal = || world.etg("upgrade --store store").fails();
+        let older = ["receiver 0 was of an older", "exporter otlp-backend was", "; index "];
+        assert_eq!(older.map(|it| refusal().contains(it)), [true; 3], "{}", refusal());
+        assert_eq!(version_of(&world), version);
+
+        let backend = Receiver::start(|_, _| Answer::Accept);
+        let to = format!("--to http://127.0.0.1:{}", backend.port);
+        let mut exporter = world.etg(&format!("export otlp --store store --name backend {to}"));
+        exporter.runs_until("the new exporter's report", || !refusal().contains(older[1]));
+
+        // A new receiver raises a store this old by itself. With the old manifest back, it is as in a later upgrade.
+        let (manifest, sender) = (fs::read(world.path("store/manifest")).unwrap(), Sender::new());
+        let mut receiver =
+            world.etg(&format!("receiver --store store --listen-otlp {}", sender.address));
+        sender.send(&[exception(40)]);
+        fs::write(world.path("manifest"), manifest).unwrap();
+        fs::rename(world.path("manifest"), world.path("store/manifest")).unwrap();
+        receiver.runs_until("the new receiver's report", || !refusal().contains(older[0]));
+
+        let page = refusal().split_once("index ").unwrap().1.split(' ').next().unwrap().to_owned();
+        assert!(with_store(&world, async |store| store.forget_reader(&page).await).unwrap());
+        world.etg("upgrade --store store").succeeds();
+        assert!(version_of(&world) > 11);
+    }
 }
 
 #[test]
 fn an_upgrade_is_finalised_only_once_no_node_can_be_of_an_older_release() {
-    let world = unpack("lines");
+    let world = unpack(10, "lines");
     // It takes connections, and says nothing.
     let stranger = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let set_collector = |address: &str| {
         let info =
             serde_json::json!({"addresses": {"collectors": [address], "assemblers": [address]}});
-        let store = etg_store::Store::in_folder(&world.path("store")).unwrap();
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-        runtime.block_on(store.write_cluster_info(&info)).unwrap();
+        with_store(&world, async |store| store.write_cluster_info(&info).await).unwrap();
     };
     set_collector(&stranger.local_addr().unwrap().to_string());
     assert!(world.etg("upgrade --store store").fails().contains("collector 0 does not"));
-    assert_eq!(version(&world), 10);
+    assert_eq!(version_of(&world), 10);
 
     let address = etg_harness::free_address().unwrap();
     let mut collector =
@@ -235,21 +311,19 @@ fn an_upgrade_is_finalised_only_once_no_node_can_be_of_an_older_release() {
     collector.runs_until("the collector", || std::net::TcpStream::connect(&address).is_ok());
     set_collector(&address);
     world.etg("upgrade --store store").succeeds();
-    assert!(version(&world) > 10 && begins_as_then(&world));
+    assert!(version_of(&world) > 11 && begins_as_then(&world));
     let again = world.etg("upgrade --store store").succeeds().stdout();
     assert!(String::from_utf8(again).unwrap().contains("already"));
 }
 
 #[test]
 fn a_store_that_a_newer_release_has_upgraded_is_left_alone_by_running_nodes_and_by_commands() {
-    let world = unpack("lines");
+    let world = unpack(10, "lines");
     let address = etg_harness::free_address().unwrap();
     let mut collector =
         world.etg(&format!("collector --store store --streams streams --listen {address}"));
     collector.runs_until("the collector", || std::net::TcpStream::connect(&address).is_ok());
-    let store = etg_store::Store::in_folder(&world.path("store")).unwrap();
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-    runtime.block_on(store.raise_version(etg_core::Version(1000))).unwrap();
+    with_store(&world, async |store| store.raise_version(etg_core::Version(1000)).await).unwrap();
 
     let is_newer =
         |said: String| said.contains("written by a newer etg") && !said.contains("damaged");
@@ -263,5 +337,5 @@ fn a_store_that_a_newer_release_has_upgraded_is_left_alone_by_running_nodes_and_
     }
     assert!(is_newer(world.up("--reach 10").fails()));
     assert!(parts.iter().all(|part| fs::read(part).unwrap() == b"a later format"));
-    assert_eq!(version(&world), 1000);
+    assert_eq!(version_of(&world), 1000);
 }

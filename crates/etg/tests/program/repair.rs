@@ -9,7 +9,7 @@ use crate::old_stores::{lose_parts, unpack};
 /// The first windows of this store have read a segment that was given up since.
 #[test]
 fn a_part_that_cannot_be_rebuilt_does_not_block_the_later_ones_although_the_tables_are_lost() {
-    let world = unpack("gap");
+    let world = unpack(10, "gap");
     fs::remove_dir_all(world.path("store/tables")).unwrap();
     lose_parts(&world, 0);
     world.etg("repair --store store").fails();

@@ -63,6 +63,7 @@ impl Rig {
             written: Default::default(),
             last_slow_write: Default::default(),
             refused_sizes: 0,
+            newest_version: etg_core::Version::NEWEST,
             behind_millis: 0,
             has_grpc_senders: false,
             is_draining: false,

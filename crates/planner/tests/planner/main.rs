@@ -7,6 +7,7 @@
 mod model;
 mod reconfiguring;
 mod table;
+mod versions;
 mod worlds;
 
 use etg_core::{Block, Bounds, Counts, Plan};

@@ -11,7 +11,7 @@ mod generated {
 }
 
 /// Calls [grow](crate::protocol) without a change of this number, so that nodes of two releases can work together.
-pub const PROTOCOL: u64 = 14;
+pub const PROTOCOL: u64 = 15;
 pub const PROTOCOL_HEADER: &str = "etg-protocol";
 pub const STORE_HEADER: &str = "etg-store";
 /// How many probes and reports one caller has under way at a node.
