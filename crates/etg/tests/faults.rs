@@ -109,3 +109,31 @@ fn a_burst_on_a_bucket_with_a_long_tail_reaches_the_store_the_backend_and_the_pa
         assert!(list[0].is_object(), "{run:#}");
     }
 }
+
+/// Each machine is a thread with a loopback address of its own.
+#[test]
+fn the_records_of_three_machines_add_up_to_every_span_and_a_right_answer() {
+    let [_, _, high, low] = std::process::id().to_be_bytes();
+    let [a, b, c] = [2, 3, 4].map(|last| format!("127.{high}.{low}.{last}"));
+    let run_on = |me: &str| {
+        let flags = format!(
+            "bench target-burst --json --seed 1 --rate 8000 --seconds 4 --me {me} \
+             --nodes-on {a},{b},{c} --bucket-on {a},{b} --senders-on {a},{b} --readers-on {c} \
+             -- --reach-time 15s"
+        );
+        let words =
+            ["etg-lab", "--etg", env!("CARGO_BIN_EXE_etg")].into_iter().chain(flags.split(' '));
+        let mut output = Vec::new();
+        (Cli::parse_from(words).run(&mut output), output)
+    };
+    let (result, output) = thread::scope(|scope| {
+        for me in [&a, &b] {
+            scope.spawn(|| run_on(me).0.unwrap());
+        }
+        run_on(&c)
+    });
+    let run: Value = serde_json::from_slice(&output).unwrap_or_else(|_| panic!("{result:?}"));
+    assert!(run["answer"] == "right" && run["sent"]["accepted_spans"] == 32_000, "{run:#}");
+    assert!(run["arrivals"][1]["traces"].as_u64() > Some(100), "{run:#}");
+    assert!(run["bill"]["flows"][0].is_object(), "{run:#}");
+}

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use rustix::process::Signal;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
 use crate::process::{send_signal, try_send_signal};
 use crate::{http_get, proc, wait_until};
@@ -23,7 +23,7 @@ pub const SUPERVISOR: &str = "supervisor";
 const KILL_TIMEOUT: Duration = Duration::from_secs(180);
 
 /// An entry of `nodes.json`.
-#[derive(Clone, Debug, Default, Deserialize, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Deserialize, Serialize)]
 pub struct Node {
     /// Such as [`COLLECTOR`].
     pub role: String,

@@ -84,6 +84,10 @@ pub struct Args {
 
 /// Runs the scenarios. Fails on a wrong answer, too long a wait or a node over its budget.
 pub fn run(args: &Args, program: &Path, out: &mut dyn Write) -> Result<()> {
+    ensure!(
+        !args.real.target.machines.is_spread() || args.scenarios.len() == 1,
+        "--me takes one scenario"
+    );
     let seed = args.seed.unwrap_or_else(|| fastrand::u64(..1_000_000_000));
 
     let (mut results, mut verdicts) = (Vec::new(), Vec::new());
@@ -96,6 +100,7 @@ pub fn run(args: &Args, program: &Path, out: &mut dyn Write) -> Result<()> {
             let flags = real::Flags { collectors: args.collectors, ..args.real.clone() };
             let summary = interrupt::guard(|| real::run(&setup, demands, &flags))
                 .with_context(|| format!("{} with seed {seed}", scenario.name))?;
+            let Some(summary) = summary else { continue };
             match args.json {
                 true => writeln!(out, "{}", serde_json::to_string(&summary)?)?,
                 false => writeln!(out, "{summary}")?,

@@ -45,11 +45,9 @@ pub struct Count {
 pub struct Counts {
     pub by_class: BTreeMap<Class, Count>,
     pub troubles: Troubles,
-    /// The first request that the bucket has no operation for.
-    pub unsupported: Option<String>,
 }
 
-#[derive(Clone, Copy, Debug, Default, Deserialize, Serialize)]
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
 pub struct Troubles {
     pub of_requests: u64,
     /// Those that took a second or more on top of the usual.
@@ -58,6 +56,18 @@ pub struct Troubles {
     pub throttled: u64,
     /// How much longer all took than they were meant to, because the bucket itself was slow.
     pub overshoot: Duration,
+    /// The first request that the bucket has no operation for, or could not pass on.
+    pub undone: Option<String>,
+}
+
+impl Troubles {
+    pub fn add(&mut self, other: Self) {
+        self.of_requests += other.of_requests;
+        self.stalled += other.stalled;
+        self.throttled += other.throttled;
+        self.overshoot += other.overshoot;
+        self.undone = self.undone.take().or(other.undone);
+    }
 }
 
 /// A key without its numbers: `windows/*.plan` for `windows/0001/0002.plan`.

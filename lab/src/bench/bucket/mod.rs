@@ -7,11 +7,13 @@ mod call;
 mod counts;
 mod latency;
 mod objects;
+mod shards;
 mod stand_in;
 #[cfg(test)]
 mod tests;
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -23,7 +25,6 @@ use serde::Serialize;
 pub use self::counts::{Class, Counts, Kind, Troubles};
 pub use self::latency::Latency;
 use self::stand_in::StandIn;
-use crate::bench::server::LOOPBACK;
 
 const URL: &str = "s3://store";
 
@@ -34,7 +35,8 @@ pub enum Choice {
     Given(String),
     /// One on this machine, with so much added to each request.
     Local(Duration),
-    StandIn(Latency),
+    /// The stand-in. It has no shards unless it is spread over machines.
+    StandIn { latency: Latency, shards: Vec<SocketAddr>, own_shard: Option<SocketAddr> },
 }
 
 /// Requests, by what Amazon charges for them.
@@ -76,8 +78,8 @@ impl Bucket {
                 let url = format!("{}/{:016x}", url.trim_end_matches('/'), fastrand::u64(..));
                 return Ok(Self { url, ..Self::default() });
             }
-            Choice::StandIn(latency) => {
-                let stand_in = StandIn::start(LOOPBACK, *latency)?;
+            Choice::StandIn { latency, shards, own_shard } => {
+                let stand_in = StandIn::start(*latency, shards, *own_shard)?;
                 let (url, variables) = (URL.into(), S3::variables(stand_in.server.address.port()));
                 return Ok(Self { url, variables, stand_in: Some(stand_in), ..Self::default() });
             }

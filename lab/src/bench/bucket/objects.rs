@@ -21,6 +21,9 @@ struct Object {
     modified: SystemTime,
 }
 
+/// An entry of a listing: the key after which the next entry comes, and its XML.
+pub type Listed = (String, String);
+
 #[derive(Default)]
 pub struct Objects(RwLock<BTreeMap<String, Object>>);
 
@@ -30,7 +33,7 @@ impl Objects {
             Call::Get(key) | Call::Head(key) => self.get(&key, headers),
             Call::Put(key, content) => self.put(key, content, headers),
             Call::Delete(keys) => self.delete(&keys),
-            Call::List(listing) => Response::new(self.list(&listing).into()),
+            Call::List(listing) => page_of(&self.list(&listing), &listing),
         }
     }
 
@@ -63,7 +66,7 @@ impl Objects {
             response = response.header(header::CONTENT_RANGE, text);
             content = content.slice(range);
         }
-        response.body(content).expect("valid headers")
+        response.header(header::CONTENT_LENGTH, content.len()).body(content).expect("valid headers")
     }
 
     fn put(&self, key: String, content: Bytes, headers: &HeaderMap) -> Response<Bytes> {
@@ -90,7 +93,8 @@ impl Objects {
         Response::new((text + "</DeleteResult>").into())
     }
 
-    fn list(&self, listing: &Listing) -> String {
+    /// The entries of one page, and one more if there is any.
+    pub fn list(&self, listing: &Listing) -> Vec<Listed> {
         let Listing { prefix, after, stops_at_folders, keys_max } = listing;
         let objects = self.0.read().unwrap();
         let from = |after: &str| {
@@ -100,28 +104,22 @@ impl Objects {
             };
             objects.range::<str, _>((start, Bound::Unbounded))
         };
-        let mut text = String::from("<ListBucketResult>");
-        let (mut rest, mut last, mut listed) = (from(after), after.clone(), 0);
-        while let Some((key, object)) = rest.next().filter(|(key, _)| key.starts_with(prefix)) {
-            if listed == *keys_max {
-                text += "<IsTruncated>true</IsTruncated>";
-                _ = write!(text, "<NextContinuationToken>{}</NextContinuationToken>", escape(last));
-                break;
-            }
-            listed += 1;
+        let (mut rest, mut entries) = (from(after), Vec::new());
+        while entries.len() <= *keys_max
+            && let Some((key, object)) = rest.next().filter(|(key, _)| key.starts_with(prefix))
+        {
             if let Some(slash) = key[prefix.len()..].find('/').filter(|_| *stops_at_folders) {
                 let folder = &key[..=prefix.len() + slash];
-                _ = write!(
-                    text,
-                    "<CommonPrefixes><Prefix>{}</Prefix></CommonPrefixes>",
-                    escape(folder)
-                );
-                last = format!("{folder}{}", char::MAX);
-                rest = from(&last);
+                let end = format!("{folder}{}", char::MAX);
+                rest = from(&end);
+                let name = escape(folder);
+                entries.push((
+                    end,
+                    format!("<CommonPrefixes><Prefix>{name}</Prefix></CommonPrefixes>"),
+                ));
                 continue;
             }
-            _ = write!(
-                text,
+            let text = format!(
                 "<Contents><Key>{}</Key><LastModified>{}</LastModified><ETag>{}</ETag>\
                  <Size>{}</Size><StorageClass>STANDARD</StorageClass></Contents>",
                 escape(key),
@@ -129,10 +127,22 @@ impl Objects {
                 object.tag,
                 object.content.len(),
             );
-            last.clone_from(key);
+            entries.push((key.clone(), text));
         }
-        text + "</ListBucketResult>"
+        entries
     }
+}
+
+/// The answer to `listing`, with as many of the sorted `entries` as a page holds.
+pub fn page_of(entries: &[Listed], listing: &Listing) -> Response<Bytes> {
+    let (page, rest) = entries.split_at(entries.len().min(listing.keys_max));
+    let mut text = String::from("<ListBucketResult>");
+    text.extend(page.iter().map(|(_, entry)| entry.as_str()));
+    if let Some((last, _)) = page.last().filter(|_| !rest.is_empty()) {
+        text += "<IsTruncated>true</IsTruncated>";
+        _ = write!(text, "<NextContinuationToken>{}</NextContinuationToken>", escape(last));
+    }
+    Response::new((text + "</ListBucketResult>").into())
 }
 
 /// The bytes that a `Range` header asks for, unless the object has none of them.

@@ -17,27 +17,39 @@ use super::call::Call;
 use super::counts::{Counts, Kind};
 use super::latency::{Latency, transfer_time};
 use super::objects::{Objects, error};
-use crate::bench::server::Server;
+use super::shards::{self, Shards};
+use crate::bench::server::{LOOPBACK, Server};
 
 /// Dropping it stops the server.
 pub struct StandIn {
     pub server: Server,
     pub state: Arc<State>,
+    _shard: Option<Server>,
 }
 
 pub struct State {
-    pub objects: Objects,
+    /// Those on this machine.
+    pub objects: Arc<Objects>,
+    shards: Option<Shards>,
     pub counts: Mutex<Counts>,
     latency: Latency,
     started_at: Instant,
 }
 
 impl StandIn {
-    pub fn start(address: SocketAddr, latency: Latency) -> Result<Self> {
-        let (objects, counts) = Default::default();
-        let state = Arc::new(State { objects, counts, latency, started_at: Instant::now() });
+    /// With `shards`, the objects are there, and `own_shard` is the one that this machine serves.
+    pub fn start(
+        latency: Latency,
+        shards: &[SocketAddr],
+        own_shard: Option<SocketAddr>,
+    ) -> Result<Self> {
+        let (objects, counts) = (Arc::<Objects>::default(), Mutex::default());
+        let shard = own_shard.map(|address| shards::serve(address, objects.clone())).transpose()?;
+        let shards = (!shards.is_empty()).then(|| Shards::new(shards.to_vec()));
+        let state =
+            Arc::new(State { objects, shards, counts, latency, started_at: Instant::now() });
         let shared = state.clone();
-        let server = Server::start("bucket", address, move |head, body| {
+        let server = Server::start("bucket", LOOPBACK, move |head, body| {
             // A request that has arrived takes effect, even if its client gives up meanwhile.
             let answer = tokio::spawn(shared.clone().answer(head, body));
             async move {
@@ -54,29 +66,36 @@ impl StandIn {
                 }))
             }
         })?;
-        Ok(Self { server, state })
+        Ok(Self { server, state, _shard: shard })
     }
 }
 
 impl State {
     async fn answer(self: Arc<Self>, head: Parts, body: Bytes) -> Response<Bytes> {
         let (arrived_at, sent_bytes) = (Instant::now(), body.len());
-        let Some(call) = Call::parse(&head, body) else {
-            let request = format!("{} {}", head.method, head.uri);
-            self.counts.lock().unwrap().unsupported.get_or_insert(request);
-            return error(StatusCode::NOT_IMPLEMENTED, "NotImplemented");
+        let undone = |reason: String| {
+            let request = format!("{} {}: {reason}", head.method, head.uri);
+            self.counts.lock().unwrap().troubles.undone.get_or_insert(request);
+            error(StatusCode::NOT_IMPLEMENTED, "NotImplemented")
+        };
+        let Some(call) = Call::parse(&head, body.clone()) else {
+            return undone("no such operation".into());
         };
         let class = call.class(&head);
         let fate =
             self.latency.draw(class.kind, self.started_at.elapsed(), &mut fastrand::Rng::new());
         let before = fate.before + transfer_time(sent_bytes);
         sleep_until((arrived_at + before).into()).await;
-        let mut response = match fate.is_throttled {
-            true => error(StatusCode::SERVICE_UNAVAILABLE, "SlowDown"),
-            false => self.objects.apply(call, &head.headers),
+        let mut response = match &self.shards {
+            _ if fate.is_throttled => error(StatusCode::SERVICE_UNAVAILABLE, "SlowDown"),
+            None => self.objects.apply(call, &head.headers),
+            Some(shards) => shards
+                .apply(call, &head, &body)
+                .await
+                .unwrap_or_else(|it| undone(format!("{it:#}"))),
         };
         let length = response.body().len();
-        response.headers_mut().insert(header::CONTENT_LENGTH, length.into());
+        response.headers_mut().entry(header::CONTENT_LENGTH).or_insert(length.into());
         if class.kind == Kind::Head {
             response.body_mut().clear();
         }

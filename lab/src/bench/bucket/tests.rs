@@ -6,10 +6,13 @@ use object_store::path::Path;
 use object_store::{Error, GetOptions, GetRange, ObjectStore, ObjectStoreExt, PutMode};
 use tokio::runtime::Runtime;
 
-use super::{Bucket, Choice, Kind, Latency};
+use super::{Bucket, Choice, Kind, Latency, shards};
+use crate::bench::server::{LOOPBACK, Server};
 
-fn open() -> (Bucket, AmazonS3) {
-    let bucket = Bucket::open(&Choice::StandIn(Latency::Constant), "".as_ref()).unwrap();
+fn open(shards: &[Server]) -> (Bucket, AmazonS3) {
+    let shards = shards.iter().map(|shard| shard.address).collect();
+    let choice = Choice::StandIn { latency: Latency::Constant, shards, own_shard: None };
+    let bucket = Bucket::open(&choice, "".as_ref()).unwrap();
     let mut builder = AmazonS3Builder::new().with_url(&bucket.url);
     for (name, value) in &bucket.variables {
         builder = builder.with_config(name.to_lowercase().parse().unwrap(), value);
@@ -19,7 +22,11 @@ fn open() -> (Bucket, AmazonS3) {
 
 #[test]
 fn an_object_is_created_once_and_read_in_ranges_and_each_request_is_counted() {
-    let (bucket, client) = open();
+    check_objects(&[]);
+}
+
+fn check_objects(shards: &[Server]) {
+    let (bucket, client) = open(shards);
     let name = Path::from("windows/01/a&b 2.plan");
     Runtime::new().unwrap().block_on(async {
         let create =
@@ -46,7 +53,18 @@ fn an_object_is_created_once_and_read_in_ranges_and_each_request_is_counted() {
 
 #[test]
 fn listings_have_pages_offsets_and_folders() {
-    let (_bucket, client) = open();
+    check_listings(&[]);
+}
+
+#[test]
+fn three_shards_answer_as_one_bucket() {
+    let shards = [(); 3].map(|()| shards::serve(LOOPBACK, Default::default()).unwrap());
+    check_objects(&shards);
+    check_listings(&shards);
+}
+
+fn check_listings(shards: &[Server]) {
+    let (_bucket, client) = open(shards);
     let names = Vec::from_iter((0..2_200).map(|n| Path::from(format!("log/{:04}/{n:04}", n / 2))));
     Runtime::new().unwrap().block_on(async {
         let others = ["lo/1", "logs/1"].map(Path::from);

@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::Serialize;
 
 use super::demands::{Demands, JOB_SPANS, MARKED_SHARE_MAX, RECOVERY, WAIT_MAX_IN_RECOVERY};
-use super::fault::Struck;
+use super::fault::Blow;
 use super::flags::Place;
 use super::judge::{Flaw, Wait};
 use super::outputs::Delivery;
@@ -46,14 +46,15 @@ pub struct Arrivals {
 
 impl Arrivals {
     pub fn new(
-        delivery: &Delivery,
+        delivery: &Delivery<'_>,
         demands: Demands,
-        struck: Option<&Struck>,
+        blow: Option<&Blow>,
         is_backlog: bool,
     ) -> Self {
-        let Delivery { place, verdict, .. } = delivery;
+        let Delivery { arrived, verdict, .. } = delivery;
+        let place = &arrived.place;
         let is_target = demands.target.is_some();
-        let lost_at = struck.filter(|it| is_target && it.has_lost_receivers()).map(|it| it.at);
+        let lost_at = blow.filter(|it| is_target && it.has_lost_receivers()).map(|it| it.at);
         let is_in_recovery = |wait: &&Wait| {
             lost_at.is_some_and(|lost_at| {
                 wait.at > lost_at && wait.at - wait.length < lost_at + RECOVERY
@@ -63,10 +64,10 @@ impl Arrivals {
             verdict.waits.iter().partition(|it| is_target && it.spans >= JOB_SPANS);
         let (in_recovery, usual): (Vec<_>, Vec<_>) = others.into_iter().partition(is_in_recovery);
         let quantiles = |waits: &[&Wait]| quantiles_s(waits).filter(|_| !is_backlog);
-        let printed = || delivery.traces.iter().chain(&delivery.late_records);
+        let printed = || arrived.traces.iter().chain(&arrived.late_records);
         let (answer, mut failures) = answer(delivery, is_target);
 
-        let has_kill = struck.is_some_and(|it| !it.lost.is_empty());
+        let has_kill = blow.is_some_and(|it| !it.lost.is_empty());
         let limits = [demands.wait_max(*place == Place::Store, has_kill), WAIT_MAX_IN_RECOVERY];
         for (waits, wait_max) in [&usual, &in_recovery].into_iter().zip(limits) {
             let overdue = waits.iter().filter(|wait| wait.length > wait_max).count();
@@ -78,7 +79,7 @@ impl Arrivals {
             let marked = usual.iter().filter(|it| ids.binary_search(&it.trace_id).is_ok()).count();
             if !is_target || marked > 0 && marked as f64 >= MARKED_SHARE_MAX * usual.len() as f64 {
                 let reason =
-                    delivery.first_mark.as_ref().map(|it| format!("; the first mark says: {it}"));
+                    arrived.first_mark.as_ref().map(|it| format!("; the first mark says: {it}"));
                 failures.push(format!("{marked} traces were marked{}", reason.unwrap_or_default()));
             }
         }
@@ -86,12 +87,12 @@ impl Arrivals {
             place: *place,
             answer,
             expected_traces: delivery.expected_traces,
-            traces: delivery.traces.len(),
+            traces: arrived.traces.len(),
             spans: printed().map(|it| it.digest.spans).sum(),
             bytes: printed().map(|it| it.bytes).sum(),
-            late_spans: delivery.late_records.iter().map(|it| it.digest.spans).sum(),
-            repeated_spans: delivery.repeated_spans,
-            marks: BTreeSet::from_iter(&delivery.marked).len(),
+            late_spans: arrived.late_records.iter().map(|it| it.digest.spans).sum(),
+            repeated_spans: arrived.repeated_spans,
+            marks: BTreeSet::from_iter(&arrived.marked).len(),
             waits_s: quantiles(&usual),
             waits_in_recovery_s: quantiles(&in_recovery),
             waits_of_jobs_s: quantiles(&jobs),
@@ -101,12 +102,12 @@ impl Arrivals {
 }
 
 /// The answer, and a line for each kind of flaw. With `allows_marks`, a mark on a whole trace is none.
-fn answer(delivery: &Delivery, allows_marks: bool) -> (Answer, Vec<String>) {
+fn answer(delivery: &Delivery<'_>, allows_marks: bool) -> (Answer, Vec<String>) {
     let (mut answer, mut failures) = (Answer::Right, Vec::new());
     for (&flaw, ids) in &delivery.verdict.flaws {
         // The store outputs a trace at once. The other places may get it in pieces.
-        let may_mend =
-            flaw == Flaw::Missing || flaw == Flaw::Partial && delivery.place != Place::Store;
+        let may_mend = flaw == Flaw::Missing
+            || flaw == Flaw::Partial && delivery.arrived.place != Place::Store;
         if may_mend && delivery.is_under_way {
             answer = answer.max(Answer::Unfinished);
             failures.push(format!(

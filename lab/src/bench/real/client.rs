@@ -4,7 +4,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
@@ -20,7 +20,7 @@ pub struct Opening {
 }
 
 /// What has become of the requests so far.
-#[derive(Clone, Default, Serialize)]
+#[derive(Clone, Default, Deserialize, Serialize)]
 pub struct Tally {
     pub accepted_requests: u64,
     pub accepted_spans: u64,
@@ -45,6 +45,27 @@ pub struct Tally {
     pub lag_max: Duration,
     pub floor_cpu: Duration,
     pub floor_spans: u64,
+}
+
+impl Tally {
+    pub fn add(&mut self, other: Self) {
+        self.accepted_requests += other.accepted_requests;
+        self.accepted_spans += other.accepted_spans;
+        self.accepted_bytes += other.accepted_bytes;
+        self.spans_in_full_batches += other.spans_in_full_batches;
+        self.unanswered += other.unanswered;
+        self.connections += other.connections;
+        self.failed_attempts += other.failed_attempts;
+        self.refusals += other.refusals;
+        self.timeouts += other.timeouts;
+        self.broken_connections += other.broken_connections;
+        self.overdue_requests += other.overdue_requests;
+        self.floor_cpu += other.floor_cpu;
+        self.floor_spans += other.floor_spans;
+        self.first_refusal = self.first_refusal.take().or(other.first_refusal);
+        self.answer_max = self.answer_max.max(other.answer_max);
+        self.lag_max = self.lag_max.max(other.lag_max);
+    }
 }
 
 /// What all senders share.

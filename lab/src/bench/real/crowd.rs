@@ -72,23 +72,30 @@ impl Habits {
 #[derive(Clone)]
 pub struct Crowd {
     batched_share: f64,
+    /// The number of the machine that it is on.
+    machine: usize,
     /// For each Collector, its rate together with those of all before it.
     summed_rates: Vec<u64>,
 }
 
 impl Crowd {
     /// `batched_share` of all instances export to Collectors.
-    pub fn new(rate: u64, batched_share: f64) -> Self {
+    pub fn new(rate: u64, batched_share: f64, machine: usize) -> Self {
         let (mut summed_rates, mut sum) = (Vec::new(), 0);
         while (sum as f64) < rate as f64 * batched_share {
             sum += COLLECTOR_RATES[summed_rates.len() % COLLECTOR_RATES.len()];
             summed_rates.push(sum);
         }
-        Self { batched_share, summed_rates }
+        Self { batched_share, machine, summed_rates }
     }
 
     pub fn collectors(&self) -> usize {
         self.summed_rates.len()
+    }
+
+    /// What the balancer adds to each sender's number, so that other machines' Collectors use other receivers.
+    pub fn offset(&self) -> usize {
+        self.machine * self.collectors()
     }
 
     /// The sender of all exports of the instance whose resource has this hash.

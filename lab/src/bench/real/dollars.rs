@@ -2,14 +2,14 @@
 //!
 //! Only what is used counts: CPU time and not cores, and each node's peak of memory and not its budget.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
-use super::links::{self, Flow};
+use super::links::{self, Flow, Sockets};
 use super::usage::{LAB, READER, Usage};
 use crate::bench::bucket::{Class, Counts};
 
@@ -24,7 +24,16 @@ pub struct Meter {
     length: Duration,
     /// The bucket's counts at the beginning and at the end of that time.
     readings: Vec<(Duration, Counts)>,
-    flows: Option<JoinHandle<Result<Vec<Flow>>>>,
+    sockets: Option<JoinHandle<Result<Sockets>>>,
+}
+
+/// What a meter has counted.
+#[derive(Deserialize, Serialize)]
+pub struct Metered {
+    period: [Duration; 2],
+    /// Requests a second, and bytes a second.
+    rates: BTreeMap<Class, [f64; 2]>,
+    sockets: Sockets,
 }
 
 #[derive(Serialize)]
@@ -67,7 +76,7 @@ impl Item {
 
 impl Meter {
     pub fn new(length: Duration) -> Self {
-        Self { length, readings: Vec::new(), flows: None }
+        Self { length, readings: Vec::new(), sockets: None }
     }
 
     /// To be called after each sample of `usage`.
@@ -78,21 +87,40 @@ impl Meter {
             let nodes = usage.watched.iter();
             let places =
                 nodes.filter_map(|it| Some((it.node.pid, (it.node.role.clone(), it.zone?))));
-            self.flows
+            self.sockets
                 .get_or_insert_with(|| links::measure(places.collect(), opening + self.length));
         }
     }
 
-    pub fn bill(self, usage: &Usage) -> Result<Bill> {
+    pub fn finish(self) -> Result<Metered> {
         let [(start, before), (end, after)] =
             self.readings.as_array().context("the run was too short")?;
-        let flows = self.flows.context("the run was too short")?.join().expect("`ss` is only read");
-        let flows = flows.context("cannot count the bytes between nodes")?;
-        let (from, to, seconds) = (usage.at(*start), usage.at(*end), (*end - *start).as_secs_f64());
-        let requests = after.by_class.iter().map(|(class, count)| {
+        let sockets =
+            self.sockets.context("the run was too short")?.join().expect("`ss` is only read");
+        let rates = after.by_class.iter().map(|(class, count)| {
             let earlier = before.by_class.get(class).copied().unwrap_or_default();
-            let per_second = (count.requests - earlier.requests) as f64 / seconds;
-            let bytes_per_second = (count.bytes - earlier.bytes) as f64 / seconds;
+            let new = [count.requests - earlier.requests, count.bytes - earlier.bytes];
+            (class.clone(), new.map(|it| it as f64 / (*end - *start).as_secs_f64()))
+        });
+        let sockets = sockets.context("cannot count the bytes between nodes")?;
+        Ok(Metered { period: [self.length / 2, self.length], rates: rates.collect(), sockets })
+    }
+}
+
+impl Metered {
+    pub fn add(&mut self, other: Self) {
+        self.sockets.extend(other.sockets);
+        for (class, [requests, bytes]) in other.rates {
+            let sums = self.rates.entry(class).or_default();
+            *sums = [sums[0] + requests, sums[1] + bytes];
+        }
+    }
+
+    pub fn bill(&self, usage: &Usage) -> Bill {
+        let ([from, to], flows) =
+            (self.period.map(|time| usage.at(time)), links::flows(&self.sockets));
+        let seconds = (to.at - from.at).as_secs_f64();
+        let requests = self.rates.iter().map(|(class, &[per_second, bytes_per_second])| {
             let dollars = per_second * MONTH_SECONDS * class.kind.price();
             Requests { class: class.clone(), per_second, bytes_per_second, dollars }
         });
@@ -118,7 +146,7 @@ impl Meter {
         let (items, total) = (items.collect(), item("ALL", &is_billed));
         let millions = (to.accepted_spans - from.accepted_spans) as f64 / seconds / 1e6;
         let per_million = (millions > 0.0).then(|| total.sum() / millions);
-        Ok(Bill { items, total, per_million, requests, flows })
+        Bill { items, total, per_million, requests, flows }
     }
 }
 

@@ -2,68 +2,96 @@
 
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use etg_harness::{ASSEMBLER, COLLECTOR, Cluster, Node, RECEIVER, Signal};
+use etg_harness::{ASSEMBLER, COLLECTOR, Node, RECEIVER, Signal};
+use serde::{Deserialize, Serialize};
 
 use super::balancer::Balancer;
 use super::demands::{FAILOVER, Fault, Victim, ZONES};
-use super::usage::Usage;
-use crate::bench::running::first_assembler_in_state;
+use super::usage::Watched;
 
 /// A slow machine's nodes run for one of these, and then stand still for four.
 const SLICE: Duration = Duration::from_millis(20);
 /// The balancer acts this much before the failover is over, as it is only told once in each tick.
 const FAILOVER_MARGIN: Duration = Duration::from_millis(500);
 
-/// A fault that has struck. Dropping it kills the nodes that are silent.
-pub struct Struck {
+/// What a fault has done, on all machines.
+#[derive(Clone, Deserialize, Serialize)]
+pub struct Blow {
     pub at: Duration,
     /// The nodes that are dead or silent for good.
     pub lost: Vec<Node>,
     pub description: String,
+}
+
+/// A fault that has struck. Dropping it kills the nodes that are silent.
+pub struct Struck {
+    pub blow: Blow,
+    lost_here: Vec<Node>,
     /// Nodes are slowed until this is dropped.
     _slowing: Option<mpsc::Sender<()>>,
 }
 
-impl Struck {
-    /// `now` tells the time since the opening.
-    pub fn new(
-        fault: Fault,
-        silently: bool,
-        cluster: &Cluster,
-        usage: &Usage,
-        now: impl Fn() -> Duration,
-    ) -> Result<Self> {
-        let find = |victim| find(victim, cluster, usage);
+/// The nodes that a fault can strike.
+pub struct Victims<'a> {
+    /// On all machines.
+    pub all: &'a [Watched],
+    pub here: &'a [Watched],
+    /// The ID of the first assembler that is in a state.
+    pub in_state: &'a dyn Fn(&str) -> Result<u32>,
+}
+
+impl Victims<'_> {
+    /// Strikes those of the fault's nodes that are on this machine.
+    pub fn strike(&self, fault: Fault, silently: bool, opening: Instant) -> Result<Struck> {
+        let here = |nodes: &[Node]| {
+            Vec::from_iter(
+                self.here.iter().map(|it| it.node.clone()).filter(|it| nodes.contains(it)),
+            )
+        };
         let (lost, description, slowing) = match fault {
             Fault::Loss(victim) => {
-                let (node, how) = (find(victim)?, if silently { "silent" } else { "killed" });
+                let (node, how) = (self.find(victim)?, if silently { "silent" } else { "killed" });
                 let description = format!("{} {} {how}", node.role, node.id);
                 (vec![node], description, None)
             }
             Fault::ZoneLoss => {
-                let nodes = usage.watched.iter().filter(|it| it.zone == Some(0));
-                (
-                    nodes.map(|it| it.node.clone()).collect(),
-                    format!("1 of {ZONES} zones silent"),
-                    None,
-                )
+                let nodes =
+                    self.all.iter().filter(|it| it.zone == Some(0)).map(|it| it.node.clone());
+                (nodes.collect(), format!("1 of {ZONES} zones silent"), None)
             }
             Fault::SlowMachine => {
-                let nodes = [find(Victim::Busiest(COLLECTOR))?, find(Victim::Busiest(ASSEMBLER))?];
+                let nodes = [
+                    self.find(Victim::Busiest(COLLECTOR))?,
+                    self.find(Victim::Busiest(ASSEMBLER))?,
+                ];
                 let description =
                     format!("collector {} and assembler {} slow", nodes[0].id, nodes[1].id);
-                (Vec::new(), description, Some(slow_down(nodes)))
+                (Vec::new(), description, Some(slow_down(here(&nodes))))
             }
         };
         let signal = if silently || fault == Fault::ZoneLoss { Signal::STOP } else { Signal::KILL };
-        let struck = Self { at: now(), lost, description, _slowing: slowing };
-        struck.lost.iter().try_for_each(|node| node.try_signal(signal))?;
-        Ok(struck)
+        let (lost_here, at) = (here(&lost), opening.elapsed());
+        lost_here.iter().try_for_each(|node| node.try_signal(signal))?;
+        Ok(Struck { blow: Blow { at, lost, description }, lost_here, _slowing: slowing })
     }
 
+    fn find(&self, victim: Victim) -> Result<Node> {
+        let (role, id) = match victim {
+            Victim::Numbered { role, id } => (role, Some(id)),
+            Victim::InState(state) => (ASSEMBLER, Some((self.in_state)(state)?)),
+            Victim::Busiest(role) => (role, None),
+        };
+        let of_role = self.all.iter().filter(|it| it.node.role == role && !it.is_dead);
+        let fitting = of_role.filter(|it| id.map_or(it.node.id > 0, |id| it.node.id == id));
+        let found = fitting.max_by_key(|it| it.cpu).map(|it| it.node.clone());
+        found.with_context(|| format!("there is no such {role} to strike"))
+    }
+}
+
+impl Blow {
     fn lost_receivers(&self) -> impl Iterator<Item = &Node> {
         self.lost.iter().filter(|node| node.role == RECEIVER)
     }
@@ -82,25 +110,11 @@ impl Struck {
 
 impl Drop for Struck {
     fn drop(&mut self) {
-        self.lost.iter().for_each(|node| node.signal(Signal::KILL));
+        self.lost_here.iter().for_each(|node| node.signal(Signal::KILL));
     }
 }
 
-fn find(victim: Victim, cluster: &Cluster, usage: &Usage) -> Result<Node> {
-    let (role, id) = match victim {
-        Victim::Numbered { role, id } => (role, Some(id)),
-        Victim::InState(state) => (ASSEMBLER, Some(first_assembler_in_state(cluster, state)?)),
-        Victim::Busiest(role) => (role, None),
-    };
-    let of_role = usage.watched.iter().filter(|it| it.node.role == role && !it.is_dead);
-    let fitting = of_role.filter(|it| id.map_or(it.node.id > 0, |id| it.node.id == id));
-    let found = fitting
-        .max_by_key(|it| it.cpu)
-        .with_context(|| format!("there is no such {role} to strike"))?;
-    Ok(found.node.clone())
-}
-
-fn slow_down(nodes: [Node; 2]) -> mpsc::Sender<()> {
+fn slow_down(nodes: Vec<Node>) -> mpsc::Sender<()> {
     let (slowing, end) = mpsc::channel();
     thread::spawn(move || {
         while end.recv_timeout(SLICE) == Err(RecvTimeoutError::Timeout) {

@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use etg_harness::{ASSEMBLER, COLLECTOR, RECEIVER};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use super::demands::{Demands, Victim};
+use super::machines::Machines;
 use super::usage::{EXPORTER, PAGE};
 use crate::bench::bucket::{Choice, Latency};
 
@@ -63,10 +64,24 @@ pub struct TargetFlags {
     /// the node's number, its zone's, and a free port. May be repeated
     #[arg(long = "flag", value_name = "ROLE=ARG", value_parser = role_and_argument)]
     pub arguments: Vec<(String, String)>,
+    #[command(flatten)]
+    pub machines: Machines,
 }
 
 /// Where traces arrive.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, clap::ValueEnum, strum::Display)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    clap::ValueEnum,
+    strum::Display,
+    Deserialize,
+    Serialize,
+)]
 #[serde(rename_all = "lowercase")]
 #[strum(serialize_all = "lowercase")]
 pub enum Place {
@@ -81,7 +96,9 @@ pub enum Place {
 impl Flags {
     /// The bucket that the user has `chosen`, or else the scenario's.
     pub fn bucket(&self, chosen: Option<Choice>, demands: Demands) -> Option<Choice> {
-        chosen.or(demands.target.map(|_| Choice::StandIn(self.target.latency.unwrap_or_default())))
+        let (latency, (shards, own_shard)) =
+            (self.target.latency.unwrap_or_default(), self.target.machines.shards());
+        chosen.or(demands.target.map(|_| Choice::StandIn { latency, shards, own_shard }))
     }
 }
 

@@ -4,15 +4,15 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use etg_harness::Node;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 const TIMEOUT: Duration = Duration::from_secs(2);
 
 /// By role, and by name with the labels.
-#[derive(Default)]
+#[derive(Default, Deserialize, Serialize)]
 pub struct Histograms(BTreeMap<(String, String), Series>);
 
-#[derive(Default)]
+#[derive(Default, Deserialize, Serialize)]
 struct Series {
     sum: f64,
     /// The observations up to each bound, as the bound is written.
@@ -41,6 +41,17 @@ impl Histograms {
     pub fn add(&mut self, role: &str, earlier: &str, later: &str) {
         for (page, sign) in [(earlier, -1.0), (later, 1.0)] {
             page.lines().for_each(|line| _ = self.add_line(role, line, sign));
+        }
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        for (name, series) in other.0 {
+            let own = self.0.entry(name).or_default();
+            own.sum += series.sum;
+            series
+                .counts
+                .into_iter()
+                .for_each(|(bound, it)| *own.counts.entry(bound).or_default() += it);
         }
     }
 

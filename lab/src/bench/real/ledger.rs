@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
 
 use super::walk::{Digest, TraceId};
 
@@ -23,7 +24,7 @@ pub struct Entry {
 }
 
 /// What was sent of one trace.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, Deserialize, Serialize)]
 pub struct Sent {
     pub digest: Digest,
     /// When the request with its last span was due.

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use etg_harness::run;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 const INTERVAL: Duration = Duration::from_secs(3);
 
@@ -26,57 +26,66 @@ pub struct Flow {
     pub between_zones_per_second: f64,
 }
 
-/// One direction of a connection between two nodes.
-#[derive(PartialEq, Eq, Hash)]
-struct Link {
-    from_pid: u32,
-    to_pid: u32,
-    addresses: [String; 2],
+/// A node's end of a connection.
+#[derive(Deserialize, Serialize)]
+pub struct Socket {
+    /// The node's role and zone.
+    place: (String, u32),
+    received_per_second: f64,
 }
 
-/// Measures from now until `end`.
-pub fn measure(places: Places, end: Instant) -> JoinHandle<Result<Vec<Flow>>> {
+/// By their own address and that of their peer.
+pub type Sockets = HashMap<[String; 2], Socket>;
+/// The same with a process ID, and all bytes that were received so far.
+type Counters = HashMap<[String; 2], (u32, u64)>;
+
+/// Measures from now until `end`, and for one interval at least.
+pub fn measure(places: Places, end: Instant) -> JoinHandle<Result<Sockets>> {
     thread::spawn(move || {
         let sample = || {
-            let listing = run(Command::new("ss").args(["-HtinpO", "state", "established"]))?;
-            anyhow::Ok(received_bytes(&listing, &places))
+            run(Command::new("ss").args(["-HtinpO", "state", "established"]))
+                .map(|it| counters(&it))
         };
         let (first, start, mut last) = (sample()?, Instant::now(), HashMap::new());
-        while let Some(left) = end.checked_duration_since(Instant::now()) {
+        let end = end.max(start + INTERVAL);
+        loop {
+            let left = end.saturating_duration_since(Instant::now());
             thread::sleep(left.min(INTERVAL));
             last.extend(sample()?);
+            if left <= INTERVAL {
+                return Ok(sockets(&first, last, &places, start.elapsed()));
+            }
         }
-        Ok(flows(&first, &last, &places, start.elapsed()))
     })
 }
 
-fn received_bytes(listing: &str, places: &Places) -> HashMap<Link, u64> {
+fn counters(listing: &str) -> Counters {
     let sockets = listing.lines().filter_map(|line| {
         let number =
             |label| line.split_once(label)?.1.split([' ', ',']).next()?.parse::<u64>().ok();
-        let mut addresses = line.split_whitespace().skip(2);
-        let pid = Some(number("pid=")? as u32).filter(|pid| places.contains_key(pid))?;
-        Some(([addresses.next()?, addresses.next()?], (pid, number("bytes_received:"))))
+        let mut addresses = line.split_whitespace().skip(2).map(str::to_owned);
+        let (pid, bytes) = (number("pid=")? as u32, number("bytes_received:").unwrap_or(0));
+        Some(([addresses.next()?, addresses.next()?], (pid, bytes)))
     });
-    let sockets = HashMap::<_, _>::from_iter(sockets);
-    let links = sockets.iter().filter_map(|(&[own, peer], &(to_pid, bytes))| {
-        let &(from_pid, _) = sockets.get(&[peer, own])?;
-        Some((Link { from_pid, to_pid, addresses: [peer.into(), own.into()] }, bytes?))
-    });
-    links.collect()
+    sockets.collect()
 }
 
-fn flows(
-    first: &HashMap<Link, u64>,
-    last: &HashMap<Link, u64>,
-    places: &Places,
-    time: Duration,
-) -> Vec<Flow> {
+fn sockets(first: &Counters, last: Counters, places: &Places, time: Duration) -> Sockets {
+    let sockets = last.into_iter().filter_map(|(addresses, (pid, bytes))| {
+        let earlier = first.get(&addresses).map_or(0, |&(_, bytes)| bytes);
+        let received_per_second = bytes.saturating_sub(earlier) as f64 / time.as_secs_f64();
+        Some((addresses, Socket { place: places.get(&pid)?.clone(), received_per_second }))
+    });
+    sockets.collect()
+}
+
+/// Adds up the connections that have a node at both ends.
+pub fn flows(sockets: &Sockets) -> Vec<Flow> {
     let mut rates = BTreeMap::<_, (f64, f64)>::new();
-    for (link, bytes) in last {
-        let [(from, from_zone), (to, to_zone)] =
-            [link.from_pid, link.to_pid].map(|pid| &places[&pid]);
-        let rate = bytes.saturating_sub(*first.get(link).unwrap_or(&0)) as f64 / time.as_secs_f64();
+    for ([own, peer], socket) in sockets.iter().filter(|(_, it)| it.received_per_second > 0.0) {
+        let Some(other_end) = sockets.get(&[peer.clone(), own.clone()]) else { continue };
+        let ((from, from_zone), (to, to_zone)) = (&other_end.place, &socket.place);
+        let rate = socket.received_per_second;
         let (all, between_zones) = rates.entry((from.clone(), to.clone())).or_default();
         *all += rate;
         *between_zones += if from_zone == to_zone { 0.0 } else { rate };
@@ -102,7 +111,7 @@ mod tests {
             let lines = sockets.iter().map(|(own, peer, pid, counters)| {
                 format!("0 0 127.0.0.1:{own} 127.0.0.1:{peer} users:((\"etg\",pid={pid},fd=9)) {counters} x\n")
             });
-            received_bytes(&String::from_iter(lines), &places)
+            counters(&String::from_iter(lines))
         };
         let first = sample(&[(10, 20, 1, "bytes_sent:100"), (20, 10, 2, "bytes_received:100")]);
         let last = sample(&[
@@ -115,7 +124,7 @@ mod tests {
         ]);
         let (from, to) = ("collector".into(), "assembler".into());
         assert_eq!(
-            flows(&first, &last, &places, Duration::from_secs(2)),
+            flows(&sockets(&first, last, &places, Duration::from_secs(2))),
             [Flow { from, to, bytes_per_second: 125.0, between_zones_per_second: 25.0 }]
         );
     }

@@ -10,7 +10,8 @@
 //!   whose tests plant each kind of fault.
 //! - **Measuring.** `usage` samples the nodes' CPU time and memory, `links` their bytes to each other, and `histograms`
 //!   their metrics. `dollars` puts prices on those and on the bucket's requests.
-//! - `trial` runs all of these. `arrivals` and `summary` hold the result against the demands, and `text` prints it.
+//! - `trial` runs all of these, and makes a `record`. Several `machines` each run a trial, keep in step by `meetings`, and add
+//!   their records up (`run`). `arrivals` and `summary` hold the result against the demands, and `text` prints it.
 //!
 //! All times are counted from the *opening*, the whole second of the wall clock at which the first
 //! request of the traffic begins. The spans' own timestamps count from the same second.
@@ -28,9 +29,13 @@ mod histograms;
 mod judge;
 mod ledger;
 mod links;
+mod machines;
+mod meetings;
 mod outputs;
 mod page;
 mod reader;
+mod record;
+mod run;
 mod scenarios;
 mod sender;
 mod summary;
@@ -46,6 +51,6 @@ mod zones;
 
 pub use demands::Demands;
 pub use flags::Flags;
+pub use run::run;
 pub use scenarios::SCENARIOS;
 pub use target::SCENARIOS as TARGET_SCENARIOS;
-pub use trial::run;

@@ -8,13 +8,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use etg_harness::{Etg, Process};
+use serde::{Deserialize, Serialize};
 
 use super::walk::{self, Digest, TraceId};
 
 const READ_BYTES: usize = 1 << 20;
 
 /// A trace or a late record, as it was printed.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, Deserialize, Serialize)]
 pub struct Printed {
     pub trace_id: TraceId,
     pub digest: Digest,

@@ -61,7 +61,7 @@ impl Sender {
         let balancer = Balancer::new(addresses, ZONES as usize);
         let common = Arc::new(Common { balancer, packing, opening, tally: Mutex::default() });
         let client = |(number, habits)| Arc::new(Client::new(number, habits, common.clone()));
-        let clients = Vec::from_iter(habits.into_iter().enumerate().map(client));
+        let clients = Vec::from_iter((crowd.map_or(0, Crowd::offset)..).zip(habits).map(client));
         let (samples, to_measure) = mpsc::sync_channel(FLOOR_SAMPLES_QUEUED_MAX);
         let shared = common.clone();
         thread::spawn(move || measure_floor(to_measure, &shared));

@@ -10,32 +10,17 @@ use super::arrivals::{Answer, Arrivals};
 use super::client::Tally;
 use super::demands::{Demands, Dollars};
 use super::dollars::Bill;
-use super::fault::Struck;
+use super::fault::Blow;
 use super::flags::Flags;
 use super::histograms;
 use super::outputs::Delivery;
+use super::record::Record;
 use super::usage::{Sample, Usage, is_of_cluster};
-use crate::bench::bucket::{Choice, Counts, Latency, Troubles};
+use crate::bench::bucket::{Choice, Latency, Troubles};
 use crate::bench::setup::Setup;
 
 /// With more lag than this, the tape itself may have broken the reach.
 const LAG_MAX: Duration = Duration::from_secs(1);
-
-/// All that a trial saw.
-pub struct Observed<'a> {
-    pub deliveries: Vec<Delivery>,
-    pub tally: Tally,
-    pub usage: &'a Usage,
-    pub struck: Option<&'a Struck>,
-    /// When the cluster was let loose on a backlog.
-    pub released_at: Option<Duration>,
-    pub fetched_times: Option<f64>,
-    pub stored_bytes: BTreeMap<String, u64>,
-    pub takeovers: Option<usize>,
-    pub bill: Option<Bill>,
-    pub bucket: Option<Counts>,
-    pub histograms: Vec<histograms::Row>,
-}
 
 #[derive(Serialize)]
 pub struct Summary {
@@ -93,39 +78,45 @@ pub struct Second {
 }
 
 impl Summary {
-    pub fn new(setup: &Setup, demands: Demands, flags: &Flags, observed: Observed<'_>) -> Self {
-        let Observed { tally, deliveries, released_at, struck, .. } = &observed;
-        let printed = deliveries[0].traces.iter().chain(&deliveries[0].late_records);
+    pub fn new(setup: &Setup, demands: Demands, flags: &Flags, record: Record) -> Self {
+        let Record { expected, arrived, tally, usage, released_at, blow, .. } = &record;
+        let (endless, ended_at) =
+            (setup.traffic.endless_trace_ids().collect(), usage.at(Duration::MAX).at);
+        let deliveries =
+            Vec::from_iter(arrived.iter().map(|it| it.judge(expected, &endless, ended_at)));
+        let printed = arrived[0].traces.iter().chain(&arrived[0].late_records);
         let done_at = printed.map(|it| it.at).max().unwrap_or(Duration::MAX);
         let pace = |from| tally.accepted_spans as f64 / done_at.saturating_sub(from).as_secs_f64();
-        let arrivals =
-            deliveries.iter().map(|it| Arrivals::new(it, demands, *struck, released_at.is_some()));
+        let arrivals = deliveries
+            .iter()
+            .map(|it| Arrivals::new(it, demands, blow.as_ref(), released_at.is_some()));
         let arrivals = Vec::from_iter(arrivals);
-        let mut failures = failed_nodes(&observed);
-        failures.extend(failures_of_sending(demands, &observed));
+        let mut failures = failed_nodes(&record);
+        failures.extend(failures_of_sending(demands, &record));
         failures.extend(arrivals.iter().flat_map(|it| it.failures.clone()));
-        let [start, end] = [Duration::ZERO, setup.traffic_length()].map(|it| observed.usage.at(it));
+        let end = usage.at(setup.traffic_length());
+        let timeline = if flags.timeline { timeline(usage, &deliveries) } else { Vec::new() };
         let mut summary = Self {
             scenario: setup.name,
             path: path(setup, demands, flags),
             seed: setup.traffic.seed,
             rate: setup.traffic.rate,
-            fault: struck.map(|it| format!("{} at {} s", it.description, it.at.as_secs())),
+            fault: blow.as_ref().map(|it| format!("{} at {} s", it.description, it.at.as_secs())),
             sent: tally.clone(),
             answer: arrivals.iter().fold(Answer::Right, |worst, it| worst.max(it.answer)),
             arrivals,
             caught_up_spans_per_second: released_at.map(pace),
-            fetched_times: observed.fetched_times,
-            takeovers: observed.takeovers,
-            bucket: observed.bucket.as_ref().map(|it| it.troubles),
-            starved_share: (end.starved - start.starved).div_duration_f64(end.at),
+            fetched_times: record.fetched_times,
+            takeovers: record.takeovers,
+            bucket: record.bucket.clone(),
+            starved_share: end.starved.div_duration_f64(end.at),
             floor_ns: tally.floor_cpu.as_nanos() as f64 / tally.floor_spans as f64,
             floors_aim: demands.floors_aim.filter(|_| !setup.is_on_kafka && setup.bucket.is_none()),
-            roles: roles(setup, &observed, done_at),
-            timeline: if flags.timeline { timeline(&observed) } else { Vec::new() },
-            stored_bytes: observed.stored_bytes,
-            histograms: observed.histograms,
-            bill: observed.bill,
+            roles: roles(setup, &record, done_at),
+            timeline,
+            stored_bytes: record.stored_bytes,
+            histograms: record.histograms.rows(),
+            bill: record.metered.map(|it| it.bill(&record.usage)),
             failures,
         };
         summary.add_missed_demands(setup, demands);
@@ -168,15 +159,19 @@ fn path(setup: &Setup, demands: Demands, flags: &Flags) -> String {
         None => "a folder".into(),
         Some(Choice::Given(_)) => "a bucket".into(),
         Some(Choice::Local(delay)) => format!("a bucket that takes {delay:?}"),
-        Some(Choice::StandIn(Latency::LongTail)) => "a bucket with a long tail".into(),
-        Some(Choice::StandIn(Latency::Usual)) => "a bucket without stalls".into(),
-        Some(Choice::StandIn(Latency::Constant)) => "a bucket of constant latency".into(),
+        Some(Choice::StandIn { latency: Latency::LongTail, .. }) => {
+            "a bucket with a long tail".into()
+        }
+        Some(Choice::StandIn { latency: Latency::Usual, .. }) => "a bucket without stalls".into(),
+        Some(Choice::StandIn { latency: Latency::Constant, .. }) => {
+            "a bucket of constant latency".into()
+        }
     };
     format!("{source}, on {store}")
 }
 
-fn failures_of_sending(demands: Demands, observed: &Observed<'_>) -> Vec<String> {
-    let Observed { tally, struck, bucket, .. } = observed;
+fn failures_of_sending(demands: Demands, record: &Record) -> Vec<String> {
+    let Record { tally, blow, bucket, .. } = record;
     let mut failures = Vec::new();
     if tally.lag_max > LAG_MAX {
         failures.push(format!(
@@ -184,11 +179,11 @@ fn failures_of_sending(demands: Demands, observed: &Observed<'_>) -> Vec<String>
             tally.lag_max
         ));
     }
-    if let Some(request) = bucket.as_ref().and_then(|it| it.unsupported.as_ref()) {
+    if let Some(request) = bucket.as_ref().and_then(|it| it.undone.as_ref()) {
         failures.push(format!("the lab's bucket cannot do {request}"));
     }
     let is_target = demands.target.is_some();
-    if !(is_target && struck.is_some_and(Struck::has_lost_receivers)) {
+    if !(is_target && blow.as_ref().is_some_and(Blow::has_lost_receivers)) {
         if let Some(reason) = &tally.first_refusal {
             failures.push(format!("{} refusals, the first with {reason}", tally.refusals));
         }
@@ -204,9 +199,9 @@ fn failures_of_sending(demands: Demands, observed: &Observed<'_>) -> Vec<String>
     failures
 }
 
-fn failed_nodes(observed: &Observed<'_>) -> Vec<String> {
+fn failed_nodes(record: &Record) -> Vec<String> {
     let mut failures = Vec::new();
-    for process in &observed.usage.watched {
+    for process in &record.usage.watched {
         let Node { role, id, .. } = &process.node;
         if process.budget_bytes.is_some_and(|budget| process.peak_bytes > budget) {
             failures.push(format!(
@@ -214,7 +209,9 @@ fn failed_nodes(observed: &Observed<'_>) -> Vec<String> {
                 megabytes(process.peak_bytes)
             ));
         }
-        if process.is_dead && !observed.struck.is_some_and(|it| it.lost.contains(&process.node)) {
+        if process.is_dead
+            && !record.blow.as_ref().is_some_and(|it| it.lost.contains(&process.node))
+        {
             failures.push(format!("{role} {id} died"));
         }
     }
@@ -222,8 +219,8 @@ fn failed_nodes(observed: &Observed<'_>) -> Vec<String> {
 }
 
 /// The cluster's roles, their sum, and then the other processes.
-fn roles(setup: &Setup, observed: &Observed<'_>, done_at: Duration) -> Vec<Role> {
-    let usage = observed.usage;
+fn roles(setup: &Setup, record: &Record, done_at: Duration) -> Vec<Role> {
+    let usage = &record.usage;
     let length = setup.traffic_length();
     let role = |name: &str, counts: &dyn Fn(&str) -> bool| {
         let nanos = |from: &Sample, to: &Sample| {
@@ -236,7 +233,7 @@ fn roles(setup: &Setup, observed: &Observed<'_>, done_at: Duration) -> Vec<Role>
             name: name.into(),
             processes: processes().count(),
             whole_ns: nanos(usage.at(Duration::ZERO), usage.at(done_at)),
-            steady_ns: observed
+            steady_ns: record
                 .released_at
                 .is_none()
                 .then(|| nanos(usage.at(length / 2), usage.at(length))),
@@ -252,8 +249,7 @@ fn roles(setup: &Setup, observed: &Observed<'_>, done_at: Duration) -> Vec<Role>
     inside.into_iter().map(single).chain([total]).chain(outside.into_iter().map(single)).collect()
 }
 
-fn timeline(observed: &Observed<'_>) -> Vec<Second> {
-    let Observed { usage, deliveries, .. } = observed;
+fn timeline(usage: &Usage, deliveries: &[Delivery<'_>]) -> Vec<Second> {
     let seconds = (0..usage.at(Duration::MAX).at.as_secs()).map(|second| {
         let [from, to] = [second, second + 1].map(|it| usage.at(Duration::from_secs(it)));
         Second {

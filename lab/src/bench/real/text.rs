@@ -121,7 +121,7 @@ impl Summary {
             sent.timeouts,
             sent.broken_connections,
         )?;
-        if let Some(Troubles { of_requests, stalled, throttled, overshoot }) = self.bucket {
+        if let Some(Troubles { of_requests, stalled, throttled, overshoot, .. }) = self.bucket {
             let mean_ms = overshoot.as_secs_f64() * 1e3 / of_requests as f64;
             writeln!(
                 f,

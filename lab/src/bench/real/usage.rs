@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use etg_harness::{Node, proc};
+use serde::{Deserialize, Serialize};
 
 /// The role of the `etg cat` that follows the traces.
 pub const READER: &str = "reader";
@@ -15,6 +16,7 @@ pub const PAGE: &str = "page";
 pub const LAB: &str = "lab";
 
 /// A process, and the last that was seen of it.
+#[derive(Clone, Deserialize, Serialize)]
 pub struct Watched {
     pub node: Node,
     pub budget_bytes: Option<u64>,
@@ -27,20 +29,21 @@ pub struct Watched {
     pub zone: Option<u32>,
 }
 
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Deserialize, Serialize)]
 pub struct Sample {
     pub at: Duration,
     pub accepted_spans: u64,
     /// Of all processes of each role, since they started.
     pub cpu: BTreeMap<String, Duration>,
-    /// For how long some thread on this machine has waited for a core, as a mean over the cores. Zero if that is unknown.
+    /// For how long threads have waited for a core since the first sample, on the worst machine. Zero if that is unknown.
     pub starved: Duration,
 }
 
-#[derive(Default)]
+#[derive(Default, Deserialize, Serialize)]
 pub struct Usage {
     pub watched: Vec<Watched>,
     pub samples: Vec<Sample>,
+    starved_at_first: Option<Duration>,
 }
 
 impl Usage {
@@ -67,6 +70,7 @@ impl Usage {
 
     pub fn sample(&mut self, at: Duration, accepted_spans: u64) {
         let starved = starved().unwrap_or_default();
+        let starved = starved.saturating_sub(*self.starved_at_first.get_or_insert(starved));
         let mut sample = Sample { at, accepted_spans, cpu: BTreeMap::new(), starved };
         for process in &mut self.watched {
             let pid = process.node.pid;
@@ -81,6 +85,21 @@ impl Usage {
             *sample.cpu.entry(process.node.role.clone()).or_default() += process.cpu;
         }
         self.samples.push(sample);
+    }
+
+    /// Adds another machine's processes. Each sample gains the one that was taken there at the nearest time.
+    pub fn add(&mut self, other: Self) {
+        for sample in &mut self.samples {
+            let next = other.samples.partition_point(|it| it.at < sample.at);
+            let around = other.samples.iter().skip(next.saturating_sub(1)).take(2);
+            let Some(nearest) = around.min_by_key(|it| it.at.abs_diff(sample.at)) else { break };
+            sample.accepted_spans += nearest.accepted_spans;
+            sample.starved = sample.starved.max(nearest.starved);
+            for (role, cpu) in &nearest.cpu {
+                *sample.cpu.entry(role.clone()).or_default() += *cpu;
+            }
+        }
+        self.watched.extend(other.watched);
     }
 
     /// The first sample from `time` on, or else the last of all.

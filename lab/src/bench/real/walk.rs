@@ -4,6 +4,7 @@
 //! The field numbers are those of `opentelemetry/proto/trace/v1/trace.proto`.
 
 use anyhow::{Result, bail};
+use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const RESOURCE_SPANS: u64 = 1;
@@ -29,7 +30,7 @@ pub struct Span<'a> {
 }
 
 /// A set of spans in brief. A missing, repeated or altered span changes it, and their order does not.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize, Serialize)]
 pub struct Digest {
     pub spans: u64,
     pub sum_of_hashes: u64,

@@ -1,6 +1,5 @@
 //! The cluster of a `target-*` scenario. Each node is started by hand, as on a machine of its own, and none is restarted.
 
-use std::collections::BTreeMap;
 use std::fs;
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -22,6 +21,8 @@ use crate::bench::setup::{BUDGET_BYTES_DEFAULT, Setup};
 
 /// By default, each zone has one receiver, one collector and one assembler for so many spans a second of all traffic.
 const RATES_PER_NODE_IN_ZONE: [u64; 3] = [700_000, 500_000, 700_000];
+/// On several machines, the ports of the first receiver, collector and assembler. On one, any are taken that are free.
+const FIRST_PORTS: [u32; 3] = [5_000, 7_500, 8_500];
 /// What an assembler logs for each shard that it takes over.
 const TAKEOVER: &str = "has taken shard";
 
@@ -30,13 +31,28 @@ pub struct Zones<'a> {
     setup: &'a Setup,
     flags: &'a Flags,
     scratch: &'a Scratch,
-    /// Of each command that was asked. It tells which flags this build of `etg` has.
-    helps: BTreeMap<String, String>,
+    /// Those on this machine.
     nodes: Vec<(Node, Process)>,
+    /// The addresses of all, on any machine.
+    pub receivers: Vec<String>,
+}
+
+/// Makes the store.
+pub fn init(setup: &Setup, scratch: &Scratch) -> Result<()> {
+    let mut init = scratch.etg_as(&setup.program, "init").command(&["init", "--request-log"])?;
+    if has_flag(setup, &["init"], "--failover")? && setup.up_values("--failover").is_empty() {
+        init.arg(format!("--failover={FAILOVER:?}"));
+    }
+    run(init.args(SILENT_PEERS).args(&setup.up_args)).map(drop)
+}
+
+/// Whether this build of `etg` takes `flag` after `words`.
+fn has_flag(setup: &Setup, words: &[&str], flag: &str) -> Result<bool> {
+    Ok(run(Command::new(&setup.program).args(words).arg("--help"))?.contains(&format!("{flag} <")))
 }
 
 impl<'a> Zones<'a> {
-    /// Starts all nodes at once, and returns when they are ready.
+    /// Starts all nodes of this machine at once, and returns when they are ready.
     pub fn start(
         setup: &'a Setup,
         target: Target,
@@ -44,40 +60,36 @@ impl<'a> Zones<'a> {
         scratch: &'a Scratch,
         backend: Option<SocketAddr>,
     ) -> Result<Self> {
-        let mut zones = Self { setup, flags, scratch, helps: BTreeMap::new(), nodes: Vec::new() };
         fs::create_dir_all(scratch.run_dir())?;
-        let mut init =
-            scratch.etg_as(&setup.program, "init").command(&["init", "--request-log"])?;
-        if zones.has_flag(&["init"], "--failover")? && setup.up_values("--failover").is_empty() {
-            init.arg(format!("--failover={FAILOVER:?}"));
-        }
-        run(init.args(SILENT_PEERS).args(&setup.up_args))?;
-
         let by_rate =
             RATES_PER_NODE_IN_ZONE.map(|it| ZONES * setup.traffic.rate.div_ceil(it) as u32);
         let [receivers, collectors, assemblers] = target.nodes.unwrap_or(by_rate);
-        let addresses = |count| (0..count).map(|_| free_address()).collect::<Result<Vec<_>>>();
-        let collectors = addresses(flags.collectors.unwrap_or(collectors))?;
-        let assemblers = addresses(flags.assemblers.unwrap_or(assemblers))?;
+        let addresses = |count: u32, first_port: u32| {
+            let fixed =
+                |id| Some(format!("{}:{}", flags.target.machines.of_node(id)?, first_port + id));
+            (0..count).map(|id| fixed(id).map_or_else(free_address, Ok)).collect::<Result<Vec<_>>>()
+        };
+        let receivers = addresses(flags.receivers.unwrap_or(receivers), FIRST_PORTS[0])?;
+        let collectors = addresses(flags.collectors.unwrap_or(collectors), FIRST_PORTS[1])?;
+        let assemblers = addresses(flags.assemblers.unwrap_or(assemblers), FIRST_PORTS[2])?;
+        let mut zones =
+            Self { setup, flags, scratch, nodes: Vec::new(), receivers: receivers.clone() };
         let memory = format!("--memory={}", setup.memory_bytes);
         let (metrics, listen) = ("--metrics={metrics}", "--listen={address}");
         let peers = [("collectors", &collectors), ("assemblers", &assemblers)]
             .map(|(flag, addresses)| format!("--{flag}={}", addresses.join(",")));
         let receiver = [&memory, metrics, "--listen-otlp={address}", "--id={id}"];
-        zones.add(RECEIVER, &addresses(flags.receivers.unwrap_or(receivers))?, &receiver)?;
+        zones.add(RECEIVER, &receivers, &receiver)?;
         zones.add(COLLECTOR, &collectors, &[&memory, metrics, listen])?;
         zones.add(ASSEMBLER, &assemblers, &[&memory, metrics, listen, &peers[0], &peers[1]])?;
         if let Some(backend) = backend {
-            let exporters = addresses(flags.target.exporters.unwrap_or(1))?;
-            zones.add(
-                EXPORTER,
-                &exporters,
-                &[&format!("--to=http://{backend}"), "--protocol=grpc"],
-            )?;
+            let exporters = vec![String::new(); flags.target.exporters.unwrap_or(1) as usize];
+            let to = format!("--to=http://{backend}");
+            zones.add(EXPORTER, &exporters, &[&to, "--protocol=grpc", "--name=backend"])?;
         }
         if flags.target.reads_at(Place::Page) {
             let index = format!("--index={}", scratch.path().join("index").display());
-            zones.add(PAGE, &addresses(1)?, &[listen, &index])?;
+            zones.add(PAGE, &[free_address()?], &[listen, &index])?;
         }
         zones.list_nodes()?;
         zones.wait_until_ready()?;
@@ -91,15 +103,18 @@ impl<'a> Zones<'a> {
             PAGE => &["query"],
             _ => &[role],
         };
-        let mut arguments = arguments.to_vec();
-        arguments.extend(self.has_flag(words, "--zone")?.then_some("--zone=zone-{zone}"));
+        let (mut arguments, machines) = (arguments.to_vec(), &self.flags.target.machines);
+        arguments.extend((machines.is_spread() && !is_reader(role)).then_some("--no-tls"));
+        arguments.extend(has_flag(self.setup, words, "--zone")?.then_some("--zone=zone-{zone}"));
         for (_, given) in self.flags.target.arguments.iter().filter(|it| it.0 == role) {
             // A flag may not be given twice, so the user's takes the place of ours.
             let ours = |it: &&str| it.starts_with("--memory=") || it.starts_with("--zone=");
             arguments.retain(|it| !ours(it) || it.split('=').next() != given.split('=').next());
             arguments.push(given);
         }
-        for (id, address) in (0..).zip(addresses) {
+        let is_here =
+            |id| if is_reader(role) { machines.has_reader(id) } else { machines.has_node(id) };
+        for (id, address) in (0..).zip(addresses).filter(|&(id, _)| is_here(id)) {
             let (addr, metrics) = (address.clone(), free_address()?);
             let mut node = Node { role: role.into(), id, addr, metrics, ..Node::default() };
             let etg = Etg {
@@ -122,15 +137,6 @@ impl<'a> Zones<'a> {
             self.nodes.push((Node { pid: process.pid(), ..node }, process));
         }
         Ok(())
-    }
-
-    fn has_flag(&mut self, words: &[&str], flag: &str) -> Result<bool> {
-        let name = words.join(" ");
-        if !self.helps.contains_key(&name) {
-            let help = run(Command::new(&self.setup.program).args(words).arg("--help"))?;
-            self.helps.insert(name.clone(), help);
-        }
-        Ok(self.helps[&name].contains(&format!("{flag} <")))
     }
 
     /// Writes `nodes.json` as `etg up` would, for whoever profiles the run.
@@ -188,7 +194,11 @@ impl<'a> Zones<'a> {
 
 /// The first zone is the one that a scenario loses, so a single reader is not there.
 fn zone_of(node: &Node) -> u32 {
-    (node.id + u32::from([EXPORTER, PAGE].contains(&node.role.as_str()))) % ZONES
+    (node.id + u32::from(is_reader(&node.role))) % ZONES
+}
+
+fn is_reader(role: &str) -> bool {
+    [EXPORTER, PAGE].contains(&role)
 }
 
 fn fill_in(argument: &str, node: &Node) -> Result<String> {
