@@ -50,6 +50,18 @@ impl Head {
     pub fn encode(self, write: impl FnOnce(&[u8])) {
         write(postcard::to_slice(&self, &mut [0; 32]).expect("it fits"));
     }
+
+    /// Takes a head and its bytes off `content`, unless that is malformed or ends within them.
+    pub fn split_off<'a>(content: &mut &'a [u8]) -> Option<(Self, &'a [u8])> {
+        let (head, rest) = postcard::take_from_bytes(content).ok()?;
+        let length = match head {
+            Self::Item(length) | Self::Context(length) | Self::Span(_, length) => length,
+            Self::Shared(..) => 0,
+        };
+        let bytes;
+        (bytes, *content) = rest.split_at_checked(length)?;
+        Some((head, bytes))
+    }
 }
 
 /// The contexts of the page that is being written, by their hashes.
@@ -136,16 +148,12 @@ impl Unread {
         abridger.iter_mut().for_each(|it| it.originals.clear());
         framed.reserve(self.content.len().min(EXPANDED_BYTES) / 4 * 5);
         while at < self.content.len() && framed.len() + left_out < EXPANDED_BYTES {
-            let (head, rest) = postcard::take_from_bytes(&self.content[at..]).ok()?;
-            let length = match head {
-                Head::Item(length) | Head::Context(length) | Head::Span(_, length) => length,
-                Head::Shared(..) => 0,
-            };
-            let bytes = rest.get(..length)?;
-            at = self.content.len() - rest.len() + length;
+            let mut rest = &self.content[at..];
+            let (head, bytes) = Head::split_off(&mut rest)?;
+            at = self.content.len() - rest.len();
             match head {
                 Head::Item(_) => format.frame(bytes, |it| framed.extend_from_slice(it)),
-                Head::Context(_) => self.contexts.push(Place::InPage(at - length..at)),
+                Head::Context(length) => self.contexts.push(Place::InPage(at - length..at)),
                 Head::Shared(start, bytes) => self.contexts.push(Place::Shared(start, bytes)),
                 Head::Span(numbers, _) => {
                     let [a, b, c] = numbers.map(|it| self.contexts.get(it as usize));

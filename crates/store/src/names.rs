@@ -6,6 +6,7 @@ use object_store::path::Path;
 use crate::Disk;
 
 pub(crate) const MANIFEST: &str = "manifest";
+pub(crate) const INDEX: &str = "index";
 pub(crate) const GAPS: &str = "gaps";
 pub(crate) const SPARES: &str = "spares";
 pub(crate) const EXPORTS: &str = "exports";
@@ -13,8 +14,9 @@ pub(crate) const SET_ASIDE: &str = "set-aside";
 pub(crate) const NOTIFICATIONS: &str = "notifications";
 pub(crate) const LOW_WATERMARKS: &str = "low-watermarks";
 /// Everything at the top of a store, apart from its log of requests. The crate's introduction describes each.
-pub(crate) const OWN_NAMES: [&str; 16] = [
+pub(crate) const OWN_NAMES: [&str; 17] = [
     MANIFEST,
+    INDEX,
     LOW_WATERMARKS,
     "windows",
     "settings",

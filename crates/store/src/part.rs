@@ -29,6 +29,7 @@ use tempfile::SpooledTempFile;
 use crate::compact::Unread;
 use crate::envelope::Envelope;
 use crate::names::window_of;
+use crate::page_map::{Frames, SHARED_START};
 use crate::page_notes::PageNotes;
 use crate::store::{part_name, window_object};
 use crate::{Abridger, Store, StoreError, StoredPlan};
@@ -140,6 +141,13 @@ pub(crate) struct PageHeader {
     pub part: Option<SpareDigest>,
 }
 
+impl PageHeader {
+    pub fn doubts_about(&self, id: TraceId) -> Doubts {
+        let place = self.doubts.binary_search_by_key(&id.value(), |&(id, _)| id);
+        place.map_or(Doubts::default(), |place| self.doubts[place].1)
+    }
+}
+
 /// A copy of these fields of a part's [`Header`]. Until a later plan has the digest, nothing else could verify a repair.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct SpareDigest {
@@ -202,6 +210,9 @@ pub enum Sections {
     WithArriving,
 }
 
+/// The name of a page, and where it starts and ends in a spool.
+type Spooled = (Path, u64, u64);
+
 /// A part whose wanted pages were all found intact.
 #[derive(Debug)]
 pub(crate) struct PartReader {
@@ -209,10 +220,11 @@ pub(crate) struct PartReader {
     /// A copy of the separate pages.
     spool: SpooledTempFile,
     /// All wanted pages in order: where each lies in `spool`, or `None` for `own_object`.
-    pages: Vec<(Section, Option<(u64, u64)>)>,
+    pages: Vec<(Section, Option<Spooled>)>,
     own_object: Envelope,
     /// The shared contexts, decompressed.
-    shared: SpooledTempFile,
+    pub shared: SpooledTempFile,
+    pub shared_frames: Vec<Frames>,
     /// The first pages, if a prefetch has decompressed them and they are unread.
     decompressed: VecDeque<(Page, PageHeader, PageNotes)>,
     pages_read: usize,
@@ -220,8 +232,8 @@ pub(crate) struct PartReader {
     page_notes: PageNotes,
     /// The rest of the page that was read last.
     unread: Unread,
-    format: Format,
-    part_doubts: Doubts,
+    pub format: Format,
+    pub part_doubts: Doubts,
     pub counts: OutputCounts,
     pub loss: Loss,
 }
@@ -264,11 +276,12 @@ impl PartReader {
             while let Some(page) = fetched.try_next().await? {
                 let start = spool.stream_position()?;
                 spool.write_all(&page.bytes())?;
-                pages.push((section, Some((start, spool.stream_position()?))));
+                let name = page_name(plan.window, shard, section as usize, page.checksum());
+                pages.push((section, Some((name, start, spool.stream_position()?))));
             }
             pages.extend((section == Section::Traces).then_some((section, None)));
         }
-        let shared = read_shared(store, (plan.window, shard), &header).await?;
+        let (shared, shared_frames) = read_shared(store, (plan.window, shard), &header).await?;
         let Header { counts, part_doubts, loss, format, .. } = header;
         let (decompressed, pages_read, page_header) = Default::default();
         Ok(Some(Self {
@@ -277,6 +290,7 @@ impl PartReader {
             pages,
             own_object,
             shared,
+            shared_frames,
             decompressed,
             pages_read,
             page_header,
@@ -346,24 +360,37 @@ impl PartReader {
         &mut self,
         page: usize,
     ) -> Result<Option<(Page, PageHeader, PageNotes)>, StoreError> {
-        let object = match self.pages.get(page) {
-            Some(&(_, Some((start, end)))) => {
+        let Some((.., it)) = self.stored_page(page)? else { return Ok(None) };
+        let page = || Some((Page(it.content()?), it.header()?, PageNotes::of(&it)?));
+        page().ok_or_else(|| StoreError::damaged(&self.name, "damaged")).map(Some)
+    }
+
+    /// The wanted page with this number, and the name of its object.
+    pub fn stored_page(
+        &mut self,
+        page: usize,
+    ) -> Result<Option<(Section, Path, Envelope)>, StoreError> {
+        Ok(match self.pages.get(page).cloned() {
+            Some((section, Some((name, start, end)))) => {
                 let mut bytes = vec![0; (end - start) as usize];
                 self.spool.seek(SeekFrom::Start(start))?;
                 self.spool.read_exact(&mut bytes)?;
-                Envelope::open(bytes.into())
+                let object = Envelope::open(bytes.into());
+                let object = object.ok_or_else(|| StoreError::damaged(&self.name, "damaged"))?;
+                Some((section, name, object))
             }
-            Some((_, None)) => Some(self.own_object.clone()),
-            None => return Ok(None),
-        };
-        let page =
-            object.and_then(|it| Some((Page(it.content()?), it.header()?, PageNotes::of(&it)?)));
-        page.ok_or_else(|| StoreError::damaged(&self.name, "damaged")).map(Some)
+            Some((section, None)) => Some((section, self.name.clone(), self.own_object.clone())),
+            None => None,
+        })
+    }
+
+    pub fn section_of(&self, page: usize) -> Option<Section> {
+        Some(self.pages.get(page)?.0)
     }
 
     /// The section of the page just read.
     pub fn section(&self) -> Option<Section> {
-        Some(self.pages.get(self.pages_read.checked_sub(1)?)?.0)
+        self.section_of(self.pages_read.checked_sub(1)?)
     }
 
     /// Whether there are doubts about any trace in the page just read.
@@ -378,9 +405,7 @@ impl PartReader {
 
     /// The doubts about a trace in the page just read.
     pub fn doubts(&self, id: TraceId) -> Doubts {
-        let listed = &self.page_header.doubts;
-        let place = listed.binary_search_by_key(&id.value(), |&(id, _)| id);
-        self.part_doubts.and(place.map_or(Doubts::default(), |place| listed[place].1))
+        self.part_doubts.and(self.page_header.doubts_about(id))
     }
 }
 
@@ -400,14 +425,18 @@ async fn read_shared(
     store: &Store,
     (window, shard): (WindowId, Shard),
     header: &Header,
-) -> Result<SpooledTempFile, StoreError> {
-    let mut shared = SpooledTempFile::new(SPOOL_BYTES);
+) -> Result<(SpooledTempFile, Vec<Frames>), StoreError> {
+    let (mut shared, mut all_frames) = (SpooledTempFile::new(SPOOL_BYTES), Vec::new());
     for &checksum in &header.pages[SHARED] {
         let name = page_name(window, shard, SHARED, checksum);
-        let content = get_page(store, &name, checksum).await?.content();
-        shared.write_all(&content.ok_or_else(|| StoreError::damaged(&name, "damaged"))?)?;
+        let page = get_page(store, &name, checksum).await?;
+        let frames = Frames::of(&name, &page, SHARED_START + shared.stream_position()?);
+        let (content, frames) =
+            page.content().zip(frames).ok_or_else(|| StoreError::damaged(&name, "damaged"))?;
+        shared.write_all(&content)?;
+        all_frames.push(frames);
     }
-    Ok(shared)
+    Ok((shared, all_frames))
 }
 
 pub(crate) async fn get_page(
