@@ -73,7 +73,7 @@ was doing other work too. Every answer was right.
 - [Exporters](exporters.md): readers of the store with a bookmark, which for Kafka is in the same transaction.
 - [Input that cannot be used](unusable-input.md): a torn record halts, and a skipped one marks the traces near it.
 - [Retention waits for the exporters](retention-behind-exporters.md): a checkpoint is a pin, and what is refused for good is copied aside.
-- [The index](index.md): `etg query` keeps one SQLite file of its own, outside the store.
+- [The index](index.md): `etg query` first kept one SQLite file of its own, outside the store.
 - [Grouping](grouping.md): groups by origin, peer and cause; incidents against the calm before them; what is different; notifications.
 - [The page](page.md): the first screen takes no click, and the build needs no bundler.
 - [A status that sees both ends](status-of-both-ends.md): readers report through the store, a bad trace is set aside, and bounds count blocks.

@@ -670,3 +670,15 @@ It covered the sections from "The chart's small defaults" on, and the difference
 
 Reading the code found an overload that a declaration wrongly covered, which is [fixed](sender-model.md), and [bug 650](bugs/650-refusals-just-after-a-failure.md). It found no way to lose data in the bucket's client,
 the compaction of the arena, the filters on disk, `LateSpan` or the exporters' pins.
+
+## The page's index in segments
+
+The commit is "Build the page's index in segments that point into the parts". None of these tests had failed before it.
+
+| Test | Now |
+|---|---|
+| `query::index::an_index_that_is_damaged_or_deleted_is_rebuilt_…` overwrote `index.sqlite` and its log | It waits until the index is saved, and overwrites every file of it in the same way. Its store is below the size from which the index is shared |
+| `otlp::the_page_gives_large_resources_back_…` demanded that the index drop over half of 200 traces, as their copies exceeded its limit | The index has no copies, so all 200 must stay and be given back whole. `query::size` still demands the dropping |
+| Two unit tests of SQLite's write-ahead log | Removed with that log |
+| `a_groups_clock_is_set_only_by_a_newer_failure` | The same cases, on the tally that replaces the table |
+| The outside check X7 looked at the files `*sqlite*` | It looks at every file of the index |

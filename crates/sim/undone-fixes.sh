@@ -226,7 +226,7 @@ plant 18-any-folder-is-the-streams nothing_is_given_up_because_the_wrong_folder 
 
 file=query/src/lib.rs
 plant 19-whole-index-folder-is-ours only_the_indexs_own_folder \
-    'Some(self.0.source()?.index.path().parent()?.into())' 'Some(self.0.source()?.index.path().parent()?.parent()?.into())'
+    'Some(self.0.source()?.index.folder.path().into())' 'Some(self.0.source()?.index.folder.path().parent()?.into())'
 
 file=store/src/folder.rs
 plant 20-any-name-is-ours a_repair_deletes_no_file \
@@ -268,7 +268,7 @@ file=assembler/src/table/rows.rs
 plant 50-shards-share-nothing '' '(2 * filter_bytes / 1024).clamp(32, 1024)' '1024'
 plant 50-shards-share-nothing '' 'self.slots.shrink_to_fit()' '()'
 
-file=query/src/follow.rs
+file=query/src/follow/reading.rs
 plant 92-part-is-not-fetched-again before_it_has_read_a_part_that_was_put_back \
     '!self.app.has_caught_up()' 'false'
 
@@ -573,13 +573,13 @@ plant 57-fields-are-not-searched every_tag_that_jaegers \
 
 file=query/src/index/late.rs
 plant 57-trace-stays-in-its-group a_late_error_moves \
-    'regroup(sql, row, &trace)?' 'sql.query_row("SELECT grp FROM traces WHERE row = ?", [row], |it| it.get(0))?'
+    'loaded.decoder(format).trace(loaded.items(format))' 'loaded.decoder(format).trace(loaded.items(format).take(row.spans as usize))'
 
 file=query/src/index/load.rs
 plant 57-any-padding-is-the-same-id an_id_of_lines \
     'format != Format::Lines' 'true'
 plant 61-further-records-are-not-counted any_number_of_late_records \
-    'self.further(id, &records)?' 'Further::default()'
+    'further.spans + spans' 'further.spans'
 
 file=etg/src/commands/verify.rs
 plant 131-hole-is-no-trimming not_called_wrong_once_the_start \
@@ -757,7 +757,7 @@ plant 62-no-cut-is-awaited once_the_reach_is_shortened \
 
 file=query/src/index/period.rs
 plant 62-future-hides-the-present a_clock_that_is_ahead_hides \
-    'recent[0].0.map_or(newest_second, |second| second.min(newest_second))' 'newest_second'
+    'recent.map_or(newest_second, |second| second.min(newest_second))' 'newest_second'
 
 file=etg/src/commands/up/services.rs
 plant 63-any-variables-pass a_run_does_not_start_with_variables \
@@ -862,9 +862,9 @@ file=store/src/output.rs
 plant 95-readers-get-whole-resources do_not_copy_a_large_resource \
     'Some(abridger)' 'None'
 
-file=query/src/index/shared.rs
+file=query/src/index/build/common.rs
 plant 95-tags-are-indexed-for-each-trace index_its_many_attributes \
-    'tags.len() <= REPEATED_TAGS_MAX' 'true'
+    'terms.len() > REPEATED_TAGS_MAX' 'false'
 
 suite=etg_receive
 file=receive/src/turns.rs

@@ -78,6 +78,12 @@ impl Cause {
     }
 }
 
+/// Whether an attribute with this key can bear on a cause or a reason, wherever it is. Of a resource or a scope, no
+/// other one does.
+pub fn is_about_errors(key: &str) -> bool {
+    key.contains("error") || matches!(key, "exception.type" | "exception.message")
+}
+
 pub(crate) fn is_call(span: &Span) -> bool {
     matches!(span.role(), "client" | "producer")
 }
@@ -89,9 +95,7 @@ fn unreached(span: &Span, ending: Ending) -> Option<&'static str> {
     if is_answered {
         return ending.is_abandoned_by_proxy().then_some("timeout").filter(|_| ending.is_timeout());
     }
-    let is_telling =
-        |key: &str| key.contains("error") || matches!(key, "exception.type" | "exception.message");
-    let texts = span.all_tags().filter(|tag| is_telling(&tag.key)).map(|tag| tag.value.text());
+    let texts = span.all_tags().filter(|tag| is_about_errors(&tag.key)).map(|tag| tag.value.text());
     let mut said = String::new();
     for text in [Cow::Borrowed(&*span.message)].into_iter().chain(texts).take(8) {
         said += &text[..text.floor_char_boundary(MESSAGE_BYTES_MAX)].to_ascii_lowercase();

@@ -27,6 +27,7 @@ mod reason;
 mod standing;
 mod text;
 
+pub use cause::is_about_errors;
 pub use difference::{Difference, differences};
 pub use features::{Features, Site};
 pub use group::Group;

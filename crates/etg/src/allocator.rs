@@ -25,6 +25,11 @@ pub fn return_freed_memory() {
     glibc::keep_blocks_up_to(1 << 20);
 }
 
+/// Returns the free pages of all heaps to the kernel.
+pub fn return_free_pages() {
+    glibc::return_free_pages();
+}
+
 /// Makes all threads that are started from now on share one heap.
 pub fn use_one_heap() {
     glibc::use_one_heap();

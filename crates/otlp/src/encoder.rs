@@ -38,6 +38,11 @@ impl Encoder {
         differs
     }
 
+    /// The rules by which it tells errors.
+    pub fn rules(&self) -> &Rules {
+        &self.rules
+    }
+
     /// Whether its rules are those of the window of `plan`.
     pub fn has_rules_of(&self, plan: &Plan) -> bool {
         self.rules.added().iter().eq(plan.error_rules())

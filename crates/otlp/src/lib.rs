@@ -37,4 +37,4 @@ pub use self::abridge::{abridge, abridge_keeping};
 pub use self::encoder::{Encoder, JsonWriter};
 pub use self::from_json::{InvalidValue, JsonError, request_from_json, request_from_record};
 pub use self::to_line::KEYS_IN_LINES;
-pub use self::weight::weighted_bytes;
+pub use self::weight::{weighted_bytes, weighted_span_bytes};

@@ -7,7 +7,7 @@
 use etg_span::Format;
 use etg_span::otlp::protobuf::{Fields, Value};
 
-use crate::schema::{Kind, Message, REQUEST};
+use crate::schema::{Kind, Message, REQUEST, SPAN};
 
 /// The approximate stored size of a typical attribute, which is the minimum charged per list
 /// element.
@@ -19,11 +19,20 @@ const DECODED_DEPTH_MAX: usize = 100;
 /// The length of a typical item that takes as much memory to decode as `item`. The result is never
 /// less than the length of `item`.
 pub fn weighted_bytes(format: Format, item: &[u8]) -> usize {
+    weigh(format, &REQUEST, item)
+}
+
+/// The same for a span without its resource and its scope.
+pub fn weighted_span_bytes(format: Format, span: &[u8]) -> usize {
+    weigh(format, &SPAN, span)
+}
+
+fn weigh(format: Format, schema: &Message, item: &[u8]) -> usize {
     let count = |separator| memchr::memchr_iter(separator, item).count();
     item.len().max(match format {
         Format::Lines => ELEMENT_BYTES * count(b'&'),
         Format::OtlpJson => ELEMENT_BYTES * count(b','),
-        Format::OtlpProto => of_message(&REQUEST, item, 0),
+        Format::OtlpProto => of_message(schema, item, 0),
     })
 }
 

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use anyhow::Result;
 use etg_rpc::grpc::Tls;
@@ -14,7 +15,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, watch};
 
 use crate::freshness::{CatchUp, Freshness};
-use crate::index::{Index, Loading, Quiet, Reader};
+use crate::index::{Index, Limits, Loading, Quiet, Reader};
 use crate::liveness::Liveness;
 use crate::reply::{Replies, Reply};
 
@@ -29,6 +30,10 @@ pub struct Options {
     pub index_folder: PathBuf,
     /// The most disk space that the index may take. Beyond it, the oldest traces are dropped.
     pub index_bytes_max: u64,
+    /// Whether the index is also written to the store, for other servers to start from.
+    pub shares_index: bool,
+    /// Whether all of an index that is found in a bucket is copied in the background, which makes later lookups faster.
+    pub copies_index: bool,
     /// The budget of the process.
     pub memory_bytes: u64,
     /// For asking the nodes how they are doing, if they use TLS.
@@ -39,33 +44,12 @@ pub struct Options {
     pub muted: Vec<Pattern>,
 }
 
-/// The shares of the memory budget.
-#[derive(Clone, Copy, Debug)]
-pub struct Limits {
-    /// The maximum weight of a loaded trace, which its error spans may exceed slightly. It also
-    /// limits the total weight of the traces in one response.
-    pub trace_bytes: usize,
-    /// A batch of traces is committed at this size. Up to three batches are in memory at once.
-    pub batch_bytes: usize,
-    /// The size of SQLite's page cache, and also of its buffer of unwritten search terms.
-    pub cache_bytes: usize,
-}
-
-impl Limits {
-    fn within(options: &Options) -> Self {
-        let bytes = options.memory_bytes.min(2 << 30) as usize;
-        // One batch must not take the index far towards its limit on disk.
-        let batch_bytes = (bytes as u64 / 40).min(options.index_bytes_max / 32) as usize;
-        // A span that is decoded and written as JSON takes up to nine times its weight. At any
-        // time, one trace of the maximum weight may be being indexed, and one may be being served.
-        Self { trace_bytes: bytes / 25, batch_bytes, cache_bytes: bytes / 24 }
-    }
-}
-
 /// What the follower and the requests share.
 pub struct App {
     pub options: Options,
     pub limits: Limits,
+    /// How often a bucket is asked for its manifest, low watermark and newest plan.
+    pub bucket_check_interval: Duration,
     pub runtime: Handle,
     pub workers: Arc<Semaphore>,
     replies: Arc<Replies>,
@@ -111,9 +95,10 @@ impl Source {
 impl App {
     pub fn new(options: Options) -> Self {
         Self {
-            limits: Limits::within(&options),
+            limits: Limits::within(options.memory_bytes, options.index_bytes_max),
             replies: Arc::new(Replies::new(options.memory_bytes as usize / 8)),
             options,
+            bucket_check_interval: Duration::from_secs(10),
             runtime: Handle::current(),
             workers: Arc::new(Semaphore::new(WORKERS)),
             source: Mutex::default(),
@@ -138,6 +123,10 @@ impl App {
         source.liveness.quiet(complete_at.filter(|_| self.has_caught_up())).await
     }
 
+    pub fn mark_caught_up(&self) {
+        self.catch_up.send_if_modified(|it| !std::mem::replace(&mut it.is_done, true));
+    }
+
     pub fn has_caught_up(&self) -> bool {
         self.catch_up.borrow().is_done
     }
@@ -153,7 +142,7 @@ impl App {
         let work = move || {
             // The task owns the permit, because it keeps running if the client disconnects.
             let _permit = permit;
-            let result = source.index.search(|reader| work(&source, reader));
+            let result = work(&source, &source.index.reader());
             result.inspect_err(|error| source.index.discard_if_damaged(error))
         };
         tokio::task::spawn_blocking(work).await?

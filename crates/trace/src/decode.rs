@@ -6,9 +6,10 @@ use std::borrow::Cow;
 use etg_core::Plan;
 use etg_otlp::Encoder;
 use etg_otlp::proto::trace::v1 as otlp;
+use etg_span::otlp::{Facts, write_item};
 use etg_span::{Format, Rules, TraceId, line};
 
-use crate::{Event, Link, Span, Tag, Trace, Value, from_otlp};
+use crate::{Event, Link, Span, Tag, Trace, Value, from_otlp, in_place};
 
 /// The attributes in which libraries put an error message, if not in the status. The first one
 /// present is used.
@@ -51,47 +52,84 @@ impl Decoder {
         self.encoder.is_error(item)
     }
 
+    /// The same for a span as [`Self::read_bare`] takes it.
+    pub fn is_bare_error(&self, span: &[u8]) -> bool {
+        match self.format {
+            Format::Lines => self.is_error(span),
+            format => {
+                Facts::of(format, span, Some(self.encoder.rules())).is_some_and(|it| it.is_error)
+            }
+        }
+    }
+
     /// The span in `item`.
     pub fn span<'a>(&self, item: &'a [u8]) -> Option<Span<'a>> {
         let mut span = match self.format {
-            Format::Lines => self.of_line(item)?,
-            Format::OtlpProto | Format::OtlpJson => self.of_otlp(item)?,
+            Format::Lines => {
+                let mut span = Span::default();
+                self.read_line(item, &mut span).map(|()| span)?
+            }
+            Format::OtlpProto => {
+                in_place::span_of(item, self.encoder.rules()).or_else(|| self.of_otlp(item))?
+            }
+            Format::OtlpJson => self.of_otlp(item)?,
         };
-        if span.is_error && span.message.is_empty() {
-            let find = |key: &&str| span.all_tags().find(|tag| tag.key == *key);
-            let message = MESSAGE_KEYS.iter().find_map(find).map(|tag| tag.value.text());
-            span.message = message.unwrap_or_default().into_owned().into();
-        }
+        find_message(&mut span);
         Some(span)
     }
 
-    fn of_line<'a>(&self, item: &'a [u8]) -> Option<Span<'a>> {
-        let line = line::Span::parse(item).ok()?;
-        let tag = |key, value| Tag { key: text(key), value: Value::Text(text(value)) };
-        let mut tags = Vec::with_capacity(1 + memchr::memchr_iter(b'&', line.tags).count());
-        tags.extend(line.keys_and_values().map(|(key, value)| tag(key, value)));
-        let (is_error, mut fields) = (self.rules.is_error(line.tags), Vec::new());
-        if is_error {
-            fields.push(tag(from_otlp::STATUS_CODE.as_bytes(), b"ERROR"));
-            let message = line.keys_and_values().find(|tag| tag.0 == b"error.message");
-            fields.extend(message.map(|it| tag(from_otlp::STATUS_DESCRIPTION.as_bytes(), it.1)));
+    /// Decodes a span that is stored apart from its resource and its scope, which the caller decodes once for many spans.
+    /// A line is given whole, and has its own service.
+    ///
+    /// The result replaces `span`, whose lists are used again, so that a usual span needs no allocation. It has no
+    /// fields of its scope, and it has a `context` only if it is an error.
+    pub fn read_bare<'a>(
+        &self,
+        bytes: &'a [u8],
+        service: &'a str,
+        context: impl Iterator<Item = Tag<'a>>,
+        span: &mut Span<'a>,
+    ) -> Option<()> {
+        span.clear();
+        if self.format == Format::Lines {
+            self.read_line(bytes, span)?;
+        } else {
+            if self.format == Format::OtlpProto && in_place::read_span(bytes, span).is_some() {
+                span.is_error = Facts::of(self.format, bytes, Some(self.encoder.rules()))?.is_error;
+            } else {
+                let mut item = Vec::with_capacity(bytes.len() + 64);
+                write_item(self.format, [&[]; 3], bytes, |it| item.extend_from_slice(it));
+                *span = self.of_otlp(&item)?;
+            }
+            span.service = service.into();
+            span.context.extend(span.is_error.then_some(context).into_iter().flatten());
         }
-        Some(Span {
-            id: line.id(),
-            parent_id: line.parent_id(),
-            service: text(line.service),
-            operation: text(line.name),
-            start_nanos: line.start_nanos(),
-            duration_nanos: line.duration_nanos(),
-            is_error,
-            fields,
-            context: vec![tag(b"host.name", line.host)],
-            tags,
-            ..Span::default()
-        })
+        find_message(span);
+        Some(())
     }
 
-    fn of_otlp(&self, item: &[u8]) -> Option<Span<'static>> {
+    /// Fills an empty `span`.
+    fn read_line<'a>(&self, item: &'a [u8], span: &mut Span<'a>) -> Option<()> {
+        let line = line::Span::parse(item).ok()?;
+        let tag = |key, value| Tag { key: text(key), value: Value::Text(text(value)) };
+        span.tags.reserve_exact(1 + memchr::memchr_iter(b'&', line.tags).count());
+        span.tags.extend(line.keys_and_values().map(|(key, value)| tag(key, value)));
+        span.is_error = self.rules.is_error(line.tags);
+        if span.is_error {
+            span.fields.push(tag(from_otlp::STATUS_CODE.as_bytes(), b"ERROR"));
+            let message = line.keys_and_values().find(|tag| tag.0 == b"error.message");
+            span.fields
+                .extend(message.map(|it| tag(from_otlp::STATUS_DESCRIPTION.as_bytes(), it.1)));
+        }
+        span.context.reserve_exact(1);
+        span.context.push(tag(b"host.name", line.host));
+        (span.id, span.parent_id) = (line.id(), line.parent_id());
+        (span.service, span.operation) = (text(line.service), text(line.name));
+        (span.start_nanos, span.duration_nanos) = (line.start_nanos(), line.duration_nanos());
+        Some(())
+    }
+
+    pub(crate) fn of_otlp(&self, item: &[u8]) -> Option<Span<'static>> {
         let (resource, scope, span) = self.encoder.decoded_span(item)?;
         let (service, mut context) = from_otlp::service_and_tags(resource);
         let fields = from_otlp::fields(&span, &scope);
@@ -122,6 +160,15 @@ impl Decoder {
             events: span.events.into_iter().map(event).collect(),
             links: span.links.into_iter().filter_map(link).collect(),
         })
+    }
+}
+
+/// Gives an error span whose status has no message the one in its attributes.
+fn find_message(span: &mut Span) {
+    if span.is_error && span.message.is_empty() {
+        let find = |key: &&str| span.all_tags().find(|tag| tag.key == *key);
+        let message = MESSAGE_KEYS.iter().find_map(find).map(|tag| tag.value.text());
+        span.message = message.unwrap_or_default().into_owned().into();
     }
 }
 

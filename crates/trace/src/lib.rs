@@ -23,6 +23,7 @@ mod condition;
 mod criteria;
 mod decode;
 pub mod from_otlp;
+mod in_place;
 mod origin;
 mod shared_ids;
 mod span;

@@ -16,7 +16,7 @@
 use etg_otlp::mentions_cancellation;
 
 use crate::call_order::TreeNode;
-use crate::span::Span;
+use crate::span::{REPLY_KEY, Span};
 
 /// In the order in which they are suspected.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -66,7 +66,7 @@ pub(crate) fn find(spans: &[Span], places: &[TreeNode]) -> Option<usize> {
             let is_handled = child.kind == ErrorKind::Refusal
                 && call.end_nanos() <= last_call_start[place.span]
                 && call.start_nanos < last_call_start[place.span];
-            let is_reply = call.tags.iter().any(|tag| tag.key == "asgi.event.type");
+            let is_reply = call.tags.iter().any(|tag| tag.key == REPLY_KEY);
             if !(span.is_error && (has_succeeded || is_handled || is_reply)) {
                 suspects.push(child);
             }

@@ -9,6 +9,10 @@ use etg_span::TraceId;
 use crate::shared_ids::Identity;
 use crate::times::Timing;
 
+const KIND_KEY: &str = "span.kind";
+/// Marks the spans in which Python's ASGI servers send a response.
+pub(crate) const REPLY_KEY: &str = "asgi.event.type";
+
 /// A span. Bytes that are not UTF-8 have become U+FFFD.
 #[derive(Clone, Debug, Default)]
 pub struct Span<'a> {
@@ -81,6 +85,35 @@ pub struct Link {
 }
 
 impl<'a> Span<'a> {
+    /// Empties it, and keeps the room in its lists.
+    pub(crate) fn clear(&mut self) {
+        let [tags, context, fields] =
+            [&mut self.tags, &mut self.context, &mut self.fields].map(|list| {
+                list.clear();
+                std::mem::take(list)
+            });
+        *self = Self { tags, context, fields, ..Self::default() };
+    }
+
+    /// Takes what decides a trace's tree, its origin and its cause. That is all of an error span, and little of any other.
+    pub fn take_outline(&mut self) -> Self {
+        if self.is_error {
+            return std::mem::take(self);
+        }
+        let is_read = |tag: &Tag| [KIND_KEY, REPLY_KEY].contains(&&*tag.key);
+        Self {
+            service: std::mem::take(&mut self.service),
+            operation: std::mem::take(&mut self.operation),
+            tags: self.tags.drain(..).filter(is_read).collect(),
+            message: Cow::default(),
+            context: Vec::new(),
+            fields: Vec::new(),
+            events: Vec::new(),
+            links: Vec::new(),
+            ..*self
+        }
+    }
+
     /// The end time, in nanoseconds since the Unix epoch.
     pub fn end_nanos(&self) -> u64 {
         self.start_nanos.saturating_add(self.duration_nanos)
@@ -88,7 +121,7 @@ impl<'a> Span<'a> {
 
     /// Its kind. A line has no field for that, but may have the tag `span.kind`.
     pub fn role(&self) -> &str {
-        let tagged = || match &self.tags.iter().find(|tag| tag.key == "span.kind")?.value {
+        let tagged = || match &self.tags.iter().find(|tag| tag.key == KIND_KEY)?.value {
             Value::Text(kind) => Some(&**kind),
             _ => None,
         };

@@ -51,6 +51,8 @@ pub async fn run(args: Args) -> Result<()> {
         store: args.store.location.clone(),
         index_folder: args.index.map_or_else(default_index_folder, Ok)?,
         index_bytes_max: u64::MAX,
+        shares_index: false,
+        copies_index: false,
         memory_bytes: args.memory,
         cluster_tls: args.tls.as_deref().map(TlsFlags::read).transpose()?,
         otlp_endpoint: None,

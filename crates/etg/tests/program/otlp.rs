@@ -293,7 +293,7 @@ async fn nor_is_a_reader_given_a_large_resource_once_for_each_trace() {
     assert!((1..20).contains(&copies), "a reader is given {copies} copies of the resource");
 }
 
-/// Each trace has a resource of its own, and two spans under one that all share. The index must drop the oldest traces.
+/// Each trace has a resource of its own, and two spans under one that all share. They take several times the limit of the index.
 #[test]
 fn the_page_gives_large_resources_back_for_as_long_as_it_has_their_traces() {
     const TRACES: u64 = 200;
@@ -313,7 +313,7 @@ fn the_page_gives_large_resources_back_for_as_long_as_it_has_their_traces() {
         let query = crate::query::Query::start(&world, "--index-size 16MiB");
         query.await_end();
         let kept = query.search("");
-        assert!((1..TRACES as usize / 2).contains(&kept.len()), "it has kept {}", kept.len());
+        assert_eq!(kept.len() as u64, TRACES);
         for id in kept {
             let trace = query.get(&format!("/api/v3/traces/{id}"));
             let groups = trace["result"]["resourceSpans"].as_array().unwrap().iter();

@@ -23,7 +23,7 @@ pub async fn status(State(app): State<Arc<App>>) -> Result<Json<Value>, ApiError
     // Read the freshness first, so that the count includes every trace that it covers.
     let freshness = app.freshness.lock().unwrap().now();
     let has_caught_up = app.has_caught_up();
-    let traces = app.read(|_, reader| reader.trace_count().map(Some)).await?;
+    let traces = app.read(|_, reader| Ok(Some(reader.trace_count()))).await?;
     Ok(Json(json!({
         "has_store": traces.is_some(),
         "has_caught_up": has_caught_up,

@@ -28,7 +28,7 @@ pub async fn trace(
     params: Parameters,
 ) -> Result<Response, ApiError> {
     let (id, bytes_max) = (trace_id(&id)?, app.limits.trace_bytes);
-    if let Some(known) = params.parsed::<i64>("unless")? {
+    if let Some(known) = params.parsed::<u64>("unless")? {
         let without_spans =
             app.read(move |source, reader| reader.load(source.manifest.input, id, 0));
         if without_spans.await?.is_some_and(|loaded| loaded.version() == known) {

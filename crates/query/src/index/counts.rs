@@ -1,101 +1,119 @@
-//! Keeps the tables `groups` and `counts` in step with the traces.
+//! How many traces each group has had in a slot of time: the sum over all segments, less the rows that were removed or have expired.
 
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
+use std::ops::Range;
+use std::sync::{Arc, Mutex};
 
 use anyhow::Result;
-use etg_diagnosis::Group;
-use rusqlite::{Transaction, params};
+use etg_diagnosis::Bin;
 
-use super::rows::Batch;
-use super::schema::{COUNT_WIDTHS, NANOS_PER_SECOND};
+use super::schema::{NANOS_PER_SECOND, count_slot, in_nanos, slot_second};
+use super::snapshot::Snapshot;
+use super::storage::segment::{Segment, Tab};
+use super::storage::table::keys;
 
-pub(super) fn add_groups(sql: &Transaction, batch: &Batch) -> Result<()> {
-    let mut seen = BTreeMap::new();
-    for row in &batch.rows {
-        let Some(group) = row.group else { continue };
-        let (first, last, output_millis) = seen.entry(group).or_insert((i64::MAX, 0, 0));
-        (*first, *last) = (row.times.failed.min(*first), row.times.failed.max(*last));
-        *output_millis = row.output_millis;
+/// The slots are added up in stretches that can have at most so many counts.
+const COUNTS_AT_ONCE: i64 = 400_000;
+/// No trace fails at or after this second.
+const END_SECOND: i64 = i64::MAX / NANOS_PER_SECOND + 1;
+
+impl Snapshot {
+    /// Visits the bins of this `width` that one `group` has, or all do, in the order of their times.
+    pub(super) fn for_each_bin(
+        &self,
+        width: i64,
+        seconds: Range<i64>,
+        group: Option<i64>,
+        mut visit: impl FnMut(i64, Bin),
+    ) -> Result<()> {
+        let [start, end] =
+            [seconds.start, seconds.end].map(|it| it.clamp(0, END_SECOND + width) / width * width);
+        let step = width * (COUNTS_AT_ONCE / (self.groups.len() as i64 + 1)).max(1);
+        for start in (start..end).step_by(step as usize) {
+            for ((start, group), traces) in
+                self.counts(width, start..end.min(start + step), group)?
+            {
+                if traces > 0 {
+                    visit(group, Bin { start, seconds: width, traces: traces as u64 });
+                }
+            }
+        }
+        Ok(())
     }
-    for (group, (first, last, output_millis)) in seen {
-        upsert_group(sql, &batch.groups[&group], first..=last, output_millis)?;
+
+    /// The bins of this `width` that `group` has within these `seconds`.
+    pub(super) fn bins_of(&self, group: i64, width: i64, seconds: Range<i64>) -> Result<Vec<Bin>> {
+        let mut bins = Vec::new();
+        self.for_each_bin(width, seconds, Some(group), |_, bin| bins.push(bin)).map(|()| bins)
     }
-    Ok(())
-}
 
-/// Makes a group, or notes that it has traces that `failed` at these times. It does not count them.
-pub(super) fn upsert_group(
-    sql: &Transaction,
-    group: &Group,
-    failed: RangeInclusive<i64>,
-    output_millis: i64,
-) -> Result<()> {
-    let mut upsert = sql.prepare_cached(
-        "INSERT INTO groups VALUES (?1, ?2, ?3, ?4, ?5, 0, ?6, ?7, ?8) ON CONFLICT DO UPDATE
-         SET first_failed = min(first_failed, ?6), last_failed = max(last_failed, ?7),
-             last_output = iif(?7 > last_failed, max(last_output, ?8), last_output)",
-    )?;
-    let Group { service, operation, peer, cause } = group;
-    upsert.execute(params![
-        group.id(),
-        service,
-        operation,
-        peer,
-        cause,
-        failed.start(),
-        failed.end(),
-        output_millis
-    ])?;
-    Ok(())
-}
-
-/// Adds `step` to the counts of each trace, which is given by its group and the time of its failure.
-pub(super) fn count(
-    sql: &Transaction,
-    traces: impl Iterator<Item = (i64, i64)>,
-    step: i64,
-) -> Result<()> {
-    let (mut totals, mut counts) = (BTreeMap::<_, i64>::new(), BTreeMap::<_, i64>::new());
-    for (group, failed) in traces {
-        *totals.entry(group).or_default() += step;
-        for width in COUNT_WIDTHS {
-            *counts.entry((width, failed / NANOS_PER_SECOND / width, group)).or_default() += step;
+    /// The first or the last of these `seconds` in which a trace has failed.
+    pub(super) fn outermost_second(
+        &self,
+        mut seconds: Range<i64>,
+        is_last: bool,
+    ) -> Result<Option<i64>> {
+        let mut length = 1;
+        loop {
+            let (times, extents) = (in_nanos(&seconds), self.segments.iter().map(|it| &it.failed));
+            let nearest = match is_last {
+                true => extents.filter_map(|it| it.last_in(&times)).max(),
+                false => extents.filter_map(|it| it.first_in(&times)).min(),
+            };
+            let Some(nearest) = nearest.map(|it| it / NANOS_PER_SECOND) else { return Ok(None) };
+            let (looked_at, mut found) = match is_last {
+                true => (seconds.start.max(nearest + 1 - length)..nearest + 1, None),
+                false => (nearest..seconds.end.min(nearest + length), None),
+            };
+            for ((second, _), _) in
+                self.counts(1, looked_at.clone(), None)?.into_iter().filter(|it| it.1 > 0)
+            {
+                found = found.filter(|_| !is_last).or(Some(second));
+            }
+            if found.is_some() {
+                return Ok(found);
+            }
+            seconds =
+                if is_last { seconds.start..looked_at.start } else { looked_at.end..seconds.end };
+            length *= 2;
         }
     }
-    let mut update = sql.prepare_cached("UPDATE groups SET traces = traces + ?2 WHERE grp = ?1")?;
-    totals.into_iter().try_for_each(|total| update.execute(total).map(drop))?;
-    let mut upsert = sql.prepare_cached(
-        "INSERT INTO counts VALUES (?1, ?2, ?3, ?4) ON CONFLICT DO UPDATE SET traces = traces + ?4",
-    )?;
-    let mut delete_empty =
-        sql.prepare_cached("DELETE FROM counts WHERE (width, slot, grp, traces) = (?, ?, ?, 0)")?;
-    for ((width, slot, group), traces) in counts {
-        upsert.execute([width, slot, group, traces])?;
-        if step < 0 {
-            delete_empty.execute([width, slot, group])?;
-        }
-    }
-    Ok(())
-}
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::index::Index;
-
-    /// Otherwise an incident that is over would be going on again when its held traces are released.
-    #[test]
-    fn a_groups_clock_is_set_only_by_a_newer_failure() {
-        let root = tempfile::tempdir().unwrap();
-        let mut writer = Index::open(root.path(), 1).unwrap().writer(1 << 20, u64::MAX).unwrap();
-        let sql = writer.sql.transaction().unwrap();
-        for (failed, output_millis, expected) in [(5, 10, 10), (5, 70, 10), (6, 80, 80)] {
-            upsert_group(&sql, &Group::default(), failed..=failed, output_millis).unwrap();
-            assert_eq!(
-                sql.query_row("SELECT last_output FROM groups", [], |it| it.get(0)),
-                Ok(expected)
-            );
+    /// By the start of the slot and the group. The bounds of `seconds` are those of slots.
+    fn counts(
+        &self,
+        width: i64,
+        seconds: Range<i64>,
+        group: Option<i64>,
+    ) -> Result<BTreeMap<(i64, i64), i64>> {
+        let (times, is_wanted) = (in_nanos(&seconds), |id: i64| group.is_none_or(|it| it == id));
+        let slots = keys(count_slot(width, seconds.start)..=count_slot(width, seconds.end - 1));
+        let counts = Mutex::new(BTreeMap::<_, i64>::new());
+        let segments =
+            Vec::from_iter(self.segments.iter().filter(|it| it.failed.first_in(&times).is_some()));
+        self.read_each(&segments, |segment: &&Arc<Segment>| {
+            let mut cursor = segment.scan(Tab::Counts, slots.clone());
+            while let Some((slot, id)) = cursor.advance()? {
+                if is_wanted(id as i64) {
+                    *counts.lock().unwrap().entry((slot_second(slot), id as i64)).or_default() +=
+                        cursor.decoded::<i64>()?;
+                }
+            }
+            Ok(())
+        })?;
+        let removing = self.segments.iter().filter(|it| it.removed.first_in(&times).is_some());
+        let removals = removing.flat_map(|it| &it.head.removals);
+        let removed = removals.filter(|it| it.row >= self.first_row && times.contains(&it.failed));
+        let expired = self.expired.iter().flat_map(|all| {
+            let [start, end] =
+                [seconds.start, seconds.end].map(|bound| all.partition_point(|it| it.0 < bound));
+            all[start..end].iter().copied()
+        });
+        let mut counts = counts.into_inner().unwrap();
+        let gone = removed.map(|it| (it.failed / NANOS_PER_SECOND, it.group)).chain(expired);
+        for (second, id) in gone.filter(|it| is_wanted(it.1)) {
+            *counts.entry((second / width * width, id)).or_default() -= 1;
         }
+        Ok(counts)
     }
 }

@@ -139,8 +139,8 @@ impl Reader {
         mut features: impl FnMut(&Trace) -> Option<Features>,
     ) -> Result<Vec<(i64, Features)>> {
         let (mut sample, mut spans) = (Vec::new(), 0);
-        self.search(search, |trace| {
-            let found = self.look_at(loading, &trace.id, &mut features)?.flatten();
+        self.search(&Search { loads_traces: true, ..search.clone() }, |trace| {
+            let found = self.look_at(loading, &trace, &mut features)?.flatten();
             sample.extend(found.map(|it| (trace.failed_ms as i64 / 1000, it)));
             spans += trace.spans;
             let is_full = sample.len() >= SAMPLE_TRACES || spans >= SAMPLE_SPANS;

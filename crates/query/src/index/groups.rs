@@ -5,12 +5,11 @@ use std::ops::{ControlFlow, Range};
 
 use anyhow::Result;
 use etg_diagnosis::{Group, Incident};
-use foldhash::HashSet;
 use serde::Serialize;
 
-use super::reader::Reader;
 use super::schema::COUNT_WIDTHS;
 use super::search::Search;
+use super::snapshot::Snapshot;
 use super::survey::{Survey, Surveyed};
 
 const GROUPS_SHOWN: usize = 100;
@@ -61,15 +60,7 @@ pub struct Surge {
     last_slot: i64,
 }
 
-impl Reader {
-    pub(super) fn group_ids(&self) -> Result<HashSet<i64>> {
-        Ok(self.rows("SELECT grp FROM groups", [])?.into_iter().map(|(id,)| id).collect())
-    }
-
-    pub fn trace_count(&self) -> Result<u64> {
-        Ok(self.rows::<(u64,)>("SELECT coalesce(sum(traces), 0) FROM groups", [])?[0].0)
-    }
-
+impl Snapshot {
     pub fn overview(&self, survey: &Survey) -> Result<Overview> {
         let Survey { frame, groups, .. } = survey;
         let mut counts = vec![0u32; frame.slot_count()];
@@ -92,10 +83,7 @@ impl Reader {
             newest_ms: Some(frame.newest_second * 1000),
             counts,
             group_count: groups.len(),
-            groups: shown
-                .into_iter()
-                .map(|(_, it)| self.listed(survey, it))
-                .collect::<Result<_>>()?,
+            groups: self.read_each(&shown, |(_, it)| self.listed(survey, it))?,
         })
     }
 
@@ -143,21 +131,11 @@ impl Reader {
 
     /// The first or the last second with a trace of `group`, within one `slot` that has one.
     fn outer_second(&self, group: i64, mut slot: Range<i64>, is_last: bool) -> Result<i64> {
-        let mut has_trace = self
-            .sql
-            .prepare_cached("SELECT 1 FROM counts WHERE width = ? AND slot = ? AND grp = ?")?;
         let widest = slot.end - slot.start;
         for width in COUNT_WIDTHS.into_iter().rev().filter(|&it| it < widest) {
-            let mut finer = Vec::from_iter(slot.start / width..slot.end / width);
-            if is_last {
-                finer.reverse();
-            }
-            for number in finer {
-                if has_trace.exists([width, number, group])? {
-                    slot = number * width..(number + 1) * width;
-                    break;
-                }
-            }
+            let bins = self.bins_of(group, width, slot.clone())?;
+            let outer = if is_last { bins.last() } else { bins.first() };
+            slot = outer.map_or(slot, |it| it.start..it.start + width);
         }
         Ok(slot.start)
     }

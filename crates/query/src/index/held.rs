@@ -1,14 +1,19 @@
-//! Queries about held traces: whether there are any, and for which peers they wait in vain.
+//! The peers for which held traces wait in vain.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 use anyhow::Result;
+use etg_span::TraceId;
 use etg_trace::silent_peer_flag;
 use serde::Serialize;
 
-use super::reader::Reader;
+use super::snapshot::Snapshot;
+use super::storage::segment::Tab;
 
 /// Peers are counted among this many of the newest traces. So a peer that has been named as silent
 /// leaves the list after a while, and the query's cost is bounded.
-const RECENT_ROWS: i64 = 100_000;
+const RECENT_ROWS: u64 = 100_000;
 const PEERS_SHOWN: usize = 10;
 
 /// A peer that had sent no span when the hold of some traces ran out.
@@ -22,24 +27,31 @@ pub struct UnansweredPeer {
     example: String,
 }
 
-impl Reader {
-    pub fn has_snapshots(&self) -> Result<bool> {
-        Ok(!self.rows::<(i64,)>("SELECT row FROM arriving LIMIT 1", [])?.is_empty())
-    }
-
+impl Snapshot {
     /// The candidates for `--silent-peer`, most frequent first.
     pub fn unanswered_peers(&self) -> Result<Vec<UnansweredPeer>> {
-        let query = "SELECT peer, found, id FROM (
-                         SELECT peer, count(*) AS found, max(row) AS row FROM unanswered_peers
-                         WHERE row > (SELECT rows FROM progress) - ? GROUP BY peer
-                     ) CROSS JOIN traces USING (row) ORDER BY found DESC, peer LIMIT ?";
-        let rows: Vec<(String, u64, String)> = self.rows(query, (RECENT_ROWS, PEERS_SHOWN))?;
-        let describe = |(peer, traces, example): (String, _, _)| UnansweredPeer {
+        let rows =
+            self.progress.rows.saturating_sub(RECENT_ROWS).max(self.first_row)..self.progress.rows;
+        let (removed, mut found) = (self.removed(&rows), BTreeMap::<String, (u64, TraceId)>::new());
+        let segments = self.segments_from(rows.start).iter();
+        for entry in segments.flat_map(|it| {
+            it.rows_in::<(TraceId, Vec<String>)>(Tab::Peers, rows.clone(), |row| {
+                removed.binary_search(&row).is_err()
+            })
+        }) {
+            let (_, (id, peers)) = entry?;
+            for peer in peers {
+                found.entry(peer).and_modify(|it| *it = (it.0 + 1, id)).or_insert((1, id));
+            }
+        }
+        let mut found = Vec::from_iter(found);
+        found.sort_by_key(|(_, (traces, _))| Reverse(*traces));
+        let describe = |(peer, (traces, id)): (String, (_, TraceId))| UnansweredPeer {
             flag: silent_peer_flag(&peer),
             peer,
             traces,
-            example,
+            example: id.to_string(),
         };
-        Ok(rows.into_iter().map(describe).collect())
+        Ok(found.into_iter().take(PEERS_SHOWN).map(describe).collect())
     }
 }

@@ -1,143 +1,160 @@
 //! Makes late spans searchable.
 //!
-//! A search may combine a term that only a late span has with one that only the trace has, so both
-//! must be terms of one row. The full-text index cannot add terms to a row, and does not give back
-//! those that the row has. So the trace is *merged*: it is loaded again with its late records, and its terms are
-//! replaced. Its group and its times may change by that, and the counts with them.
+//! A search may combine a term that only a late span has with one that only the trace has, so both must be terms of one
+//! row. So the trace is *merged*: it is loaded again with its late records, and gets a new row that is listed in the place of
+//! the old one. Its group and its times may change by that, and the counts with them.
 //!
-//! The transaction that adds a late record counts its spans at once, and lists its trace in the table `unmerged`. The
-//! one that merges the trace takes it out again. A crash between the two therefore loses nothing.
+//! Merging goes through the late records in rounds, and the index's progress says how far it has come. A round that a
+//! crash has cut short is done again, and passes over the traces that are up to date.
 //!
-//! A merge costs as much as the whole trace, and a long job gets a late record in every window. So merging has only a
-//! share of the writer's time, and the traces that have grown most for their size go first.
+//! A merge costs as much as the whole trace, and a long job gets a late record in every window. So within a round the small
+//! traces go first, and large ones get only a share of a thread's time.
 
+use std::collections::BTreeSet;
+use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use etg_diagnosis::{Group, reason, truncated};
-use etg_span::{Format, TraceId};
-use etg_trace::Trace;
-use rusqlite::{OptionalExtension, Transaction, params};
+use etg_span::TraceId;
 
-use super::counts::{count, upsert_group};
-use super::load::Loaded;
+use super::build::chunk::{About, ChunkBuilder};
 use super::reader::Reader;
-use super::rows::Times;
-use super::schema::weight;
-use super::write::{Writer, extend_time_range};
+use super::snapshot::Snapshot;
+use super::state::Index;
+use super::storage::rows::{Brief, Kind, Marks, Removal, Row};
+use super::terms::Fact;
+use super::write::Writer;
 
-/// No further merge is begun after this time.
-const TURN: Duration = Duration::from_millis(100);
-/// After a turn, merging rests this many times as long as that took.
+const ROUND_RECORDS_MAX: usize = 4_096;
+/// So many traces are fetched at once, and then make one segment.
+const BATCH_TRACES: usize = 64;
+/// After a trace of this weight, merging rests so many times as long as that took.
+const LARGE_BYTES: usize = 256 << 10;
 const REST_PER_TURN: u32 = 3;
 
-impl Writer {
-    /// Merges late records into their traces for one turn, unless merging has had its share of the time.
-    /// With `is_final`, it merges them all. `reader` must see every transaction so far. As many spans of a trace
-    /// are merged as [`Reader::load`] returns.
-    pub fn merge_late_records(
-        &mut self,
-        reader: impl Fn() -> Result<Reader>,
-        format: Format,
-        bytes_max: usize,
-        is_final: bool,
-    ) -> Result<()> {
-        let began = Instant::now();
-        if began < self.merging_rests_until && !is_final {
-            return Ok(());
-        }
-        let query = "SELECT row, id, first_row FROM unmerged CROSS JOIN traces USING (row)
-                     ORDER BY 1.0 * unmerged.spans / (traces.spans + late_spans) DESC";
-        let unmerged: Vec<(i64, String, i64)> = (self.sql.prepare_cached(query)?)
-            .query_map([], |row| row.try_into())?
-            .collect::<Result<_, _>>()?;
-        if unmerged.is_empty() {
-            return Ok(());
-        }
-        let (reader, sql) = (reader()?, self.sql.transaction()?);
-        for (row, id, first_row) in unmerged {
-            sql.prepare_cached("DELETE FROM unmerged WHERE row = ?")?.execute([row])?;
-            let Some(id) = TraceId::parse(id.as_bytes()) else { continue };
-            // Once the trace is at the limit, loading it again would add nothing.
-            let records = reader.records(id, 0)?;
-            let (merged, new): (Vec<_>, Vec<_>) = records.iter().partition(|it| it.row < first_row);
-            let merged_weight: usize =
-                merged.iter().map(|it| weight(it.copy.len(), it.spans)).sum();
-            if !new.is_empty()
-                && merged_weight < bytes_max
-                && let Some(loaded) = reader.load(format, id, bytes_max)?
-            {
-                merge(&sql, &reader, format, row, &loaded)?;
-            }
-            if began.elapsed() > TURN && !is_final {
-                break;
+/// A trace whose listed row lacks some late spans.
+struct Outdated {
+    /// The trace's own row.
+    first_row: u64,
+    listed: (u64, Brief, Row),
+    late_spans: u64,
+}
+
+impl Snapshot {
+    fn outdated(&self, id: TraceId) -> Result<Option<Outdated>> {
+        let (mut newest, mut late_spans) = (None, 0);
+        for segment in self.segments.iter().rev() {
+            for row in self.rows_with(segment, Fact::Id(id))?.into_iter().rev() {
+                let whole = self.row(row)?;
+                match whole.kind {
+                    _ if whole.id != id => {}
+                    Kind::Arriving => {}
+                    Kind::Late => late_spans += whole.spans,
+                    Kind::Merged(_) => _ = newest.get_or_insert((row, whole)),
+                    Kind::Trace => {
+                        let (listed, whole) = newest.unwrap_or((row, whole));
+                        let brief = self
+                            .brief_if_listed(listed)?
+                            .filter(|_| whole.late_spans != late_spans);
+                        return Ok(brief.map(|it| Outdated {
+                            first_row: row,
+                            listed: (listed, it, whole),
+                            late_spans,
+                        }));
+                    }
+                }
             }
         }
-        sql.commit()?;
-        self.merging_rests_until = Instant::now() + REST_PER_TURN * began.elapsed();
-        Ok(())
+        Ok(None)
     }
 }
 
-/// Replaces the terms of the trace in `row`, and what lists say about it.
-fn merge(
-    sql: &Transaction,
+/// Does one round, and returns whether there were any late records. `rest` is asked to sleep, and fails if the round is to end.
+pub fn merge_late_records(
+    index: &Index,
+    writer: &Mutex<Writer>,
+    rest: impl Fn(Duration) -> Result<()>,
+) -> Result<bool> {
+    let snapshot = index.snapshot();
+    let rows = snapshot.rows_from(snapshot.progress.merged_below, Fact::Kind(Kind::Late));
+    let rows = rows.take(ROUND_RECORDS_MAX).collect::<Result<Vec<_>>>()?;
+    let ids = rows.iter().map(|&row| Ok(snapshot.row(row)?.id)).collect::<Result<BTreeSet<_>>>()?;
+    let traces = snapshot.read_each(&Vec::from_iter(ids), |&id| snapshot.outdated(id))?;
+    let mut traces = Vec::from_iter(traces.into_iter().flatten());
+    traces.sort_by_key(|it| ((it.listed.2.spans + it.late_spans).ilog2().max(8), it.first_row));
+    let (mut builder, mut replaced) = (ChunkBuilder::new(&index.common), Vec::new());
+    for batch in traces.chunks(BATCH_TRACES) {
+        snapshot
+            .prefetch_traces(batch.iter().map(|it| (it.listed.2.id, it.first_row..u64::MAX)))?;
+        for (left, trace) in (0..batch.len()).rev().zip(batch) {
+            let began = Instant::now();
+            let bytes = add_merged_row(index, &Reader::new(snapshot.clone()), trace, &mut builder)?;
+            replaced.extend(bytes.map(|_| trace.listed.1.removal(trace.listed.0)));
+            let pause = if bytes > Some(LARGE_BYTES) {
+                REST_PER_TURN * began.elapsed()
+            } else {
+                Duration::ZERO
+            };
+            if !replaced.is_empty() && (left == 0 || !pause.is_zero()) {
+                writer.lock().unwrap().replace(&mut builder, std::mem::take(&mut replaced))?;
+                rest(pause)?;
+            }
+        }
+    }
+    let merged_below =
+        rows.get(ROUND_RECORDS_MAX - 1).map_or(snapshot.progress.rows, |last| last + 1);
+    if merged_below > snapshot.progress.merged_below {
+        drop(snapshot);
+        let mut writer = writer.lock().unwrap();
+        writer.progress.merged_below = merged_below;
+        index.update(|it| it.progress.merged_below = merged_below);
+    }
+    Ok(!rows.is_empty())
+}
+
+/// Returns the weight of the trace, unless the store no longer has it. As many of its spans count as [`Reader::load`] returns.
+fn add_merged_row(
+    index: &Index,
     reader: &Reader,
-    format: Format,
-    row: i64,
-    loaded: &Loaded,
-) -> Result<()> {
-    let Some(trace) = loaded.decoder(format).trace(loaded.items(format)) else { return Ok(()) };
-    let group = regroup(sql, row, &trace)?;
-    let Times { start, duration, failed } = Times::of(&trace);
-    let (entry, message) = (trace.entry(), reason(trace.origin()));
-    let (service, operation) = (truncated(&entry.service), truncated(&entry.operation));
-    sql.prepare_cached(
-        "UPDATE traces SET errors = max(errors, ?), start = ?, duration = ?, failed = ?, grp = ?,
-             entry_service = ?, entry_operation = ?, message = ? WHERE row = ?",
-    )?
-    .execute(params![
-        trace.errors(),
-        start,
-        duration,
-        failed,
-        group,
-        service,
-        operation,
-        message,
-        row
-    ])?;
-    extend_time_range(sql, failed, row..=row, start..=start.saturating_add(duration))?;
-
-    // A peer whose span came late is slow, not silent.
-    sql.prepare_cached("DELETE FROM unanswered_peers WHERE row = ?")?.execute([row])?;
+    outdated: &Outdated,
+    builder: &mut ChunkBuilder,
+) -> Result<Option<usize>> {
+    let (Outdated { first_row, listed: (_, brief, row), late_spans }, format) =
+        (outdated, index.common.format);
+    let loaded = reader.load_within(
+        format,
+        row.id,
+        *first_row..u64::MAX,
+        index.common.limits.trace_bytes,
+    )?;
+    let Some(loaded) = loaded else { return Ok(None) };
     let completeness = loaded.completeness(format);
-    sql.prepare_cached("UPDATE traces SET is_open_ended = ? WHERE row = ?")?
-        .execute((completeness.is_open_ended == Some(true), row))?;
-    for peer in completeness.unanswered_peers() {
-        sql.prepare_cached("INSERT INTO unanswered_peers VALUES (?, ?)")?.execute((row, peer))?;
-    }
-    sql.prepare_cached("REPLACE INTO terms (rowid, text) VALUES (?, ?)")?
-        .execute((row, reader.terms.of_trace(&trace, group, Vec::new())))?;
-    Ok(())
+    let Some(trace) = loaded.decoder(format).trace(loaded.items(format)) else { return Ok(None) };
+    trace.spans().iter().for_each(|span| builder.add_span_terms(span));
+    let about = About {
+        kind: Kind::Merged(*first_row),
+        window: reader.progress.checkpoint.window,
+        output_millis: reader.groups.get(&brief.group).map_or(0, |it| it.last_output_millis),
+        marks: Marks { is_open_ended: completeness.is_open_ended, ..row.marks },
+        spans: row.spans,
+        late_spans: *late_spans,
+        errors: row.errors.max(trace.errors() as u64),
+        // A peer whose span came late is slow, not silent.
+        unanswered_peers: completeness.unanswered_peers().into_iter().map(Into::into).collect(),
+        pointer: Default::default(),
+    };
+    builder.add_row(&trace, about);
+    Ok(Some(loaded.bytes()))
 }
 
-/// Counts the trace in `row` by the origin that it has now, and returns its group.
-fn regroup(sql: &Transaction, row: i64, trace: &Trace) -> Result<i64> {
-    let groups: usize = sql.query_row("SELECT count(*) FROM groups", [], |it| it.get(0))?;
-    let mut find = sql.prepare_cached("SELECT 1 FROM groups WHERE grp = ?")?;
-    let is_known = |group| matches!(find.query_row([group], |_| Ok(())).optional(), Ok(Some(())));
-    let names = Group::of(trace).within_limit(groups, is_known);
-    let (group, failed) = (names.id(), Times::of(trace).failed);
-    let query =
-        "SELECT grp, failed, last_output FROM traces CROSS JOIN groups USING (grp) WHERE row = ?";
-    let (old_group, old_failed, output_millis) = sql.query_row(query, [row], |it| it.try_into())?;
-    let before: (i64, i64) = (old_group, old_failed);
-    if before != (group, failed) {
-        upsert_group(sql, &names, failed..=failed, output_millis)?;
-        count(sql, [(group, failed)].into_iter(), 1)?;
-        count(sql, [before].into_iter(), -1)?;
-        sql.execute("DELETE FROM groups WHERE grp = ? AND traces = 0", [before.0])?;
+impl Writer<'_> {
+    /// Lists the merged rows in `builder` instead of the `replaced` ones, unless their traces have expired meanwhile.
+    fn replace(&mut self, builder: &mut ChunkBuilder, mut replaced: Vec<Removal>) -> Result<()> {
+        let (chunk, first_row) = (builder.take(), self.index.snapshot().first_row);
+        let rows = (self.progress.rows..).zip(&chunk.briefs);
+        let stale =
+            rows.filter(|(_, it)| matches!(it.1.kind, Kind::Merged(own) if own < first_row));
+        replaced.extend(stale.map(|(row, it)| it.1.removal(row)));
+        self.append(chunk, replaced, 0)
     }
-    Ok(group)
 }

@@ -1,22 +1,30 @@
-//! Loads a trace's spans from the index's own compressed copy.
+//! Loads a trace's spans from the store, at the places that its rows point to.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::sync::Arc;
 
-use anyhow::{Context, Result};
-use etg_core::{Doubts, WindowId};
-use etg_otlp::Encoder;
+use anyhow::{Result, bail};
+use etg_core::Doubts;
+use etg_otlp::{Encoder, weighted_bytes};
 use etg_span::{Format, Rule, Rules, TraceId};
-use etg_store::Checkpoint;
-use etg_trace::{Completeness, Decoder, Trace};
+use etg_store::{Checkpoint, NextTrace, Sections, StoreError, Traces};
+use etg_trace::{Completeness, Decoder};
+use futures::{StreamExt, stream};
 
+use super::allowance::{Allowance, Size};
 use super::reader::Reader;
-use super::rows::DamagedCopy;
-use super::schema::weight;
+use super::snapshot::Snapshot;
+use super::storage::rows::{Kind, Marks, Pointer, Source};
+use super::storage::segment::{Backend, Segment};
 use super::terms::Fact;
 
 /// At most this many records (a trace and its late records) are loaded for one ID. Further ones are only counted.
 const RECORDS_MAX: usize = 10_000;
+/// So many records are fetched from a bucket side by side, if each is no larger than this.
+pub(super) const PREFETCHED_MAX: usize = 32;
+const PREFETCHED_KIB_MAX: usize = 128;
+const ALL_ROWS: Range<u64> = 0..u64::MAX;
 
 /// All that is known under one ID: the trace and any late records, or the snapshot of a held trace.
 #[derive(Debug)]
@@ -36,31 +44,35 @@ pub struct Loaded {
 struct Further {
     spans: usize,
     doubts: Doubts,
-    last_row: i64,
+    last_row: u64,
 }
 
 #[derive(Debug)]
 pub struct Stored {
-    /// Its number in the table `traces`.
-    pub row: i64,
+    pub row: u64,
     pub checkpoint: Checkpoint,
-    /// `None` for a late record.
-    pub group: Option<i64>,
-    is_arriving: bool,
-    doubts: Doubts,
-    is_open_ended: bool,
-    /// `None` if the trace is of a kind that is never held.
-    silent_peers: Option<Vec<String>>,
+    kind: Kind,
+    marks: Marks,
+    source: Arc<Source>,
+    pointer: Pointer,
     /// The number of spans in the store. For a very large trace, `framed` holds fewer.
     pub spans: usize,
-    /// Where its spans start in their row of the table `copies`, and their size with all their contexts.
-    pub(super) copy: Range<usize>,
     pub framed: Vec<u8>,
 }
 
 impl Stored {
     pub fn is_late(&self) -> bool {
-        self.group.is_none()
+        self.kind == Kind::Late
+    }
+
+    /// Its framed items, if they are where its row points.
+    async fn read_in_place(&self, backend: &Backend) -> Option<Vec<u8>> {
+        let mut pieces = Vec::new();
+        for (map, range) in self.source.pages.iter().zip(&self.pointer.ranges) {
+            pieces
+                .push(backend.store.read_spans(backend.format, map, range.clone(), backend).await?);
+        }
+        if pieces.len() > 1 { Some(pieces.concat()) } else { pieces.pop() }
     }
 }
 
@@ -70,20 +82,22 @@ impl Loaded {
     }
 
     /// A number that changes whenever the trace gains spans or is released.
-    pub fn version(&self) -> i64 {
+    pub fn version(&self) -> u64 {
         self.records.last().map_or(0, |record| record.row).max(self.further.last_row)
     }
 
     pub fn completeness(&self, format: Format) -> Completeness {
         let records = || self.records.iter();
-        let silent_peers = records().find_map(|record| record.silent_peers.as_deref());
+        let silent_peers = records().find_map(|record| record.source.silent_peers.as_deref());
         let late_spans: usize = records().filter(|it| it.is_late()).map(|it| it.spans).sum();
         let marks = Completeness {
-            is_arriving: records().any(|record| record.is_arriving),
-            doubts: records().map(|record| record.doubts).fold(self.further.doubts, Doubts::and),
+            is_arriving: records().any(|record| record.kind == Kind::Arriving),
+            doubts: records()
+                .map(|record| record.marks.doubts)
+                .fold(self.further.doubts, Doubts::and),
             is_end_inferred: silent_peers.is_some(),
             late_spans: (late_spans + self.further.spans) as u64,
-            is_open_ended: Some(records().any(|record| record.is_open_ended)),
+            is_open_ended: Some(records().any(|record| record.marks.is_open_ended == Some(true))),
             ..Completeness::default()
         };
         marks.with_open_ends(format, self.items(format), silent_peers.unwrap_or_default())
@@ -118,136 +132,242 @@ pub struct Loading {
     pub bytes_max: usize,
 }
 
-impl Reader {
-    /// What `look` finds in the trace with this ID, as a list has it.
-    pub fn look_at<T>(
-        &self,
-        loading: Loading,
-        id: &str,
-        look: impl FnOnce(&Trace) -> T,
-    ) -> Result<Option<T>> {
-        let Loading { format, bytes_max } = loading;
-        self.memory.briefly(|| {
-            let loaded = TraceId::parse(id.as_bytes()).map(|id| self.load(format, id, bytes_max));
-            let loaded = loaded.transpose()?.flatten();
-            Ok(loaded.and_then(|it| Some(look(&it.decoder(format).trace(it.items(format))?))))
-        })
+impl Snapshot {
+    /// The rows that may be of `id`, in the segments that have some of `rows` and in the unfinished ones.
+    fn rows_of(&self, id: TraceId, rows: Range<u64>) -> Result<Vec<u64>> {
+        let is_wanted = |it: &&Arc<Segment>| {
+            !it.head.link.is_finished
+                || it.head.first_row < rows.end && it.head.rows().end > rows.start
+        };
+        let segments = Vec::from_iter(self.segments.iter().filter(is_wanted));
+        let read = |it: &&Arc<Segment>| self.rows_with(it, Fact::Id(id));
+        let found = match rows == ALL_ROWS {
+            true => self.read_each(&segments, read)?,
+            false => segments.iter().map(read).collect::<Result<_>>()?,
+        };
+        Ok(found.concat())
     }
 
-    /// Loads the trace with this ID. Spans beyond `bytes_max` are counted, and left out.
-    pub fn load(&self, format: Format, id: TraceId, bytes_max: usize) -> Result<Option<Loaded>> {
-        let Some(id) = self.spelling(format, id)? else { return Ok(None) };
-        let records = self.records(id, 0)?;
-        let (error_rules, further) = (self.error_rules(&records)?, self.further(id, &records)?);
-        let mut loaded = Loaded { id, records, further, error_rules, weight: 0 };
-        let mut is_full = bytes_max == 0;
-        for record in &mut loaded.records {
-            if is_full {
-                break;
-            }
-            self.memory.add(weight(record.copy.len(), record.spans), bytes_max);
-            let copy = self.copy(record.row, record.copy.clone())?;
-            // The index has kept no more of any one record than may be loaded.
-            let is_first = loaded.weight == 0;
-            for item in format.items(&copy) {
-                let weighted_bytes = etg_otlp::weighted_bytes(format, item);
-                is_full = !is_first && loaded.weight + weight(weighted_bytes, 1) > bytes_max;
-                if is_full {
-                    break;
-                }
-                self.memory.add(weighted_bytes - item.len(), bytes_max);
-                loaded.weight += weight(weighted_bytes, 1);
-                format.frame(item, |bytes| record.framed.extend(bytes));
-            }
-            record.framed.shrink_to_fit();
-        }
-        Ok(Some(loaded))
-    }
-
-    /// The ID of the trace that is meant by `asked`, if the index has one. Late records outlast their trace in
-    /// retention, and by themselves they are no trace.
+    /// The ID of the trace that is meant by `asked`, if the index has one, and the rows that may be of that. Late records
+    /// outlast their trace in retention, and by themselves they are no trace.
     ///
     /// In OTLP an ID is a number, and leading zeros mean nothing. In lines it is text, and `0a` is not `a`. But
     /// Jaeger's API and OTLP pad every ID to 16 or 32 digits, so those spellings also stand for shorter ones.
-    pub(super) fn spelling(&self, format: Format, asked: TraceId) -> Result<Option<TraceId>> {
-        let query =
-            "SELECT id FROM terms CROSS JOIN traces ON row = terms.rowid WHERE terms MATCH ?";
-        let rows = self.rows::<(String,)>(query, [self.terms.text([Fact::Id(asked)])])?;
-        let digits = asked.to_string().len();
-        let is_meant = |(id,): &&(String,)| {
-            format != Format::Lines
-                || id.len() == digits
-                || ([16, 32].contains(&digits) && id.len() < digits)
-        };
-        let ids = rows.iter().filter(is_meant).filter_map(|(id,)| TraceId::parse(id.as_bytes()));
-        Ok(ids.filter(|id| id.equals_padded(asked)).min_by_key(|&id| id != asked))
+    pub(super) fn spelling(
+        &self,
+        format: Format,
+        asked: TraceId,
+    ) -> Result<Option<(TraceId, Vec<u64>)>> {
+        let (rows, digits, mut found) = (self.rows_of(asked, ALL_ROWS)?, asked.digits(), None);
+        for &row in &rows {
+            let whole = self.row(row)?;
+            let is_meant = format != Format::Lines
+                || whole.id.digits() == digits
+                || ([16, 32].contains(&digits) && whole.id.digits() < digits);
+            if is_meant
+                && whole.id.equals_padded(asked)
+                && whole.kind != Kind::Late
+                && self.is_record(row, whole.kind)?
+            {
+                found = found.filter(|_| whole.id != asked).or(Some(whole.id));
+            }
+            if found == Some(asked) {
+                break;
+            }
+        }
+        Ok(found.map(|id| (id, rows)))
+    }
+
+    /// Whether a row stands for spans that belong to its trace.
+    fn is_record(&self, row: u64, kind: Kind) -> Result<bool> {
+        Ok(match kind {
+            Kind::Trace | Kind::Late => true,
+            Kind::Arriving => self.brief_if_listed(row)?.is_some(),
+            Kind::Merged(_) => false,
+        })
     }
 
     /// The first [`RECORDS_MAX`] records with exactly this ID that come after the row `after`, without their spans.
-    pub fn records(&self, id: TraceId, after: i64) -> Result<Vec<Stored>> {
-        let mut statement = self.sql.prepare_cached(
-            "SELECT row, window, shard, spans_before, grp, is_arriving, doubts, silent_peers,
-                    spans, copy_offset, copy_bytes, is_open_ended
-             FROM terms CROSS JOIN traces ON row = terms.rowid
-             WHERE terms MATCH ? AND terms.rowid > ? AND id = ? ORDER BY terms.rowid LIMIT ?",
-        )?;
-        let terms =
-            self.terms.text([Fact::Id(id), Fact::LateOf(id)]).trim_end().replace(' ', " OR ");
-        statement.query_and_then((terms, after, id.to_string(), RECORDS_MAX), record)?.collect()
+    pub fn records(&self, id: TraceId, after: u64) -> Result<Vec<Stored>> {
+        let rows = self.rows_of(id, after..u64::MAX)?;
+        self.records_in(id, &rows[rows.partition_point(|&row| row <= after)..])
+            .take(RECORDS_MAX)
+            .collect()
     }
 
-    fn further(&self, id: TraceId, first: &[Stored]) -> Result<Further> {
-        let mut further = Further::default();
-        let mut after = first.get(RECORDS_MAX - 1).map(|last| last.row);
-        while let Some(row) = after {
-            let records = self.records(id, row)?;
-            for record in &records {
-                further.spans += record.spans;
-                (further.doubts, further.last_row) =
-                    (further.doubts.and(record.doubts), record.row);
+    fn records_in(&self, id: TraceId, rows: &[u64]) -> impl Iterator<Item = Result<Stored>> {
+        let mut last = None::<(u64, Arc<Source>)>;
+        let mut record = move |row: u64| {
+            let whole = self.row(row)?;
+            if whole.id != id || !self.is_record(row, whole.kind)? {
+                return Ok(None);
             }
-            after = records.last().map(|last| last.row);
-        }
-        Ok(further)
+            let first_row = row - whole.pointer.rows_before;
+            let source = match last.take().filter(|it| it.0 == first_row) {
+                Some((_, source)) => source,
+                None => self.source_of(row, &whole)?.into(),
+            };
+            last = Some((first_row, source.clone()));
+            let checkpoint = Checkpoint {
+                spans: source.start.spans + whole.pointer.spans_before,
+                ..source.start
+            };
+            let (kind, marks, spans, pointer) =
+                (whole.kind, whole.marks, whole.spans as usize, whole.pointer);
+            Ok(Some(Stored {
+                row,
+                checkpoint,
+                kind,
+                marks,
+                source,
+                pointer,
+                spans,
+                framed: Vec::new(),
+            }))
+        };
+        rows.iter().filter_map(move |&row| record(row).transpose())
     }
 
-    /// The rules of all windows that have output one of `records`.
-    fn error_rules(&self, records: &[Stored]) -> Result<Vec<Rule>> {
-        let query = "SELECT rules FROM error_rules WHERE window <= ? ORDER BY window DESC LIMIT 1";
-        let mut all = BTreeSet::new();
-        for record in records {
-            for (rules,) in self.rows::<(String,)>(query, [record.checkpoint.window.0])? {
-                for rule in rules.split_terminator('\n') {
-                    all.insert(rule.parse().context(DamagedCopy)?);
-                }
-            }
+    /// In a bucket, brings these traces into the cache side by side. Each is given as for [`Reader::load_within`].
+    pub(super) fn prefetch_traces(
+        &self,
+        traces: impl Iterator<Item = (TraceId, Range<u64>)>,
+    ) -> Result<()> {
+        if self.backend.store.is_billed() {
+            let records = self.read_each(&Vec::from_iter(traces), |(id, rows)| {
+                self.records_in(*id, &self.rows_of(*id, rows.clone())?)
+                    .take(4)
+                    .collect::<Result<Vec<_>>>()
+            })?;
+            self.prefetch(records.iter().flatten())?;
         }
-        Ok(all.into_iter().collect())
+        Ok(())
     }
 
-    fn copy(&self, row: i64, range: Range<usize>) -> Result<Vec<u8>> {
-        let query = "SELECT bytes, zstd FROM copies WHERE last_row >= ? ORDER BY last_row LIMIT 1";
-        let (all_bytes, compressed): (usize, Vec<u8>) =
-            self.rows(query, [row])?.pop().context(DamagedCopy)?;
-        let all = zstd::bulk::decompress(&compressed, all_bytes).context(DamagedCopy)?;
-        self.with_contexts(row, range.len(), all.get(range.start..).context(DamagedCopy)?)
+    fn prefetch<'a>(&self, records: impl Iterator<Item = &'a Stored>) -> Result<()> {
+        let small = stream::iter(records.filter(|it| it.pointer.weight_kib <= PREFETCHED_KIB_MAX));
+        let at_once = (self.backend.cache.bytes_max >> 20).clamp(1, PREFETCHED_MAX);
+        self.backend.wait_for(
+            small
+                .for_each_concurrent(at_once, async |it| _ = it.read_in_place(&self.backend).await),
+        )
     }
 }
 
-fn record(row: &rusqlite::Row) -> Result<Stored> {
-    let silent_peers = row.get::<_, Option<String>>(7)?.map(|json| serde_json::from_str(&json));
-    let (offset, bytes): (usize, usize) = (row.get(9)?, row.get(10)?);
-    let window = WindowId(row.get(1)?);
-    Ok(Stored {
-        row: row.get(0)?,
-        checkpoint: Checkpoint { window, shard: row.get(2)?, spans: row.get(3)? },
-        group: row.get(4)?,
-        is_arriving: row.get(5)?,
-        doubts: Doubts(row.get(6)?),
-        is_open_ended: row.get(11)?,
-        silent_peers: silent_peers.transpose().context(DamagedCopy)?,
-        spans: row.get(8)?,
-        copy: offset..offset + bytes,
-        framed: Vec::new(),
-    })
+impl Reader {
+    /// Loads the trace with this ID. Spans beyond `bytes_max` are counted, and left out.
+    pub fn load(&self, format: Format, id: TraceId, bytes_max: usize) -> Result<Option<Loaded>> {
+        let Some((id, rows)) = self.spelling(format, id)? else { return Ok(None) };
+        self.load_rows(format, id, &rows, bytes_max)
+    }
+
+    /// The same for a trace whose records are known to be among these `rows`, but for those that have just come. That
+    /// saves a lookup in every other finished segment.
+    pub fn load_within(
+        &self,
+        format: Format,
+        id: TraceId,
+        rows: Range<u64>,
+        bytes_max: usize,
+    ) -> Result<Option<Loaded>> {
+        self.load_rows(format, id, &self.rows_of(id, rows)?, bytes_max)
+    }
+
+    fn load_rows(
+        &self,
+        format: Format,
+        id: TraceId,
+        rows: &[u64],
+        bytes_max: usize,
+    ) -> Result<Option<Loaded>> {
+        let (mut all, mut further) = (self.records_in(id, rows), Further::default());
+        let mut records = all.by_ref().take(RECORDS_MAX).collect::<Result<Vec<_>>>()?;
+        for record in all {
+            let Stored { spans, marks, row, .. } = record?;
+            further = Further {
+                spans: further.spans + spans,
+                doubts: further.doubts.and(marks.doubts),
+                last_row: row,
+            };
+        }
+        let rules = BTreeSet::from_iter(records.iter().flat_map(|it| &it.source.error_rules));
+        let error_rules =
+            rules.into_iter().map(|it| it.parse()).collect::<Result<Vec<Rule>, _>>()?;
+        let decoder = std::cell::LazyCell::new(|| Decoder::new(format, Rules::new(&error_rules)));
+        let (mut allowance, mut is_full) = (Allowance::new(bytes_max), bytes_max == 0);
+        for some in records.chunks_mut(PREFETCHED_MAX) {
+            if some.len() > 1 && !is_full && self.backend.store.is_billed() {
+                self.prefetch(some.iter())?;
+            }
+            for record in some {
+                let (mut framed, was_full) = (Vec::new(), is_full);
+                let admit = |item: &[u8]| {
+                    let size =
+                        Size { bytes: item.len(), weighted_bytes: weighted_bytes(format, item) };
+                    if allowance.admits(size, || decoder.is_error(item)) {
+                        self.memory.add(size.weighted_bytes - size.bytes, bytes_max);
+                        format.frame(item, |bytes| framed.extend_from_slice(bytes));
+                    } else {
+                        is_full = true;
+                    }
+                };
+                if !was_full && !self.read_record(record, bytes_max, admit)? {
+                    return Ok(None);
+                }
+                framed.shrink_to_fit();
+                record.framed = framed;
+            }
+        }
+        let loaded = Loaded {
+            id,
+            records,
+            further,
+            error_rules: error_rules.clone(),
+            weight: allowance.weight,
+        };
+        Ok(Some(loaded).filter(|it| it.records.iter().any(|it| !it.is_late())))
+    }
+
+    /// Passes the items of `record` to `take`. Returns false if the store no longer has them.
+    fn read_record(
+        &self,
+        record: &Stored,
+        bytes_max: usize,
+        mut take: impl FnMut(&[u8]),
+    ) -> Result<bool> {
+        let backend @ Backend { store, format, .. } = &*self.backend;
+        let weight = record.pointer.weight_kib << 10;
+        self.memory.add(weight, bytes_max);
+        if weight <= bytes_max
+            && let Some(framed) = backend.wait_for(record.read_in_place(backend))?
+        {
+            format.items(&framed).for_each(take);
+            return Ok(true);
+        }
+        // This holds a whole page.
+        self.memory.add(bytes_max, bytes_max);
+        let traces = Traces::of_part(store.clone(), *format, record.checkpoint);
+        let mut traces = traces.with_sections(Sections::WithArriving).with_piece_bytes(1 << 20);
+        loop {
+            match backend.wait_for(traces.next())? {
+                Ok(NextTrace::Trace(piece)) => {
+                    piece.items().for_each(&mut take);
+                    if piece.is_last {
+                        return Ok(true);
+                    }
+                }
+                Ok(NextTrace::Pending)
+                    if backend.wait_for(store.low_watermark())??.window
+                        <= record.checkpoint.window =>
+                {
+                    bail!(
+                        "the part that has this trace is missing from the store; run `etg repair`"
+                    )
+                }
+                // Its part was given up, or has expired.
+                Ok(_) | Err(StoreError::Expired { .. }) => return Ok(false),
+                Err(error) => return Err(error.into()),
+            }
+        }
+    }
 }

@@ -1,43 +1,58 @@
-//! The index: one SQLite file, which can be deleted at any time and is then rebuilt from the store.
-//! `schema.sql` describes its tables.
+//! The index: a row and search terms for each trace, and counts by group. It has no spans, but points into the store's
+//! parts. It can be deleted at any time, and is then made again.
 //!
-//! A [`Batcher`] prepares the batches that a [`Writer`] commits. A [`Reader`] sees one snapshot.
+//! It is a list of immutable segments, as in an LSM tree (`storage`).
 //!
-//! A held trace has a row like any other, made from its newest snapshot in the store. The transaction
-//! that adds a newer snapshot, or the released trace, also removes that row and takes it out of the
-//! counts. So at no moment is a trace listed or counted twice.
+//! ```text
+//! pages --> Indexer (one a thread) --> Writer --> segments in memory --> larger ones in files --> the store
+//!           build                      write                 compaction                    sharing
+//! ```
+//!
+//! A row is never changed. A newer segment *removes* it instead, when a held trace is released (`write`) or gets late
+//! spans (`late`). Old rows leave by `expiry`. A [`Reader`] answers a request from one [`Snapshot`](snapshot::Snapshot).
 
-mod batch;
-mod contexts;
+mod allowance;
+mod build;
+mod compaction;
 mod counts;
-mod database;
 mod detail;
+mod expiry;
 mod folder;
 mod groups;
 mod held;
 mod late;
 mod load;
+mod names;
+mod opening;
 mod period;
 mod reader;
-mod rows;
+mod scan;
 mod schema;
 mod search;
-mod searches;
-mod shared;
+mod sharing;
+mod snapshot;
+mod state;
+mod storage;
 mod survey;
 mod terms;
+mod turn;
 mod write;
 
-pub use self::batch::Batcher;
-pub use self::database::Index;
+pub use self::build::page::{Fragment, Indexer, Stretch, Yield};
 pub use self::detail::Comparison;
 pub use self::folder::create_folder;
 pub use self::groups::{Listed, Overview, Surge};
+pub use self::late::merge_late_records;
 pub use self::load::{Loaded, Loading};
+pub use self::opening::Opening;
 pub use self::period::Period;
 pub use self::reader::Reader;
-pub use self::rows::Batch;
-pub use self::schema::IndexProgress;
+pub use self::schema::Limits;
 pub use self::search::{Scope, Search};
+pub use self::sharing::Sharing;
+pub use self::state::Index;
+pub use self::storage::chain::Link;
+pub use self::storage::rows::Source as RowSource;
 pub use self::survey::{Quiet, Survey, Surveyed, View};
+pub use self::turn::return_free_pages_with;
 pub use self::write::Writer;

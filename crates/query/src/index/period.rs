@@ -5,8 +5,9 @@ use std::time::UNIX_EPOCH;
 
 use anyhow::Result;
 
-use super::reader::Reader;
 use super::schema::{COUNT_WIDTHS, NANOS_PER_SECOND};
+use super::snapshot::Snapshot;
+use super::storage::rows::Progress;
 
 /// A plot uses the finest slot width at which it has at most this many slots.
 const SLOTS_MAX: i64 = 180;
@@ -50,16 +51,15 @@ impl Frame {
     }
 }
 
-impl Reader {
+impl Snapshot {
     /// It is `None` if the index has no traces.
     pub(super) fn frame(&self, period: Period) -> Result<Option<Frame>> {
-        let (Some((oldest_second, _)), Some((_, newest_second))) =
-            (self.seconds_at("ASC")?, self.seconds_at("DESC")?)
+        let (Some(oldest_second), Some(newest_second)) =
+            (self.seconds_at(false)?, self.seconds_at(true)?)
         else {
             return Ok(None);
         };
-        let (lead_seconds, dropped_until): (i64, Option<i64>) =
-            self.rows("SELECT lead_seconds, dropped_until FROM progress", [])?[0];
+        let Progress { lead_seconds, dropped_until, .. } = self.progress;
         let watched_from = dropped_until
             .map_or(oldest_second - lead_seconds, |it| oldest_second.min(it / NANOS_PER_SECOND))
             .max(0);
@@ -68,8 +68,7 @@ impl Reader {
         let (wanted, end) =
             period.end_second.map(i64::from).map_or(newest_period, |end| (end - seconds, end));
         // Omit the time before the first span. It would compress the plot, and look like a period without failures.
-        let query = "SELECT coalesce(min(slot), ?1) FROM counts WHERE width = 1 AND slot >= ?1";
-        let first_second = self.rows::<(i64,)>(query, [wanted])?[0].0;
+        let first_second = self.outermost_second(wanted..i64::MAX, false)?.unwrap_or(wanted);
         let start = wanted.max(watched_from.min(first_second)).min(end - 1);
         let fits = |width: &i64| (end - start) / width <= SLOTS_MAX;
         let width = COUNT_WIDTHS.into_iter().find(fits).unwrap_or(86_400);
@@ -78,13 +77,36 @@ impl Reader {
         Ok(Some(Frame { width, slots, newest_second: newest_period.0 + seconds - 1, watched_from }))
     }
 
-    /// The range of seconds in which traces failed, near the start (`ASC`) or the end (`DESC`) of
-    /// the output. Outliers, which come from wrong clocks, are ignored.
-    fn seconds_at(&self, order: &str) -> Result<Option<(i64, i64)>> {
-        let query =
-            format!("SELECT failed FROM traces WHERE grp NOTNULL ORDER BY row {order} LIMIT ?");
-        let times = self.rows::<(i64,)>(&query, [CLOCK_TRACES])?;
-        let mut seconds: Vec<_> = times.iter().map(|time| time.0 / NANOS_PER_SECOND).collect();
+    /// When the first or the last [`CLOCK_TRACES`] of the output failed.
+    fn outer_seconds(&self, at_end: bool) -> Result<Vec<i64>> {
+        let (mut left, mut seconds) = (self.first_row..self.progress.rows, Vec::new());
+        while seconds.len() < CLOCK_TRACES && !left.is_empty() {
+            let segment = self.segment_of(if at_end { left.end - 1 } else { left.start });
+            let (own, step) = (segment.head.rows(), 2 * CLOCK_TRACES as u64);
+            let rows;
+            (rows, left) = match at_end {
+                true => {
+                    let cut = left.end.saturating_sub(step).max(own.start);
+                    (cut..left.end, left.start..cut)
+                }
+                false => {
+                    let cut = own.end.min(left.start + step);
+                    (left.start..cut, cut..left.end)
+                }
+            };
+            let mut listed = self.listed_in(segment, rows, |_| true).collect::<Result<Vec<_>>>()?;
+            if at_end {
+                listed.reverse();
+            }
+            seconds.extend(listed.iter().map(|it| it.1.failed / NANOS_PER_SECOND));
+        }
+        seconds.truncate(CLOCK_TRACES);
+        Ok(seconds)
+    }
+
+    /// The first or the last second in which a trace failed. Outliers, which come from wrong clocks, are ignored.
+    fn seconds_at(&self, at_end: bool) -> Result<Option<i64>> {
+        let mut seconds = self.outer_seconds(at_end)?;
         seconds.sort_unstable();
         let quartile = |number: usize| seconds.get(seconds.len() * number / 4);
         let (Some(low), Some(median), Some(high)) = (quartile(1), quartile(2), quartile(3)) else {
@@ -93,10 +115,8 @@ impl Reader {
         // When traces are rare, correct timestamps are far apart too, so the tolerance grows with
         // the interquartile range. A timestamp close to our own clock is always accepted.
         let slack = CLOCK_ERROR_SECONDS_MAX.max(10 * (high - low));
-        let query = "SELECT (SELECT min(slot) FROM counts WHERE width = 1 AND slot >= ?),
-                            (SELECT max(slot) FROM counts WHERE width = 1 AND slot <= ?)";
         let latest = (median + slack).max(now_second() + CLOCK_ERROR_SECONDS_MAX);
-        Ok(self.rows(query, [median - slack, latest])?.pop())
+        self.outermost_second(median - slack..latest + 1, at_end)
     }
 
     /// The seconds at which the period of the newest `seconds` should start and end, if the newest traces
@@ -106,10 +126,9 @@ impl Reader {
     /// The period then covers both if it can, and otherwise goes by our clock.
     fn newest_period(&self, seconds: i64, newest_second: i64) -> Result<(i64, i64)> {
         let now = now_second();
-        let query = "SELECT max(slot) FROM counts WHERE width = 1 AND slot BETWEEN ? AND ?";
         let recent =
-            self.rows::<(Option<i64>,)>(query, [now - seconds, now + CLOCK_ERROR_SECONDS_MAX])?;
-        let present = recent[0].0.map_or(newest_second, |second| second.min(newest_second));
+            self.outermost_second(now - seconds..now + CLOCK_ERROR_SECONDS_MAX + 1, true)?;
+        let present = recent.map_or(newest_second, |second| second.min(newest_second));
         let last =
             if newest_second - present > STRETCH_SECONDS_MAX { present } else { newest_second };
         Ok((present + 1 - seconds, last + 1))

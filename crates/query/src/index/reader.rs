@@ -1,46 +1,22 @@
-//! A read-only snapshot of the index. The modules beside this one add its queries.
+//! What one request reads the index with. The modules beside this one add its queries.
 
 use std::cell::{Cell, OnceCell};
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Arc, Mutex};
 
-use anyhow::{Result, anyhow};
-use rusqlite::Connection;
+use super::snapshot::Snapshot;
+use super::turn::Turn;
 
-use super::schema::IndexProgress;
-use super::terms::Terms;
-
-/// One snapshot of the index.
+/// One snapshot of the index, and an account of the spans that were loaded through it.
+#[derive(derive_more::Deref)]
 pub struct Reader {
-    pub(super) sql: Connection,
-    pub(super) terms: Terms,
+    #[deref(forward)]
+    snapshot: Arc<Snapshot>,
     pub(super) memory: MemoryAccount,
 }
 
 impl Reader {
-    pub(super) fn new(sql: Connection, terms: Terms) -> Self {
-        Self { sql, terms, memory: MemoryAccount::default() }
-    }
-
-    pub fn progress(&self) -> Result<IndexProgress> {
-        let (checkpoint, plan_hash, rows): (String, _, _) =
-            self.sql.query_row("SELECT checkpoint, plan_hash, rows FROM progress", [], |row| {
-                row.try_into()
-            })?;
-        Ok(IndexProgress {
-            checkpoint: checkpoint.parse().map_err(|why| anyhow!("{why}"))?,
-            plan_hash,
-            rows,
-        })
-    }
-
-    /// The rows of a query, each as a tuple.
-    pub(super) fn rows<T>(&self, query: &str, parameters: impl rusqlite::Params) -> Result<Vec<T>>
-    where
-        T: for<'a> TryFrom<&'a rusqlite::Row<'a>, Error = rusqlite::Error>,
-    {
-        let mut statement = self.sql.prepare_cached(query)?;
-        let rows = statement.query_map(parameters, |row| row.try_into())?;
-        Ok(rows.collect::<Result<_, _>>()?)
+    pub(super) fn new(snapshot: Arc<Snapshot>) -> Self {
+        Self { snapshot, memory: MemoryAccount::default() }
     }
 }
 
@@ -53,7 +29,7 @@ static LARGE_REQUEST: Mutex<()> = Mutex::new(());
 #[derive(Default)]
 pub(super) struct MemoryAccount {
     bytes: Cell<usize>,
-    large_request_lock: OnceCell<MutexGuard<'static, ()>>,
+    large_request_lock: OnceCell<Turn<'static>>,
 }
 
 impl MemoryAccount {
@@ -68,7 +44,7 @@ impl MemoryAccount {
     pub fn add(&self, bytes: usize, bytes_max: usize) {
         self.bytes.set(self.bytes.get().saturating_add(bytes));
         if self.bytes.get() > bytes_max / 8 {
-            self.large_request_lock.get_or_init(|| LARGE_REQUEST.lock().unwrap());
+            self.large_request_lock.get_or_init(|| Turn::take(&LARGE_REQUEST));
         }
     }
 }

@@ -9,8 +9,9 @@ use etg_trace::Pattern;
 use foldhash::{HashMap, HashSet};
 
 use super::period::{Frame, Period};
-use super::reader::Reader;
 use super::schema::NANOS_PER_SECOND;
+use super::snapshot::Snapshot;
+use super::storage::rows::GroupTally;
 
 /// The width of a group's bins, and up to which age in seconds they have it. That does not depend on the length of the
 /// period, so zooming in does not change what is called an incident.
@@ -80,7 +81,7 @@ impl Surveyed {
     }
 }
 
-impl Reader {
+impl Snapshot {
     /// It is `None` if the index has no traces.
     pub fn survey(&self, view: &View) -> Result<Option<Survey>> {
         let Some(frame) = self.frame(view.period)? else { return Ok(None) };
@@ -111,30 +112,29 @@ impl Reader {
 
     fn groups_in(&self, frame: &Frame, view: &View) -> Result<Vec<Surveyed>> {
         let mut by_group = HashMap::<i64, Vec<u32>>::default();
-        self.for_each_bin(frame.width, frame.seconds(), |group, bin| {
+        self.for_each_bin(frame.width, frame.seconds(), None, |group, bin| {
             let counts = by_group.entry(group).or_insert_with(|| vec![0; frame.slot_count()]);
             counts[(bin.start / frame.width - frame.slots.start()) as usize] =
                 bin.traces.try_into().unwrap_or(u32::MAX);
         })?;
-        let query = "SELECT grp, service, operation, peer, cause, first_failed, last_failed,
-                            (SELECT max(last_output) FROM groups) - last_output FROM groups";
+        let newest_output = self.groups.values().map(|it| it.last_output_millis).max().unwrap_or(0);
         let mut groups = Vec::new();
-        for (id, service, operation, peer, cause, first, last, age_millis) in
-            self.rows::<(_, _, _, _, _, i64, i64, i64)>(query, [])?
-        {
-            let group = Group { service, operation, peer, cause };
-            let is_wanted = |_: &_| view.services.is_empty() || group.involves(&view.services);
-            let Some(counts) = by_group.remove(&id).filter(is_wanted) else { continue };
+        for (id, counts) in by_group {
+            let tally = self.groups.get(&id);
+            let is_wanted =
+                |it: &&GroupTally| view.services.is_empty() || it.group.involves(&view.services);
+            let Some(tally) = tally.filter(is_wanted) else { continue };
+            let age_seconds = (newest_output - tally.last_output_millis) / 1000;
             groups.push(Surveyed {
                 id,
-                is_muted: group.is_named_by(&view.muted),
-                group,
+                is_muted: tally.group.is_named_by(&view.muted),
+                group: Group::clone(&tally.group),
                 traces: counts.iter().copied().map(u64::from).sum(),
                 counts,
-                first_second: first / NANOS_PER_SECOND,
+                first_second: tally.first_failed / NANOS_PER_SECOND,
                 incidents: Vec::new(),
                 standing: Standing::default(),
-                own_now: last / NANOS_PER_SECOND + 1 + age_millis / 1000,
+                own_now: tally.last_failed / NANOS_PER_SECOND + 1 + age_seconds,
             });
         }
         Ok(groups)
@@ -149,7 +149,7 @@ impl Reader {
         newest: Range<i64>,
     ) -> Result<(i64, HashMap<i64, Vec<Bin>>)> {
         let mut latest = HashMap::<i64, u64>::default();
-        self.for_each_bin(1, newest.start - TIERS[0].1..newest.end, |group, bin| {
+        self.for_each_bin(1, newest.start - TIERS[0].1..newest.end, None, |group, bin| {
             *latest.entry(group).or_default() += bin.traces
         })?;
         let largest = |size: &dyn Fn(&Surveyed) -> u64| {
@@ -172,7 +172,7 @@ impl Reader {
         let mut bins = HashMap::<i64, Vec<Bin>>::default();
         for (tier, &(width, _)) in tiers.iter().enumerate() {
             let end = if tier + 1 < tiers.len() { begin(tier + 1) } else { newest.end };
-            self.for_each_bin(width, begin(tier)..end, |group, bin| {
+            self.for_each_bin(width, begin(tier)..end, None, |group, bin| {
                 if examined.contains(&group) {
                     bins.entry(group).or_default().push(bin);
                 }
@@ -181,35 +181,11 @@ impl Reader {
         Ok((begin(0), bins))
     }
 
-    /// Visits the bins of this `width` of all groups, in the order of their times.
-    fn for_each_bin(
-        &self,
-        width: i64,
-        seconds: Range<i64>,
-        mut visit: impl FnMut(i64, Bin),
-    ) -> Result<()> {
-        let query = "SELECT slot, grp, traces FROM counts WHERE width = ? AND slot >= ? AND slot < ? ORDER BY slot";
-        let mut statement = self.sql.prepare_cached(query)?;
-        let mut rows = statement.query([width, seconds.start / width, seconds.end / width])?;
-        while let Some(row) = rows.next()? {
-            let (slot, group, traces): (i64, i64, u64) = row.try_into()?;
-            visit(group, Bin { start: slot * width, seconds: width, traces });
-        }
-        Ok(())
-    }
-
-    /// The bins of one second that `group` has within these `seconds`.
-    pub(super) fn bins_of(&self, group: i64, seconds: Range<i64>) -> Result<Vec<Bin>> {
-        let query = "SELECT slot, traces FROM counts WHERE width = 1 AND slot >= ? AND slot < ? AND grp = ? ORDER BY slot";
-        let rows = self.rows(query, [seconds.start, seconds.end, group])?;
-        Ok(rows.into_iter().map(|(start, traces)| Bin { start, seconds: 1, traces }).collect())
-    }
-
     /// The `incident` of `group` with its bounds to the second, unless they are over a day old.
     pub fn sharpened(&self, survey: &Survey, group: i64, incident: Incident) -> Result<Incident> {
         let newest = survey.now.min(survey.frame.newest_second + 1);
         let around = |second: i64| match TIERS.iter().find(|it| newest - second <= it.1) {
-            Some(&(width @ 2.., _)) => self.bins_of(group, second - width..second + width),
+            Some(&(width @ 2.., _)) => self.bins_of(group, 1, second - width..second + width),
             _ => Ok(Vec::new()),
         };
         Ok(incident.sharpened(&around(incident.start_second)?, &around(incident.end_second)?))

@@ -4,7 +4,6 @@ use std::collections::HashSet;
 use std::ops::ControlFlow;
 
 use anyhow::{Result, ensure};
-use etg_span::TraceId;
 use etg_trace::Criteria;
 
 use crate::api::ApiError;
@@ -42,15 +41,24 @@ impl Query {
         reader: &Reader,
         bytes_max: usize,
     ) -> Result<(Vec<Loaded>, bool)> {
-        let search =
-            Search { criteria: self.criteria.clone(), scope: Scope::Span, ..Search::default() };
+        let search = Search {
+            criteria: self.criteria.clone(),
+            scope: Scope::Span,
+            loads_traces: true,
+            ..Search::default()
+        };
         let (mut found, mut ids, mut bytes) = (Vec::new(), HashSet::new(), 0);
         let stopped_at = reader.search(&search, |summary| {
-            let id = TraceId::parse(summary.id.as_bytes()).filter(|id| !ids.contains(id));
-            let loaded = id
-                .map(|id| reader.load(source.manifest.input, id, bytes_max))
-                .transpose()?
-                .flatten();
+            let is_new = !ids.contains(&summary.trace_id);
+            let load = || {
+                reader.load_within(
+                    source.manifest.input,
+                    summary.trace_id,
+                    summary.rows.clone(),
+                    bytes_max,
+                )
+            };
+            let loaded = is_new.then(load).transpose()?.flatten();
             let is_match = |loaded: &Loaded| {
                 let items = loaded.items(source.manifest.input);
                 let decoder = loaded.decoder(source.manifest.input);
@@ -59,7 +67,7 @@ impl Query {
             };
             if let Some(loaded) = loaded.filter(is_match) {
                 bytes += loaded.bytes();
-                ids.extend(id);
+                ids.insert(summary.trace_id);
                 found.push(loaded);
             }
             let wants_more = found.len() < self.limit && bytes < bytes_max;

@@ -230,8 +230,9 @@ fn describe(
     let (id, seconds) = (group.id(), Some(incident.start_second..incident.end_second));
     let detail =
         reader.detail(&Search { group: Some(id), seconds, ..Search::default() }, loading)?;
+    // It reads traces from the store, whose failure must not keep anyone from being told.
     let comparison =
-        compares.then(|| reader.compare(survey, id, Some(incident), loading)).transpose()?;
+        compares.then(|| reader.compare(survey, id, Some(incident), loading).ok()).flatten();
     Ok(Notice {
         group: group.clone(),
         incident,

@@ -89,6 +89,6 @@ for command in (["cat", "--store", f"s3://user:{SECRET}@bucket/a"], ["up", "--st
     expect("X23", command, said != b"")
 expect("X22", "where a secret stands", [where for where, it in texts.items() if SECRET.encode() in it or TOKEN.encode() in it], [])
 is_closed = lambda path, top: any(not it.stat().st_mode & (1 if it.is_dir() else 4) for it in [path, *path.parents] if it == top or top in it.parents)
-secrets = [(up.store / "manifest", up.store), (tls / "tls.key", tls), *((it, up.data) for it in up.data.rglob("*sqlite*")), *((it, up.tmp) for it in up.tmp.rglob("*") if it.is_file())]
+secrets = [(up.store / "manifest", up.store), (tls / "tls.key", tls), *((it, up.data) for it in up.data.glob("**/index/*/*")), *((it, up.tmp) for it in up.tmp.rglob("*") if it.is_file())]
 expect("X7", "files that others can read", [path for path, top in secrets if not is_closed(path, top)], [])
 conclude()

@@ -19,9 +19,9 @@ fn traces(output: &str) -> Vec<Trace<'_>> {
     output.split("\n\n").filter_map(trace).collect()
 }
 
-fn index_files(world: &World) -> Vec<std::path::PathBuf> {
+fn index_folders(world: &World) -> Vec<std::path::PathBuf> {
     let folders = fs::read_dir(world.path("cache/etg/query")).unwrap().flatten();
-    folders.map(|folder| folder.path().join("index.sqlite")).collect()
+    folders.map(|folder| folder.path()).collect()
 }
 
 #[test]
@@ -138,7 +138,7 @@ fn killed_again_and_again_beside_a_second_one_it_counts_each_trace_once() {
     assert_eq!(query.get("/api/etg/status")["traces"], all);
     assert!(query.get("/api/etg/groups") == other.get("/api/etg/groups"));
     assert_eq!(query.search("origin:payments-db"), other.search("origin:payments-db"));
-    assert_eq!(index_files(&world).len(), 2);
+    assert_eq!(index_folders(&world).len(), 2);
 }
 
 #[test]
@@ -152,12 +152,20 @@ fn an_index_that_is_damaged_or_deleted_is_rebuilt_and_the_store_is_never_written
     let expected = query.search("env=prod");
     fs::remove_dir_all(world.path("cache")).unwrap();
     query.await_traces(all);
+    let files = || {
+        let folder = fs::read_dir(world.path("cache/etg/query")).ok()?.next()?.ok()?;
+        Some(Vec::from_iter(fs::read_dir(folder.path()).ok()?.flatten().map(|file| file.path())))
+    };
+    let is_saved = |file: &std::path::PathBuf| {
+        !file.file_name().unwrap().to_string_lossy().starts_with('.')
+            && file.metadata().is_ok_and(|it| it.len() > 20_000)
+    };
+    wait_for("the index to be saved again", || files().filter(|it| it.iter().any(is_saved)));
     query.process.signal(Signal::TERM);
     query.process.succeeds();
 
-    for extension in ["sqlite", "sqlite-wal"] {
-        let file = index_files(&world)[0].with_extension(extension);
-        let mut bytes = fs::read(&file).unwrap_or_default();
+    for file in files().unwrap() {
+        let mut bytes = fs::read(&file).unwrap();
         bytes.iter_mut().skip(20_000).for_each(|byte| *byte = 0xa5);
         fs::write(file, bytes).unwrap();
     }

@@ -1,0 +1,256 @@
+//! The index against a plain model, with limits so small that segments are merged, finished, shared and dropped all the time.
+
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+
+use etg_core::{Bounds, Plan, Settings, WindowId};
+use etg_span::{Format, Shard, TraceId};
+use etg_store::{PartWriter, Section};
+use tokio::runtime::Runtime;
+
+use super::*;
+use crate::Options;
+use crate::index::{Period, Quiet, Search, View};
+
+const SHARDS: u32 = 8;
+
+/// A span, which is an error if it has a cause.
+#[derive(Clone, Copy)]
+struct Span {
+    second: u64,
+    cause: Option<u8>,
+    tag: u8,
+}
+
+/// A store, and the traces that it should show. The last error of each is its origin.
+struct Model {
+    runtime: Runtime,
+    store: Store,
+    manifest: Manifest,
+    random: fastrand::Rng,
+    windows: u64,
+    /// Each with its window, and with whether it is still held.
+    traces: BTreeMap<u32, (u64, bool, Vec<Span>)>,
+}
+
+impl Model {
+    fn new(store: Store) -> Self {
+        let manifest =
+            Manifest::new(1, vec!["s".into()], Settings::new(Bounds::lines(0), Vec::new()));
+        let (runtime, random) = (Runtime::new().unwrap(), fastrand::Rng::with_seed(1));
+        runtime.block_on(store.initialise(&manifest)).unwrap();
+        Self { runtime, store, manifest, random, windows: 0, traces: BTreeMap::new() }
+    }
+
+    fn write_windows(&mut self, count: u64) {
+        for window in self.windows..self.windows + count {
+            let empty =
+                Plan::empty(WindowId(window), Settings::new(Bounds::lines(0), Vec::new()), 1);
+            let (first_plan_needed, finished_below) = (empty.window, empty.window);
+            let plan = Plan {
+                first_plan_needed,
+                shards: SHARDS,
+                errors_max: SHARDS.into(),
+                finished_below,
+                ..empty
+            };
+            let (store, runtime) = (self.store.clone(), self.runtime.handle().clone());
+            let plan = runtime.block_on(store.create_plan(plan.into(), &[])).unwrap().unwrap();
+            for shard in 0..SHARDS {
+                let page_bytes = [1, 200, 1 << 20][self.random.usize(..3)];
+                let mut part = PartWriter::new(
+                    &store,
+                    &plan,
+                    Shard::new(shard, SHARDS).unwrap(),
+                    Format::Lines,
+                    page_bytes,
+                );
+                for lane in 0..3 {
+                    let id =
+                        ((window as u32 + self.random.u32(..60)) * 3 + lane) * SHARDS + shard + 1;
+                    runtime.block_on(self.write_record(&mut part, window, id));
+                }
+                runtime.block_on(part.finish()).unwrap();
+            }
+        }
+        self.windows += count;
+    }
+
+    /// Gives the trace `id` one more span.
+    async fn write_record(&mut self, part: &mut PartWriter<'_>, window: u64, id: u32) {
+        let (own_window, is_held, spans) =
+            self.traces.entry(id).or_insert((window, true, Vec::new()));
+        let cause = (spans.is_empty() || self.random.bool()).then(|| self.random.u8(..5));
+        spans.push(Span {
+            second: 1_000 + window / 4 + self.random.u64(..9),
+            cause,
+            tag: self.random.u8(..20),
+        });
+        let first = if *is_held { 0 } else { spans.len() - 1 };
+        if *is_held {
+            (*own_window, *is_held) = (window, self.random.bool());
+            part.select(if *is_held { Section::Arriving } else { Section::Traces });
+        } else {
+            part.select(Section::Late);
+        }
+        for (number, Span { second, cause, tag }) in spans.iter().enumerate().skip(first) {
+            let error =
+                cause.map_or(String::new(), |it| format!("&error=1&exception.type=Cause{it}x"));
+            let line = format!(
+                "{id:x}|{second}000000|{}|{number}|5|shop|pay|h|tag={tag}{error}",
+                number + 1
+            );
+            if part.push_span(line.as_bytes()) {
+                part.flush_pages().await.unwrap();
+            }
+        }
+        part.end_trace();
+    }
+
+    fn expire_below(&self, window: u64) {
+        let plan = self.runtime.block_on(self.store.existing_plan(WindowId(window))).unwrap();
+        self.runtime.block_on(self.store.raise_low_watermark(&plan, false)).unwrap();
+        self.runtime.block_on(self.store.sweep()).unwrap();
+    }
+
+    /// Opens an index in `folder`, and follows the store while `meanwhile` runs. Returns the window that it began at.
+    fn serve(&mut self, folder: &std::path::Path, meanwhile: impl FnOnce(&mut Self, &App)) -> u64 {
+        let runtime = self.runtime.handle().clone();
+        let _runtime = runtime.enter();
+        let mut app = App::new(Options {
+            store: "unused".parse().unwrap(),
+            index_folder: folder.into(),
+            index_bytes_max: u64::MAX,
+            shares_index: false,
+            copies_index: false,
+            memory_bytes: 256 << 20,
+            cluster_tls: None,
+            otlp_endpoint: None,
+            muted: Vec::new(),
+        });
+        app.bucket_check_interval = STORE_CHECK_INTERVAL;
+        (app.limits.chunk_bytes, app.limits.segment_rows) = (3_000, 300);
+        let source =
+            open(&app, self.store.clone(), self.manifest.clone(), &mut Vec::new()).unwrap();
+        let first_window = source.index.snapshot().progress.checkpoint.window.0;
+        thread::scope(|scope| {
+            scope.spawn(|| follow(&app, &source, &[]).unwrap());
+            let outcome = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| {
+                self.check(&app);
+                meanwhile(self, &app);
+                self.check(&app);
+            }));
+            source.index.discard();
+            outcome.unwrap();
+        });
+        first_window
+    }
+
+    fn check(&self, app: &App) {
+        let (index, began) = (&app.source().unwrap().index, Instant::now());
+        let low_watermark = self.runtime.block_on(self.store.low_watermark()).unwrap().window;
+        let is_read =
+            || app.freshness.lock().unwrap().complete_at > Some(began + STORE_CHECK_INTERVAL);
+        while !is_read() || index.snapshot().progress.merged_below < index.snapshot().progress.rows
+        {
+            assert!(began.elapsed() < Duration::from_secs(120), "the index does not catch up");
+            thread::sleep(POLL_INTERVAL);
+        }
+        let (reader, kept) =
+            (index.reader(), || self.traces.iter().filter(|it| it.1.0 >= low_watermark.0));
+        let origin = |spans: &[Span]| *spans.iter().rfind(|it| it.cause.is_some()).unwrap();
+        assert_eq!(reader.trace_count(), kept().count() as u64);
+        for tags in [&[][..], &[3], &[4, 5]] {
+            let matching =
+                kept().filter(|it| tags.iter().all(|&tag| it.1.2.iter().any(|it| it.tag == tag)));
+            let mut expected = Vec::from_iter(
+                matching.map(|(&id, it)| (origin(&it.2).second, id.into(), it.2.len(), it.1)),
+            );
+            let criteria =
+                String::from_iter(tags.iter().map(|it| format!("tag={it} "))).parse().unwrap();
+            let (mut search, mut found) = (Search { criteria, ..Search::default() }, Vec::new());
+            while let Some(rest) = reader
+                .search(&search, |it| {
+                    found.push((
+                        it.failed_ms as u64 / 1000,
+                        it.trace_id.value(),
+                        it.spans as usize,
+                        it.state == "still_arriving",
+                    ));
+                    Ok(ControlFlow::Continue(()))
+                })
+                .unwrap()
+            {
+                search.before = Some(rest);
+            }
+            assert!(found.is_sorted_by(|a, b| a.0 >= b.0));
+            found.sort_unstable();
+            expected.sort_unstable();
+            assert!(found == expected, "{tags:?}");
+        }
+        for (&id, (window, _, spans)) in self.traces.iter().step_by(7) {
+            let loaded = reader.load(Format::Lines, TraceId::new(id.into(), 16), 1 << 20).unwrap();
+            let expected = (*window >= low_watermark.0).then_some(spans.len());
+            assert_eq!(loaded.map(|it| it.items(Format::Lines).count()), expected, "{id:x}");
+        }
+        for seconds in [20, 100, 5_000] {
+            let (period, (services, muted)) =
+                (Period { seconds, end_second: None }, Default::default());
+            let survey = reader
+                .survey(&View { period, quiet: Quiet::Unknown, services, muted })
+                .unwrap()
+                .unwrap();
+            assert_eq!(survey.groups.len(), 5);
+            for group in &survey.groups {
+                let mut counts = vec![0; survey.frame.slot_count()];
+                let origins = kept().map(|it| origin(&it.1.2));
+                for origin in
+                    origins.filter(|it| group.group.cause == format!("Cause{}x", it.cause.unwrap()))
+                {
+                    let slot =
+                        origin.second as i64 / survey.frame.width - survey.frame.slots.start();
+                    usize::try_from(slot).into_iter().for_each(|slot| counts[slot] += 1);
+                }
+                assert_eq!(group.counts, counts);
+            }
+        }
+    }
+}
+
+fn share_now(app: &App) {
+    let index = &app.source().unwrap().index;
+    index.save().unwrap();
+    Sharing::new(index, Vec::new()).share().unwrap();
+}
+
+fn follows_through_restarts_retention_and_a_takeover(store: Store) {
+    let (mut model, [first, second, third]) =
+        (Model::new(store), [(); 3].map(|()| tempfile::tempdir().unwrap()));
+    model.write_windows(60);
+    model.serve(first.path(), |model, _| model.write_windows(70));
+    let resumed_at = model.serve(first.path(), |model, app| {
+        share_now(app);
+        model.write_windows(40);
+        model.expire_below(31);
+    });
+    assert!(resumed_at > 60, "{resumed_at}");
+    let taken_over_at = model.serve(second.path(), |model, app| {
+        model.write_windows(100);
+        model.expire_below(34);
+        model.check(app);
+        share_now(app);
+        model.expire_below(150);
+    });
+    assert_eq!(taken_over_at, 129);
+    assert_eq!(model.serve(third.path(), |model, _| model.expire_below(255)), 269);
+}
+
+#[test]
+fn it_answers_as_the_model_does_through_restarts_retention_and_a_takeover() {
+    follows_through_restarts_retention_and_a_takeover(Store::in_memory());
+}
+
+#[test]
+fn so_it_does_in_a_bucket() {
+    follows_through_restarts_retention_and_a_takeover(Store::in_memory().billed());
+}

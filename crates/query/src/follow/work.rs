@@ -1,0 +1,73 @@
+//! What the threads that follow a store pass to each other.
+
+use std::sync::mpsc::{Receiver, SyncSender};
+use std::sync::{Arc, Condvar, Mutex};
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use etg_core::WindowId;
+use etg_store::{Section, StoredPage, StoredPlan};
+
+use crate::index::Yield;
+
+/// For any thread that indexes.
+pub struct Job {
+    pub page: StoredPage,
+    /// See [`Indexer::index`](crate::index::Indexer::index).
+    pub skipped: Option<u64>,
+    /// The last message is `None`, or an error.
+    pub yields: SyncSender<Result<Option<Yield>>>,
+}
+
+/// For the thread that writes, in the order of the output.
+pub enum Work {
+    Page {
+        plan: Arc<StoredPlan>,
+        shard: u32,
+        section: Section,
+        yields: Receiver<Result<Option<Yield>>>,
+    },
+    /// For how many seconds spans had come without an error before the first trace.
+    Lead(u64),
+    DropBelow(WindowId),
+    /// See [`Writer::drop_snapshots`](crate::index::Writer::drop_snapshots).
+    DropSnapshots(WindowId),
+    /// Everything that the store held at the start was sent before this message.
+    CaughtUp,
+    /// Everything that the store held at time `at` was sent before this message.
+    Complete {
+        at: Instant,
+        has_ended: bool,
+    },
+}
+
+/// Ends all threads once one of them has ended.
+#[derive(Default)]
+pub struct Stop {
+    /// The result of the first to end.
+    result: Mutex<Option<Result<()>>>,
+    signal: Condvar,
+}
+
+impl Stop {
+    pub fn with(&self, result: Result<()>) {
+        self.result.lock().unwrap().get_or_insert(result);
+        self.signal.notify_all();
+    }
+
+    /// Fails as soon as the threads are to end.
+    pub fn sleep(&self, time: Duration) -> Result<()> {
+        let waited =
+            self.signal.wait_timeout_while(self.result.lock().unwrap(), time, |it| it.is_none());
+        anyhow::ensure!(waited.unwrap().0.is_none(), "indexing has stopped");
+        Ok(())
+    }
+
+    pub fn check(&self) -> Result<()> {
+        self.sleep(Duration::ZERO)
+    }
+
+    pub fn into_result(self) -> Result<()> {
+        self.result.into_inner().unwrap().unwrap_or(Ok(()))
+    }
+}

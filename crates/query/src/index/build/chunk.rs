@@ -1,0 +1,255 @@
+//! Makes the tables of a new segment from decoded traces.
+
+use std::io;
+use std::sync::Arc;
+
+use etg_core::WindowId;
+use etg_diagnosis::{Group, reason, truncated};
+use etg_span::TraceId;
+use etg_trace::{Span, Trace};
+use foldhash::HashMap;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::common::{Common, Context};
+use super::postings::Postings;
+use crate::index::schema::{CALLS_SLOT_NANOS, NANOS_PER_SECOND, count_keys, signed};
+use crate::index::storage::extent::Extent;
+use crate::index::storage::rows::{Brief, GroupTally, Kind, Marks, Names, Pointer, Row};
+use crate::index::storage::segment::{Head, Tab, Zone};
+use crate::index::storage::table::{Key, TableWriter};
+use crate::index::terms::{Fact, duration_class};
+
+/// The approximate memory overhead of a row or a map entry, excluding its text.
+const ENTRY_BYTES: usize = 256;
+
+/// A segment that lacks only its source, its removals, and its place in the index.
+#[derive(Default)]
+pub struct Chunk {
+    pub writer: TableWriter<Vec<u8>>,
+    pub head: Head,
+    pub briefs: Vec<(TraceId, Brief)>,
+    pub groups: HashMap<i64, GroupTally>,
+}
+
+/// What a row has beside what its decoded spans show.
+pub struct About {
+    pub kind: Kind,
+    pub window: WindowId,
+    /// The logical time of that window.
+    pub output_millis: i64,
+    pub marks: Marks,
+    pub spans: u64,
+    pub late_spans: u64,
+    pub errors: u64,
+    pub unanswered_peers: Vec<String>,
+    pub pointer: Pointer,
+}
+
+/// Takes a row's terms, and then the row itself.
+pub struct ChunkBuilder<'a> {
+    common: &'a Common,
+    /// Its writer is at the table of rows.
+    chunk: Chunk,
+    terms: Postings,
+    ids: Postings,
+    tag_sets: HashMap<u64, Arc<Context>>,
+    peers: Vec<(Key, (TraceId, Vec<String>))>,
+    operations: HashMap<Key, Names>,
+    services: HashMap<Key, Names>,
+    calls: HashMap<Key, Names>,
+    /// About the memory that all but the postings take.
+    other_bytes: usize,
+}
+
+impl<'a> ChunkBuilder<'a> {
+    pub fn new(common: &'a Common) -> Self {
+        let (chunk, terms, ids, tag_sets, peers, operations, services, calls) = Default::default();
+        Self {
+            common,
+            chunk,
+            terms,
+            ids,
+            tag_sets,
+            peers,
+            operations,
+            services,
+            calls,
+            other_bytes: 0,
+        }
+    }
+
+    pub fn rows(&self) -> u32 {
+        self.chunk.briefs.len() as u32
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.bytes() >= self.common.limits.chunk_bytes
+    }
+
+    fn bytes(&self) -> usize {
+        self.terms.bytes() + self.other_bytes + self.chunk.writer.out.len()
+    }
+
+    fn add_term(&mut self, fact: Fact) {
+        self.terms.add(self.common.terms.hash(fact), self.rows());
+    }
+
+    pub fn add_span_terms(&mut self, span: &Span) {
+        self.add_term(Fact::Service(&span.service));
+        self.add_term(Fact::Operation(&span.operation));
+        self.add_term(Fact::ServiceOperation(&span.service, &span.operation));
+        if span.is_error {
+            self.add_term(Fact::FailingService(&span.service));
+        }
+        span.searched_tags().for_each(|(key, value)| self.add_term(Fact::Tag(key, &value)));
+    }
+
+    pub fn add_context_terms(&mut self, context: &Arc<Context>) {
+        let row = self.rows();
+        context.terms.iter().for_each(|&term| self.terms.add(term, row));
+        if !context.tag_set.is_empty()
+            && self.tag_sets.insert(context.terms[0], context.clone()).is_none()
+        {
+            // Were one set to fill a chunk, it would be written again for each of its traces.
+            self.other_bytes +=
+                (24 * context.tag_set.len()).min(self.common.limits.chunk_bytes / 4);
+        }
+    }
+
+    pub fn add_row(&mut self, trace: &Trace, about: About) {
+        let About { kind, window, output_millis, marks, spans, late_spans, errors, .. } = about;
+        let [start, duration, failed] =
+            [trace.start_nanos(), trace.duration_nanos(), trace.failed_nanos()].map(signed);
+        // A search for what failed before the greatest time must find every trace.
+        let (failed, row, mut group) = (failed.min(i64::MAX - 1), self.rows(), 0);
+        if kind != Kind::Late {
+            group = self.count_group(trace, failed, output_millis);
+            self.add_term(Fact::Group(group));
+            self.add_term(Fact::Origin(&trace.origin().service));
+            self.add_term(Fact::Duration(None, duration_class(trace.duration_nanos())));
+            for span in trace.spans() {
+                self.add_term(Fact::Duration(
+                    Some(&span.service),
+                    duration_class(span.duration_nanos),
+                ));
+            }
+        }
+        self.ids.add(self.common.terms.hash(Fact::Id(trace.id)), row);
+        if kind != Kind::Trace {
+            self.ids.add(self.common.terms.hash(Fact::Kind(kind)), row);
+        }
+        if !matches!(kind, Kind::Merged(_)) {
+            // A snapshot's calls are counted when its trace is output, or they would count twice.
+            self.add_names(trace, window, kind == Kind::Trace);
+        }
+        self.other_bytes += ENTRY_BYTES * (1 + about.unanswered_peers.len());
+        if !about.unanswered_peers.is_empty() {
+            self.peers.push(((row.into(), 0), (trace.id, about.unanswered_peers)));
+        }
+        let (id, entry, message) = (trace.id, trace.entry(), reason(trace.origin()));
+        let entry = (truncated(&entry.service).into(), truncated(&entry.operation).into());
+        let pointer = Pointer { rows_before: row.into(), ..about.pointer };
+        let whole = Row { id, kind, marks, spans, late_spans, errors, entry, message, pointer };
+        self.chunk.writer.add_encoded((row.into(), 0), &whole).expect("it writes to memory");
+        let brief = Brief { kind, window, group, failed, run: failed - start, duration };
+        self.chunk.briefs.push((id, brief));
+    }
+
+    fn count_group(&mut self, trace: &Trace, failed: i64, last_output_millis: i64) -> i64 {
+        let group = Group::of(trace);
+        let known = self.chunk.groups.get(&group.id()).map(|it| it.group.clone());
+        let group = known.unwrap_or_else(|| self.common.admit(group).into());
+        let (id, first_failed, last_failed) = (group.id(), failed, failed);
+        let tally = GroupTally { group, traces: 1, first_failed, last_failed, last_output_millis };
+        self.chunk.groups.entry(id).and_modify(|it| it.add(&tally)).or_insert_with(|| {
+            self.other_bytes += 2 * ENTRY_BYTES;
+            tally
+        });
+        id
+    }
+
+    fn add_names(&mut self, trace: &Trace, last_window: WindowId, counts_calls: bool) {
+        let slot = (signed(trace.start_nanos()) / CALLS_SLOT_NANOS) as u64;
+        let mut names = |first: &str, second: &str| {
+            self.other_bytes += ENTRY_BYTES + first.len() + second.len();
+            Names { names: (first.into(), second.into()), calls: 0, last_window }
+        };
+        let hash = |text: &str, seed| xxh3_64_with_seed(text.as_bytes(), seed);
+        for place in trace.call_order() {
+            let span = &trace.spans()[place.span];
+            let (service, operation) = (truncated(&span.service), truncated(&span.operation));
+            let of_service = self.common.terms.hash(Fact::Service(service));
+            let key = (of_service, hash(span.kind, hash(operation, of_service)));
+            self.operations.entry(key).or_insert_with(|| {
+                self.services.entry((of_service, 0)).or_insert_with(|| names(service, ""));
+                names(operation, span.kind)
+            });
+            if let Some(parent) = place.parent.filter(|_| counts_calls) {
+                let caller = truncated(&trace.spans()[parent].service);
+                let call = self.calls.entry((slot, hash(caller, of_service)));
+                call.or_insert_with(|| names(caller, service)).calls += 1;
+            }
+        }
+    }
+
+    /// Takes the rows so far.
+    pub fn take(&mut self) -> Chunk {
+        let (is_giant, mut chunk) =
+            (self.bytes() > 2 * self.common.limits.chunk_bytes, std::mem::take(&mut self.chunk));
+        self.write_tables(&mut chunk).expect("it writes to memory");
+        let briefs = || chunk.briefs.iter().map(|it| it.1).filter(|it| it.kind != Kind::Late);
+        chunk.head.zones.extend(briefs().next().map(|_| Zone {
+            rows: 0..chunk.briefs.len() as u64,
+            failed: Extent::of_times(briefs().map(|it| it.failed)),
+            first_start: briefs().map(|it| it.start()).min().unwrap_or_default(),
+            last_end: briefs().map(|it| it.end()).max().unwrap_or_default(),
+        }));
+        let merged = |it: Brief| if let Kind::Merged(row) = it.kind { Some(row) } else { None };
+        chunk.head.first_merged = briefs().filter_map(merged).min();
+        chunk.head.last_failed = typical_of_last(briefs().map(|it| it.failed));
+        self.other_bytes = 0;
+        if is_giant {
+            *self = Self::new(self.common);
+        }
+        chunk
+    }
+
+    fn write_tables(&mut self, chunk: &mut Chunk) -> io::Result<()> {
+        let Chunk { writer, head: Head { tables, .. }, briefs, groups } = chunk;
+        tables[Tab::Rows as usize] = writer.end_table()?;
+        tables[Tab::Terms as usize] = self.terms.write(writer)?;
+        tables[Tab::Ids as usize] = self.ids.write(writer)?;
+        let sets = std::mem::take(&mut self.tag_sets);
+        let tags =
+            sets.iter().flat_map(|(&set, it)| it.tag_set.iter().map(move |&tag| ((tag, set), ())));
+        tables[Tab::TagSets as usize] = writer.table_of(tags)?;
+        tables[Tab::Briefs as usize] =
+            writer.table_of((0..).zip(&*briefs).map(|(row, it)| ((row, 0), &it.1)))?;
+        tables[Tab::Peers as usize] = writer.table_of(self.peers.drain(..))?;
+        let [mut by_second, mut counts] = [(); 2].map(|()| HashMap::<Key, i64>::default());
+        for (_, it) in briefs.iter().filter(|it| it.1.kind != Kind::Late) {
+            *by_second
+                .entry((it.group as u64, (it.failed / NANOS_PER_SECOND) as u64))
+                .or_default() += 1;
+        }
+        for ((group, second), traces) in by_second {
+            for key in count_keys(group as i64, second as i64 * NANOS_PER_SECOND) {
+                *counts.entry(key).or_default() += traces;
+            }
+        }
+        tables[Tab::Counts as usize] = writer.table_of(counts)?;
+        tables[Tab::Groups as usize] =
+            writer.table_of(groups.iter().map(|(&id, it)| ((id as u64, 0), it)))?;
+        tables[Tab::Services as usize] = writer.table_of(self.services.drain())?;
+        tables[Tab::Operations as usize] = writer.table_of(self.operations.drain())?;
+        tables[Tab::Calls as usize] = writer.table_of(self.calls.drain())?;
+        Ok(())
+    }
+}
+
+/// The median of the last few `times`, since a single trace may have a wrong clock.
+pub fn typical_of_last(times: impl DoubleEndedIterator<Item = i64>) -> Option<i64> {
+    let mut last = Vec::from_iter(times.rev().take(9));
+    last.sort_unstable();
+    last.get(last.len() / 2).copied()
+}

@@ -1,0 +1,141 @@
+//! What the threads that make rows have in common: the resources and scopes that they have decoded, and the groups.
+
+use std::sync::{Arc, Mutex};
+
+use etg_diagnosis::{Group, is_about_errors};
+use etg_otlp::{KEPT_TEXT_BYTES, abbreviate, weighted_bytes};
+use etg_span::Format;
+use etg_span::otlp::{Level, write_item};
+use etg_trace::{Decoder, Tag, Value};
+use foldhash::HashSet;
+
+use crate::index::allowance::Size;
+use crate::index::schema::Limits;
+use crate::index::storage::cache::Cache;
+use crate::index::terms::{Fact, Terms};
+use crate::index::turn::Turn;
+
+/// A context with more tags gets a tag set. SDKs allow 128 by default, so searches seldom meet one.
+const REPEATED_TAGS_MAX: usize = 256;
+/// Each error span gets a copy of so many of its context's tags about errors.
+const ERROR_TAGS_MAX: usize = 32;
+
+/// What the index needs of a resource or a scope. Nothing that is done for each span goes through all its attributes.
+#[derive(Default)]
+pub struct Context {
+    pub size: Size,
+    pub service: String,
+    /// Its fields, cut down to the name of its service.
+    pub abridged: Vec<u8>,
+    error_tags: Vec<(String, String)>,
+    /// The terms of each trace that has it.
+    pub terms: Vec<u64>,
+    /// If it has very many tags, they are here, and its one term stands for this set.
+    pub tag_set: Vec<u64>,
+}
+
+impl Context {
+    /// Its tags that can bear on a span's message or cause.
+    pub fn error_tags(&self) -> impl Iterator<Item = Tag<'_>> {
+        self.error_tags
+            .iter()
+            .map(|(key, text)| Tag { key: key.into(), value: Value::Text(text.into()) })
+    }
+
+    fn bytes(&self) -> usize {
+        let texts: usize = self.error_tags.iter().map(|it| 80 + it.0.len() + it.1.len()).sum();
+        size_of::<Self>()
+            + self.service.len()
+            + self.abridged.len()
+            + texts
+            + 8 * (self.terms.len() + self.tag_set.len())
+    }
+}
+
+pub struct Common {
+    pub format: Format,
+    pub terms: Terms,
+    pub limits: Limits,
+    contexts: Cache<(u8, u128), Arc<Context>>,
+    groups: Mutex<HashSet<i64>>,
+    large_turn: Mutex<()>,
+}
+
+impl Common {
+    pub fn new(format: Format, terms: Terms, limits: Limits) -> Self {
+        let (groups, large_turn) = Default::default();
+        Self {
+            format,
+            terms,
+            limits,
+            contexts: Cache::new(limits.cache_bytes / 2),
+            groups,
+            large_turn,
+        }
+    }
+
+    /// Hold this while something of this `weight` is decoded. Only one thread at a time gets it for a large one.
+    pub fn turn_for(&self, weight: usize) -> Option<Turn<'_>> {
+        let is_large = weight > self.limits.trace_bytes / 2 / self.limits.threads;
+        is_large.then(|| Turn::take(&self.large_turn))
+    }
+
+    /// The context that has these `fields`, which is decoded only if it is new.
+    pub fn context(&self, decoder: &Decoder, level: Level, fields: &[u8]) -> Arc<Context> {
+        let key = (level as u8, self.terms.hash_of_context(fields));
+        self.contexts.get(&key).unwrap_or_else(|| {
+            let context = Arc::new(self.decode(decoder, level, fields));
+            self.contexts.put(key, context.clone(), context.bytes());
+            context
+        })
+    }
+
+    fn decode(&self, decoder: &Decoder, level: Level, fields: &[u8]) -> Context {
+        let turn = self.turn_for(fields.len());
+        let item = item_with(self.format, level, fields);
+        let size = Size { bytes: item.len(), weighted_bytes: weighted_bytes(self.format, &item) };
+        let _turn = turn.or_else(|| self.turn_for(size.weighted_bytes));
+        let span = (!size.is_too_dense(self.limits.trace_bytes)).then(|| decoder.span(&item));
+        let span = span.flatten().unwrap_or_default();
+        let short = |text: &str| abbreviate(text, KEPT_TEXT_BYTES).into_owned();
+        let tags = span.context.iter().chain(&span.fields);
+        let mut terms =
+            Vec::from_iter(tags.map(|it| self.terms.hash(Fact::Tag(&it.key, &it.value.text()))));
+        terms.sort_unstable();
+        terms.dedup();
+        let mut tag_set = Vec::new();
+        if terms.len() > REPEATED_TAGS_MAX {
+            (terms, tag_set) = (vec![self.terms.hash(Fact::TagSet(&terms))], terms);
+        }
+        let error_tags =
+            span.context.iter().filter(|it| is_about_errors(&it.key)).take(ERROR_TAGS_MAX);
+        let error_tags = error_tags.map(|it| (short(&it.key), short(&it.value.text()))).collect();
+        let abridged = etg_otlp::abridge(self.format, level, fields, &["service.name"]);
+        Context { size, abridged, service: short(&span.service), error_tags, terms, tag_set }
+    }
+
+    /// The `group` itself, or a wider one if there are too many.
+    pub fn admit(&self, group: Group) -> Group {
+        let mut known = self.groups.lock().unwrap();
+        let group = group.within_limit(known.len(), |id| known.contains(&id));
+        known.insert(group.id());
+        group
+    }
+
+    /// Replaces the groups that count towards that limit.
+    pub fn set_groups(&self, groups: impl Iterator<Item = i64>) {
+        *self.groups.lock().unwrap() = groups.collect();
+    }
+}
+
+/// An item that has nothing but one context, and the trace ID without which it would have no span.
+fn item_with(format: Format, level: Level, fields: &[u8]) -> Vec<u8> {
+    let span: &[u8] = match format {
+        Format::OtlpJson => br#"{"traceId":"11111111111111111111111111111111"}"#,
+        _ => b"\x0a\x101111111111111111",
+    };
+    let (mut contexts, mut item) = ([&[][..]; 3], Vec::with_capacity(fields.len() + 128));
+    contexts[level as usize] = fields;
+    write_item(format, contexts, span, |bytes| item.extend_from_slice(bytes));
+    item
+}

@@ -1,0 +1,289 @@
+//! Indexes one page, without knowing anything of the pages beside it.
+//!
+//! A page may begin and end within a trace. Those two [`Fragment`]s are passed on undecoded, and whoever takes the pages'
+//! results in order joins them.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use anyhow::Result;
+use etg_core::{Plan, Version};
+use etg_span::otlp::{Facts, Item, Level, write_item};
+use etg_span::{Format, Rules};
+use etg_store::{Element, PageContexts, PageMap, Section, StoredPage};
+use etg_trace::{Completeness, Decoder, Span, Trace};
+
+use super::chunk::{About, Chunk, ChunkBuilder};
+use super::common::{Common, Context};
+use super::gathered::Gathered;
+use crate::index::schema::signed;
+use crate::index::storage::rows::{Kind, Marks, Pointer};
+
+/// A trace with more pages is read by its checkpoint, and keeps no maps.
+const MAPPED_PAGES_MAX: usize = 8;
+
+/// What a page yields, in this order: at most one fragment, any number of stretches, and at most one more fragment.
+pub enum Yield {
+    Fragment(Fragment),
+    Stretch(Box<Stretch>),
+}
+
+/// The rows of consecutive whole traces.
+pub struct Stretch {
+    pub chunk: Chunk,
+    pub spans: u64,
+    pub pages: Vec<PageMap>,
+    pub ends_part: bool,
+}
+
+/// Some consecutive spans of a trace.
+pub struct Fragment {
+    gathered: Gathered,
+    marks: Marks,
+    pages: Vec<(PageMap, Range<u64>)>,
+    pub ends_trace: bool,
+}
+
+impl Fragment {
+    fn new(
+        page: &StoredPage,
+        gathered: Gathered,
+        map: PageMap,
+        range: Range<u64>,
+        ends_trace: bool,
+    ) -> Self {
+        let pages = Vec::from_iter((!range.is_empty()).then_some((map, range)));
+        Self { marks: marks(page, &gathered), gathered, pages, ends_trace }
+    }
+}
+
+fn marks(page: &StoredPage, gathered: &Gathered) -> Marks {
+    let Some(id) = gathered.id else { return Marks::default() };
+    // Only the spans can tell this for a part of version 10.
+    let is_noted = page.plan().version >= Version::V11;
+    let is_open_ended = is_noted.then(|| page.notes(id).is_some_and(|it| it.is_open_ended));
+    Marks { doubts: page.doubts(id), is_open_ended }
+}
+
+/// One thread's means to make rows.
+pub struct Indexer<'a> {
+    common: &'a Common,
+    decoder: Decoder,
+    builder: ChunkBuilder<'a>,
+    /// The spans of the traces that `builder` has been given.
+    spans: u64,
+    /// The resources and the scopes of the current page, by their numbers.
+    numbered: [Vec<Option<Arc<Context>>>; 2],
+    no_context: Arc<Context>,
+}
+
+impl<'a> Indexer<'a> {
+    pub fn new(common: &'a Common) -> Self {
+        let (decoder, builder) =
+            (Decoder::new(common.format, Rules::new(&[])), ChunkBuilder::new(common));
+        let (spans, numbered, no_context) = Default::default();
+        Self { common, decoder, builder, spans, numbered, no_context }
+    }
+
+    /// Indexes `page` from a trace's start after so many `skipped` spans. That is `None` if it is not known to begin with a trace.
+    pub fn index(
+        &mut self,
+        page: &StoredPage,
+        skipped: Option<u64>,
+        mut emit: impl FnMut(Yield) -> Result<()>,
+    ) -> Result<()> {
+        self.decoder.follow(page.plan());
+        let (mut is_fragment, mut skipped) = (skipped.is_none(), skipped.unwrap_or(0));
+        let (mut gathered, mut range) = (Gathered::new(self.common), 0..0);
+        let map = page.walk(|element, bytes, contexts| {
+            match element {
+                Element::End => {}
+                _ if skipped > 0 => skipped -= 1,
+                _ => {
+                    range = if range.is_empty() { bytes } else { range.start..bytes.end };
+                    return self.gather(&mut gathered, page, element, contexts);
+                }
+            }
+            let range = std::mem::take(&mut range);
+            if std::mem::take(&mut is_fragment) {
+                let gathered = std::mem::replace(&mut gathered, Gathered::new(self.common));
+                return emit(Yield::Fragment(Fragment::new(
+                    page,
+                    gathered,
+                    contexts.map(),
+                    range,
+                    true,
+                )));
+            }
+            self.add(page.plan(), page.section, &gathered, marks(page, &gathered), vec![range]);
+            gathered.clear(self.common);
+            if self.builder.is_full() {
+                emit(Yield::Stretch(self.take(vec![contexts.map()], false).into()))?;
+            }
+            Ok(())
+        })?;
+        self.numbered.iter_mut().for_each(Vec::clear);
+        if self.spans > 0 {
+            emit(Yield::Stretch(self.take(vec![map.clone()], page.ends_part).into()))?;
+        }
+        if !range.is_empty() {
+            emit(Yield::Fragment(Fragment::new(page, gathered, map, range, false)))?;
+        }
+        Ok(())
+    }
+
+    /// Joins two fragments of a trace in the window of `plan`.
+    pub fn join(&mut self, plan: &Plan, mut earlier: Fragment, later: Fragment) -> Fragment {
+        self.decoder.follow(plan);
+        earlier.gathered.append(self.common, &self.decoder, &later.gathered);
+        earlier.pages.extend(later.pages);
+        earlier.pages.truncate(MAPPED_PAGES_MAX + 1);
+        Fragment { ends_trace: later.ends_trace, ..earlier }
+    }
+
+    /// Indexes a fragment that is a whole trace.
+    pub fn index_joined(&mut self, plan: &Plan, section: Section, whole: Fragment) -> Stretch {
+        self.decoder.follow(plan);
+        let is_mapped = whole.pages.len() <= MAPPED_PAGES_MAX;
+        let (maps, ranges) = whole.pages.into_iter().filter(|_| is_mapped).unzip();
+        self.add(plan, section, &whole.gathered, whole.marks, ranges);
+        self.take(maps, false)
+    }
+
+    fn take(&mut self, pages: Vec<PageMap>, ends_part: bool) -> Stretch {
+        Stretch {
+            chunk: self.builder.take(),
+            spans: std::mem::take(&mut self.spans),
+            pages,
+            ends_part,
+        }
+    }
+
+    fn gather(
+        &mut self,
+        gathered: &mut Gathered,
+        page: &StoredPage,
+        element: Element,
+        contexts: &PageContexts,
+    ) -> Result<()> {
+        const LEVELS: [Level; 2] = [Level::Resource, Level::Scope];
+        let Self { common, decoder, .. } = self;
+        let of_item;
+        let (span, contexts) = match element {
+            Element::Span([_, numbers @ ..], span) => {
+                for ((level, number), known) in
+                    LEVELS.into_iter().zip(numbers).zip(&mut self.numbered)
+                {
+                    if known.get(number as usize).is_none_or(Option::is_none) {
+                        let context = common.context(decoder, level, &contexts.fields(number)?);
+                        known.resize(known.len().max(number as usize + 1), None);
+                        known[number as usize] = Some(context);
+                    }
+                }
+                let known = |it: usize| self.numbered[it][numbers[it] as usize].as_ref();
+                (span, [0, 1].map(|it| known(it).expect("it was just added")))
+            }
+            Element::Item(line) if common.format == Format::Lines => (line, [&self.no_context; 2]),
+            Element::Item(item) => {
+                let item = Item::parse(common.format, item, None).ok_or_else(|| page.damaged())?;
+                of_item = LEVELS
+                    .map(|level| common.context(decoder, level, item.context[level as usize]));
+                (item.span, of_item.each_ref())
+            }
+            Element::End => unreachable!("it is no span"),
+        };
+        if gathered.id.is_none() {
+            let id = match common.format {
+                Format::Lines => common.format.sort_key(span).map(|it| it.0),
+                format => Facts::of(format, span, None).map(|it| it.trace_id),
+            };
+            gathered.id = Some(id.ok_or_else(|| page.damaged())?);
+        }
+        gathered.push(common, decoder, span, contexts);
+        Ok(())
+    }
+
+    fn add(
+        &mut self,
+        plan: &Plan,
+        section: Section,
+        gathered: &Gathered,
+        marks: Marks,
+        ranges: Vec<Range<u64>>,
+    ) {
+        let Some(id) = gathered.id else { return };
+        let _turn = self.common.turn_for(gathered.own_weight());
+        let kind = match section {
+            Section::Late => Kind::Late,
+            Section::Arriving => Kind::Arriving,
+            _ => Kind::Trace,
+        };
+        let (marks, unanswered_peers) = self.examine(plan, kind, gathered, marks);
+        let (mut span, mut outlines) =
+            (Span::default(), Vec::with_capacity(gathered.spans().len()));
+        for (bytes, [resource, scope]) in gathered.spans() {
+            let context = resource.error_tags().chain(scope.error_tags());
+            if self.decoder.read_bare(bytes, &resource.service, context, &mut span).is_some() {
+                // A late record is found through its trace, once it is merged.
+                if kind != Kind::Late {
+                    self.builder.add_span_terms(&span);
+                }
+                outlines.push(span.take_outline());
+            }
+        }
+        let spans_before = self.spans;
+        self.spans += gathered.span_count();
+        let Some(trace) = Trace::new(id, outlines) else { return };
+        if kind != Kind::Late {
+            gathered.contexts.iter().for_each(|it| self.builder.add_context_terms(it));
+        }
+        let ranges = if gathered.left_out.0 == 0 { ranges } else { Vec::new() };
+        let about = About {
+            kind,
+            window: plan.window,
+            output_millis: signed(plan.time.since(Default::default())),
+            marks,
+            spans: gathered.span_count(),
+            late_spans: 0,
+            errors: trace.errors() as u64 + gathered.left_out.1,
+            unanswered_peers,
+            pointer: Pointer {
+                rows_before: 0,
+                spans_before,
+                ranges,
+                weight_kib: gathered.weight() >> 10,
+            },
+        };
+        self.builder.add_row(&trace, about);
+    }
+
+    /// Completes the `marks`, and finds the peers for which a trace has waited in vain. The words for an open end are
+    /// found when the trace is asked for. Here its spans are read only if the store cannot tell, which is rare.
+    fn examine(
+        &self,
+        plan: &Plan,
+        kind: Kind,
+        gathered: &Gathered,
+        marks: Marks,
+    ) -> (Marks, Vec<String>) {
+        let (Marks { doubts, is_open_ended }, format) = (marks, self.common.format);
+        let Some((_, hold)) = plan.settings.reach_and_hold().filter(|_| kind != Kind::Arriving)
+        else {
+            return (Marks { doubts, is_open_ended: None }, Vec::new());
+        };
+        let is_end_inferred = is_open_ended.is_none() && kind != Kind::Late;
+        let known = Completeness { doubts, is_end_inferred, ..<_>::default() };
+        let item = |(span, [resource, scope]): (_, [&Arc<Context>; 2])| {
+            let mut item = Vec::new();
+            write_item(format, [&[], &resource.abridged, &scope.abridged], span, |it| {
+                item.extend_from_slice(it)
+            });
+            item
+        };
+        let items = Vec::from_iter(gathered.spans().take_while(|_| known.needs_spans()).map(item));
+        let found =
+            known.with_open_ends(format, items.iter().map(|it| &it[..]), &hold.silent_peers);
+        let peers = found.unanswered_peers().into_iter().map(Into::into).collect();
+        (Marks { doubts, is_open_ended: is_open_ended.or(found.is_open_ended) }, peers)
+    }
+}

@@ -1,0 +1,142 @@
+//! Forgets the oldest rows, because of the store's retention or the limit on the index's size.
+//!
+//! A segment is deleted once all of it has expired. Until then its expired rows are kept in memory, and are subtracted from its counts.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use anyhow::Result;
+use etg_core::WindowId;
+use etg_diagnosis::Group;
+
+use super::build::chunk::typical_of_last;
+use super::schema::NANOS_PER_SECOND;
+use super::sharing::own_bytes;
+use super::snapshot::Snapshot;
+use super::storage::rows::{Brief, Kind, Removal};
+use super::storage::segment::Tab;
+use super::terms::Fact;
+use super::write::Writer;
+
+impl Writer<'_> {
+    /// Forgets the traces of all windows below `low_watermark`, and takes them out of the counts.
+    pub fn drop_below(&mut self, low_watermark: WindowId) -> Result<()> {
+        // From here on, no merge replaces a segment that has such a window.
+        self.index.update(|it| it.low_watermark = low_watermark);
+        self.drop_segments(|it| {
+            it.segments.partition_point(|it| it.head.link.has_expired(low_watermark))
+        })?;
+        let snapshot = self.index.snapshot();
+        let Some(first) =
+            snapshot.segments.first().filter(|it| it.head.first_window < low_watermark)
+        else {
+            return self.drop_dependents();
+        };
+        let (mut rows, mut expired) = (snapshot.first_row..snapshot.first_row, Vec::new());
+        for entry in
+            first.rows_in::<Brief>(Tab::Briefs, rows.start..first.head.rows().end, |_| true)
+        {
+            let (row, brief) = entry?;
+            if brief.window >= low_watermark {
+                break;
+            }
+            rows.end = row + 1;
+            expired.extend((brief.kind != Kind::Late).then(|| brief.removal(row)));
+        }
+        // The rows that were removed have no briefs, but their sources have windows too.
+        while rows.end < first.head.rows().end && snapshot.has_expired(rows.end)? {
+            rows.end += 1;
+        }
+        self.drop_rows(&snapshot, rows, &expired);
+        self.drop_dependents()
+    }
+
+    /// Forgets the oldest traces if the index is near its limit, and returns whether it did.
+    pub fn make_room(&mut self) -> Result<bool> {
+        let bytes_max = self.index.common.limits.disk_bytes / 2;
+        if own_bytes(&self.index.snapshot().segments) <= bytes_max {
+            return Ok(false);
+        }
+        self.index.drop_copies();
+        let is_cut = self.drop_segments(|it| {
+            (0..).find(|&first| own_bytes(&it.segments[first..]) <= bytes_max).unwrap_or(0)
+        })?;
+        self.progress.is_cut |= is_cut;
+        self.drop_dependents().map(|()| is_cut)
+    }
+
+    /// Deletes as many of the oldest segments as `count` says, and returns whether that was any.
+    fn drop_segments(&mut self, count: impl FnOnce(&Snapshot) -> usize) -> Result<bool> {
+        let dropped = self.index.update(|snapshot| {
+            let dropped = Vec::from_iter(snapshot.segments.drain(..count(snapshot)));
+            if let Some(last) = dropped.last() {
+                let failed = dropped.iter().rev().find_map(|it| it.head.last_failed);
+                self.progress.dropped_until = failed.or(self.progress.dropped_until);
+                snapshot.progress.dropped_until = self.progress.dropped_until;
+                (snapshot.first_row, snapshot.expired) = (last.head.rows().end, Vec::new());
+            }
+            dropped
+        });
+        dropped.iter().for_each(|it| self.index.folder.remove(it.head.link));
+        if !dropped.is_empty() {
+            // Retention may have deleted the dropped ones from the store, so their groups cannot be subtracted.
+            let groups =
+                self.index.snapshot().tally_groups().inspect_err(|_| self.index.discard())?;
+            self.index.update(|it| it.groups = groups);
+        }
+        Ok(!dropped.is_empty())
+    }
+
+    /// Forgets the first `rows`. Those that their segment counts are `expired`.
+    fn drop_rows(&mut self, snapshot: &Snapshot, rows: Range<u64>, expired: &[Removal]) {
+        let removed = snapshot.removed(&rows);
+        let mut by_time =
+            Vec::from_iter(expired.iter().map(|it| (it.failed / NANOS_PER_SECOND, it.group)));
+        by_time.sort_unstable();
+        let failed = typical_of_last(expired.iter().map(|it| it.failed));
+        self.progress.dropped_until = failed.or(self.progress.dropped_until);
+        self.index.update(|snapshot| {
+            let listed = expired.iter().filter(|it| removed.binary_search(&it.row).is_err());
+            listed.for_each(|it| snapshot.uncount(it.group));
+            snapshot.expired.extend((!by_time.is_empty()).then(|| Arc::from(by_time)));
+            (snapshot.first_row, snapshot.progress.dropped_until) =
+                (rows.end, self.progress.dropped_until);
+        });
+    }
+
+    /// Removes the merged rows of the traces that have expired. Late records by themselves are no trace.
+    fn drop_dependents(&mut self) -> Result<()> {
+        let (snapshot, mut removals) = (self.index.snapshot(), Vec::new());
+        let has_expired = |row: u64| row < snapshot.first_row;
+        for segment in
+            snapshot.segments.iter().filter(|it| it.head.first_merged.is_some_and(has_expired))
+        {
+            for row in snapshot.rows_with(segment, Fact::Kind(Kind::Merged(0)))? {
+                let is_dependent =
+                    |it: &Brief| matches!(it.kind, Kind::Merged(own) if has_expired(own));
+                removals.extend(
+                    snapshot.brief_if_listed(row)?.filter(is_dependent).map(|it| it.removal(row)),
+                );
+            }
+        }
+        if !Group::is_at_limit(snapshot.groups.len()) {
+            self.index.common.set_groups(snapshot.groups.keys().copied());
+        }
+        self.remove(removals)
+    }
+}
+
+impl Snapshot {
+    /// Whether a row that has no brief is of a window below the low watermark.
+    fn has_expired(&self, row: u64) -> Result<bool> {
+        let whole = self.row(row)?;
+        Ok(match whole.kind {
+            Kind::Merged(_) => self
+                .segment_of(row)
+                .rows_in::<Brief>(Tab::Briefs, row..row + 1, |_| true)
+                .next()
+                .is_none(),
+            _ => self.source_of(row, &whole)?.start.window < self.low_watermark,
+        })
+    }
+}

@@ -1,0 +1,66 @@
+//! Lists the services, their operations, and the calls between them.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::sync::{Arc, Mutex};
+
+use anyhow::Result;
+use etg_diagnosis::truncated;
+
+use super::schema::{CALLS_SLOT_NANOS, signed};
+use super::snapshot::Snapshot;
+use super::storage::rows::Names;
+use super::storage::segment::{Segment, Tab};
+use super::storage::table::keys;
+use super::terms::Fact;
+
+const NAMES_MAX: usize = 20_000;
+
+impl Snapshot {
+    pub fn services(&self) -> Result<Vec<String>> {
+        let names = self.names(Tab::Services, 0..=u64::MAX)?.into_keys();
+        Ok(names.map(|it| it.0).filter(|it| !it.is_empty()).collect())
+    }
+
+    pub(super) fn has_service(&self, name: &str) -> Result<bool> {
+        let hash = self.terms.hash(Fact::Service(truncated(name)));
+        Ok(!self.names(Tab::Services, hash..=hash)?.is_empty())
+    }
+
+    /// The operations of `service` with their span kinds, sorted.
+    pub fn operations(&self, service: &str) -> Result<Vec<(String, String)>> {
+        let hash = self.terms.hash(Fact::Service(service));
+        Ok(self.names(Tab::Operations, hash..=hash)?.into_keys().collect())
+    }
+
+    /// Caller, callee and the number of calls, in whole slots that cover this time.
+    pub fn calls(&self, since_nanos: u64, until_nanos: u64) -> Result<Vec<(String, String, i64)>> {
+        let [first, last] =
+            [since_nanos, until_nanos].map(|nanos| (signed(nanos) / CALLS_SLOT_NANOS) as u64);
+        let calls = self.names(Tab::Calls, first..=last)?.into_iter();
+        Ok(calls.map(|((caller, callee), calls)| (caller, callee, calls)).collect())
+    }
+
+    /// The first [`NAMES_MAX`] names under these keys, with their calls.
+    fn names(
+        &self,
+        tab: Tab,
+        range: RangeInclusive<u64>,
+    ) -> Result<BTreeMap<(String, String), i64>> {
+        let all = Mutex::new(BTreeMap::new());
+        self.read_each(&self.segments, |segment: &Arc<Segment>| {
+            for entry in segment.scan(tab, keys(range.clone())).entries() {
+                let (_, Names { names, calls, last_window }) = entry?;
+                let mut all = all.lock().unwrap();
+                if last_window >= self.low_watermark {
+                    *all.entry(names).or_default() += calls;
+                }
+                if all.len() > NAMES_MAX {
+                    all.pop_last();
+                }
+            }
+            Ok(())
+        })?;
+        Ok(all.into_inner().unwrap())
+    }
+}

@@ -1,0 +1,203 @@
+//! The index at one moment. The modules beside this one add its queries.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use anyhow::{Context, Result};
+use etg_core::WindowId;
+use foldhash::HashMap;
+
+use super::storage::chain::Boundary;
+use super::storage::rows::{Brief, GroupTally, Kind, Progress, Row, Source};
+use super::storage::segment::{Backend, Segment, Tab};
+use super::terms::{Fact, Terms};
+
+/// One query has at most so many threads that wait for a bucket.
+const REQUESTS_AT_ONCE: usize = 64;
+
+#[derive(Clone)]
+pub struct Snapshot {
+    pub(super) backend: Arc<Backend>,
+    pub(super) terms: Terms,
+    /// Oldest first. Their rows adjoin.
+    pub(super) segments: Vec<Arc<Segment>>,
+    /// Those of the newest segment that there has been.
+    pub progress: Progress,
+    pub(super) end: Boundary,
+    /// The store's, as far as it is known. The rows before `first_row` have expired by that.
+    pub(super) low_watermark: WindowId,
+    pub(super) first_row: u64,
+    /// The second and the group of each expired row that the first segment counts. Each list is sorted.
+    pub(super) expired: Vec<Arc<[(i64, i64)]>>,
+    /// The groups that have traces.
+    pub(super) groups: HashMap<i64, GroupTally>,
+}
+
+impl Snapshot {
+    pub(super) fn new(backend: Arc<Backend>, terms: Terms, segments: Vec<Arc<Segment>>) -> Self {
+        let (progress, end) =
+            segments.last().map(|it| (it.head.progress, it.head.link.to)).unwrap_or_default();
+        let first_row = segments.first().map_or(0, |it| it.head.first_row);
+        let (low_watermark, expired, groups) = Default::default();
+        Self { backend, terms, segments, progress, end, low_watermark, first_row, expired, groups }
+    }
+
+    pub fn trace_count(&self) -> u64 {
+        self.groups.values().map(|it| it.traces as u64).sum()
+    }
+
+    /// Takes one trace out of the tally of `group`.
+    pub(super) fn uncount(&mut self, group: i64) {
+        let Some(tally) = self.groups.get_mut(&group) else { return };
+        tally.traces -= 1;
+        if tally.traces == 0 {
+            self.groups.remove(&group);
+        }
+    }
+
+    /// The segment that has `row`, and all later ones.
+    pub(super) fn segments_from(&self, row: u64) -> &[Arc<Segment>] {
+        &self.segments[self.segments.partition_point(|it| it.head.rows().end <= row)..]
+    }
+
+    /// The segment of a row that was found in this snapshot.
+    pub(super) fn segment_of(&self, row: u64) -> &Segment {
+        &self.segments_from(row)[0]
+    }
+
+    pub(super) fn row(&self, row: u64) -> Result<Row> {
+        self.value_of(Tab::Rows, row)
+    }
+
+    /// The source of `row`, which is `whole`.
+    pub(super) fn source_of(&self, row: u64, whole: &Row) -> Result<Source> {
+        self.value_of(Tab::Sources, row - whole.pointer.rows_before)
+    }
+
+    fn value_of<T: serde::de::DeserializeOwned>(&self, tab: Tab, row: u64) -> Result<T> {
+        let segment = self.segment_of(row);
+        segment
+            .get(tab, row - segment.head.first_row)?
+            .context("a trace has just expired; try again")
+    }
+
+    /// Those of `rows` that are removed although their segment has their briefs. They are sorted.
+    pub(super) fn removed(&self, rows: &Range<u64>) -> Vec<u64> {
+        let within = self.segments_from(rows.start).iter().flat_map(|segment| {
+            let all = &segment.head.removals;
+            let later = &all[all.partition_point(|it| it.row < rows.start)..];
+            later.iter().map(|it| it.row).take_while(|&row| row < rows.end)
+        });
+        let mut removed = Vec::from_iter(within);
+        removed.sort_unstable();
+        removed
+    }
+
+    /// Those of `rows` that are in `segment`, are wanted, and are in the lists and counts.
+    pub(super) fn listed_in(
+        &self,
+        segment: &Segment,
+        rows: Range<u64>,
+        is_wanted: impl Fn(u64) -> bool,
+    ) -> impl Iterator<Item = Result<(u64, Brief)>> {
+        let rows = rows.start.max(self.first_row)..rows.end;
+        let removed = self.removed(&rows);
+        let is_wanted = move |row| is_wanted(row) && removed.binary_search(&row).is_err();
+        let briefs = segment.rows_in::<Brief>(Tab::Briefs, rows, is_wanted);
+        briefs.filter(|entry| !entry.as_ref().is_ok_and(|it| it.1.kind == Kind::Late))
+    }
+
+    pub(super) fn brief_if_listed(&self, row: u64) -> Result<Option<Brief>> {
+        Ok(self
+            .listed_in(self.segment_of(row), row..row + 1, |_| true)
+            .next()
+            .transpose()?
+            .map(|it| it.1))
+    }
+
+    /// The unexpired rows of `segment` that have an ID or a kind.
+    pub(super) fn rows_with(&self, segment: &Segment, fact: Fact) -> Result<Vec<u64>> {
+        let (term, mut rows) = (self.terms.hash(fact), Vec::new());
+        segment.for_each_posting(Tab::Ids, term..=term, |row| {
+            rows.push(segment.head.first_row + row)
+        })?;
+        rows.retain(|&row| row >= self.first_row);
+        Ok(rows)
+    }
+
+    /// The same in all segments, from the row `first` on.
+    pub(super) fn rows_from(
+        &self,
+        first: u64,
+        fact: Fact<'static>,
+    ) -> impl Iterator<Item = Result<u64>> {
+        self.segments_from(first).iter().flat_map(move |segment| {
+            match self.rows_with(segment, fact) {
+                Ok(rows) => rows.into_iter().filter(|&row| row >= first).map(Ok).collect(),
+                Err(error) => vec![Err(error)],
+            }
+        })
+    }
+
+    /// Whether reading it can mean to wait for a bucket.
+    pub(super) fn is_remote(&self) -> bool {
+        self.backend.store.is_billed() && self.segments.iter().any(|it| it.is_only_in_store())
+    }
+
+    /// Applies `read` to all `items`. If that may wait for a bucket, it is done side by side.
+    pub(super) fn read_each<T: Sync, R: Send>(
+        &self,
+        items: &[T],
+        read: impl Fn(&T) -> Result<R> + Sync,
+    ) -> Result<Vec<R>> {
+        side_by_side(if self.is_remote() { REQUESTS_AT_ONCE } else { 1 }, items, read)
+    }
+
+    /// Adds up [`Self::groups`] from the segments.
+    pub(super) fn tally_groups(&self) -> Result<HashMap<i64, GroupTally>> {
+        let mut sum = Self { groups: HashMap::default(), ..self.clone() };
+        for segments in self.segments.chunks(8) {
+            let read = |it: &Arc<Segment>| {
+                it.stream(Tab::Groups).entries().collect::<Result<Vec<(_, GroupTally)>>>()
+            };
+            for ((id, _), tally) in self.read_each(segments, read)?.into_iter().flatten() {
+                sum.groups.entry(id as i64).and_modify(|it| it.add(&tally)).or_insert(tally);
+            }
+        }
+        let removals = self.segments.iter().flat_map(|it| &it.head.removals);
+        let removed = removals.filter(|it| it.row >= self.first_row).map(|it| it.group);
+        let expired = self.expired.iter().flat_map(|it| it.iter().map(|it| it.1));
+        removed.chain(expired).for_each(|group| sum.uncount(group));
+        Ok(sum.groups)
+    }
+}
+
+/// Applies `work` to all `items` on up to so many `threads`. Those mostly wait, so they are not taken from a pool for the cores.
+pub(super) fn side_by_side<T: Sync, R: Send>(
+    threads: usize,
+    items: &[T],
+    work: impl Fn(&T) -> Result<R> + Sync,
+) -> Result<Vec<R>> {
+    if threads.min(items.len()) <= 1 {
+        return items.iter().map(work).collect();
+    }
+    let next = AtomicUsize::new(0);
+    let take_items = || {
+        let numbers = std::iter::repeat_with(|| next.fetch_add(1, Relaxed));
+        let done =
+            numbers.map_while(|number| Some(work(items.get(number)?).map(|it| (number, it))));
+        done.collect::<Result<Vec<_>>>()
+    };
+    let shares = std::thread::scope(|scope| {
+        let threads =
+            Vec::from_iter((0..threads.min(items.len())).map(|_| scope.spawn(take_items)));
+        threads
+            .into_iter()
+            .map(|it| it.join().expect("a panic ends the process"))
+            .collect::<Result<Vec<_>>>()
+    });
+    let mut results = Vec::from_iter(shares?.into_iter().flatten());
+    results.sort_unstable_by_key(|it| it.0);
+    Ok(results.into_iter().map(|it| it.1).collect())
+}

@@ -1,0 +1,196 @@
+//! Merges consecutive segments into one, a block of each at a time.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::collections::binary_heap::PeekMut;
+use std::io::Write;
+use std::sync::Arc;
+
+use anyhow::Result;
+use foldhash::HashMap;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use strum::VariantArray;
+
+use super::chain::Link;
+use super::extent::Extent;
+use super::rows::{GroupTally, Names, Removal};
+use super::segment::{Head, Segment, Tab, Zone, postings};
+use super::table::{Key, TableWriter, put_varint, take_varint};
+use crate::index::schema::count_keys;
+
+const ZONE_ROWS_MAX: u64 = 4_096;
+
+/// The link of the segment that `inputs` become.
+pub fn link_of(inputs: &[Arc<Segment>], is_finished: bool) -> Link {
+    Link { from: inputs[0].head.link.from, to: inputs[inputs.len() - 1].head.link.to, is_finished }
+}
+
+/// Writes the merged segment to `out`. A removal is carried out if its row is among the inputs, and else passed on.
+pub fn merge(inputs: &[Arc<Segment>], link: Link, out: &mut dyn Write) -> Result<Head> {
+    let heads = || inputs.iter().map(|it| &it.head);
+    let Head { first_row, first_window, .. } = inputs[0].head;
+    let mut removals = Vec::from_iter(heads().flat_map(|it| &it.removals).copied());
+    removals.sort_unstable();
+    let within = removals.split_off(removals.partition_point(|it| it.row < first_row));
+    removals.shrink_to_fit();
+    let mut head = Head {
+        link,
+        first_row,
+        first_window,
+        progress: inputs[inputs.len() - 1].head.progress,
+        tables: Default::default(),
+        zones: zones(inputs),
+        removals,
+        first_merged: heads().filter_map(|it| it.first_merged).min(),
+        last_failed: heads().rev().find_map(|it| it.last_failed),
+    };
+    let mut merger = Merger { inputs, removals: &within, writer: TableWriter::new(out) };
+    for &tab in Tab::VARIANTS {
+        merger.merge_table(tab)?;
+        head.tables[tab as usize] = merger.writer.end_table()?;
+    }
+    head.write(merger.writer)?.flush()?;
+    Ok(head)
+}
+
+fn zones(inputs: &[Arc<Segment>]) -> Vec<Zone> {
+    let mut zones = Vec::<Zone>::new();
+    for input in inputs {
+        let shift = input.head.first_row - inputs[0].head.first_row;
+        for zone in &input.head.zones {
+            let rows = zone.rows.start + shift..zone.rows.end + shift;
+            match zones.last_mut().filter(|last| rows.end - last.rows.start <= ZONE_ROWS_MAX) {
+                Some(last) => {
+                    last.rows.end = rows.end;
+                    last.failed = Extent::of_all([&last.failed, &zone.failed]);
+                    last.first_start = last.first_start.min(zone.first_start);
+                    last.last_end = last.last_end.max(zone.last_end);
+                }
+                None => zones.push(Zone { rows, ..zone.clone() }),
+            }
+        }
+    }
+    zones
+}
+
+/// Visits the entries of all `inputs` by key, and then by input. Each comes with the rows of the inputs before its own.
+fn for_each_entry(
+    inputs: &[Arc<Segment>],
+    tab: Tab,
+    mut visit: impl FnMut(Key, &[u8], u64) -> Result<()>,
+) -> Result<()> {
+    let mut cursors = Vec::from_iter(inputs.iter().map(|it| it.stream(tab)));
+    let mut heap = BinaryHeap::new();
+    for (input, cursor) in cursors.iter_mut().enumerate() {
+        heap.extend(cursor.advance()?.map(|key| Reverse((key, input))));
+    }
+    while let Some(mut least) = heap.peek_mut() {
+        let Reverse((key, input)) = *least;
+        visit(
+            key,
+            cursors[input].value(),
+            inputs[input].head.first_row - inputs[0].head.first_row,
+        )?;
+        match cursors[input].advance()? {
+            Some(next) => least.0.0 = next,
+            None => _ = PeekMut::pop(least),
+        }
+    }
+    Ok(())
+}
+
+struct Merger<'a> {
+    inputs: &'a [Arc<Segment>],
+    /// Those that are carried out.
+    removals: &'a [Removal],
+    writer: TableWriter<&'a mut dyn Write>,
+}
+
+impl Merger<'_> {
+    fn merge_table(&mut self, tab: Tab) -> Result<()> {
+        let mut removed = HashMap::<Key, i64>::default();
+        let mut count = |key| *removed.entry(key).or_default() += 1;
+        match tab {
+            Tab::Counts => {
+                self.removals.iter().flat_map(|it| count_keys(it.group, it.failed)).for_each(count)
+            }
+            Tab::Groups => self.removals.iter().for_each(|it| count((it.group as u64, 0))),
+            _ => {}
+        }
+        let has_any_left = |key, traces: &mut i64| {
+            *traces -= removed.get(&key).unwrap_or(&0);
+            *traces > 0
+        };
+        match tab {
+            Tab::Terms | Tab::Ids => self.merge_postings(tab),
+            Tab::Briefs | Tab::Peers => self.append_rows(tab, self.removals),
+            Tab::Rows | Tab::Sources => self.append_rows(tab, &[]),
+            Tab::TagSets => self.add_up(tab, |(), ()| {}, |_, ()| true),
+            Tab::Counts => self.add_up(tab, |sum: &mut i64, more| *sum += more, has_any_left),
+            Tab::Groups => {
+                self.add_up(tab, GroupTally::add, |key, it| has_any_left(key, &mut it.traces))
+            }
+            Tab::Services | Tab::Operations | Tab::Calls => {
+                self.add_up(tab, Names::add, |_, _| true)
+            }
+        }
+    }
+
+    fn merge_postings(&mut self, tab: Tab) -> Result<()> {
+        // Only the first increase of each list changes. The rest of the latest starts at `rest_start`, after `first_row`.
+        let (mut term, mut rows, mut first_row, mut rest_start) = (None, Vec::new(), 0, 0);
+        for_each_entry(self.inputs, tab, |key, mut value, shift| {
+            let mut last_row = 0;
+            match term.replace(key) {
+                Some(same) if same == key => {
+                    last_row = first_row + postings(&rows[rest_start..]).last().unwrap_or(0)
+                }
+                Some(other) => self.writer.add(other, rows.drain(..).as_slice())?,
+                None => {}
+            }
+            first_row = shift + take_varint(&mut value).expect("a term has a row");
+            put_varint(first_row - last_row, &mut rows);
+            rest_start = rows.len();
+            rows.extend_from_slice(value);
+            Ok(())
+        })?;
+        Ok(term.map_or(Ok(()), |term| self.writer.add(term, &rows))?)
+    }
+
+    fn append_rows(&mut self, tab: Tab, left_out: &[Removal]) -> Result<()> {
+        for input in self.inputs {
+            let mut cursor = input.stream(tab);
+            while let Some((row, _)) = cursor.advance()? {
+                let row = input.head.first_row + row;
+                if left_out.binary_search_by_key(&row, |it| it.row).is_err() {
+                    self.writer.add((row - self.inputs[0].head.first_row, 0), cursor.value())?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Writes the sum of each key's values, if `settle` then says so.
+    fn add_up<T: Serialize + DeserializeOwned>(
+        &mut self,
+        tab: Tab,
+        add: impl Fn(&mut T, &T),
+        settle: impl Fn(Key, &mut T) -> bool,
+    ) -> Result<()> {
+        let mut current = None::<(Key, T)>;
+        let mut write = |entry: Option<(Key, T)>| {
+            let kept = entry.and_then(|(key, mut sum)| settle(key, &mut sum).then_some((key, sum)));
+            anyhow::Ok(kept.map_or(Ok(()), |(key, sum)| self.writer.add_encoded(key, &sum))?)
+        };
+        for_each_entry(self.inputs, tab, |key, value, _| {
+            let value = postcard::from_bytes(value)?;
+            match &mut current {
+                Some((same, sum)) if *same == key => add(sum, &value),
+                other => write(other.replace((key, value)))?,
+            }
+            Ok(())
+        })?;
+        write(current)
+    }
+}

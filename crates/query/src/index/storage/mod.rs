@@ -1,0 +1,9 @@
+//! The stored form of the index: immutable [segments](segment), each a handful of sorted [tables](table).
+
+pub mod cache;
+pub mod chain;
+pub mod extent;
+pub mod merge;
+pub mod rows;
+pub mod segment;
+pub mod table;

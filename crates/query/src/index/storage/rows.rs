@@ -1,0 +1,186 @@
+//! The values in a segment's tables. Times and durations are nanoseconds, unless their names say otherwise.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use etg_core::{Doubts, WindowId};
+use etg_diagnosis::Group;
+use etg_span::TraceId;
+use etg_store::{Checkpoint, PageMap};
+use serde::{Deserialize, Deserializer, Serialize};
+
+/// What a row stands for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Kind {
+    Trace,
+    /// A snapshot of a held trace.
+    Arriving,
+    /// A late record. It is in no list or count.
+    Late,
+    /// A trace with its late records so far. It is listed in the place of the trace's own row, which has this number.
+    Merged(u64),
+}
+
+/// What a search needs of a row in order to pick and to sort it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Brief {
+    pub kind: Kind,
+    pub window: WindowId,
+    pub group: i64,
+    /// When its origin ended. A trace is listed and counted under this time.
+    pub failed: i64,
+    /// How long it had run by then.
+    pub run: i64,
+    pub duration: i64,
+}
+
+impl Brief {
+    pub fn start(&self) -> i64 {
+        self.failed - self.run
+    }
+
+    pub fn end(&self) -> i64 {
+        self.start().saturating_add(self.duration)
+    }
+
+    /// What takes it off the lists, if it is that of `row`.
+    pub fn removal(&self, row: u64) -> Removal {
+        Removal { row, group: self.group, failed: self.failed }
+    }
+}
+
+/// The rest of a row.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Row {
+    /// It comes first, so that it can be read alone.
+    pub id: TraceId,
+    pub kind: Kind,
+    pub marks: Marks,
+    /// Without `late_spans`.
+    pub spans: u64,
+    pub late_spans: u64,
+    pub errors: u64,
+    pub entry: (String, String),
+    pub message: String,
+    pub pointer: Pointer,
+}
+
+/// What a part says about one of its traces.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Marks {
+    pub doubts: Doubts,
+    pub is_open_ended: Option<bool>,
+}
+
+/// Where a row's spans are, within its [`Source`].
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Pointer {
+    /// So many rows and spans of the source come before it.
+    pub rows_before: u64,
+    pub spans_before: u64,
+    /// Its range in each page of the source. There are none if it is too large to be read at once.
+    pub ranges: Vec<Range<u64>>,
+    /// About what it takes in memory, in KiB.
+    pub weight_kib: usize,
+}
+
+/// A stretch of one part, from which consecutive rows were made.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Source {
+    pub start: Checkpoint,
+    pub error_rules: Vec<String>,
+    /// `None` if the traces are of a kind that is never held.
+    pub silent_peers: Option<Vec<String>>,
+    pub pages: Vec<PageMap>,
+}
+
+/// Takes a row off the lists and out of the counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Removal {
+    pub row: u64,
+    pub group: i64,
+    pub failed: i64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GroupTally {
+    #[serde(serialize_with = "Group::serialize", deserialize_with = "shared_group")]
+    pub group: Arc<Group>,
+    pub traces: i64,
+    pub first_failed: i64,
+    pub last_failed: i64,
+    /// The logical time of the window that first had the trace of `last_failed`.
+    pub last_output_millis: i64,
+}
+
+fn shared_group<'a, D: Deserializer<'a>>(deserializer: D) -> Result<Arc<Group>, D::Error> {
+    Group::deserialize(deserializer).map(Arc::new)
+}
+
+impl GroupTally {
+    pub fn add(&mut self, later: &Self) {
+        self.traces += later.traces;
+        self.first_failed = self.first_failed.min(later.first_failed);
+        if later.last_failed > self.last_failed {
+            self.last_failed = later.last_failed;
+            self.last_output_millis = self.last_output_millis.max(later.last_output_millis);
+        }
+    }
+}
+
+/// A service, an operation with its span kind, or a caller with its callee.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Names {
+    pub names: (String, String),
+    /// How many calls there were between the two services.
+    pub calls: i64,
+    pub last_window: WindowId,
+}
+
+impl Names {
+    pub fn add(&mut self, later: &Self) {
+        (self.calls, self.last_window) = (self.calls + later.calls, later.last_window);
+    }
+}
+
+/// How far the store was read, at the end of a segment.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Progress {
+    pub checkpoint: Checkpoint,
+    /// A hash of the plan of the checkpoint's window, to detect a store whose history has changed.
+    pub plan_hash: u64,
+    /// The number of the next row.
+    pub rows: u64,
+    /// For how long spans had come without an error before the first trace.
+    pub lead_seconds: i64,
+    /// When the newest traces failed that are no longer in the index.
+    pub dropped_until: Option<i64>,
+    /// Whether traces that the store still had were dropped to keep to the limit on the index's size.
+    pub is_cut: bool,
+    /// No snapshot before this row is still listed.
+    pub arriving_from: u64,
+    /// All late records before this row are merged into their traces.
+    pub merged_below: u64,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Otherwise an incident that is over would be going on again when its held traces are released.
+    #[test]
+    fn a_groups_clock_is_set_only_by_a_newer_failure() {
+        let tally = |failed, last_output_millis| GroupTally {
+            group: Arc::default(),
+            traces: 1,
+            first_failed: failed,
+            last_failed: failed,
+            last_output_millis,
+        };
+        let mut sum = tally(0, 0);
+        for (failed, output_millis, expected) in [(5, 10, 10), (5, 70, 10), (6, 80, 80)] {
+            sum.add(&tally(failed, output_millis));
+            assert_eq!(sum.last_output_millis, expected);
+        }
+    }
+}
