@@ -6,13 +6,14 @@ benchmarks passed at 2M, and showed none of what stands in the way. They ran on 
 
 ## The baseline
 
-This is 8895fbfb, built with the `dev` profile, with seed 1 and one run each. **The machine was very busy**: its 32 cores had a load of 70 to 150, and threads waited for a core for 68 to 84% of the time. The runs at 2M
-had priority over that work, and were shortened. Their senders kept within 0.02 s of their schedule, and the bucket within 1.4 ms on average. Trust the counts and the dollars more than the waits.
+This is 8895fbfb, built with the `dev` profile, with seed 1 and one run each. **The machine was very busy**: its 32 cores had a load of 65 to 150, and threads waited for a core for 38 to 84% of the time. The first three runs
+had priority over that work, and were shortened. Their senders kept within 0.02 s of their schedule, and the bucket within 2.3 ms on average. Trust the counts and the dollars more than the waits.
 
 | Scenario | Store: median, longest | Longest at the backend | On the page | Floors | $ a month: CPU, memory, requests, zones | For each million |
 |---|---|---|---|---|---|---|
 | `target-sale`, 2M spans/s for 30 s | 17.2, 36.4 s | 38.8 s | 39.3 s | 6.6 | 209, 16, 3,104, 1,455 | 2,504 |
 | `target-burst`, 2M for 24 s | 31.3, 43.9 s | 22% had come when it ended | 33% had | 9.5 | 283, 21, 3,562, 6,049 | 5,274 |
+| `target-many-nodes` with 128 receivers, for 20 s | 9.2, 12.9 s | 13.9 s | 12.9 s | | 170, 32, 28,141, 616 | |
 | `target-small` | 7.8, 8.4 s | 8.5 s | 8.6 s | | 6, 1, 999, 13 | |
 | `target-idle` | 7.7, 8.1 s | 8.2 s | 8.3 s | | 2, 1, 219, 0 | |
 

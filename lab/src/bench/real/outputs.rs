@@ -11,7 +11,7 @@ use foldhash::HashSet;
 use serde::{Deserialize, Serialize};
 
 use super::backend::Backend;
-use super::flags::{Place, TargetFlags};
+use super::flags::Place;
 use super::judge::{Output, Verdict, judge};
 use super::ledger::Expected;
 use super::page::Prober;
@@ -131,9 +131,9 @@ impl Outputs {
     }
 
     /// This machine has sent so many failing `traces`, with so many `spans`.
-    pub fn lack(&self, traces: usize, spans: u64, flags: &TargetFlags) -> Lack {
+    pub fn lack(&self, traces: usize, spans: u64, reads_at: impl Fn(Place) -> bool) -> Lack {
         let lack = |place, sent: u64, arrived: u64| {
-            if flags.reads_at(place) { sent as i64 - arrived as i64 } else { 0 }
+            if reads_at(place) { sent as i64 - arrived as i64 } else { 0 }
         };
         let printed = self.reader.as_ref().map_or(0, |reader| reader.printed.len());
         let at_store = self.reader.iter().chain(&self.late_reader).flat_map(|it| &it.printed);
