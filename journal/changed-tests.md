@@ -682,3 +682,12 @@ The commit is "Build the page's index in segments that point into the parts". No
 | Two unit tests of SQLite's write-ahead log | Removed with that log |
 | `a_groups_clock_is_set_only_by_a_newer_failure` | The same cases, on the tally that replaces the table |
 | The outside check X7 looked at the files `*sqlite*` | It looks at every file of the index |
+
+## The `real-*` benchmarks share their parts with `target-*`
+
+Changed in "Add benchmarks for the target: a long tail, full batches, three readers, dollars" and "Let the benchmark say when its machine is the limit, and describe it". No limit of `real-*` changed.
+
+- Sending begins only once the requests are generated, unless `--head-start` is given. On a busy machine the sender used to fall behind, which failed the run without saying anything about `etg`.
+- The traffic advances in steps of exactly 50 ms, also at rates that do not divide evenly. A retry waits at least 250 ms, even if `Retry-After` says 0.
+- The floor's walk also reads each span's ID, and is timed in batches of 32,000 spans and not of 128 requests, as a Collector's requests are 33 times as large.
+- The judge's own tests follow the new signatures of the tape and of a wait. They assert what they did.
