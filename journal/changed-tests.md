@@ -691,3 +691,8 @@ Changed in "Add benchmarks for the target: a long tail, full batches, three read
 - The traffic advances in steps of exactly 50 ms, also at rates that do not divide evenly. A retry waits at least 250 ms, even if `Retry-After` says 0.
 - The floor's walk also reads each span's ID, and is timed in batches of 32,000 spans and not of 128 requests, as a Collector's requests are 33 times as large.
 - The judge's own tests follow the new signatures of the tape and of a wait. They assert what they did.
+## Refusals just after a failure
+
+In "Let a receiver say which refusals are part of its failure", the planner's `a_receiver_that_wakes_long_after_its_failover_costs_nothing` was replaced. It demanded that a refusal and a slow write in the
+first 2 s after a failure cost nothing, which is [bug 650](bugs/650-refusals-just-after-a-failure.md). It now demands that only of the refusals that the receiver calls part of its failure. That a real receiver reports neither for
+requests that have hung is demanded by the new script `with_a_failover_a_receiver_that_wakes_after_a_minute_costs_nothing`.

@@ -390,7 +390,7 @@ plant no-fault-extends-a-wait 'less_than_a_senders_timeout everything_is_paused 
 plant failover-is-a-full-outage 'five_seconds_to_spare a_receiver_that_flaps' \
     'self.delay_millis_max()' 'u64::MAX'
 file=senders/src/model.rs plant total-outage-is-not-dated-back 'in_a_crash_loop is_restarted_again_and_again' \
-    'self.outages.retries_at(left, self.reach_millis, |_| true).due_since' 'left'
+    'self.outages.retries_at(left, self.reach_millis, |_| true)' 'Retries::none(left)'
 plant absence-extends-no-wait 'a_quiet_sender_meets meets_a_killed_receiver_long' \
     'it.kind != OutageKind::FullLog' '!matches!(it.kind, OutageKind::FullLog | OutageKind::Absence)'
 plant absence-allows-no-backoff a_quiet_sender_that_backs_off \

@@ -377,7 +377,7 @@ plant 222-one-report-names-nothing never_named_by_one_collector_of_two \
 
 file=planner/src/receivers/interruption.rs
 file=senders/src/model.rs plant 159-full-log-is-not-dated-back retry_after_a_lost_receiver_meets_a_full_log \
-    'self.outages.retries_at(left, self.reach_millis, |_| true).due_since' 'left'
+    'self.outages.retries_at(left, self.reach_millis, |_| true)' 'Retries::none(left)'
 
 file=senders/src/outages.rs
 file=senders/src/losses.rs plant 158-any-clock-clears-an-error fast_clock_hides_a_bucket_outage \

@@ -166,7 +166,7 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | 280 | [A trace that has lost a span in a gap has no mark if the log is short](280-gap-beside-a-short-log.md) | fixed |
 | 290 | [Receivers acknowledged requests into the gap of a slot that had lost all its segments](290-acknowledged-into-a-gap.md) | fixed |
 | 300 | [A receiver that loses the log while it is paused stays ready for too long](300-ready-after-a-pause.md) | fixed |
-| 301 | [A pause of just under 2.5 s can count as a receiver's fault](301-short-pause-counts-as-a-fault.md) | open |
+| 301 | [A pause of just under 2.5 s can count as a receiver's fault](301-short-pause-counts-as-a-fault.md) | fixed |
 | 310 | [With Kafka, a restart soon after another makes traces wait, and prolongs `near_gap`](310-restart-soon-after-another.md) | no fix is possible |
 | 320 | [After an overload on a slow bucket, later traces wait behind its backlog](320-backlog-after-an-overload.md) | fixed |
 | 330 | [A line that was listed again between two gaps was output twice](330-lines-between-two-gaps.md) | fixed |
@@ -235,3 +235,6 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | 650 | [Refusals in the first 2 s after a long failure are not waited for](650-refusals-just-after-a-failure.md) | open |
 | 651 | [A refusal after a long outage is not waited for long enough](651-refusal-after-a-long-outage.md) | open |
 | 652 | [A webhook is sometimes not told that an incident has ended](652-resolution-is-not-told.md) | fixed |
+| 650 | [Refusals in the first 2 s after a long failure are not waited for](650-refusals-just-after-a-failure.md) | fixed |
+| 651 | [A refusal after a long outage is not waited for long enough](651-refusal-after-a-long-outage.md) | fixed |
+| 652 | [A webhook is sometimes not told that an incident has ended](652-resolution-is-not-told.md) | open |

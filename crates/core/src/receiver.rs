@@ -62,6 +62,10 @@ pub struct ReceiverReport {
     /// The newest version of the store that its release knows, for `etg upgrade`.
     #[serde(default)]
     pub newest_version: Version,
+    /// How many of `refused_requests` it has refused while it was not ready. Those are part of a failure, which a
+    /// declaration about the senders can cover. No declaration covers the others.
+    #[serde(default)]
+    pub refused_unready: u64,
 }
 crate::growable!(ReceiverReport);
 
@@ -223,6 +227,9 @@ pub struct KnownReceiver {
     /// Its [`ReceiverReport::refused_requests`].
     #[serde(default)]
     pub refused_requests: u64,
+    /// Its [`ReceiverReport::refused_unready`].
+    #[serde(default)]
+    pub refused_unready: u64,
     /// If it has stopped, the last time that it had confirmed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stopped_at: Option<LogicalTime>,

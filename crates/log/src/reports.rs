@@ -127,6 +127,7 @@ fn name(report: &ReceiverReport) -> String {
         report.last_slow_write.millis,
         report.refused_sizes,
         report.newest_version.0.into(),
+        report.refused_unready,
     ];
     let numbers = numbers.map(in_base_36).join("-");
     let end = report.written.end;
@@ -187,6 +188,7 @@ fn parse(name: &str) -> Option<ReceiverReport> {
         },
         refused_sizes: number().unwrap_or(0),
         newest_version: number().map(|it| Version(it as u32)).unwrap_or_default(),
+        refused_unready: number().unwrap_or(0),
     })
 }
 

@@ -130,6 +130,13 @@ impl SenderQueues {
         *until = Some(Instant::now() + time).max(*until);
     }
 
+    /// No sender has queued anything for this receiver before `time`.
+    pub fn forgive_before(&self, time: Instant) {
+        let state = &mut *self.0.lock().unwrap();
+        state.debt = state.debt.min(time.elapsed());
+        state.looked.iter_mut().for_each(|(at, _)| *at = time.max(*at));
+    }
+
     /// Returns since when spans may be waiting in some sender's queue. Call it a few times a second, with the time for which the thread has
     /// `worked` so far, and whether a request `is_overdue` at the log.
     pub fn look(&self, worked: Duration, is_overdue: bool) -> Option<Instant> {
@@ -158,6 +165,24 @@ mod tests {
     use super::*;
 
     const STEP_MILLIS: u64 = 200;
+
+    /// A request that has hung in the pause is read afterwards, and looks like the first of a backlog.
+    #[tokio::test(start_paused = true)]
+    async fn a_pause_holds_nothing_back_if_senders_have_left_during_it() {
+        for (have_left, held_seconds) in [(false, 98), (true, 0)] {
+            let (queues, resource) = (SenderQueues::default(), Some(ResourceId(1)));
+            queues.on_request(&Pace::default(), Instant::now(), resource, 1_000);
+            queues.look(Duration::ZERO, false);
+            tokio::time::advance(Duration::from_secs(100)).await;
+            if have_left {
+                queues.forgive_before(Instant::now());
+            }
+            queues.look(Duration::ZERO, false);
+            queues.on_request(&Pace::default(), Instant::now(), resource, 3_000);
+            let since = queues.look(Duration::ZERO, false);
+            assert_eq!(since.map_or(0, |it| it.elapsed().as_secs()), held_seconds);
+        }
+    }
 
     /// By how many seconds time is held back at 69, 99 and 159 s. The receiver is saturated from 10 s until this many `seconds`. A request comes
     /// at every so many steps, and `ended` says when its newest span has, given the time in milliseconds.

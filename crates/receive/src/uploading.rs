@@ -2,6 +2,7 @@
 //!
 //! If the sender cancels an upload because the receiver was paused or busy, it was turned away, as by a refusal. That is assumed
 //! whenever the receiver was slow during the upload, unless the sender had also stalled in time that the receiver has not wasted.
+//! An upload that is found cancelled after a long pause is part of that failure, and needs no wait of its own.
 //! Any other upload that is cut off is only [evidence](crate::evidence) for the traces of its own connection.
 //!
 //! The receiver also breaks uploads off itself. It does that to make room, by evicting the upload from the pool or by closing its connection. What follows depends on how
@@ -24,6 +25,8 @@ use crate::evidence::Evidence;
 use crate::pool::STALL_MIN;
 
 const SENDER_TIMEOUT: Duration = Duration::from_secs(10);
+/// No sender gives a request up sooner. One that is cancelled within this time after a pause was sent before its end.
+const TIMEOUT_MIN: Duration = Duration::from_secs(1);
 
 /// A body that is being read. It is judged when this is dropped, as the request's handler may be dropped with its connection.
 pub struct Uploading<'a> {
@@ -94,10 +97,11 @@ impl Drop for Uploading<'_> {
         let fed_at = self.fed_at.unwrap_or(self.began_at);
         if !(self.is_evicted || self.connection.is_given_up()) {
             let (slow, during) = (self.appender.last_slow_time(), self.began_at..Instant::now());
-            if slow.is_some_and(|slow| was_held_up(during, fed_at, slow)) {
-                self.appender.count_refusal_of(self.announced_bytes);
-            } else {
+            let has_hung = self.appender.resumed_at().is_some_and(|it| it.elapsed() < TIMEOUT_MIN);
+            if !slow.is_some_and(|slow| was_held_up(during, fed_at, slow)) {
                 self.evidence.on_cut_off(&self.connection.trail, self.began_at);
+            } else if !has_hung {
+                self.appender.count_refusal_of(self.announced_bytes);
             }
             return;
         }

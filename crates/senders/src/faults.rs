@@ -96,7 +96,7 @@ pub struct Refusals {
     pub address: Option<u64>,
     /// It had failed, and was not just overloaded.
     pub has_failed: bool,
-    /// No planner has seen it other than ready, so load balancers may have gone on using it.
+    /// It was ready at one of them, so load balancers may have gone on using it.
     #[serde(default)]
     pub seemed_ready: bool,
     /// How many requests were refused.
@@ -107,6 +107,9 @@ pub struct Refusals {
     pub millis: u64,
     /// When the last was, on a wall clock.
     pub ended_at_millis: u64,
+    /// For how long they had been over before a planner saw them, if none was at work then.
+    #[serde(default)]
+    pub unseen_millis: u64,
 }
 
 /// See [`Cause::Break`]. The logical clock stands still in it.
@@ -214,6 +217,23 @@ impl Faults {
             new.ended_at_millis = new.ended_at_millis.max(last.ended_at_millis);
         }
         self.record(during, Cause::Refusals(new));
+    }
+
+    /// The receiver's `process` seemed to have failed `during` this time, but was only slow. So there was no break either, if one
+    /// was thought to have begun at `break_start`.
+    pub(crate) fn reduce_to_stall(
+        &mut self,
+        process: u64,
+        during: Range<LogicalTime>,
+        break_start: Option<LogicalTime>,
+    ) {
+        self.recent.retain(|fault| match &fault.cause {
+            Cause::Failure(it) => (it.process, fault.during.start) != (process, during.start),
+            Cause::Stranded { since, .. } => *since != during.start,
+            Cause::Break(_) => Some(fault.during.start) != break_start,
+            _ => true,
+        });
+        self.record(during.clone(), Cause::Stall(during.end.since(during.start)));
     }
 
     /// Records a loss that follows from no listed fault.

@@ -65,10 +65,14 @@ impl SenderModel {
         self.is_balanced || self.failover_millis.is_some()
     }
 
+    /// Whether senders are declared to leave a receiver that has failed.
+    pub fn leave_failed_receivers(&self) -> bool {
+        self.failover_millis.or(self.retry_millis).is_some()
+    }
+
     /// Whether a sender may stay with a receiver that has ceased to accept in this way, until that is back.
     pub(crate) fn may_stay(&self, how: How) -> bool {
-        self.failover_millis.or(self.retry_millis).is_none()
-            && !(how == How::Stopped && self.is_balanced)
+        !(self.leave_failed_receivers() || how == How::Stopped && self.is_balanced)
     }
 
     /// The slots of the failed receivers whose senders may be stuck there, and for which time.
@@ -203,10 +207,9 @@ impl Derived<'_> {
             failure.address.map(|address| Culprit { address, backed_off_millis, sizes: 0 })
         };
         let outage = |kind, end, delay_millis| Outage {
-            kind,
-            during: since..end,
             delay_millis,
             culprit: culprit(0),
+            ..Outage::new(kind, since..end)
         };
         let hung_until = during.end.plus(SENDER_TIMEOUT_MILLIS);
         if let Some(millis) = retry_millis {
@@ -240,12 +243,10 @@ impl Derived<'_> {
         culprit: impl Fn(u64) -> Option<Culprit>,
     ) {
         let counts = |it: Culprit| self.is_another_in_use(it, address);
-        let Retries { due_since, backed_off_millis } =
-            self.outages.retries_at(during.start, self.reach_millis, counts);
-        if due_since < during.start {
-            let end = during.end.plus(Backoff::Sender.catch_up_millis(backed_off_millis));
-            let outage = Outage::new(OutageKind::Total, due_since..end);
-            self.outages.add(Outage { culprit: culprit(backed_off_millis), ..outage });
+        let retries = self.outages.retries_at(during.start, self.reach_millis, counts);
+        if retries.due_since < during.start {
+            let end = during.end.plus(Backoff::Sender.catch_up_millis(retries.backed_off_millis));
+            self.outages.add(retries.fail(end, culprit(retries.backed_off_millis)));
         }
         self.outages.prolong_refusals(during, 0);
     }
@@ -269,17 +270,18 @@ impl Derived<'_> {
             0 => self.is_another_in_use(it, address),
             _ => it.sizes & sizes != 0,
         };
-        let Retries { due_since, backed_off_millis: first } =
-            self.outages.retries_at(during.start, self.reach_millis, counts);
+        let retries = self.outages.retries_at(during.start, self.reach_millis, counts);
+        let first = retries.backed_off_millis;
         let again =
             std::iter::successors(Some(first), |&it| Some(Backoff::after_another_failure(it)));
         let again = again.take(count.min(8) as usize).take_while(|&it| it - first <= millis);
         let backed_off_millis = again.last().unwrap_or(first);
         // The next try may take until a Collector's timeout to be refused, and a reach is waited for anyway.
         let try_millis = LOSS_MILLIS_MIN.saturating_sub(self.reach_millis);
-        let end = during.end.plus(Backoff::Sender.catch_up_millis(backed_off_millis) + try_millis);
+        let rest_millis = Backoff::Sender.catch_up_millis(backed_off_millis) + try_millis;
+        let end = during.end.plus(rest_millis.saturating_sub(refusals.unseen_millis));
         let culprit = Some(Culprit { address: address.unwrap_or(0), backed_off_millis, sizes });
-        self.outages.add(Outage { culprit, ..Outage::new(OutageKind::Total, due_since..end) });
+        self.outages.add(retries.through(&during, millis).fail(end, culprit));
         self.outages.prolong_refusals(during.clone(), 0);
         if !has_failed {
             // The requests that wait behind a refused one in its sender get as long as after a failure.
@@ -297,10 +299,11 @@ impl Derived<'_> {
         let earlier = self.last_break.filter(|&(.., caught_up)| left <= caught_up);
         let earlier_millis = earlier.map_or(0, |(back, millis, _)| millis + left.since(back));
         let backed_off_millis = earlier_millis.saturating_add(it.millis);
-        let due_since = self.outages.retries_at(left, self.reach_millis, |_| true).due_since;
+        let retries = self.outages.retries_at(left, self.reach_millis, |_| true);
         let failovers = if it.is_log_full { left..left } else { self.outages.take_failovers(left) };
-        let start = due_since.min(failovers.start);
-        let failed_millis = backed_off_millis.max(left.since(start).saturating_add(it.millis));
+        let start = retries.due_since.min(failovers.start);
+        let before_millis = left.since(start).saturating_add(retries.stopped_millis);
+        let failed_millis = backed_off_millis.max(before_millis.saturating_add(it.millis));
         let rest_millis = backoff.catch_up_millis(failed_millis);
         let end = during.end.plus(rest_millis.saturating_sub(it.unseen_millis));
         if it.is_log_full {
@@ -311,8 +314,8 @@ impl Derived<'_> {
             let backed_off_millis = Backoff::after_another_failure(failed_millis);
             let culprit = Culprit { backed_off_millis, ..Culprit::default() };
             let culprit = Some(culprit).filter(|_| backoff == Backoff::Sender);
-            let outage = Outage::new(OutageKind::Total, start..end.max(failovers.end));
-            self.outages.add(Outage { culprit, ..outage });
+            let retries = Retries { due_since: start, ..retries }.through(&during, it.millis);
+            self.outages.add(retries.fail(end.max(failovers.end), culprit));
             self.outages.prolong_refusals(during.clone(), end.since(during.end));
         }
         let Some(back) = it.back else { return };
@@ -333,17 +336,18 @@ impl Derived<'_> {
             true => caught_up(Backoff::Tcp, it.millis),
             false => caught_up(Backoff::Tcp, it.millis).min(during.end.plus(self.reach_millis)),
         };
-        let Retries { due_since, backed_off_millis } = match it.is_log {
-            true => Retries { due_since: during.start, backed_off_millis: 0 },
+        let retries = match it.is_log {
+            true => Retries::none(during.start),
             false => self.outages.retries_at(during.start, self.reach_millis, |_| true),
         };
-        self.outages.record(OutageKind::Stall, due_since..end);
+        self.outages.record(OutageKind::Stall, retries.due_since..end);
         if it.has_failed {
-            let failed_millis = backed_off_millis.saturating_add(it.millis);
+            let failed_millis = retries.backed_off_millis.saturating_add(it.millis);
             let has_timed_out = it.is_otlp && !it.is_log && failed_millis >= LOSS_MILLIS_MIN;
             let end =
                 if has_timed_out { caught_up(Backoff::Sender, failed_millis) } else { during.end };
-            self.outages.record(OutageKind::Total, due_since..end);
+            let retries = retries.through(&during, if has_timed_out { it.millis } else { 0 });
+            self.outages.add(retries.fail(end, None));
         }
     }
 }

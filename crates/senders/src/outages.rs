@@ -49,6 +49,9 @@ pub(super) struct Outage {
     /// Without one, its senders have backed off for as long as it has lasted.
     #[serde(default, rename = "receiver", skip_serializing_if = "Option::is_none")]
     pub culprit: Option<Culprit>,
+    /// By how much longer it has lasted for senders than on the logical clock, which stands still while nothing can enter.
+    #[serde(default)]
+    pub stopped_millis: u64,
 }
 
 /// What has failed the requests of an outage, if it has failed each only a known number of times.
@@ -89,11 +92,32 @@ pub(super) struct Retries {
     pub due_since: LogicalTime,
     /// At their next failure, their senders will have backed off as in a fault of this length.
     pub backed_off_millis: u64,
+    /// The [`Outage::stopped_millis`] since they were due.
+    pub stopped_millis: u64,
+}
+
+impl Retries {
+    /// No request is being retried at `time`.
+    pub fn none(time: LogicalTime) -> Self {
+        Self { due_since: time, backed_off_millis: 0, stopped_millis: 0 }
+    }
+
+    /// The same requests after a fault that has taken so many real `millis`, and was seen `during` this time.
+    pub fn through(self, during: &Range<LogicalTime>, millis: u64) -> Self {
+        let stopped_millis = millis.saturating_sub(during.end.since(during.start));
+        Self { stopped_millis: self.stopped_millis.saturating_add(stopped_millis), ..self }
+    }
+
+    /// The outage of these requests if `culprit` fails them again, so that their next tries come by `end`.
+    pub fn fail(self, end: LogicalTime, culprit: Option<Culprit>) -> Outage {
+        let Self { due_since, stopped_millis, .. } = self;
+        Outage { culprit, stopped_millis, ..Outage::new(OutageKind::Total, due_since..end) }
+    }
 }
 
 impl Outage {
     pub fn new(kind: OutageKind, during: Range<LogicalTime>) -> Self {
-        Self { kind, during, delay_millis: None, culprit: None }
+        Self { kind, during, delay_millis: None, culprit: None, stopped_millis: 0 }
     }
 
     /// By when a span has entered that was `due` before the outage's end.
@@ -128,8 +152,9 @@ impl Outages {
     pub(super) fn add(&mut self, new: Outage) {
         let (kind, start) = (new.kind, new.during.start);
         let is_same = |it: &&mut Outage| it.during.start == start && it.is_like(&new);
-        if let Some(Outage { during: known, .. }) = self.outages.iter_mut().find(is_same) {
-            known.end = known.end.max(new.during.end);
+        if let Some(known) = self.outages.iter_mut().find(is_same) {
+            known.during.end = known.during.end.max(new.during.end);
+            known.stopped_millis = known.stopped_millis.max(new.stopped_millis);
             return;
         }
         self.outages.insert(self.outages.partition_point(|it| it.during.start <= start), new);
@@ -189,13 +214,15 @@ impl Outages {
         reach_millis: u64,
         counts: impl Fn(Culprit) -> bool,
     ) -> Retries {
-        let mut retries = Retries { due_since: time, backed_off_millis: 0 };
+        let mut retries = Retries::none(time);
         for it in self.of(&[OutageKind::Total, OutageKind::Failover, OutageKind::Absence]) {
             if time < it.over_at(reach_millis) && it.culprit.is_none_or(&counts) {
                 let millis = time.since(it.during.start).min(it.delay_millis_max());
                 let millis = millis.min(self.patience_millis());
                 let rested = |it: Culprit| Backoff::after_another_failure(it.backed_off_millis);
-                let rested_millis = it.culprit.map_or(millis, rested).min(millis);
+                let real_millis = millis.saturating_add(it.stopped_millis);
+                let rested_millis = it.culprit.map_or(real_millis, rested).min(real_millis);
+                retries.stopped_millis = retries.stopped_millis.max(it.stopped_millis);
                 retries.due_since = retries.due_since.min(time.minus(millis));
                 retries.backed_off_millis = retries.backed_off_millis.max(rested_millis);
             }

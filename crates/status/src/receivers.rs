@@ -142,7 +142,7 @@ pub fn verdict(progress: &Progress) -> Option<Verdict> {
 pub fn absence_warning(progress: &Progress) -> Option<String> {
     let (receivers, senders) = (statuses(progress), progress.settings.senders);
     let absent = problems(receivers.iter().filter(|it| it.state == ReceiverState::Absent));
-    if senders.failover_millis.or(senders.retry_millis).is_some() {
+    if senders.leave_failed_receivers() {
         return Some(format!("Senders must go elsewhere: {}.", absent?));
     }
     let counts = !senders.follows_drains() && !progress.awaits_receiver;

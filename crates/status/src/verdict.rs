@@ -379,6 +379,7 @@ mod tests {
             last_slow_write: Default::default(),
             refused_sizes: 0,
             newest_version: etg_core::Version::NEWEST,
+            refused_unready: 0,
             claim: None,
         };
         progress.receivers.push(ReceiverProgress {

@@ -181,6 +181,13 @@ impl Receivers {
             let unknown = Process::found(report, self.cuts, self.confirmed, times);
             let process = self.known.entry(report.process).or_insert(unknown);
             process.confirmed = process.confirmed.max(self.confirmed);
+            if let Some(since) = process.acquit(&report) {
+                let is_void = |it: &mut Interruption| {
+                    it.back.is_none() && !it.is_log_full && !process.saved.is_draining
+                };
+                let left = self.interruption.take_if(is_void).map(|it| it.left.time);
+                faults.reduce_to_stall(report.process, since..times.answered, left);
+            }
             let left = process.hear(report, self.cuts, times, faults);
             departures.extend(left.map(|left| (report.process, left)));
         }

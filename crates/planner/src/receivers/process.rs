@@ -13,8 +13,8 @@ const SILENT_CUTS_MIN: u64 = 16;
 /// A report has the sizes of the requests that were refused in at least so long.
 const SIZES_KEPT_MILLIS: u64 = 5_000;
 
-/// For so long after a failure, a receiver finds the requests that have hung in it, and reports on those.
-const AFTERMATH_MILLIS: u64 = 2_000;
+/// A planner that is at work finds a report within this time.
+const CUT_MILLIS_MAX: u64 = 1_000;
 
 /// The times of the cut that has brought some reports.
 #[derive(Clone, Copy, Debug)]
@@ -62,8 +62,8 @@ pub struct Process {
     pub confirmed: LogicalTime,
     /// What its count of faults was before the present one.
     fault_millis_before: u64,
-    /// When its last failure began, and when a cut found that over.
-    recovered: Option<(LogicalTime, LogicalTime)>,
+    /// It was accepting until it fell silent, and has made no report since.
+    has_only_fallen_silent: bool,
     /// When a cut first found it draining or not ready, if it still is.
     unready_at: Option<LogicalTime>,
     /// For at least so long after that, requests have still come to it. This is only shown.
@@ -83,7 +83,7 @@ impl Process {
             made_by: now,
             confirmed,
             fault_millis_before,
-            recovered: None,
+            has_only_fallen_silent: false,
             unready_at: None,
             used_millis: 0,
             heard: None,
@@ -105,6 +105,7 @@ impl Process {
             has_grpc_senders: false,
             is_draining: false,
             refused_requests: 0,
+            refused_unready: 0,
             refused_at: LogicalTime(0),
             stopped_at: None,
             health: ReceiverHealth::Accepting,
@@ -138,7 +139,6 @@ impl Process {
 
     /// For how long it had been accepting again before a planner saw that, if it is more than a cut can take.
     pub fn unseen_millis(&self, times: CutTimes) -> u64 {
-        const CUT_MILLIS_MAX: u64 = 1_000;
         let Moment { time, at_millis } = self.saved.arrived;
         let accepting_millis = self.report.map_or(0, |it| it.made_at().saturating_sub(at_millis));
         accepting_millis.saturating_sub(times.answered.since(time) + CUT_MILLIS_MAX)
@@ -153,6 +153,7 @@ impl Process {
     pub fn fall_silent(&mut self) -> Option<Moment> {
         let at_millis = self.report.map_or(self.saved.arrived.at_millis, |it| it.made_at());
         let left = self.is_accepting().then_some(Moment { time: self.confirmed, at_millis });
+        self.has_only_fallen_silent |= left.is_some();
         self.fail();
         left
     }
@@ -178,21 +179,23 @@ impl Process {
         if self.report.is_some_and(|last| report.uptime_millis <= last.uptime_millis) {
             return None;
         }
+        self.has_only_fallen_silent = false;
         let (last, was_accepting) = (self.saved, self.is_accepting());
         let new_fault_millis = report.fault_millis.saturating_sub(last.fault_millis);
         let is_refusing = !matches!(report.state, ReceiverState::Ready | ReceiverState::Stopped);
         let last_report = self.report.replace(report);
         let had_break = is_refusing || new_fault_millis >= ReceiverReport::SILENCE_MILLIS_MAX;
         let recovered_at = report.started_at + report.last_fault.until_millis;
-        let aftermath = self.aftermath_of(times).filter(|_| was_accepting && !had_break);
-        self.record_delays(&report, !had_break && aftermath.is_none(), times, faults);
+        self.record_delays(&report, !had_break, times, faults);
         let count = report.refused_requests.saturating_sub(last.refused_requests);
         let has_refused = count > 0 && (new_fault_millis > 0 || is_refusing);
         let is_overloaded = has_refused && was_accepting && !had_break;
-        // What it has refused while it could not report is part of its failure.
-        if has_refused && aftermath.is_none() && (was_accepting || !self.is_silent(times.requested))
-        {
-            self.refusals = Some((self.confirmed, self.refusals(&report, count, is_overloaded)));
+        let seemed_ready = count > report.refused_unready.saturating_sub(last.refused_unready);
+        // What it has refused while it was neither ready nor able to report is part of its failure.
+        if has_refused && (seemed_ready || was_accepting || !self.is_silent(times.requested)) {
+            let refusals =
+                Refusals { seemed_ready, ..self.refusals(&report, count, is_overloaded) };
+            self.refusals = Some((self.confirmed, refusals));
         }
         if has_refused {
             self.saved.refused_at = times.requested;
@@ -209,7 +212,7 @@ impl Process {
                 !was_accepting && last_report.is_none_or(|it| it.state == ReceiverState::LogFull);
             let is_log_full =
                 if is_refusing { report.state == ReceiverState::LogFull } else { was_log_full };
-            self.heard = aftermath.or_else(|| self.fail()).map(|since| Heard {
+            self.heard = self.fail().map(|since| Heard {
                 since,
                 is_log_full,
                 loss: self.loss(since, &report, has_refused, times),
@@ -225,13 +228,7 @@ impl Process {
             true => times.requested.minus(ReceiverReport::SILENCE_MILLIS_MAX),
             false => times.answered,
         };
-        self.saved.fault_millis += new_fault_millis;
-        self.saved.refused_requests += count;
-        self.saved.has_grpc_senders = report.has_grpc_senders;
-        self.saved.is_draining = report.is_draining;
-        if report.uptime_millis > last.uptime_millis {
-            (self.saved.uptime_millis, self.saved.last_cut) = (report.uptime_millis, cut);
-        }
+        self.save_counters(&report, cut);
 
         let is_leaving = report.state == ReceiverState::Stopped || report.is_draining;
         let left = match had_break {
@@ -252,9 +249,36 @@ impl Process {
         (was_accepting && !last.is_draining && (had_break || is_leaving)).then_some(left)
     }
 
-    /// When the failure began whose requests it may still be finding.
-    fn aftermath_of(&self, times: CutTimes) -> Option<LogicalTime> {
-        self.recovered.filter(|it| times.answered.since(it.1) < AFTERMATH_MILLIS).map(|it| it.0)
+    fn save_counters(&mut self, report: &ReceiverReport, cut: u64) {
+        let saved = &mut self.saved;
+        saved.fault_millis = saved.fault_millis.max(report.fault_millis);
+        saved.refused_requests = saved.refused_requests.max(report.refused_requests);
+        saved.refused_unready = saved.refused_unready.max(report.refused_unready);
+        (saved.has_grpc_senders, saved.is_draining) = (report.has_grpc_senders, report.is_draining);
+        if report.uptime_millis > saved.uptime_millis {
+            (saved.uptime_millis, saved.last_cut) = (report.uptime_millis, cut);
+        }
+    }
+
+    /// If `report` ends a short silence and tells of no fault in it, the process has only stalled. This then takes its failure
+    /// back, and returns when that was thought to have begun. Call it before the report is [heard](Self::hear).
+    ///
+    /// Reports are up to 0.5 s apart, and the first after a pause takes as long again. So a pause of 1.5 s can seem a failure.
+    pub fn acquit(&mut self, report: &ReceiverReport) -> Option<LogicalTime> {
+        let (ReceiverHealth::Failed { since }, Some(last)) = (self.saved.health, self.report)
+        else {
+            return None;
+        };
+        let silent_millis = report.uptime_millis.saturating_sub(last.uptime_millis);
+        let has_only_stalled = self.has_only_fallen_silent
+            && report.state == ReceiverState::Ready
+            && report.fault_millis == last.fault_millis
+            && (1..LOSS_MILLIS_MIN).contains(&silent_millis)
+            && report.behind_millis <= silent_millis;
+        has_only_stalled.then(|| {
+            (self.saved.health, self.confirmed) = (ReceiverHealth::Accepting, since);
+            since
+        })
     }
 
     /// A write that a failure has kept waiting is part of that. It counts by itself only if the receiver `is_well`.
@@ -286,11 +310,14 @@ impl Process {
         Refusals {
             address: Some(report.address),
             has_failed: !is_overloaded,
-            seemed_ready: self.is_accepting() && report.state == ReceiverState::Ready,
+            seemed_ready: true,
             count,
             sizes: if are_sizes_known { report.refused_sizes } else { u64::MAX },
             millis: apart_millis.max(if is_overloaded { report.last_fault.millis } else { 0 }),
             ended_at_millis: report.started_at + report.last_fault.until_millis,
+            unseen_millis: report
+                .uptime_millis
+                .saturating_sub(report.last_fault.until_millis + CUT_MILLIS_MAX),
         }
     }
 
@@ -322,11 +349,6 @@ impl Process {
                 self.saved.stopped_at = Some(self.confirmed);
             }
             (ReceiverState::Ready, Some(previous)) => {
-                if let ReceiverHealth::Failed { since } = self.saved.health
-                    && times.answered.since(since) >= LOSS_MILLIS_MIN
-                {
-                    self.recovered = Some((since, times.answered));
-                }
                 self.saved.health = ReceiverHealth::Accepting;
                 self.confirmed = self.confirmed.max(previous.minus(report.behind_millis));
             }

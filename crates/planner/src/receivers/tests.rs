@@ -64,6 +64,7 @@ impl Rig {
             last_slow_write: Default::default(),
             refused_sizes: 0,
             newest_version: etg_core::Version::NEWEST,
+            refused_unready: 0,
             behind_millis: 0,
             has_grpc_senders: false,
             is_draining: false,
@@ -848,9 +849,8 @@ fn single_refusals_that_never_end_hold_no_trace_for_long() {
     assert!(wait < 30_000 && !is_marked, "{wait}");
 }
 
-/// It finds the requests that their senders gave up long ago, and reports them as refused and as slow.
-#[test]
-fn a_receiver_that_wakes_long_after_its_failover_costs_nothing() {
+/// A receiver wakes 100 s after a declared failover. Its first report has not been found yet.
+fn woken_long_after_its_failover() -> Rig {
     let mut rig = Rig::new(2);
     rig.senders.failover_millis = Some(10_000);
     rig.kill(0);
@@ -859,11 +859,25 @@ fn a_receiver_that_wakes_long_after_its_failover_costs_nothing() {
     let report = rig.report(0);
     (report.uptime_millis, report.fault_millis) = (report.uptime_millis + 100_000, 100_000);
     report.last_fault = Delay { until_millis: report.uptime_millis, millis: 100_000 };
-    rig.run(CUT_MILLIS);
-    rig.refuse(0);
-    let report = rig.report(0);
-    report.last_slow_write = Delay { until_millis: report.uptime_millis + 1, millis: 100_000 };
+    rig
+}
+
+#[test]
+fn a_receiver_that_wakes_long_after_its_failover_costs_nothing() {
+    let mut rig = woken_long_after_its_failover();
+    (rig.report(0).refused_requests, rig.report(0).refused_unready) = (3, 3);
     assert_eq!(rig.release(|_, _| ()), (6_400, false));
+}
+
+#[test]
+fn no_declaration_covers_an_overload_just_after_a_failure() {
+    for cuts in 0..8 {
+        let mut rig = woken_long_after_its_failover();
+        rig.run(cuts * CUT_MILLIS);
+        rig.refuse(0);
+        let (wait, _) = rig.release(|_, _| ());
+        assert!(wait >= 7_500 + REACH_MILLIS, "{wait} after {cuts} cuts");
+    }
 }
 
 /// It has refused requests for 5 s while the leader changed, and has been ready all along.
@@ -878,4 +892,30 @@ fn no_declaration_covers_an_overload_that_no_planner_saw() {
     rig.change_planner();
     let (wait, _) = rig.release(|_, _| ());
     assert!(wait >= 11_250 + REACH_MILLIS, "{wait}");
+}
+
+/// It has turned requests away for 20 s, and senders have been catching up for 30 s since.
+#[test]
+fn senders_that_were_turned_away_catch_up_while_no_planner_runs() {
+    let mut rig = Rig::new(2);
+    for _ in 0..80 {
+        rig.pass(250);
+        rig.refuse(0);
+    }
+    rig.pass(30_000);
+    rig.change_planner();
+    let (wait, _) = rig.release(|_, _| ());
+    assert!((15_000 + REACH_MILLIS..30_000).contains(&wait), "{wait}");
+}
+
+/// The logical clock has left the whole outage out. A sender that has failed throughout it rests for 45 s.
+#[test]
+fn a_refusal_after_an_outage_gets_the_backoff_of_that_outages_real_length() {
+    let mut rig = Rig::new(1);
+    rig.kill(0);
+    rig.pass(60_000);
+    rig.start(0);
+    rig.change_planner();
+    let (wait, _) = rig.release(after(10_000, |rig| rig.refuse(1)));
+    assert!(wait >= 10_000 + 45_000 + REACH_MILLIS, "{wait}");
 }

@@ -133,3 +133,45 @@ fn a_slow_write_is_waited_for_once() {
     let script = script.fault(20.0..20.5, SegmentsSlow(vec![Receiver(0)], seconds(3.0)));
     script.limits(|it| it.wholeness = Wholeness::WholeAndUnmarked).waits_at_most(11.5).check();
 }
+
+/// A write is under way when the pause begins, and further requests hang in it.
+#[test]
+fn with_a_failover_a_receiver_that_wakes_after_a_minute_costs_nothing() {
+    for write_seconds in [0.3, 1.5] {
+        let script = Script::receivers(2).exports(79.0..90.0, 6.0).one_trace_fails_in(2);
+        let healthy = |at: u32| [SdkSpan::new(Role::Server).enters(0, f64::from(at) / 10.0)];
+        let script = (190..220).fold(with_failover(script), |it, at| it.sdk_trace(&healthy(at)));
+        let slow = SegmentsSlow(vec![Receiver(0)], seconds(write_seconds));
+        let script = script.fault(19.0..81.0, slow).fault(20.0..80.0, Pause(Receiver(0)));
+        script.limits(|it| it.wholeness = Wholeness::WholeAndUnmarked).waits_at_most(10.0).check();
+    }
+}
+
+/// The sender has been quiet for the whole pause, so the balancer has not moved it.
+#[test]
+fn with_a_failover_a_refusal_just_after_a_pause_is_waited_for() {
+    for at in [80.2, 80.4, 81.0, 82.0] {
+        let script = (0..8).fold(with_failover(collectors(2)), |it, number| {
+            it.sdk_trace(&two_spans(at - 4.8, at + f64::from(number) / 100.0))
+        });
+        let script = script.true_clocks().fault(20.0..80.0, Pause(Receiver(0)));
+        let script = script.fault(80.0..at + 0.2, Overloaded(vec![Receiver(0)], 100));
+        assert!(script.keeps_traces_whole().check().log.refusals() > 0);
+    }
+}
+
+/// This is the scenario `unwatched-receiver` of `lab/checks/receivers`.
+#[test]
+fn the_waits_for_faults_that_no_planner_saw_do_not_add_up() {
+    let (assemblers, receivers) = ([0, 1].map(Assembler), [0, 1].map(Receiver));
+    with_traces(Script::receivers(2), 1.0, 240.0)
+        .fault_of_each(15.0..50.0, Crash, &assemblers)
+        .fault(18.0..36.0, Pause(Receiver(0)))
+        .fault_of_each(90.0..125.0, Crash, &[0, 1, 2].map(Collector))
+        .fault(93.0..111.0, Pause(Receiver(1)))
+        .fault_of_each(165.0..200.0, Crash, &assemblers)
+        .fault_of_each(168.0..186.0, Crash, &receivers)
+        .keeps_traces_whole()
+        .waits_at_most(83.0)
+        .check();
+}
