@@ -373,7 +373,7 @@ file=planner/src/receivers/process.rs
 file=senders/src/model.rs plant retries-meet-no-second-fault runs_into_a_second_failed \
     'due_since < during.start' 'false'
 plant stall-is-ignored as_long_after_a_short_pause \
-    'report.last_stall.until_millis > self.saved.uptime_millis' 'false'
+    'millis.saturating_sub(unseen_millis(report, until_millis))' '0'
 plant silent-receiver-is-awaited-for-ever 'a_receiver_is_cut_from a_receiver_is_killed a_receiver_is_paused_for_longer
     a_receiver_loses_power machine_is_destroyed was_replaced_returns just_after_a_receiver
     all_nodes_lose_power' \

@@ -13,6 +13,10 @@ it comes anywhere, or until the senders' patience is over. A declared failover o
 
 A receiver that was paused just after its very first requests still left the trace partial, as no report had counted those yet. A slot now counts as used once it is claimed.
 That showed another race: a sender that moved within the cut of the failure, and sent nothing more, was taken to be stuck for an hour. `up_receiving::a_paused_or_lost_receiver_holds_up_no_other_…` failed by it, and is unchanged.
-A delivery at another receiver now counts if it may have come after the failure. One that is not noted, because the same resource was noted there under 10 s before, still does not.
+A delivery at another receiver now counts if it may have come after the failure. One that came within 10 s of a noted one used to go unseen. A receiver now notes it afterwards, with its age, once the resource has been quiet for 6 s.
+To note every resource's last delivery at the end of each 10 s would cost an idle receiver a write each time.
 
-**Tests.** `cargo test -p etg-core --lib exposing`, and `one_sender::a_trace_waits_for_its_sender_that_stays_with_a_paused_receiver`.
+**A machine that is lost with its senders** still stalls every hold for the patience. To let the holds of traces run out that have no span from a stuck resource was weighed, and rejected: a stuck sender goes on serving calls, so the missing
+parent or callee of any trace may be in its queue. Traces without an open end and without such a span keep their 35 s. Once a trace has been held 40 s beyond the hold, the status names the slot, the number of senders, the time left and the remedies.
+
+**Tests.** `cargo test -p etg-planner --lib exposing`, the scripts `a_machine_that_is_lost_with_its_senders_…` and `a_sender_whose_last_export_reaches_another_receiver_…`, and `one_sender::a_trace_waits_for_its_sender_that_stays_with_a_paused_receiver`.

@@ -35,6 +35,8 @@ pub enum Notice {
     },
     /// A connection that had failed answers again, if only to say that it is closed.
     Answered(ConnectionId),
+    /// The last request with this resource came so many milliseconds ago, which was too soon after another to be noted then.
+    LastDelivered(ResourceId, u32),
 }
 
 impl Notice {

@@ -7,16 +7,24 @@
 //!
 //! It ends one backoff after its sender is heard again. An address alone never counts for that, as senders share addresses. Instances
 //! of a service can share a resource too, so one that comes on an old connection counts only from 5 s on, when the traces are marked anyway.
+//!
+//! A sender that leaves a failed receiver at its first retry was never stuck, and all traces wait for that retry anyway. So if its
+//! resource comes to another receiver within [`FIRST_RETRY_MILLIS`], its exposures end at once.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::time::Duration;
 
-use etg_core::{BlockEntry, ConnectionId, Exposure, Exposures, Failed, Notice, ResourceId, Route};
-use etg_senders::{Backoff, LOSS_MILLIS_MIN};
+use etg_core::{
+    BlockEntry, ConnectionId, Exposure, Exposures, Failed, Notice, Plan, ResourceId, Route,
+};
+use etg_senders::{Backoff, FAILOVER_MILLIS, LOSS_MILLIS_MIN};
 use etg_stream::{LogicalTime, StreamId};
 
 /// All traces wait for the first 20 s of a receiver's fault. By this time a resource that has other receivers has been noted at one.
 const MOVED_WITHIN_MILLIS: u64 = Notice::REPEATED_AFTER_MILLIS + 5_000;
+/// A sender's next export is due within 5 s of a fault. By this time that has failed and been retried.
+const FIRST_RETRY_MILLIS: u64 = 5_000 + FAILOVER_MILLIS;
 /// What a receiver has taken just before its fault can enter the log so much later.
 const LAST_WRITE_MILLIS: u64 = 5_000;
 /// A resource that has been quiet for longer when its receiver fails is not waited for.
@@ -30,6 +38,9 @@ const EXPOSURES_MAX: usize = 2 << 10;
 /// Each end has all held rows examined, so ends are rounded up to multiples of this.
 const END_STEP_MILLIS: u64 = 500;
 
+/// So many of a failed receiver's resources are followed, to check a declared retry.
+const FOLLOWED_MAX: usize = 256;
+
 /// The receiver of a slot, and the time in which its senders may be stuck there.
 pub type Stuck = (StreamId, Range<LogicalTime>);
 
@@ -38,9 +49,36 @@ pub type Stuck = (StreamId, Range<LogicalTime>);
 pub struct Deliveries {
     /// When each resource last came to each slot.
     delivered: BTreeMap<(ResourceId, StreamId), Range<LogicalTime>>,
-    /// The last connection that has begun with each resource, and by when.
-    opened: BTreeMap<ResourceId, (ConnectionId, LogicalTime)>,
+    /// The last connection that has begun with each resource, by when, and at which slot.
+    opened: BTreeMap<ResourceId, (ConnectionId, LogicalTime, StreamId)>,
     pruned_at: LogicalTime,
+    /// The last failure after which most of its receiver's resources had not moved within a declared retry, and some of those.
+    unmoved: Option<(Stuck, Vec<ResourceId>)>,
+    planned_until: LogicalTime,
+}
+
+/// What has become of the senders of failed receivers. It is only shown.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SendersProgress {
+    /// Those that have delivered nowhere since.
+    pub stuck: Option<StuckSenders>,
+    /// The slot of a failed receiver whose senders delivered again, but far later than `--sender-retry` says.
+    pub retried_late: Option<StreamId>,
+}
+
+/// Senders that may be stuck at a failed receiver. Their traces wait, and no hold runs out.
+#[derive(Clone, Copy, Debug)]
+pub struct StuckSenders {
+    /// How many resources they have.
+    pub resources: usize,
+    /// The slot of the receiver that has failed first.
+    pub slot: StreamId,
+    /// How long ago that was.
+    pub waited: Duration,
+    /// How much longer they are waited for.
+    pub left: Duration,
+    /// Whether some trace has been held for longer than its hold and a failover explain.
+    pub is_stalling: bool,
 }
 
 /// What the exposures of the next window depend on, besides the notices.
@@ -59,19 +97,76 @@ impl Deliveries {
     /// Takes in a block that is to be listed, or has been.
     pub fn add(&mut self, BlockEntry { indexed, entered, .. }: &BlockEntry) {
         for notice in &indexed.notices {
-            let (Notice::Delivered(resource) | Notice::Opened(_, resource)) = *notice else {
-                continue;
+            let (resource, ago_millis) = match *notice {
+                Notice::Delivered(resource) | Notice::Opened(_, resource) => (resource, 0),
+                Notice::LastDelivered(resource, millis) => (resource, millis.into()),
+                Notice::Failed { .. } | Notice::Answered(_) => continue,
             };
+            let came = entered.start.minus(ago_millis)..entered.end.minus(ago_millis);
             let key = (resource, indexed.block.stream);
             if self.delivered.len() < REMEMBERED_MAX || self.delivered.contains_key(&key) {
-                self.delivered.insert(key, entered.clone());
+                let known = self.delivered.entry(key).or_default();
+                *known = known.start.max(came.start)..known.end.max(came.end);
             }
             if let Notice::Opened(connection, _) = *notice
                 && self.opened.len() < REMEMBERED_MAX
             {
-                self.opened.insert(resource, (connection, entered.end));
+                self.opened.insert(resource, (connection, entered.end, indexed.block.stream));
             }
         }
+    }
+
+    /// Takes in the newest `plan`.
+    pub fn on_planned(&mut self, plan: &Plan) {
+        let (senders, now) = (plan.settings.senders, plan.indexed_until);
+        let before = std::mem::replace(&mut self.planned_until, now);
+        if let Some(retry_millis) = senders.retry_millis {
+            self.check_retry(&senders.stuck(&plan.faults()), retry_millis, before..now);
+        }
+        self.unmoved.take_if(|((_, stuck), _)| now.since(stuck.start) > senders.patience_millis);
+        self.forget_before(now);
+    }
+
+    /// Looks at the `failures` whose senders must have been noted elsewhere by some moment in this `time`.
+    fn check_retry(&mut self, failures: &[Stuck], retry_millis: u64, time: Range<LogicalTime>) {
+        for stuck @ (slot, during) in failures {
+            if time.contains(&during.start.plus(retry_millis).plus(MOVED_WITHIN_MILLIS)) {
+                let busy = self.resources_at(stuck, MOVED_WITHIN_MILLIS).take(FOLLOWED_MAX);
+                let (unmoved, moved): (Vec<_>, Vec<_>) =
+                    busy.partition(|&it| self.moved_by(it, *slot, during.start).is_none());
+                self.unmoved = (unmoved.len() > moved.len()).then(|| (stuck.clone(), unmoved));
+            }
+        }
+    }
+
+    /// What the status says of the senders, if `plan` is the newest.
+    pub fn progress(&self, plan: &Plan) -> SendersProgress {
+        let now = plan.indexed_until;
+        let usual_millis =
+            plan.settings.hold.as_ref().map_or(0, |it| it.millis) + 2 * FAILOVER_MILLIS;
+        let oldest = plan.table.as_ref().and_then(|it| it.finished.needs);
+        let is_stalling = oldest.is_some_and(|it| now.since(it.owed_from) > usual_millis);
+        let exposures = plan.table.iter().flat_map(|it| &it.exposures.all);
+        let stuck = exposures.filter_map(|Exposure { during, failed, .. }| {
+            let Some(Failed::Receiver(slot)) = *failed else { return None };
+            let [waited, left] = [now.since(during.start), during.end.since(now)];
+            let is_stuck = waited > FIRST_RETRY_MILLIS && left > 0;
+            let [waited, left] = [waited, left].map(Duration::from_millis);
+            is_stuck.then_some(StuckSenders { resources: 1, slot, waited, left, is_stalling })
+        });
+        let both = |a: StuckSenders, b: StuckSenders| StuckSenders {
+            resources: a.resources + b.resources,
+            left: a.left.max(b.left),
+            ..if a.waited < b.waited { b } else { a }
+        };
+        SendersProgress { stuck: stuck.reduce(both), retried_late: self.retried_late() }
+    }
+
+    /// Senders that never come again were lost with their receiver, which contradicts nothing.
+    fn retried_late(&self) -> Option<StreamId> {
+        let ((slot, during), unmoved) = self.unmoved.as_ref()?;
+        let late = unmoved.iter().filter(|&&it| self.moved_by(it, *slot, during.start).is_some());
+        (2 * late.count() > unmoved.len()).then_some(*slot)
     }
 
     /// Forgets what no plan after that of this `time` needs.
@@ -121,7 +216,7 @@ impl Deliveries {
                             step.hear(&mut all[place], entered.end);
                         }
                     }
-                    Notice::Delivered(_) | Notice::Opened(..) => {}
+                    Notice::Delivered(_) | Notice::Opened(..) | Notice::LastDelivered(..) => {}
                 }
             }
         }
@@ -137,12 +232,21 @@ impl Deliveries {
         Exposures::new(all)
     }
 
+    /// The resources that a failed receiver has noted in its last so many `millis`.
+    fn resources_at(
+        &self,
+        (slot, during): &Stuck,
+        millis: u64,
+    ) -> impl Iterator<Item = ResourceId> {
+        let all = self.delivered.iter();
+        let own =
+            all.filter(move |((_, at), it)| at == slot && during.start.since(it.end) <= millis);
+        own.map(|((resource, _), _)| *resource)
+    }
+
     /// An exposure for each resource of a failed receiver that has not come anywhere since.
-    fn stuck_resources(&self, (slot, during): &Stuck) -> impl Iterator<Item = Exposure> {
-        let own = self.delivered.iter().filter(move |((_, at), it)| {
-            at == slot && during.start.since(it.end) <= QUIET_MILLIS_MAX
-        });
-        let resources = own.map(|((resource, _), _)| *resource);
+    fn stuck_resources(&self, stuck @ (slot, during): &Stuck) -> impl Iterator<Item = Exposure> {
+        let resources = self.resources_at(stuck, QUIET_MILLIS_MAX);
         resources.filter(|&it| self.moved_by(it, *slot, during.start).is_none()).map(|resource| {
             Exposure {
                 route: Route::of_resource(resource, *slot),
@@ -154,19 +258,19 @@ impl Deliveries {
         })
     }
 
-    /// By when `resource` has come again, if it has since the receiver of `slot` failed at this time.
+    /// By when and at which slot `resource` has come again, if it has since the receiver of `slot` failed at this time.
     fn moved_by(
         &self,
         resource: ResourceId,
         slot: StreamId,
         failed_at: LogicalTime,
-    ) -> Option<LogicalTime> {
+    ) -> Option<(LogicalTime, StreamId)> {
         // A sender that moves at once delivers within the very cut in which the failure begins, and may have nothing more to send.
         let is_since = |(at, entered): &(StreamId, &Range<LogicalTime>)| match *at == slot {
             true => failed_at.plus(LAST_WRITE_MILLIS) < entered.start,
             false => failed_at < entered.end,
         };
-        self.deliveries_of(resource).filter(is_since).map(|(_, it)| it.end).min()
+        self.deliveries_of(resource).filter(is_since).map(|(at, it)| (it.end, at)).min()
     }
 
     /// When `resource` last came to each slot.
@@ -178,32 +282,55 @@ impl Deliveries {
         all.map(|((_, slot), entered)| (*slot, entered))
     }
 
+    /// By when and at which slot the sender of `exposure` has delivered on another connection than the one to `slot` that has failed.
+    fn reconnected_by(
+        &self,
+        exposure: &mut Exposure,
+        slot: StreamId,
+    ) -> Option<(LogicalTime, StreamId)> {
+        let since = exposure.during.start;
+        if let Some(&(connection, time, at)) = self.opened.get(&exposure.resource)
+            && Route::of_connection(connection) != exposure.route
+            && since <= time
+        {
+            // A sender that opens another connection has given a request up.
+            exposure.failed = Some(Failed::Request(slot));
+            return Some((time, at));
+        }
+        let late = since.plus(LOSS_MILLIS_MIN);
+        let all = self.deliveries_of(exposure.resource);
+        all.filter(|(at, it)| *at != slot && late < it.start).map(|(at, it)| (it.end, at)).min()
+    }
+
     /// Ends `exposure` if its sender has been heard elsewhere, or can no longer be stuck.
     fn follow(&self, exposure: &mut Exposure, step: &Step) {
         let since = exposure.during.start;
-        let heard_at = match exposure.failed {
-            None | Some(Failed::FormerReceiver) => None,
+        let (lost, heard) = match exposure.failed {
+            None | Some(Failed::FormerReceiver) => (None, None),
             Some(Failed::Receiver(slot)) => {
                 let stuck = step.stuck.iter().find(|it| it.0 == slot && it.1.contains(&since));
                 exposure.during.end =
                     stuck.map_or(step.time.end.min(exposure.during.end), |it| it.1.end);
-                self.moved_by(exposure.resource, slot, since)
+                (stuck, self.moved_by(exposure.resource, slot, since))
             }
             Some(Failed::Connection(slot) | Failed::Request(slot)) => {
-                let opened = self.opened.get(&exposure.resource);
-                let opened = opened
-                    .filter(|it| Route::of_connection(it.0) != exposure.route && since <= it.1);
-                // A sender that opens another connection has given a request up.
-                let opened = opened.inspect(|_| exposure.failed = Some(Failed::Request(slot)));
-                let late = since.plus(LOSS_MILLIS_MIN);
-                let elsewhere = self
-                    .deliveries_of(exposure.resource)
-                    .filter(|it| it.0 != slot && late < it.1.start);
-                opened.map(|it| it.1).or(elsewhere.map(|it| it.1.end).min())
+                let is_near = |it: &&Stuck| it.1.start.0.abs_diff(since.0) <= LAST_WRITE_MILLIS;
+                let lost = step.stuck.iter().filter(is_near).find(|it| it.0 == slot);
+                (lost, self.reconnected_by(exposure, slot))
             }
         };
-        if let Some(heard_at) = heard_at.filter(|_| step.time.start < exposure.during.end) {
-            step.hear(exposure, heard_at);
+        let has_left = |(slot, stuck): &Stuck| {
+            stuck.is_empty()
+                || heard.is_some_and(|(time, at)| {
+                    at != *slot && time.since(since) <= FIRST_RETRY_MILLIS
+                })
+        };
+        if lost.is_some_and(has_left) {
+            // The receiver's failure has a wait and marks of its own.
+            let end = exposure.during.end.min(step.time.end);
+            (exposure.during.end, exposure.failed, exposure.is_lossy) = (end, None, false);
+        } else if let Some((time, _)) = heard.filter(|_| step.time.start < exposure.during.end) {
+            step.hear(exposure, time);
         }
         let declared = step
             .failover_millis
@@ -266,6 +393,41 @@ mod tests {
     const OWN: ResourceId = ResourceId(7);
     const CONNECTION: ConnectionId = ConnectionId(1);
 
+    fn block_with((second, slot, notice): (u64, u32, Notice)) -> BlockEntry {
+        let (start, end, counts) = (Cursor::at(0), Cursor::at(1), Default::default());
+        let block = Block { stream: StreamId(slot), start, end, counts, digest: 0 };
+        let (errors, malformed, indexed_by, indexed_at_millis, ended_millis) = Default::default();
+        let notices = vec![notice];
+        let indexed = IndexedBlock {
+            block,
+            errors,
+            malformed,
+            indexed_by,
+            indexed_at_millis,
+            ended_millis,
+            notices,
+        };
+        let entered = LogicalTime(second * 1_000 - 1_000)..LogicalTime(second * 1_000);
+        BlockEntry { indexed, first: Position(0), entered }
+    }
+
+    #[test]
+    fn only_a_sender_that_delivers_again_but_late_contradicts_a_declared_retry() {
+        let failures = [(StreamId(0), LogicalTime(100_000)..LogicalTime(100_000))];
+        for (comes_at, is_contradicted) in [(108, false), (140, true), (u64::MAX, false)] {
+            let mut deliveries = Deliveries::default();
+            deliveries.add(&block_with((95, 0, Notice::Delivered(OWN))));
+            for second in 96..200 {
+                let block = block_with((second, 1, Notice::Delivered(OWN)));
+                if second == comes_at {
+                    deliveries.add(&block);
+                }
+                deliveries.check_retry(&failures, 3_000, block.entered);
+            }
+            assert_eq!(deliveries.retried_late().is_some(), is_contradicted);
+        }
+    }
+
     /// Makes a plan each second. Each of `notices` has its second and its slot. Returns the last second in which a
     /// trace with a span from `route` at 99 s is held, and whether it is marked then.
     fn wait(route: Route, notices: &[(u64, u32, Notice)], stuck: &[Stuck]) -> (u64, bool) {
@@ -273,25 +435,8 @@ mod tests {
             (Deliveries::default(), Exposures::default(), (0, false));
         for second in 1..1_000 {
             let time = LogicalTime(second * 1_000 - 1_000)..LogicalTime(second * 1_000);
-            let blocks = Vec::from_iter(notices.iter().filter(|it| it.0 == second).map(
-                |&(_, slot, notice)| {
-                    let (start, end, counts) = (Cursor::at(0), Cursor::at(1), Default::default());
-                    let block = Block { stream: StreamId(slot), start, end, counts, digest: 0 };
-                    let (errors, malformed, indexed_by, indexed_at_millis, ended_millis) =
-                        Default::default();
-                    let notices = vec![notice];
-                    let indexed = IndexedBlock {
-                        block,
-                        errors,
-                        malformed,
-                        indexed_by,
-                        indexed_at_millis,
-                        ended_millis,
-                        notices,
-                    };
-                    BlockEntry { indexed, first: Position(0), entered: time.clone() }
-                },
-            ));
+            let notices = notices.iter().filter(|it| it.0 == second);
+            let blocks = Vec::from_iter(notices.map(|&it| block_with(it)));
             blocks.iter().for_each(|block| deliveries.add(block));
             let step = Step {
                 time,
@@ -361,6 +506,10 @@ mod tests {
             599
         );
         assert_eq!(wait(&[(110, 1, Notice::Delivered(OWN))]), 0, "the failover covers that");
+        assert_eq!(wait(&[(122, 1, Notice::Delivered(OWN))]), 121, "that is its first retry");
+        assert_eq!(wait(&[(122, 0, Notice::Delivered(OWN))]), 168);
+        assert_eq!(wait(&[(110, 1, Notice::LastDelivered(OWN, 8_000))]), 0);
+        assert_eq!(wait(&[(110, 1, Notice::LastDelivered(OWN, 11_000))]), 599);
         assert_eq!(wait(&[(200, 1, Notice::Delivered(OWN))]), 250);
     }
 

@@ -47,6 +47,7 @@ mod waiting;
 mod watch;
 mod windows;
 
+pub use exposing::{SendersProgress, StuckSenders};
 pub use messages::{Action, Cause, Event, Failure, Task, Wait};
 pub use pace::Pace;
 pub use progress::{Progress, StreamProgress};

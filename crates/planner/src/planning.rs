@@ -102,7 +102,7 @@ impl Planner {
             self.parts_planned_at = plan.time;
         }
         (self.stored_bytes, self.output, self.planned_at) = (plan.stored_bytes, plan.output, now);
-        self.deliveries.forget_before(plan.indexed_until);
+        self.deliveries.on_planned(&plan);
         self.finished_parts.clear();
         self.learner.on_planned(&plan);
         let Unplanned { entries, error_bytes, .. } = std::mem::take(&mut self.unplanned);

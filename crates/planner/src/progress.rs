@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use etg_core::{Counts, OutputCounts, Plan, Settings};
 use etg_stream::{Offset, Position, StreamId};
 
+use super::exposing::SendersProgress;
 use super::messages::Wait;
 use super::receivers::ReceiverProgress;
 use super::room::LogProgress;
@@ -43,6 +44,8 @@ pub struct Progress {
     pub is_source_outage: bool,
     /// Whether the clock stands still, or soon will, because no receiver is accepting.
     pub awaits_receiver: bool,
+    /// What has become of the senders of failed receivers.
+    pub senders: SendersProgress,
 }
 
 /// How far one stream has got.
@@ -103,6 +106,11 @@ impl Planner {
             outage_left: self.cuts.outage_left(self.setup.settings.bounds.reach.millis),
             is_source_outage: self.cuts.is_source_outage(),
             awaits_receiver: self.cuts.receivers.is_none_accepting(),
+            senders: self
+                .stored
+                .as_ref()
+                .map(|it| self.deliveries.progress(it))
+                .unwrap_or_default(),
         }
     }
 

@@ -8,20 +8,27 @@
 //! |---|---|
 //! | A keep-alive probe or a reply has had no acknowledgement in time | One has, or the client has closed the connection |
 //! | Its client cuts an upload off | Another request on it is stored |
+//!
+//! A resource that keeps coming is noted once in 10 s. If it then falls quiet, its last delivery is noted afterwards, as that may be
+//! the only sign that its sender has left a failed receiver.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::convert::Infallible;
 use std::sync::Mutex;
 use std::time::Duration;
 
 use etg_core::{ConnectionId, Notice, ResourceId};
 use etg_log::{Appender, Request};
+use etg_senders::LOSS_MILLIS_MIN;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 const REPEATED_AFTER: Duration = Duration::from_millis(Notice::REPEATED_AFTER_MILLIS);
 /// So many deliveries are noted in that time at most, which bounds the size of plans. A resource that is left out is noted later.
 const DELIVERIES_MAX: usize = 8 << 10;
+/// A resource has fallen quiet once it has not come for longer than an SDK's 5 s between exports.
+const QUIET_AFTER: Duration = Duration::from_secs(6);
+const QUIET_LOOK_INTERVAL: Duration = Duration::from_secs(2);
 /// While the log cannot be written, so many failures and answers are kept.
 const UNWRITTEN_MAX: usize = 16 << 10;
 
@@ -35,6 +42,8 @@ struct Noted {
     resource: ResourceId,
     is_silent: bool,
     is_broken: bool,
+    /// Until then, TCP may still bring pieces of the requests that its sender gave up in a long silence.
+    stale_until: Option<Instant>,
 }
 
 pub struct Evidence {
@@ -45,17 +54,20 @@ pub struct Evidence {
 
 struct State {
     last_id: u32,
-    /// When each resource was noted, within the last [`REPEATED_AFTER`].
-    noted_at: HashMap<ResourceId, Instant>,
+    /// When each resource was noted, within the last [`REPEATED_AFTER`], and when it last came.
+    noted_at: HashMap<ResourceId, (Instant, Instant)>,
     /// The same in order, with each notice of an opening too.
     recent: VecDeque<(Instant, ResourceId)>,
+    /// When the other resources last came whose last delivery is not noted.
+    unnoted: BTreeMap<ResourceId, Instant>,
     unwritten: VecDeque<Notice>,
 }
 
 impl Evidence {
     pub fn new(appender: Appender) -> Self {
-        let (noted_at, recent, unwritten) = Default::default();
-        let state = State { last_id: appender.process() as u32, noted_at, recent, unwritten };
+        let (noted_at, recent, unnoted, unwritten) = Default::default();
+        let state =
+            State { last_id: appender.process() as u32, noted_at, recent, unnoted, unwritten };
         Self { appender, state: Mutex::new(state), has_unwritten: Notify::new() }
     }
 
@@ -66,7 +78,7 @@ impl Evidence {
         let noted = noted.get_or_insert_with(|| {
             state.last_id = state.last_id.wrapping_add(1).max(1);
             let (id, resource) = (ConnectionId(state.last_id), ResourceId(0));
-            Noted { id, resource, is_silent: false, is_broken: false }
+            Noted { id, resource, is_silent: false, is_broken: false, stale_until: None }
         });
         noted.resource = resources.first().copied().unwrap_or(noted.resource);
         records.iter_mut().for_each(|record| record.connection = noted.id);
@@ -77,12 +89,14 @@ impl Evidence {
                 break;
             } else if is_first && notices.is_empty() {
                 notices.push(Notice::Opened(noted.id, resource));
-            } else if !state.noted_at.contains_key(&resource) {
-                notices.push(Notice::Delivered(resource));
-            } else {
+            } else if let Some((_, came_at)) = state.noted_at.get_mut(&resource) {
+                *came_at = now;
                 continue;
+            } else {
+                notices.push(Notice::Delivered(resource));
             }
-            state.noted_at.insert(resource, now);
+            state.noted_at.insert(resource, (now, now));
+            state.unnoted.remove(&resource);
             state.recent.push_back((now, resource));
         }
     }
@@ -97,7 +111,9 @@ impl Evidence {
 
     /// The client has cut off an upload that it began at this time.
     pub fn on_cut_off(&self, trail: &Trail, began_at: Instant) {
-        if let Some(noted) = trail.0.lock().unwrap().as_mut().filter(|it| !it.is_broken) {
+        if let Some(noted) = trail.0.lock().unwrap().as_mut().filter(|it| !it.is_broken)
+            && noted.stale_until < Some(began_at)
+        {
             noted.is_broken = true;
             self.push(noted.failure(began_at.elapsed()));
         }
@@ -106,10 +122,13 @@ impl Evidence {
     /// The connection has been `silent_for` so long, or else is answering.
     pub fn on_probed(&self, trail: &Trail, silent_for: Option<Duration>) {
         let mut noted = trail.0.lock().unwrap();
-        let Some(noted) = noted.as_mut().filter(|it| it.is_silent != silent_for.is_some()) else {
+        let Some(noted) = noted.as_mut() else { return };
+        if let Some(time) = silent_for.filter(|it| it.as_millis() >= LOSS_MILLIS_MIN.into()) {
+            noted.stale_until = Some(Instant::now() + time);
+        }
+        if std::mem::replace(&mut noted.is_silent, silent_for.is_some()) == silent_for.is_some() {
             return;
-        };
-        noted.is_silent = silent_for.is_some();
+        }
         match silent_for {
             Some(time) => self.push(noted.failure(time)),
             None if noted.is_broken => {}
@@ -123,18 +142,17 @@ impl Evidence {
         self.has_unwritten.notify_one();
     }
 
-    /// Keeps writing failures and answers to the log, in their order.
+    /// Keeps writing failures and answers to the log, in their order, and the last deliveries of quiet resources.
     pub async fn write_all(&self) -> Infallible {
         loop {
-            let notices = {
-                let unwritten = &self.state.lock().unwrap().unwritten;
-                Vec::from_iter(unwritten.iter().take(8 * Request::NOTICES_MAX).copied())
-            };
+            let notices = self.state.lock().unwrap().due_notices();
             let writes =
                 notices.chunks(Request::NOTICES_MAX).map(|it| self.appender.notify(it.into()));
             match futures::future::try_join_all(writes).await {
-                Ok(_) if notices.is_empty() => self.has_unwritten.notified().await,
-                Ok(_) => drop(self.state.lock().unwrap().unwritten.drain(..notices.len())),
+                Ok(_) if notices.is_empty() => {
+                    _ = timeout(QUIET_LOOK_INTERVAL, self.has_unwritten.notified()).await;
+                }
+                Ok(_) => self.state.lock().unwrap().on_written(&notices),
                 Err(error) => sleep(error.retry_after()).await,
             }
         }
@@ -151,9 +169,56 @@ impl Noted {
 impl State {
     fn forget_before(&mut self, time: Option<Instant>) {
         while let Some((at, resource)) = self.recent.pop_front_if(|it| Some(it.0) < time) {
-            if self.noted_at.get(&resource) == Some(&at) {
+            if let Some(&(_, came_at)) = self.noted_at.get(&resource).filter(|it| it.0 == at) {
                 self.noted_at.remove(&resource);
+                if at < came_at && self.unnoted.len() < DELIVERIES_MAX {
+                    self.unnoted.insert(resource, came_at);
+                }
             }
+        }
+    }
+
+    /// The next notices that no request brings into the log.
+    fn due_notices(&mut self) -> Vec<Notice> {
+        let now = Instant::now();
+        self.forget_before(now.checked_sub(REPEATED_AFTER));
+        let ages = self.unnoted.iter().map(|(&resource, &came_at)| (resource, now - came_at));
+        let quiet = ages.filter(|&(_, age)| age >= QUIET_AFTER);
+        let quiet = quiet.map(|(it, age)| Notice::LastDelivered(it, age.as_millis() as u32));
+        self.unwritten.iter().copied().chain(quiet).take(8 * Request::NOTICES_MAX).collect()
+    }
+
+    fn on_written(&mut self, notices: &[Notice]) {
+        for notice in notices {
+            match notice {
+                Notice::LastDelivered(resource, _) => _ = self.unnoted.remove(resource),
+                _ => _ = self.unwritten.pop_front(),
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use etg_log::{AppendLimits, Log};
+    use object_store::memory::InMemory;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn the_rest_of_an_upload_that_has_hung_in_a_silence_is_no_new_failure() {
+        for (seconds, notices) in [(25, 2), (35, 3)] {
+            let log = Log::new(Arc::new(InMemory::new()));
+            let evidence = Evidence::new(log.unstarted_appender(0, AppendLimits::default()).0);
+            let trail = Trail::default();
+            evidence.annotate(&trail, &mut [], &[ResourceId(1)]);
+            evidence.on_probed(&trail, Some(Duration::from_secs(30)));
+            evidence.on_probed(&trail, None);
+            sleep(Duration::from_secs(seconds)).await;
+            evidence.on_cut_off(&trail, Instant::now());
+            assert_eq!(evidence.state.lock().unwrap().due_notices().len(), notices);
         }
     }
 }

@@ -61,5 +61,5 @@ pub use self::access::{Access, Credentials, TlsFiles};
 pub use self::host::is_private_host;
 pub use self::limits::{Limits, REQUEST_BYTES_DEFAULT, Spare};
 pub use self::nap::nap_if_busy;
-pub use self::receiver::Receiver;
+pub use self::receiver::{Link, Receiver};
 pub use self::server::{Listener, serve};

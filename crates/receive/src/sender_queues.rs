@@ -9,7 +9,8 @@
 //! another. The receiver then confirms no time beyond what that connection has delivered, but never holds back more than its debt.
 //!
 //! Over HTTP/1, a Collector keeps only two idle connections, and opens others all the time. So a new connection takes over what is known from
-//! the last one that had its first resource.
+//! the last one that had its first resource. Its first request shows a backlog only if the receiver has just been saturated. After a mere pause, an old request
+//! is more likely one that has hung, and whose sender has left.
 //!
 //! For example, acknowledgements take 2 s from 100 s on, and a Collector gets twice what it can send. At 160 s it delivers spans that ended at 130 s.
 //! So only the time up to 130 s counts towards any trace's reach.
@@ -18,7 +19,7 @@ use std::collections::HashMap;
 use std::sync::Mutex;
 use std::time::Duration;
 
-use etg_core::ResourceId;
+use etg_core::{ReceiverReport, ResourceId};
 use tokio::time::Instant;
 
 /// The receiver is saturated if its thread works for this share of the time.
@@ -32,6 +33,8 @@ const GAP_MAX: Duration = Duration::from_millis(250);
 const GROWTH_MIN: Duration = Duration::from_millis(1_500);
 /// A backlog is over once its connection has brought no newer span for this long. That outlasts a timeout and a first rest.
 const QUIET_MAX: Duration = Duration::from_secs(15);
+/// A look that is this late follows a pause.
+const PAUSE_MIN: Duration = Duration::from_millis(ReceiverReport::SILENCE_MILLIS_MAX);
 /// So many backlogs are remembered at most, and as many resources. Together they take about 1 MB.
 const REMEMBERED_MAX: usize = 4 << 10;
 
@@ -65,6 +68,8 @@ pub struct SenderQueues(Mutex<State>);
 struct State {
     debt: Duration,
     saturated_until: Option<Instant>,
+    /// When it was last found saturated, and not just paused.
+    saturated_at: Option<Instant>,
     /// When the thread was last looked at, and for how long it had worked by then.
     looked: Option<(Instant, Duration)>,
     next_id: u64,
@@ -103,7 +108,8 @@ impl SenderQueues {
             if state.debt.is_zero() || progress.due_at() == now {
                 progress.usual = newest;
             }
-            let is_busy = is_new || now - progress.busy.0 >= 4 * GAP_MAX;
+            let was_saturated = state.saturated_at.is_some_and(|it| now - it < QUIET_MAX);
+            let is_busy = is_new && was_saturated || now - progress.busy.0 >= 4 * GAP_MAX;
             let is_queued = state.backlogs.remove(&progress.id).is_some() || is_busy;
             if is_queued
                 && now - progress.due_at() >= GROWTH_MIN
@@ -130,13 +136,6 @@ impl SenderQueues {
         *until = Some(Instant::now() + time).max(*until);
     }
 
-    /// No sender has queued anything for this receiver before `time`.
-    pub fn forgive_before(&self, time: Instant) {
-        let state = &mut *self.0.lock().unwrap();
-        state.debt = state.debt.min(time.elapsed());
-        state.looked.iter_mut().for_each(|(at, _)| *at = time.max(*at));
-    }
-
     /// Returns since when spans may be waiting in some sender's queue. Call it a few times a second, with the time for which the thread has
     /// `worked` so far, and whether a request `is_overdue` at the log.
     pub fn look(&self, worked: Duration, is_overdue: bool) -> Option<Instant> {
@@ -145,11 +144,12 @@ impl SenderQueues {
         let period = now - last;
         let is_busy = worked.saturating_sub(worked_before) >= period.mul_f64(BUSY_SHARE_MIN);
         // A look that is late shows a pause, or a thread that is kept from running.
-        state.debt = match is_busy
-            || is_overdue
-            || state.saturated_until > Some(last)
-            || period > 2 * GAP_MAX
-        {
+        let owes =
+            is_busy || is_overdue || state.saturated_until > Some(last) || period > 2 * GAP_MAX;
+        if owes && (is_busy || period < PAUSE_MIN) {
+            state.saturated_at = Some(now);
+        }
+        state.debt = match owes {
             true => state.debt + period,
             false => state.debt.saturating_sub(period / REPAYING_DIVISOR),
         };
@@ -166,22 +166,22 @@ mod tests {
 
     const STEP_MILLIS: u64 = 200;
 
-    /// A request that has hung in the pause is read afterwards, and looks like the first of a backlog.
     #[tokio::test(start_paused = true)]
-    async fn a_pause_holds_nothing_back_if_senders_have_left_during_it() {
-        for (have_left, held_seconds) in [(false, 98), (true, 0)] {
-            let (queues, resource) = (SenderQueues::default(), Some(ResourceId(1)));
-            queues.on_request(&Pace::default(), Instant::now(), resource, 1_000);
-            queues.look(Duration::ZERO, false);
-            tokio::time::advance(Duration::from_secs(100)).await;
-            if have_left {
-                queues.forgive_before(Instant::now());
-            }
-            queues.look(Duration::ZERO, false);
-            queues.on_request(&Pace::default(), Instant::now(), resource, 3_000);
-            let since = queues.look(Duration::ZERO, false);
-            assert_eq!(since.map_or(0, |it| it.elapsed().as_secs()), held_seconds);
+    async fn after_a_pause_only_a_sender_that_goes_on_sending_holds_time_back() {
+        let (queues, resource, old) =
+            (SenderQueues::default(), Some(ResourceId(1)), Pace::default());
+        let look = || queues.look(Duration::ZERO, false);
+        queues.on_request(&old, Instant::now(), resource, 1_000);
+        look();
+        tokio::time::advance(Duration::from_secs(20)).await;
+        look();
+        queues.on_request(&Pace::default(), Instant::now(), resource, 3_000);
+        assert_eq!(look(), None, "a request that has hung is taken for a backlog");
+        for step in 0..8 {
+            tokio::time::advance(Duration::from_millis(STEP_MILLIS)).await;
+            queues.on_request(&old, Instant::now(), resource, 2_000 + 500 * step);
         }
+        assert_eq!(look().map(|it| it.elapsed().as_secs()), Some(17));
     }
 
     /// By how many seconds time is held back at 69, 99 and 159 s. The receiver is saturated from 10 s until this many `seconds`. A request comes

@@ -221,7 +221,7 @@ impl Faults {
 
     /// The receiver's `process` seemed to have failed `during` this time, but was only slow. So there was no break either, if one
     /// was thought to have begun at `break_start`.
-    pub(crate) fn reduce_to_stall(
+    pub fn reduce_to_stall(
         &mut self,
         process: u64,
         during: Range<LogicalTime>,

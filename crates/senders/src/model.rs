@@ -75,7 +75,7 @@ impl SenderModel {
         !(self.leave_failed_receivers() || how == How::Stopped && self.is_balanced)
     }
 
-    /// The slots of the failed receivers whose senders may be stuck there, and for which time.
+    /// The slots of the failed receivers, and for which time their senders may be stuck there. That is empty if they are declared to leave.
     pub fn stuck(self, faults: &Faults) -> Vec<(StreamId, Range<LogicalTime>)> {
         let stuck = |Fault { during, cause }: &Fault| {
             let Cause::Failure(failure) = cause else { return None };
@@ -87,7 +87,8 @@ impl SenderModel {
                 .map(caught_up)
                 .into_iter()
                 .fold(since.plus(self.patience_millis), Ord::min);
-            (failure.how != How::LogFull && self.may_stay(failure.how))
+            let end = if self.may_stay(failure.how) { end } else { since };
+            (failure.how == How::Failed || failure.how == How::Stopped && !self.follows_drains())
                 .then_some((failure.slot?, since..end))
         };
         faults.recent.iter().filter_map(stuck).collect()

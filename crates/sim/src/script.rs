@@ -439,7 +439,9 @@ impl Script {
     }
 
     fn world(&self) -> World {
-        self.sdk_traffic.as_ref().map_or_else(|| self.plain_world(), |it| self.sdk_world(it))
+        self.sdk_traffic
+            .as_ref()
+            .map_or_else(|| self.plain_world(), |it| self.sdk_world(&it.clone().with_resources()))
     }
 
     fn sdk_world(&self, traffic: &SdkTraffic) -> World {

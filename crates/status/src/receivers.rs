@@ -5,7 +5,7 @@ use etg_planner::{LogProgress, Progress, ReceiverProgress, Task};
 use tokio::time::Instant;
 
 use crate::snapshot::{Condition, ReceiverState, ReceiverStatus, Verdict};
-use crate::words::seconds;
+use crate::words::{seconds, several};
 
 impl ReceiverStatus {
     fn of(progress: &ReceiverProgress, is_stale: bool) -> Self {
@@ -132,10 +132,27 @@ pub fn verdict(progress: &Progress) -> Option<Verdict> {
     if is_in_outage {
         return Some(Condition::ReceiverOutage.because(format!("{wait}, because {cause}.")));
     }
+    if progress.senders.stuck.is_some_and(|it| it.is_stalling) {
+        return stuck_senders(progress).map(|it| Condition::ReceiverFailing.because(it));
+    }
     let id = progress.receivers.iter().find(|it| it.is_overdue)?.report.id;
     Some(Condition::ReceiverFailing.because(format!(
         "Traces wait for receiver {id}, which is too slow to report, or has just fallen silent."
     )))
+}
+
+/// Sentences about the senders that may be stuck at a failed receiver.
+fn stuck_senders(progress: &Progress) -> Option<String> {
+    let stuck = progress.senders.stuck?;
+    Some(format!(
+        "The receiver of slot {} failed {} ago, and {} that it had served reached no receiver since. Their traces, and all that \
+         lack an awaited span, wait for up to another {}. Start `etg receiver` at its address. If those senders are gone, or have \
+         left it, `etg reconfigure --failover 10s` or a shorter `--sender-patience` releases the traces.",
+        stuck.slot.0,
+        seconds(stuck.waited.as_secs_f64()),
+        several(stuck.resources as u64, "sender"),
+        seconds(stuck.left.as_secs_f64()),
+    ))
 }
 
 /// A sentence about the receivers that are absent, or have stopped beside others without that being free.
@@ -162,6 +179,13 @@ pub fn declaration_warning(progress: &Progress) -> Option<String> {
     /// A load balancer that obeys `/readyz` has dropped a receiver after this long, as a drain assumes by default.
     const BALANCER_MILLIS: u64 = 10_000;
     let senders = progress.settings.senders;
+    if let Some(slot) = progress.senders.retried_late.filter(|_| senders.retry_millis.is_some()) {
+        return Some(format!(
+            "After the receiver of slot {} failed, most of its senders delivered again only much later, which contradicts \
+             --sender-retry. Traces can then be partial without a mark. Mend their proxy, or change that with `etg reconfigure`.",
+            slot.0
+        ));
+    }
     let balanced = senders.is_balanced.then_some(("--balanced", BALANCER_MILLIS));
     let (flag, millis) = senders.failover_millis.map(|it| ("--failover", it)).or(balanced)?;
     let last = progress.receivers.iter().max_by_key(|it| it.used_for)?;

@@ -272,7 +272,7 @@ impl Situation<'_> {
 #[cfg(test)]
 mod tests {
     use etg_core::{Bounds, Distance, LogRoom, ReceiverHealth, ReceiverReport, Settings, WindowId};
-    use etg_planner::{Failure, ReceiverProgress, StreamProgress};
+    use etg_planner::{Failure, ReceiverProgress, StreamProgress, StuckSenders};
     use etg_stream::{BootTime, Position};
 
     use super::*;
@@ -319,6 +319,7 @@ mod tests {
             outage_left: Default::default(),
             is_source_outage: false,
             awaits_receiver: false,
+            senders: Default::default(),
         }
     }
 
@@ -404,6 +405,18 @@ mod tests {
             progress.settings.senders.failover_millis = failover_millis;
             assert_eq!(crate::receivers::declaration_warning(&progress).is_some(), is_contradicted);
         }
+    }
+
+    #[test]
+    fn senders_that_stall_the_holds_are_named_with_the_remedy() {
+        let mut progress = progress(Distance::millis(6_000), &[stream(1, 0, 0); 2], &[]);
+        let [waited, left] = [700, 2_900].map(Duration::from_secs);
+        let (resources, slot, is_stalling) = (3, etg_stream::StreamId(1), true);
+        progress.senders.stuck = Some(StuckSenders { resources, slot, waited, left, is_stalling });
+        let Verdict { condition, sentence } = verdict(&progress, 1.0);
+        assert_eq!(condition, Condition::ReceiverFailing);
+        let parts = ["slot 1", "3 senders", "etg reconfigure --failover", "--sender-patience"];
+        assert!(parts.iter().all(|it| sentence.contains(it)), "{sentence}");
     }
 
     #[test]

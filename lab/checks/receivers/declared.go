@@ -20,6 +20,26 @@ func quickRetry(s *Setup) { s.Declared = "--sender-retry=6s" }
 func (s Setup) failsOver() bool      { return s.Declared == "--failover=10s" }
 func (s Setup) retriesQuickly() bool { return s.Declared == "--sender-retry=6s" }
 
+// loseZone cuts off one node of each role, and the assembler is the leader.
+func loseZone(length float64) func(*World) {
+	return func(w *World) {
+		w.cut(slices.Concat(w.one("leader"), w.one("collector"), w.one("receiver")), "all", "both", length)
+	}
+}
+
+// replaceReceiver starts a receiver at a new address. The balancer drops the oldest at once, which is stopped 15 s later.
+func replaceReceiver(w *World) {
+	old := w.all("receiver")[0]
+	w.start(w.newNode("receiver"))
+	w.layout.Lock()
+	old.removed = true
+	w.layout.Unlock()
+	old.listed.Store(false)
+	w.meanwhile(func() {
+		w.during(Fault{How: "replacement", Effect: Drain}, nil, func() { rest(15); w.terminate(old) })
+	})
+}
+
 // limitTry ends a try as the declared senders do: after a short time, or when the balancer drops its receiver for another.
 func (w *World) limitTry(try context.Context, l *link) (context.Context, func()) {
 	if w.retriesQuickly() {

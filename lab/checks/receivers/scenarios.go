@@ -439,8 +439,10 @@ func scenarios() (all []Scenario) {
 	}{{"failover", failover}, {"retry", quickRetry}} {
 		add("declared-"+it.name+"-kill", "a receiver is dead for 100 s", 130, inTurn(0, kill("receiver", 100)), it.option, unannounced)
 		add("declared-"+it.name+"-pause", "a receiver is paused for 100 s, and spans come close to the limits", 130, inTurn(0, pause("receiver", 100)), it.option, closeCalls, bucket)
+		add("declared-"+it.name+"-zone", "a third of all nodes, with the leader, is silent for 100 s", 130, inTurn(0, loseZone(100)), it.option, unannounced, bucket, nodes(3, 3, 3))
 		add("declared-"+it.name+"-all", "all receivers are away, which no declaration covers", 150, inTurn(65, kill("receivers", 15), func(w *World) { w.pauseBucket(15) }), it.option, unannounced, bucket)
 	}
+	add("declared-failover-replaced", "every 5 s a receiver is replaced by one at a new address, with 15 s of notice", 110, again(5, replaceReceiver), failover, unannounced, bucket, nodes(4, 2, 2))
 	add("declared-failover-chaos", "random overlapping faults of every role, with --failover", 200, chaos(3, "receiver", "receiver", "leader", "collector"), failover, unannounced, bucket, nodes(3, 2, 2))
 
 	// Retention behind an exporter.

@@ -16,6 +16,11 @@ const SIZES_KEPT_MILLIS: u64 = 5_000;
 /// A planner that is at work finds a report within this time.
 const CUT_MILLIS_MAX: u64 = 1_000;
 
+/// For how long senders have been catching up before a planner found `report`, if their delay has lasted `until_millis` of its uptime.
+fn unseen_millis(report: &ReceiverReport, until_millis: u64) -> u64 {
+    report.uptime_millis.saturating_sub(until_millis.saturating_add(CUT_MILLIS_MAX))
+}
+
 /// The times of the cut that has brought some reports.
 #[derive(Clone, Copy, Debug)]
 pub struct CutTimes {
@@ -289,8 +294,11 @@ impl Process {
         times: CutTimes,
         faults: &mut Faults,
     ) {
-        if report.last_stall.until_millis > self.saved.uptime_millis {
-            faults.record(self.confirmed..times.answered, Cause::Stall(report.last_stall.millis));
+        if let Delay { until_millis, millis } = report.last_stall
+            && until_millis > self.saved.uptime_millis
+            && let millis @ 1.. = millis.saturating_sub(unseen_millis(report, until_millis))
+        {
+            faults.record(self.confirmed..times.answered, Cause::Stall(millis));
         }
         if let Delay { until_millis, millis } = report.last_slow_write
             && until_millis > self.saved.uptime_millis
@@ -315,9 +323,7 @@ impl Process {
             sizes: if are_sizes_known { report.refused_sizes } else { u64::MAX },
             millis: apart_millis.max(if is_overloaded { report.last_fault.millis } else { 0 }),
             ended_at_millis: report.started_at + report.last_fault.until_millis,
-            unseen_millis: report
-                .uptime_millis
-                .saturating_sub(report.last_fault.until_millis + CUT_MILLIS_MAX),
+            unseen_millis: unseen_millis(report, report.last_fault.until_millis),
         }
     }
 

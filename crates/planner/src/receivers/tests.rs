@@ -866,6 +866,7 @@ fn woken_long_after_its_failover() -> Rig {
 fn a_receiver_that_wakes_long_after_its_failover_costs_nothing() {
     let mut rig = woken_long_after_its_failover();
     (rig.report(0).refused_requests, rig.report(0).refused_unready) = (3, 3);
+    rig.report(0).last_stall = Delay { until_millis: 13_000, millis: 3_000 };
     assert_eq!(rig.release(|_, _| ()), (6_400, false));
 }
 
@@ -914,7 +915,7 @@ fn a_refusal_after_an_outage_gets_the_backoff_of_that_outages_real_length() {
     let mut rig = Rig::new(1);
     rig.kill(0);
     rig.pass(60_000);
-    rig.start(0);
+    rig.start(1);
     rig.change_planner();
     let (wait, _) = rig.release(after(10_000, |rig| rig.refuse(1)));
     assert!(wait >= 10_000 + 45_000 + REACH_MILLIS, "{wait}");

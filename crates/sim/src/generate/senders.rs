@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use fastrand::Rng;
 
-use super::deployment;
-use super::faults::{add, some};
+use super::faults::{add, last_write, some};
+use super::{deployment, exports};
 use crate::fault::{Fault, Host};
 use crate::random::{millis, pick};
 use crate::scenario::{Limits, Scenario, Wholeness};
-use crate::world::Sender;
+use crate::world::{Arrival, Role, SdkSpan, Sender};
 
 /// A Collector cancels a try after this long.
 const COLLECTOR_TIMEOUT: Duration = Duration::from_secs(5);
@@ -78,4 +78,24 @@ pub fn declare_retry(_: &mut Rng, it: &mut Scenario) {
         it.limits.wholeness = Wholeness::WholeAndUnmarked;
         it.limits.wait_max = Some(millis(13_000));
     }
+}
+
+/// Senders keep their connections, and have resources, which two of them sometimes share. So receivers can tell which of
+/// them a fault has touched. Each exports every 5 s until well after the last fault, as one that falls quiet would seem stuck.
+pub fn connect(rng: &mut Rng, it: &mut Scenario) {
+    if it.layout.receivers[0].log_bytes_max < 1 << 30 {
+        return;
+    }
+    let fault_ends = it.episodes.iter().map(|it| it.at + it.lasts.unwrap_or_default());
+    let until = fault_ends.fold(last_write(it), Duration::max) + millis(30_000);
+    let mut traffic = it.world.sdk_traffic.take().expect("senders export the spans of SDKs");
+    let shared_by = pick(rng, &[1, 1, 2]);
+    for (stream, sender) in traffic.senders.iter_mut().enumerate() {
+        (sender.is_connected, sender.resource) = (true, Some(1 + stream / shared_by));
+        let times = (rng.u64(3_000..8_000)..).step_by(5_000).map(millis);
+        let healthy =
+            |at| SdkSpan { arrivals: vec![Arrival { stream, at }], ..SdkSpan::new(Role::Server) };
+        traffic.traces.extend(times.take_while(|&at| at < until).map(|at| vec![healthy(at)]));
+    }
+    it.world = exports::world(it.world.bounds, traffic.hold, traffic.senders, traffic.traces);
 }

@@ -121,10 +121,14 @@ fn is_structured(line: &str) -> bool {
     line.contains("|kind=")
 }
 
-/// The number of the resource of the span at this `place` in a record. Structured spans all have the
-/// same, so that their copies are identical wherever they lie.
+/// The number of the resource of the span at this `place` in a record. A structured span has that of its
+/// tag `resource`, or else the first, so that their copies are identical wherever they lie.
 pub fn resource_of(place: usize, line: &str) -> usize {
-    if is_structured(line) { 0 } else { place / SPANS_PER_RESOURCE }
+    if is_structured(line) { own_resource(line).unwrap_or(0) } else { place / SPANS_PER_RESOURCE }
+}
+
+fn own_resource(line: &str) -> Option<usize> {
+    line.split_once("&resource=")?.1.split('&').next()?.parse().ok()
 }
 
 fn service_of(line: &str) -> Option<&str> {
@@ -163,7 +167,7 @@ impl Span {
         self.end_time = self.start_time + micros.parse::<u64>().ok()? * 1_000;
         for tag in tags.split('&') {
             match tag.split_once('=')? {
-                ("error" | "service", _) => {}
+                ("error" | "service" | "resource", _) => {}
                 ("kind", kind) => self.kind = kind.parse().ok()?,
                 ("link", target) => {
                     let (trace, span) = target.split_once(':')?;
@@ -207,7 +211,10 @@ pub fn encode(format: Format, lines: &[String]) -> Vec<u8> {
         _ => assert_ne!(format, Format::Lines, "a line holds one span"),
     }
     let resources = lines.chunks(SPANS_PER_RESOURCE).enumerate().flat_map(|(number, lines)| {
-        lines.chunk_by(|a, b| service_of(a) == service_of(b)).map(move |lines| {
+        let is_alike = |a: &String, b: &String| {
+            (service_of(a), own_resource(a)) == (service_of(b), own_resource(b))
+        };
+        lines.chunk_by(is_alike).map(move |lines| {
             let url = format!("v{}", resource_of(number * SPANS_PER_RESOURCE, &lines[0]));
             let service = service_of(&lines[0]).map(|it| Attribute::new("service.name", it.into()));
             (url, service, lines.iter().map(|line| Span::of_line(line)))

@@ -1,6 +1,8 @@
 //! Senders that are turned away, stay away or get stuck, and what each declaration about them buys.
 
-use etg_sim::Fault::{Crash, Overloaded, Pause, SegmentsSlow, Shutdown, Vanish};
+use etg_sim::Fault::{
+    Crash, Overloaded, Pause, RepliesLost, SegmentsSlow, SenderCut, Shutdown, Vanish,
+};
 use etg_sim::Host::{Assembler, Collector, Receiver};
 use etg_sim::{Record, Role, Script, SdkSpan, Wholeness, seconds};
 
@@ -174,4 +176,72 @@ fn the_waits_for_faults_that_no_planner_saw_do_not_add_up() {
         .keeps_traces_whole()
         .waits_at_most(83.0)
         .check();
+}
+
+/// Each sender exports a failing trace of one span every 5 s, until the time that `until` gives it.
+fn with_steady_senders(script: Script, until: fn(usize) -> f64) -> Script {
+    let exports = (0..600).map(|it| (it % 6, 3.0 + it as f64 * 5.0 / 6.0));
+    let failure = |(sender, at)| [SdkSpan::new(Role::Server).failed().enters(sender, at)];
+    let exports = exports.filter(|&(sender, at)| at < until(sender));
+    exports.fold(script.connected_senders(), |it, export| it.sdk_trace(&failure(export)))
+}
+
+#[test]
+fn senders_that_move_at_their_first_retry_hold_no_trace_for_over_35_seconds() {
+    for fault in [Crash, Vanish, Pause, RepliesLost] {
+        let script = with_steady_senders(Script::receivers(2).senders_back_off(), |_| 90.0);
+        let script = script.fault(18.5..48.5, fault(Receiver(0)));
+        script.keeps_traces_whole().waits_at_most(35.0).check();
+    }
+}
+
+/// Both spans are the first sender's, and nothing announces the second.
+fn of_one_sender(script: Script) -> Script {
+    let root = SdkSpan::new(Role::Server).failed().enters(0, 19.0);
+    let child = SdkSpan::new(Role::Internal).child_of(0).enters(0, 21.0);
+    with_steady_senders(script.sdk_trace(&[root, child]), |_| 130.0).keeps_traces_whole()
+}
+
+#[test]
+fn a_trace_waits_for_its_sender_whose_own_link_is_cut() {
+    for until in [23.0, 28.0, 60.0] {
+        let script = of_one_sender(Script::receivers(2).senders_back_off());
+        script.fault(20.0..until, SenderCut(0)).check();
+    }
+}
+
+#[test]
+fn a_trace_waits_for_its_sender_that_stays_with_a_failed_receiver() {
+    for (fault, until) in [(Pause(Receiver(0)), 120.0), (Crash(Receiver(0)), 60.0)] {
+        let script = of_one_sender(collectors(2).senders(|it| it.stays = true));
+        script.fault(20.0..until, fault).check();
+    }
+}
+
+/// The two senders share a resource, as the connections of one that balances by itself do. Its last delivery comes just after the
+/// loss, and within 10 s of one that was noted.
+#[test]
+fn a_sender_whose_last_export_reaches_another_receiver_is_not_taken_for_stuck() {
+    let script = Script::receivers(2).senders(|it| it.is_connected = true);
+    let script = script.sdk_trace(&two_spans(17.0, 19.0));
+    let script = script.sdk_trace(&[SdkSpan::new(Role::Server).enters(1, 23.0)]);
+    script.fault(20.0.., Vanish(Receiver(0))).waits_at_most(35.0).check();
+}
+
+/// The senders of the first receiver are lost with it. They look stuck for the whole patience, and their last traces wait for that.
+#[test]
+fn a_machine_that_is_lost_with_its_senders_delays_no_other_senders_traces_by_over_35_seconds() {
+    let script = with_steady_senders(Script::receivers(2), |it| [20.0, 280.0][it % 2]);
+    let script = script.fault(20.0.., Vanish(Receiver(0))).fault(150.0.., Crash(Assembler(0)));
+    let record = script.fault(20.0..320.0, SenderCut(0)).keeps_traces_whole().check();
+    let exports = (0..600).map(|it| (it % 2, 3.0 + it as f64 * 5.0 / 6.0));
+    let exports = exports.filter(|&(receiver, at)| at < [20.0, 280.0][receiver]);
+    let mut longest = [seconds(0.0); 2];
+    for (number, (receiver, at)) in (1..).zip(exports) {
+        let id = format!("{number:032x}|");
+        let place = record.output.windows(id.len()).position(|it| it == id.as_bytes()).unwrap();
+        let output_at = record.progress.iter().find(|it| it.1 > place).unwrap().0;
+        longest[receiver] = longest[receiver].max(output_at - seconds(at));
+    }
+    assert!(longest[0] > seconds(290.0) && longest[1] <= seconds(35.0), "{longest:?}");
 }

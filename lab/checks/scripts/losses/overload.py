@@ -1,0 +1,108 @@
+"""Real Collectors, with their defaults, offer twice what two receivers can write to their bucket, for a minute.
+
+Every trace must be whole, and traces must be out within 10 s again a minute after the Collectors have caught up. The spans of a trace go through
+different Collectors within 4 s, and none announces another. With requests=3 the batches are so large that the Collectors' tries time out.
+"""
+
+import atexit
+import json
+import os
+import random
+import subprocess
+import threading
+import time
+from collections import defaultdict
+from typing import Any
+
+from bucket import STORE, start_bucket
+from common import bare_up, blob, h
+
+PORTS, COLLECTORS = (21000, 21010), 4
+SLOT_BYTES_PER_SECOND = 250_000
+REQUESTS_PER_SECOND: int = h.option("requests", 8)
+OVERLOAD = (15.0, 75.0)
+
+
+class Bandwidth:
+    """Limits how fast the bucket takes each slot's segments. A hedged copy is answered with its original."""
+
+    def __init__(self) -> None:
+        self.lock, self.congested_at = threading.Lock(), 0.0
+        self.free_at, self.done_at = defaultdict[str, float](float), dict[str, float]()
+
+    def delay(self, method: str, key: str, body: bytes) -> None:
+        if method != "PUT" or "segments/" not in key:
+            return
+        with self.lock:
+            if key not in self.done_at:
+                slot = key.rpartition("/")[0]
+                self.free_at[slot] = self.done_at[key] = max(self.free_at[slot], h.now()) + len(body) / SLOT_BYTES_PER_SECOND
+            if len(body) > SLOT_BYTES_PER_SECOND / 4:
+                self.congested_at = h.now()
+        h.sleep_until(self.done_at[key])
+
+
+def start_collector(number: int) -> Any:
+    port, uses_grpc = 21020 + number, number < COLLECTORS // 2
+    name, target = "otlp_grpc" if uses_grpc else "otlp_http", f"127.0.0.1:{PORTS[number % 2]}"
+    configuration = {
+        "receivers": {"otlp": {"protocols": {"http": {"endpoint": f"127.0.0.1:{port}"}}}},
+        "exporters": {name: {"endpoint": target if uses_grpc else f"http://{target}", "tls": {"insecure": True}}},
+        "service": {"pipelines": {"traces": {"receivers": ["otlp"], "exporters": [name]}}, "telemetry": {"metrics": {"level": "none"}}},
+    }
+    file = h.SCRATCH / f"otelcol-{number}.json"
+    file.write_text(json.dumps(configuration))
+    with open(file.with_suffix(".log"), "wb") as log:
+        atexit.register(subprocess.Popen([os.environ.get("OTELCOL") or h.CACHE / "check-otelcol", "--config", file], stderr=log).kill)
+    assert h.until(lambda: h.listens(port), 60), "a Collector did not start"
+    return h.Sender(port)
+
+
+def send_traffic(senders: list[Any], bandwidth: Bandwidth) -> dict[str, float]:
+    """Returns when each trace's last span was handed to a Collector."""
+    due = defaultdict[tuple[int, int], list[tuple[bytes, int]]](list)
+    traces, began, tick = dict[str, float](), h.now(), 0
+    while (is_sending := h.now() < max(began + OVERLOAD[1], bandwidth.congested_at) + 80) or due:
+        h.sleep_until(began + tick / REQUESTS_PER_SECOND)
+        assert h.now() < began + tick / REQUESTS_PER_SECOND + 1.5, "the machine is too busy to keep the reach"
+        trace = h.new_trace()
+        for span in range(1, 5 if is_sending else 0):
+            due[tick + random.randrange(4 * REQUESTS_PER_SECOND), random.randrange(COLLECTORS)].append((trace, span))
+        load = 2 if OVERLOAD[0] <= h.now() - began < OVERLOAD[1] else 0.1
+        size = int(load * len(PORTS) * SLOT_BYTES_PER_SECOND / COLLECTORS / REQUESTS_PER_SECOND)
+        for number, sender in enumerate(senders):
+            spans = [h.span(it, span, error=span == 1) for it, span in due.get((tick, number), [])]
+            padding = h.span(h.new_trace(), extra=blob(int(size * (1.5 if number in (0, 3) else 0.5))))
+            assert sender.post(h.request([*spans, padding], f"shop-{number}")) == 200, "a Collector refused a request"
+            traces.update({it.hex(): h.now() for it, _ in due.pop((tick, number), [])})
+        tick += 1
+    return traces
+
+
+def main() -> None:
+    bandwidth, printed = Bandwidth(), dict[str, float]()
+    start_bucket(bandwidth.delay)
+    up = bare_up("--listen-otlp", f"127.0.0.1:{PORTS[1]}", "--store", STORE, "--collectors", "1", "--assemblers", "1")
+    up.store = STORE
+    follower = subprocess.Popen([h.ETG, "cat", "--follow", "--format", "lines", "--store", STORE], stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
+    up.followers.append(follower)
+    h.background(lambda: [printed.setdefault(line[:32].decode(), h.now()) for line in follower.stdout or []])
+    traces = send_traffic([start_collector(it) for it in range(COLLECTORS)], bandwidth)
+    h.until(lambda: traces.keys() <= printed.keys(), 120)
+    time.sleep(2)
+
+    logs = "".join(it.read_text() for it in h.SCRATCH.glob("otelcol-*.log"))
+    assert "ropping data" not in logs, "a Collector has dropped spans"
+    output, marked = up.output()
+    partial = [it for it in traces if [len(spans) for spans in output.get(it, [])] != [4]]
+    waits = {it: printed.get(it, h.now()) - at for it, at in traces.items()}
+    late_until = max((at for it, at in traces.items() if waits[it] > 10), default=0)
+    assert max(waits.values()) > 20, "the receivers were not overloaded"
+    h.verdict(
+        bool(partial) or late_until > bandwidth.congested_at + 60,
+        f"of {len(traces)} traces, {len(partial)} are partial ({len(set(partial) - marked)} unmarked), after {logs.count('Will retry')} retries; "
+        f"the longest wait is {max(waits.values()):.0f} s, and none is late from {late_until - bandwidth.congested_at:.0f} s after catching up",
+    )
+
+
+main()
