@@ -1,7 +1,8 @@
 """Real Collectors, with their defaults, offer twice what two receivers can write to their bucket, for a minute.
 
-Every trace must be whole, and traces must be out within 10 s again a minute after the Collectors have caught up. The spans of a trace go through
-different Collectors within 4 s, and none announces another. With requests=3 the batches are so large that the Collectors' tries time out.
+Every trace must be whole, and traces must be out within 10 s again a minute after the Collectors have caught up.
+The spans of a trace go through different Collectors within 4 s, and none announces another.
+With requests=3 the batches are so large that the Collectors' tries time out.
 """
 
 import atexit
@@ -84,7 +85,8 @@ def main() -> None:
     start_bucket(bandwidth.delay)
     up = bare_up("--listen-otlp", f"127.0.0.1:{PORTS[1]}", "--store", STORE, "--collectors", "1", "--assemblers", "1")
     up.store = STORE
-    follower = subprocess.Popen([h.ETG, "cat", "--follow", "--format", "lines", "--store", STORE], stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
+    follow = [h.ETG, "cat", "--follow", "--format", "lines", "--store", STORE]
+    follower = subprocess.Popen(follow, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
     up.followers.append(follower)
     h.background(lambda: [printed.setdefault(line[:32].decode(), h.now()) for line in follower.stdout or []])
     traces = send_traffic([start_collector(it) for it in range(COLLECTORS)], bandwidth)
@@ -100,8 +102,9 @@ def main() -> None:
     assert max(waits.values()) > 20, "the receivers were not overloaded"
     h.verdict(
         bool(partial) or late_until > bandwidth.congested_at + 60,
-        f"of {len(traces)} traces, {len(partial)} are partial ({len(set(partial) - marked)} unmarked), after {logs.count('Will retry')} retries; "
-        f"the longest wait is {max(waits.values()):.0f} s, and none is late from {late_until - bandwidth.congested_at:.0f} s after catching up",
+        f"of {len(traces)} traces, {len(partial)} are partial ({len(set(partial) - marked)} unmarked), "
+        f"after {logs.count('Will retry')} retries; the longest wait is {max(waits.values()):.0f} s, "
+        f"and none is late from {late_until - bandwidth.congested_at:.0f} s after catching up",
     )
 
 
