@@ -696,3 +696,13 @@ Changed in "Add benchmarks for the target: a long tail, full batches, three read
 In "Let a receiver say which refusals are part of its failure", the planner's `a_receiver_that_wakes_long_after_its_failover_costs_nothing` was replaced. It demanded that a refusal and a slow write in the
 first 2 s after a failure cost nothing, which is [bug 650](bugs/650-refusals-just-after-a-failure.md). It now demands that only of the refusals that the receiver calls part of its failure. That a real receiver reports neither for
 requests that have hung is demanded by the new script `with_a_failover_a_receiver_that_wakes_after_a_minute_costs_nothing`.
+
+## Span metrics
+
+The commit is "Count all spans before sampling, as the spanmetrics connector does". None of these tests had failed before it.
+
+| Test | Now |
+|---|---|
+| The tests of the crate `policy`, and its fuzz target | The same cases, with renamed functions. Policies are stored as bytes, not through serde |
+| The simulator's bucket, which lets no object change | Checkpoints under `metrics/`, which are new, may be deleted. A checker demands that their totals never fall |
+| Seeds | Those below 10^12 are as before. Adding 10^12 gives the same scenario with span metrics |

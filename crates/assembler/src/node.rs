@@ -52,7 +52,8 @@ pub struct Assembler {
     pub is_leaving: AtomicBool,
     /// A call keeps the list that it began with.
     collectors: Mutex<Arc<Collectors>>,
-    pub(super) limits: AssemblerLimits,
+    /// How it spends its memory.
+    pub limits: AssemblerLimits,
     /// It has no memory for leading with more.
     pub streams_max: usize,
     /// One permit for each part that is being made.

@@ -4,6 +4,8 @@
 //! It fails only if it gets nowhere. The caller asks again for the rest, of this or another collector,
 //! so one slow or missing stream does not hold up the others.
 
+mod synopses;
+
 use std::convert::Infallible;
 use std::ops::ControlFlow;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -161,7 +163,8 @@ impl Collector {
 
     async fn index(&self, index: Index) -> Result<Answer, CallError> {
         self.check_not_leaving()?;
-        let Index { requests, error_rules, window, first_plan_needed } = index;
+        let Index { requests, error_rules, window, first_plan_needed, analysis } = index;
+        let rules = etg_synopsis::rules(&error_rules, &analysis)?;
         self.cache.lock().unwrap().forget_before(first_plan_needed);
         let listed_in = WindowId(window.0.saturating_add(PLANS_UNTIL_LISTED));
         let (mut outcomes, mut error_bytes) = (vec![IndexOutcome::Deferred; requests.len()], 0);
@@ -184,7 +187,7 @@ impl Collector {
                 ControlFlow::Break(())
             }
         };
-        self.reader.index(&requests, &Rules::new(&error_rules), take).await;
+        self.reader.index(&requests, &rules, take).await;
         if outcomes.iter().all(|outcome| *outcome == IndexOutcome::Deferred) {
             return Err(failure);
         }
@@ -254,8 +257,19 @@ impl Collector {
         is_first: bool,
         started: Instant,
     ) -> Result<Option<Arc<CachedBlock>>, CallError> {
+        self.block_under(None, slices, is_first, started).await
+    }
+
+    /// As [`Self::block`], for a block that must have the synopses which `rules` ask for.
+    async fn block_under(
+        &self,
+        rules: Option<&Rules>,
+        slices: &[Slice],
+        is_first: bool,
+        started: Instant,
+    ) -> Result<Option<Arc<CachedBlock>>, CallError> {
         let slice = &slices[0];
-        let cached = match self.held(slice) {
+        let cached = match self.held(slice).filter(|it| it.index.has_synopses_of(rules)) {
             Some(cached) => cached,
             None if !is_first && started.elapsed() > REREAD_TIME_MAX => return Ok(None),
             None => {
@@ -266,9 +280,9 @@ impl Collector {
                 let mut missing = self.missing(slices);
                 let intervals = Vec::from_iter(missing.iter().map(|it| it.block.interval()));
                 missing.truncate(self.reader.source().prefetch_indexes(&intervals).await);
-                let cached = self.read_again(slice).await?;
+                let cached = self.read_again(slice, rules).await?;
                 for slice in missing.into_iter().skip(1) {
-                    if self.read_again(slice).await.is_err() {
+                    if self.read_again(slice, rules).await.is_err() {
                         break;
                     }
                 }
@@ -305,12 +319,16 @@ impl Collector {
         }))
     }
 
-    async fn read_again(&self, slice: &Slice) -> Result<Arc<CachedBlock>, CallError> {
+    async fn read_again(
+        &self,
+        slice: &Slice,
+        rules: Option<&Rules>,
+    ) -> Result<Arc<CachedBlock>, CallError> {
         // Probes, and calls for blocks that are held, go first.
         tokio::task::yield_now().await;
         let _one_at_a_time =
             self.rereading[slice.block.digest as usize % self.rereading.len()].lock().await;
-        if let Some(cached) = self.held(slice) {
+        if let Some(cached) = self.held(slice).filter(|it| it.index.has_synopses_of(rules)) {
             return Ok(cached);
         }
         let bytes = Cache::estimate(&slice.block);
@@ -321,7 +339,7 @@ impl Collector {
             slice.block.stream.0,
             slice.block.start.offset
         );
-        let cached = self.reader.index_again(slice.block).await;
+        let cached = self.reader.index_again_under(slice.block, rules).await;
         let cached =
             Arc::new(cached.map_err(|error| CallError::Source(slice.block.stream, error))?);
         let insert = if self.has_table { Cache::insert } else { Cache::insert_briefly };
@@ -436,6 +454,7 @@ impl Node for Collector {
             Call::Index(index) => self.index(index).await,
             Call::ListEntries(list) => self.list_entries(list).await,
             Call::ListSpans(list) => self.list_spans(list).await,
+            Call::CountSpans(wanted) => self.count_spans(wanted).await,
             Call::Pull(pull) => self.pull(pull).await,
             Call::Assemble { .. } | Call::Report { .. } => {
                 Err(CallError::Declined("this node is a collector".into()))

@@ -8,6 +8,8 @@ use etg_senders::SenderModel;
 use etg_span::{Rule, Rules};
 use serde::{Deserialize, Serialize};
 
+use crate::Analysis;
+
 /// A distance between spans. Where both measures are given, both hold.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Distance {
@@ -107,6 +109,9 @@ pub struct Settings {
     /// What is declared about the senders.
     #[serde(default, skip_serializing_if = "SenderModel::is_default")]
     pub senders: SenderModel,
+    /// The sampling policies and the span metrics.
+    #[serde(default, skip_serializing_if = "Analysis::is_off")]
+    pub analysis: Analysis,
 }
 
 impl Settings {
@@ -114,7 +119,13 @@ impl Settings {
     pub fn new(bounds: Bounds, mut error_rules: Vec<Rule>) -> Self {
         error_rules.sort();
         error_rules.dedup();
-        Self { bounds, error_rules, hold: None, senders: SenderModel::default() }
+        Self {
+            bounds,
+            error_rules,
+            hold: None,
+            senders: SenderModel::default(),
+            analysis: Analysis::default(),
+        }
     }
 
     /// The reach in time and the hold, if traces are examined for signs of being unfinished. A reach

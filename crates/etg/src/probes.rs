@@ -50,7 +50,8 @@ impl ProbesFlag {
     }
 }
 
-fn serve(address: SocketAddr, exporter: Arc<Exporter>) -> Result<()> {
+/// Serves the probes and the metrics of `exporter` on a thread of their own.
+pub fn serve(address: SocketAddr, exporter: Arc<dyn Probed>) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let listener = TcpListener::bind(address)?;
     listener.set_nonblocking(true)?;

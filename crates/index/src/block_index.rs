@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::ops::{Range, RangeInclusive};
 
 use etg_core::{Counts, ErrorSpan, ErrorSpans};
-use etg_span::{Fingerprint, Format, Malformed, MalformedLine, Secret, TraceId, TraceKey};
+use etg_span::{Fingerprint, Format, Malformed, MalformedLine, Rules, Secret, TraceId, TraceKey};
 use etg_stream::Framing;
 
 use super::entry::{Entry, EntryHash};
@@ -45,6 +45,10 @@ pub struct BlockIndex {
     pub(super) records: Vec<RecordSummary>,
     /// Empty for lines.
     pub(super) examples: Examples,
+    /// The synopsis of each record that has one, by its number, and the memory that they take.
+    pub(super) synopses: Vec<(u32, Box<[u8]>)>,
+    pub(super) synopsis_bytes: usize,
+    synopses_made_by: Option<u64>,
     /// The packed [`ErrorSpans`], until they are taken.
     errors: Vec<u8>,
     /// See [`Self::limit_errors`].
@@ -81,6 +85,9 @@ impl BlockIndex {
             folds: Folds::default(),
             records,
             examples: Examples::default(),
+            synopses: Vec::new(),
+            synopsis_bytes: 0,
+            synopses_made_by: None,
             errors,
             error_bytes_max: usize::MAX,
             dropped_error_bytes: 0,
@@ -134,6 +141,31 @@ impl BlockIndex {
             + size_of_val(&self.records[..])
             + size_of_val(&self.examples.0[..])
             + self.folds.bytes()
+    }
+
+    /// The memory that the synopses take in addition.
+    pub fn synopsis_bytes(&self) -> usize {
+        self.synopsis_bytes
+    }
+
+    /// The synopses of the records in `lines`, each with the record's number. A record has one if it has entries, and
+    /// was indexed under rules that [ask for it](crate::Rules::with_synopses).
+    pub fn synopses(&self, lines: &Range<u32>) -> impl Iterator<Item = (u32, &[u8])> + use<'_> {
+        let [start, end] =
+            [lines.start, lines.end].map(|line| self.synopses.partition_point(|it| it.0 < line));
+        self.synopses[start..end.max(start)].iter().map(|(line, synopsis)| (*line, &**synopsis))
+    }
+
+    /// Notes that all its records are indexed under these `rules`.
+    pub fn note_rules(&mut self, rules: &Rules) {
+        self.synopses_made_by = rules.synopsis_maker().map(|it| it.hash());
+    }
+
+    /// Whether it has the synopses that `rules` ask for, if they ask for any.
+    pub fn has_synopses_of(&self, rules: Option<&Rules>) -> bool {
+        rules
+            .and_then(Rules::synopsis_maker)
+            .is_none_or(|it| self.synopses_made_by == Some(it.hash()))
     }
 
     /// The size of the list that [`Self::finish`] will return, unless it is [cut short](Self::limit_errors).

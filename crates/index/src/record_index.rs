@@ -4,12 +4,15 @@ use std::ops::{Range, RangeInclusive};
 
 use etg_core::ResourceId;
 use etg_span::otlp::{self, BadSpan, Facts, Level, Operation, Visitor};
-use etg_span::{Format, Malformed, Rules, Secret, TraceId, TraceKey};
+use etg_span::{Format, Malformed, RequestId, Rules, Secret, TraceId, TraceKey};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::entry::{Entry, EntryHash, EntryKind};
 use super::examples::{Example, Examples};
 use super::size_check::{self, Expansion, RequestOutline, SpanCounts};
+
+/// Set in the encoded number of errors if a synopsis follows that.
+const HAS_SYNOPSIS: u32 = 1 << 31;
 
 /// All that a [`BlockIndex`](crate::BlockIndex) takes from one record. It depends only on the record, the
 /// error rules and the secret, so a receiver can make it in the walk that validates a request.
@@ -22,6 +25,8 @@ pub struct RecordIndex {
     /// When the first and the last of its spans ended, in milliseconds on their hosts' clocks.
     pub(super) ended: Option<RangeInclusive<u64>>,
     pub(super) examples: Examples,
+    /// Empty unless the rules have a [`SynopsisMaker`](crate::SynopsisMaker), and the record has entries.
+    pub(super) synopsis: Vec<u8>,
 }
 
 impl RecordIndex {
@@ -94,7 +99,13 @@ impl RecordIndex {
         links.dedup();
         entries.extend(links);
         let ended = (first <= last).then_some(first / 1_000_000..=last / 1_000_000);
-        Ok((Self { entries, errors, ended, examples }, request))
+        let maker = rules.synopsis_maker().filter(|_| !entries.is_empty());
+        let synopsis = maker.map_or(Vec::new(), |maker| {
+            let digest = entries.iter().map(|it| it.hash.0 ^ it.key.0).fold(0, u64::wrapping_add);
+            let id = RequestId { ended_seconds: (last / 1_000_000_000) as u32, digest };
+            maker.synopsis(format, record, id, secret)
+        });
+        Ok((Self { entries, errors, ended, examples, synopsis }, request))
     }
 
     /// How many of the record's spans are kept, and how many are skipped.
@@ -124,18 +135,26 @@ impl RecordIndex {
         22 + 16 * self.errors.len()
             + Example::BYTES * self.examples.0.len()
             + Entry::BYTES * self.entries.len()
+            + if self.synopsis.is_empty() { 0 } else { 4 + self.synopsis.len() }
     }
 
     /// Appends its encoding to `out`.
     ///
     /// ```text
-    /// first end: u64 | last end: u64 | errors: u32 | the errors' trace IDs | examples: u16 | the examples | the entries
+    /// first end: u64 | last end: u64 | errors: u32 | [size: u32 | the synopsis] | the errors' trace IDs |
+    /// examples: u16 | the examples | the entries
     /// ```
     pub fn encode(&self, out: &mut Vec<u8>) {
         let (first, last) = self.ended.clone().map_or((1, 0), RangeInclusive::into_inner);
         out.reserve(self.encoded_bytes());
         out.extend([first, last].map(u64::to_le_bytes).as_flattened());
-        out.extend((self.errors.len() as u32).to_le_bytes());
+        if self.synopsis.is_empty() {
+            out.extend((self.errors.len() as u32).to_le_bytes());
+        } else {
+            let sizes = [self.errors.len() as u32 | HAS_SYNOPSIS, self.synopsis.len() as u32];
+            out.extend(sizes.map(u32::to_le_bytes).as_flattened());
+            out.extend(&self.synopsis);
+        }
         out.extend(self.errors.as_flattened());
         out.extend((self.examples.0.len() as u16).to_le_bytes());
         self.examples.iter().for_each(|example| out.extend(example.to_bytes()));
@@ -147,7 +166,11 @@ impl RecordIndex {
         let (first, rest) = bytes.split_first_chunk()?;
         let (last, rest) = rest.split_first_chunk()?;
         let (errors, rest) = rest.split_first_chunk()?;
-        let (errors, rest) = rest.split_at_checked(16 * u32::from_le_bytes(*errors) as usize)?;
+        let errors = u32::from_le_bytes(*errors);
+        let (size, rest) =
+            if errors & HAS_SYNOPSIS == 0 { (&[0; 4], rest) } else { rest.split_first_chunk()? };
+        let (synopsis, rest) = rest.split_at_checked(u32::from_le_bytes(*size) as usize)?;
+        let (errors, rest) = rest.split_at_checked(16 * (errors & !HAS_SYNOPSIS) as usize)?;
         let (examples, rest) = rest.split_first_chunk()?;
         let (examples, entries) =
             rest.split_at_checked(Example::BYTES * usize::from(u16::from_le_bytes(*examples)))?;
@@ -161,6 +184,7 @@ impl RecordIndex {
                 .iter()
                 .map(|&id| TraceId::of_otlp(id).map(|_| id))
                 .collect::<Option<_>>()?,
+            synopsis: synopsis.into(),
             ended: Some(ended).filter(|ended| !ended.is_empty()),
             examples: Examples(
                 examples.as_chunks().0.iter().map(|&it| Example::from_bytes(it)).collect(),

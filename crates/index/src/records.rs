@@ -11,6 +11,8 @@ use super::record_index::RecordIndex;
 const LENGTH_BYTES: usize = 4;
 /// A large record's own index is freed in steps of this size.
 const CONSUMED_BYTES: usize = 512 << 10;
+/// About the memory that keeping a synopsis takes besides its bytes.
+const SYNOPSIS_OVERHEAD_BYTES: usize = 40;
 
 impl BlockIndex {
     /// As [`Self::feed`].
@@ -103,7 +105,11 @@ impl BlockIndex {
         }
         record.defects().for_each(|defect| self.record_malformed(defect));
         self.counts.spans += record.spans() as u64;
-        let RecordIndex { entries, errors, ended, examples } = record;
+        let RecordIndex { entries, errors, ended, examples, synopsis } = record;
+        if !synopsis.is_empty() {
+            self.synopsis_bytes += synopsis.len() + SYNOPSIS_OVERHEAD_BYTES;
+            self.synopses.push((self.counts.positions as u32, synopsis.into()));
+        }
         self.examples.extend(examples.iter());
         consume(entries, |entry| {
             self.digest = (self.digest.rotate_left(7) ^ entry.key.0).wrapping_add(entry.hash.0);

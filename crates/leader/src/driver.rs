@@ -49,6 +49,10 @@ pub struct Driver<'a> {
     pub settings_read_at: Mutex<Instant>,
     /// The revision with which blocks have been requested although that was long ago.
     pub revision_in_doubt: Mutex<Option<u64>>,
+    /// Notified when the planner has been given new settings.
+    pub settings_changed: Notify,
+    /// The first window whose spans are not in the saved span metrics, unless spans are not being counted.
+    pub counted_below: Mutex<Option<etg_core::WindowId>>,
     pub malformed_reports: Throttle,
     pub late_reports: Throttle,
 }
@@ -75,6 +79,8 @@ impl<'a> Driver<'a> {
             // The planner reads the settings when it resumes, which is after this.
             settings_read_at: Mutex::new(Instant::now()),
             revision_in_doubt: Mutex::default(),
+            settings_changed: Notify::new(),
+            counted_below: Mutex::default(),
             malformed_reports: Throttle::new(100, Duration::from_secs(1)),
             late_reports: Throttle::new(3, Duration::from_secs(10)),
         }
@@ -87,6 +93,9 @@ impl<'a> Driver<'a> {
     }
 
     pub fn handle(&self, event: Event) {
+        if matches!(event, Event::Settings { .. }) {
+            self.settings_changed.notify_one();
+        }
         let is_news = !matches!(event, Event::Delayed(..));
         self.with_planner(|planner| planner.handle(Instant::now().into_std(), event));
         if is_news {

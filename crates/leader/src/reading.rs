@@ -230,7 +230,11 @@ impl Driver<'_> {
         let (window, first_plan_needed, error_rules) = self.with_planner(|it| {
             (it.next_window(), it.first_plan_needed(), it.error_rules().to_vec())
         });
-        let index = Index { requests: requests.clone(), error_rules, window, first_plan_needed };
+        let analysis = self.with_planner(|it| it.analysis().clone());
+        let first_plan_needed =
+            first_plan_needed.min(self.counted_below.lock().unwrap().unwrap_or(window));
+        let index =
+            Index { requests: requests.clone(), error_rules, window, first_plan_needed, analysis };
         let (call, route) = (Call::Index(index), Route::Index(interval.stream, turn));
         let step = self.assembler.watchdog.step();
         let on_delay = self.on_delay(Task::Index(interval.stream));

@@ -210,6 +210,7 @@ impl Driver<'_> {
 
     pub async fn finish(&self, last: WindowId, part_summaries: Vec<PartSummary>) -> Performed {
         let Assembler { store, manifest, watchdog, .. } = self.assembler;
+        self.finish_counting(last).await;
         // Best effort, and before the end is recorded, at which the nodes stop.
         // A pass can take many requests. As one step it would count as stuck, and each new leader would begin it again.
         let watch_store = async {

@@ -276,7 +276,9 @@ impl Planner {
                 ..wanted.end.clamp(history.read.end, history.end());
             let released =
                 last_streams.get(stream).map(|last| last.needed_from).unwrap_or_default();
-            let needed_from = history.restart_point(read.start).max(released);
+            let needed_from = history.restart_point(read.start);
+            let uncounted_from = self.uncounted_from(stream).unwrap_or(needed_from);
+            let needed_from = needed_from.min(uncounted_from).max(released);
             StreamPlan { owned, read, needed_from, indexed: history.cursor, totals: history.totals }
         };
         let streams = self.histories.iter().zip(ranges(read_start, read_end)).enumerate();

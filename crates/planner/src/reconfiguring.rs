@@ -41,6 +41,25 @@ impl Planner {
         &self.setup.settings.error_rules
     }
 
+    /// The policies and the span metrics with which a block is to be indexed if it is requested now.
+    pub fn analysis(&self) -> &etg_core::Analysis {
+        &self.setup.settings.analysis
+    }
+
+    /// Learns up to where each stream is in the saved span metrics, or that nothing is left to count.
+    pub fn on_counted(&mut self, streams: Option<Vec<etg_core::RestartPoint>>) {
+        self.counted_until = streams;
+    }
+
+    /// From where `stream` must be kept for the sake of the span metrics, if at all.
+    pub(crate) fn uncounted_from(&self, stream: usize) -> Option<etg_core::RestartPoint> {
+        let unknown = self.analysis().span_metrics.is_some().then_some(&[][..]);
+        self.counted_until
+            .as_deref()
+            .or(unknown)
+            .map(|it| it.get(stream).copied().unwrap_or_default())
+    }
+
     pub(super) fn on_settings(&mut self, now: Instant, number: u64, requested: Settings) {
         if number < self.revision.number {
             return;

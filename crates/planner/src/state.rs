@@ -99,6 +99,8 @@ pub struct Planner {
     pub(super) planned_at: Instant,
     /// The log of requests could not be trimmed since then.
     pub(super) has_trimming_failed: bool,
+    /// See [`Self::on_counted`].
+    pub(super) counted_until: Option<Vec<etg_core::RestartPoint>>,
     /// When it last made a plan for that reason.
     pub(super) probed_store_at: Option<Instant>,
     pub(super) open_windows: VecDeque<OpenWindow>,
@@ -160,6 +162,7 @@ impl Planner {
             storing: None,
             planned_at: now,
             has_trimming_failed: false,
+            counted_until: None,
             probed_store_at: None,
             open_windows: VecDeque::new(),
             is_in_lockstep: false,

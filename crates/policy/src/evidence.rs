@@ -48,6 +48,11 @@ impl Default for Evidence {
 }
 
 impl Evidence {
+    /// That of a trace of which only the duration is known.
+    pub fn lasting(millis: u64) -> Self {
+        Self { start_nanos: 0, end_nanos: millis.saturating_mul(1_000_000), ..Self::default() }
+    }
+
     /// The whole milliseconds from the earliest start to the latest end.
     pub fn millis(&self) -> u64 {
         self.end_nanos.saturating_sub(self.start_nanos) / 1_000_000

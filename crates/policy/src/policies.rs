@@ -10,9 +10,6 @@ use crate::model::{Limit, Test};
 use crate::trigger::Trigger;
 
 /// The policies of one `tail_sampling` processor.
-///
-/// They are serialised as one string: the processor's own configuration in JSON, with its variables and aliases resolved.
-/// So the stored format is the Collector's, and grows as that does.
 #[derive(Clone, Debug)]
 pub struct Policies {
     pub(crate) list: Vec<Policy>,
@@ -56,9 +53,11 @@ impl Policies {
         self.decision_wait
     }
 
-    /// Tells these policies from others. Comments, layout and the rest of the file do not change it.
-    pub fn hash(&self) -> u64 {
-        xxhash_rust::xxh3::xxh3_64(self.source.as_bytes())
+    /// The form in which a store keeps them: the processor's own configuration in JSON, with its variables and aliases
+    /// resolved. So the format is the Collector's, and grows as that does. Comments, layout and the rest of the file do
+    /// not change it.
+    pub fn stored(&self) -> &str {
+        &self.source
     }
 }
 
@@ -70,12 +69,6 @@ impl PartialEq for Policies {
 
 impl Eq for Policies {}
 
-impl serde::Serialize for Policies {
-    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_str(&self.source)
-    }
-}
-
 impl Policies {
     /// Whether the trace with this `id` must be assembled and judged, by the `evidence` of one or more of its spans.
     #[inline]
@@ -83,10 +76,10 @@ impl Policies {
         self.triggers().any(|trigger| trigger.fires(id, evidence))
     }
 
-    /// Whether a trace can be kept for its duration although none of its spans triggers by itself. The caller must then
-    /// also ask [`Self::is_triggered`] with the earliest start and the latest end of each trace.
-    pub fn needs_extents(&self) -> bool {
-        self.triggers().any(Trigger::is_by_duration)
+    /// The shortest duration that is a trigger, if any is. A trace can last that long although none of its spans does. So
+    /// the caller must then also ask [`Self::is_triggered`] with the earliest start and the latest end of each trace.
+    pub fn slow_from_millis(&self) -> Option<u64> {
+        self.triggers().filter_map(Trigger::millis).min()
     }
 
     fn triggers(&self) -> impl Iterator<Item = &Trigger> {

@@ -1,8 +1,8 @@
 //! Gathers the evidence of spans in protobuf, in one pass over each and without allocating.
 
 use etg_span::attribute::Attribute;
-use etg_span::otlp::key_and_value;
-use etg_span::otlp::protobuf::{Fields, Value};
+use etg_span::otlp::protobuf::Fields;
+use etg_span::otlp::{Level, SpanFields, key_and_value, resource_attributes};
 
 use crate::Policies;
 use crate::condition::{Condition, Field, KeyedTest};
@@ -10,24 +10,8 @@ use crate::evidence::{Bits, Evidence};
 
 /// The numbers of fields in OTLP's messages.
 mod number {
-    pub const RESOURCE_SPANS: u32 = 1;
-    /// `resource` in `ResourceSpans`, and `scope` in `ScopeSpans`.
-    pub const CONTEXT: u32 = 1;
-    pub const RESOURCE_ATTRIBUTE: u32 = 1;
+    pub const SCOPE: u32 = 1;
     pub const SCOPE_NAME: u32 = 1;
-    pub const TRACE_ID: u32 = 1;
-    pub const TRACE_STATE: u32 = 3;
-    pub const PARENT: u32 = 4;
-    pub const NAME: u32 = 5;
-    pub const KIND: u32 = 6;
-    pub const START: u32 = 7;
-    pub const END: u32 = 8;
-    pub const ATTRIBUTE: u32 = 9;
-    pub const EVENT: u32 = 11;
-    pub const STATUS: u32 = 15;
-    pub const FLAGS: u32 = 16;
-    pub const STATUS_MESSAGE: u32 = 2;
-    pub const STATUS_CODE: u32 = 3;
     pub const EVENT_NAME: u32 = 2;
     pub const EVENT_ATTRIBUTE: u32 = 3;
 }
@@ -43,23 +27,6 @@ pub struct Scanner<'a> {
     attributes: Vec<(usize, Attribute<'a>)>,
 }
 
-/// The fields of a span that conditions read.
-#[derive(Default)]
-struct Span<'a> {
-    bytes: &'a [u8],
-    trace_id: &'a [u8],
-    trace_state: &'a [u8],
-    parent: &'a [u8],
-    name: &'a [u8],
-    kind: i32,
-    start_nanos: u64,
-    end_nanos: u64,
-    has_events: bool,
-    status_code: i32,
-    status_message: &'a [u8],
-    flags: u32,
-}
-
 impl<'a> Scanner<'a> {
     /// A scanner for the conditions of these `policies`.
     pub fn new(policies: &'a Policies) -> Self {
@@ -68,14 +35,11 @@ impl<'a> Scanner<'a> {
 
     /// Calls `visit` with the trace ID, the evidence and the bytes of each valid span of an `ExportTraceServiceRequest`.
     pub fn request(&mut self, request: &'a [u8], mut visit: impl FnMut([u8; 16], Evidence, &[u8])) {
-        use etg_span::otlp::Level;
-        let children =
-            |level: Level, message| fields(message).filter(move |it| level.holds_children(it.0));
-        for resource in all(request, number::RESOURCE_SPANS) {
+        for resource in Level::Request.children(request) {
             self.resource(resource);
-            for (_, scope) in children(Level::Resource, resource) {
+            for scope in Level::Resource.children(resource) {
                 self.scope(scope);
-                for (_, span) in children(Level::Scope, scope) {
+                for span in Level::Scope.children(scope) {
                     self.span(span).inspect(|&(id, evidence)| visit(id, evidence, span));
                 }
             }
@@ -84,24 +48,33 @@ impl<'a> Scanner<'a> {
 
     /// Takes the fields of a `ResourceSpans`, with or without its scopes.
     pub fn resource(&mut self, fields: &'a [u8]) {
+        if self.policies.conditions.of_resources.is_empty() {
+            return;
+        }
         self.attributes.clear();
-        let pairs = all(fields, number::CONTEXT).flat_map(|it| all(it, number::RESOURCE_ATTRIBUTE));
-        pairs.for_each(|pair| self.note_attribute(pair));
+        resource_attributes(fields).for_each(|pair| self.note_attribute(pair));
         self.resource =
             Bits::of(self.policies.conditions.of_resources.iter().map(|it| self.has(it)));
     }
 
     /// Takes the fields of a `ScopeSpans`, with or without its spans.
     pub fn scope(&mut self, fields: &'a [u8]) {
-        let names = all(fields, number::CONTEXT).flat_map(|it| all(it, number::SCOPE_NAME));
+        let names =
+            Fields(fields).all(number::SCOPE).flat_map(|it| Fields(it).all(number::SCOPE_NAME));
         self.scope_name = names.last().unwrap_or_default();
     }
 
     /// The trace ID and the evidence of a `Span`, unless it is malformed or has no valid trace ID.
     #[inline]
     pub fn span(&mut self, bytes: &'a [u8]) -> Option<([u8; 16], Evidence)> {
-        let span = self.read(bytes)?;
-        let id = span.trace_id.try_into().ok().filter(|id| *id != [0; 16])?;
+        self.attributes.clear();
+        let reads_attributes = !self.policies.conditions.keys.is_empty();
+        let span = SpanFields::read(bytes, |pair| {
+            if reads_attributes {
+                self.note_attribute(pair)
+            }
+        })?;
+        let id = span.trace_id;
         let met =
             Bits::of(self.policies.conditions.of_spans.iter().map(|it| self.meets(it, &span, &[])));
         let start_nanos = if span.start_nanos == 0 { u64::MAX } else { span.start_nanos };
@@ -115,41 +88,6 @@ impl<'a> Scanner<'a> {
                 bytes: bytes.len() as u64,
             },
         ))
-    }
-
-    #[inline(always)]
-    fn read(&mut self, bytes: &'a [u8]) -> Option<Span<'a>> {
-        let (mut span, mut fields) = (Span { bytes, ..Span::default() }, Fields(bytes));
-        self.attributes.clear();
-        while !fields.0.is_empty() {
-            match fields.read()? {
-                (number::ATTRIBUTE, Value::Bytes(pair)) => self.note_attribute(pair),
-                (number::TRACE_ID, Value::Bytes(id)) => span.trace_id = id,
-                (number::TRACE_STATE, Value::Bytes(state)) => span.trace_state = state,
-                (number::PARENT, Value::Bytes(id)) => span.parent = id,
-                (number::NAME, Value::Bytes(name)) => span.name = name,
-                (number::KIND, Value::Varint(kind)) => span.kind = kind as i32,
-                (number::START, Value::Fixed64(nanos)) => span.start_nanos = nanos,
-                (number::END, Value::Fixed64(nanos)) => span.end_nanos = nanos,
-                (number::EVENT, _) => span.has_events = true,
-                (number::FLAGS, Value::Fixed32(flags)) => span.flags = flags,
-                (number::STATUS, Value::Bytes(status)) => {
-                    for field in Fields(status).intact() {
-                        match field {
-                            (number::STATUS_CODE, Value::Varint(code)) => {
-                                span.status_code = code as i32
-                            }
-                            (number::STATUS_MESSAGE, Value::Bytes(text)) => {
-                                span.status_message = text
-                            }
-                            _ => {}
-                        }
-                    }
-                }
-                _ => {}
-            }
-        }
-        Some(span)
     }
 
     #[inline(always)]
@@ -170,16 +108,16 @@ impl<'a> Scanner<'a> {
     }
 
     /// `event` is the `Event` that is being tested, if any.
-    fn meets(&self, condition: &Condition, span: &Span<'a>, event: &'a [u8]) -> bool {
+    fn meets(&self, condition: &Condition, span: &SpanFields<'a>, event: &'a [u8]) -> bool {
         match condition {
             Condition::OfSpan(keyed) => self.has(keyed),
             Condition::OfResource(number) => self.resource.has(*number),
-            Condition::OfEvent(keyed) => all(event, number::EVENT_ATTRIBUTE)
+            Condition::OfEvent(keyed) => Fields(event).all(number::EVENT_ATTRIBUTE)
                 .filter_map(|pair| self.slot_and_value(pair))
                 .any(|(slot, value)| slot == keyed.slot && keyed.test.passes(value)),
             Condition::Field(field, test) => test.passes(self.value(*field, span, event)),
             Condition::SomeEvent(inner) => {
-                span.has_events && all(span.bytes, number::EVENT).any(|event| self.meets(inner, span, event))
+                span.events().any(|event| self.meets(inner, span, event))
             }
             Condition::TraceState(key, values) => span.trace_state.split(|&byte| byte == b',').any(|member| {
                 let rest = member.trim_ascii().strip_prefix(key.as_bytes());
@@ -192,7 +130,7 @@ impl<'a> Scanner<'a> {
     }
 
     #[inline(always)]
-    fn value(&self, field: Field, span: &Span<'a>, event: &'a [u8]) -> Attribute<'a> {
+    fn value(&self, field: Field, span: &SpanFields<'a>, event: &'a [u8]) -> Attribute<'a> {
         match field {
             Field::Name => Attribute::Text(span.name),
             Field::Kind => Attribute::Integer(span.kind.into()),
@@ -205,20 +143,8 @@ impl<'a> Scanner<'a> {
             Field::IsSampled => Attribute::Integer((span.flags & 1).into()),
             Field::ScopeName => Attribute::Text(self.scope_name),
             Field::EventName => {
-                Attribute::Text(all(event, number::EVENT_NAME).last().unwrap_or_default())
+                Attribute::Text(Fields(event).all(number::EVENT_NAME).last().unwrap_or_default())
             }
         }
     }
-}
-
-/// The strings and messages in `message`, with their numbers.
-fn fields(message: &[u8]) -> impl Iterator<Item = (u32, &[u8])> {
-    Fields(message).intact().filter_map(|field| match field {
-        (number, Value::Bytes(bytes)) => Some((number, bytes)),
-        _ => None,
-    })
-}
-
-fn all(message: &[u8], number: u32) -> impl Iterator<Item = &[u8]> {
-    fields(message).filter(move |field| field.0 == number).map(|field| field.1)
 }

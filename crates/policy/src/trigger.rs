@@ -2,7 +2,7 @@
 //!
 //! Only a trace with a trigger is assembled and judged. So the invariant is that **every trace which a policy keeps has a
 //! span that triggers it**. There is one exception: a slow trace may consist of short spans. It triggers once the evidence
-//! of its first and its last span are added up, which [`Policies::needs_extents`](crate::Policies::needs_extents) asks the caller to do.
+//! of its first and its last span are added up, which [`Policies::slow_from_millis`](crate::Policies::slow_from_millis) asks the caller to do.
 
 use crate::Evidence;
 use crate::model::{Draw, Test};
@@ -61,9 +61,9 @@ impl Trigger {
         self.sign == Sign::None && self.draws.iter().all(|draw| draw.probability == 1.0)
     }
 
-    /// Whether it asks for a duration.
-    pub fn is_by_duration(&self) -> bool {
-        matches!(self.sign, Sign::Lasts(_))
+    /// The duration that it asks for, if any.
+    pub fn millis(&self) -> Option<u64> {
+        if let Sign::Lasts(millis) = self.sign { Some(millis) } else { None }
     }
 
     #[inline]

@@ -88,11 +88,11 @@ fn variables_are_resolved_once_and_not_again_when_stored_policies_are_read() {
     ];
     assert_eq!(meanings(&text), expected);
     let policies = read(&text).unwrap().policies;
-    let stored: Policies = postcard::from_bytes(&postcard::to_stdvec(&policies).unwrap()).unwrap();
+    let stored = Policies::from_stored(policies.stored()).unwrap();
     assert_eq!(Vec::from_iter(stored.list().iter().map(|it| &*it.meaning)), expected);
     assert_eq!(
-        stored.hash(),
-        read(&format!("# A comment\n{text}  num_traces: 5")).unwrap().policies.hash()
+        stored.stored(),
+        read(&format!("# A comment\n{text}  num_traces: 5")).unwrap().policies.stored()
     );
     assert_ne!(stored, read(&text.replace("1_500", "1_501")).unwrap().policies);
 }
@@ -155,7 +155,7 @@ fn an_and_is_triggered_by_its_rarest_part_within_its_draw() {
     );
     let mut trace = evidence(&policies, json!({"status": {"code": 2}}));
     let triggered = Vec::from_iter(ids(1000).filter(|&id| policies.is_triggered(id, &trace)));
-    assert!((200..300).contains(&triggered.len()) && !policies.needs_extents());
+    assert!((200..300).contains(&triggered.len()) && policies.slow_from_millis().is_none());
     assert!(!ids(1000).any(|id| policies.is_triggered(id, &slow)));
     trace += slow;
     let kept = ids(1000).filter(|&id| {
@@ -173,7 +173,7 @@ fn a_slow_trace_of_short_spans_is_triggered_by_its_extent() {
     };
     let mut trace = span(1, 3_000_000);
     trace += span(0, 5);
-    assert!(policies.needs_extents() && !policies.is_triggered([1; 16], &trace));
+    assert!(policies.slow_from_millis().is_some() && !policies.is_triggered([1; 16], &trace));
     for (end, is_kept) in [(3_000_001, true), (4_000_000, true), (4_000_001, false)] {
         trace += span(end, end);
         assert!(policies.is_triggered([1; 16], &trace));

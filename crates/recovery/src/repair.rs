@@ -173,6 +173,7 @@ impl<'a> Repair<'a> {
         loop {
             let (bytes_max, error_bytes_max) = (Block::BYTES_MAX, usize::MAX);
             let call = Call::Index(Index {
+                analysis: Default::default(),
                 requests: vec![IndexRequest { interval, bytes_max, error_bytes_max, turn: 0 }],
                 error_rules: next.settings.error_rules.clone(),
                 window: next.window,

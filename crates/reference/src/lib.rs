@@ -10,6 +10,7 @@
 //! - [`Expected::check`] compares the bytes of `etg cat --format items` with that answer, and gives
 //!   a [`Report`] that names each [`Flaw`].
 //! - [`Expected::with_late_records`] is for stores with a lookback.
+//! - [`Traffic`] holds all spans of some OTLP requests, and gives their span metrics and the traces that simple policies keep.
 //!
 //! OTLP spans that are the same bytes, with the same resource and scope, count as one span. The
 //! first in the output's order stands for all of them. Identical lines are separate spans.
@@ -41,9 +42,11 @@ mod report;
 mod rules;
 mod seen;
 mod topic;
+mod traffic;
 
 pub use expected::Expected;
 pub use input::Input;
 pub use report::{Flaw, Report};
 pub use rules::Rules;
 pub use seen::Seen;
+pub use traffic::{PlainSpan, Samples, Traffic, parse_samples};

@@ -13,12 +13,13 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use etg_core::{
-    Availability, Block, Capacity, DecodeError, IndexOutcome, IndexRequest, PartSummary, Tallies,
-    WindowId,
+    Analysis, Availability, Block, Capacity, DecodeError, IndexOutcome, IndexRequest, PartSummary,
+    Tallies, WindowId,
 };
 use etg_index::Examples;
 use etg_planner::{Cause, Failure};
 use etg_source::{Ends, SourceError};
+use etg_span::RequestId;
 use etg_span::Rule;
 use etg_store::StoreError;
 use etg_stream::StreamId;
@@ -76,6 +77,8 @@ pub enum Call {
     /// Planner to collector: how available were the streams in this period, which ends now? Answered with
     /// [`Answer::Recalled`].
     Recall(Duration),
+    /// Leader to collector: add up the spans of these records. Answered with [`Answer::Counted`].
+    CountSpans(Synopses),
 }
 
 impl Call {
@@ -97,6 +100,8 @@ pub struct Index {
     pub window: WindowId,
     /// Blocks that only earlier plans list will not be asked for again.
     pub first_plan_needed: WindowId,
+    /// The policies and the span metrics in force, for which records get a synopsis.
+    pub analysis: Analysis,
 }
 etg_core::growable!(Index);
 
@@ -175,6 +180,36 @@ pub struct Pull {
 }
 etg_core::growable!(Pull);
 
+/// Names the synopses of some records.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
+pub struct Synopses {
+    /// The records.
+    pub slices: Vec<Slice>,
+    /// The settings under which the synopses must have been made. A block that has others is read again.
+    pub analysis: Analysis,
+    /// The rules under which receivers have probably indexed the records. Only speed depends on them.
+    pub error_rules: Vec<Rule>,
+    /// The reply takes no further record once it has about so many bytes.
+    pub bytes_max: usize,
+}
+
+etg_core::growable!(Synopses);
+
+/// The sum of some records' spans, as far as that fits one reply.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
+pub struct Counted {
+    /// A tally, as the crate `etg-metrics` encodes it.
+    pub tally: Bytes,
+    /// The requests that it has counted, in order. Some may be copies.
+    pub requests: Vec<(Place, RequestId)>,
+    /// Where to go on, unless that was all.
+    pub resume: Option<Place>,
+}
+
+etg_core::growable!(Counted);
+
 /// A reply from a node.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Answer {
@@ -199,6 +234,8 @@ pub enum Answer {
     Pinged,
     /// What the collector has seen of each stream that it watches.
     Recalled(Vec<(StreamId, Availability)>),
+    /// The spans that were counted.
+    Counted(Counted),
 }
 
 /// How a node is.

@@ -134,6 +134,17 @@ fn promises_hold_with_each_twist() {
 }
 
 #[test]
+fn span_metrics_are_exact_under_faults() {
+    let kinds = [(Kind::Otlp, 30), (Kind::Tables, 20), (Kind::Receivers, 10)];
+    let seeds = kinds
+        .into_iter()
+        .flat_map(|(kind, count)| (etg_sim::COUNTING + kind.first_seed()..).take(count));
+    assert!(
+        checked_seeds(seeds).iter().any(|it| it.leaders.len() > 1 && it.span_metrics.len() > 2)
+    );
+}
+
+#[test]
 fn a_seed_repeats_its_history() {
     let seeds = Kind::ALL.map(|kind| kind.sample(20)).into_iter().flatten();
     Vec::from_iter(seeds.chain(20..100)).into_par_iter().for_each(|seed| {

@@ -222,31 +222,49 @@ impl BlockReader {
 
     /// Indexes a block that some collector has indexed before, and checks that it has not changed.
     pub async fn index_again(&self, block: Block) -> Result<CachedBlock, SourceError> {
-        match self.index_as_cached(block).await {
+        self.index_again_under(block, None).await
+    }
+
+    /// As [`Self::index_again`], and the records get the synopses that `rules` ask for.
+    pub async fn index_again_under(
+        &self,
+        block: Block,
+        rules: Option<&Rules>,
+    ) -> Result<CachedBlock, SourceError> {
+        match self.index_as_cached(block, rules).await {
             // What has changed may be only the source's own copy, if that is older than the block.
             Err(SourceError::Changed(_)) if self.source.forget(&block.interval()) => {
-                self.index_as_cached(block).await
+                self.index_as_cached(block, rules).await
             }
             result => result,
         }
     }
 
-    async fn index_as_cached(&self, block: Block) -> Result<CachedBlock, SourceError> {
-        match self.index_as(block, false).await {
+    async fn index_as_cached(
+        &self,
+        block: Block,
+        rules: Option<&Rules>,
+    ) -> Result<CachedBlock, SourceError> {
+        match self.index_as(block, rules, false).await {
             Err(SourceError::Changed(Change::Replaced)) if self.format == Format::OtlpJson => {
-                self.index_as(block, true).await
+                self.index_as(block, rules, true).await
             }
             result => result,
         }
     }
 
     /// See [`etg_index::BlockIndex::read_verbatim`].
-    async fn index_as(&self, block: Block, is_verbatim: bool) -> Result<CachedBlock, SourceError> {
+    async fn index_as(
+        &self,
+        block: Block,
+        rules: Option<&Rules>,
+        is_verbatim: bool,
+    ) -> Result<CachedBlock, SourceError> {
         let (mut turn, interval) = (self.turn().await, [block.interval()]);
         self.make_room_for_fetch();
         let reader = open_one(&*self.source, &interval, block.counts.bytes as usize).await;
         let (mut reader, mut tools) =
-            (reader.map_err(shrunk_if_short)?, self.tools(None, &mut turn.0));
+            (reader.map_err(shrunk_if_short)?, self.tools(rules, &mut turn.0));
         let mut cached = Indexer::new(&mut tools, &mut *reader, interval[0])
             .index_again(block, is_verbatim)
             .await?;

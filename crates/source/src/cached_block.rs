@@ -75,7 +75,7 @@ impl CachedBlock {
 
     /// The memory that it holds.
     pub fn heap_bytes(&self) -> usize {
-        self.index.bytes() + size_of_val(&self.chunks[..])
+        self.index.bytes() + self.index.synopsis_bytes() + size_of_val(&self.chunks[..])
     }
 
     fn chunk_of(&self, copy: &Copy) -> usize {

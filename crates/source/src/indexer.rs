@@ -73,7 +73,8 @@ pub struct Indexer<'a, 'b> {
 impl<'a, 'b> Indexer<'a, 'b> {
     /// `reader` must stand at the start of `interval`.
     pub fn new(tools: &'a mut Tools<'b>, reader: &'a mut dyn Reader, interval: Interval) -> Self {
-        let index = BlockIndex::new(tools.format, tools.secret, interval.from.framing);
+        let mut index = BlockIndex::new(tools.format, tools.secret, interval.from.framing);
+        tools.rules.inspect(|rules| index.note_rules(rules));
         Self {
             tools,
             reader,
@@ -99,7 +100,7 @@ impl<'a, 'b> Indexer<'a, 'b> {
             let more = self.step(STEP_BYTES.min(bytes_max), wanted_bytes).await?;
             let (bytes, errors) = (self.index.counts().bytes as usize, self.index.error_bytes());
             let bytes = bytes - self.unread_bytes + self.unread_bytes / UNREAD_BYTES_FACTOR;
-            let index_bytes = self.index.bytes();
+            let index_bytes = self.index.bytes() + self.index.synopsis_bytes();
             let is_full = bytes >= bytes_max
                 || index_bytes >= INDEX_BYTES_MAX
                 || errors > error_bytes_max / 2;

@@ -48,7 +48,8 @@ impl Attribute<'_> {
     }
 
     /// Applies `test` to the value as it would be written. An array, a map or bytes fail.
-    pub(crate) fn as_text(self, test: impl FnOnce(&[u8]) -> bool) -> bool {
+    #[inline]
+    pub fn as_text(self, test: impl FnOnce(&[u8]) -> bool) -> bool {
         match self {
             Self::Text(text) => test(text),
             Self::Bool(truth) => test(if truth { b"true" } else { b"false" }),

@@ -13,9 +13,11 @@ mod rule;
 mod rules;
 pub mod skim;
 mod sort_key;
+mod synopsis;
 
 pub use format::Format;
 pub use id::{Fingerprint, Secret, Shard, TraceId, TraceKey};
 pub use malformed::{Malformed, MalformedLine};
 pub use rule::{Rule, RuleError};
 pub use rules::Rules;
+pub use synopsis::{RequestId, SynopsisMaker};

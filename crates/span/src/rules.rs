@@ -1,13 +1,14 @@
 //! Which spans are errors.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use fearless_simd::Simd;
 use memchr::memmem::Finder;
 
 use crate::attribute::{Attribute, AttributeTest, KeyFilter};
 use crate::line::Span;
-use crate::{Malformed, Rule, skim};
+use crate::{Malformed, Rule, SynopsisMaker, skim};
 
 /// A longer value makes its line a suspect without being tested. Otherwise a tag with many false matches of a key
 /// would take quadratic time.
@@ -22,6 +23,7 @@ pub struct Rules {
     filter: KeyFilter,
     /// See [`Self::literal`].
     is_literal: bool,
+    synopsis_maker: Option<Arc<dyn SynopsisMaker>>,
 }
 
 /// All the rules for one key, so that it is searched for once.
@@ -50,7 +52,24 @@ impl Rules {
         let hash = xxhash_rust::xxh3::xxh3_64(
             format!("error=1\nerror=true\n{}", lines.concat()).as_bytes(),
         );
-        Self { keys: keys.collect(), added: added.into(), hash, filter, is_literal: false }
+        Self {
+            keys: keys.collect(),
+            added: added.into(),
+            hash,
+            filter,
+            is_literal: false,
+            synopsis_maker: None,
+        }
+    }
+
+    /// The same rules, under which each OTLP record that is indexed also gets a synopsis from `maker`.
+    pub fn with_synopses(self, maker: Arc<dyn SynopsisMaker>) -> Self {
+        Self { hash: self.hash ^ maker.hash(), synopsis_maker: Some(maker), ..self }
+    }
+
+    /// What makes the synopses, if records are to get any.
+    pub fn synopsis_maker(&self) -> Option<&dyn SynopsisMaker> {
+        self.synopsis_maker.as_deref()
     }
 
     /// The same rules as stores of version 10 applied them: to just that key, to no double, and with only the full

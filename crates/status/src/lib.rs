@@ -41,6 +41,7 @@ pub mod words;
 pub use followers::Followers;
 pub use http::{Probed, serve_http};
 pub use input::input_warnings;
+pub use metrics::as_prometheus_text;
 pub use monitor::Monitor;
 pub use observer::{Observer, STORE_TIMEOUT};
 pub use report::{Addresses, ClusterInfo};

@@ -12,9 +12,10 @@ pub(crate) const SPARES: &str = "spares";
 pub(crate) const EXPORTS: &str = "exports";
 pub(crate) const SET_ASIDE: &str = "set-aside";
 pub(crate) const NOTIFICATIONS: &str = "notifications";
+pub(crate) const METRICS: &str = "metrics";
 pub(crate) const LOW_WATERMARKS: &str = "low-watermarks";
 /// Everything at the top of a store, apart from its log of requests. The crate's introduction describes each.
-pub(crate) const OWN_NAMES: [&str; 17] = [
+pub(crate) const OWN_NAMES: [&str; 18] = [
     MANIFEST,
     INDEX,
     LOW_WATERMARKS,
@@ -24,6 +25,7 @@ pub(crate) const OWN_NAMES: [&str; 17] = [
     SPARES,
     "given-up",
     "tables",
+    METRICS,
     EXPORTS,
     "cluster-info",
     "halt",
@@ -43,13 +45,18 @@ pub(crate) fn window_of(file_name: &str) -> Option<WindowId> {
     file_name.split(['.', '-']).next()?.parse().ok().map(WindowId)
 }
 
+/// The number that a name begins with.
+pub(crate) fn number_of(name: &Path) -> Option<u64> {
+    name.filename()?.split(['-', '.']).next()?.parse().ok()
+}
+
 /// How much of its disk a new object of this `name` must leave free.
 ///
 /// Retention can free nothing without a low watermark, nor before an exporter has saved its checkpoint and its reports. It
-/// also waits for spans to be set aside. But those may be many, and must not keep the others from being written.
+/// also waits for spans to be set aside, and to be counted. But those may be many, and must not keep the others from being written.
 pub(crate) fn bytes_left_by(name: &Path) -> u64 {
     match Vec::from_iter(name.as_ref().split('/'))[..] {
-        [EXPORTS, _, SET_ASIDE, _] => Disk::LAST_BYTES / 2,
+        [EXPORTS, _, SET_ASIDE, _] | [METRICS, _] => Disk::LAST_BYTES / 2,
         [LOW_WATERMARKS | EXPORTS, ..] => 0,
         _ => Disk::LAST_BYTES,
     }

@@ -29,6 +29,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::envelope::{Content, Envelope};
+use crate::names::number_of;
 use crate::{SortedFile, Store, StoreError, TableCheckpoint, v10};
 
 pub(crate) const TABLES: &str = "tables";
@@ -85,11 +86,6 @@ impl Store {
         }
         Ok(())
     }
-}
-
-/// The number that a name begins with.
-fn number_of(name: &Path) -> Option<u64> {
-    name.filename()?.split(['-', '.']).next()?.parse().ok()
 }
 
 fn newest_checkpoint(names: &[Path]) -> u64 {

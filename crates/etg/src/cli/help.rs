@@ -63,6 +63,8 @@ const EXAMPLES: &[(&str, &str, &str)] = &[
     ("check", "Try a configuration before it goes live", "--config etg.toml --rate 2000000"),
     ("policies", "Check a file, and say what its policies mean", "otelcol.yaml"),
     ("policies", "Also say what each would keep of some traffic", "otelcol.yaml traces.json"),
+    ("metrics", "Print the totals of a store that has --span-metrics", "--store store"),
+    ("metrics", "Let Prometheus scrape them", "--store store --serve 127.0.0.1:9464"),
     ("certs", "Make them, then give every node --tls tls", "tls"),
     ("receiver", "Take spans from this machine", "--store store --listen-otlp 127.0.0.1:4317"),
     (

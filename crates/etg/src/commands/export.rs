@@ -125,10 +125,19 @@ pub struct OtlpArgs {
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
-enum Protocol {
+pub enum Protocol {
     Grpc,
     #[value(alias = "http/protobuf")]
     Http,
+}
+
+impl From<Protocol> for otlp::Protocol {
+    fn from(protocol: Protocol) -> Self {
+        match protocol {
+            Protocol::Grpc => Self::Grpc,
+            Protocol::Http => Self::Http,
+        }
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
@@ -227,10 +236,7 @@ impl OtlpArgs {
                 endpoint: self.to.clone(),
                 has_path: Variable::ENDPOINT.is_for_traces(&self.to),
                 is_gzipped: self.compression == Compression::Gzip,
-                protocol: match self.protocol {
-                    Protocol::Grpc => otlp::Protocol::Grpc,
-                    Protocol::Http => otlp::Protocol::Http,
-                },
+                protocol: self.protocol.into(),
                 headers: headers.with_context(|| write_as(Variable::HEADERS, "a=1,b=2"))?,
                 authority_pem: authority_pem?,
                 identity_pem: certificate?.zip(key?),
@@ -301,7 +307,7 @@ fn size_bytes(text: &str) -> Result<usize, &'static str> {
 }
 
 /// As [`url`]. But an endpoint in the environment may be just `HOST:PORT`, which means TLS unless it is declared insecure.
-fn endpoint(text: &str) -> Result<String, &'static str> {
+pub fn endpoint(text: &str) -> Result<String, &'static str> {
     if text.contains("://") || Variable::ENDPOINT.value().is_none_or(|it| it != text) {
         return url(text);
     }

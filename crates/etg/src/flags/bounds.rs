@@ -1,11 +1,12 @@
-//! The flags for the reach, the lookback, the hold and the senders.
+//! The flags for the reach, the lookback, the hold, the senders and the span metrics.
 
 use anyhow::{Result, bail, ensure};
-use etg_core::{Bounds, Distance, Hold, Settings};
+use etg_core::{Analysis, Bounds, Distance, Hold, Settings};
 use etg_senders::SenderModel;
 use etg_span::{Format, Rule};
 
 use super::senders::{self, SendersFlags};
+use super::span_metrics::{self, SpanMetricsFlags};
 use super::time::{format_millis as time, millis};
 
 const REACH_LINES: u64 = 20_000;
@@ -48,6 +49,8 @@ pub struct BoundsFlags {
     silent_peers: Vec<String>,
     #[command(flatten)]
     senders: SendersFlags,
+    #[command(flatten)]
+    span_metrics: SpanMetricsFlags,
 }
 
 impl BoundsFlags {
@@ -57,7 +60,8 @@ impl BoundsFlags {
         let defaults = Hold { millis: HOLD_MILLIS, silent_peers: Vec::new() };
         let hold = self.hold(input, bounds, defaults);
         let senders = self.senders.apply(SenderModel::default());
-        Ok(Settings { hold, senders, ..Settings::new(bounds, rules) })
+        let analysis = self.analysis(Analysis::default(), input)?;
+        Ok(Settings { hold, senders, analysis, ..Settings::new(bounds, rules) })
     }
 
     /// With the `current` settings of a store in place of the defaults.
@@ -65,7 +69,13 @@ impl BoundsFlags {
         let bounds = self.bounds_or(current.bounds.reach, |_| current.bounds.lookback)?;
         let hold = self.hold(input, bounds, current.hold.clone().unwrap_or_default());
         let senders = self.senders.apply(current.senders);
-        Ok(Settings { hold, senders, ..Settings::new(bounds, rules) })
+        let analysis = self.analysis(current.analysis.clone(), input)?;
+        Ok(Settings { hold, senders, analysis, ..Settings::new(bounds, rules) })
+    }
+
+    fn analysis(&self, current: Analysis, input: Format) -> Result<Analysis> {
+        let span_metrics = self.span_metrics.apply(current.span_metrics, input)?;
+        Ok(Analysis { span_metrics, ..current })
     }
 
     fn hold(&self, input: Format, bounds: Bounds, defaults: Hold) -> Option<Hold> {
@@ -131,7 +141,13 @@ pub fn check_log_drains(settings: &Settings) -> Result<()> {
 /// Formats all of `settings` as the flags that would produce them.
 pub fn all_flags(settings: &Settings) -> String {
     let rules = settings.error_rules.iter().map(|rule| format!(" --error-rule '{rule}'"));
-    flags(settings) + &rules.collect::<String>()
+    let analysis = analysis_flags(&settings.analysis).into_iter().map(|flag| format!(" {flag}"));
+    flags(settings) + &rules.chain(analysis).collect::<String>()
+}
+
+/// The flags that would produce `analysis`.
+pub fn analysis_flags(analysis: &Analysis) -> Vec<String> {
+    analysis.span_metrics.iter().flat_map(span_metrics::flags).collect()
 }
 
 /// Formats the bounds, the hold and the senders of `settings` as the flags that would produce them.

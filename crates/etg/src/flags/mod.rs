@@ -6,6 +6,7 @@ mod memory;
 mod retention;
 pub mod rules;
 mod senders;
+mod span_metrics;
 mod store;
 mod streams;
 mod time;

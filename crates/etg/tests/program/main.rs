@@ -52,6 +52,7 @@ mod retention;
 mod secrets;
 mod sender_configs;
 mod shared_machine;
+mod span_metrics;
 mod stalled_stream;
 mod status;
 mod storage;

@@ -20,6 +20,8 @@ const METHOD: &str = "/opentelemetry.proto.collector.trace.v1.TraceService/Expor
 
 pub struct Client {
     endpoint: Endpoint,
+    /// At first it is that for traces.
+    pub method: &'static str,
     channel: Option<Channel>,
     metadata: MetadataMap,
     timeout: Duration,
@@ -43,6 +45,7 @@ impl Client {
         let metadata = MetadataMap::from_headers(target.headers.clone());
         Ok(Self {
             endpoint,
+            method: METHOD,
             channel: None,
             metadata,
             timeout: target.timeout,
@@ -61,7 +64,7 @@ impl Client {
         let request = Request::from_parts(self.metadata.clone(), Extensions::new(), body);
         let call = async {
             grpc.ready().await.map_err(|error| Status::from_error(error.into()))?;
-            grpc.unary(request, PathAndQuery::from_static(METHOD), AsBytes).await
+            grpc.unary(request, PathAndQuery::from_static(self.method), AsBytes).await
         };
         match tokio::time::timeout(self.timeout, call).await {
             Ok(Ok(response)) => Outcome::of_success(response.get_ref()),

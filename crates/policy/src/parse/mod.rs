@@ -10,7 +10,6 @@ mod yaml;
 use std::time::Duration;
 
 use etg_span::attribute::KeyFilter;
-use serde::de::Error;
 
 pub use self::node::Refusal;
 use self::node::{Node, Result};
@@ -99,12 +98,10 @@ fn build(settings: &Node) -> Result<(Policies, Vec<Note>)> {
     Ok((policies, notes))
 }
 
-impl<'de> serde::Deserialize<'de> for Policies {
-    fn deserialize<D: serde::Deserializer<'de>>(
-        deserializer: D,
-    ) -> std::result::Result<Self, D::Error> {
-        let json =
-            serde_json::from_str(&String::deserialize(deserializer)?).map_err(D::Error::custom)?;
-        Ok(build(&Node::from_json(&json)).map_err(D::Error::custom)?.0)
+impl Policies {
+    /// The policies that have this [stored form](Self::stored), or why there are none.
+    pub fn from_stored(stored: &str) -> std::result::Result<Self, String> {
+        let json = serde_json::from_str(stored).map_err(|error| error.to_string())?;
+        Ok(build(&Node::from_json(&json)).map_err(|refusal| refusal.to_string())?.0)
     }
 }

@@ -65,8 +65,7 @@ fn check(text: &str, input: &mut Unstructured) -> bool {
                 return false;
             }
         };
-    let stored: Policies =
-        serde_json::from_value(serde_json::json!(policies)).expect("they were accepted");
+    let stored: Policies = Policies::from_stored(policies.stored()).expect("they were accepted");
     let request = odd_records::protobuf(input, 0);
     assert_eq!(judge(&policies, &request), judge(&stored, &request));
     true
@@ -84,7 +83,7 @@ fn judge(policies: &Policies, request: &[u8]) -> Vec<usize> {
     let kept_by = policies
         .verdict(id, &trace, &policies.shares(&demand, std::time::Duration::from_secs(1)))
         .kept_by;
-    is_triggered |= policies.needs_extents() && policies.is_triggered(id, &trace);
+    is_triggered |= policies.slow_from_millis().is_some() && policies.is_triggered(id, &trace);
     assert!(is_triggered || kept_by.is_empty() || trace.spans == 0);
     kept_by
 }

@@ -66,6 +66,14 @@ impl<'a> Fields<'a> {
         std::iter::from_fn(move || self.read()).fuse()
     }
 
+    /// The strings or messages with this `number` among the [intact](Self::intact) fields.
+    pub fn all(self, number: u32) -> impl Iterator<Item = &'a [u8]> {
+        self.intact().filter_map(move |field| match field {
+            (found, Value::Bytes(bytes)) if found == number => Some(bytes),
+            _ => None,
+        })
+    }
+
     #[inline(always)]
     fn tag(&mut self) -> Option<u32> {
         u32::try_from(self.varint()?).ok().filter(|tag| tag >> 3 != 0)

@@ -11,18 +11,18 @@ use super::visitor::{BadSpan, Facts, Level, Operation, STATUS_CODE_ERROR, Visito
 use crate::attribute::Attribute;
 use crate::{Rules, TraceId};
 
-const SPAN_TRACE_ID: u32 = 1;
-const SPAN_ID: u32 = 2;
-const SPAN_TRACE_STATE: u32 = 3;
-const SPAN_PARENT: u32 = 4;
-const SPAN_NAME: u32 = 5;
+pub(super) const SPAN_TRACE_ID: u32 = 1;
+pub(super) const SPAN_ID: u32 = 2;
+pub(super) const SPAN_TRACE_STATE: u32 = 3;
+pub(super) const SPAN_PARENT: u32 = 4;
+pub(super) const SPAN_NAME: u32 = 5;
 pub(super) const SPAN_KIND: u32 = 6;
-const SPAN_START_TIME: u32 = 7;
-const SPAN_END_TIME: u32 = 8;
+pub(super) const SPAN_START_TIME: u32 = 7;
+pub(super) const SPAN_END_TIME: u32 = 8;
 pub(super) const SPAN_ATTRIBUTE: u32 = 9;
 pub(super) const SPAN_LINK: u32 = 13;
-const SPAN_STATUS: u32 = 15;
-const STATUS_CODE: u32 = 3;
+pub(super) const SPAN_STATUS: u32 = 15;
+pub(super) const STATUS_CODE: u32 = 3;
 const KEY: u32 = 1;
 const VALUE: u32 = 2;
 

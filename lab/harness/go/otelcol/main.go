@@ -4,6 +4,7 @@ package main
 import (
 	"log"
 
+	"github.com/open-telemetry/opentelemetry-collector-contrib/connector/spanmetricsconnector"
 	"github.com/open-telemetry/opentelemetry-collector-contrib/exporter/fileexporter"
 	"github.com/open-telemetry/opentelemetry-collector-contrib/exporter/kafkaexporter"
 	"github.com/open-telemetry/opentelemetry-collector-contrib/processor/tailsamplingprocessor"
@@ -31,6 +32,7 @@ func components() (otelcol.Factories, error) {
 		Receivers:  must(otelcol.MakeFactoryMap(otlpreceiver.NewFactory(), kafkareceiver.NewFactory())),
 		Processors: must(otelcol.MakeFactoryMap(batchprocessor.NewFactory(), tailsamplingprocessor.NewFactory())),
 		Exporters:  must(otelcol.MakeFactoryMap(fileexporter.NewFactory(), kafkaexporter.NewFactory(), otlpexporter.NewFactory(), otlphttpexporter.NewFactory())),
+		Connectors: must(otelcol.MakeFactoryMap(spanmetricsconnector.NewFactory())),
 		Telemetry:  otelconftelemetry.NewFactory(),
 	}, nil
 }

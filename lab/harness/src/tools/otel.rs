@@ -13,7 +13,7 @@ use crate::{Daemon, Process, free_port};
 /// Starts the OpenTelemetry Collector 0.165.0 on the YAML in `config`, and waits until it is ready.
 /// Its settings and its log go beside `stem`.
 ///
-/// It has the receivers `otlp` and `kafka`, the processors `batch` and `tail_sampling`, and the
+/// It has the receivers `otlp` and `kafka`, the processors `batch` and `tail_sampling`, the connector `spanmetrics`, and the
 /// exporters `file`, `kafka`, `otlp_grpc` and `otlp_http`.
 pub fn start_otelcol(config: &str, stem: &Path) -> Result<Daemon> {
     start_otelcol_with(config, stem, |_| {})

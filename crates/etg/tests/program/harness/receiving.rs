@@ -37,9 +37,18 @@ impl Sender {
     fn post(&self, spans: &[Span]) -> Option<u16> {
         let scope_spans = vec![ScopeSpans { spans: spans.into(), ..ScopeSpans::default() }];
         let resource_spans = vec![ResourceSpans { scope_spans, ..ResourceSpans::default() }];
-        let body = ExportTraceServiceRequest { resource_spans }.encode_to_vec();
+        self.post_encoded(&ExportTraceServiceRequest { resource_spans }.encode_to_vec())
+    }
+
+    /// Sends a request in protobuf until it is acknowledged.
+    #[track_caller]
+    pub fn send_encoded(&self, request: &[u8]) {
+        wait_for("an acknowledgement", || self.post_encoded(request).filter(|&it| it == 200));
+    }
+
+    fn post_encoded(&self, body: &[u8]) -> Option<u16> {
         let post = self.agent.post(format!("http://{}/v1/traces", self.address));
-        post.content_type("application/x-protobuf").send(&body).ok().map(|it| it.status().as_u16())
+        post.content_type("application/x-protobuf").send(body).ok().map(|it| it.status().as_u16())
     }
 
     /// Sends one request until it is acknowledged.

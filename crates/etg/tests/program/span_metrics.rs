@@ -1,0 +1,223 @@
+//! `--span-metrics` and `etg metrics`, against the reference, the Collector's connector and Prometheus.
+
+use std::collections::BTreeMap;
+use std::fs;
+
+use etg_harness::{Prometheus, free_address, start_otelcol};
+use etg_otlp::proto::common::v1::{KeyValue, any_value};
+use etg_otlp::proto::metrics::v1::{MetricsData, metric::Data, number_data_point};
+use etg_reference::{Samples, Traffic, parse_samples};
+use etg_span::Format::OtlpProto;
+use prost::Message;
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::capture::Capture;
+use crate::harness::{Sender, World, wait_for};
+
+fn printed(world: &World) -> Samples {
+    parse_samples(
+        &String::from_utf8(world.etg("metrics --store store").succeeds().stdout()).unwrap(),
+    )
+}
+
+/// A line of OTLP JSON with one span of the trace `trace`.
+fn line(trace: u32, name: &str, millis: u64, attributes: Value) -> String {
+    let span = json!({"traceId": format!("{trace:032x}"), "name": name, "kind": 2, "attributes": attributes,
+        "startTimeUnixNano": 1, "endTimeUnixNano": 1 + millis * 1_000_000});
+    let named = |key, text| json!({"key": key, "value": {"stringValue": text}});
+    let resource = json!({"attributes": [named("service.name", "shop"), named("region", "north")]});
+    json!({"resourceSpans": [{"scopeSpans": [{"spans": [span]}], "resource": resource}]})
+        .to_string()
+        + "\n"
+}
+
+#[test]
+fn requests_count_once_through_copies_kills_and_retention() {
+    let (world, sender, records) = (World::new(0), Sender::new(), Capture::read().records);
+    let requests = Vec::from_iter(OtlpProto.items(&records).take(300));
+    let mut up = world.up_receiving(
+        &sender,
+        "--run-dir run --span-metrics --retain 1s --hold 0s --reach-time 500ms",
+    );
+    for (number, request) in requests.iter().enumerate() {
+        sender.send_encoded(request);
+        sender.send_encoded(requests[number / 2]);
+        if number % 100 == 50 {
+            up.runs_until("nodes.json", || world.path("run/nodes.json").exists());
+            world.nodes()[number / 100].signal(Signal::KILL);
+        }
+    }
+    let expected = Traffic::of(requests.iter().copied()).span_metrics();
+    up.runs_until("exact totals", || printed(&world) == expected);
+    up.runs_until("retention", || world.path("store/low-watermarks").exists());
+    world.kill_everything();
+    assert_eq!(printed(&world), expected);
+}
+
+#[test]
+fn settings_change_and_no_count_falls() {
+    let world = World::new(1);
+    let status = |code: Value| json!([{"key": "http.status_code", "value": code}]);
+    world.append(0, line(1, "before", 1, json!([])));
+    let mut up = world.up_live("--input otlp-json --collectors 1");
+    world.await_status("the first span", |it| it["streams"][0]["spans"] == 1);
+    assert!(world.etg("metrics --store store").fails().contains("etg reconfigure --span-metrics"));
+    assert!(world.up("--input otlp-json --span-metrics").fails().contains("etg reconfigure"));
+    let taken = world.etg("reconfigure --store store --span-metrics-dimension span_name").fails();
+    assert!(taken.contains("which is taken"), "{taken}");
+
+    let value = |name: &str, labels: &str| {
+        printed(&world).get(&format!("traces_span_metrics_{name}{{{labels}}}")).copied()
+    };
+    let pay = r#"service_name="shop",span_name="p\"a\\y\n",span_kind="SPAN_KIND_SERVER",status_code="STATUS_CODE_UNSET""#;
+    world.etg("reconfigure --store store --span-metrics").succeeds();
+    world.append(0, line(2, "p\"a\\y\n", 2, json!([])) + &line(3, "p\"a\\y\n", 70, json!([])));
+    up.runs_until("two spans", || value("calls_total", pay) == Some(2.0));
+
+    let dimensions =
+        "--span-metrics-dimension http.status_code=none --span-metrics-dimension region";
+    let series = printed(&world).keys().filter(|it| it.contains("calls_total")).count() + 2;
+    let flags =
+        format!("{dimensions} --span-metrics-buckets 2ms,80ms,1s --span-metrics-series {series}");
+    world.etg(&format!("reconfigure --store store {flags}")).succeeds();
+    let codes = [
+        status(json!({"intValue": 200})),
+        status(json!({"stringValue": "200"})),
+        json!([]),
+        status(json!({"intValue": 404})),
+    ];
+    world.append(
+        0,
+        String::from_iter((4..).zip(codes).map(|(trace, code)| line(trace, "p\"a\\y\n", 70, code))),
+    );
+    world.end_streams();
+    up.succeeds();
+    let buckets = ["2", "80", "1000"]
+        .map(|it| value("duration_milliseconds_bucket", &format!("{pay},le=\"{it}\"")));
+    assert_eq!(buckets, [1.0, 1.0, 2.0].map(Some));
+    let calls = ["200", "none"].map(|it| {
+        value("calls_total", &format!(r#"{pay},http_status_code="{it}",region="north""#))
+    });
+    assert_eq!(
+        (calls, value("calls_total", r#"otel_metric_overflow="true""#)),
+        ([2.0, 1.0].map(Some), Some(1.0))
+    );
+}
+
+#[test]
+fn lines_are_refused() {
+    assert!(World::new(1).up("--span-metrics").fails().contains("need OTLP"));
+}
+
+/// The last point of each series in a file of the Collector's `file` exporter, as text. A sum is rounded to microseconds.
+fn last_points(world: &World, file: &str) -> BTreeMap<String, String> {
+    let (records, mut points) = (fs::read(world.path(file)).unwrap_or_default(), BTreeMap::new());
+    let resources =
+        OtlpProto.items(&records).flat_map(|it| MetricsData::decode(it).unwrap().resource_metrics);
+    for metric in resources.flat_map(|it| it.scope_metrics).flat_map(|it| it.metrics) {
+        let name =
+            |attributes: &[KeyValue]| {
+                let labels =
+                    attributes.iter().filter(|it| it.key != "collector.instance.id").map(|it| {
+                        match it.value.clone().unwrap().value.unwrap() {
+                            any_value::Value::IntValue(number) => {
+                                (it.key.clone(), any_value::Value::StringValue(number.to_string()))
+                            }
+                            value => (it.key.clone(), value),
+                        }
+                    });
+                format!("{} [{}] {:?}", metric.name, metric.unit, BTreeMap::from_iter(labels))
+            };
+        match metric.data.as_ref().unwrap() {
+            Data::Sum(sum) => points.extend(sum.data_points.iter().map(|it| {
+                let Some(number_data_point::Value::AsInt(calls)) = it.value else {
+                    panic!("{it:?}")
+                };
+                (
+                    name(&it.attributes),
+                    format!("{calls} {} {}", sum.aggregation_temporality, sum.is_monotonic),
+                )
+            })),
+            Data::Histogram(histogram) => points.extend(histogram.data_points.iter().map(|it| {
+                // No sum of nanoseconds lies on the edge of this rounding.
+                let sum = it.sum.unwrap() + 5e-7;
+                (
+                    name(&it.attributes),
+                    format!(
+                        "{} {sum:.3} {:?} {:?}",
+                        it.count, it.explicit_bounds, it.bucket_counts
+                    ),
+                )
+            })),
+            other => panic!("{other:?}"),
+        }
+    }
+    points
+}
+
+#[test]
+fn the_connector_gives_the_same_points_and_prometheus_scrapes_them() {
+    let (world, records, to_collector) = (World::new(1), Capture::read().records, Sender::new());
+    world.append(0, &records);
+    let dimensions = "--span-metrics-dimension http.response.status_code --span-metrics-dimension db.system=none \
+        --span-metrics-dimension telemetry.sdk.language";
+    world.up(&format!("--input otlp-proto --collectors 2 {dimensions}")).succeeds();
+
+    let (grpc, http, scraped) =
+        (free_address().unwrap(), free_address().unwrap(), free_address().unwrap());
+    let file = |name| json!({"path": world.path(name), "format": "proto"});
+    let config = json!({
+        "receivers": {
+            "otlp": {"protocols": {"http": {"endpoint": to_collector.address}}},
+            "otlp/grpc": {"protocols": {"grpc": {"endpoint": grpc}}},
+            "otlp/http": {"protocols": {"http": {"endpoint": http}}},
+        },
+        "connectors": {"spanmetrics": {
+            "metrics_flush_interval": "500ms", "resource_metrics_key_attributes": ["service.name"],
+            "dimensions": [{"name": "http.response.status_code"}, {"name": "db.system", "default": "none"}, {"name": "telemetry.sdk.language"}],
+        }},
+        "exporters": {"file/connector": file("connector"), "file/grpc": file("grpc"), "file/http": file("http")},
+        "service": {"telemetry": {"metrics": {"level": "none"}}, "pipelines": {
+            "traces": {"receivers": ["otlp"], "exporters": ["spanmetrics"]},
+            "metrics/connector": {"receivers": ["spanmetrics"], "exporters": ["file/connector"]},
+            "metrics/grpc": {"receivers": ["otlp/grpc"], "exporters": ["file/grpc"]},
+            "metrics/http": {"receivers": ["otlp/http"], "exporters": ["file/http"]},
+        }},
+    });
+    let _collector = start_otelcol(&config.to_string(), &world.path("otelcol")).unwrap();
+    OtlpProto.items(&records).for_each(|request| to_collector.send_encoded(request));
+    let _by_grpc =
+        world.etg(&format!("metrics --store store --send-to http://{grpc} --serve {scraped}"));
+    let _by_http =
+        world.etg(&format!("metrics --store store --send-to http://{http} --protocol http"));
+    let samples = printed(&world);
+    let points = 2 * samples.keys().filter(|it| it.contains("calls_total")).count();
+    let [ours, by_http] = ["grpc", "http"]
+        .map(|it| wait_for(it, || Some(last_points(&world, it)).filter(|it| it.len() == points)));
+    assert!(points > 100 && ours == by_http);
+    wait_for("the same points from the connector", || {
+        (last_points(&world, "connector") == ours).then_some(())
+    });
+
+    let job = json!({"job_name": "etg", "scrape_interval": "1s", "static_configs": [{"targets": [scraped]}]});
+    let prometheus =
+        Prometheus::start(&json!({"scrape_configs": [job]}).to_string(), &world.path("")).unwrap();
+    let agent = ureq::Agent::from(ureq::Agent::config_builder().proxy(None).build());
+    let query = |query| {
+        let request = agent
+            .get(format!("http://127.0.0.1:{}/api/v1/query", prometheus.port))
+            .query("query", query);
+        let answer: Value = request.call().ok()?.body_mut().read_json().ok()?;
+        answer["data"]["result"][0]["value"][1].as_str()?.parse::<f64>().ok()
+    };
+    let spans = Traffic::of(OtlpProto.items(&records))
+        .span_metrics()
+        .into_iter()
+        .filter(|it| it.0.contains("calls_total"));
+    assert_eq!(
+        wait_for("a scrape", || query("sum(traces_span_metrics_calls_total)")),
+        spans.map(|it| it.1).sum::<f64>()
+    );
+    assert_eq!(query("count({__name__=~'traces_span_metrics_.*'})"), Some(samples.len() as f64));
+}

@@ -1,0 +1,56 @@
+//! Span metrics. Every span of the simulation has a name, and so a series, of its own.
+
+use etg_core::SpanMetrics;
+use etg_metrics::Totals;
+use etg_sim::{CallKind, Fault, Host, Record, Script, run};
+
+fn counting(script: Script) -> Script {
+    script.layout(|it| it.analysis.span_metrics = Some(SpanMetrics::default()))
+}
+
+fn last_totals(record: &Record) -> Totals {
+    Totals::decode(SpanMetrics::default(), &record.span_metrics.last().unwrap().1.0).unwrap()
+}
+
+#[test]
+fn counting_is_prompt_and_delays_no_trace() {
+    let record = counting(Script::receivers(2).exports(1.0..20.0, 10.0).as_if_healthy()).check();
+    let last_request = *record.log.acknowledged.values().max().unwrap();
+    assert!((record.span_metrics.last().unwrap().0 - last_request).as_secs() < 5);
+    assert_eq!(last_totals(&record).series().count(), 570);
+}
+
+#[test]
+fn nothing_is_counted_unless_it_is_asked_for() {
+    let record = Script::receivers(1).exports(1.0..5.0, 10.0).check();
+    assert_eq!(record.calls_of(CallKind::Synopses, 0.0..1e6).count(), 0);
+}
+
+#[test]
+fn a_request_that_is_stored_twice_counts_once_although_the_leader_dies_in_between() {
+    let script = Script::receivers(2)
+        .exports(1.0..30.0, 10.0)
+        .fault(5.0..25.0, Fault::RepliesLost(Host::Receiver(0)))
+        .fault(9.5..14.0, Fault::Crash(Host::Assembler(0)))
+        .fault(8.0..9.0, Fault::Crash(Host::Collector(0)));
+    let log = counting(script).check().log;
+    assert!(
+        log.segments.values().map(|it| it.requests.len()).sum::<usize>() > log.acknowledged.len()
+    );
+}
+
+#[test]
+fn the_series_that_come_first_get_the_room_whatever_fails() {
+    let mut names = Vec::new();
+    for crashed in [Host::Assembler(0), Host::Collector(0), Host::Collector(1)] {
+        let script =
+            counting(Script::topic(3).format("otlp-proto".parse().unwrap()).reach_seconds(5.0))
+                .layout(|it| it.analysis.span_metrics.as_mut().unwrap().series_max = 7);
+        let script = (0..12)
+            .fold(script, |it, n| it.trace(&[etg_sim::span(2 - n % 3, 0.5 + 0.6 * n as f64)]));
+        let totals = last_totals(&run(&script.fault(5.9..8.0, Fault::Crash(crashed)).scenario()));
+        assert_eq!(Vec::from_iter(totals.series().map(|it| it.calls())), [5, 1, 1, 1, 1, 1, 1, 1]);
+        names.push(String::from_iter(totals.series().flat_map(|it| it.name().chars().next())));
+    }
+    assert_eq!(names, ["0123456"; 3]);
+}

@@ -1,0 +1,76 @@
+//! The settings of span metrics and sampling, ready for use.
+
+use std::borrow::Cow;
+use std::collections::VecDeque;
+use std::sync::{Arc, Mutex};
+
+use etg_core::{Analysis, DecodeError};
+use etg_metrics::Counter;
+use etg_policy::Policies;
+use etg_span::{Format, RequestId, Rule, Rules, Secret, SynopsisMaker};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::synopsis::Synopsis;
+use crate::traces;
+
+/// Around a change of the settings, calls with the old and the new ones alternate.
+const CACHED_MAX: usize = 4;
+
+/// The `error_rules`, under which each record also gets the synopsis that `analysis` needs, if any.
+pub fn rules(error_rules: &[Rule], analysis: &Analysis) -> Result<Rules, DecodeError> {
+    let rules = Rules::new(error_rules);
+    Ok(if analysis.is_off() { rules } else { rules.with_synopses(Analyser::of(analysis)?) })
+}
+
+/// Makes synopses.
+#[derive(Debug)]
+pub struct Analyser {
+    analysis: Analysis,
+    hash: u64,
+    counter: Option<Counter>,
+    policies: Option<Policies>,
+}
+
+impl Analyser {
+    /// The analyser for these settings. Every plan and many calls bring them anew, and parsing policies compiles their
+    /// patterns, so the process keeps the last few.
+    pub fn of(analysis: &Analysis) -> Result<Arc<Self>, DecodeError> {
+        static CACHED: Mutex<VecDeque<Arc<Analyser>>> = Mutex::new(VecDeque::new());
+        let mut cached = CACHED.lock().unwrap();
+        if let Some(found) = cached.iter().find(|it| it.analysis == *analysis) {
+            return Ok(found.clone());
+        }
+        let policies = analysis.policies.as_deref().map(Policies::from_stored).transpose();
+        let new = Arc::new(Self {
+            analysis: analysis.clone(),
+            hash: xxh3_64(&postcard::to_stdvec(analysis).expect("it is plain data")),
+            counter: analysis.span_metrics.as_ref().map(Counter::new),
+            policies: policies.map_err(|_| DecodeError("list of policies"))?,
+        });
+        cached.truncate(CACHED_MAX - 1);
+        cached.push_front(new.clone());
+        Ok(new)
+    }
+
+    /// The sampling policies, if there are any.
+    pub fn policies(&self) -> Option<&Policies> {
+        self.policies.as_ref()
+    }
+}
+
+impl SynopsisMaker for Analyser {
+    fn hash(&self) -> u64 {
+        self.hash
+    }
+
+    fn synopsis(&self, format: Format, record: &[u8], id: RequestId, secret: Secret) -> Vec<u8> {
+        let request: Cow<[u8]> = match format {
+            Format::OtlpJson => etg_otlp::request_from_record(record).unwrap_or_default().into(),
+            _ => record.into(),
+        };
+        let tally = self.counter.as_ref().map(|it| it.count(&request).encode()).unwrap_or_default();
+        let traces =
+            self.policies().map(|it| traces::of_request(&request, it, secret)).unwrap_or_default();
+        Synopsis { request: id, tally: &tally, traces: traces.as_flattened() }.encode()
+    }
+}
