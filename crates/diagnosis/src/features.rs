@@ -44,8 +44,8 @@ const OF_PARTY_PREFIXES: [&str; 2] = ["http.request.header.", "messaging.destina
 #[derive(Clone, Debug, Default)]
 pub struct Features(pub(crate) BTreeMap<String, String>);
 
-/// The place in the code at which a group's failures begin.
-#[derive(Clone, Debug, PartialEq, Eq)]
+/// A place in the code, such as that at which a group's failures begin.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Site {
     service: String,
     operation: String,
@@ -55,11 +55,15 @@ pub struct Site {
 impl Site {
     /// That of the origin of `trace`.
     pub fn of(trace: &Trace) -> Self {
-        let (origin, peer) = (trace.origin(), peer_at(trace, trace.origin_index()));
+        Self::at(trace, trace.origin_index())
+    }
+
+    pub(crate) fn at(trace: &Trace, index: usize) -> Self {
+        let span = &trace.spans()[index];
         Self {
-            service: origin.service.to_string(),
-            operation: without_ids(truncated(&origin.operation)),
-            peer,
+            service: span.service.to_string(),
+            operation: without_ids(truncated(&span.operation)),
+            peer: peer_at(trace, index),
         }
     }
 

@@ -6,6 +6,9 @@
 //!   ranks it among the others. A [`Ledger`] turns incidents into [`Notice`]s, each once.
 //! - Its [`Features`] are the attributes at its origin. [`differences`] finds those that set a group apart.
 //!
+//! Within one trace, [`time_spent`] finds the critical path, and [`UsualTimes`] the span that has made it slow. A [`Pairing`]
+//! lays it beside a healthy one.
+//!
 //! ```
 //! use etg_diagnosis::{Bin, incidents};
 //!
@@ -23,9 +26,12 @@ mod features;
 mod group;
 mod incident;
 mod ledger;
+mod pairing;
 mod reason;
+mod slowness;
 mod standing;
 mod text;
+mod timing;
 
 pub use cause::is_about_errors;
 pub use difference::{Difference, differences};
@@ -33,6 +39,9 @@ pub use features::{Features, Site};
 pub use group::Group;
 pub use incident::{Bin, Incident, incidents};
 pub use ledger::{Ledger, Notice};
+pub use pairing::Pairing;
 pub use reason::{common_reasons, reason};
+pub use slowness::{Delay, UsualTimes};
 pub use standing::Standing;
 pub use text::truncated;
+pub use timing::{TimeSpent, time_spent};

@@ -45,6 +45,8 @@ export function describeSpan(span, trace) {
   );
   const facts = [
     `${duration(span.duration_us)}, from ${duration(span.offset_us)}`,
+    span.own_us < span.duration_us && `${duration(span.own_us)} of its own`,
+    span.critical_us.length > 0 && 'on the critical path',
     span.kind,
     h('code', span.id),
   ];

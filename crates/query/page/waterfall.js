@@ -7,6 +7,7 @@ const ROW_PX = 22;
 const SPARE_ROWS = 10;
 const INDENT_MAX = 20;
 const EVENTS_MAX = 50;
+const STRETCHES_MAX = 200;
 
 /** Whether to correct clock skew by drawing spans within their parents. It persists across traces. */
 let correctsSkew = false;
@@ -79,6 +80,12 @@ export function createWaterfall(trace, onChoose) {
     return h(
       '.track',
       h('.bar', { style: { left: `${left}%`, width: `${right - left}%` } }),
+      span.critical_us.slice(0, STRETCHES_MAX).map(([from, to]) =>
+        h('i.critical', {
+          style: { left: `${at(start + from)}%`, width: `${at(start + to) - at(start + from)}%` },
+          title: 'On the critical path',
+        }),
+      ),
       span.events
         .slice(0, EVENTS_MAX)
         .map((event) =>

@@ -7,6 +7,7 @@ use anyhow::{Context, Result, ensure};
 use axum::extract::{Path, State};
 use axum::response::Response;
 use etg_core::{Doubt, WindowId};
+use etg_diagnosis::{TimeSpent, time_spent};
 use etg_stream::StreamId;
 use etg_trace::{Span, Tag, Trace, TreeNode};
 use serde::{Serialize, Serializer};
@@ -84,9 +85,13 @@ fn open_json_object(source: &Source, loaded: &Loaded) -> Result<Vec<u8>> {
     }))?;
     json.pop();
     json.extend(br#","spans":"#);
+    let times = time_spent(&trace);
     for (number, place) in trace.call_order().iter().enumerate() {
         json.push(if number == 0 { b'[' } else { b',' });
-        serde_json::to_writer(&mut json, &span(&trace, place, start_nanos, is_late[place.span]))?;
+        serde_json::to_writer(
+            &mut json,
+            &span(&trace, place, start_nanos, is_late[place.span], &times[place.span]),
+        )?;
     }
     json.push(b']');
     Ok(json)
@@ -103,6 +108,9 @@ struct PageSpan<'a, Events, Links> {
     kind: &'a str,
     offset_us: f64,
     duration_us: f64,
+    own_us: f64,
+    /// The start and the end of each stretch of the critical path, from the span's own start.
+    critical_us: Vec<[f64; 2]>,
     is_error: bool,
     is_late: bool,
     has_impossible_time: bool,
@@ -138,7 +146,13 @@ impl<I: Iterator<Item: Serialize> + Clone> Serialize for Lazy<I> {
     }
 }
 
-fn span(trace: &Trace, place: &TreeNode, trace_start_nanos: u64, is_late: bool) -> impl Serialize {
+fn span(
+    trace: &Trace,
+    place: &TreeNode,
+    trace_start_nanos: u64,
+    is_late: bool,
+    time: &TimeSpent,
+) -> impl Serialize {
     let span: &Span = &trace.spans()[place.span];
     let offset_us =
         move |nanos: u64| (i128::from(nanos) - i128::from(trace_start_nanos)) as f64 / 1e3;
@@ -159,6 +173,12 @@ fn span(trace: &Trace, place: &TreeNode, trace_start_nanos: u64, is_late: bool) 
         kind: span.kind,
         offset_us: offset_us(span.start_nanos),
         duration_us: span.duration_nanos as f64 / 1e3,
+        own_us: time.own_nanos as f64 / 1e3,
+        critical_us: time
+            .critical
+            .iter()
+            .map(|it| [it.start, it.end].map(|it| it as f64 / 1e3))
+            .collect(),
         is_error: span.is_error,
         is_late,
         has_impossible_time: span.has_impossible_time,

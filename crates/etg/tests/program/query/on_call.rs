@@ -99,3 +99,17 @@ fn it_claims_no_state_that_it_cannot_see() {
     after(&browser, "", "#notices", "No assembler is planning");
     world.assemblers().iter().for_each(|node| node.signal(Signal::CONT));
 }
+
+#[test]
+fn the_critical_path_is_marked() {
+    let world = World::new(1);
+    world.append(0, "a|0|1|0|100000|web|GET /|h|\na|10000|2|1|20000|ads|pick|h|\na|10000|3|1|80000|db|get|h|error=1\n");
+    world.run("--collectors 1");
+    let query = Query::of_ended(&world, "");
+    let browser = open(&world, &format!("{}/trace/a", query.url));
+    after(&browser, "", ".inspector", "on the critical path");
+    after(&browser, "kk", ".inspector", "20 ms of its own");
+    let marks = "[...document.querySelectorAll('.span')].map((it) => it.querySelectorAll('.critical').length).join()";
+    assert_eq!(browser.eval(marks).unwrap(), "2,0,1");
+    keep(&browser, "critical-path");
+}
