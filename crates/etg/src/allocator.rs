@@ -30,9 +30,26 @@ pub fn return_free_pages() {
     glibc::return_free_pages();
 }
 
+/// For a process whose threads need several heaps. It allows one for each 64 MB of `budget_bytes`, and returns their
+/// free pages whenever the process has grown beyond a third of that.
+pub fn keep_heaps_within(budget_bytes: u64) {
+    glibc::limit_heaps((budget_bytes / 64_000_000).clamp(1, 64) as i32);
+    tokio::spawn(async move {
+        let mut least_bytes = 0;
+        while let Some(bytes) = resident_bytes() {
+            least_bytes = bytes.min(least_bytes);
+            if bytes > (budget_bytes / 3).max(least_bytes + budget_bytes / 16) {
+                glibc::return_free_pages();
+                least_bytes = resident_bytes().unwrap_or(0);
+            }
+            tokio::time::sleep(CHECK_INTERVAL).await;
+        }
+    });
+}
+
 /// Makes all threads that are started from now on share one heap.
 pub fn use_one_heap() {
-    glibc::use_one_heap();
+    glibc::limit_heaps(1);
 }
 
 /// Lets the allocator keep freed memory only while the process is far below `budget_bytes`.
@@ -77,9 +94,9 @@ mod glibc {
         }
     }
 
-    pub fn use_one_heap() {
+    pub fn limit_heaps(count: i32) {
         // SAFETY: as above.
-        unsafe { libc::mallopt(libc::M_ARENA_MAX, 1) };
+        unsafe { libc::mallopt(libc::M_ARENA_MAX, count) };
     }
 
     pub fn return_free_pages() {
@@ -126,7 +143,7 @@ mod glibc {
 #[cfg(not(all(target_os = "linux", target_env = "gnu")))]
 mod glibc {
     pub fn keep_blocks_up_to(_: u64) {}
-    pub fn use_one_heap() {}
+    pub fn limit_heaps(_: i32) {}
     pub fn return_free_pages() {}
     pub fn unmap_code() {}
 }

@@ -22,6 +22,8 @@ use super::storage::chain::{Link, best_chain, chain_to};
 use super::storage::segment::{Backend, Body, Damaged, Segment};
 use super::terms::Terms;
 
+/// About the memory of a thread that reads for a query.
+const THREAD_BYTES: usize = 400_000;
 const HEADS_AT_ONCE: usize = 32;
 
 /// What an index is opened with.
@@ -43,6 +45,7 @@ impl Opening<'_> {
             store,
             format: self.manifest.input,
             runtime,
+            spare_threads: tokio::sync::Semaphore::new(self.limits.cache_bytes / THREAD_BYTES),
             cache: Cache::new(self.limits.cache_bytes),
         });
         let snapshot = loop {

@@ -19,8 +19,9 @@ use super::storage::rows::Brief;
 use super::storage::segment::{Segment, Tab, Zone};
 use super::storage::table::keys;
 
-/// In a bucket, so many zones are read side by side at most.
+/// A long scan reads up to so many zones side by side. Unless that means to wait for a bucket, a thread takes several.
 const ZONES_AT_ONCE_MAX: usize = 64;
+const ZONES_PER_THREAD: usize = 8;
 
 /// About so many briefs fill a block.
 const BLOCK_ROWS: u64 = 1_024;
@@ -104,14 +105,15 @@ impl<'a> Scan<'a> {
                 return Ok(Found { rows, rest: Some(Place { failed: latest + 1, row: 0 }) });
             }
             let zones = self.next_zones(&mut left, at_once)?;
-            let found = self
-                .snapshot
-                .read_each(&zones, |&(_, segment, zone)| self.rows_in(segment, zone, before))?;
+            let threads =
+                zones.len() / if self.snapshot.is_remote() { 1 } else { ZONES_PER_THREAD };
+            let found = self.snapshot.on_threads(threads, &zones, |&(_, segment, zone)| {
+                self.rows_in(segment, zone, before)
+            })?;
             rows.extend(found.into_iter().flatten());
             rows.sort_unstable_by_key(|it| Reverse(it.0));
             rows.truncate(count);
-            at_once =
-                if self.snapshot.is_remote() { ZONES_AT_ONCE_MAX.min(4 * at_once) } else { 1 };
+            at_once = ZONES_AT_ONCE_MAX.min(4 * at_once);
         }
         Ok(Found { rest: rows.get(count - 1).map(|it| it.0), rows })
     }

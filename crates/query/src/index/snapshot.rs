@@ -13,9 +13,6 @@ use super::storage::rows::{Brief, GroupTally, Kind, Progress, Row, Source};
 use super::storage::segment::{Backend, Segment, Tab};
 use super::terms::{Fact, Terms};
 
-/// One query has at most so many threads that wait for a bucket.
-const REQUESTS_AT_ONCE: usize = 64;
-
 #[derive(Clone)]
 pub struct Snapshot {
     pub(super) backend: Arc<Backend>,
@@ -151,7 +148,19 @@ impl Snapshot {
         items: &[T],
         read: impl Fn(&T) -> Result<R> + Sync,
     ) -> Result<Vec<R>> {
-        side_by_side(if self.is_remote() { REQUESTS_AT_ONCE } else { 1 }, items, read)
+        self.on_threads(if self.is_remote() { items.len() } else { 1 }, items, read)
+    }
+
+    /// The same on up to so many `threads`, as far as other queries have left any.
+    pub(super) fn on_threads<T: Sync, R: Send>(
+        &self,
+        threads: usize,
+        items: &[T],
+        read: impl Fn(&T) -> Result<R> + Sync,
+    ) -> Result<Vec<R>> {
+        let spare = &self.backend.spare_threads;
+        let taken = spare.try_acquire_many(threads.min(spare.available_permits()) as u32);
+        side_by_side(taken.as_ref().map_or(1, |it| it.num_permits()), items, read)
     }
 
     /// Adds up [`Self::groups`] from the segments.

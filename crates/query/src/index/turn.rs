@@ -6,7 +6,7 @@ static RETURN_FREE_PAGES: OnceLock<fn()> = OnceLock::new();
 
 /// Sets what makes the allocator give its free pages back to the kernel.
 ///
-/// Each thread has a heap of its own, as threads that share one spend a fifth of their time waiting for it. So what one
+/// There are several heaps, as threads that share one spend a fifth of their time waiting for it. So what one
 /// thread frees is of no use to the next that gets a large trace, and must be given back before that.
 pub fn return_free_pages_with(function: fn()) {
     _ = RETURN_FREE_PAGES.set(function);

@@ -19,6 +19,7 @@ use etg_store::{FrameCache, IndexPiece, Store, StoreError};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
 
 use super::cache::Cache;
 use super::chain::Link;
@@ -29,7 +30,7 @@ use super::table::{
 };
 
 /// One request to the store fetches up to so many blocks.
-const FETCHED_BLOCKS_MAX: usize = 32;
+const FETCHED_BLOCKS_MAX: usize = 12;
 const STORE_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// The tables of a segment, each with its key and its value. A half of a key that is not named is 0.
@@ -107,6 +108,8 @@ pub struct Backend {
     pub store: Store,
     pub format: Format,
     pub runtime: Handle,
+    /// For all queries together, as each thread has buffers of its own.
+    pub spare_threads: Semaphore,
     /// By the number of a segment and an offset, or by 0 and the hash of a page's frame.
     pub cache: Cache<(u64, u64), Arc<Vec<u8>>>,
 }
