@@ -584,7 +584,7 @@ file=assembler/src/table/waking.rs
 plant skipped-snapshots-are-forgotten held_traces_are_all_shown \
     'kept.row.lacks_snapshot(window)' 'false'
 plant held-traces-never-fall-due a_hold_expires_on_silent_streams \
-    'kept.row.is_due(window)' 'false'
+    'row.is_due(window)' 'false'
 
 file=assembler/src/table/search.rs
 # Only the first match is changed, and the search for examples has the same call. Braces tell the two apart.
@@ -617,7 +617,7 @@ plant evicted-rows-are-overlooked a_table_without_memory \
 # Its takeovers and its checkpoints.
 file=assembler/src/table/recovery.rs
 plant takeover-forgets-held-traces 'a_takeover_finds_held retention_keeps_what_a_takeover no_implausible_plan while_assemblers_flap' \
-    'batches(table.pending_from)' 'batches(table.unowned_from)'
+    'batches(table.pending_from,' 'batches(table.unowned_from,'
 plant takeover-skips-unsaved-records 'a_takeover_finds_held each_step_of_saving just_before_the_hold_expires two_assemblers_that_cannot' \
     'from >= plan.window' 'true'
 plant takeover-skips-unsaved-postings 'a_takeover_finds_held does_not_depend_on_saved_postings' \

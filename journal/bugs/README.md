@@ -138,7 +138,7 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | 191 | [Traces do not wait for senders that only one receiver hears, and refuses](191-refusals-show-that-senders-are-stranded.md) | fixed |
 | 192 | [Restarts within an outage of all receivers make whole traces be marked for longer](192-restarts-prolong-the-marks.md) | fixed |
 | 193 | [An outage before a new store's first plan is forgotten if the leader changes](193-outage-before-the-first-plan.md) | fixed |
-| 200 | [Beyond 2.6 MB/s of held traces for each assembler, the page shows them late](200-many-held-traces-are-shown-late.md) | open |
+| 200 | [Beyond 2.6 MB/s of held traces for each assembler, the page shows them late](200-many-held-traces-are-shown-late.md) | fixed |
 | 201 | [With hundreds of busy streams, a small assembler passes its budget](201-many-streams-swell-an-assembler.md) | fixed |
 | 210 | [Records with wrong offset deltas are dropped, and not counted](210-offset-deltas.md) | fixed |
 | 211 | [A busy assembler takes itself for stuck, and blames the disk](211-busy-assembler-takes-itself-for-stuck.md) | fixed |

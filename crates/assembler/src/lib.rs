@@ -14,6 +14,7 @@ mod plan_log;
 mod pull;
 mod queues;
 mod sorter;
+mod stages;
 mod table;
 mod window_rule;
 
@@ -23,6 +24,7 @@ pub use limits::{
     leave_room_for_partitions,
 };
 pub use node::Assembler;
+pub use stages::Stages;
 pub use table::saved_in_parts;
 
 /// The planner and the probes share the thread, so long loops let them in every few milliseconds.

@@ -4,6 +4,10 @@ use etg_core::{BATCH_BYTES, MEMORY_BYTES_MIN, data_bytes};
 use etg_store::Manifest;
 use serde::{Deserialize, Serialize};
 
+/// An assembler steps one table at a time for so much of its data. The default budget makes that four.
+const DATA_BYTES_PER_STEP: usize = 80 << 20;
+const STEPS_MAX: usize = 16;
+
 /// About what an assembler keeps of one busy stream's blocks, in its tables and in its planner.
 const STREAM_BYTES: usize = 24 << 10;
 /// The slack of any budget covers that for so many streams.
@@ -50,8 +54,11 @@ pub struct AssemblerLimits {
 impl AssemblerLimits {
     /// Limits that keep the whole process within `memory_bytes`.
     pub fn within(memory_bytes: u64) -> Self {
+        Self::divided(memory_bytes, if data_bytes(memory_bytes) < 128 << 20 { 1 } else { 2 })
+    }
+
+    fn divided(memory_bytes: u64, parts: usize) -> Self {
         let data_bytes = data_bytes(memory_bytes);
-        let parts = if data_bytes < 128 << 20 { 1 } else { 2 };
         let plan_cache_bytes = data_bytes / 8;
         let part_bytes = ((data_bytes - plan_cache_bytes) / parts).min(1 << 30);
         Self {
@@ -73,6 +80,8 @@ impl AssemblerLimits {
         if manifest.settings.bounds.reach.millis.is_none() {
             return limits;
         }
+        let steps = (data_bytes(memory_bytes) / DATA_BYTES_PER_STEP).clamp(limits.parts, STEPS_MAX);
+        let limits = Self::divided(memory_bytes, steps);
         let streams_bytes = manifest.streams.len().saturating_sub(FEW_STREAMS) * STREAM_BYTES;
         // A step of a table sorts little, and its sets and replies are small beside what stays in the table.
         Self {

@@ -7,11 +7,11 @@ use std::time::Duration;
 use async_trait::async_trait;
 use etg_core::{DecodeError, Gaps, PartSummary, Tallies, WindowId};
 use etg_planner::{Event, Planner, Progress};
-use etg_rpc::protocol::{Answer, Call, CallError, Health, Node};
+use etg_rpc::protocol::{Answer, Call, CallError, Enclosure, Health, Node};
 use etg_rpc::{Collectors, Readable, Watchdog};
 use etg_span::Shard;
 use etg_store::{Manifest, PartStatus, PartWriter, Store, StoredPlan};
-use futures::future::{OptionFuture, try_join};
+use futures::future::try_join;
 use tokio::sync::{Notify, RwLock, Semaphore};
 use tokio::time::Instant;
 
@@ -27,6 +27,9 @@ use crate::plan_log::PlanLog;
 const STUCK_FACTOR: u32 = 3;
 /// It is stuck sooner if, in all that time, no collector has answered any of its calls or probes.
 const CUT_OFF_FACTOR: u32 = 2;
+
+/// A call that waits in a queue holds no larger group of error spans than this.
+const PREFETCHED_BYTES_MAX: u64 = 1 << 20;
 
 /// Writes parts. It keeps only caches from one to the next, so any assembler can write any part.
 pub struct Assembler {
@@ -50,6 +53,8 @@ pub struct Assembler {
     pub peer_leaves: Notify,
     /// It takes no more parts, and wants another assembler to lead.
     pub is_leaving: AtomicBool,
+    /// The times of its own stages, and of its coordinator's.
+    pub stages: crate::Stages,
     /// A call keeps the list that it began with.
     collectors: Mutex<Arc<Collectors>>,
     /// How it spends its memory.
@@ -85,6 +90,7 @@ impl Assembler {
             streams_max: usize::MAX,
             tables: Tables::default(),
             place: Mutex::default(),
+            stages: Default::default(),
             waited: (Duration::ZERO, Instant::now()),
             last_cut: Mutex::default(),
             store,
@@ -197,24 +203,61 @@ impl Assembler {
         &self,
         window: WindowId,
         shard: u32,
+        enclosure: Option<Enclosure>,
     ) -> Result<(PartSummary, Tallies), CallError> {
         let _call = self.calls.read().await;
-        // A table has a queue of its own, which it works through in the order of the windows.
-        let has_table = self.manifest.settings.bounds.reach.millis.is_some();
-        let must_wait = !has_table && self.parts.available_permits() == 0;
-        let _permit = OptionFuture::from((!has_table).then(|| self.parts.acquire())).await;
-        let shared = if has_table { self.tables.shared_plan(window) } else { Arc::default() };
-        let plan = shared.get_or_try_init(|| self.store.existing_plan(window));
-        let (plan, gaps) =
-            self.watchdog.during(try_join(plan, self.store.gaps(&self.manifest))).await?;
-        let plan = plan.clone();
-        // A giant must be freed as soon as its blocks are decoded.
-        let _shared = Some(shared).filter(|_| !self.plans.is_giant(plan.bytes() as usize));
+        if self.manifest.settings.bounds.reach.millis.is_none() {
+            return self.assemble_by_window_rule(window, shard).await;
+        }
+        let inputs = self.watchdog.during(self.inputs_of_step(window, shard, enclosure));
+        let (plan, shard, gaps) = self.stages.time("read_plan", inputs).await?;
+        self.tables.request(plan, shard, gaps).await
+    }
+
+    /// What a table needs for its step. Only what the leader has not enclosed is read from the store.
+    async fn inputs_of_step(
+        &self,
+        window: WindowId,
+        shard: u32,
+        enclosure: Option<Enclosure>,
+    ) -> Result<(StoredPlan, Shard, Gaps), CallError> {
+        let (excerpt, gap_count) = enclosure.map(|it| (it.plan, it.gaps)).unzip();
+        let shared = self.tables.shared_plan(window);
+        let plan = async {
+            match excerpt.and_then(|it| StoredPlan::of_excerpt(window, it)) {
+                Some(plan) => Ok(plan),
+                None => {
+                    shared.get_or_try_init(|| self.store.existing_outline(window)).await.cloned()
+                }
+            }
+        };
+        let gaps = self.store.gaps_given(&self.manifest, gap_count);
+        let (mut plan, gaps) = try_join(plan, gaps).await?;
         self.store.note_plan(window);
         let shard = Shard::new(shard, plan.shards).ok_or(DecodeError("shard"))?;
-        if plan.table.is_some() {
-            return self.tables.request(plan, shard, gaps).await;
+        // In a backlog, a later window takes the errors in.
+        if plan.table.as_ref().ok_or(DecodeError("plan"))?.admits.contains(&window)
+            && let Some(groups) = &self.plans.listing_of(plan.clone())?.groups
+        {
+            let range = groups.bytes_of(&groups.of(shard, plan.shards));
+            if range.end - range.start <= PREFETCHED_BYTES_MAX {
+                self.store.prefetch_errors(&mut plan, range).await;
+            }
         }
+        Ok((plan, shard, gaps))
+    }
+
+    async fn assemble_by_window_rule(
+        &self,
+        window: WindowId,
+        shard: u32,
+    ) -> Result<(PartSummary, Tallies), CallError> {
+        let must_wait = self.parts.available_permits() == 0;
+        let _permit = self.parts.acquire().await;
+        let inputs = try_join(self.store.existing_plan(window), self.store.gaps(&self.manifest));
+        let (plan, gaps) = self.watchdog.during(inputs).await?;
+        self.store.note_plan(window);
+        let shard = Shard::new(shard, plan.shards).ok_or(DecodeError("shard"))?;
         // The call may have waited behind another for the same part.
         if must_wait
             && let PartStatus::Written(summary) =
@@ -238,7 +281,7 @@ impl Assembler {
             return self.prepare_from_rebuilt_table(stored, shard, gaps, None).await;
         }
         let (part, plan) = (self.new_part(&stored, shard, gaps), stored.shared());
-        self.plans.remember(stored)?;
+        self.plans.remember(stored, shard)?;
         let (collectors, Self { plans, limits, .. }) = (self.collectors(), self);
         let puller =
             Puller { fetcher: self.fetcher(&collectors), plans, plan: &plan, shard, gaps, limits };
@@ -276,9 +319,9 @@ impl Node for Assembler {
             Call::Assemble { .. } if self.is_leaving.load(Relaxed) => {
                 Err(CallError::Declined("it is leaving".into()))
             }
-            Call::Assemble { window, shard, cut_off } => {
+            Call::Assemble { window, shard, cut_off, enclosure } => {
                 self.collectors().avoid_cut_off(&cut_off);
-                let (summary, tallies) = self.assemble(window, shard).await?;
+                let (summary, tallies) = self.assemble(window, shard, enclosure).await?;
                 Ok(Answer::Assembled(summary, tallies))
             }
             _ => Err(CallError::Declined("this node is an assembler".into())),

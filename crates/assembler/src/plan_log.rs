@@ -4,15 +4,19 @@
 //! nearly the same ones, which are therefore cached. A backlog's window may need more than any cache holds, so
 //! callers take them one plan at a time.
 //!
+//! A plan with many error spans has them in a group for each shard. Only its *outline* is cached: the plan and its blocks,
+//! without their error spans. A table fetches its own group when it makes rows of them.
+//!
 //! The error spans of a single record can make a plan a *giant*, which is larger than the whole cache. Such plans are
-//! read one at a time, and only their *outline* is cached: the plan and its blocks, without their error spans.
+//! read one at a time, and only their outline is cached too.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
 use etg_core::{BlockEntry, IndexedBlock, Plan, StreamPlan, WindowId};
 use etg_rpc::Watchdog;
-use etg_store::{Store, StoreError, StoredPlan};
+use etg_span::Shard;
+use etg_store::{ErrorGroups, Store, StoreError, StoredPlan};
 use etg_stream::Position;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -41,13 +45,29 @@ pub struct Listing {
     is_giant: bool,
     /// Its blocks lack their error spans.
     is_outline: bool,
+    /// Where those are, if they are grouped by shard.
+    pub groups: Option<ErrorGroups>,
+}
+
+/// The error spans that a caller needs. It may get more.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Errors {
+    None,
+    /// Those of this shard of so many.
+    Of(Shard, u32),
+    All,
 }
 
 impl Listing {
     /// A copy whose blocks lack their error spans.
     fn outline(&self) -> Self {
         let blocks = self.blocks.iter().map(without_errors).collect();
-        Self { plan: self.plan.clone(), blocks, is_outline: true, ..*self }
+        Self { plan: self.plan.clone(), blocks, is_outline: true, groups: None, ..*self }
+    }
+
+    /// This outline with `blocks` that have the error spans which one caller needs.
+    fn completed(&self, blocks: Vec<BlockEntry>) -> Arc<Self> {
+        Arc::new(Self { plan: self.plan.clone(), blocks, is_outline: false, groups: None, ..*self })
     }
 }
 
@@ -96,31 +116,26 @@ impl PlanLog {
     }
 
     /// The blocks that the plans up to `plan` list, from the first that its window needs.
+    /// With a table of traces they may lack their error spans.
     pub fn blocks<'a>(&'a self, plan: &'a Plan) -> Blocks<'a> {
         let windows = (plan.first_plan_needed.0..=plan.window.0).map(WindowId);
-        Blocks { plan, plans: self.read_all(windows), ends: vec![None; plan.streams.len()] }
+        let errors = if plan.table.is_some() { Errors::None } else { Errors::All };
+        Blocks { plan, plans: self.read_all(windows, errors), ends: vec![None; plan.streams.len()] }
     }
 
-    /// The plans of `windows`, in order. The smaller the plans so far, the more are read at once.
-    pub fn read_all<'a>(
-        &'a self,
-        windows: impl Iterator<Item = WindowId> + Send + 'a,
-    ) -> BoxStream<'a, Result<Arc<Listing>, StoreError>> {
-        self.in_order(windows, true)
-    }
-
-    /// The same for a caller that needs no error spans, and may get none.
+    /// The plans of `windows`, in order, perhaps without their error spans.
     pub fn outlines<'a>(
         &'a self,
         windows: impl Iterator<Item = WindowId> + Send + 'a,
     ) -> BoxStream<'a, Result<Arc<Listing>, StoreError>> {
-        self.in_order(windows, false)
+        self.read_all(windows, Errors::None)
     }
 
     /// As [`Self::read_all`], in batches that fit the memory.
     pub fn batches<'a>(
         &'a self,
         windows: impl Iterator<Item = WindowId> + Send + 'a,
+        errors: Errors,
     ) -> BoxStream<'a, Result<Vec<Arc<Listing>>, StoreError>> {
         let length_max = (self.reads_at_once() / 2).max(1);
         let next = move |mut listings: stream::Fuse<BoxStream<'a, _>>| async move {
@@ -133,28 +148,33 @@ impl PlanLog {
             }
             Ok((!batch.is_empty()).then_some((batch, listings)))
         };
-        stream::try_unfold(self.read_all(windows).fuse(), next).boxed()
+        stream::try_unfold(self.read_all(windows, errors).fuse(), next).boxed()
     }
 
-    /// Reads ahead, but leaves each giant until the caller asks for it, as one may come without warning.
-    fn in_order<'a>(
+    /// The plans of `windows`, in order. The smaller the plans so far, the more are read ahead. Each giant is left until the
+    /// caller asks for it, as one may come without warning.
+    pub fn read_all<'a>(
         &'a self,
         windows: impl Iterator<Item = WindowId> + Send + 'a,
-        needs_errors: bool,
+        errors: Errors,
     ) -> BoxStream<'a, Result<Arc<Listing>, StoreError>> {
         let at_once = self.reads_at_once();
         let ahead = move |window| async move {
             let listing = match self.cached(window) {
-                Some(listing) => Some(listing).filter(|it| !(needs_errors && it.is_outline)),
-                None if at_once == 1 => None,
-                None => self.read_unless_giant(window).await?,
+                None if at_once > 1 => self.read_unless_giant(window).await?,
+                cached => cached,
             };
-            Ok((window, listing))
+            match listing {
+                Some(usual) if !usual.is_giant => {
+                    Ok((window, Some(self.with_errors(usual, errors).await?)))
+                }
+                listing => Ok((window, listing)),
+            }
         };
         let in_turn = move |(window, listing)| async move {
             match listing {
-                Some(listing) => Ok(listing),
-                None => self.read(window).await,
+                Some(listing) => self.with_errors(listing, errors).await,
+                None => self.with_errors(self.outline(window).await?, errors).await,
             }
         };
         let listings = stream::iter(windows).map(ahead).buffered(at_once).and_then(in_turn).boxed();
@@ -170,7 +190,7 @@ impl PlanLog {
         window: WindowId,
     ) -> Result<Option<Arc<Listing>>, StoreError> {
         let store = self.store.clone().reading_up_to(self.usual_bytes_max() as u64);
-        match store.existing_plan(window).await {
+        match store.existing_outline(window).await {
             Err(StoreError::TooLarge) => Ok(None),
             stored => Ok(Some(self.insert(stored?)?).filter(|it| !it.is_giant)),
         }
@@ -180,7 +200,7 @@ impl PlanLog {
     pub async fn outline(&self, window: WindowId) -> Result<Arc<Listing>, StoreError> {
         match self.cached(window) {
             Some(listing) => Ok(listing),
-            None => self.read(window).await,
+            None => self.insert(self.watchdog.during(self.store.existing_outline(window)).await?),
         }
     }
 
@@ -192,7 +212,7 @@ impl PlanLog {
     ) -> Result<(), StoreError> {
         let is_empty = self.cache.lock().unwrap().plans.is_empty();
         let windows = windows.take(if is_empty { LARGE_READS_AT_ONCE } else { 0 });
-        self.read_all(windows).try_for_each(|_| std::future::ready(Ok(()))).await
+        self.outlines(windows).try_for_each(|_| std::future::ready(Ok(()))).await
     }
 
     /// How many plans may be in memory besides the cache.
@@ -219,18 +239,43 @@ impl PlanLog {
         if self.is_giant(largest) { 2 * largest } else { 0 }
     }
 
-    /// The plan of `window`.
-    pub async fn read(&self, window: WindowId) -> Result<Arc<Listing>, StoreError> {
-        match self.cached(window).filter(|it| !it.is_outline) {
-            Some(listing) => Ok(listing),
-            None => self.insert(self.watchdog.during(self.store.existing_plan(window)).await?),
-        }
+    /// Adds the `errors` that `listing` lacks.
+    pub async fn with_errors(
+        &self,
+        listing: Arc<Listing>,
+        errors: Errors,
+    ) -> Result<Arc<Listing>, StoreError> {
+        let window = listing.plan.window;
+        let (groups, wanted) = match (&listing.groups, errors) {
+            (Some(groups), Errors::Of(shard, count)) => (groups, groups.of(shard, count)),
+            (Some(groups), Errors::All) => (groups, groups.all()),
+            _ if errors == Errors::None || !listing.is_outline => return Ok(listing),
+            _ => return self.insert(self.store.existing_plan(window).await?),
+        };
+        let mut blocks = listing.blocks.clone();
+        self.store.fetch_errors(window, (groups, &wanted), &mut blocks).await?;
+        Ok(listing.completed(blocks))
     }
 
-    /// The same for a plan that the caller has at hand, and whose window is about to be assembled.
-    pub fn remember(&self, plan: StoredPlan) -> Result<Arc<Listing>, StoreError> {
+    /// The listing of a `plan` that the caller has at hand, and whose part of `shard` is about to be made. It has the
+    /// shard's error spans if those were fetched with the plan.
+    pub fn remember(&self, plan: StoredPlan, shard: Shard) -> Result<Arc<Listing>, StoreError> {
         self.evict(WindowId(plan.first_plan_needed.0.saturating_sub(PLANS_KEPT_BEHIND)));
-        self.cached(plan.window).filter(|it| !it.is_outline).map_or_else(|| self.insert(plan), Ok)
+        // A giant that has no groups must be freed as soon as its blocks are decoded.
+        let fetched = plan.table.is_some().then(|| plan.clone());
+        let listing = self.listing_of(plan)?;
+        let completed = listing.groups.as_ref().zip(fetched).and_then(|(groups, plan)| {
+            let (wanted, mut blocks) = (groups.of(shard, plan.shards), listing.blocks.clone());
+            groups.fill(&wanted, &plan.fetched_bytes(groups.bytes_of(&wanted))?, &mut blocks)?;
+            Some(listing.completed(blocks))
+        });
+        Ok(completed.unwrap_or(listing))
+    }
+
+    /// Caches a `plan` that the caller has at hand.
+    pub fn listing_of(&self, plan: StoredPlan) -> Result<Arc<Listing>, StoreError> {
+        let is_as_good = |it: &Arc<Listing>| !it.is_outline || it.groups.is_some();
+        self.cached(plan.window).filter(is_as_good).map_or_else(|| self.insert(plan), Ok)
     }
 
     fn cached(&self, window: WindowId) -> Option<Arc<Listing>> {
@@ -239,13 +284,15 @@ impl PlanLog {
 
     fn insert(&self, stored: StoredPlan) -> Result<Arc<Listing>, StoreError> {
         let (is_stand_in, read_at) = (stored.is_stand_in(), Instant::now());
-        let (plan, stored_bytes, blocks) = (stored.shared(), stored.bytes(), stored.into_blocks()?);
+        let (plan, stored_bytes) = (stored.shared(), stored.bytes());
+        let (blocks, groups) = stored.into_outline()?;
         let error_bytes = blocks.iter().map(|entry| entry.indexed.errors.bytes()).sum::<usize>();
         let plan_bytes = size_of::<Plan>()
             + size_of_val(&plan.streams[..])
             + size_of_val(&plan.part_summaries[..])
             + plan.table.as_ref().map_or(0, |it| size_of_val(it.verdicts.as_slice()));
-        let bytes = plan_bytes + error_bytes + blocks.capacity() * size_of::<BlockEntry>();
+        let outline_bytes = plan_bytes + blocks.capacity() * size_of::<BlockEntry>();
+        let bytes = outline_bytes + groups.as_ref().map_or(error_bytes, ErrorGroups::largest_bytes);
         let is_giant = self.is_giant(bytes);
         let listing = Arc::new(Listing {
             plan,
@@ -254,11 +301,12 @@ impl PlanLog {
             is_stand_in,
             read_at,
             is_giant,
-            is_outline: false,
+            is_outline: groups.is_some(),
+            groups,
         });
-        let (kept, kept_bytes) = match is_giant {
-            true => (Arc::new(listing.outline()), bytes - error_bytes),
-            false => (listing.clone(), bytes),
+        let (kept, kept_bytes) = match is_giant && !listing.is_outline {
+            true => (Arc::new(listing.outline()), outline_bytes),
+            false => (listing.clone(), outline_bytes + error_bytes),
         };
         {
             let Cache { plans, total_bytes, largest } = &mut *self.cache.lock().unwrap();
@@ -348,7 +396,7 @@ mod tests {
             store.create_plan(Arc::new(empty_plan(window)), &[]).await.unwrap();
         }
         let plans = PlanLog::new(store, 1 << 20);
-        let mut listings = plans.read_all(windows());
+        let mut listings = plans.outlines(windows());
         assert!(timeout(READ_TIME / 2, listings.next()).await.is_err());
         assert_eq!(plans.watchdog.stalled(), READ_TIME / 2);
         while listings.try_next().await.unwrap().is_some() {
@@ -366,7 +414,7 @@ mod tests {
             store.create_plan(Arc::new(empty_plan(window)), &[]).await.unwrap();
         }
         let plans = PlanLog::new(store, 1);
-        let read = plans.read_all(windows()).try_for_each(|_| std::future::ready(Ok(())));
+        let read = plans.outlines(windows()).try_for_each(|_| std::future::ready(Ok(())));
         timeout(8 * READ_TIME, read).await.expect("they are read one by one").unwrap();
     }
 }

@@ -82,9 +82,15 @@ impl Tables {
                 Queue { requests, window, failure }
             });
             let (follows, failure) = (table.follows, queue.failure.clone());
+            // The tables of an earlier sharding are done once all its windows are finished.
+            let since = Some(table.sharding.since).filter(|&it| it <= plan.finished_below);
+            let finished_below = plan.finished_below;
             queue.window = queue.window.max(window);
             _ = queue.requests.send(Request { plan, gaps, reply });
-            queues.retain(|_, queue| queue.window.0 + IDLE_WINDOWS_MAX >= follows.0);
+            queues.retain(|(sharding, _), queue| {
+                queue.window.0 + IDLE_WINDOWS_MAX >= follows.min(finished_below).0
+                    && Some(sharding.since) >= since
+            });
             failure
         };
         let dropped = || CallError::Declined("it has dropped its table".into());

@@ -62,6 +62,16 @@ impl<'a> ErrorSpan<'a> {
     }
 }
 
+/// Each error span is given by its line and its trace.
+impl FromIterator<(u32, TraceId)> for ErrorSpans {
+    fn from_iter<I: IntoIterator<Item = (u32, TraceId)>>(errors: I) -> Self {
+        let (errors, mut list) = (errors.into_iter(), Vec::new());
+        list.reserve_exact(errors.size_hint().1.unwrap_or(0) * ErrorSpan::BYTES_MAX);
+        errors.for_each(|(line, id)| ErrorSpan::append(&mut list, line, id));
+        Self::from_packed(list)
+    }
+}
+
 impl ErrorSpans {
     /// The list that [`ErrorSpan::append`] has made.
     pub fn from_packed(list: Vec<u8>) -> Self {

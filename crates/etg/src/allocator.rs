@@ -47,9 +47,9 @@ pub fn keep_heaps_within(budget_bytes: u64) {
     });
 }
 
-/// Makes all threads that are started from now on share one heap.
-pub fn use_one_heap() {
-    glibc::limit_heaps(1);
+/// Makes all threads that are started from now on share so many heaps.
+pub fn use_heaps(count: usize) {
+    glibc::limit_heaps(count as i32);
 }
 
 /// Lets the allocator keep freed memory only while the process is far below `budget_bytes`.

@@ -40,6 +40,8 @@ pub struct Driver<'a> {
     pub changed: Notify,
     /// For each shard of the table, who has written its last part, and until when that one keeps it in any case.
     pub keepers: Mutex<BTreeMap<u32, (usize, Instant)>>,
+    /// The plan that was just stored, until its window is begun, and the number of gaps by then.
+    pub fresh: Mutex<Option<(etg_store::StoredPlan, usize)>>,
     pub queries: AtomicU64,
     /// The number of the last query for the streams' ends that was slow, and when it was answered.
     pub slow_query: Mutex<Option<(u64, Instant)>>,
@@ -74,6 +76,7 @@ impl<'a> Driver<'a> {
             changed: Notify::new(),
             keepers: Mutex::default(),
             turns: Mutex::default(),
+            fresh: Mutex::default(),
             queries: AtomicU64::new(0),
             slow_query: Mutex::default(),
             // The planner reads the settings when it resumes, which is after this.

@@ -41,7 +41,7 @@ impl Driver<'_> {
     ) -> Result<Outcome, Halt> {
         let Assembler { plans, manifest, watchdog, leadership, .. } = self.assembler;
         let latest =
-            || OptionFuture::from(known.map(|window| plans.read(window))).map(Option::transpose);
+            || OptionFuture::from(known.map(|window| plans.outline(window))).map(Option::transpose);
         let latest = watchdog.during(retry(&on_failure, latest)).await?;
         let streams = latest.as_ref().map_or(0, |it| it.plan.streams.len());
         Halt::unless_streams_fit(streams, self.assembler.streams_max)?;
@@ -150,10 +150,11 @@ impl Driver<'_> {
         let Assembler { store, manifest, plans, .. } = self.assembler;
         let next_window = latest.as_ref().map_or(WindowId(0), |(plan, _)| plan.window.next());
         let revision = latest.as_ref().map_or(0, |(plan, _)| plan.revision.number);
-        let (gaps, requested, ()) = futures::try_join!(
+        let (gaps, requested, (), ()) = futures::try_join!(
             store.gaps(manifest),
             store.newest_settings(revision),
-            store.check_unplanned(next_window)
+            store.check_unplanned(next_window),
+            store.fetch_copy_for(next_window).map(Ok)
         )?;
         let streams = gaps.stream_count().max(manifest.streams.len());
         let intervals = (2 * self.collectors.peers.count()).div_ceil(streams);
@@ -190,7 +191,7 @@ impl Driver<'_> {
             planner.recall_verdicts(&listing.plan);
             on_progress();
         }
-        let unfinished = plans.read_all((latest.finished_below.0..latest.window.0).map(WindowId));
+        let unfinished = plans.outlines((latest.finished_below.0..latest.window.0).map(WindowId));
         let unfinished = unfinished.map_ok(|it| it.plan.clone()).try_collect::<Vec<_>>();
         let (unfinished, finished) = futures::try_join!(unfinished, self.last_finished(&latest))?;
         if let Some(plan) = finished {
@@ -215,25 +216,31 @@ impl Driver<'_> {
         } else {
             newest
         };
-        match self.assembler.plans.read(WindowId(window)).await {
+        match self.assembler.plans.outline(WindowId(window)).await {
             Err(error @ StoreError::Unavailable(_)) => Err(error),
             listing => Ok(listing.ok().map(|it| it.plan.clone())),
         }
     }
 
     fn perform(&self, action: Action) -> Vec<BoxFuture<'_, Performed>> {
+        let stages = &self.assembler.stages;
         match action {
-            Action::QueryEnds { streams, known } => vec![self.query_ends(streams, known).boxed()],
+            Action::QueryEnds { streams, known } => {
+                vec![stages.time("cut", self.query_ends(streams, known)).boxed()]
+            }
             Action::Index(requests) => {
                 let calls = self.index_calls(requests);
                 let count = calls.len() as u32;
-                let start =
-                    |(place, requests)| self.index(requests, STAGGER * place / count).boxed();
+                let start = |(place, requests)| {
+                    stages.time("index", self.index(requests, STAGGER * place / count)).boxed()
+                };
                 (0..).zip(calls).map(start).collect()
             }
             Action::CreatePlan(plan, entries) => {
                 let hint = self.hint_errors(&plan, &entries).map(FutureExt::boxed);
-                hint.into_iter().chain([self.create_plan(plan, entries).boxed()]).collect()
+                hint.into_iter()
+                    .chain([stages.time("store_plan", self.create_plan(plan, entries)).boxed()])
+                    .collect()
             }
             Action::Assemble { plan, is_adopted } => vec![self.assemble(plan, is_adopted).boxed()],
             Action::Finish { last, part_summaries } => {

@@ -7,11 +7,11 @@ use std::time::Duration;
 use etg_assembler::Assembler;
 use etg_core::{BlockEntry, PartSummary, Plan, WindowId};
 use etg_planner::{Cause, Event, Failure, Task};
-use etg_rpc::protocol::{Answer, Call, CallError};
+use etg_rpc::protocol::{Answer, Call, CallError, Enclosure};
 use etg_rpc::{CallStatus, Patience};
 use etg_span::{Format, Shard};
 use etg_store::{PartStatus, StoreError};
-use futures::future::join;
+use futures::future::{OptionFuture, join};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{debug, info, warn};
@@ -21,6 +21,8 @@ use super::halt::{Halt, StepError, retry};
 
 /// While a part is slow to be made, the leader looks this often whether an operator has given it up.
 const PLACEHOLDER_POLL_INTERVAL: Duration = Duration::from_secs(5);
+/// If the gaps take longer to read than this, each assembler is left to read them itself.
+const GAPS_TIMEOUT: Duration = Duration::from_millis(300);
 /// At the end, the saved tables are deleted if that takes no longer than this.
 const TIDYING_TIME_MAX: Duration = Duration::from_secs(10);
 /// The end waits for the last pass of retention, and no other work needs the store then.
@@ -52,13 +54,22 @@ impl Driver<'_> {
             );
             return Ok(Some(Outcome::Overtaken));
         }
-        let create = || self.assembler.store.create_plan(plan.clone(), &entries);
-        let Some(stored) = self.with_store(Task::CreatePlan, create).await? else {
+        let Assembler { store, manifest, .. } = self.assembler;
+        let error_bytes = entries.iter().map(|it| it.indexed.errors.bytes()).sum();
+        let secret =
+            self.with_planner(|it| it.pace().groups_errors(error_bytes)).then(|| manifest.secret());
+        let create = || store.create_grouped_plan(plan.clone(), &entries, secret);
+        let has_steps = plan.table.is_some() && plan.shards > 0;
+        let gaps =
+            OptionFuture::from(has_steps.then(|| timeout(GAPS_TIMEOUT, store.gaps(manifest))));
+        let (stored, gaps) = join(self.with_store(Task::CreatePlan, create), gaps).await;
+        let Some(stored) = stored? else {
             return Ok(Some(Outcome::Overtaken));
         };
         debug!(window = plan.window.0, shards = plan.shards, "window {} has its plan", plan.window);
         self.report_malformed(&plan, &entries);
         self.handle(Event::PlanCreated { bytes: stored.bytes() });
+        *self.fresh.lock().unwrap() = gaps.and_then(|it| Some((stored, it.ok()?.ok()?.0.len())));
         Ok(None)
     }
 
@@ -80,12 +91,28 @@ impl Driver<'_> {
         }
     }
 
+    /// What is sent along to each shard of `window`, if this leader has just stored its plan. That plan is cached too, in
+    /// case this assembler has to stand in for another.
+    fn enclosures(&self, window: WindowId) -> Option<Vec<Enclosure>> {
+        let (plan, gaps) = self.fresh.lock().unwrap().take_if(|it| it.0.window == window)?;
+        let listing = self.assembler.plans.listing_of(plan.clone()).ok()?;
+        let excerpt = |shard| plan.excerpt(listing.groups.as_ref(), shard, Enclosure::BYTES_MAX);
+        Some(
+            plan.shards()
+                .map(|it| Enclosure { plan: excerpt(it).unwrap_or_default(), gaps })
+                .collect(),
+        )
+    }
+
     /// Returns once every part of the window is in the store.
     pub async fn assemble(&self, plan: Arc<Plan>, is_adopted: bool) -> Performed {
-        let parts =
-            stream::iter(plan.shards()).map(|shard| self.finish_part(&plan, shard, is_adopted));
-        let parts: Vec<_> =
-            parts.buffer_unordered(self.assemblers.count()).boxed().try_collect().await?;
+        let (started, mut enclosures) =
+            (Instant::now(), self.enclosures(plan.window).into_iter().flatten());
+        let parts = stream::iter(plan.shards())
+            .map(|shard| self.finish_part(&plan, shard, is_adopted, enclosures.next()));
+        let at_once = if plan.table.is_some() { usize::MAX } else { self.assemblers.count() };
+        let parts: Vec<_> = parts.buffer_unordered(at_once).boxed().try_collect().await?;
+        self.observe_window(&plan, started);
         let parts: Vec<_> = parts.into_iter().flatten().collect();
         debug!(window = plan.window.0, "window {} has all its parts", plan.window);
         let late_spans =
@@ -101,12 +128,29 @@ impl Driver<'_> {
         Ok(None)
     }
 
+    /// Records the stages of a window that was begun at `started` and has just finished.
+    fn observe_window(&self, plan: &Plan, started: Instant) {
+        let stages = &self.assembler.stages;
+        if plan.shards > 0 {
+            stages.observe("assemble", started.elapsed());
+        }
+        if let Some((table, reach)) = plan.table.as_ref().zip(plan.settings.bounds.reach.millis)
+            && plan.streams.iter().any(|it| !it.owned.is_empty())
+        {
+            stages.observe(
+                "until_plan",
+                Duration::from_millis(plan.time.since(table.owed_from.plus(reach))),
+            );
+        }
+    }
+
     /// A part that is found damaged has no summary. It holds up readers, but not later windows.
     async fn finish_part(
         &self,
         plan: &Plan,
         shard: Shard,
         is_adopted: bool,
+        enclosure: Option<Enclosure>,
     ) -> Result<Option<PartSummary>, Halt> {
         let task = Task::Assemble(plan.window);
         let existing = || async {
@@ -120,9 +164,12 @@ impl Driver<'_> {
         if is_adopted && let Some(summary) = existing().await? {
             return Ok(summary);
         }
+        // After a failure, an operator may have changed the plan or the gaps.
+        let enclosure = std::sync::Mutex::new(enclosure);
+        let attempt = || self.have_assembled(plan, shard, enclosure.lock().unwrap().take());
         let assembled = tokio::select! {
             biased;
-            assembled = retry(self.on_delay(task), || self.have_assembled(plan, shard)) => assembled,
+            assembled = retry(self.on_delay(task), attempt) => assembled,
             summary = self.await_part(plan.window, shard) => Ok(summary),
         };
         match assembled {
@@ -156,7 +203,12 @@ impl Driver<'_> {
         Ok(status)
     }
 
-    async fn have_assembled(&self, plan: &Plan, shard: Shard) -> Result<PartSummary, StepError> {
+    async fn have_assembled(
+        &self,
+        plan: &Plan,
+        shard: Shard,
+        enclosure: Option<Enclosure>,
+    ) -> Result<PartSummary, StepError> {
         let (window, count) = (plan.window, self.assemblers.count());
         // A shard of a table stays with one assembler. Other parts are given to each in turn.
         let turn = if plan.table.is_some() { 0 } else { window.0.wrapping_mul(plan.shards.into()) };
@@ -176,7 +228,7 @@ impl Driver<'_> {
         };
         let cut_off =
             self.collectors.without_source().into_iter().take(CUT_OFF_NAMED_MAX).collect();
-        let call = Call::Assemble { window, shard: shard.index(), cut_off };
+        let call = Call::Assemble { window, shard: shard.index(), cut_off, enclosure };
         let patience = self.patience();
         match self.assemblers.ask_patiently(order, &call, patience, on_status).await {
             Ok((node, Answer::Assembled(summary, tallies))) => {

@@ -112,6 +112,8 @@ impl History {
         totals.end += block.counts;
         let mut errors = entry.indexed.errors.iter().map(|span| entry.first + span.line.into());
         let errors = errors.next().map(|first| first..errors.last().unwrap_or(first) + 1);
+        // The outline of a plan may have only their count.
+        let errors = errors.or((block.counts.errors > 0).then(|| entry.positions()));
         // Doubling would waste megabytes over hundreds of streams.
         if self.summaries.len() == self.summaries.capacity() {
             self.summaries.reserve_exact(self.summaries.len() / 8 + 1);

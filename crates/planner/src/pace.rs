@@ -12,6 +12,8 @@ const PLANNED_BYTES_PER_ROW: usize = 128;
 /// The smallest budget has this much for the blocks that wait to be owned, and larger ones an eighth of what they add.
 const UNOWNED_BYTES_MIN: u64 = 12 << 20;
 const BUDGET_BYTES_MIN: u64 = 64 << 20;
+/// With the default budget, this makes 16 KiB.
+const UNGROUPED_DIVISOR: usize = 1024;
 /// About what such a block takes in one table.
 const UNOWNED_BLOCK_BYTES: u64 = 500;
 
@@ -74,6 +76,12 @@ impl Pace {
             rows_max: (memory_bytes.saturating_sub(ROWLESS_BYTES) / BUDGET_BYTES_PER_ROW).max(1),
             ..defaults
         }
+    }
+
+    /// Whether a plan whose error spans take so many bytes is to have them in a group for each shard. A few are better left in
+    /// its blocks, as every assembler then has them in its cache for a takeover.
+    pub fn groups_errors(&self, error_bytes: usize) -> bool {
+        error_bytes > self.error_bytes_max / UNGROUPED_DIVISOR
     }
 
     /// The same for the table of traces on so many `assemblers`. A window admits whole plans, so the errors of a full

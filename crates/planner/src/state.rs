@@ -230,6 +230,11 @@ impl Planner {
         }
     }
 
+    /// Its sizes and intervals.
+    pub fn pace(&self) -> &Pace {
+        &self.setup.pace
+    }
+
     /// The reach in time, or 0 if there is none.
     pub(super) fn reach_millis(&self) -> u64 {
         self.setup.settings.bounds.reach.millis.unwrap_or(0)

@@ -65,6 +65,8 @@ pub enum Call {
         /// Some collectors that the planner has found to be cut off from the streams, so that the assembler need not
         /// lose the time to find that out too.
         cut_off: Vec<usize>,
+        /// What the assembler would otherwise read from the store.
+        enclosure: Option<Enclosure>,
     },
     /// Assembler to collector. Answered with [`Answer::Entries`].
     ListEntries(ListEntries),
@@ -86,6 +88,22 @@ impl Call {
     pub fn is_control(&self) -> bool {
         matches!(self, Self::Probe { .. } | Self::Report { .. } | Self::Ping(_) | Self::Recall(_))
     }
+}
+
+/// What the leader sends with its first call for a part, which saves the part a round trip to the store.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
+pub struct Enclosure {
+    /// The shard's share of the stored plan. It is empty if that is too large.
+    pub plan: etg_store::PlanExcerpt,
+    /// How many gaps the store had when that plan was stored.
+    pub gaps: usize,
+}
+etg_core::growable!(Enclosure);
+
+impl Enclosure {
+    /// No more of a plan is enclosed than this.
+    pub const BYTES_MAX: usize = 126 << 10;
 }
 
 /// Index one block for each of these requests.

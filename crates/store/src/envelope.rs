@@ -68,11 +68,15 @@ impl Content {
 
     /// Adds the one `attachment`, unless it is empty. Readers of the content pass over it.
     pub fn attach(mut self, attachment: &[u8]) -> Self {
-        if !attachment.is_empty() {
-            let length = (attachment.len() as u32).to_le_bytes();
-            self.frames.splice(..0, [&ATTACHED.to_le_bytes(), &length, attachment].concat());
-        }
+        self.frames.splice(..0, attachment_frame(attachment));
         self
+    }
+
+    /// All of it, compressed.
+    pub fn into_frames(mut self) -> Vec<u8> {
+        assert!(self.bytes <= CONTENT_BYTES_MAX, "no reader would accept this object");
+        self.compress_pending();
+        self.frames
     }
 
     /// Its size before compression.
@@ -118,10 +122,8 @@ impl std::io::Write for Content {
 
 impl Envelope {
     /// Wraps `content`, with a `header` that can be read without decompressing the content.
-    pub fn new(header: &impl Serialize, mut content: Content) -> Self {
-        assert!(content.bytes <= CONTENT_BYTES_MAX, "no reader would accept this object");
-        content.compress_pending();
-        Self::wrap(header, content.frames)
+    pub fn new(header: &impl Serialize, content: Content) -> Self {
+        Self::wrap(header, content.into_frames())
     }
 
     /// The same for content that is [compressed](Self::frames) already.
@@ -147,17 +149,28 @@ impl Envelope {
 
     /// Verifies the checksum of `bytes`. Returns `None` if the object is damaged.
     pub fn open(bytes: Bytes) -> Option<Self> {
-        let (checked, checksum) = bytes.split_last_chunk()?;
-        let checksum = u64::from_le_bytes(*checksum);
-        let length = u32::from_le_bytes(*checked.last_chunk()?) as usize;
-        let content_end = bytes.len().checked_sub(length + 8)?;
-        let is_intact = length >= FOOTER_BYTES && xxh3_64(checked) == checksum;
+        let (content, checksum) = Self::unchecked_content(&bytes)?;
+        let content_end = content.len();
+        let is_intact = xxh3_64(&bytes[..bytes.len() - size_of_val(&checksum)]) == checksum;
         is_intact.then_some(Self { bytes, content_end, checksum })
     }
 
     /// The encoded object, as it is written to the store.
     pub fn bytes(&self) -> Bytes {
         self.bytes.clone()
+    }
+
+    /// Where its header's frame starts.
+    pub fn content_end(&self) -> usize {
+        self.content_end
+    }
+
+    /// Splits the last bytes of an object into what precedes its header, and the checksum that it claims to have.
+    pub fn unchecked_content(tail: &[u8]) -> Option<(&[u8], u64)> {
+        let (checked, checksum) = tail.split_last_chunk()?;
+        let length = u32::from_le_bytes(*checked.last_chunk()?) as usize;
+        let content = &tail[..tail.len().checked_sub(length + 8)?];
+        (length >= FOOTER_BYTES).then_some((content, u64::from_le_bytes(*checksum)))
     }
 
     /// Identifies the object, so that others can refer to exactly these bytes.
@@ -208,6 +221,14 @@ impl Envelope {
     /// The content, if it is a `T` as JSON.
     pub fn json<T: DeserializeOwned>(&self) -> Option<T> {
         serde_json::from_slice(&self.content()?).ok()
+    }
+}
+
+/// The frame with which an object that has this `attachment` begins. An empty attachment has none.
+pub fn attachment_frame(attachment: &[u8]) -> Vec<u8> {
+    match attachment.len() as u32 {
+        0 => Vec::new(),
+        length => [&ATTACHED.to_le_bytes(), &length.to_le_bytes(), attachment].concat(),
     }
 }
 

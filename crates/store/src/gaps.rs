@@ -29,6 +29,15 @@ impl Store {
     /// and is the first. This takes one request if there is no new gap, and none for files of lines with a
     /// reach in lines, which cannot have gaps.
     pub async fn gaps(&self, manifest: &Manifest) -> Result<Gaps, StoreError> {
+        self.gaps_given(manifest, None).await
+    }
+
+    /// As [`Self::gaps`], but it takes no request if this handle knows at least `count` gaps.
+    pub async fn gaps_given(
+        &self,
+        manifest: &Manifest,
+        count: Option<usize>,
+    ) -> Result<Gaps, StoreError> {
         let can_tear = manifest.folder.is_some() && manifest.input == Format::OtlpProto;
         if !manifest.has_record_offsets()
             && !can_tear
@@ -40,7 +49,11 @@ impl Store {
         let skipped = (0..).map(StreamId).zip(starts).filter(|&(_, &start)| start > 0);
         let lost = skipped.map(|(stream, &start)| (stream, 0..start)).collect();
         let start = Some(Gap { lost, ..Gap::default() }).filter(|gap| !gap.lost.is_empty());
-        Ok(Gaps(start.into_iter().chain(self.accepted_gaps().await?).collect()))
+        let mut accepted = self.known_gaps.lock().unwrap().clone();
+        if count.is_none_or(|count| start.iter().len() + accepted.len() < count) {
+            accepted = self.accepted_gaps().await?;
+        }
+        Ok(Gaps(start.into_iter().chain(accepted).collect()))
     }
 
     async fn accepted_gaps(&self) -> Result<Vec<Gap>, StoreError> {

@@ -27,9 +27,10 @@ use etg_stream::{Cursor, LogicalTime, Offset, Position, StreamId};
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 
-use crate::envelope::{Content, Envelope};
+use crate::envelope::Envelope;
 use crate::plan_format::plan_content;
-use crate::store::{StandInHeader, plan_name};
+use crate::store::plan_name;
+use crate::stored_plan::StandInHeader;
 use crate::{PartStatus, Store, StoreError, StoredPlan};
 
 const PLANS_AT_ONCE: usize = 32;
@@ -377,7 +378,7 @@ impl Store {
                 break;
             }
         }
-        let content = plan_content(plan, blocks, Content::default());
+        let content = plan_content(plan, blocks);
         self.replace(&name, &Envelope::new(&header, content)).await?;
         self.make_durable(&name).await
     }

@@ -8,7 +8,7 @@ use std::sync::Mutex;
 
 use etg_core::WindowId;
 
-use crate::envelope::{Content, Envelope};
+use crate::envelope::Envelope;
 
 /// A larger plan gets no copy, as whoever reads plans would need memory for that.
 const COPY_BYTES_MAX: usize = 256 << 10;
@@ -31,11 +31,22 @@ impl PlanCopies {
         }
     }
 
-    /// Empty content for the plan of `window`, with the copy that it is to carry.
-    pub fn content_for(&self, window: WindowId) -> Content {
+    /// The copy that the plan of `window` is to carry. It is empty if there is none.
+    pub fn carried_by(&self, window: WindowId) -> Vec<u8> {
         let copies = self.0.lock().unwrap();
         let copy = window.0.checked_sub(1).and_then(|before| copies.get(&WindowId(before)));
-        copy.map_or_else(Content::default, |copy| Content::default().attach(copy))
+        copy.cloned().unwrap_or_default()
+    }
+}
+
+impl crate::Store {
+    /// Reads the plan before that of `window`, unless it is too large for a copy or this handle has one. Without it, the plan of
+    /// `window` just carries none.
+    pub async fn fetch_copy_for(&self, window: WindowId) {
+        if self.is_pinned && window.0 > 0 && self.plan_copies.carried_by(window).is_empty() {
+            let store = self.clone().reading_up_to(3 * COPY_BYTES_MAX as u64);
+            _ = store.plan(WindowId(window.0 - 1)).await;
+        }
     }
 }
 

@@ -38,7 +38,7 @@ impl Store {
             let options = GetOptions { range: range.clone(), ..GetOptions::default() };
             let read = async {
                 let object = self.objects.get_opts(name, options).await?;
-                if object.meta.size > self.object_bytes_max {
+                if object.range.end - object.range.start > self.object_bytes_max {
                     return Ok(None);
                 }
                 object.bytes().await.map(Some)

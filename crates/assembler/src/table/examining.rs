@@ -43,7 +43,7 @@ pub struct Due {
     pub draw: Draw,
 }
 
-/// A part takes no further snapshot once their spans have this size.
+/// Up to version 11, a part takes no further snapshot once their spans have this size.
 pub const SNAPSHOTS_BYTES_MAX: usize = 1 << 20;
 /// Each lookup of copies may read much of an index, so none is for fewer spans than this.
 const LOOKED_UP_MIN: usize = 16 << 10;
@@ -179,7 +179,10 @@ impl<'p, 'a> Examiner<'p, 'a> {
                 self.record(IndexKind::Records, key, &record).await?;
                 return Ok(true);
             }
-            Decision::Show if self.snapshots_bytes < SNAPSHOTS_BYTES_MAX => {
+            Decision::Show
+                if self.window.plan.version >= etg_core::Version::V12
+                    || self.snapshots_bytes < SNAPSHOTS_BYTES_MAX =>
+            {
                 self.begin(Section::Arriving, id, Doubts::default());
                 self.snapshots_bytes += self.write_small(spans).await?;
                 self.record(IndexKind::Records, key, &Record::shown(id, number, findings.spans))

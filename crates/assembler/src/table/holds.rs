@@ -2,7 +2,7 @@
 //! still lack a snapshot.
 //!
 //! A list of all rows by their deadlines might not fit the memory. So rows are counted in groups, by the block of
-//! their first error, and the members of a group are found through that block's errors in its plan. A group keeps
+//! their first error, and the IDs of a group's members are in an arena, which spills to temporary files. A group keeps
 //! only bounds, which tell when none of its rows can be due. Otherwise its rows are looked at, and that makes the
 //! bounds exact again.
 //!
@@ -10,51 +10,99 @@
 //! touches the same: those that [are due](Row::is_due), and the first that [lack a snapshot](Row::lacks_snapshot).
 
 use std::collections::BTreeMap;
+use std::io;
 use std::ops::Range;
 
+use etg_lsm::{Arena, Extent};
+use etg_span::TraceId;
 use etg_stream::LogicalTime;
 use etg_table::{BlockId, Row, Window};
 
 /// As [`Pending::first_error`](etg_table::Pending).
 pub type FirstError = (LogicalTime, BlockId);
 
-#[derive(Default)]
-pub struct Holds(BTreeMap<FirstError, Group>);
+/// The number of an ID's digits, and its value.
+const ID_BYTES: usize = 1 + size_of::<u128>();
+/// The IDs get this share of a table's memory.
+const MEMORY_DIVISOR: usize = 64;
+/// A run has at most so many IDs, which are read at once.
+const RUN_LENGTH_MAX: usize = 4096;
+
+pub struct Holds {
+    groups: BTreeMap<FirstError, Group>,
+    ids: Arena,
+}
 
 #[derive(Default)]
 struct Group {
     rows: u64,
+    /// The IDs of all rows that have ever been in it.
+    runs: Vec<Extent>,
     /// No row had its last new span before this time.
     grown_at: LogicalTime,
     /// None had it after this time.
     grown_by: LogicalTime,
     may_have_large: bool,
-    /// Set if a row may lack a snapshot. So many of the block's errors come before the first such row.
+    /// Set if a row may lack a snapshot. Up to version 11, so many of the block's errors come before the first such row.
     unshown_from: Option<usize>,
 }
 
 impl Holds {
+    /// For a table that has so much memory.
+    pub fn new(table_bytes: usize) -> Self {
+        Self { groups: BTreeMap::new(), ids: Arena::new(table_bytes / MEMORY_DIVISOR) }
+    }
+
     /// Counts a row. If it `is_unknown`, as when it is rebuilt, it may need anything without being touched again.
-    pub fn add(&mut self, first_error: FirstError, is_unknown: bool, is_shown: bool) {
-        let group = self.0.entry(first_error).or_default();
+    pub fn add(
+        &mut self,
+        id: TraceId,
+        first_error: FirstError,
+        is_unknown: bool,
+        is_shown: bool,
+    ) -> io::Result<()> {
+        let mut encoded = [id.digits(); ID_BYTES];
+        encoded[1..].copy_from_slice(&id.value().to_le_bytes());
+        let (added, group) =
+            (self.ids.append(&encoded)?, self.groups.entry(first_error).or_default());
+        let has_room = |run: &Extent| (run.bytes as usize) < RUN_LENGTH_MAX * ID_BYTES;
+        match group.runs.last_mut().filter(|run| run.end() == added.start && has_room(run)) {
+            Some(run) => run.bytes += added.bytes,
+            None => group.runs.push(added),
+        }
         (group.rows, group.grown_at) = (group.rows + 1, LogicalTime(0));
         group.grown_by = LogicalTime(u64::MAX);
         group.may_have_large |= is_unknown;
         group.unshown_from = (is_unknown && !is_shown).then_some(0).or(group.unshown_from);
+        Ok(())
+    }
+
+    /// Where the [IDs](Self::ids) of a group's rows are, among those of rows that have left it.
+    pub fn runs(&self, first_error: FirstError) -> Vec<Extent> {
+        self.groups[&first_error].runs.clone()
+    }
+
+    pub fn ids(&self, run: Extent) -> io::Result<Vec<TraceId>> {
+        let mut bytes = Vec::new();
+        self.ids.read(run, &mut bytes)?;
+        let decode = |&[digits, value @ ..]: &[u8; ID_BYTES]| {
+            TraceId::new(u128::from_le_bytes(value), digits)
+        };
+        Ok(bytes.as_chunks().0.iter().map(decode).collect())
     }
 
     pub fn remove(&mut self, first_error: FirstError) {
-        let group = self.0.get_mut(&first_error).expect("each row is counted");
+        let group = self.groups.get_mut(&first_error).expect("each row is counted");
         group.rows -= 1;
         if group.rows == 0 {
-            self.0.remove(&first_error);
+            self.groups.remove(&first_error);
         }
     }
 
     /// Loosens the bounds of its group as far as `row` needs. Call it whenever a row has gained something.
     pub fn note(&mut self, row: &Row) {
         let Some(pending) = row.as_pending() else { return };
-        let group = self.0.get_mut(&pending.first_error).expect("each row is counted");
+        let group = self.groups.get_mut(&pending.first_error).expect("each row is counted");
         group.may_have_large |= row.pulled.is_large();
         group.grown_by = group.grown_by.max(row.pulled.newest);
         if group.grown_at > pending.first_error.0 {
@@ -64,13 +112,13 @@ impl Holds {
 
     /// Says where the first row of a group is that may lack a snapshot, if there is any.
     pub fn set_unshown(&mut self, first_error: FirstError, from: Option<usize>) {
-        self.0.get_mut(&first_error).expect("each row is counted").unshown_from = from;
+        self.groups.get_mut(&first_error).expect("each row is counted").unshown_from = from;
     }
 
     /// The held groups that may have a row which lacks a snapshot, oldest first, and where the first such row is.
     pub fn unshown<'a>(&'a self, window: &'a Window) -> impl Iterator<Item = (FirstError, usize)> {
         let held = self
-            .0
+            .groups
             .iter()
             .filter(|((_, block), _)| window.can_hold() && !window.unowned.contains_key(block));
         held.filter_map(|(&first_error, group)| Some((first_error, group.unshown_from?)))
@@ -79,8 +127,10 @@ impl Holds {
     /// Returns the groups that may have a row that is due in `window`, and forgets their bounds. The caller must
     /// [note](Self::note) each of their rows.
     pub fn take_due(&mut self, window: &Window) -> Vec<FirstError> {
+        let oldest = self.groups.values().map(|group| group.runs[0].start).min();
+        self.ids.forget_before(oldest.unwrap_or(self.ids.end()));
         let mut due = Vec::new();
-        for (&first_error @ (entered, block), group) in &mut self.0 {
+        for (&first_error @ (entered, block), group) in &mut self.groups {
             let has_expired = |grown_at| window.has_come(window.hold_end(entered, grown_at));
             let may_settle = |it: &Range<LogicalTime>| {
                 !it.is_empty() && it.start < group.grown_by && entered <= it.end
@@ -100,12 +150,13 @@ impl Holds {
 
     /// How many rows there are.
     pub fn rows(&self) -> u64 {
-        self.0.values().map(|group| group.rows).sum()
+        self.groups.values().map(|group| group.rows).sum()
     }
 
     /// How many rows are held, as their first error is owned, and a time before which no hold of theirs runs out.
     pub fn held(&self, window: &Window) -> (u64, Option<LogicalTime>) {
-        let held = || self.0.iter().filter(|((_, block), _)| !window.unowned.contains_key(block));
+        let held =
+            || self.groups.iter().filter(|((_, block), _)| !window.unowned.contains_key(block));
         let starts = held().map(|(&(entered, _), it)| window.hold_start(entered, it.grown_at));
         (held().map(|(_, it)| it.rows).sum(), starts.min().map(|it| window.hold_limit(it)))
     }

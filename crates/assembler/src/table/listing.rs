@@ -91,9 +91,11 @@ impl<'a> Table<'a> {
             let earlier = (start.max(table_of(plan).pending_from).0
                 ..end.min(admitted_by.plan.window).0)
                 .map(WindowId);
+            let errors = self.own_errors();
+            let own = (start..end).contains(&admitted_by.plan.window).then(|| admitted_by.clone());
             let own =
-                (start..end).contains(&admitted_by.plan.window).then(|| Ok(admitted_by.clone()));
-            let mut listings = plans.read_all(earlier).chain(stream::iter(own));
+                stream::iter(own).then(|it| plans.watchdog.during(plans.with_errors(it, errors)));
+            let mut listings = plans.read_all(earlier, errors).chain(own).boxed();
             while let Some(listing) = listings.try_next().await? {
                 for (block, entry) in blocks_of(&listing) {
                     for id in entry.indexed.errors.iter().map(|error| error.trace_id()) {
@@ -134,7 +136,7 @@ impl<'a> Table<'a> {
         })?;
         if let Some((before, after)) = change.flatten() {
             self.holds.remove(before);
-            self.holds.add(after, true, false);
+            self.holds.add(error.id, after, true, false)?;
         }
         Ok(change.is_some())
     }
@@ -167,7 +169,9 @@ impl<'a> Table<'a> {
                         pending.shown =
                             past.and_then(|it| it.shown).filter(|it| it.0 >= pending.since);
                         let is_rebuilt = admitted_by.window < plan.window;
-                        self.holds.add(pending.first_error, is_rebuilt, pending.shown.is_some());
+                        self.holds
+                            .add(id, pending.first_error, is_rebuilt, pending.shown.is_some())
+                            .map_err(SpillError::from)?;
                     }
                     let table = table_of(admitted_by);
                     let origin = Origin {

@@ -174,7 +174,7 @@ impl<'a> Table<'a> {
     pub async fn step(&mut self, stored: StoredPlan) -> Result<PartWriter<'a>, CallError> {
         let mut part = self.assembler.new_part(&stored, self.shard, &self.gaps);
         self.guesses.inspect(|(_, store)| part.redirect(store));
-        let listing = self.assembler.plans.remember(stored)?;
+        let listing = self.assembler.plans.remember(stored, self.shard)?;
         let (plan, has_blocks) = (&*listing.plan.clone(), !listing.blocks.is_empty());
         self.nearness.begin_window(&self.assembler.plans, &self.gaps, plan, table_of(plan)).await?;
         self.read_verdicts(plan).await?;
@@ -205,6 +205,11 @@ impl<'a> Table<'a> {
         self.set_answers(&mut part, Tallies::default());
         self.let_go();
         Ok(part)
+    }
+
+    /// The error spans that it needs of a plan.
+    fn own_errors(&self) -> crate::plan_log::Errors {
+        crate::plan_log::Errors::Of(self.shard, self.sharding.count)
     }
 
     /// Gives `part` the answers that are news, in the table's tallies and in those of a `sample`.

@@ -30,7 +30,7 @@ use super::spans::Spans;
 use super::{Table, table_of};
 use crate::Assembler;
 use crate::guesses::Guesses;
-use crate::plan_log::Listing;
+use crate::plan_log::{Errors, Listing};
 use crate::sorter::Sorter;
 
 const PARTS_AT_ONCE: usize = 16;
@@ -100,7 +100,7 @@ impl<'a> Table<'a> {
         let is_own = |key| TraceKey(key).shard(table.sharding.count) == shard.index();
         rare.resume(inherited.filter(|it| is_own(it.key)));
         let (postings_from, records_from) = indexes.choose_files(plan, earlier);
-        let (rows, listed, unowned, origins, holds, unsearched, touched) = Default::default();
+        let (rows, listed, unowned, origins, unsearched, touched) = Default::default();
         Ok(Self {
             assembler,
             guesses: None,
@@ -122,7 +122,7 @@ impl<'a> Table<'a> {
             listed,
             unowned,
             origins,
-            holds,
+            holds: super::holds::Holds::new(table_bytes),
             unsearched,
             deferred: Default::default(),
             turned_at: table.owed_from,
@@ -146,9 +146,10 @@ impl<'a> Table<'a> {
         self.rare.begin_rebuild(plan);
         let (postings_from, records_from) = self.unsaved_from;
         assembler.plans.sample((table.pending_from.0..plan.window.0).map(WindowId)).await?;
-        let batches =
-            |from: WindowId| assembler.plans.batches((from.0..plan.window.0).map(WindowId));
-        let mut listings = batches(table.pending_from);
+        let batches = |from: WindowId, errors| {
+            assembler.plans.batches((from.0..plan.window.0).map(WindowId), errors)
+        };
+        let mut listings = batches(table.pending_from, self.own_errors());
         // The first plans and the indexes of the files are fetched meanwhile, as each round takes a bucket long.
         let indexes = self.indexes.clone();
         let first = async { Ok(listings.try_next().await?) };
@@ -160,7 +161,7 @@ impl<'a> Table<'a> {
             self.add_errors(plan, &listings).await?;
             self.divide_memory();
         }
-        let mut listings = batches(postings_from.min(table.unowned_from));
+        let mut listings = batches(postings_from.min(table.unowned_from), Errors::None);
         while let Some(listings) = listings.try_next().await? {
             self.list_again(plan, &listings, postings_from).await?;
             self.divide_memory();
@@ -252,7 +253,7 @@ impl<'a> Table<'a> {
         let listed = &watchdog.during(store.list_records(expired.clone(), held_from)).await?;
         let expired = &expired;
         let parts = plans
-            .read_all((from.0..plan.window.0).map(WindowId))
+            .outlines((from.0..plan.window.0).map(WindowId))
             .map_err(CallError::from)
             .map_ok(|listing| {
                 let (window, shards) = (listing.plan.window, listing.plan.shards);
@@ -320,7 +321,7 @@ async fn open_records(
         records => return records,
     };
     let newest = store.latest_plan().await?.map_or(window, |it| it.window);
-    let mut later = plans.read_all((window.0 + 1..=newest.0).map(WindowId));
+    let mut later = plans.outlines((window.0 + 1..=newest.0).map(WindowId));
     while let Some(listing) = later.try_next().await? {
         let TableSummary { saved_below, has_unsaved, .. } = table_of(&listing.plan).finished;
         if saved_below > unsaved_from {

@@ -1,10 +1,9 @@
 //! Touches the rows that a window must look at although it has nothing new of them. `holds` says where they are.
 
-use std::collections::BTreeMap;
-
+use etg_core::Version;
 use etg_rpc::protocol::CallError;
 use etg_span::TraceId;
-use etg_table::{Pending, Window};
+use etg_table::{Pending, Row, Window};
 use futures::TryStreamExt;
 
 use super::Table;
@@ -19,41 +18,59 @@ const UNSHOWN_BATCH_MAX: usize = 512;
 impl Table<'_> {
     /// Touches the rows that [are due](etg_table::Row::is_due), or all if the plan says so.
     pub(super) async fn touch_due(&mut self, window: &Window<'_>) -> Result<(), CallError> {
-        let mut groups = BTreeMap::<_, Vec<_>>::new();
-        for first_error in self.holds.take_due(window) {
-            groups.entry(first_error.1.window()).or_default().push(first_error);
+        for group in self.holds.take_due(window) {
+            let is_due = |row: &Row| window.table.examines_all || row.is_due(window);
+            self.touch_members(window, group, |_| true, is_due).await?;
         }
-        let mut listings =
-            self.assembler.plans.read_all(Vec::from_iter(groups.keys().copied()).into_iter());
-        while let Some(listing) = listings.try_next().await? {
-            for &group in &groups[&listing.plan.window] {
-                let mut errors = listing.blocks[group.1.place()].indexed.errors.iter().peekable();
-                while errors.peek().is_some() {
-                    let batch = errors.by_ref().take(self.batch_length());
-                    let ids = Vec::from_iter(batch.map(|error| error.trace_id()));
-                    self.complete_members(window, group, &ids, |_| true).await?;
-                    for id in ids {
-                        let look = member(group, |kept| {
-                            self.holds.note(&kept.row);
-                            if window.table.examines_all || kept.row.is_due(window) {
-                                kept.touch(window.plan.window, &mut self.touched);
-                            }
-                        });
-                        self.rows.with(id.key(self.secret), id, look).map_err(SpillError::from)?;
-                    }
-                    self.sort_touched().await?;
+        Ok(())
+    }
+
+    /// Touches the rows that [lack a snapshot](Row::lacks_snapshot). Any that stays without one is noted again afterwards.
+    pub(super) async fn touch_unshown(&mut self, window: &Window<'_>) -> Result<(), CallError> {
+        if window.plan.version < Version::V12 {
+            return self.touch_oldest_unshown(window).await;
+        }
+        for (group, _) in Vec::from_iter(self.holds.unshown(window)) {
+            let lacks_snapshot = |row: &Row| row.lacks_snapshot(window);
+            self.touch_members(window, group, |it| it.shown.is_none(), lacks_snapshot).await?;
+            self.holds.set_unshown(group, None);
+        }
+        Ok(())
+    }
+
+    /// Touches each row of `group` that `is_wanted`. That takes its older spans, which are searched for if it `may_be_wanted`.
+    async fn touch_members(
+        &mut self,
+        window: &Window<'_>,
+        group: FirstError,
+        may_be_wanted: fn(&Pending) -> bool,
+        is_wanted: impl Fn(&Row) -> bool,
+    ) -> Result<(), CallError> {
+        for run in self.holds.runs(group) {
+            let ids = self.holds.ids(run).map_err(SpillError::from)?;
+            for ids in ids.chunks(self.batch_length()) {
+                self.complete_members(window, group, ids, may_be_wanted).await?;
+                for &id in ids {
+                    let look = member(group, |kept| {
+                        self.holds.note(&kept.row);
+                        if is_wanted(&kept.row) {
+                            kept.touch(window.plan.window, &mut self.touched);
+                        }
+                    });
+                    self.rows.with(id.key(self.secret), id, look).map_err(SpillError::from)?;
                 }
+                self.sort_touched().await?;
             }
         }
         Ok(())
     }
 
-    /// Touches the oldest rows that [lack a snapshot](etg_table::Row::lacks_snapshot), as many as a part has
-    /// room for. Those that are touched already do not count. Any that stays without one is noted again afterwards.
-    pub(super) async fn touch_unshown(&mut self, window: &Window<'_>) -> Result<(), CallError> {
+    /// Up to version 11, a part has room for only so many snapshots. They go to the oldest rows, in the order of their errors
+    /// in the plans. Rows that are touched already do not count.
+    async fn touch_oldest_unshown(&mut self, window: &Window<'_>) -> Result<(), CallError> {
         let (groups, mut bytes) = (Vec::from_iter(self.holds.unshown(window)), 0);
         let windows = Vec::from_iter(groups.iter().map(|((_, block), _)| block.window()));
-        let mut listings = self.assembler.plans.read_all(windows.into_iter());
+        let mut listings = self.assembler.plans.read_all(windows.into_iter(), self.own_errors());
         for (group, mut place) in groups {
             let listing = listings.try_next().await?.expect("there is one for each group");
             let errors = listing.blocks[group.1.place()].indexed.errors.iter();

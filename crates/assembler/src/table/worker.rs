@@ -18,9 +18,9 @@ use etg_core::{Look, Plan, Tallies, WindowId};
 use etg_rpc::Throttle;
 use etg_rpc::protocol::CallError;
 use etg_store::{PartStatus, PartWriter, StoredPlan};
-use futures::StreamExt;
-use futures::future::try_join_all;
+use futures::future::{BoxFuture, try_join_all};
 use futures::stream::FuturesUnordered;
+use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::{Notify, mpsc};
 use tokio::time::Instant;
 use tracing::{info, warn};
@@ -36,6 +36,9 @@ use crate::queues::{Reply, Request, Worker};
 
 /// The sampler may fall behind by so many windows. Further ones go without a sample.
 const SAMPLED_WINDOWS_MAX: usize = 4;
+
+/// So many plans of unfinished windows are read at once.
+const PLANS_AT_ONCE: usize = 16;
 
 /// The way to a shard's sampler, and what that has found.
 struct Sampling {
@@ -108,12 +111,21 @@ impl Sampling {
 
 impl Assembler {
     /// Does the work on the tables of traces. It must be running for as long as this assembler takes calls.
-    pub async fn run_tables(&self) -> Infallible {
+    ///
+    /// Each shard's work is one future, which `execute` may move to another thread. Dropping what that returns must end the work.
+    /// The simulator returns the future itself, so that all shards share the caller's thread.
+    pub async fn run_tables<F: Future<Output = ()>>(
+        self: &Arc<Self>,
+        execute: impl Fn(BoxFuture<'static, ()>) -> F,
+    ) -> Infallible {
         let mut workers = FuturesUnordered::new();
         loop {
             let unstarted = std::mem::take(&mut *self.tables.unstarted.lock().unwrap());
-            workers
-                .extend(unstarted.into_iter().map(|(worker, requests)| worker.run(self, requests)));
+            for (worker, requests) in unstarted {
+                let assembler = self.clone();
+                workers
+                    .push(execute(Box::pin(async move { worker.run(&assembler, requests).await })));
+            }
             tokio::select! {
                 biased;
                 () = self.tables.has_unstarted.notified() => {}
@@ -194,10 +206,10 @@ impl Worker {
                 };
                 let step = async {
                     if is_new {
-                        table.rebuild(&newest).await?;
+                        assembler.stages.time("takeover", table.rebuild(&newest)).await?;
                     }
                     sampling.report_to(table);
-                    table.step(plan).await
+                    assembler.stages.time("step", table.step(plan)).await
                 };
                 let mut part =
                     step.await.inspect_err(|_| note_damage(&table.indexes, damaged_in))?;
@@ -250,14 +262,16 @@ impl Worker {
         }
         let oldest =
             plan.finished_below.max(table_of(&plan).sharding.since).max(next.unwrap_or_default());
+        let earlier = stream::iter((oldest.0..table_of(&plan).follows.0).rev().map(WindowId));
+        let mut earlier =
+            earlier.map(|it| store.existing_outline(it)).buffered(PLANS_AT_ONCE).boxed();
         let mut plans = vec![plan];
-        while table_of(&plans[0]).follows > oldest {
-            let before = WindowId(table_of(&plans[0]).follows.0 - 1);
-            match watchdog.during(store.existing_plan(before)).await? {
-                finished if finished.is_stand_in() => break,
-                before => plans.insert(0, before),
-            }
+        while let Some(before) =
+            watchdog.during(earlier.try_next()).await?.filter(|it| !it.is_stand_in())
+        {
+            plans.extend((before.shards > 0).then_some(before));
         }
+        plans.reverse();
         table.take_if(|table| table.next < table_of(&plans[0]).follows);
         if table.is_none() {
             let exist =
@@ -278,7 +292,8 @@ impl Worker {
             match next {
                 Publish::Part { part, published, reply } => {
                     let digest = part.digest();
-                    let (summary, is_own) = watchdog.during(part.publish()).await?;
+                    let (summary, is_own) =
+                        assembler.stages.time("publish", watchdog.during(part.publish())).await?;
                     // The other assembler's part may lack the rows that this one had.
                     let Published(indexes, _, rows, _) = &published;
                     indexes.state.lock().unwrap().epoch += u32::from(!is_own && rows.is_in_parts);

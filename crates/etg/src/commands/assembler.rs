@@ -17,6 +17,7 @@ use tracing::warn;
 use super::init;
 use crate::flags::{KafkaConfigFlag, RetentionFlags, Source, open_log, spare_memory};
 use crate::node::members::{MemberFlags, Membership};
+use crate::node::shard_threads::ShardThreads;
 use crate::node::{NodeFlags, boot_time, identity, terminated, topic};
 
 const PROOF_RETRY_INTERVAL: Duration = Duration::from_secs(2);
@@ -57,6 +58,7 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
     let memory = spare_memory(args.node.memory, collectors, streams, "--memory")?;
     let (memory, streams_max) = leave_room_for_partitions(memory, &manifest);
     let limits = AssemblerLimits::for_store(memory, &manifest);
+    let threads = ShardThreads::new(limits.parts)?;
     let collectors = membership.collectors(&manifest)?;
     let assembler = Assembler::new(store.clone(), manifest.clone(), collectors, limits);
     let assembler = Arc::new(assembler.with_streams_max(streams_max).after_waiting(away_for));
@@ -67,6 +69,8 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
     let log = own_log(args.streams.as_ref(), &args.node, &store, &manifest).await?;
     let watch = Arc::new(Watch::new(assembler.clone(), store.clone(), manifest.clone()));
     monitor.set_watch(watch.clone());
+    let timed = assembler.clone();
+    monitor.set_more_metrics(move |registry| timed.stages.register(registry));
     let mut terminated = std::pin::pin!(terminated(&monitor)?);
     let plan = async {
         loop {
@@ -101,7 +105,7 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
         biased;
         served = args.node.serve(monitor.serve(assembler.clone()), Role::Assembler, &store, &manifest) => served,
         planned = plan => planned,
-        never = assembler.run_tables() => match never {},
+        never = assembler.run_tables(|work| threads.execute(work)) => match never {},
         never = topic::publish(&assembler, client.as_ref(), &args.group) => match never {},
         Some(never) = OptionFuture::from(trimming) => match never {},
         Some(error) = OptionFuture::from(log.as_ref().map(identity::log_is_replaced)) => Err(error),

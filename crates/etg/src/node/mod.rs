@@ -8,6 +8,7 @@ pub mod following;
 pub mod identity;
 pub mod members;
 pub mod metrics;
+pub mod shard_threads;
 pub mod supervised;
 pub mod suspension;
 pub mod topic;
@@ -108,7 +109,7 @@ impl NodeFlags {
         self.log.start(name);
         supervised::die_with_supervisor()?;
         tokio::spawn(metrics::serve(self.metrics, monitor.clone()));
-        allocator::use_one_heap();
+        allocator::use_heaps(1);
         tokio::spawn(allocator::keep_within(self.memory));
         let ((store, manifest), away_for) = self.store.wait_timed().await?;
         self.reload_certificates(monitor)?;

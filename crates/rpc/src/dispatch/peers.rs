@@ -738,7 +738,8 @@ mod tests {
         });
         let nodes = workers.iter().map(|it| it.clone() as Arc<dyn Node>).collect();
         let peers = Peers::new("assembler", nodes, Duration::from_millis(300));
-        let call = Call::Assemble { window: WindowId(0), shard: 0, cut_off: Vec::new() };
+        let call =
+            Call::Assemble { window: WindowId(0), shard: 0, cut_off: Vec::new(), enclosure: None };
         let (node, _) = peers.ask(0..2, &call, |_| {}).await.unwrap();
         (node, workers[1].worked_millis.load(Relaxed))
     }

@@ -52,7 +52,7 @@ impl CallLimits {
         calls: 8,
         call_time: Some(Duration::from_secs(10)),
     };
-    /// An assembler takes tiny requests, which may wait and work for long.
+    /// An assembler takes small requests, which may wait and work for long.
     pub const ASSEMBLER: Self =
-        Self { request_bytes: 1 << 10, calls_per_caller: 64, calls: 1024, call_time: None };
+        Self { request_bytes: 128 << 10, calls_per_caller: 64, calls: 128, call_time: None };
 }

@@ -56,7 +56,12 @@ fn without_estimates(answer: Answer) -> Answer {
 fn draw_call(input: &mut Unstructured) -> Option<Call> {
     let call = match choose(input, 8) {
         0 => return decode(&some_bytes(input)).ok(),
-        1 => Call::Assemble { window: Default::default(), shard: 0, cut_off: Vec::new() },
+        1 => Call::Assemble {
+            window: Default::default(),
+            shard: 0,
+            cut_off: Vec::new(),
+            enclosure: None,
+        },
         _ => GENUINE.calls[choose(input, GENUINE.calls.len())].clone(),
     };
     Some(match (call, choose(input, 8)) {

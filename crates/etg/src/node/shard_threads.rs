@@ -1,0 +1,47 @@
+//! The threads on which an assembler runs its shards. Its main thread is left with the leader's work and the calls.
+
+use std::io;
+use std::num::NonZero;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use tokio::runtime::{Builder, Runtime};
+
+use super::suspension;
+use crate::allocator;
+
+/// A pool of threads. An assembler whose budget has room for only one step at a time has none.
+pub struct ShardThreads {
+    pool: Option<Runtime>,
+}
+
+impl ShardThreads {
+    /// For an assembler that has the memory for so many `steps` at once.
+    pub fn new(steps: usize) -> io::Result<Self> {
+        if steps == 1 {
+            return Ok(Self { pool: None });
+        }
+        let count = steps.min(std::thread::available_parallelism().map_or(1, NonZero::get));
+        // Threads that share a heap wait for its lock.
+        allocator::use_heaps(1 + count);
+        let mut builder = Builder::new_multi_thread();
+        builder.worker_threads(count).max_blocking_threads(16).thread_name("shard");
+        Ok(Self { pool: Some(builder.enable_all().build()?) })
+    }
+
+    /// Runs `work` until it ends or the result is dropped. A panic is passed on to the caller.
+    pub fn execute(&self, work: BoxFuture<'static, ()>) -> BoxFuture<'static, ()> {
+        let Some(pool) = &self.pool else { return work };
+        let (work, handle) = suspension::guarded(work).remote_handle();
+        pool.spawn(work);
+        handle.boxed()
+    }
+}
+
+impl Drop for ShardThreads {
+    fn drop(&mut self) {
+        if let Some(pool) = self.pool.take() {
+            pool.shutdown_background();
+        }
+    }
+}
