@@ -29,7 +29,7 @@ plant any-hiccup-is-an-outage 'a_change_of_a_partitions_leader neither_an_electi
 file=senders/src/model.rs plant short-outage-is-ignored stalls_for_under_a_second \
     'caught_up(Backoff::Tcp, it.millis).min(during.end.plus(self.reach_millis))' 'during.start'
 file=senders/src/model.rs plant second-outage-of-a-topic-is-not-dated-back 'retries_into_a_second_outage runs_into_a_stall' \
-    'self.outages.retries_at(during.start, self.reach_millis, |_| true)' 'Retries { due_since: during.start, backed_off_millis: 0 }'
+    'self.outages.retries_at(during.start, self.reach_millis, |_| true)' 'Retries::none(during.start)'
 file=senders/src/model.rs plant every-producer-backs-off is_down_for_as_long_costs \
     'it.is_otlp && !it.is_log && failed_millis >= LOSS_MILLIS_MIN' 'true'
 plant cut-entered-by-its-request a_cut_that_takes_long \
@@ -371,7 +371,7 @@ file=senders/src/model.rs plant short-interruptions-are-not-joined in_a_crash_lo
 
 file=planner/src/receivers/process.rs
 file=senders/src/model.rs plant retries-meet-no-second-fault runs_into_a_second_failed \
-    'due_since < during.start' 'false'
+    'retries.due_since < during.start' 'false'
 plant stall-is-ignored as_long_after_a_short_pause \
     'millis.saturating_sub(unseen_millis(report, until_millis))' '0'
 plant silent-receiver-is-awaited-for-ever 'a_receiver_is_cut_from a_receiver_is_killed a_receiver_is_paused_for_longer
@@ -381,7 +381,7 @@ plant silent-receiver-is-awaited-for-ever 'a_receiver_is_cut_from a_receiver_is_
 plant reported-fault-is-ignored a_receivers_replies_are_lost \
     'new_fault_millis > 0 || is_refusing' 'false'
 plant drain-is-a-fault 'drain_one_by_one by_a_surge' \
-    'self.saved.health = ReceiverHealth::Stopped' 'self.fail(false, outages)'
+    'self.saved.health = ReceiverHealth::Stopped' '_ = self.fail()'
 
 file=senders/src/outages.rs
 plant no-fault-extends-a-wait 'less_than_a_senders_timeout everything_is_paused all_nodes_are_paused_for_longer all_receivers_lose_power
@@ -875,3 +875,43 @@ plant an-example-gets-one-look far_from_its_call 'look.is_first' 'false'
 file=store/src/sweep.rs
 plant records-go-with-their-plans the_records_that_still_count \
     'records_from.min(low_watermark.plans_from)' 'low_watermark.plans_from'
+
+# Senders that are turned away, get stuck or move on.
+file=senders/src/model.rs
+plant refused-senders-do-not-rest 'refused_again_and_again a_minute_after_an_overload' \
+    'rest_millis.saturating_sub(refusals.unseen_millis)' '0'
+plant failover-is-ignored 'a_lost_zone_costs with_a_failover_a_receiver_that_was_killed' \
+    'failover_millis.unwrap_or(u64::MAX)' 'u64::MAX'
+plant quick-retries-mark-traces with_quick_retries \
+    'retry_millis.is_some()' 'false'
+plant slow-write-is-awaited-twice a_slow_write_is_waited_for_once \
+    'rest_millis + NEXT_REQUEST_MILLIS' 'rest_millis + NEXT_REQUEST_MILLIS + millis'
+plant patience-is-five-minutes over_five_minutes \
+    'Some(self.patience_millis)' 'Some(300_000)'
+file=planner/src/waiting.rs
+plant waiting-traces-are-no-rows waits_for_senders_is_shown \
+    'wait_millis >= WAIT_MILLIS_MIN' 'false'
+plant waiting-rows-have-no-budget beyond_the_budget_for_waiting_rows \
+    'self.table.held < rows_max' 'true'
+file=planner/src/receivers/process.rs
+plant 650-refusals-end-a-failure a_refusal_just_after_a_pause \
+    'count > report.refused_unready.saturating_sub(last.refused_unready)' 'was_accepting'
+plant 301-no-failure-is-taken-back prolongs_no_fault \
+    'report.fault_millis == last.fault_millis' 'false'
+file=log/src/health.rs
+plant 650-pause-is-reported-again wakes_after_a_minute \
+    'notes.current().without_pause()' 'notes.current()'
+file=receive/src/evidence.rs
+plant 459-last-delivery-is-not-noted whose_last_export_reaches \
+    'age >= QUIET_AFTER' 'false'
+file=planner/src/exposing/rules.rs
+plant 457-no-connection-is-followed whose_own_link_is_cut \
+    'self.follow_connections(&mut all, blocks)' '()'
+plant 459-no-sender-is-stuck 'stays_with_a_failed_receiver lost_with_its_senders' \
+    'all.extend(self.expose_resources(lost))' '()'
+plant 622-first-retry-is-a-backoff move_at_their_first_retry \
+    'it.time.since(lost.stuck.start) <= FIRST_RETRY_MILLIS' 'it.time.since(lost.stuck.start) <= MOVED_WITHIN_MILLIS'
+plant 700-coming-back-is-leaving after_a_short_kill \
+    'it.slot != lost.slot' 'true'
+plant 701-replacement-is-the-same-receiver replacement_with_the_same_slot \
+    'lost.is_slot_taken' 'false'

@@ -11,7 +11,7 @@ use etg_core::{
 use etg_stream::{Cursor, LogicalTime, Offset, StreamEnd, StreamId};
 
 use super::cuts::Cuts;
-use super::exposing::Deliveries;
+use super::exposing::SenderEvidence;
 use super::history::History;
 use super::intervals::Intervals;
 use super::learning::Learner;
@@ -128,7 +128,7 @@ pub struct Planner {
     pub(super) expired_below: WindowId,
     /// The size and the output of all that earlier plans have accounted for.
     pub(super) stored_bytes: u64,
-    pub(super) deliveries: Deliveries,
+    pub(super) deliveries: SenderEvidence,
     pub(super) output: OutputCounts,
 
     pub(super) ready: VecDeque<Action>,
@@ -150,7 +150,7 @@ impl Planner {
         let mut planner = Self {
             revision: stored.as_ref().map(|plan| plan.revision.clone()).unwrap_or_default(),
             requested: setup.settings.clone(),
-            deliveries: Deliveries::default(),
+            deliveries: SenderEvidence::default(),
             cuts: Cuts::resume(stored.as_deref(), now),
             ends: Vec::new(),
             intervals: Vec::new(),
@@ -198,8 +198,7 @@ impl Planner {
         for entry in entries {
             let history = &mut self.histories[entry.indexed.block.stream.index()];
             history.add(entry, window, None, summaries_max);
-            self.deliveries.add(entry);
-            self.deliveries.forget_before(entry.entered.start);
+            self.deliveries.replay(entry);
         }
     }
 

@@ -7,7 +7,6 @@ use std::sync::Arc;
 use etg_core::{Exposures, Needs, PartSummary, Plan, Sharding, TablePlan, TableSummary, WindowId};
 use etg_stream::{LogicalTime, Position};
 
-use super::exposing::Step;
 use super::history::History;
 use super::state::Planner;
 use super::windows::Windows;
@@ -78,20 +77,13 @@ impl Planner {
 
     /// The [`TablePlan::exposures`] of the next window, and whether one of the last has ended.
     fn exposures(&self) -> (Exposures, bool) {
-        let (settings, none) = (&self.setup.settings, Exposures::default());
-        let since = self.stored.as_ref().map(|it| it.indexed_until).unwrap_or_default();
-        let step = Step {
-            time: since..self.cuts.indexed_until.logical,
-            stuck: &settings.senders.stuck(&self.cuts.faults),
-            reach_millis: self.reach_millis(),
-            failover_millis: settings.senders.failover_millis,
-            hold_millis: settings.hold.as_ref().map_or(0, |it| it.millis).max(self.reach_millis()),
-            lookback_millis: settings.bounds.behind().millis.unwrap_or(0),
-        };
-        let last = self.last_table_plan().map_or(&none, |it| &it.exposures);
-        let next = self.deliveries.exposures(last, &self.unplanned.entries, &step);
-        let has_ended = step.ends_any(last, &next);
-        (next, has_ended)
+        let listed = (&self.unplanned.entries[..], self.cuts.indexed_until.logical);
+        self.deliveries.exposures(
+            self.stored.as_deref(),
+            listed,
+            &self.setup.settings,
+            &self.cuts.faults,
+        )
     }
 
     fn follows(&self) -> WindowId {

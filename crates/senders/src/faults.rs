@@ -70,6 +70,12 @@ pub struct Failure {
     pub was_never_used: bool,
     /// The slot that it had claimed, if it is known to have accepted any request.
     pub slot: Option<StreamId>,
+    /// A receiver at another address has taken that slot over.
+    #[serde(default)]
+    pub is_slot_taken: bool,
+    /// It is known to have refused requests, or to have been dead. Tries then fail without hanging, so senders back off faster.
+    #[serde(default)]
+    pub fails_tries_at_once: bool,
     /// Its [`ReceiverReport::has_grpc_senders`](etg_core::ReceiverReport::has_grpc_senders).
     pub has_grpc_senders: bool,
     /// When a receiver was accepting at its address again.

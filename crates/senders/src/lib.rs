@@ -36,5 +36,5 @@ pub use backoff::{
 };
 pub use faults::{Break, Cause, Failure, Faults, How, Refusals, StreamsAway};
 pub use losses::{Loss, UnderWay};
-pub use model::SenderModel;
+pub use model::{LostReceiver, SenderModel};
 pub use outages::{OutageKind, Outages};

@@ -43,6 +43,19 @@ pub struct SenderModel {
     pub patience_millis: u64,
 }
 
+/// A receiver's failure, as far as it concerns that receiver's own senders.
+#[derive(Clone, Debug)]
+pub struct LostReceiver {
+    /// The slot that it had.
+    pub slot: StreamId,
+    /// From the failure until no sender can be stuck there any longer. It is empty if senders are declared to leave.
+    pub stuck: Range<LogicalTime>,
+    /// See [`Failure::fails_tries_at_once`].
+    pub fails_tries_at_once: bool,
+    /// See [`Failure::is_slot_taken`].
+    pub is_slot_taken: bool,
+}
+
 impl Default for SenderModel {
     fn default() -> Self {
         Self {
@@ -75,8 +88,8 @@ impl SenderModel {
         !(self.leave_failed_receivers() || how == How::Stopped && self.is_balanced)
     }
 
-    /// The slots of the failed receivers, and for which time their senders may be stuck there. That is empty if they are declared to leave.
-    pub fn stuck(self, faults: &Faults) -> Vec<(StreamId, Range<LogicalTime>)> {
+    /// The receivers that have failed, or stopped without their senders leaving.
+    pub fn lost_receivers(self, faults: &Faults) -> Vec<LostReceiver> {
         let stuck = |Fault { during, cause }: &Fault| {
             let Cause::Failure(failure) = cause else { return None };
             let (since, backoff) = (during.start, Backoff::of_senders(failure.has_grpc_senders));
@@ -89,7 +102,12 @@ impl SenderModel {
                 .fold(since.plus(self.patience_millis), Ord::min);
             let end = if self.may_stay(failure.how) { end } else { since };
             (failure.how == How::Failed || failure.how == How::Stopped && !self.follows_drains())
-                .then_some((failure.slot?, since..end))
+                .then_some(LostReceiver {
+                    slot: failure.slot?,
+                    stuck: since..end,
+                    fails_tries_at_once: failure.fails_tries_at_once,
+                    is_slot_taken: failure.is_slot_taken,
+                })
         };
         faults.recent.iter().filter_map(stuck).collect()
     }

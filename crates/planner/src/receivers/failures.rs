@@ -37,6 +37,10 @@ impl Receivers {
                     address: process.address(),
                     how,
                     slot: process.used_slot(),
+                    is_slot_taken: self.accepting().any(|it| {
+                        it.used_slot() == process.used_slot() && it.address() != process.address()
+                    }),
+                    fails_tries_at_once: back.is_some() || since < process.saved.refused_at,
                     was_never_used: process.was_never_used(),
                     has_grpc_senders: process.saved.has_grpc_senders,
                     back,

@@ -245,3 +245,27 @@ fn a_machine_that_is_lost_with_its_senders_delays_no_other_senders_traces_by_ove
     }
     assert!(longest[0] > seconds(290.0) && longest[1] <= seconds(35.0), "{longest:?}");
 }
+
+/// Its tries fail at once, so some of its requests rest for far longer than the receiver was away.
+#[test]
+fn traces_wait_for_their_sender_that_comes_back_to_a_receiver_after_a_short_kill() {
+    let script = (0..150).fold(collectors(2).senders(|it| it.stays = true), |it, number| {
+        let root = SdkSpan::new(Role::Server).failed().enters(0, 15.5);
+        let at = 20.1 + f64::from(number) / 1_000.0;
+        it.sdk_trace(&[root, SdkSpan::new(Role::Internal).child_of(0).enters(0, at)])
+    });
+    let script = with_steady_senders(script, |_| 70.0).keeps_traces_whole();
+    script.clone().fault(20.0..32.0, Crash(Receiver(0))).check();
+    script.clone().fault(20.0..32.0, etg_sim::Fault::StoreAway(vec![Receiver(0)])).check();
+    script.fault(20.0..33.5, Pause(Receiver(0))).waits_at_most(35.0).check();
+}
+
+/// The second receiver has the slot of the first at another address. The sender is there within 5 s, and next noted after 17 s.
+#[test]
+fn a_sender_that_reaches_a_replacement_with_the_same_slot_has_moved() {
+    let script = Script::receivers(3).layout(|it| it.receivers[1].slot = 0).connected_senders();
+    let failure = |at| [SdkSpan::new(Role::Server).failed().enters(0, at)];
+    let script = [57.0, 62.0, 77.0].into_iter().fold(script, |it, at| it.sdk_trace(&failure(at)));
+    let script = script.fault(..60.5, Crash(Receiver(1))).fault(60.0.., Crash(Receiver(0)));
+    script.waits_at_most(35.0).check();
+}

@@ -1,0 +1,106 @@
+//! When each resource last came to each receiver, as the recent [notices](Notice) say. A new planner learns that again from the plans.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use etg_core::{BlockEntry, ConnectionId, Notice, ResourceId};
+use etg_senders::LostReceiver;
+use etg_stream::{LogicalTime, StreamId};
+
+/// By this time after a receiver's failure, a resource that also uses other receivers has been noted at one of them.
+pub const MOVED_WITHIN_MILLIS: u64 = Notice::REPEATED_AFTER_MILLIS + 5_000;
+/// What a receiver has taken just before its failure can enter the log so much later.
+pub const LAST_WRITE_MILLIS: u64 = 5_000;
+/// A resource that has been quiet for longer when its receiver fails is not waited for.
+pub const QUIET_MILLIS_MAX: u64 = Notice::REPEATED_AFTER_MILLIS + 60_000;
+/// A sender may open its next connection so long before the failure of the last is in the log.
+const OPENING_KEPT_MILLIS: u64 = 10_000;
+/// So many deliveries are remembered, in about 3 MB, and as many openings.
+const REMEMBERED_MAX: usize = 64 << 10;
+
+/// By when a sender has delivered again, and to which slot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Heard {
+    pub time: LogicalTime,
+    pub slot: StreamId,
+}
+
+#[derive(Debug, Default)]
+pub struct Deliveries {
+    delivered: BTreeMap<(ResourceId, StreamId), Range<LogicalTime>>,
+    /// The last connection that has begun with each resource.
+    opened: BTreeMap<ResourceId, (ConnectionId, Heard)>,
+    pruned_at: LogicalTime,
+}
+
+impl Deliveries {
+    /// Takes in a block that is to be listed, or has been.
+    pub fn add(&mut self, BlockEntry { indexed, entered, .. }: &BlockEntry) {
+        for notice in &indexed.notices {
+            let (resource, ago_millis) = match *notice {
+                Notice::Delivered(resource) | Notice::Opened(_, resource) => (resource, 0),
+                Notice::LastDelivered(resource, millis) => (resource, millis.into()),
+                Notice::Failed { .. } | Notice::Answered(_) => continue,
+            };
+            let came = entered.start.minus(ago_millis)..entered.end.minus(ago_millis);
+            let key = (resource, indexed.block.stream);
+            if self.delivered.len() < REMEMBERED_MAX || self.delivered.contains_key(&key) {
+                let known = self.delivered.entry(key).or_default();
+                *known = known.start.max(came.start)..known.end.max(came.end);
+            }
+            if let Notice::Opened(connection, _) = *notice
+                && self.opened.len() < REMEMBERED_MAX
+            {
+                self.opened
+                    .insert(resource, (connection, Heard { time: entered.end, slot: key.1 }));
+            }
+        }
+    }
+
+    /// Forgets what no plan after that of this `time` needs.
+    pub fn forget_before(&mut self, time: LogicalTime) {
+        if time.since(self.pruned_at) >= OPENING_KEPT_MILLIS {
+            self.delivered
+                .retain(|_, it| time.since(it.end) <= QUIET_MILLIS_MAX + MOVED_WITHIN_MILLIS);
+            self.opened.retain(|_, it| time.since(it.1.time) <= OPENING_KEPT_MILLIS);
+            self.pruned_at = time;
+        }
+    }
+
+    /// The resources that the `lost` receiver has noted in its last so many `millis`.
+    pub fn resources_of(
+        &self,
+        lost: &LostReceiver,
+        millis: u64,
+    ) -> impl Iterator<Item = ResourceId> {
+        let own = self.delivered.iter().filter(move |((_, slot), came)| {
+            *slot == lost.slot && lost.stuck.start.since(came.end) <= millis
+        });
+        own.map(|((resource, _), _)| *resource)
+    }
+
+    /// The earliest known delivery of `resource` since its receiver was `lost`.
+    pub fn heard_since(&self, resource: ResourceId, lost: &LostReceiver) -> Option<Heard> {
+        // A sender that moves at once delivers within the very cut in which the failure begins, and may have nothing more to send.
+        self.earliest(resource, |slot, came| match slot == lost.slot {
+            true => lost.stuck.start.plus(LAST_WRITE_MILLIS) < came.start,
+            false => lost.stuck.start < came.end,
+        })
+    }
+
+    /// Of the last deliveries of `resource` to each slot, the earliest that `counts`.
+    pub fn earliest(
+        &self,
+        resource: ResourceId,
+        counts: impl Fn(StreamId, &Range<LogicalTime>) -> bool,
+    ) -> Option<Heard> {
+        let all = self.delivered.range((resource, StreamId(0))..=(resource, StreamId(u32::MAX)));
+        let counted = all.filter(|((_, slot), came)| counts(*slot, came));
+        counted.map(|(&(_, slot), came)| Heard { time: came.end, slot }).min()
+    }
+
+    /// The last connection that has begun with `resource`, if that was recent.
+    pub fn last_opening(&self, resource: ResourceId) -> Option<(ConnectionId, Heard)> {
+        self.opened.get(&resource).copied()
+    }
+}

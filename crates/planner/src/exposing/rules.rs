@@ -1,0 +1,225 @@
+//! When an [exposure](Exposure) begins and ends.
+//!
+//! | It begins when | Its sender is heard again when | Without that it ends |
+//! |---|---|---|
+//! | A connection falls silent, or a request on it is cut off | It answers, a new connection begins with its resource, or that comes to another receiver | After the hold, with a mark |
+//! | A receiver has failed, and one of its resources has come to no other since | That resource comes anywhere | Once its senders can no longer be stuck |
+//!
+//! It ends one backoff after its sender is heard again. An address alone never counts for that, as senders share addresses. Instances
+//! of a service can share a resource too, so one that comes on an old connection counts only from 5 s on, when the traces are marked anyway.
+//!
+//! A sender that leaves a failed receiver at its first retry was never stuck, and all traces wait for that retry anyway. So if its
+//! resource comes to another receiver within [`FIRST_RETRY_MILLIS`], its exposures end at once.
+//!
+//! For example, a receiver is killed at 100 s and is back at 112 s. One of its senders is heard at another receiver at 108 s, and has no
+//! exposure. A second is heard only at the same receiver, at 113 s. Each of its other requests may have been refused four times by then, so its traces wait until 137.5 s.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use etg_core::{BlockEntry, Exposure, Exposures, Failed, Notice, Route};
+use etg_senders::{BACKOFF_MILLIS_FIRST, Backoff, FAILOVER_MILLIS, LOSS_MILLIS_MIN, LostReceiver};
+use etg_stream::{LogicalTime, StreamId};
+
+use super::deliveries::{
+    Deliveries, Heard, LAST_WRITE_MILLIS, MOVED_WITHIN_MILLIS, QUIET_MILLIS_MAX,
+};
+
+/// A sender's next export is due within 5 s of a fault. By this time that has failed and been retried.
+pub const FIRST_RETRY_MILLIS: u64 = 5_000 + FAILOVER_MILLIS;
+/// If each try hangs for 5 s, and its sender takes the shortest rests, a request fails for the third time after this long.
+const THIRD_TIMEOUT_MILLIS: u64 = 21_250;
+/// Until then it rests no longer than this.
+const SECOND_REST_MILLIS: u64 = BACKOFF_MILLIS_FIRST / 2 * 3;
+/// A plan has no more exposures than this. Those that are over give way first.
+const EXPOSURES_MAX: usize = 2 << 10;
+/// Each end has all held rows examined, so ends are rounded up to multiples of this.
+const END_STEP_MILLIS: u64 = 500;
+
+/// What the exposures of the next window depend on.
+pub struct Step<'a> {
+    /// From the last plan's `indexed_until` to that of the next.
+    pub time: Range<LogicalTime>,
+    pub deliveries: &'a Deliveries,
+    pub lost: &'a [LostReceiver],
+    pub reach_millis: u64,
+    pub hold_millis: u64,
+    pub lookback_millis: u64,
+    /// A failover that is declared ends every exposure, after one rest and a reach.
+    pub failover_millis: Option<u64>,
+}
+
+impl Step<'_> {
+    /// The exposures of the window that lists `blocks`, given those of the `last`.
+    pub fn exposures(&self, last: &Exposures, blocks: &[BlockEntry]) -> Exposures {
+        let mut all = last.all.clone();
+        all.retain(|it| {
+            self.time.start < it.during.end.plus(if it.is_lossy { self.lookback_millis } else { 0 })
+        });
+        self.follow_connections(&mut all, blocks);
+        for lost in self.lost {
+            let due = lost.stuck.start.plus(MOVED_WITHIN_MILLIS);
+            if self.time.start < due && due <= self.time.end && self.time.start < lost.stuck.end {
+                all.extend(self.expose_resources(lost));
+            }
+        }
+        all.iter_mut().for_each(|it| self.follow(it));
+        all.sort_by_key(|it| it.during.end <= self.time.start);
+        all.truncate(EXPOSURES_MAX);
+        Exposures::new(all)
+    }
+
+    /// Adds the connections to `all` that have failed according to `blocks`, and lets those end that have answered.
+    fn follow_connections(&self, all: &mut Vec<Exposure>, blocks: &[BlockEntry]) {
+        let is_open =
+            |it: &Exposure| matches!(it.failed, Some(Failed::Connection(_) | Failed::Request(_)));
+        let open = all.iter().enumerate().filter(|(_, it)| is_open(it));
+        let mut open = BTreeMap::from_iter(open.map(|(place, it)| (it.route, place)));
+        for BlockEntry { indexed, entered, .. } in blocks {
+            for &notice in &indexed.notices {
+                if let Notice::Failed { connection, resource, millis, is_broken } = notice {
+                    let route = Route::of_connection(connection);
+                    let place = *open.entry(route).or_insert_with(|| {
+                        let end = rounded(entered.end.plus(self.hold_millis));
+                        let during = entered.start.minus(millis.into())..end;
+                        all.push(Exposure {
+                            route,
+                            during,
+                            resource,
+                            failed: None,
+                            is_lossy: true,
+                        });
+                        all.len() - 1
+                    });
+                    let failed = if is_broken { Failed::Request } else { Failed::Connection };
+                    all[place].failed = Some(failed(indexed.block.stream));
+                } else if let Notice::Answered(connection) = notice
+                    && let Some(place) = open.remove(&Route::of_connection(connection))
+                {
+                    self.hear(&mut all[place], entered.end);
+                }
+            }
+        }
+    }
+
+    /// An exposure for each resource that has not left the `lost` receiver.
+    fn expose_resources(&self, lost: &LostReceiver) -> impl Iterator<Item = Exposure> {
+        let resources = self.deliveries.resources_of(lost, QUIET_MILLIS_MAX);
+        let stuck = resources.filter(|&it| !has_left(lost, self.deliveries.heard_since(it, lost)));
+        stuck.map(|resource| Exposure {
+            route: Route::of_resource(resource, lost.slot),
+            during: lost.stuck.clone(),
+            resource,
+            failed: Some(Failed::Receiver(lost.slot)),
+            is_lossy: false,
+        })
+    }
+
+    /// Ends `exposure` if its sender has been heard elsewhere, or can no longer be stuck.
+    pub(super) fn follow(&self, exposure: &mut Exposure) {
+        let since = exposure.during.start;
+        let (lost, heard) = match exposure.failed {
+            None | Some(Failed::FormerReceiver) => (None, None),
+            Some(Failed::Receiver(slot)) => {
+                let lost =
+                    self.lost.iter().rfind(|it| it.slot == slot && it.stuck.contains(&since));
+                exposure.during.end =
+                    lost.map_or(self.time.end.min(exposure.during.end), |it| it.stuck.end);
+                (lost, lost.and_then(|it| self.deliveries.heard_since(exposure.resource, it)))
+            }
+            Some(Failed::Connection(slot) | Failed::Request(slot)) => {
+                let is_near =
+                    |it: &&LostReceiver| it.stuck.start.0.abs_diff(since.0) <= LAST_WRITE_MILLIS;
+                let lost = self.lost.iter().filter(is_near).find(|it| it.slot == slot);
+                (lost, self.heard_on_another_connection(exposure, slot))
+            }
+        };
+        if lost.is_some_and(|it| has_left(it, heard)) {
+            // The receiver's failure has a wait and marks of its own.
+            let end = exposure.during.end.min(self.time.end);
+            (exposure.during.end, exposure.failed, exposure.is_lossy) = (end, None, false);
+        } else if let Some(Heard { time, .. }) =
+            heard.filter(|_| self.time.start < exposure.during.end)
+        {
+            self.hear(exposure, time);
+            if lost.is_some_and(|it| !it.fails_tries_at_once)
+                && time.since(since) < THIRD_TIMEOUT_MILLIS
+            {
+                exposure.during.end =
+                    exposure.during.end.min(rounded(time.plus(SECOND_REST_MILLIS)));
+            }
+        }
+        let declared = self
+            .failover_millis
+            .map(|it| since.plus(it + Backoff::Sender.catch_up_millis(0) + self.reach_millis));
+        if let Some(end) = declared.filter(|&it| it < exposure.during.end) {
+            (exposure.during.end, exposure.is_lossy) = (end, true);
+        }
+    }
+
+    /// A delivery by the sender of `exposure` on another connection than the one to `slot` that has failed.
+    fn heard_on_another_connection(
+        &self,
+        exposure: &mut Exposure,
+        slot: StreamId,
+    ) -> Option<Heard> {
+        let since = exposure.during.start;
+        if let Some((connection, heard)) = self.deliveries.last_opening(exposure.resource)
+            && Route::of_connection(connection) != exposure.route
+            && since <= heard.time
+        {
+            // A sender that opens another connection has given a request up.
+            exposure.failed = Some(Failed::Request(slot));
+            return Some(heard);
+        }
+        let late = since.plus(LOSS_MILLIS_MIN);
+        self.deliveries.earliest(exposure.resource, |at, came| at != slot && late < came.start)
+    }
+
+    /// Lets `exposure` end once its sender has caught up, who was heard again at this `time`.
+    fn hear(&self, exposure: &mut Exposure, time: LogicalTime) {
+        let (failed, millis) = (exposure.failed.take(), time.since(exposure.during.start));
+        let caught_up = match failed {
+            Some(Failed::Connection(_)) if millis < LOSS_MILLIS_MIN => {
+                Backoff::Tcp.catch_up_millis(millis)
+            }
+            _ => Backoff::Sender.catch_up_millis(millis) + self.reach_millis,
+        };
+        let end = rounded(time.plus(caught_up));
+        match failed {
+            // The receiver's fault has marks of its own, and a declaration may end the wait sooner.
+            Some(Failed::Receiver(_)) => {
+                (exposure.during.end, exposure.failed) =
+                    (exposure.during.end.min(end), Some(Failed::FormerReceiver));
+            }
+            _ => (exposure.during.end, exposure.is_lossy) = (end, millis >= LOSS_MILLIS_MIN),
+        }
+    }
+
+    /// Whether some trace may have ceased to be exposed between the `last` window and the `next`.
+    pub fn ends_any(&self, last: &Exposures, next: &Exposures) -> bool {
+        let waits = |exposures: &Exposures, time| {
+            Vec::from_iter(
+                exposures
+                    .all
+                    .iter()
+                    .filter(|it| time < it.during.end)
+                    .map(|it| (it.route, it.during.start)),
+            )
+        };
+        let mut still = waits(next, self.time.end);
+        still.sort_unstable();
+        waits(last, self.time.start).iter().any(|it| still.binary_search(it).is_err())
+    }
+}
+
+fn rounded(time: LogicalTime) -> LogicalTime {
+    LogicalTime(time.0.next_multiple_of(END_STEP_MILLIS))
+}
+
+/// Whether a sender has left the `lost` receiver at its first retry, by where it was `heard` since or by a declaration.
+fn has_left(lost: &LostReceiver, heard: Option<Heard>) -> bool {
+    let elsewhere = heard.filter(|it| it.slot != lost.slot || lost.is_slot_taken);
+    lost.stuck.is_empty()
+        || elsewhere.is_some_and(|it| it.time.since(lost.stuck.start) <= FIRST_RETRY_MILLIS)
+}

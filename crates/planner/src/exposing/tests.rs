@@ -1,0 +1,161 @@
+//! Exposures as the planner makes them, with a plan each second and a reach of 6 s.
+
+use etg_core::{Block, IndexedBlock};
+use etg_core::{ConnectionId, Exposure, Failed, Notice, ResourceId, Route};
+use etg_senders::{LostReceiver, SenderModel};
+use etg_stream::StreamId;
+use etg_stream::{Cursor, Position};
+
+use super::*;
+
+const OWN: ResourceId = ResourceId(7);
+const CONNECTION: ConnectionId = ConnectionId(1);
+
+/// The receiver of slot 0 is killed at 100 s, and its senders may be stuck until this `second`.
+fn lost_until(second: u64) -> Vec<LostReceiver> {
+    let stuck = LogicalTime(100_000)..LogicalTime(second * 1_000);
+    vec![LostReceiver { slot: StreamId(0), stuck, fails_tries_at_once: true, is_slot_taken: false }]
+}
+
+fn block_with((second, slot, notice): (u64, u32, Notice)) -> BlockEntry {
+    let (start, end, counts) = (Cursor::at(0), Cursor::at(1), Default::default());
+    let block = Block { stream: StreamId(slot), start, end, counts, digest: 0 };
+    let (errors, malformed, indexed_by, indexed_at_millis, ended_millis) = Default::default();
+    let notices = vec![notice];
+    let indexed = IndexedBlock {
+        block,
+        errors,
+        malformed,
+        indexed_by,
+        indexed_at_millis,
+        ended_millis,
+        notices,
+    };
+    let entered = LogicalTime(second * 1_000 - 1_000)..LogicalTime(second * 1_000);
+    BlockEntry { indexed, first: Position(0), entered }
+}
+
+#[test]
+fn only_a_sender_that_delivers_again_but_late_contradicts_a_declared_retry() {
+    let senders = SenderModel { retry_millis: Some(3_000), ..SenderModel::default() };
+    for (comes_at, is_contradicted) in [(108, false), (140, true), (u64::MAX, false)] {
+        let (mut deliveries, mut check) = (Deliveries::default(), RetryCheck::default());
+        deliveries.add(&block_with((95, 0, Notice::Delivered(OWN))));
+        for second in 96..200 {
+            let block = block_with((second, 1, Notice::Delivered(OWN)));
+            if second == comes_at {
+                deliveries.add(&block);
+            }
+            check.advance(block.entered.end, senders, lost_until(100), &deliveries);
+        }
+        assert_eq!(check.retried_late(&deliveries).is_some(), is_contradicted);
+    }
+}
+
+/// Makes a plan each second. Each of `notices` has its second and its slot. Returns the last second in which a
+/// trace with a span from `route` at 99 s is held, and whether it is marked then.
+fn wait(route: Route, notices: &[(u64, u32, Notice)], stuck: &[LostReceiver]) -> (u64, bool) {
+    let (mut deliveries, mut last, mut waited) =
+        (Deliveries::default(), Exposures::default(), (0, false));
+    for second in 1..1_000 {
+        let time = LogicalTime(second * 1_000 - 1_000)..LogicalTime(second * 1_000);
+        let notices = notices.iter().filter(|it| it.0 == second);
+        let blocks = Vec::from_iter(notices.map(|&it| block_with(it)));
+        blocks.iter().for_each(|block| deliveries.add(block));
+        let step = Step {
+            time,
+            deliveries: &deliveries,
+            lost: stuck,
+            reach_millis: 6_000,
+            hold_millis: 60_000,
+            lookback_millis: 300_000,
+            failover_millis: None,
+        };
+        let (next, routes) = (step.exposures(&last, &blocks), [route]);
+        let own = Vec::from_iter(next.of_trace(&routes, LogicalTime(99_000)..LogicalTime(105_000)));
+        if own.iter().any(|it| step.time.end < it.during.end) {
+            waited.0 = second;
+            let is_hold_prolonged = step.time.end < next.hold_limit(step.time.end);
+            assert_eq!(is_hold_prolonged, !stuck.is_empty());
+        } else if waited.0 > 0 && waited.0 + 1 == second {
+            assert!(step.ends_any(&last, &next), "nothing wakes the trace");
+            waited.1 = own.iter().any(|it| it.is_lossy);
+        }
+        deliveries.forget_before(step.time.end);
+        last = next.clone();
+    }
+    assert!(last.is_empty(), "an exposure stays for ever");
+    waited
+}
+
+/// The connection has failed at 100 s.
+fn after_failure(is_broken: bool, later: &[(u64, u32, Notice)]) -> (u64, bool) {
+    let failure =
+        Notice::Failed { connection: CONNECTION, resource: OWN, millis: 1_000, is_broken };
+    let notices = [&[(95, 0, Notice::Opened(CONNECTION, OWN)), (102, 0, failure)], later].concat();
+    wait(Route::of_connection(CONNECTION), &notices, &[])
+}
+
+#[test]
+fn a_connection_that_answers_again_is_waited_for_by_one_backoff() {
+    assert_eq!(after_failure(false, &[(103, 0, Notice::Answered(CONNECTION))]), (105, false));
+    assert_eq!(after_failure(false, &[(108, 0, Notice::Answered(CONNECTION))]), (133, true));
+    assert_eq!(after_failure(true, &[(103, 0, Notice::Answered(CONNECTION))]), (120, false));
+}
+
+#[test]
+fn a_connection_that_stays_silent_is_waited_for_until_its_resource_has_moved() {
+    let other = ConnectionId(2);
+    assert_eq!(after_failure(false, &[(103, 1, Notice::Opened(other, OWN))]), (120, false));
+    assert_eq!(
+        after_failure(false, &[(103, 1, Notice::Opened(other, ResourceId(8)))]),
+        (161, true)
+    );
+    assert_eq!(after_failure(false, &[(103, 1, Notice::Delivered(OWN))]), (161, true));
+    assert_eq!(after_failure(false, &[(110, 0, Notice::Delivered(OWN))]), (161, true));
+    assert_eq!(after_failure(false, &[(110, 1, Notice::Delivered(OWN))]), (138, true));
+}
+
+#[test]
+fn a_failed_receivers_resource_is_waited_for_until_it_has_moved_or_cannot_be_stuck() {
+    let stuck = lost_until(600);
+    let route = Route::of_resource(OWN, StreamId(0));
+    let wait =
+        |later: &[_]| wait(route, &[&[(95, 0, Notice::Delivered(OWN))], later].concat(), &stuck).0;
+    assert_eq!(wait(&[]), 599);
+    assert_eq!(
+        wait(&[(102, 0, Notice::Delivered(OWN)), (110, 1, Notice::Delivered(ResourceId(8)))]),
+        599
+    );
+    assert_eq!(wait(&[(110, 1, Notice::Delivered(OWN))]), 0, "the failover covers that");
+    assert_eq!(wait(&[(122, 1, Notice::Delivered(OWN))]), 121, "that is its first retry");
+    assert_eq!(wait(&[(122, 0, Notice::Delivered(OWN))]), 168);
+    assert_eq!(wait(&[(110, 1, Notice::LastDelivered(OWN, 8_000))]), 0);
+    assert_eq!(wait(&[(110, 1, Notice::LastDelivered(OWN, 11_000))]), 599);
+    assert_eq!(wait(&[(200, 1, Notice::Delivered(OWN))]), 250);
+}
+
+#[test]
+fn a_declared_failover_ends_the_wait_with_a_mark() {
+    let (during, failed) =
+        (LogicalTime(0)..LogicalTime(60_000), Some(Failed::Connection(StreamId(0))));
+    let mut exposure = Exposure {
+        route: Route::of_connection(CONNECTION),
+        during,
+        resource: OWN,
+        failed,
+        is_lossy: false,
+    };
+    let (time, failover_millis) = (LogicalTime(0)..LogicalTime(1), Some(10_000));
+    let step = Step {
+        time,
+        deliveries: &Deliveries::default(),
+        lost: &[],
+        reach_millis: 6_000,
+        hold_millis: 0,
+        lookback_millis: 0,
+        failover_millis,
+    };
+    step.follow(&mut exposure);
+    assert_eq!((exposure.during.end, exposure.is_lossy), (LogicalTime(23_500), true));
+}
