@@ -1,17 +1,98 @@
 //! How an exporter is doing, for `etg status`.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use etg_core::WindowId;
-use etg_store::{ReaderHealth, Store};
+use etg_store::{ReaderHealth, Share, Store};
 use tracing::error;
 
 use crate::position::{Count, Position, count_expired};
 
 /// An exporter's health. The exporter updates it, and a clone may be read from any thread.
+#[derive(Clone, Debug, Default)]
+pub struct Health(Arc<Mutex<Process>>);
+
+#[derive(Debug, Default)]
+struct Process {
+    /// Every share that this process has run. Their losses are still reported after they are handed over.
+    shares: BTreeMap<Share, ShareHealth>,
+    /// How the other processes of the export are doing.
+    others: Vec<ReaderHealth>,
+    is_reported_by_another: bool,
+}
+
+/// The health of one share.
 #[derive(Clone, Debug)]
-pub struct Health(Arc<Mutex<State>>);
+pub struct ShareHealth(Arc<Mutex<State>>);
+
+impl Health {
+    /// What to report, or `None` while another process reports on this exporter.
+    pub async fn check(&self, store: &Store) -> Option<ReaderHealth> {
+        for share in self.shares() {
+            share.check_retention(store).await;
+        }
+        let (own, process) = (self.of_this_process(), self.0.lock().unwrap());
+        worst(own.into_iter().chain(process.others.clone()))
+            .filter(|_| !process.is_reported_by_another)
+    }
+
+    pub(crate) fn of_this_process(&self) -> Option<ReaderHealth> {
+        worst(self.shares().iter().filter_map(|share| share.with(|state| state.report())))
+    }
+
+    pub(crate) fn has_been_in_trouble_for(&self, time: Duration) -> bool {
+        let is_long = |state: &mut State| state.trouble.is_some() && state.well_at.elapsed() > time;
+        self.shares().iter().any(|share| share.with(is_long))
+    }
+
+    /// How many spans the backend has dropped from requests that it accepted.
+    pub(crate) fn rejected_spans(&self) -> u64 {
+        self.shares().iter().map(ShareHealth::rejected_spans).sum()
+    }
+
+    /// `others` is `None` if one of them reports for all.
+    pub(crate) fn set_others(&self, others: Option<Vec<ReaderHealth>>) {
+        let process = &mut *self.0.lock().unwrap();
+        (process.is_reported_by_another, process.others) =
+            (others.is_none(), others.unwrap_or_default());
+    }
+
+    pub(crate) fn begin(&self, share: Share) -> ShareHealth {
+        let health = self.0.lock().unwrap().shares.entry(share).or_default().clone();
+        health.with(|state| (state.duty, state.caught_up_at) = (Duty::Working, Instant::now()));
+        health
+    }
+
+    pub(crate) fn end(&self, share: Share) {
+        self.0.lock().unwrap().shares[&share].leave_off(Duty::HandedOver);
+    }
+
+    fn shares(&self) -> Vec<ShareHealth> {
+        self.0.lock().unwrap().shares.values().cloned().collect()
+    }
+}
+
+/// The greatest lag and the first trouble among `all`, with each of their warnings.
+fn worst(all: impl Iterator<Item = ReaderHealth>) -> Option<ReaderHealth> {
+    all.reduce(|a, b| ReaderHealth {
+        seconds_behind: a.seconds_behind.max(b.seconds_behind),
+        trouble: a.trouble.or(b.trouble),
+        warning: match (a.warning, b.warning) {
+            (Some(a), Some(b)) if !a.contains(&b) => Some(format!("{a}, and {b}")),
+            (a, b) => a.or(b),
+        },
+    })
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Duty {
+    Working,
+    /// Another process is at work on the share, and reports on it.
+    StandingBy,
+    HandedOver,
+}
 
 #[derive(Debug)]
 struct State {
@@ -22,50 +103,53 @@ struct State {
     /// What retention has deleted unread, and the output up to the end of that. A new session may skip the same again.
     skipped: Count,
     skipped_until: Count,
+    /// The output that was read, and that which has expired, if retention was found ahead of a waiting exporter.
+    overtaken: Option<(Count, Count)>,
     trouble: Option<String>,
+    /// When it last had no trouble.
+    well_at: Instant,
     rejected_spans: u64,
     /// The spans that the backend has not accepted yet, and those of them that the store has lost meanwhile.
     waiting_spans: u64,
     expired_spans: u64,
     has_lost_traces: bool,
-    is_standing_by: bool,
+    duty: Duty,
 }
 
-impl Default for Health {
+impl Default for ShareHealth {
     fn default() -> Self {
         Self(Arc::new(Mutex::new(State {
             caught_up_at: Instant::now(),
             awaited: None,
             skipped: Count::default(),
             skipped_until: Count::default(),
+            overtaken: None,
             trouble: None,
+            well_at: Instant::now(),
             rejected_spans: 0,
             waiting_spans: 0,
             expired_spans: 0,
             has_lost_traces: false,
-            is_standing_by: false,
+            duty: Duty::Working,
         })))
     }
 }
 
-impl Health {
-    /// What to report, or `None` while another process does this exporter's work.
-    ///
-    /// It also looks whether retention has overtaken the exporter. One that is waiting for its backend
-    /// would otherwise find that out only when the backend is back.
-    pub async fn check(&self, store: &Store) -> Option<ReaderHealth> {
-        let is_behind = |state: &State| {
-            !state.is_standing_by && state.caught_up_at.elapsed() > store.reader_report_interval()
-        };
+impl ShareHealth {
+    /// Looks whether retention has overtaken the exporter. One that is waiting for its backend would otherwise find
+    /// that out only when the backend is back.
+    async fn check_retention(&self, store: &Store) {
+        let is_behind =
+            |state: &State| state.caught_up_at.elapsed() > store.reader_report_interval();
         let awaited = self.with(|state| state.awaited.filter(|_| is_behind(state)));
-        let mut overtaken = Count::default();
+        let mut overtaken = None;
         if let Some((window, Some(passed))) = awaited
             && store.low_watermark().await.is_ok_and(|low_watermark| low_watermark.window > window)
             && let Ok((_, Some(expired))) = count_expired(store).await
         {
-            overtaken = self.with(|state| state.uncounted(passed, expired));
+            overtaken = Some((passed, expired));
         }
-        self.with(|state| (!state.is_standing_by).then(|| state.report(overtaken)))
+        self.with(|state| state.overtaken = overtaken);
     }
 
     /// Whether the store has deleted traces before they were accepted, while this process ran.
@@ -86,7 +170,11 @@ impl Health {
     }
 
     pub(crate) fn set_trouble(&self, trouble: Option<String>) {
-        self.with(|state| state.trouble = trouble);
+        self.with(|state| {
+            if std::mem::replace(&mut state.trouble, trouble).is_none() {
+                state.well_at = Instant::now();
+            }
+        });
     }
 
     pub(crate) fn count_rejected(&self, spans: u64) {
@@ -132,14 +220,18 @@ impl Health {
 
     /// Another process is at work for this exporter, and reports on it.
     pub(crate) fn stand_by(&self) {
-        self.with(|state| {
-            (state.is_standing_by, state.trouble, state.awaited) = (true, None, None);
-            state.caught_up_at = Instant::now();
-        });
+        self.leave_off(Duty::StandingBy);
     }
 
     pub(crate) fn take_over(&self) {
-        self.with(|state| state.is_standing_by = false);
+        self.with(|state| state.duty = Duty::Working);
+    }
+
+    fn leave_off(&self, duty: Duty) {
+        self.with(|state| {
+            (state.duty, state.trouble, state.awaited, state.waiting_spans) = (duty, None, None, 0);
+            state.caught_up_at = Instant::now();
+        });
     }
 }
 
@@ -149,8 +241,16 @@ impl State {
         expired.with(passed.with(self.skipped_until, u64::max), u64::saturating_sub)
     }
 
-    /// Retention has `overtaken` the exporter by so much, which it has yet to find out.
-    fn report(&self, overtaken: Count) -> ReaderHealth {
+    fn report(&self) -> Option<ReaderHealth> {
+        let seconds_behind = match self.duty {
+            Duty::Working => self.caught_up_at.elapsed().as_secs_f64(),
+            Duty::StandingBy => return None,
+            Duty::HandedOver => 0.0,
+        };
+        let overtaken = self
+            .overtaken
+            .map(|(passed, expired)| self.uncounted(passed, expired))
+            .unwrap_or_default();
         let skipped = self.skipped.with(overtaken, u64::saturating_add);
         let unsent = (!skipped.is_zero()).then(|| format!("{skipped} before they were sent"));
         let refused = (self.expired_spans > 0)
@@ -172,10 +272,7 @@ impl State {
         let rejected = (self.rejected_spans > 0)
             .then(|| format!("its backend has rejected {} spans", self.rejected_spans));
         let warnings: Vec<String> = lost.into_iter().chain(rejected).chain(waiting).collect();
-        ReaderHealth {
-            seconds_behind: self.caught_up_at.elapsed().as_secs_f64(),
-            trouble,
-            warning: (!warnings.is_empty()).then(|| warnings.join(", and ")),
-        }
+        let warning = (!warnings.is_empty()).then(|| warnings.join(", and "));
+        Some(ReaderHealth { seconds_behind, trouble, warning })
     }
 }

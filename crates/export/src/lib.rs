@@ -1,7 +1,7 @@
 //! Exporters, which follow a store and send its traces to Kafka or to an OTLP endpoint.
 //!
 //! An exporter is a reader of the store for which retention waits (`registration`). The
-//! `follower` module reads batches of traces, each with the checkpoint that follows it. The two
+//! `reading` module makes batches of traces, each with the checkpoint that follows it. The two
 //! exporters differ in which copy of that checkpoint they resume from:
 //!
 //! - [`kafka::run`] commits it in the same transaction as the traces, so delivery is exactly once.
@@ -9,15 +9,18 @@
 //!   once.
 //!
 //! Both retry for as long as the store or the target is unavailable, and return once the streams
-//! have ended and everything is sent. They use a few megabytes of memory, however large a trace is.
+//! have ended and everything is sent. Their memory is bounded, however large a trace is.
+//! Several processes can divide one export (`sharing`). Both exporters need a runtime with several threads.
 //! Each keeps its [`Health`] up to date, which is what `etg status` shows of it.
 
-mod follower;
 mod health;
 pub mod kafka;
 pub mod otlp;
 mod position;
+mod reading;
 mod registration;
+mod sharing;
+mod trace;
 mod unavailable;
 
 use etg_store::StoreError;

@@ -4,10 +4,11 @@ use std::fmt;
 
 use etg_core::WindowId;
 use etg_store::{
-    Checkpoint, History, Manifest, NextTrace, Sections, Store, StoreError, TracePiece, Traces,
+    Checkpoint, History, Manifest, NextTrace, Sections, Share, Store, StoreError, Traces,
 };
 use serde::{Deserialize, Serialize};
 
+use crate::reading::Source;
 use crate::unavailable::retry_while_unavailable;
 
 /// A number of traces and of late records.
@@ -27,10 +28,15 @@ impl Count {
         Ok(Self { traces, late_records })
     }
 
-    /// Counts the trace or late record of `piece`, if it ends there.
-    pub fn add(&mut self, piece: &TracePiece) {
-        let count = if piece.is_late { &mut self.late_records } else { &mut self.traces };
-        *count += u64::from(piece.is_last);
+    /// The plans count no share but the whole, so a smaller one cannot know how much it has missed.
+    pub fn of_share(whole: Option<Self>, share: Share) -> Option<Self> {
+        whole.filter(|_| share == Share::WHOLE)
+    }
+
+    /// Counts a piece of a trace, or of a late record, if it `is_last`.
+    pub fn add(&mut self, is_late: bool, is_last: bool) {
+        let count = if is_late { &mut self.late_records } else { &mut self.traces };
+        *count += u64::from(is_last);
     }
 
     /// Applies `combine` to the numbers of each kind.
@@ -75,11 +81,12 @@ impl Position {
     }
 
     /// The same position with the output before it counted, as far as the store can still tell. Fails with
-    /// [`StoreError::Diverged`] if it was not reached in `store`.
-    pub async fn checked(self, store: &Store, manifest: &Manifest) -> Result<Self, StoreError> {
+    /// [`StoreError::Diverged`] if it was not reached in that store.
+    pub async fn checked(self, source: &Source) -> Result<Self, StoreError> {
+        let Source { store, manifest, share, .. } = source;
         retry_while_unavailable(async || store.check_history(&self.history).await).await?;
-        if self.passed.is_some() {
-            return Ok(self);
+        if self.passed.is_some() || *share != Share::WHOLE {
+            return Ok(Self { passed: Count::of_share(self.passed, *share), ..self });
         }
         let counted = retry_while_unavailable(async || self.count(store, manifest).await).await;
         Ok(Self { passed: counted.ok(), ..self })
@@ -101,7 +108,7 @@ impl Position {
         while let NextTrace::Trace(piece) = traces.next().await?
             && piece.end <= self.checkpoint
         {
-            count.add(&piece);
+            count.add(piece.is_late, piece.is_last);
         }
         Ok(count)
     }

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use etg_store::{CheckpointLog, ExporterName, Store, StoreError};
+use etg_store::{CheckpointLog, ExporterName, Share, Store, StoreError};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -23,9 +23,13 @@ pub struct Registration<T> {
 }
 
 impl<T: Clone + PartialEq + Serialize + DeserializeOwned> Registration<T> {
-    /// Reads the checkpoint of the exporter `name`.
-    pub async fn open(store: &Store, name: &ExporterName) -> Result<Self, StoreError> {
-        let (log, saved) = CheckpointLog::open(store, name.folder()).await?;
+    /// Reads the checkpoint of one `share` of the exporter `name`.
+    pub async fn open(
+        store: &Store,
+        name: &ExporterName,
+        share: Share,
+    ) -> Result<Self, StoreError> {
+        let (log, saved) = CheckpointLog::open(store, name.share_folder(share)).await?;
         let (store, name) = (store.clone(), name.clone());
         Ok(Self { store, name, log, saved, saved_at: Instant::now(), renewed_at: None })
     }

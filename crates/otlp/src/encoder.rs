@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 
 use etg_core::{Plan, Version};
-use etg_span::otlp::Item;
+use etg_span::otlp::{Item, Level};
 use etg_span::{Format, Rules};
 use opentelemetry_proto::tonic::collector::trace::v1::ExportTraceServiceRequest;
 use opentelemetry_proto::tonic::common::v1::{AnyValue, InstrumentationScope, KeyValue, any_value};
@@ -11,8 +11,8 @@ use opentelemetry_proto::tonic::resource::v1::Resource;
 use opentelemetry_proto::tonic::trace::v1::Span;
 use prost::Message;
 
-use crate::parts::Parts;
-use crate::request::{JsonRequest, ProtobufWriter};
+use crate::parts::{Parts, StoredSpan};
+use crate::request::{JsonRequest, put_protobuf};
 use crate::{from_json, from_line, schema, to_json, to_line};
 
 /// Converts the items of one store.
@@ -51,37 +51,44 @@ impl Encoder {
 
     /// Encodes one protobuf request. Consecutive spans with the same resource or scope share it.
     pub fn protobuf<'a>(&self, items: impl IntoIterator<Item = &'a [u8]>) -> Vec<u8> {
-        let mut request = ProtobufWriter::default();
-        items
-            .into_iter()
-            .flat_map(|item| self.as_protobuf(item))
-            .for_each(|item| request.push(item));
-        request.finish()
+        let mut out = Vec::new();
+        self.write_protobuf(items.into_iter().map(StoredSpan::item), None, &mut out);
+        out
     }
 
-    /// Like [`Self::protobuf`], with one more attribute on the resource of every span.
-    pub fn protobuf_with_attribute<'a>(
+    /// Appends `spans` to the protobuf request in `out`. Each resource gets this further `attribute`, if there is one.
+    pub fn write_protobuf<'a>(
         &self,
-        items: impl IntoIterator<Item = &'a [u8]>,
-        key: &str,
-        text: &str,
-    ) -> Vec<u8> {
-        let value = Some(AnyValue { value: Some(any_value::Value::StringValue(text.into())) });
-        let attributes = vec![KeyValue { key: key.into(), value, ..KeyValue::default() }];
-        let addition = Resource { attributes, ..Resource::default() }.encode_to_vec();
-        let mut request = ProtobufWriter::default();
-        for item in items.into_iter().flat_map(|item| self.as_protobuf(item)) {
-            request.push(item.with_resource_fields(&addition));
-        }
-        request.finish()
+        spans: impl Iterator<Item = StoredSpan<'a>>,
+        attribute: Option<(&str, &str)>,
+        out: &mut Vec<u8>,
+    ) {
+        let spans = spans.flat_map(|span| self.as_protobuf(span));
+        let spans = match attribute {
+            Some((key, text)) => {
+                let value =
+                    Some(AnyValue { value: Some(any_value::Value::StringValue(text.into())) });
+                let attributes = vec![KeyValue { key: key.into(), value, ..KeyValue::default() }];
+                let addition = Resource { attributes, ..Resource::default() }.encode_to_vec();
+                Vec::from_iter(spans.map(|it| it.with_resource_fields(&addition)))
+            }
+            None => Vec::from_iter(spans),
+        };
+        put_protobuf(Level::Request, &spans, out);
     }
 
     /// A request in OTLP JSON, on one line and without a newline. It is always UTF-8.
     pub fn json<'a>(&self, items: impl IntoIterator<Item = &'a [u8]>) -> Vec<u8> {
-        let (mut writer, mut out) = (JsonWriter::default(), Vec::new());
-        items.into_iter().for_each(|item| writer.push(self, item, &mut out));
-        writer.finish(&mut out);
+        let mut out = Vec::new();
+        self.write_json(items.into_iter().map(StoredSpan::item), &mut out);
         out
+    }
+
+    /// Appends a whole [request in JSON](Self::json) to `out`.
+    pub fn write_json<'a>(&self, spans: impl Iterator<Item = StoredSpan<'a>>, out: &mut Vec<u8>) {
+        let mut request = JsonRequest::default();
+        spans.flat_map(|span| self.as_json(span)).for_each(|parts| request.push(parts, out));
+        request.finish(out);
     }
 
     /// A request, decoded. Bytes in strings that are not UTF-8 become U+FFFD.
@@ -112,7 +119,9 @@ impl Encoder {
         if self.format == Format::Lines {
             return item.into();
         }
-        let strict = self.as_protobuf(item).and_then(|parts| to_line::decode_shown(&parts));
+        let strict = self
+            .as_protobuf(StoredSpan::item(item))
+            .and_then(|parts| to_line::decode_shown(&parts));
         let lenient = || self.decoded_span(item).map(|(resource, _, span)| (resource, span));
         let Some((resource, span)) = strict.or_else(lenient) else { return Cow::default() };
         to_line::line(&resource, &span, self.is_error(item)).into_bytes().into()
@@ -130,9 +139,9 @@ impl Encoder {
         }
     }
 
-    fn as_protobuf<'a>(&self, item: &'a [u8]) -> Option<Parts<'a>> {
+    fn as_protobuf<'a>(&self, item: StoredSpan<'a>) -> Option<Parts<'a>> {
         match self.format {
-            Format::Lines => from_line::parts(item, &self.rules),
+            Format::Lines => from_line::parts(item.bytes, &self.rules),
             Format::OtlpProto => Parts::of(self.format, item),
             Format::OtlpJson => {
                 Some(Parts::of(self.format, item)?.convert(from_json::members, from_json::message))
@@ -140,7 +149,7 @@ impl Encoder {
         }
     }
 
-    fn as_json<'a>(&self, item: &'a [u8]) -> Option<Parts<'a>> {
+    fn as_json<'a>(&self, item: StoredSpan<'a>) -> Option<Parts<'a>> {
         match self.format {
             Format::OtlpJson => Parts::of(self.format, item),
             _ => Some(self.as_protobuf(item)?.convert(to_json::members, to_json::message)),
@@ -155,7 +164,7 @@ pub struct JsonWriter(JsonRequest);
 impl JsonWriter {
     /// Appends a span to the request in `out`, which may be emptied between calls.
     pub fn push(&mut self, encoder: &Encoder, item: &[u8], out: &mut Vec<u8>) {
-        if let Some(parts) = encoder.as_json(item) {
+        if let Some(parts) = encoder.as_json(StoredSpan::item(item)) {
             self.0.push(parts, out);
         }
     }

@@ -4,7 +4,7 @@
 //! JSON, or decoded. A [`JsonWriter`] writes one request for a trace that comes in pieces.
 //!
 //! ```
-//! use etg_core::{Format, Rules};
+//! use etg_span::{Format, Rules};
 //!
 //! let encoder = etg_otlp::Encoder::new(Format::Lines, Rules::new(&[]));
 //! let request = encoder.decoded([&b"a1|1000|2|0|5|db|get|10.0.0.1|error=1"[..]]);
@@ -36,5 +36,6 @@ pub use self::abbreviate::{KEPT_TEXT_BYTES, abbreviate, mentions_cancellation};
 pub use self::abridge::{abridge, abridge_keeping};
 pub use self::encoder::{Encoder, JsonWriter};
 pub use self::from_json::{InvalidValue, JsonError, request_from_json, request_from_record};
+pub use self::parts::StoredSpan;
 pub use self::to_line::KEYS_IN_LINES;
 pub use self::weight::{weighted_bytes, weighted_span_bytes};

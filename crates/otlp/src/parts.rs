@@ -9,6 +9,22 @@ use etg_span::otlp::{Item, Level};
 
 use crate::schema;
 
+/// A span as a store has it.
+#[derive(Clone, Copy, Debug)]
+pub struct StoredSpan<'a> {
+    /// The fields of its request, resource and scope, if they are kept apart from it.
+    pub context: Option<[&'a [u8]; 3]>,
+    /// The span itself if there is such a context, and otherwise a whole item.
+    pub bytes: &'a [u8],
+}
+
+impl<'a> StoredSpan<'a> {
+    /// A whole item.
+    pub fn item(bytes: &'a [u8]) -> Self {
+        Self { context: None, bytes }
+    }
+}
+
 /// The encoded fields of an item's request, resource and scope, and its span, as in an [`Item`].
 #[derive(Debug, Default)]
 pub struct Parts<'a> {
@@ -19,8 +35,11 @@ pub struct Parts<'a> {
 type Conversion = fn(&schema::Message, &[u8]) -> Vec<u8>;
 
 impl<'a> Parts<'a> {
-    pub fn of(format: Format, item: &'a [u8]) -> Option<Self> {
-        let Item { context, span, .. } = Item::parse(format, item, None)?;
+    pub fn of(format: Format, StoredSpan { context, bytes }: StoredSpan<'a>) -> Option<Self> {
+        let (context, span) = match context {
+            Some(context) => (context, bytes),
+            None => Item::parse(format, bytes, None).map(|it| (it.context, it.span))?,
+        };
         let mut context = context.map(Cow::from);
         let scope = &mut context[Level::Scope as usize];
         if format == Format::OtlpJson

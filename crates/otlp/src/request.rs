@@ -17,50 +17,43 @@ fn first_difference(a: &[impl AsRef<[u8]>; 3], b: &[Cow<'_, [u8]>; 3]) -> Option
     Level::ALL.into_iter().find(|&level| *a[level as usize].as_ref() != *b[level as usize])
 }
 
-#[derive(Default)]
-pub struct ProtobufWriter<'a> {
-    context: Option<[Cow<'a, [u8]>; 3]>,
-    /// The open message of each level.
-    open: [Vec<u8>; 3],
+/// Appends `spans` to the message of `level` in `out`. At the outermost level, requests that follow each other are one request.
+pub fn put_protobuf(level: Level, spans: &[Parts<'_>], out: &mut Vec<u8>) {
+    for run in runs(level, spans) {
+        out.extend_from_slice(&run[0].context[level as usize]);
+        match inner(level) {
+            Some(inner) => runs(inner, run).for_each(|child| {
+                protobuf::put_header(level.children_number(), message_bytes(inner, child), out);
+                put_protobuf(inner, child, out);
+            }),
+            None => run.iter().for_each(|Parts { span, .. }| {
+                protobuf::put_header(level.children_number(), span.len(), out);
+                out.extend_from_slice(span);
+            }),
+        }
+    }
 }
 
-impl<'a> ProtobufWriter<'a> {
-    pub fn push(&mut self, Parts { context, span }: Parts<'a>) {
-        let differs = match &self.context {
-            Some(open) => first_difference(open, &context),
-            None => Some(Level::Request),
-        };
-        if let Some(level) = differs {
-            self.close_from(level);
-            for (message, fields) in self.open.iter_mut().zip(&context).skip(level as usize) {
-                message.extend_from_slice(fields);
-            }
-            self.context = Some(context);
-        }
-        self.put_child(Level::Scope, &span);
-    }
+/// The size of the message of `level` that has this `run` of spans.
+fn message_bytes(level: Level, run: &[Parts<'_>]) -> usize {
+    let field = |bytes: usize| 1 + prost::length_delimiter_len(bytes) + bytes;
+    let children: usize = match inner(level) {
+        Some(inner) => runs(inner, run).map(|child| field(message_bytes(inner, child))).sum(),
+        None => run.iter().map(|it| field(it.span.len())).sum(),
+    };
+    run[0].context[level as usize].len() + children
+}
 
-    pub fn finish(mut self) -> Vec<u8> {
-        self.close_from(Level::Request);
-        std::mem::take(&mut self.open[Level::Request as usize])
-    }
+/// Divides `spans` wherever their fields at `level` change.
+fn runs<'a, 'b>(level: Level, spans: &'a [Parts<'b>]) -> impl Iterator<Item = &'a [Parts<'b>]> {
+    spans.chunk_by(move |a, b| {
+        let [a, b] = [a, b].map(|it| &*it.context[level as usize]);
+        std::ptr::eq(a, b) || a == b
+    })
+}
 
-    /// The request itself stays open, as requests that follow each other are one request.
-    fn close_from(&mut self, outermost: Level) {
-        for (level, parent) in [(Level::Scope, Level::Resource), (Level::Resource, Level::Request)]
-        {
-            if self.context.is_some() && level as usize >= outermost as usize {
-                let message = std::mem::take(&mut self.open[level as usize]);
-                self.put_child(parent, &message);
-            }
-        }
-    }
-
-    fn put_child(&mut self, level: Level, child: &[u8]) {
-        let message = &mut self.open[level as usize];
-        protobuf::put_header(level.children_number(), child.len(), message);
-        message.extend_from_slice(child);
-    }
+fn inner(level: Level) -> Option<Level> {
+    Level::ALL.get(level as usize + 1).copied()
 }
 
 /// Writes requests in OTLP JSON from items that are already converted to JSON.

@@ -7,11 +7,13 @@
 //! | Under `exports/FOLDER/` | Meaning |
 //! |---|---|
 //! | `N.checkpoint` | The exporter's [`CheckpointLog`] |
-//! | `share-X/N.checkpoint` | Further logs, if its work is divided. The oldest pin of all counts |
+//! | `share-X/N.checkpoint` | The log of each [`Share`], if its work is divided. One that has none yet begins at its parent's. The oldest pin of all counts |
 //! | `released` | An operator lets retention pass it, until it has caught up |
 //! | `retired` | The same, until it is started again |
 //!
 //! Both marks keep the checkpoints, so an exporter that comes back repeats nothing, and can count what it has missed.
+
+use std::collections::BTreeSet;
 
 use derive_more::Display;
 use etg_core::{OutputCounts, WindowId};
@@ -20,9 +22,8 @@ use serde::Deserialize;
 
 use crate::envelope::Envelope;
 use crate::names::EXPORTS;
-use crate::{Checkpoint, CheckpointLog, History, Store, StoreError};
+use crate::{Checkpoint, CheckpointLog, History, Share, Store, StoreError};
 
-const SHARE_PREFIX: &str = "share-";
 /// The name of an OTLP exporter has no underscore, so its folder never begins like this.
 const KAFKA_PREFIX: &str = "kafka_";
 const RELEASED: &str = "released";
@@ -55,9 +56,12 @@ impl ExporterName {
         })
     }
 
-    /// Where the checkpoints of one share of its work go, if that is divided.
-    pub fn share_folder(&self, share: u32) -> Path {
-        self.folder().join(format!("{SHARE_PREFIX}{share}"))
+    /// Where the checkpoints of one share of its work go.
+    pub fn share_folder(&self, share: Share) -> Path {
+        match share {
+            Share::WHOLE => self.folder(),
+            _ => self.folder().join(format!("share-{}", share.number())),
+        }
     }
 }
 
@@ -107,11 +111,13 @@ impl Store {
             if names.any(|name| [RELEASED, RETIRED].contains(&name)) {
                 continue;
             }
-            let is_share = |it: &Path| it.filename().is_some_and(|it| it.starts_with(SHARE_PREFIX));
-            let shares = listing.common_prefixes.into_iter().filter(is_share);
-            let mut windows = Vec::new();
-            for folder in shares.chain([exporter.folder()]) {
-                windows.extend(self.pinned_by(folder).await?);
+            let (mut windows, count) = (Vec::new(), self.share_count(&exporter, 1).await?);
+            let mut shares = BTreeSet::from_iter(Share::all(count));
+            while let Some(share) = shares.pop_last() {
+                match self.pinned_by(exporter.share_folder(share)).await? {
+                    Some(window) => windows.push(window),
+                    None => shares.extend(share.parent()),
+                }
             }
             pins.extend(windows.into_iter().min().map(|window| Pin { exporter, window }));
         }

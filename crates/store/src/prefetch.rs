@@ -37,6 +37,11 @@ impl Prefetcher {
         Self { parts_max, decompressed_max: 0, parts: BTreeMap::new() }
     }
 
+    /// Makes it one of so many `readers` that divide the output, and may all be in one process.
+    pub fn divide_by(&mut self, readers: usize) {
+        self.parts_max = self.parts_max.min((2 * BUCKET_PARTS).div_ceil(readers));
+    }
+
     /// Starts fetching the first few of the `coming` parts, and drops all other parts.
     pub fn fetch<'a>(
         &mut self,

@@ -5,10 +5,10 @@ use object_store::path::Path;
 
 use crate::envelope::{Content, Envelope};
 use crate::names::SET_ASIDE;
-use crate::{ExporterName, Store, StoreError};
+use crate::{ExporterName, Share, Store, StoreError};
 
 /// One object of such spans. Its content is a file of OTLP records in protobuf, with one span in each record. Its
-/// header has each trace's ID and number of spans. Its name is `SPANS-CHECKSUM`.
+/// header has each trace's ID and number of spans. Its name is `SPANS-CHECKSUM-SHARE`, and without the last it belongs to the whole.
 #[derive(Clone, Debug, PartialEq, Eq, derive_more::Display)]
 #[display("{name}")]
 pub struct SetAside {
@@ -21,13 +21,17 @@ pub struct SetAside {
 pub type CopiedTrace = (String, Vec<Vec<u8>>);
 
 impl Store {
-    /// All that `exporter` has set aside.
+    /// What one `share` of `exporter` has set aside, or has inherited.
     pub async fn list_set_aside(
         &self,
         exporter: &ExporterName,
+        share: Share,
     ) -> Result<Vec<SetAside>, StoreError> {
         let parse = |name: Path| {
-            Some(SetAside { spans: name.filename()?.split_once('-')?.0.parse().ok()?, name })
+            let mut fields = name.filename()?.split('-');
+            let (spans, owner) =
+                (fields.next()?.parse().ok()?, fields.nth(1).unwrap_or("1").parse().ok()?);
+            share.inherits_from(owner).then_some(SetAside { spans, name })
         };
         let names = self.list(Some(&exporter.folder().join(SET_ASIDE))).await?;
         Ok(names.into_iter().filter_map(parse).collect())
@@ -37,6 +41,7 @@ impl Store {
     pub async fn write_set_aside(
         &self,
         exporter: &ExporterName,
+        share: Share,
         traces: &[CopiedTrace],
     ) -> Result<SetAside, StoreError> {
         let header = Vec::from_iter(traces.iter().map(|(id, spans)| (id, spans.len() as u64)));
@@ -46,7 +51,7 @@ impl Store {
             content.push(span);
         }
         let (object, spans) = (Envelope::new(&header, content), header.iter().map(|it| it.1).sum());
-        let name = format!("{spans}-{:016x}", object.checksum());
+        let name = format!("{spans}-{:016x}-{}", object.checksum(), share.number());
         let name = exporter.folder().join(SET_ASIDE).join(name);
         self.create(&name, &object).await?;
         Ok(SetAside { name, spans })

@@ -5,7 +5,7 @@
 //! [`Completeness`] says whether a trace has all its spans, in the words that every reader uses.
 //!
 //! ```
-//! use etg_core::{Format, Rules};
+//! use etg_span::{Format, Rules};
 //! use etg_trace::{Criteria, Decoder};
 //!
 //! let decoder = Decoder::new(Format::Lines, Rules::new(&[]));

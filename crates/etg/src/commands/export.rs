@@ -10,7 +10,7 @@ use etg_export::otlp::Variable;
 use etg_export::{Health, kafka, otlp};
 use etg_kafka::Address;
 use etg_span::Format;
-use etg_store::{ExporterName, Manifest, ReaderKind, Store};
+use etg_store::{ExporterName, Manifest, ReaderKind, Share, Store};
 
 use crate::flags::{KafkaConfigFlag, StoreFlag};
 use crate::node::supervised;
@@ -18,6 +18,8 @@ use crate::probes::ProbesFlag;
 use crate::reader_reports::Reporting;
 use crate::{allocator, log, terminal};
 
+/// While the process is well below this size, it keeps the buffers that it frees. Fresh pages would take much of its time.
+const REUSED_MEMORY_BYTES: u64 = 256 << 20;
 const TIMEOUT_DEFAULT: Duration = Duration::from_secs(30);
 /// Stands for a timeout of 0 in the environment, which means none.
 const TIMEOUT_MAX: Duration = Duration::from_secs(86_400);
@@ -43,11 +45,21 @@ pub struct ReleaseArgs {
 }
 
 #[derive(clap::Args)]
+struct SharesFlag {
+    /// Divide the traces into so many shares, which the running copies of this exporter take evenly. It is a
+    /// power of two, and can be raised but not lowered
+    #[arg(long = "shares", default_value_t = 1, value_name = "N", value_parser = share_count)]
+    count: u32,
+}
+
+#[derive(clap::Args)]
 pub struct KafkaArgs {
     #[command(flatten)]
     store: StoreFlag,
     #[command(flatten)]
     probes: ProbesFlag,
+    #[command(flatten)]
+    shares: SharesFlag,
     /// The topic, which must exist
     #[arg(long, value_name = "kafka://BROKERS/TOPIC")]
     to: Address,
@@ -80,6 +92,8 @@ pub struct OtlpArgs {
     store: StoreFlag,
     #[command(flatten)]
     probes: ProbesFlag,
+    #[command(flatten)]
+    shares: SharesFlag,
     /// The receiver, such as http://jaeger:4317. https means TLS
     #[arg(long, value_name = "URL", env = Variable::ENDPOINT.name(), value_parser = endpoint)]
     #[arg(hide_env_values = true)]
@@ -147,7 +161,7 @@ enum Compression {
 }
 
 pub async fn run(command: Command) -> Result<()> {
-    allocator::return_freed_memory();
+    tokio::spawn(allocator::keep_within(REUSED_MEMORY_BYTES));
     log::start("export".into());
     supervised::die_with_supervisor()?;
     match command {
@@ -186,6 +200,7 @@ async fn to_kafka(args: KafkaArgs) -> Result<()> {
         checkpoints_topic: args.checkpoints_topic.unwrap_or_else(|| format!("{topic}-bookmarks")),
         name: args.name.unwrap_or_else(|| topic.clone()),
         topic,
+        shares: args.shares.count,
         format: args.format,
         record_bytes_max: args.record_size,
         takeover: args.takeover,
@@ -242,6 +257,7 @@ impl OtlpArgs {
                 identity_pem: certificate?.zip(key?),
                 timeout,
             },
+            shares: self.shares.count,
             request_bytes_max: self.request_size,
             stops_on_rejection: self.stop_on_rejection,
         })
@@ -298,6 +314,12 @@ async fn to_otlp(args: OtlpArgs) -> Result<()> {
         "retention has deleted traces before they were forwarded, or an earlier run had spans rejected"
     );
     Ok(())
+}
+
+fn share_count(text: &str) -> Result<u32, &'static str> {
+    let count =
+        text.parse().ok().filter(|&it: &u32| it.is_power_of_two() && it <= Share::COUNT_MAX);
+    count.ok_or("write 1, 2, 4, 8, 16, 32 or 64")
 }
 
 fn size_bytes(text: &str) -> Result<usize, &'static str> {

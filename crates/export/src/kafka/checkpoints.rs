@@ -1,28 +1,49 @@
 //! The compacted topic that holds the exporter's checkpoint.
 //!
-//! Each pair of store and traces topic has two keys in it: one for the checkpoint, and one for the
+//! Each share of an export from a store to a topic has two keys in it: one for the checkpoint, and one for the
 //! marker that an exporter commits at the start of a session. An active exporter commits its
 //! checkpoint regularly even when idle, so the topic also serves as a heartbeat for standbys.
 
 use std::time::{Duration, Instant};
 
+use etg_store::Share;
 use rdkafka::admin::{AdminClient, AdminOptions, NewTopic, ResourceSpecifier, TopicReplication};
 use rdkafka::client::DefaultClientContext;
 use rdkafka::consumer::{BaseConsumer, Consumer};
 use rdkafka::error::{KafkaResult, RDKafkaErrorCode};
 use rdkafka::producer::BaseRecord;
 use rdkafka::{ClientConfig, Message, Offset, TopicPartitionList};
+use serde::{Deserialize, Serialize};
 
 use super::failure::Failure;
 use super::session::Session;
 use super::settings::Settings;
 use crate::ExportError;
 use crate::position::Position;
+use crate::sharing::Job;
 
 const PARTITION: i32 = 0;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// How many offsets before the end of the topic the search for the checkpoint starts.
 const LOOK_BACK_OFFSETS: i64 = 64;
+
+/// Tells a share of one store from all others, in keys and transactional IDs.
+pub fn identity(store_id: u64, share: Share) -> String {
+    match share {
+        Share::WHOLE => format!("{store_id:016x}"),
+        _ => format!("{store_id:016x}-{}", share.number()),
+    }
+}
+
+/// What is committed for a share.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+#[serde(untagged)]
+pub enum Committed {
+    /// Everything before this was sent.
+    At(Position),
+    /// The share was halved here, and sends nothing more. Only its halves go on.
+    Divided { divided_at: Position },
+}
 
 pub struct Checkpoints {
     client: ClientConfig,
@@ -33,8 +54,8 @@ pub struct Checkpoints {
 }
 
 impl Checkpoints {
-    pub fn new(settings: &Settings, store_id: u64) -> Self {
-        let key = format!("{}/{store_id:016x}", settings.topic);
+    pub fn new(settings: &Settings, identity: &str) -> Self {
+        let key = format!("{}/{identity}", settings.topic);
         Self {
             client: settings.client.clone(),
             topic: settings.checkpoints_topic.clone(),
@@ -83,7 +104,7 @@ impl Checkpoints {
     /// would not prove that, because another store's open transaction can hold the last stable
     /// offset back. The search starts near the end of the topic, and widens until it finds a
     /// checkpoint.
-    pub fn recover(&self, session: &Session) -> Result<Option<Position>, Failure> {
+    pub fn recover(&self, session: &Session) -> Result<Option<Committed>, Failure> {
         let consumer = self.consumer("read_committed")?;
         let (first, end) = consumer.fetch_watermarks(&self.topic, PARTITION, self.timeout)?;
         let marker = format!("{:032x}", fastrand::u128(..));
@@ -106,27 +127,28 @@ impl Checkpoints {
     ///
     /// Should a broker ever split a transaction in two, the result is then at worst repeated traces, and
     /// never lost ones.
-    pub fn send(&self, session: &Session, checkpoint: &Position) -> KafkaResult<()> {
+    pub fn send(&self, session: &Session, checkpoint: &Committed) -> KafkaResult<()> {
         session.flush()?;
         let checkpoint = serde_json::to_vec(checkpoint).expect("a checkpoint is plain data");
         session.send(self.record(&self.key, &checkpoint))
     }
 
-    /// Blocks until no exporter of this store has written to the topic for `silence`. Calls `on_heard`
-    /// whenever one does.
-    pub fn wait_for_silence(&self, silence: Duration, on_heard: impl Fn()) {
+    /// Blocks until no exporter of this share has written to the topic for `silence`, or the `job` is given up.
+    pub fn wait_for_silence(&self, silence: Duration, job: &Job) {
         // Read uncommitted records too. Otherwise another store's open transaction would hide the
         // active exporter's heartbeats.
         let consumer = self.consumer("read_uncommitted");
         let consumer = consumer.and_then(|consumer| self.assign(consumer, Offset::End));
         let Ok(consumer) = consumer else { return std::thread::sleep(silence) };
         let mut last_heard = Instant::now();
-        while last_heard.elapsed() < silence {
+        while last_heard.elapsed() < silence && !job.is_given_up() {
             if let Some(Ok(record)) = consumer.poll(POLL_INTERVAL)
-                && record.key().is_some_and(|key| key.starts_with(self.key.as_bytes()))
+                && [&self.key, &self.marker_key]
+                    .iter()
+                    .any(|key| record.key() == Some(key.as_bytes()))
             {
                 last_heard = Instant::now();
-                on_heard();
+                job.health.stand_by();
             }
         }
     }
@@ -149,7 +171,7 @@ impl Checkpoints {
         )))
     }
 
-    fn parse(&self, checkpoint: &[u8]) -> Result<Position, Failure> {
+    fn parse(&self, checkpoint: &[u8]) -> Result<Committed, Failure> {
         serde_json::from_slice(checkpoint).map_err(|error| {
             let Self { topic, key, .. } = self;
             ExportError::Refused(format!("{key} in {topic} is not a checkpoint: {error}")).into()

@@ -1,7 +1,7 @@
 //! Exports to a Kafka topic, exactly once for a `read_committed` consumer.
 //!
 //! An exporter works in sessions, each with its own transactional producer. All exporters of one
-//! store and topic share a transactional ID, so starting a session fences every earlier producer.
+//! share of a store to a topic have the same transactional ID, so starting a session fences every earlier producer.
 //! The session then reads the last committed checkpoint, and from there on commits each batch of
 //! traces in one transaction with the checkpoint that follows it. The invariant is that the
 //! committed checkpoint always marks exactly the end of the committed traces.
@@ -12,6 +12,7 @@
 //! need to know what went wrong.
 
 mod checkpoints;
+mod dividing;
 mod failure;
 mod pin;
 mod records;
@@ -20,26 +21,30 @@ mod settings;
 
 use std::time::{Duration, Instant};
 
-use etg_store::{Manifest, Store, StoreError};
+use etg_store::{ExporterName, Manifest, Share, Store, StoreError};
 pub use rdkafka::ClientConfig;
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 use rdkafka::types::RDKafkaConfRes;
+use tokio::time::timeout_at;
 use tracing::{info, warn};
 
-use self::checkpoints::Checkpoints;
+use self::checkpoints::{Checkpoints, Committed};
 use self::failure::Failure;
 use self::pin::Pin;
-use self::records::RecordWriter;
+use self::records::{Encoding, Piece, RecordWriter};
 use self::session::Session;
 pub use self::settings::Settings;
-use crate::follower::Follower;
-use crate::position::Position;
+use crate::position::{Count, Position};
+use crate::reading::{BATCH_BYTES, Batch, Batches, Ready, Sizes, Source};
+use crate::sharing::{self, Ended, Job};
 use crate::{ExportError, Health};
 
 /// The smallest limit on a record that leaves room for some of a trace.
 pub const RECORD_BYTES_MIN: usize = 1_024;
 /// An idle exporter commits its checkpoint this many times per takeover time, as a heartbeat.
 const HEARTBEATS_PER_TAKEOVER: u32 = 5;
+/// A commit takes several round trips, so in a burst a transaction takes further batches for this long.
+const TRANSACTION_TIME: Duration = Duration::from_millis(300);
 /// Each stored span repeats its resource, so a trace that fits into a record can be this many times
 /// larger in the store.
 const STORED_BYTES_PER_RECORD_BYTE: usize = 8;
@@ -47,10 +52,9 @@ const STORED_BYTES_PER_RECORD_BYTE: usize = 8;
 const STANDBY_BACKOFF_MAX: Duration = Duration::from_secs(120);
 
 struct Exporter<'a> {
-    store: &'a Store,
-    manifest: &'a Manifest,
+    job: &'a Job,
     settings: Settings,
-    health: &'a Health,
+    identity: String,
     checkpoints: Checkpoints,
     pin: Pin,
     /// How long to stand by before the next session. It doubles with each session that commits
@@ -59,23 +63,35 @@ struct Exporter<'a> {
     standby_backoff: Duration,
 }
 
-/// Exports everything that `store` holds, and follows it until its streams end. This blocks the
-/// thread while it waits for Kafka.
+/// Exports everything that `store` holds, and follows it until its streams end.
 pub async fn run(
     store: &Store,
     manifest: &Manifest,
     settings: Settings,
     health: &Health,
 ) -> Result<(), ExportError> {
-    let checkpoints = Checkpoints::new(&settings, manifest.id);
-    let standby_backoff = settings.takeover;
-    let pin = Pin::register(store, manifest, &settings.name).await?;
-    health.set_position(&pin.position);
-    let mut exporter =
-        Exporter { store, manifest, settings, health, checkpoints, pin, standby_backoff };
-    loop {
+    // This keeps the traces of the shares that have not begun.
+    Pin::register(store, manifest, &settings.name, Share::WHOLE).await?;
+    let shares = (ExporterName::Kafka(settings.name.clone()), settings.shares);
+    let export = async move |job: &Job| export(job, settings.clone()).await;
+    sharing::run((store, manifest), shares, health, export).await
+}
+
+/// Exports one share. This blocks the thread while it waits for Kafka.
+async fn export(job: &Job, settings: Settings) -> Result<Ended, ExportError> {
+    let Job { source: Source { store, manifest, share, .. }, health, .. } = job;
+    let identity = checkpoints::identity(manifest.id, *share);
+    let (checkpoints, standby_backoff) =
+        (Checkpoints::new(&settings, &identity), settings.takeover);
+    let pin = Pin::register(store, manifest, &settings.name, *share).await?;
+    health.set_position(&Position {
+        passed: Count::of_share(pin.position.passed, *share),
+        ..pin.position
+    });
+    let mut exporter = Exporter { job, settings, identity, checkpoints, pin, standby_backoff };
+    while !job.is_given_up() {
         match exporter.run_session().await {
-            Ok(()) => return Ok(()),
+            Ok(ended) => return Ok(ended),
             Err(Failure::Fatal(error)) => return Err(error),
             // Do not print librdkafka's message: it quotes the value, which may be a password under
             // a misspelt key.
@@ -95,10 +111,37 @@ pub async fn run(
                 // Add jitter, so that two standbys do not take over at the same moment.
                 let silence = exporter.standby_backoff.mul_f64(1.0 + fastrand::f64() / 2.0);
                 health.set_trouble(Some(failure.to_string()));
-                exporter.checkpoints.wait_for_silence(silence, || health.stand_by());
+                exporter.checkpoints.wait_for_silence(silence, job);
                 health.take_over();
             }
         }
+    }
+    Ok(Ended::GivenUp)
+}
+
+/// Sends `ready`, and the batches after it for as long as the store has more, up to [`TRANSACTION_TIME`]. All pieces of a
+/// trace go into one transaction. Returns the last batch.
+async fn fill_transaction(
+    writer: &mut RecordWriter<'_>,
+    mut ready: Ready<Vec<Piece>>,
+    batches: &mut Batches<Vec<Piece>>,
+) -> Result<Batch, Failure> {
+    let deadline = Instant::now() + TRANSACTION_TIME;
+    loop {
+        ready.encoded.iter().try_for_each(|piece| writer.send(&ready.batch, piece))?;
+        let is_within_a_trace = ready.batch.ends_within_a_trace();
+        let sent = Batch { traces: Vec::new(), ..ready.batch };
+        drop(ready);
+        ready = if is_within_a_trace {
+            batches.next().await?
+        } else if sent.caught_up_at.is_none()
+            && Instant::now() < deadline
+            && let Ok(next) = timeout_at(deadline.into(), batches.next()).await
+        {
+            next?
+        } else {
+            return Ok(sent);
+        };
     }
 }
 
@@ -108,64 +151,73 @@ fn is_too_large(error: &KafkaError) -> bool {
 }
 
 impl Exporter<'_> {
-    async fn run_session(&mut self) -> Result<(), Failure> {
+    async fn run_session(&mut self) -> Result<Ended, Failure> {
         self.checkpoints.prepare(&self.settings.topic).await?;
-        let session = Session::begin(&self.settings, self.manifest.id)?;
+        let session = Session::begin(&self.settings, &self.identity)?;
         self.standby_backoff =
             (2 * self.standby_backoff).min(STANDBY_BACKOFF_MAX.max(self.settings.takeover));
-        let position = self.recover(&session).await?;
+        let Some(position) = self.recover(&session).await? else { return Ok(Ended::Divided) };
         self.pin.move_to(position, false).await;
-        info!("exporting to {}, from {}", self.settings.topic, position.checkpoint);
+        let Settings { ref topic, format, record_bytes_max, takeover, .. } = self.settings;
+        info!("exporting to {topic}, from {}", position.checkpoint);
 
-        let piece_bytes = STORED_BYTES_PER_RECORD_BYTE * self.settings.record_bytes_max;
-        let mut follower =
-            Follower::new(self.store, self.manifest, position, piece_bytes, self.health);
-        let mut writer = RecordWriter::new(&session, &self.settings);
+        let sizes = Sizes {
+            piece_bytes: STORED_BYTES_PER_RECORD_BYTE * record_bytes_max,
+            batch_bytes: BATCH_BYTES,
+        };
+        let (Job { source, health, .. }, encoding) =
+            (self.job, Encoding::new(format, record_bytes_max));
+        let mut batches =
+            Batches::start(source, (position, sizes), health, move |it| encoding.pieces(it));
+        let mut writer = RecordWriter::new(&session, topic, encoding);
         let mut last_commit = Instant::now();
-        loop {
+        while !self.job.is_given_up() {
             // This blocks while the store is unavailable. Heartbeats then stop, so that a standby
             // that can reach the store takes over.
-            let mut batch = follower.next_batch().await?;
-            let is_due = last_commit.elapsed() > self.settings.takeover / HEARTBEATS_PER_TAKEOVER;
-            if batch.traces.is_empty() && !batch.is_last && !is_due {
+            let first = batches.next().await?;
+            let is_due = last_commit.elapsed() > takeover / HEARTBEATS_PER_TAKEOVER;
+            if first.batch.traces.is_empty() && !first.batch.is_last && !is_due {
+                first.batch.caught_up_at.inspect(|&time| health.set_caught_up(time));
                 continue;
             }
             session.open()?;
-            loop {
-                batch.traces.iter().try_for_each(|trace| writer.send(trace, trace.spans()))?;
-                // Commit all pieces of a trace in one transaction.
-                if !batch.ends_within_a_trace() {
-                    break;
-                }
-                batch.traces.clear();
-                batch = follower.next_batch().await?;
-            }
-            self.checkpoints.send(&session, &batch.position)?;
+            let Batch { position, caught_up_at, is_last, .. } =
+                fill_transaction(&mut writer, first, &mut batches).await?;
+            self.checkpoints.send(&session, &Committed::At(position))?;
             session.commit()?;
-            self.health.set_trouble(None);
-            (last_commit, self.standby_backoff) = (Instant::now(), self.settings.takeover);
-            if self.pin.is_due() || batch.is_last {
-                self.pin.move_to(batch.position, batch.is_caught_up).await;
+            health.set_trouble(None);
+            caught_up_at.inspect(|&time| health.set_caught_up(time));
+            (last_commit, self.standby_backoff) = (Instant::now(), takeover);
+            if self.pin.is_due() || is_last {
+                self.pin.move_to(position, caught_up_at.is_some()).await;
             }
-            if batch.is_last {
-                return Ok(());
+            if is_last {
+                return Ok(Ended::Finished);
             }
         }
+        Ok(Ended::GivenUp)
     }
 
-    /// Starting again would repeat traces, so that is left to the operator.
-    async fn recover(&self, session: &Session) -> Result<Position, Failure> {
-        let Some(position) = self.checkpoints.recover(session)? else {
-            return Ok(self.pin.first_position(self.store, self.manifest).await?);
+    /// Where the share goes on, unless it was divided. If that place is not in the store's history, starting again
+    /// would repeat traces, so that is left to the operator.
+    async fn recover(&self, session: &Session) -> Result<Option<Position>, Failure> {
+        let Source { store, manifest, share, .. } = &self.job.source;
+        let position = match self.checkpoints.recover(session)? {
+            Some(Committed::At(position)) => position,
+            Some(Committed::Divided { .. }) => return Ok(None),
+            None => {
+                let first = self.pin.first_position(store, manifest).await?;
+                dividing::beginning((&self.settings, manifest.id), (*share, session), first).await?
+            }
         };
-        match position.checked(self.store, self.manifest).await {
+        match position.checked(&self.job.source).await {
             Err(error @ StoreError::Diverged(_)) => Err(ExportError::Refused(format!(
                 "{error}; to send all that it has now, of which {} may have some already, give \
                  another --checkpoints-topic",
                 self.settings.topic
             ))
             .into()),
-            checked => Ok(checked?),
+            checked => Ok(Some(checked?)),
         }
     }
 

@@ -2,7 +2,7 @@
 //!
 //! It is saved after the commit, so it is never ahead of the checkpoint in Kafka. No session resumes from it.
 
-use etg_store::{ExporterName, Manifest, Store, StoreError};
+use etg_store::{ExporterName, Manifest, Share, Store, StoreError};
 use serde::{Deserialize, Serialize};
 use tracing::{info, warn};
 
@@ -23,15 +23,16 @@ pub struct Pin {
 }
 
 impl Pin {
-    /// Registers the exporter `name` at the oldest trace, unless it is registered.
+    /// Registers a `share` of the exporter `name` at the oldest trace, unless it is registered.
     pub async fn register(
         store: &Store,
         manifest: &Manifest,
         name: &str,
+        share: Share,
     ) -> Result<Self, StoreError> {
         let name = ExporterName::Kafka(name.into());
         let registration: Registration<Saved> =
-            retry_while_unavailable(async || Registration::open(store, &name).await).await?;
+            retry_while_unavailable(async || Registration::open(store, &name, share).await).await?;
         let position = match &registration.saved {
             Some(saved) => saved.position,
             None => {

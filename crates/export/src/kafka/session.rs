@@ -63,8 +63,8 @@ impl ProducerContext for Events {
 }
 
 impl Session {
-    /// Fences all earlier sessions of this store and topic.
-    pub fn begin(settings: &Settings, store_id: u64) -> KafkaResult<Self> {
+    /// Fences all earlier sessions of this topic and [`identity`](super::checkpoints::identity).
+    pub fn begin(settings: &Settings, identity: &str) -> KafkaResult<Self> {
         let queue_bytes = QUEUE_BYTES_MIN.max(2 * settings.record_bytes_max);
         let mut config = settings.client.clone();
         // Use the Java client's partitioner, so that consumers can compute a trace ID's partition.
@@ -77,7 +77,7 @@ impl Session {
         let producer: BaseProducer<_> = config
             .set("debug", debug)
             .set_log_level(RDKafkaLogLevel::Debug)
-            .set("transactional.id", format!("etg-{}-{store_id:016x}", settings.topic))
+            .set("transactional.id", format!("etg-{}-{identity}", settings.topic))
             .set("acks", "all")
             .set("linger.ms", "2")
             .set("message.max.bytes", settings.record_bytes_max.to_string())
@@ -99,7 +99,7 @@ impl Session {
                 Ok(()) => return Ok(()),
                 Err((KafkaError::MessageProduction(RDKafkaErrorCode::QueueFull), unsent)) => {
                     record = unsent;
-                    self.flush()?;
+                    self.await_all_but(self.producer.in_flight_count() / 2)?;
                 }
                 // After a failed delivery, sending fails with a generic error. Flushing returns the
                 // cause.
@@ -111,12 +111,16 @@ impl Session {
     /// Waits until the brokers have acknowledged every record. The client's own flush would take
     /// 100 ms.
     pub fn flush(&self) -> KafkaResult<()> {
+        self.await_all_but(0)
+    }
+
+    fn await_all_but(&self, records: i32) -> KafkaResult<()> {
         let (started, Events { cause, purge, .. }) = (Instant::now(), &**self.producer.context());
         loop {
-            let is_flushed = self.producer.in_flight_count() == 0;
-            if let Some(failure) = cause.get().or(purge.get().filter(|_| is_flushed)) {
+            let in_flight = self.producer.in_flight_count();
+            if let Some(failure) = cause.get().or(purge.get().filter(|_| in_flight == 0)) {
                 return Err(failure.clone());
-            } else if is_flushed {
+            } else if in_flight <= records {
                 return Ok(());
             } else if started.elapsed() > self.timeout {
                 return Err(KafkaError::Flush(RDKafkaErrorCode::OperationTimedOut));

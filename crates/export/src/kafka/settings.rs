@@ -16,6 +16,8 @@ pub struct Settings {
     pub name: String,
     /// The compacted topic for the checkpoint, which is created if need be.
     pub checkpoints_topic: String,
+    /// The export is divided into at least so many shares, which must be a power of two.
+    pub shares: u32,
     /// How a trace is written. Only a store of lines can give lines.
     pub format: Format,
     /// The maximum size of a record. It is halved whenever the broker rejects a record as too

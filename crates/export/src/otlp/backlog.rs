@@ -75,6 +75,10 @@ impl Backlog {
         self.0.iter().map(|stretch| stretch.spans).sum()
     }
 
+    pub fn start(&self) -> Option<Checkpoint> {
+        Some(self.0.first()?.start)
+    }
+
     /// How many of its spans lie after `place`.
     pub fn spans_after(&self, place: Checkpoint) -> u64 {
         self.0.iter().filter(|it| it.start >= place).map(|it| it.spans).sum()

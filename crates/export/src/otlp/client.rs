@@ -7,6 +7,8 @@ use super::target::{Protocol, Target};
 use super::{grpc, http as over_http};
 use crate::ExportError;
 
+/// A clone that is made before the first request gets a gRPC connection of its own.
+#[derive(Clone)]
 pub enum Client {
     Grpc(Box<grpc::Client>),
     Http(over_http::Client),

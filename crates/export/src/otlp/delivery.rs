@@ -1,5 +1,6 @@
 //! Sends a request, and halves it as need be, until each span is accepted or is known to be left over.
 
+use std::cell::LazyCell;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -11,7 +12,8 @@ use super::client::Client;
 use super::outcome::Outcome;
 use super::rejections::{Rejections, describe};
 use super::request::{Request, Spans};
-use crate::{ExportError, Health};
+use crate::ExportError;
+use crate::health::ShareHealth;
 
 /// The longest pause between two attempts to reach a backend that is unavailable.
 const BACKOFF_MAX: Duration = Duration::from_secs(10);
@@ -55,8 +57,8 @@ pub struct Tally {
 
 pub struct Delivery {
     client: Client,
-    health: Health,
-    request_bytes_max: usize,
+    health: ShareHealth,
+    pub request_bytes_max: usize,
     stops_on_rejection: bool,
     pub rejections: Rejections,
     /// What the backend said to the last request that it did not accept.
@@ -75,7 +77,7 @@ pub struct Delivery {
 impl Delivery {
     pub fn new(
         client: Client,
-        health: Health,
+        health: ShareHealth,
         request_bytes_max: usize,
         stops_on_rejection: bool,
     ) -> Self {
@@ -94,32 +96,34 @@ impl Delivery {
         }
     }
 
-    /// Sends `request`, and returns what the backend has not accepted of it.
+    /// Sends `request`, and returns what the backend has not accepted of it. If it was sent already, `answer` stands
+    /// for the first attempt.
     pub async fn deliver<'a, T: Spans>(
         &mut self,
         request: Request<'a, T>,
         origin: Origin,
+        mut answer: Option<Outcome>,
     ) -> Result<(Tally, Leftover<'a, T>), ExportError> {
         let mut failed = Vec::new();
         let (mut unsent, mut tally, mut refusals_in_a_row) = (vec![request], Tally::default(), 0);
         while refusals_in_a_row < REFUSALS_IN_A_ROW_MAX
             && let Some(request) = unsent.pop()
         {
-            let (body, mut halves) = (Bytes::from(request.encode()), request.halve());
-            let (ids, body_bytes) = (request.trace_ids(), body.len());
-            if body_bytes <= self.request_bytes_max || halves.is_none() {
+            let body = LazyCell::new(|| Bytes::from(request.encode()));
+            let (ids, mut halves) = (request.trace_ids(), request.halve());
+            if answer.is_some() || body.len() <= self.request_bytes_max || halves.is_none() {
                 let is_first = origin == Origin::New && tally.accepted + tally.refused == 0;
-                match self.send(body, is_first).await {
+                match self.send(|| Bytes::clone(&body), answer.take(), is_first).await {
                     Outcome::Refused(reason) => {
                         return Err(ExportError::Refused(format!(
                             "the receiver answered {reason}"
                         )));
                     }
                     Outcome::TooLarge(reason) if halves.is_some() => {
-                        self.request_bytes_max = body_bytes / 2;
+                        self.request_bytes_max = body.len() / 2;
                         warn!(
                             "going on with requests of at most {} bytes: {reason}",
-                            body_bytes / 2
+                            body.len() / 2
                         );
                     }
                     outcome @ (Outcome::Accepted | Outcome::Partial { .. }) => {
@@ -139,6 +143,7 @@ impl Delivery {
                             && !(halves.is_some() && self.splits_trace(&failure, origin))
                         {
                             self.note_failure(&request, &failure, origin)?;
+                            drop(body);
                             failed.push(request);
                             halves = None;
                         }
@@ -217,11 +222,21 @@ impl Delivery {
 
     /// Sends `body` for as long as the backend cannot be reached, which is never the fault of the spans. The first
     /// request of a batch is also repeated once if the backend asks for that.
-    async fn send(&mut self, body: Bytes, mut may_repeat: bool) -> Outcome {
+    async fn send(
+        &mut self,
+        body: impl Fn() -> Bytes,
+        mut answer: Option<Outcome>,
+        mut may_repeat: bool,
+    ) -> Outcome {
         let mut attempts = 0;
         loop {
-            sleep_until(self.quiet_until.into()).await;
-            let outcome = self.client.send(body.clone()).await;
+            let outcome = match answer.take() {
+                Some(outcome) => outcome,
+                None => {
+                    sleep_until(self.quiet_until.into()).await;
+                    self.client.send(body()).await
+                }
+            };
             let Some(reason) = outcome.failure() else {
                 (self.has_accepted, self.unavailable_batches) = (true, 0);
                 self.health.set_trouble(None);

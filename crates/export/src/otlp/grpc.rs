@@ -18,6 +18,7 @@ use super::target::USER_AGENT;
 
 const METHOD: &str = "/opentelemetry.proto.collector.trace.v1.TraceService/Export";
 
+#[derive(Clone)]
 pub struct Client {
     endpoint: Endpoint,
     /// At first it is that for traces.

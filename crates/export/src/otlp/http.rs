@@ -19,6 +19,7 @@ use super::target::USER_AGENT;
 const PATH: &str = "/v1/traces";
 const ANSWER_BYTES_MAX: usize = 4 << 20;
 
+#[derive(Clone)]
 pub struct Client {
     client: reqwest::Client,
     url: Url,

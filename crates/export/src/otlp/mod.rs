@@ -1,6 +1,7 @@
 //! Exports to an OTLP endpoint, over gRPC or HTTP, at least once.
 //!
-//! One request is in flight at a time. The `grpc` and `http` modules turn each response into an
+//! Batches are sent ahead while the backend accepts them (`in_flight`).
+//! The `grpc` and `http` modules turn each response into an
 //! `Outcome`, following the OTLP specification, and the outcome decides whether the request is
 //! retried or split (`delivery`). Spans that the backend does not accept go into the `backlog`, which is saved
 //! with the checkpoint. They are read from the store again and retried, in the time that new traces leave. Those that
@@ -11,34 +12,42 @@ mod client;
 mod delivery;
 mod grpc;
 mod http;
+mod in_flight;
 mod metrics;
 mod outcome;
+mod progress;
 mod rejections;
 mod request;
 mod set_aside;
 mod target;
 mod variables;
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use etg_store::{ExporterName, Manifest, Store, StoreError};
-use serde::{Deserialize, Serialize};
+use etg_store::{ExporterName, Manifest, Share, Store, StoreError};
 use tokio::time::sleep;
-use tracing::{info, warn};
+use tracing::info;
 
-use self::backlog::{Backlog, RETRY_BACKOFF_MAX, Stretch, backoff};
+use self::backlog::{RETRY_BACKOFF_MAX, Stretch, backoff};
 use self::client::Client;
 use self::delivery::{Delivery, Origin, Tally};
+use self::in_flight::{Body, InFlight};
 pub use self::metrics::MetricsSender;
+use self::outcome::Outcome;
+use self::progress::Progress;
 use self::request::Request;
 pub use self::target::{Protocol, Target, parse_headers};
 pub use self::variables::Variable;
-use crate::follower::{Follower, read_again};
-use crate::position::Position;
+use crate::reading::{BATCH_BYTES, Batch, Batches, Sizes, Source, read_again};
 use crate::registration::Registration;
+use crate::sharing::{self, Ended, Job};
 use crate::unavailable::retry_while_unavailable;
 use crate::{ExportError, Health};
 
+/// Batches are made to fit a request, but no smaller than this.
+const BATCH_BYTES_MIN: usize = 256 << 10;
 /// The backlog has a turn of this length between two batches of new traces.
 const RETRY_TURN: Duration = Duration::from_millis(500);
 /// After a retry of which nothing was accepted, the backlog rests this many times as long as that took.
@@ -55,30 +64,17 @@ pub struct Settings {
     /// Whether the user has chosen the name, and so says that its checkpoint is this export's. Otherwise a
     /// checkpoint that was saved for another target is refused.
     pub is_name_chosen: bool,
+    /// The export is divided into at least so many shares, which must be a power of two.
+    pub shares: u32,
     /// The maximum size of a request. It is lowered if the receiver rejects a request as too large.
     pub request_bytes_max: usize,
     /// Whether to stop when the receiver calls spans invalid, instead of recording that and continuing.
     pub stops_on_rejection: bool,
 }
 
-/// What the exporter saves in the store.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-struct Progress {
-    /// The [`Target::fingerprint`] of the receiver.
-    target: u32,
-    /// Every span before this was accepted, is set aside, or is in the backlog.
-    position: Position,
-    spans_read: u64,
-    backlog: Backlog,
-    /// Whether some spans will never arrive, because the receiver has dropped them or the store has deleted them.
-    has_losses: bool,
-}
-
 struct Exporter<'a> {
-    store: &'a Store,
-    manifest: &'a Manifest,
-    health: &'a Health,
-    piece_bytes: usize,
+    job: &'a Job,
+    sizes: Sizes,
     delivery: Delivery,
     progress: Progress,
     registration: Registration<Progress>,
@@ -103,13 +99,6 @@ pub struct Losses {
     pub has_any: bool,
 }
 
-impl Progress {
-    async fn first(store: &Store, manifest: &Manifest, target: u32) -> Result<Self, StoreError> {
-        let position = Position::oldest(store, manifest).await?;
-        Ok(Self { target, position, spans_read: 0, backlog: Backlog::default(), has_losses: false })
-    }
-}
-
 /// Makes retention wait for an export that is yet to be [run], unless it is registered already.
 pub async fn register(
     store: &Store,
@@ -117,30 +106,12 @@ pub async fn register(
     settings: &Settings,
 ) -> Result<(), StoreError> {
     let name = ExporterName::Otlp(settings.name.clone());
-    let mut registration = Registration::open(store, &name).await?;
+    let mut registration = Registration::open(store, &name, Share::WHOLE).await?;
     let progress = match registration.saved.clone() {
         Some(saved) => saved,
         None => Progress::first(store, manifest, settings.target.fingerprint(manifest.id)).await?,
     };
     registration.register(&progress).await
-}
-
-/// The `saved` progress if the export can go on from it, and otherwise that of a new export.
-async fn resume(
-    store: &Store,
-    manifest: &Manifest,
-    saved: Option<Progress>,
-    target: u32,
-) -> Result<Progress, StoreError> {
-    if let Some(saved) = saved {
-        match saved.position.checked(store, manifest).await {
-            Err(error @ StoreError::Diverged(_)) => {
-                warn!("the export starts again from the oldest trace, because {error}");
-            }
-            position => return Ok(Progress { position: position?, ..saved }),
-        }
-    }
-    retry_while_unavailable(async || Progress::first(store, manifest, target).await).await
 }
 
 /// Exports all that `store` holds and will hold.
@@ -150,14 +121,41 @@ pub async fn run(
     settings: Settings,
     health: &Health,
 ) -> Result<Losses, ExportError> {
-    let Settings { target, name, is_name_chosen, request_bytes_max, stops_on_rejection } = settings;
+    settings.check()?;
+    retry_while_unavailable(async || register(store, manifest, &settings).await).await?;
+    let (shares, has_losses) = (
+        (ExporterName::Otlp(settings.name.clone()), settings.shares),
+        Arc::<AtomicBool>::default(),
+    );
+    let noted = has_losses.clone();
+    let export = async move |job: &Job| export(job, &settings, &noted).await;
+    sharing::run((store, manifest), shares, health, export).await?;
+    Ok(Losses { rejected_spans: health.rejected_spans(), has_any: has_losses.load(Relaxed) })
+}
+
+/// Exports one share. If that is finished and lacks spans, it sets `has_losses`.
+async fn export(
+    job: &Job,
+    settings: &Settings,
+    has_losses: &AtomicBool,
+) -> Result<Ended, ExportError> {
+    let Settings {
+        ref target,
+        ref name,
+        is_name_chosen,
+        request_bytes_max,
+        stops_on_rejection,
+        ..
+    } = *settings;
+    let (Source { store, manifest, share, .. }, client) = (&job.source, Client::new(target)?);
     let delivery =
-        Delivery::new(Client::new(&target)?, health.clone(), request_bytes_max, stops_on_rejection);
+        Delivery::new(client.clone(), job.health.clone(), request_bytes_max, stops_on_rejection);
     let (patience, target) = (target.timeout, target.fingerprint(manifest.id));
     let exporter = ExporterName::Otlp(name.clone());
     let mut registration =
-        retry_while_unavailable(async || Registration::open(store, &exporter).await).await?;
-    let saved = resume(store, manifest, registration.saved.clone(), target).await?;
+        retry_while_unavailable(async || Registration::open(store, &exporter, *share).await)
+            .await?;
+    let saved = Progress::resume(&job.source, &exporter, target).await?;
     // A first attempt with a wrong token or path has only registered.
     let has_begun = saved.spans_read > 0;
     if saved.target != target && !is_name_chosen && has_begun {
@@ -170,45 +168,67 @@ pub async fn run(
     let progress = Progress { target, ..saved };
     retry_while_unavailable(async || registration.register(&progress).await).await?;
     let mut exporter = Exporter {
-        store,
-        manifest,
-        health,
-        piece_bytes: request_bytes_max,
+        job,
+        sizes: Sizes {
+            piece_bytes: request_bytes_max,
+            batch_bytes: (request_bytes_max / 4 * 3).clamp(BATCH_BYTES_MIN, BATCH_BYTES),
+        },
         delivery,
         progress,
         registration,
-        set_aside: set_aside::Queue::open(store, &exporter).await?,
+        set_aside: set_aside::Queue::open(store, &exporter, *share).await?,
         is_caught_up: false,
         backlog_rests_until: Instant::now(),
     };
-    exporter.follow().await?;
+    if !exporter.follow(client).await? {
+        exporter.save().await?;
+        return Ok(Ended::GivenUp);
+    }
     exporter.finish(patience).await?;
-    Ok(Losses { rejected_spans: health.rejected_spans(), has_any: exporter.progress.has_losses })
+    has_losses.fetch_or(exporter.progress.has_losses, Relaxed);
+    Ok(Ended::Finished)
+}
+
+/// A batch as one request, unless it is empty or far over `bytes_max`.
+fn encode(batch: &Batch, bytes_max: usize) -> Body {
+    let bytes: usize = batch.traces.iter().map(|it| it.content.whole_bytes()).sum();
+    (1..2 * bytes_max).contains(&bytes).then(|| {
+        let mut body = Vec::with_capacity(bytes);
+        batch.traces.iter().for_each(|it| it.encode_with_doubts(it.spans(), &mut body));
+        body.into()
+    })
 }
 
 impl Exporter<'_> {
-    /// Sends new traces, and some of the backlog in between, until the output ends.
-    async fn follow(&mut self) -> Result<(), ExportError> {
-        let from = self.progress.position;
-        let mut follower =
-            Follower::new(self.store, self.manifest, from, self.piece_bytes, self.health);
-        loop {
-            let batch = follower.next_batch().await?;
-            let mut rest = Duration::ZERO;
+    /// Sends new traces, and some of the backlog in between. Returns `true` once the output has ended, and `false` if the
+    /// share is given up before that.
+    async fn follow(&mut self, client: Client) -> Result<bool, ExportError> {
+        let (Job { source, health, .. }, sizes) = (self.job, self.sizes);
+        let encode = move |batch: &Batch| encode(batch, sizes.piece_bytes);
+        let batches = Batches::start(source, (self.progress.position, sizes), health, encode);
+        let mut in_flight = InFlight::new(batches, client);
+        while !self.job.is_given_up() || in_flight.drains() {
+            let (ready, answer) = in_flight.next(self.delivery.request_bytes_max).await?;
+            let (batch, mut rest) = (&ready.batch, Duration::ZERO);
             if let Some(request) = Request::of(&batch.traces, self.progress.spans_read) {
                 self.progress.spans_read += request.span_count();
-                let tally = self.deliver(request, Origin::New).await?;
+                let tally = self.deliver(request, Origin::New, answer).await?;
                 rest = self.delivery.rest(&tally);
             }
-            (self.progress.position, self.is_caught_up) = (batch.position, batch.is_caught_up);
+            (self.progress.position, self.is_caught_up) =
+                (batch.position, batch.caught_up_at.is_some());
             if batch.is_last {
-                return Ok(());
+                return Ok(true);
             }
-            drop(batch);
+            batch.caught_up_at.inspect(|&time| health.set_caught_up(time));
+            drop(ready);
             self.save_if_due().await?;
-            sleep(rest).await;
+            if !rest.is_zero() {
+                sleep(rest).await;
+            }
             self.retry_for_a_turn().await?;
         }
+        Ok(false)
     }
 
     /// Sends `request`. What the backend does not accept goes into the backlog, or is set aside if it fails by itself
@@ -217,9 +237,10 @@ impl Exporter<'_> {
         &mut self,
         request: Request<'_>,
         origin: Origin,
+        answer: Option<Outcome>,
     ) -> Result<Tally, ExportError> {
         let (sent, Progress { spans_read, backlog, .. }) = (request.stretch(), &mut self.progress);
-        let (tally, leftover) = self.delivery.deliver(request, origin).await?;
+        let (tally, leftover) = self.delivery.deliver(request, origin, answer).await?;
         let later_spans = spans_read.saturating_sub(sent.spans_before + sent.spans);
         let is_backend_well = || tally.accepted > 0 || backlog.spans_after(sent.end) < later_spans;
         let is_set_aside = !leftover.failed.is_empty()
@@ -255,7 +276,8 @@ impl Exporter<'_> {
         while began.elapsed() < RETRY_TURN
             && let now = Instant::now()
             && self.set_aside.rests_until <= now
-            && let Some(tally) = self.set_aside.retry(now, &mut self.delivery, self.health).await?
+            && let Some(tally) =
+                self.set_aside.retry(now, &mut self.delivery, &self.job.health).await?
         {
             self.set_aside.rests_until = self.end_of_rest(&tally, now).unwrap_or(now);
         }
@@ -273,7 +295,7 @@ impl Exporter<'_> {
     async fn retry_any(&mut self, now: Instant) -> Result<Option<Tally>, ExportError> {
         match self.progress.backlog.take_due(now) {
             Some(stretch) => self.retry(stretch).await.map(Some),
-            None => self.set_aside.retry(now, &mut self.delivery, self.health).await,
+            None => self.set_aside.retry(now, &mut self.delivery, &self.job.health).await,
         }
     }
 
@@ -326,8 +348,7 @@ impl Exporter<'_> {
     /// Sends the first batch of a stretch again, and puts what remains of it back into the backlog.
     async fn retry(&mut self, stretch: Stretch) -> Result<Tally, ExportError> {
         let range = (stretch.start..stretch.end, self.progress.position.history);
-        let (traces, goes_on_at) =
-            read_again(self.store, self.manifest, range, self.piece_bytes).await?;
+        let (traces, goes_on_at) = read_again(&self.job.source, range, self.sizes).await?;
         let request = Request::of(&traces, stretch.spans_before);
         let read = request.as_ref().map_or(0, Request::span_count);
         let (backlog, spans) = (&mut self.progress.backlog, stretch.spans.saturating_sub(read));
@@ -336,20 +357,20 @@ impl Exporter<'_> {
                 let spans_before = stretch.spans_before + read;
                 backlog.insert(Stretch { start, spans_before, spans, ..stretch });
             }
-            None if spans > 0 => self.health.count_expired(spans),
+            None if spans > 0 => self.job.health.count_expired(spans),
             None => {}
         }
         let Some(request) = request else { return Ok(Tally::default()) };
-        self.deliver(request, Origin::Backlog(stretch.failures)).await
+        self.deliver(request, Origin::Backlog(stretch.failures), None).await
     }
 
     async fn save_if_due(&mut self) -> Result<(), ExportError> {
-        self.health.set_waiting(self.waiting_spans());
+        self.job.health.set_waiting(self.waiting_spans());
         if self.registration.is_due() { self.save().await } else { Ok(()) }
     }
 
     async fn save(&mut self) -> Result<(), ExportError> {
-        let Self { delivery, registration, progress, health, .. } = self;
+        let Self { delivery, registration, progress, job: Job { health, .. }, .. } = self;
         progress.has_losses |= health.has_lost_traces() || health.rejected_spans() > 0;
         delivery.rejections.save(&registration.log).await?;
         let is_caught_up = self.is_caught_up && progress.backlog.spans() == 0;

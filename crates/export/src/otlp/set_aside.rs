@@ -10,14 +10,15 @@ use std::cmp::Reverse;
 use std::ops::Range;
 use std::time::Instant;
 
-use etg_store::{CopiedTrace, ExporterName, SetAside, Store, StoreError};
+use etg_store::{CopiedTrace, ExporterName, SetAside, Share, Store, StoreError};
 use tracing::warn;
 
 use super::backlog::{RETRY_BACKOFF_MAX, backoff};
 use super::delivery::{Delivery, Origin, Tally};
 use super::request::{Request, Spans};
+use crate::ExportError;
+use crate::health::ShareHealth;
 use crate::unavailable::retry_while_unavailable;
-use crate::{ExportError, Health};
 
 /// An object takes no more spans once it has so many bytes.
 const OBJECT_BYTES: usize = 4 << 20;
@@ -31,8 +32,8 @@ impl Spans for CopiedTrace {
         self.1.len()
     }
 
-    fn request(&self, spans: Range<usize>) -> Vec<u8> {
-        self.1[spans].concat()
+    fn append_to(&self, spans: Range<usize>, request: &mut Vec<u8>) {
+        self.1[spans].iter().for_each(|span| request.extend_from_slice(span));
     }
 }
 
@@ -46,24 +47,30 @@ struct Entry {
     due: Option<Instant>,
 }
 
-/// All that one exporter has set aside.
+/// All that one share of an export has set aside.
 pub struct Queue {
     store: Store,
     exporter: ExporterName,
+    share: Share,
     entries: Vec<Entry>,
     /// The backend is spared these spans until then.
     pub rests_until: Instant,
 }
 
 impl Queue {
-    pub async fn open(store: &Store, exporter: &ExporterName) -> Result<Self, StoreError> {
+    pub async fn open(
+        store: &Store,
+        exporter: &ExporterName,
+        share: Share,
+    ) -> Result<Self, StoreError> {
         let objects =
-            retry_while_unavailable(async || store.list_set_aside(exporter).await).await?;
+            retry_while_unavailable(async || store.list_set_aside(exporter, share).await).await?;
         let entry = |object| Entry { object, failures: 1, tried: 0, due: None };
         let entries = objects.into_iter().map(entry).collect();
         Ok(Self {
             store: store.clone(),
             exporter: exporter.clone(),
+            share,
             entries,
             rests_until: Instant::now(),
         })
@@ -100,12 +107,15 @@ impl Queue {
     ) -> Result<(), StoreError> {
         let (mut traces, mut bytes) = (Vec::<CopiedTrace>::new(), 0);
         for (trace, spans) in requests.iter().flat_map(|request| &request.parts) {
-            for span in spans.clone() {
+            for number in spans.clone() {
                 if bytes >= OBJECT_BYTES {
-                    objects.push(self.store.write_set_aside(&self.exporter, &traces).await?);
+                    objects.push(
+                        self.store.write_set_aside(&self.exporter, self.share, &traces).await?,
+                    );
                     (traces, bytes) = (Vec::new(), 0);
                 }
-                let span = trace.request(span..span + 1);
+                let mut span = Vec::new();
+                trace.append_to(number..number + 1, &mut span);
                 bytes += span.len();
                 match traces.last_mut().filter(|last| last.0 == trace.trace_id()) {
                     Some(last) => last.1.push(span),
@@ -114,7 +124,7 @@ impl Queue {
             }
         }
         if !traces.is_empty() {
-            objects.push(self.store.write_set_aside(&self.exporter, &traces).await?);
+            objects.push(self.store.write_set_aside(&self.exporter, self.share, &traces).await?);
         }
         Ok(())
     }
@@ -125,7 +135,7 @@ impl Queue {
         &mut self,
         now: Instant,
         delivery: &mut Delivery,
-        health: &Health,
+        health: &ShareHealth,
     ) -> Result<Option<Tally>, ExportError> {
         let due = self.entries.iter().enumerate().filter(|(_, entry)| entry.due <= Some(now));
         let first = due.min_by_key(|&(place, entry)| (entry.failures, Reverse(place)));
@@ -154,7 +164,7 @@ impl Queue {
         let (mut tally, mut unsent) = (Tally::default(), Vec::new());
         for request in untried {
             let leftover;
-            (tally, leftover) = delivery.deliver(request, Origin::SetAside(failures)).await?;
+            (tally, leftover) = delivery.deliver(request, Origin::SetAside(failures), None).await?;
             kept.extend(leftover.failed);
             unsent = leftover.untried;
         }

@@ -119,10 +119,12 @@ fn otlp(source: &Source, traces: &[Loaded], remarks: &[&str]) -> Option<Vec<u8>>
                 }
             };
             if let Some(warnings) = warnings.take() {
-                protobuf = of_protobuf.protobuf_with_attribute(
-                    [&protobuf[..]],
-                    WARNINGS_ATTRIBUTE,
-                    &warnings.join(" "),
+                let (item, warnings) = (std::mem::take(&mut protobuf), warnings.join(" "));
+                let spans = std::iter::once(etg_otlp::StoredSpan::item(&item));
+                of_protobuf.write_protobuf(
+                    spans,
+                    Some((WARNINGS_ATTRIBUTE, &warnings)),
+                    &mut protobuf,
                 );
             }
             writer.push(&of_protobuf, &protobuf, &mut json);

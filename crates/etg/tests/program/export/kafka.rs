@@ -10,13 +10,13 @@ use crate::harness::{Process, count_traces, padding, span, wait_for};
 
 const BEGINS_A_TERM: &str = "exporting to";
 
-fn kafka_with(topics: &[&str], settings: &[&str]) -> Kafka {
+pub fn kafka_with(topics: &[&str], settings: &[&str]) -> Kafka {
     let kafka = Kafka::start().unwrap();
     topics.iter().for_each(|topic| kafka.create_topic(topic, PARTITIONS, settings).unwrap());
     kafka
 }
 
-fn export(world: &World, brokers: &str, topic: &str, flags: &str) -> Process {
+pub fn export(world: &World, brokers: &str, topic: &str, flags: &str) -> Process {
     world.etg(&format!("export kafka --store store --to kafka://{brokers}/{topic} {flags}"))
 }
 
@@ -25,7 +25,7 @@ fn terms(exporter: &Process) -> usize {
 }
 
 #[track_caller]
-fn assert_lines_once(world: &World, kafka: &Kafka, topic: &str) {
+pub fn assert_lines_once(world: &World, kafka: &Kafka, topic: &str) {
     let traces = topic::pieces_by_trace(topic::read_committed(&kafka.bootstrap(), topic));
     let joined = traces.into_iter().map(|(id, pieces)| (id, pieces.concat()));
     assert_same(&joined.collect(), &stored_traces(world));

@@ -1,0 +1,151 @@
+//! Exports that are divided among threads and processes.
+
+use std::collections::BTreeSet;
+
+use etg_harness::Signal;
+
+use super::receiver::{Answer, Receiver};
+use super::*;
+use crate::harness::Process;
+
+/// Three shards do not divide evenly into any number of shares.
+const IN_TIME: &str = "--collectors 1 --assemblers 3 --reach-time 300ms";
+
+/// Adds traces to a live cluster.
+struct Producer<'a> {
+    world: &'a World,
+    traces: u64,
+}
+
+impl Producer<'_> {
+    fn add(&mut self, traces: u64) {
+        let line = |number| format!("{:x}|1|1|0|9|svc|op|h|error=1\n", 0x1000 + number);
+        self.world.append(0, String::from_iter((self.traces..self.traces + traces).map(line)));
+        self.traces += traces;
+    }
+
+    /// Goes on until `exporter` has logged `words` so many `times`.
+    fn until_logged(&mut self, exporter: &mut Process, words: &str, times: usize) {
+        crate::harness::wait_for(words, || {
+            assert!(exporter.is_running(), "{}", exporter.stderr());
+            self.add(10);
+            std::thread::sleep(std::time::Duration::from_millis(100));
+            (exporter.stderr().matches(words).count() >= times).then_some(())
+        });
+    }
+}
+
+#[test]
+fn the_shares_together_have_each_trace_once_under_either_kind_of_reach() {
+    let in_time = World::new(1);
+    Producer { world: &in_time, traces: 0 }.add(500);
+    append_trace(&in_time, "a11", 3_000, 10_000);
+    in_time.up(IN_TIME).succeeds();
+    for world in [in_time, finished_world()] {
+        let receiver = Receiver::start(|_, _| Answer::Accept);
+        // The second run finds the four shares by itself, and the third divides them again.
+        for flags in ["--shares 4", "", "--shares 16"] {
+            otlp::export(&world, &receiver, "grpc", flags).succeeds();
+            assert_same(&receiver.taken(), &stored_span_ids(&world));
+        }
+    }
+}
+
+#[test]
+fn failures_among_many_requests_in_flight_lose_and_repeat_nothing() {
+    let world = World::new(1);
+    (0x1000..0x1c00).for_each(|id| append_trace(&world, &format!("{id:x}"), 2, 4_000));
+    world.up(IN_TIME).succeeds();
+    for protocol in otlp::PROTOCOLS {
+        let receiver = Receiver::start(|call, _| match call {
+            20..24 | 70 => Answer::Unavailable,
+            40 | 42 => Answer::Fail,
+            _ => Answer::Accept,
+        });
+        otlp::export(&world, &receiver, protocol, "--request-size 400kB").succeeds();
+        assert!(receiver.calls().len() > 70);
+        assert_same(&receiver.taken(), &stored_span_ids(&world));
+    }
+}
+
+#[test]
+fn what_the_whole_export_had_left_over_is_sent_by_its_shares() {
+    let world = World::new(1);
+    Producer { world: &world, traces: 0 }.add(200);
+    world.up(IN_TIME).succeeds();
+    let bad = format!("{:032x}", 0x1007);
+    // The first leaves everything in the backlog, and the second sets one trace aside.
+    let picky = move |_, spans: &SpanIds| {
+        if spans.contains_key(&bad) { Answer::Fail } else { Answer::Accept }
+    };
+    for (protocol, before) in
+        [("grpc", Receiver::start(|_, _| Answer::Fail)), ("http", Receiver::start(picky))]
+    {
+        otlp::export(&world, &before, protocol, "").fails();
+        let after = Receiver::start(|_, _| Answer::Accept);
+        otlp::export(&world, &after, protocol, "--shares 4").succeeds();
+        let taken = before.taken().into_iter().chain(after.taken());
+        assert_same(&taken.collect(), &stored_span_ids(&world));
+    }
+}
+
+#[test]
+fn an_otlp_exporter_takes_the_shares_of_one_that_is_lost_and_retention_waits_for_that() {
+    let (world, receiver) = (World::new(1), Receiver::start(|_, _| Answer::Accept));
+    let mut up = world.up_live(&format!("{IN_TIME} --retain 1s"));
+    let mut producer = Producer { world: &world, traces: 0 };
+    let mut first = otlp::export(&world, &receiver, "grpc", "--shares 4");
+    crate::harness::wait_for("its start", || first.stderr().contains("exporting as").then_some(()));
+    producer.until_logged(&mut first, "is taken", 4);
+    let mut second = otlp::export(&world, &receiver, "grpc", "--shares 4");
+    producer.until_logged(&mut second, "exporting as", 2);
+    producer.until_logged(&mut first, "is handed over", 2);
+    drop(first);
+    producer.until_logged(&mut second, "exporting as", 4);
+    let parts = world.stored("part");
+    up.runs_until("retention", || {
+        producer.add(1);
+        parts.iter().all(|part| !part.exists())
+    });
+    world.end_streams();
+    up.succeeds();
+    second.succeeds();
+    let expected = (0..producer.traces).map(|number| format!("{:032x}", 0x1000 + number));
+    assert_eq!(BTreeSet::from_iter(receiver.taken().into_keys()), expected.collect());
+}
+
+#[test]
+fn kafka_gets_each_trace_once_while_the_export_is_divided_and_its_processes_are_lost() {
+    let (world, kafka) = (World::new(1), kafka::kafka_with(&["traces"], &[]));
+    let mut up = world.up_live(IN_TIME);
+    let mut producer = Producer { world: &world, traces: 0 };
+    let start = |shares| {
+        kafka::export(
+            &world,
+            &kafka.bootstrap(),
+            "traces",
+            &format!("--format lines --takeover 2s --shares {shares}"),
+        )
+    };
+    // This one sleeps through the division, and wakes with a checkpoint of the whole.
+    let mut undivided = start(1);
+    producer.until_logged(&mut undivided, "exporting to", 1);
+    undivided.runs_until("a trace", || {
+        !topic::read(&kafka.bootstrap(), "traces", "read_committed").is_empty()
+    });
+    undivided.signal(Signal::STOP);
+    let mut lost = start(4);
+    producer.until_logged(&mut lost, "exporting to", 4);
+    undivided.signal(Signal::CONT);
+    producer.until_logged(&mut undivided, "exporting to", 3);
+    drop(lost);
+    producer.until_logged(&mut undivided, "exporting to", 5);
+    // Kafka alone still knows of the division.
+    drop(undivided);
+    fs::remove_dir_all(world.path("store/exports")).unwrap();
+    producer.add(50);
+    world.end_streams();
+    up.succeeds();
+    start(1).succeeds();
+    kafka::assert_lines_once(&world, &kafka, "traces");
+}

@@ -1,0 +1,45 @@
+//! Finds where a share begins that has no checkpoint of its own: exactly where its parent has stopped.
+//!
+//! The parent's last transaction marks its checkpoint as divided. That is made in a session of the parent, which fences
+//! whoever was exporting it. Every later session of the parent finds the mark, and sends nothing. So no trace is sent
+//! by both, and none by neither.
+
+use etg_store::Share;
+use tokio::sync::Mutex;
+
+use super::checkpoints::{Checkpoints, Committed, identity};
+use super::failure::Failure;
+use super::session::Session;
+use super::settings::Settings;
+use crate::position::Position;
+
+/// Two halves would fence each other's sessions of their parent, so those in one process take turns.
+static TURN: Mutex<()> = Mutex::const_new(());
+
+/// Where `share` begins, if the whole export begins at `first`. The `session` is the share's own.
+pub async fn beginning(
+    (settings, store_id): (&Settings, u64),
+    (share, session): (Share, &Session),
+    first: Position,
+) -> Result<Position, Failure> {
+    let (_turn, mut position) = (TURN.lock().await, first);
+    for ancestor in Vec::from_iter(share.lineage().skip(1)).into_iter().rev() {
+        let identity = identity(store_id, ancestor);
+        let checkpoints = Checkpoints::new(settings, &identity);
+        // A mark is final, so it can be read without fencing anybody.
+        if let Some(Committed::Divided { divided_at }) = checkpoints.recover(session)? {
+            position = divided_at;
+            continue;
+        }
+        let session = Session::begin(settings, &identity)?;
+        if let Some(Committed::At(end) | Committed::Divided { divided_at: end }) =
+            checkpoints.recover(&session)?
+        {
+            position = end;
+        }
+        session.open()?;
+        checkpoints.send(&session, &Committed::Divided { divided_at: position })?;
+        session.commit()?;
+    }
+    Ok(position)
+}

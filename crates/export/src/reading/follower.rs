@@ -1,0 +1,153 @@
+//! Reads a share's traces in batches, and waits for more, or for a store that is unavailable.
+
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+use etg_store::{Checkpoint, History, Next, Output, StoreError};
+use tokio::time::sleep;
+
+use super::reader::Reader;
+use super::{Sizes, Source};
+use crate::health::ShareHealth;
+use crate::position::{Count, Position, count_expired};
+use crate::trace::ExportedTrace;
+use crate::unavailable::retry_while_unavailable;
+
+/// A batch is also closed when it has been filling for this long.
+const BATCH_TIME: Duration = Duration::from_millis(200);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// How often an idle follower checks that the part it is waiting for has not been lost.
+const LOSS_CHECK_INTERVAL: Duration = Duration::from_secs(10);
+
+pub struct Batch {
+    /// The traces of the batch. There are none if the store had nothing new.
+    pub traces: Vec<ExportedTrace>,
+    /// Where to resume after the traces have been delivered.
+    pub position: Position,
+    /// If the store had nothing more: a time up to which all its output is in this batch or an earlier one.
+    pub caught_up_at: Option<Instant>,
+    /// Whether the output ends here.
+    pub is_last: bool,
+}
+
+impl Batch {
+    /// Whether the last trace continues in the next batch. If so, the next batch is not empty.
+    pub fn ends_within_a_trace(&self) -> bool {
+        self.traces.last().is_some_and(|trace| !trace.is_last)
+    }
+}
+
+pub struct Follower {
+    source: Source,
+    batch_bytes: usize,
+    /// The output before the next piece.
+    passed: Option<Count>,
+    reader: Reader,
+    health: ShareHealth,
+    is_caught_up: bool,
+}
+
+impl Follower {
+    pub fn new(source: Source, from: Position, sizes: Sizes, health: ShareHealth) -> Self {
+        health.set_position(&from);
+        let Position { checkpoint, history, passed } = from;
+        let output = Output::from_part(source.store.clone(), checkpoint.window, checkpoint.shard);
+        let reader = Reader::new(&source, output, (checkpoint, history), sizes.piece_bytes);
+        Self { source, batch_bytes: sizes.batch_bytes, passed, reader, health, is_caught_up: false }
+    }
+
+    /// Returns the traces that are available now. If the previous batch reached the end of the
+    /// available output, this first sleeps for the poll interval.
+    pub async fn next_batch(&mut self) -> Result<Batch, StoreError> {
+        if std::mem::take(&mut self.is_caught_up) {
+            let waited = self.wait_before_polling().await;
+            self.skip_if_expired(waited).await?;
+        }
+        let (mut traces, mut bytes, started) = (Vec::new(), 0, Instant::now());
+        let (checkpoint, is_last) = loop {
+            let next = retry_while_unavailable(async || self.reader.next().await).await;
+            let Some(next) = self.skip_if_expired(next).await? else { continue };
+            let Next::Page(trace) = next else {
+                self.is_caught_up = true;
+                break (self.reader.awaited(), matches!(next, Next::End));
+            };
+            let end = trace.end();
+            bytes += trace.content.whole_bytes();
+            self.passed.iter_mut().for_each(|it| it.add(trace.is_late, trace.is_last));
+            traces.push(trace);
+            if bytes >= self.batch_bytes || started.elapsed() > BATCH_TIME {
+                break (end, false);
+            }
+        };
+        let position = Position { checkpoint, history: self.reader.history, passed: self.passed };
+        self.health.set_position(&position);
+        Ok(Batch { traces, position, caught_up_at: self.is_caught_up.then_some(started), is_last })
+    }
+
+    /// If retention has passed this exporter, counts the loss, skips to the low watermark and returns `None`.
+    async fn skip_if_expired<T>(
+        &mut self,
+        read: Result<T, StoreError>,
+    ) -> Result<Option<T>, StoreError> {
+        let Err(StoreError::Expired { .. }) = &read else { return read.map(Some) };
+        let Source { store, share, .. } = &self.source;
+        let (low_watermark, expired) =
+            retry_while_unavailable(async || count_expired(store).await).await?;
+        self.health.count_skipped(self.passed.zip(expired), low_watermark);
+        self.passed = Count::of_share(expired, *share);
+        self.reader.output.skip_to(low_watermark);
+        Ok(None)
+    }
+
+    async fn wait_before_polling(&mut self) -> Result<(), StoreError> {
+        let output = &mut self.reader.output;
+        retry_while_unavailable(async || output.check_if_due(LOSS_CHECK_INTERVAL).await).await?;
+        sleep(POLL_INTERVAL.max(output.poll_interval())).await;
+        Ok(())
+    }
+}
+
+/// Reads the first batch of a `range` of the output that was read before, without what retention has deleted
+/// since. Returns the traces, and where the range goes on if it does.
+pub async fn read_again(
+    source: &Source,
+    (range, history): (Range<Checkpoint>, History),
+    sizes: Sizes,
+) -> Result<(Vec<ExportedTrace>, Option<Checkpoint>), StoreError> {
+    let Checkpoint { window, shard, .. } = range.start;
+    let is_one_part = (window, shard) == (range.end.window, range.end.shard);
+    let open = if is_one_part { Output::of_part } else { Output::from_part };
+    let output = open(source.store.clone(), window, shard);
+    let mut reader = Reader::new(source, output, (range.start, history), sizes.piece_bytes);
+    let (mut traces, mut bytes) = (Vec::new(), 0);
+    loop {
+        let next = retry_while_unavailable(async || match reader.next().await? {
+            // What was read before is not there now. Retention has deleted it, or it is lost.
+            Next::Pending if reader.awaited() < range.end => {
+                reader.output.check_not_lost().await?;
+                Err(StoreError::Unavailable("it lacks traces that it had".into()))
+            }
+            next => Ok(next),
+        });
+        match next.await {
+            Ok(Next::Page(mut trace)) if trace.start < range.end => {
+                if bytes >= sizes.batch_bytes {
+                    return Ok((traces, Some(trace.start)));
+                }
+                bytes += trace.content.whole_bytes();
+                trace.truncate(range.end);
+                let end = trace.end();
+                traces.push(trace);
+                if end == range.end {
+                    return Ok((traces, None));
+                }
+            }
+            Ok(_) => return Ok((traces, None)),
+            Err(StoreError::Expired { low_watermark: window, .. }) => {
+                let kept = Checkpoint { window, ..Checkpoint::default() };
+                return Ok((traces, Some(kept).filter(|&kept| kept < range.end)));
+            }
+            Err(error) => return Err(error),
+        }
+    }
+}

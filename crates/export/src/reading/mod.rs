@@ -1,0 +1,62 @@
+//! From a store's parts to batches that are ready to send.
+//!
+//! ```text
+//!            a thread for each page     in order      in order       a thread for each batch
+//!  parts --> cutting                --> reader    --> follower   --> batches
+//!            decompresses a page        joins what    makes batches, encodes them
+//!            into traces                pages divide  and waits
+//! ```
+//!
+//! Each step works ahead of the next, within one [`Budget`] for the whole process.
+
+mod batches;
+mod cutting;
+mod follower;
+mod reader;
+
+use std::sync::Arc;
+
+use etg_store::{Manifest, Share, Store};
+use tokio::sync::Semaphore;
+
+pub use self::batches::{Batches, Ready};
+pub use self::follower::{Batch, read_again};
+
+/// The usual [`Sizes::batch_bytes`].
+pub const BATCH_BYTES: usize = 2 << 20;
+/// For pages that are decompressed ahead. Each reader may have one more.
+const PAGES_BYTES: usize = 32 << 20;
+/// For batches, from when they are made until they are delivered. A batch takes up to three times its size meanwhile.
+const BATCHES_BYTES: usize = 64 << 20;
+
+/// The bytes that all shares of a process together may read ahead.
+#[derive(Clone)]
+pub struct Budget {
+    pages: Arc<Semaphore>,
+    batches: Arc<Semaphore>,
+}
+
+impl Default for Budget {
+    fn default() -> Self {
+        let [pages, batches] = [PAGES_BYTES, BATCHES_BYTES].map(|it| Semaphore::new(it).into());
+        Self { pages, batches }
+    }
+}
+
+/// The traces of one share of a store.
+#[derive(Clone)]
+pub struct Source {
+    pub store: Store,
+    pub manifest: Arc<Manifest>,
+    pub share: Share,
+    pub budget: Budget,
+}
+
+/// How traces are portioned. Both sizes count each span with its resource and scope.
+#[derive(Clone, Copy)]
+pub struct Sizes {
+    /// A larger trace comes in pieces.
+    pub piece_bytes: usize,
+    /// A batch is closed once it has this much.
+    pub batch_bytes: usize,
+}

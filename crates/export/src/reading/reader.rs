@@ -1,0 +1,177 @@
+//! Reads a share's traces in the order of the output, while other threads cut the next pages.
+
+use std::collections::VecDeque;
+
+use etg_store::{Checkpoint, History, Next, OpenPart, Output, Sections, StoreError, StoredPage};
+use tokio::sync::OwnedSemaphorePermit;
+use tokio::sync::mpsc::Receiver;
+
+use super::cutting::{self, Cut};
+use super::{BATCH_BYTES, Source};
+use crate::trace::ExportedTrace;
+
+/// So many pages are cut at once, if the budget allows.
+const PAGES_AHEAD_MAX: usize = 6;
+
+struct PageAhead {
+    chunks: Receiver<Result<Vec<Cut>, StoreError>>,
+    /// The start of its part.
+    part: Checkpoint,
+    history: History,
+    _memory: Option<OwnedSemaphorePermit>,
+}
+
+pub struct Reader {
+    source: Source,
+    piece_bytes: usize,
+    /// Spans before this are skipped.
+    from: Checkpoint,
+    /// Its next part comes after all pages below. So it may be used only once the reader has returned no trace.
+    pub output: Output,
+    part: Option<OpenPart>,
+    /// A page for which the budget had no room.
+    waiting: Option<StoredPage>,
+    pages: VecDeque<PageAhead>,
+    /// What comes after those pages, unless that is a further page.
+    stop: Option<Result<Next<ExportedTrace>, StoreError>>,
+    /// The start of the first of those pages.
+    page_start: Checkpoint,
+    /// A piece that is kept back, since the next page may have its end.
+    unfinished: Option<ExportedTrace>,
+    ready: VecDeque<ExportedTrace>,
+    /// Has the plan of every trace that was returned.
+    pub history: History,
+}
+
+impl Reader {
+    /// `output` must begin at the part of `from`.
+    pub fn new(
+        source: &Source,
+        output: Output,
+        (from, history): (Checkpoint, History),
+        piece_bytes: usize,
+    ) -> Self {
+        let output =
+            output.with_history(history).with_sections(Sections::All).with_share(source.share);
+        let (part, waiting, pages, stop, page_start, unfinished, ready) = Default::default();
+        let source = source.clone();
+        Self {
+            source,
+            piece_bytes,
+            from,
+            output,
+            part,
+            waiting,
+            pages,
+            stop,
+            page_start,
+            unfinished,
+            ready,
+            history,
+        }
+    }
+
+    /// Returns the next trace or piece. It may be called again if the store was unavailable, or after a skip.
+    pub async fn next(&mut self) -> Result<Next<ExportedTrace>, StoreError> {
+        loop {
+            if let Some(trace) = self.ready.pop_front() {
+                return Ok(Next::Page(trace));
+            }
+            self.read_ahead().await;
+            let Some(page) = self.pages.front_mut() else {
+                self.history = self.output.history();
+                return self.stop.take().expect("only a stop leaves no page");
+            };
+            (self.page_start, self.history) = (self.page_start.max(page.part), page.history);
+            for cut in page.chunks.recv().await.expect("the end of a page is its last cut")? {
+                self.take(cut);
+            }
+        }
+    }
+
+    /// After it has returned no trace: where to resume. That lies after the empty windows that followed the last one.
+    pub fn awaited(&self) -> Checkpoint {
+        let (window, shard) = self.output.awaited();
+        self.from.max(Checkpoint { window, shard, spans: 0 })
+    }
+
+    async fn read_ahead(&mut self) {
+        // The pieces of a large trace are sent one after another, so more of them would only take memory.
+        let is_in_large_trace =
+            self.unfinished.as_ref().is_some_and(|it| it.content.whole_bytes() > BATCH_BYTES);
+        let pages_max = if is_in_large_trace { 1 } else { PAGES_AHEAD_MAX };
+        while self.stop.is_none() && self.pages.len() < pages_max {
+            let page = match self.next_page().await {
+                Ok(Next::Page(page)) => page,
+                Ok(Next::Pending) => return self.stop = Some(Ok(Next::Pending)),
+                Ok(Next::End) => return self.stop = Some(Ok(Next::End)),
+                Err(error) => return self.stop = Some(Err(error)),
+            };
+            let budget = self.source.budget.pages.clone();
+            let memory = budget.try_acquire_many_owned(page.content_bytes() as u32).ok();
+            if memory.is_none() && !self.pages.is_empty() {
+                return self.waiting = Some(page);
+            }
+            self.pages.push_back(PageAhead {
+                part: Checkpoint { window: page.plan().window, shard: page.shard(), spans: 0 },
+                chunks: cutting::start(&self.source, page, self.piece_bytes),
+                history: self.output.history(),
+                _memory: memory,
+            });
+        }
+    }
+
+    async fn next_page(&mut self) -> Result<Next<StoredPage>, StoreError> {
+        if let Some(page) = self.waiting.take() {
+            return Ok(Next::Page(page));
+        }
+        loop {
+            if let Some(part) = &mut self.part
+                && let Some(page) = part.next_page()?
+            {
+                return Ok(Next::Page(page));
+            }
+            self.part = None;
+            match self.output.next_part().await? {
+                Next::Page(part) => self.part = Some(part),
+                Next::Pending => return Ok(Next::Pending),
+                Next::End => return Ok(Next::End),
+            }
+        }
+    }
+
+    fn take(&mut self, cut: Cut) {
+        match cut {
+            Cut::Piece(piece) => self.join(piece),
+            Cut::EndOfTrace => {
+                self.ready
+                    .extend(self.unfinished.take().map(|it| ExportedTrace { is_last: true, ..it }));
+            }
+            Cut::EndOfPage(spans) => {
+                self.page_start.spans += spans;
+                self.pages.pop_front();
+            }
+        }
+    }
+
+    /// Puts `piece` together with the one before it, if only the end of a page has divided them.
+    fn join(&mut self, mut piece: ExportedTrace) {
+        piece.start.spans += self.page_start.spans;
+        if piece.end() <= self.from {
+            return;
+        } else if piece.start < self.from {
+            let all = std::mem::take(&mut piece.content);
+            piece.content.append(all, (self.from.spans - piece.start.spans) as usize);
+            piece.start = self.from;
+        }
+        if let Some(mut before) = self.unfinished.take() {
+            if before.content.whole_bytes() + piece.content.whole_bytes() <= self.piece_bytes {
+                before.content.append(piece.content, 0);
+                piece = ExportedTrace { is_last: piece.is_last, ..before };
+            } else {
+                self.ready.push_back(before);
+            }
+        }
+        if piece.is_last { self.ready.push_back(piece) } else { self.unfinished = Some(piece) }
+    }
+}

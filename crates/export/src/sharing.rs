@@ -1,0 +1,258 @@
+//! Runs the shares of an export that fall to this process, each on a thread of its own.
+//!
+//! An export with one share needs no agreement, and every process runs it. With more, each process writes a heartbeat
+//! into the store, and works out from all heartbeats which shares are its own. That decides only who does the work. If two
+//! processes run one share for a while, Kafka fences one of them, and an OTLP backend gets some traces twice.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use etg_store::{ExporterName, Manifest, Member, Share, Store, StoreError};
+use tokio::runtime::Handle;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+use tracing::info;
+
+use crate::health::ShareHealth;
+use crate::reading::{Budget, Source};
+use crate::unavailable::retry_while_unavailable;
+use crate::{ExportError, Health};
+
+const BEAT_INTERVAL: Duration = Duration::from_secs(1);
+/// A process is taken for lost once so many looks in a row have found the same heartbeat.
+const SILENT_LOOKS_MAX: u32 = 3;
+/// How often an export with one share looks whether it was divided.
+const DIVISION_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+/// A process that cannot deliver for this long leaves its shares to the others, for `FAILING_TIME`.
+const TROUBLE_TIME: Duration = Duration::from_secs(10);
+const FAILING_TIME: Duration = Duration::from_secs(60);
+/// A share that is given up has this long to finish its requests and save its checkpoint.
+const GRACE: Duration = Duration::from_secs(2);
+
+/// The work on one share.
+pub struct Job {
+    pub source: Source,
+    pub health: ShareHealth,
+    is_given_up: Arc<AtomicBool>,
+}
+
+/// Why the work on a share has ended.
+pub enum Ended {
+    /// The streams have ended, and everything is sent.
+    Finished,
+    GivenUp,
+    /// The target knows the share to be halved.
+    Divided,
+}
+
+impl Job {
+    /// Whether the share is to go to another process, or to be divided.
+    pub fn is_given_up(&self) -> bool {
+        self.is_given_up.load(Relaxed)
+    }
+
+    async fn overdue(&self) {
+        while !self.is_given_up() {
+            sleep(BEAT_INTERVAL).await;
+        }
+        sleep(GRACE).await;
+    }
+}
+
+/// Exports `store` in at least so many `shares`, and returns once all of them are finished, by whichever process.
+pub async fn run(
+    (store, manifest): (&Store, &Manifest),
+    (name, shares): (ExporterName, u32),
+    health: &Health,
+    export: impl AsyncFn(&Job) -> Result<Ended, ExportError> + Send + Sync + 'static,
+) -> Result<(), ExportError> {
+    let (export, manifest, budget) =
+        (Arc::new(export), Arc::new(manifest.clone()), Budget::default());
+    let mut team = Team::new(store, name);
+    team.divide(shares).await?;
+    let (mut jobs, mut running) = (JoinSet::new(), BTreeMap::<Share, Arc<AtomicBool>>::new());
+    let mut wanted = BTreeSet::from_iter((team.count == 1).then_some(Share::WHOLE));
+    while !Share::all(team.count).all(|share| team.finished.contains(&share)) {
+        running
+            .iter()
+            .for_each(|(share, flag)| _ = flag.fetch_or(!wanted.contains(share), Relaxed));
+        for &share in wanted.difference(&team.finished) {
+            running.entry(share).or_insert_with(|| {
+                let source = Source {
+                    store: store.clone(),
+                    manifest: manifest.clone(),
+                    share,
+                    budget: budget.clone(),
+                };
+                let job = Job { source, health: health.begin(share), is_given_up: Arc::default() };
+                let (flag, export, runtime) =
+                    (job.is_given_up.clone(), export.clone(), Handle::current());
+                jobs.spawn_blocking(move || (share, runtime.block_on(run_job(&job, &*export))));
+                flag
+            });
+        }
+        let interval = if team.count == 1 { DIVISION_CHECK_INTERVAL } else { BEAT_INTERVAL };
+        let pause = interval.saturating_sub(team.looked_at.elapsed());
+        tokio::select! {
+            Some(joined) = jobs.join_next() => {
+                let (share, ended) = joined.expect("a panic ends the process");
+                running.remove(&share);
+                wanted.remove(&share);
+                health.end(share);
+                match ended? {
+                    Ended::Finished => _ = team.finished.insert(share),
+                    Ended::GivenUp => info!("{share} is handed over"),
+                    Ended::Divided => team.divide(2 * share.count()).await?,
+                }
+            }
+            // While the store is unavailable, the process keeps the shares that it has.
+            () = sleep(pause) => if let Ok(own) = team.look(&running, health).await { wanted = own },
+        }
+    }
+    // A heartbeat that stays is soon taken for that of a lost process.
+    if team.count > 1 {
+        _ = timeout(GRACE, store.forget_member(&team.name, team.own.id)).await;
+    }
+    Ok(())
+}
+
+async fn run_job(
+    job: &Job,
+    export: &impl AsyncFn(&Job) -> Result<Ended, ExportError>,
+) -> Result<Ended, ExportError> {
+    if job.source.share != Share::WHOLE {
+        info!("{} is taken", job.source.share);
+    }
+    tokio::select! {
+        ended = export(job) => ended,
+        () = job.overdue() => Ok(Ended::GivenUp),
+    }
+}
+
+/// What this process knows of all processes of the export.
+struct Team<'a> {
+    store: &'a Store,
+    name: ExporterName,
+    count: u32,
+    finished: BTreeSet<Share>,
+    own: Member,
+    failing_until: Instant,
+    /// For each other process, its last beat and how many further looks have found that.
+    heard: BTreeMap<u64, (u64, u32)>,
+    looked_at: Instant,
+}
+
+impl<'a> Team<'a> {
+    fn new(store: &'a Store, name: ExporterName) -> Self {
+        let (own, now) = (Member { id: fastrand::u64(..), ..Member::default() }, Instant::now());
+        let (finished, heard) = Default::default();
+        Self { store, name, count: 1, finished, own, failing_until: now, heard, looked_at: now }
+    }
+
+    async fn divide(&mut self, count: u32) -> Result<(), StoreError> {
+        let Self { store, name, .. } = &*self;
+        retry_while_unavailable(async || store.divide(name, count).await).await?;
+        let known = count.max(self.count);
+        self.count = retry_while_unavailable(async || store.share_count(name, known).await).await?;
+        Ok(())
+    }
+
+    /// Writes a heartbeat, reads those of the others, and returns the shares that this process should run now.
+    async fn look<T>(
+        &mut self,
+        running: &BTreeMap<Share, T>,
+        health: &Health,
+    ) -> Result<BTreeSet<Share>, StoreError> {
+        self.looked_at = Instant::now();
+        self.count = self.store.share_count(&self.name, self.count).await?;
+        if self.count == 1 {
+            return Ok([Share::WHOLE].into());
+        }
+        if health.has_been_in_trouble_for(TROUBLE_TIME) {
+            self.failing_until = self.looked_at + FAILING_TIME;
+        }
+        self.own = Member {
+            id: self.own.id,
+            beat: self.own.beat + 1,
+            running: running.keys().copied().collect(),
+            finished: self.finished.iter().copied().collect(),
+            is_failing: self.looked_at < self.failing_until,
+            health: health.of_this_process(),
+        };
+        let (written, members) = tokio::join!(
+            self.store.write_member(&self.name, &self.own),
+            self.store.members(&self.name)
+        );
+        written?;
+        let others = self.alive(members?).await?;
+        self.finished.extend(others.iter().flat_map(|it| &it.finished));
+        let is_first = others.iter().all(|it| it.id > self.own.id);
+        health.set_others(
+            is_first.then(|| others.iter().filter_map(|it| it.health.clone()).collect()),
+        );
+        Ok(shares_of(&self.own, &others, self.count))
+    }
+
+    /// The other processes among `members` that are not lost. The heartbeats of the rest are deleted.
+    async fn alive(&mut self, members: Vec<Member>) -> Result<Vec<Member>, StoreError> {
+        self.heard.retain(|id, _| members.iter().any(|it| it.id == *id));
+        let mut alive = Vec::new();
+        for member in members.into_iter().filter(|it| it.id != self.own.id) {
+            let (beat, looks) = self.heard.entry(member.id).or_default();
+            (*beat, *looks) = (member.beat, if *beat == member.beat { *looks + 1 } else { 0 });
+            match *looks < SILENT_LOOKS_MAX {
+                true => alive.push(member),
+                false => self.store.forget_member(&self.name, member.id).await?,
+            }
+        }
+        Ok(alive)
+    }
+}
+
+/// The shares go in turn to the processes that can deliver, or to all if none can. A process takes a share only once no
+/// other runs it, or the share that it was cut from.
+fn shares_of(own: &Member, others: &[Member], count: u32) -> BTreeSet<Share> {
+    let all = || others.iter().chain([own]);
+    let are_all_failing = all().all(|it| it.is_failing);
+    let able =
+        BTreeSet::from_iter(all().filter(|it| are_all_failing || !it.is_failing).map(|it| it.id));
+    let is_free = |share: Share| {
+        !share.lineage().any(|it| {
+            others.iter().any(|other| other.running.contains(&it))
+                || it != share && own.running.contains(&it)
+        })
+    };
+    let turns = Share::all(count).zip(able.iter().cycle());
+    turns
+        .filter(|&(share, &id)| id == own.id && (own.running.contains(&share) || is_free(share)))
+        .map(|it| it.0)
+        .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn member(id: u64, running: &[Share]) -> Member {
+        Member { id, running: running.into(), ..Member::default() }
+    }
+
+    #[test]
+    fn a_share_is_taken_only_once_it_and_its_parent_are_handed_over() {
+        let [a, b, c, d] = Vec::from_iter(Share::all(4))[..] else { panic!() };
+        let taken = |running: &[Share]| shares_of(&member(2, &[]), &[member(1, running)], 4);
+        assert_eq!(taken(&[a, b, c, d]), [].into());
+        assert_eq!(taken(&[a, c]), [b, d].into());
+        assert_eq!(taken(&[a.parent().unwrap()]), [d].into());
+    }
+
+    #[test]
+    fn a_process_that_cannot_deliver_has_shares_only_if_no_other_can() {
+        let [first, second] = [1, 2].map(|id| Member { is_failing: true, ..member(id, &[]) });
+        assert_eq!(shares_of(&first, &[member(2, &[])], 4).len(), 0);
+        assert_eq!(shares_of(&second, std::slice::from_ref(&first), 4).len(), 2);
+        assert_eq!(shares_of(&member(2, &[]), &[first], 4).len(), 4);
+    }
+}

@@ -1,0 +1,87 @@
+//! How the processes of one exporter divide the output.
+//!
+//! An export begins with one [`Share`], and each share can be halved. The store has these objects for that:
+//!
+//! | Under `exports/FOLDER/` | Meaning |
+//! |---|---|
+//! | `shares-N` | The export has at least N shares. Each smaller power of two has such a mark too |
+//! | `members/ID` | The heartbeat of one process, as a [`Member`]. It is replaced, and decides only who does the work |
+
+use futures::future::try_join_all;
+use object_store::path::Path;
+use serde::{Deserialize, Serialize};
+
+use crate::envelope::Envelope;
+use crate::{ExporterName, ReaderHealth, Share, Store, StoreError};
+
+const MEMBERS: &str = "members";
+
+/// What one process of an exporter tells the others.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Member {
+    /// Chosen at random when the process starts.
+    pub id: u64,
+    /// Rises with each heartbeat, which shows without a clock that the process is alive.
+    pub beat: u64,
+    /// The shares that it is exporting.
+    pub running: Vec<Share>,
+    /// The shares that it knows to be exported up to the end of the streams.
+    pub finished: Vec<Share>,
+    /// It has been unable to deliver, so another process should try.
+    pub is_failing: bool,
+    /// How its shares are doing.
+    pub health: Option<ReaderHealth>,
+}
+
+fn count_mark(exporter: &ExporterName, count: u32) -> Path {
+    exporter.folder().join(format!("shares-{count}"))
+}
+
+fn member_name(exporter: &ExporterName, id: u64) -> Path {
+    exporter.folder().join(MEMBERS).join(format!("{id:016x}"))
+}
+
+impl Store {
+    /// How many shares `exporter` has, given that it has had `known`.
+    pub async fn share_count(
+        &self,
+        exporter: &ExporterName,
+        known: u32,
+    ) -> Result<u32, StoreError> {
+        let mut count = known;
+        while count < Share::COUNT_MAX && self.is_visible(&count_mark(exporter, 2 * count)).await? {
+            count *= 2;
+        }
+        Ok(count)
+    }
+
+    /// Gives `exporter` at least `count` shares, which must be a power of two.
+    pub async fn divide(&self, exporter: &ExporterName, count: u32) -> Result<(), StoreError> {
+        for power in 1..=count.ilog2() {
+            self.create(&count_mark(exporter, 1 << power), &Envelope::of_json(&())).await?;
+        }
+        Ok(())
+    }
+
+    /// The last heartbeat of each process of `exporter`.
+    pub async fn members(&self, exporter: &ExporterName) -> Result<Vec<Member>, StoreError> {
+        let names = self.list(Some(&exporter.folder().join(MEMBERS))).await?;
+        let members = try_join_all(names.iter().map(|name| self.get_if_intact(name))).await?;
+        Ok(members.into_iter().flatten().collect())
+    }
+
+    /// Replaces a process's heartbeat.
+    pub async fn write_member(
+        &self,
+        exporter: &ExporterName,
+        member: &Member,
+    ) -> Result<(), StoreError> {
+        self.replace(&member_name(exporter, member.id), &Envelope::of_json(member)).await
+    }
+
+    /// Deletes a process's heartbeat.
+    pub async fn forget_member(&self, exporter: &ExporterName, id: u64) -> Result<(), StoreError> {
+        self.delete(&member_name(exporter, id)).await
+    }
+}
