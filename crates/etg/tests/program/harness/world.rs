@@ -261,19 +261,28 @@ impl World {
 
     /// `kill -9` of everything, until nothing is left.
     pub fn kill_everything(&self) {
+        // Each port is reserved as soon as it is free. The waits below can last seconds, in which any process may be given it.
+        let reserve_ports = || {
+            if Node::read_all(&self.path("run")).is_ok() {
+                let mut ports = self.ports.borrow_mut();
+                let port = |it: &Socket| it.local_addr().unwrap().as_socket();
+                ports.extend(self.reserve_ports());
+                ports.sort_by_key(port);
+                ports.dedup_by_key(|it| port(it));
+            }
+        };
         wait_for("killed processes to die", || {
             let pids = self.processes();
             pids.iter().for_each(|&pid| send(pid, Signal::KILL));
+            reserve_ports();
             pids.is_empty().then_some(())
         });
         let mut dying = entries(Path::new("/proc"));
         wait_for("killed processes to close their files", || {
             dying.retain(|process| is_dying(process));
+            reserve_ports();
             dying.is_empty().then_some(())
         });
-        if Node::read_all(&self.path("run")).is_ok() {
-            self.ports.borrow_mut().extend(self.reserve_ports());
-        }
     }
 
     fn show_logs(&self) {
