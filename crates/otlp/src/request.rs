@@ -116,6 +116,7 @@ impl JsonRequest {
 /// return can only be white space, and some readers would treat it as the end of the line.
 fn put_utf8(json: &[u8], out: &mut Vec<u8>) {
     let start = out.len();
-    out.extend_from_slice(String::from_utf8_lossy(json).as_bytes());
+    let text = str::from_utf8(json).map_or_else(|_| String::from_utf8_lossy(json), Cow::from);
+    out.extend_from_slice(text.as_bytes());
     out[start..].iter_mut().for_each(|byte| *byte = if *byte == b'\r' { b' ' } else { *byte });
 }

@@ -127,7 +127,7 @@ static STATUS: Message = message(&[
     (3, "code", Enum(&["STATUS_CODE_UNSET", "STATUS_CODE_OK", "STATUS_CODE_ERROR"])),
 ]);
 
-static KEY_VALUE: Message = message(&[(1, "key", Text), (2, "value", One(&ANY_VALUE))]);
+pub static KEY_VALUE: Message = message(&[(1, "key", Text), (2, "value", One(&ANY_VALUE))]);
 
 pub static ANY_VALUE: Message = Message {
     fields: &[
