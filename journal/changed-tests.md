@@ -706,3 +706,11 @@ The commit is "Count all spans before sampling, as the spanmetrics connector doe
 | The tests of the crate `policy`, and its fuzz target | The same cases, with renamed functions. Policies are stored as bytes, not through serde |
 | The simulator's bucket, which lets no object change | Checkpoints under `metrics/`, which are new, may be deleted. A checker demands that their totals never fall |
 | Seeds | Those below 10^12 are as before. Adding 10^12 gives the same scenario with span metrics |
+
+## Twins that declared a balancer and had none
+
+In "Date a connection's failure by when it was found", the outside scenarios `rolling-restart-balanced`, `resize-folder-balanced` and `resize-bucket-balanced` got the balancer of `rolling-balancer`, which learns of `/readyz` 4.5 s late.
+They declared `--balanced`, but their senders connected to a draining receiver again for as long as it listened, which its log showed in each run. The judge is unchanged, and still demands 10 s and no mark.
+The scenarios without the declaration keep those senders.
+
+The excuses for bugs 621 and 622 are gone from `lab/checks/expected-failures.txt`.

@@ -902,6 +902,8 @@ file=log/src/health.rs
 plant 650-pause-is-reported-again wakes_after_a_minute \
     'notes.current().without_pause()' 'notes.current()'
 file=receive/src/evidence.rs
+plant 622-notice-is-dated-by-its-write cut_off_from_everything_does_not \
+    '(now - found_at).as_millis()' '0'
 plant 459-last-delivery-is-not-noted whose_last_export_reaches \
     'age >= QUIET_AFTER' 'false'
 file=planner/src/exposing/rules.rs

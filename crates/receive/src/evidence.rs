@@ -60,7 +60,8 @@ struct State {
     recent: VecDeque<(Instant, ResourceId)>,
     /// When the other resources last came whose last delivery is not noted.
     unnoted: BTreeMap<ResourceId, Instant>,
-    unwritten: VecDeque<Notice>,
+    /// Failures and answers, with the times at which they were found.
+    unwritten: VecDeque<(Instant, Notice)>,
 }
 
 impl Evidence {
@@ -138,7 +139,7 @@ impl Evidence {
 
     fn push(&self, notice: Notice) {
         let unwritten = &mut self.state.lock().unwrap().unwritten;
-        unwritten.extend((unwritten.len() < UNWRITTEN_MAX).then_some(notice));
+        unwritten.extend((unwritten.len() < UNWRITTEN_MAX).then_some((Instant::now(), notice)));
         self.has_unwritten.notify_one();
     }
 
@@ -185,7 +186,13 @@ impl State {
         let ages = self.unnoted.iter().map(|(&resource, &came_at)| (resource, now - came_at));
         let quiet = ages.filter(|&(_, age)| age >= QUIET_AFTER);
         let quiet = quiet.map(|(it, age)| Notice::LastDelivered(it, age.as_millis() as u32));
-        self.unwritten.iter().copied().chain(quiet).take(8 * Request::NOTICES_MAX).collect()
+        let unwritten = self.unwritten.iter().map(|&(found_at, mut notice)| {
+            if let Notice::Failed { millis, .. } = &mut notice {
+                *millis = millis.saturating_add((now - found_at).as_millis() as u32);
+            }
+            notice
+        });
+        unwritten.chain(quiet).take(8 * Request::NOTICES_MAX).collect()
     }
 
     fn on_written(&mut self, notices: &[Notice]) {

@@ -429,6 +429,7 @@ func scenarios() (all []Scenario) {
 	for _, twin := range all {
 		if slices.Contains([]string{"rolling-restart", "resize-folder", "resize-bucket"}, twin.Name) {
 			twin.Name, twin.About, twin.Declared = twin.Name+"-balanced", twin.About+", with --balanced", "--balanced"
+			twin.Lag = 4.5 // without a balancer, senders connect to a draining receiver again, which the declaration rules out
 			all = append(all, twin)
 		}
 	}

@@ -15,7 +15,9 @@ pub const LAST_WRITE_MILLIS: u64 = 5_000;
 pub const QUIET_MILLIS_MAX: u64 = Notice::REPEATED_AFTER_MILLIS + 60_000;
 /// A sender may open its next connection so long before the failure of the last is in the log.
 const OPENING_KEPT_MILLIS: u64 = 10_000;
-/// So many deliveries are remembered, in about 3 MB, and as many openings.
+/// A resource that keeps coming is noted at least this often.
+const GAP_MILLIS_MAX: u64 = 2 * Notice::REPEATED_AFTER_MILLIS;
+/// So many deliveries are remembered, in about 4 MB, and as many openings.
 const REMEMBERED_MAX: usize = 64 << 10;
 
 /// By when a sender has delivered again, and to which slot.
@@ -25,9 +27,18 @@ pub struct Heard {
     pub slot: StreamId,
 }
 
+/// Those of one resource at one slot.
+#[derive(Debug, Default)]
+struct Notes {
+    /// Between these times it last came.
+    last: Range<LogicalTime>,
+    /// Since then no two were over [`GAP_MILLIS_MAX`] apart.
+    steady_since: LogicalTime,
+}
+
 #[derive(Debug, Default)]
 pub struct Deliveries {
-    delivered: BTreeMap<(ResourceId, StreamId), Range<LogicalTime>>,
+    delivered: BTreeMap<(ResourceId, StreamId), Notes>,
     /// The last connection that has begun with each resource.
     opened: BTreeMap<ResourceId, (ConnectionId, Heard)>,
     pruned_at: LogicalTime,
@@ -45,8 +56,11 @@ impl Deliveries {
             let came = entered.start.minus(ago_millis)..entered.end.minus(ago_millis);
             let key = (resource, indexed.block.stream);
             if self.delivered.len() < REMEMBERED_MAX || self.delivered.contains_key(&key) {
-                let known = self.delivered.entry(key).or_default();
-                *known = known.start.max(came.start)..known.end.max(came.end);
+                let Notes { last, steady_since } = self.delivered.entry(key).or_default();
+                if came.end.since(last.end) > GAP_MILLIS_MAX {
+                    *steady_since = came.end;
+                }
+                *last = last.start.max(came.start)..last.end.max(came.end);
             }
             if let Notice::Opened(connection, _) = *notice
                 && self.opened.len() < REMEMBERED_MAX
@@ -61,7 +75,7 @@ impl Deliveries {
     pub fn forget_before(&mut self, time: LogicalTime) {
         if time.since(self.pruned_at) >= OPENING_KEPT_MILLIS {
             self.delivered
-                .retain(|_, it| time.since(it.end) <= QUIET_MILLIS_MAX + MOVED_WITHIN_MILLIS);
+                .retain(|_, it| time.since(it.last.end) <= QUIET_MILLIS_MAX + MOVED_WITHIN_MILLIS);
             self.opened.retain(|_, it| time.since(it.1.time) <= OPENING_KEPT_MILLIS);
             self.pruned_at = time;
         }
@@ -73,8 +87,8 @@ impl Deliveries {
         lost: &LostReceiver,
         millis: u64,
     ) -> impl Iterator<Item = ResourceId> {
-        let own = self.delivered.iter().filter(move |((_, slot), came)| {
-            *slot == lost.slot && lost.stuck.start.since(came.end) <= millis
+        let own = self.delivered.iter().filter(move |((_, slot), notes)| {
+            *slot == lost.slot && lost.stuck.start.since(notes.last.end) <= millis
         });
         own.map(|((resource, _), _)| *resource)
     }
@@ -82,21 +96,23 @@ impl Deliveries {
     /// The earliest known delivery of `resource` since its receiver was `lost`.
     pub fn heard_since(&self, resource: ResourceId, lost: &LostReceiver) -> Option<Heard> {
         // A sender that moves at once delivers within the very cut in which the failure begins, and may have nothing more to send.
-        self.earliest(resource, |slot, came| match slot == lost.slot {
+        self.earliest(resource, lost.stuck.start, |slot, came| match slot == lost.slot {
             true => lost.stuck.start.plus(LAST_WRITE_MILLIS) < came.start,
             false => lost.stuck.start < came.end,
         })
     }
 
-    /// Of the last deliveries of `resource` to each slot, the earliest that `counts`.
+    /// By when `resource` had come again `since` a fault, to one of the slots whose last delivery `counts`.
     pub fn earliest(
         &self,
         resource: ResourceId,
+        since: LogicalTime,
         counts: impl Fn(StreamId, &Range<LogicalTime>) -> bool,
     ) -> Option<Heard> {
         let all = self.delivered.range((resource, StreamId(0))..=(resource, StreamId(u32::MAX)));
-        let counted = all.filter(|((_, slot), came)| counts(*slot, came));
-        counted.map(|(&(_, slot), came)| Heard { time: came.end, slot }).min()
+        let counted = all.filter(|((_, slot), notes)| counts(*slot, &notes.last));
+        let first = |it: &Notes| it.steady_since.max(since.plus(GAP_MILLIS_MAX)).min(it.last.end);
+        counted.map(|(&(_, slot), notes)| Heard { time: first(notes), slot }).min()
     }
 
     /// The last connection that has begun with `resource`, if that was recent.

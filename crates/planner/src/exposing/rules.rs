@@ -96,7 +96,11 @@ impl Step<'_> {
                 } else if let Notice::Answered(connection) = notice
                     && let Some(place) = open.remove(&Route::of_connection(connection))
                 {
-                    self.hear(&mut all[place], entered.end);
+                    // A receiver that was cut off from the log notes the failure and the answer together.
+                    self.follow(&mut all[place]);
+                    if is_open(&all[place]) {
+                        self.hear(&mut all[place], entered.end);
+                    }
                 }
             }
         }
@@ -164,16 +168,19 @@ impl Step<'_> {
         slot: StreamId,
     ) -> Option<Heard> {
         let since = exposure.during.start;
+        let late = since.plus(LOSS_MILLIS_MIN);
+        let elsewhere = self
+            .deliveries
+            .earliest(exposure.resource, since, |at, came| at != slot && late < came.start);
         if let Some((connection, heard)) = self.deliveries.last_opening(exposure.resource)
             && Route::of_connection(connection) != exposure.route
             && since <= heard.time
         {
             // A sender that opens another connection has given a request up.
             exposure.failed = Some(Failed::Request(slot));
-            return Some(heard);
+            return elsewhere.into_iter().chain([heard]).min();
         }
-        let late = since.plus(LOSS_MILLIS_MIN);
-        self.deliveries.earliest(exposure.resource, |at, came| at != slot && late < came.start)
+        elsewhere
     }
 
     /// Lets `exposure` end once its sender has caught up, who was heard again at this `time`.

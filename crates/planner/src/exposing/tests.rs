@@ -135,6 +135,17 @@ fn a_failed_receivers_resource_is_waited_for_until_it_has_moved_or_cannot_be_stu
     assert_eq!(wait(&[(200, 1, Notice::Delivered(OWN))]), 250);
 }
 
+/// The receiver was cut off from the log too, so it notes the connection's failure only at 160 s.
+#[test]
+fn a_failure_that_is_noted_late_exposes_no_sender_that_had_left_in_time() {
+    let failure =
+        Notice::Failed { connection: CONNECTION, resource: OWN, millis: 59_000, is_broken: false };
+    let moved = (110..200).step_by(15).map(|second| (second, 1, Notice::Delivered(OWN)));
+    let notices =
+        Vec::from_iter(moved.chain([(160, 0, failure), (160, 0, Notice::Answered(CONNECTION))]));
+    assert_eq!(wait(Route::of_connection(CONNECTION), &notices, &lost_until(205)).0, 0);
+}
+
 #[test]
 fn a_declared_failover_ends_the_wait_with_a_mark() {
     let (during, failed) =

@@ -193,6 +193,13 @@ fn senders_that_move_at_their_first_retry_hold_no_trace_for_over_35_seconds() {
         let script = script.fault(18.5..48.5, fault(Receiver(0)));
         script.keeps_traces_whole().waits_at_most(35.0).check();
     }
+    // This sender is heard only after 22 s.
+    let failure = |at| [SdkSpan::new(Role::Server).failed().enters(0, at)];
+    let script = Script::receivers(2)
+        .connected_senders()
+        .sdk_trace(&failure(17.0))
+        .sdk_trace(&failure(32.0));
+    script.fault(20.0.., Vanish(Receiver(0))).waits_at_most(35.0).check();
 }
 
 /// Both spans are the first sender's, and nothing announces the second.
@@ -260,12 +267,23 @@ fn traces_wait_for_their_sender_that_comes_back_to_a_receiver_after_a_short_kill
     script.fault(20.0..33.5, Pause(Receiver(0))).waits_at_most(35.0).check();
 }
 
-/// The second receiver has the slot of the first at another address. The sender is there within 5 s, and next noted after 17 s.
+/// The second receiver has the slot of the first at another address. The sender is there within 5 s, and next noted after 22 s.
 #[test]
 fn a_sender_that_reaches_a_replacement_with_the_same_slot_has_moved() {
     let script = Script::receivers(3).layout(|it| it.receivers[1].slot = 0).connected_senders();
     let failure = |at| [SdkSpan::new(Role::Server).failed().enters(0, at)];
-    let script = [57.0, 62.0, 77.0].into_iter().fold(script, |it, at| it.sdk_trace(&failure(at)));
+    let script = [57.0, 62.0, 82.0].into_iter().fold(script, |it, at| it.sdk_trace(&failure(at)));
     let script = script.fault(..60.5, Crash(Receiver(1))).fault(60.0.., Crash(Receiver(0)));
     script.waits_at_most(35.0).check();
+}
+
+/// It can note the silence of its connections only once it reaches the log again.
+#[test]
+fn a_receiver_that_was_cut_off_from_everything_does_not_expose_its_former_senders_on_its_return() {
+    let root = SdkSpan::new(Role::Server).failed().enters(0, 58.0);
+    let child = SdkSpan::new(Role::Internal).child_of(0).enters(0, 15.0);
+    let script = Script::receivers(2).sdk_trace(&[root, child]);
+    let script = with_failover(script).connected_senders();
+    let script = script.fault(20.0..60.0, etg_sim::Fault::StoreCut(vec![Receiver(0)]));
+    script.fault(20.0..80.0, RepliesLost(Receiver(0))).waits_at_most(10.0).check();
 }
