@@ -29,7 +29,7 @@ None of these was built, so they have no measurements.
 
 The first guess was that a resource which is delivered elsewhere always shows that its sender has moved. But instances can share a resource. So for a failed connection, at first only a *new* connection that began with that resource counted.
 An independent check then found waits of a whole hold after senders had moved, probably because a sender with many resources begins each request with another. From 5 s on, when the traces are marked anyway, a delivery at another receiver now counts too.
-That did not shorten those waits in the check's scenario `receiver-loses-senders`, where they are still up to 61 s. The cause is not known.
+That did not shorten those waits, which had [five other causes](bugs/622-long-waits-for-senders-that-have-moved.md).
 For a failed receiver any delivery must count, since a sender that balances by itself keeps its other connections.
 
 ## Cost
@@ -45,4 +45,7 @@ For a failed receiver any delivery must count, since a sender that balances by i
 - A trace that has no span from the failed sender yet. Its open ends hold it, if it has any.
 - A sender behind a proxy: the connection is the proxy's.
 - Over 2,048 exposures at once. The rest are dropped.
-- The simulator's senders have no connections, so only tests with real processes and of the planner's module cover this.
+- The other requests of a sender that has failed several times, and then reaches another receiver within 25 s.
+
+The simulator's senders can have connections and resources (`Sender::is_connected`), in scripts and in six twists. In the twists each exports every 5 s, so that all limits on waits stay in force.
+Quiet senders and a sender's own cut link are only in scripts.

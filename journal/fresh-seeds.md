@@ -61,13 +61,16 @@ matched with their entries by the faults and the message, and were not traced on
 ## After the model of the senders
 
 8,160 seeds of all kinds were run on the product code of 09ee9e6, in eight batches of 1,020 from `--from 71300000` in steps of 100. Twelve failed, and so did one of a ninth batch that was not finished. None doubled a span, lost one for good, or left
-a partial trace unmarked. They were sorted by their messages, and none was traced.
+a partial trace unmarked. Those of the senders were traced later, and the others matched with their entries by their faults and messages.
 
-| Checker | Seeds |
+| Cause | Seeds |
 |---|---|
-| `whole_if_nothing_was_dropped` ([bug 651](bugs/651-refusal-after-a-long-outage.md)) | 296071300606 |
-| `output_resumes_after_faults` | 319071300003, 296071300504, 9071300508 |
-| `the_log_is_trimmed` alone | 156071300005, 316071300107 |
-| `only_a_fault_stops_the_log`, as in bug 105 | 39071300103, 166071300103, 166071300304, 39071300305 |
-| A wait of 10 to 11 s on a slow bucket, as in bug 70 | 7071300402, 16071300702 |
+| [Bug 651](bugs/651-refusal-after-a-long-outage.md), which is fixed | 296071300606 |
+| Late trimming beside a stuck sender. It has passed since the fixes of bugs 650 and 651, and why is not known | 316071300107 |
+| A sender stays with a receiver that refuses for good, so a hold lasts until 80 s after it has given up. The design demands that, but the checker counts a lasting fault from its start | 319071300003 |
+| An overload of 46 s runs into a lost receiver, and a trace comes 55.5 s after the last fault, where 55 s are allowed (bug 157) | 296071300504 |
+| The only receiver's replies were lost, and no sender is left (bug 154) | 9071300508 |
+| A sender still came at the end of a drain, while writes took 10 s. So the stop counts as a kill, and the log is kept for the patience. The checker does not expect that with `--balanced` | 156071300005 |
+| A small log stops before any fault (bug 105) | 39071300103, 166071300103, 166071300304, 39071300305 |
+| A takeover on a bucket of 100 ms makes a trace wait 10.2 and 10.9 s (bug 70) | 7071300402, 16071300702 |
 | A needless mark by a slow clock, as in bug 62 | 319071300802 |

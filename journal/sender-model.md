@@ -42,7 +42,7 @@ Plans record **faults** as facts. `SenderModel` derives the **outages** from all
 
 - **Plans also carry the derived outages.** Deriving them in the assemblers would save bytes, but every later change to the model would change the digests of old windows, which could then not be repaired.
 - **A fault that is long over is kept only as its outages.** That bounds the list. A plan of version 10 is the same case, so it needs no conversion.
-- **The seven kinds of outage remain**, as the effects that the table knows, since old windows depend on them. The hope for less code was not met: with facts, declarations and refusals, these files have grown from 1,802 lines to 2,447.
+- **The seven kinds of outage remain**, as the effects that the table knows, since old windows depend on them. The hope for less code was not met: with facts, declarations and refusals, these files have grown from 1,802 lines to 2,447, and by another 170 with bugs 301, 650 and 651. No attempt has been made yet to merge the kinds.
 - **Refusals chain by count and by time.** The rest after a refusal grows only if a Collector can have failed that often in that time. Refusals that are over 7.5 s apart chain only if their requests may have had the same size.
   Without that, one refusal every 13 s would hold all output for the whole patience.
 - **`--failover 10s` waits 23.5 s.** A Collector that is refused at once three times within 10 s, and then takes its longest rest, needs 26.9 s. With the reach and a change of leader that would pass 35 s. The wait covers any two failures, and most thirds. Those traces are marked in any case.
@@ -52,10 +52,27 @@ Plans record **faults** as facts. `SenderModel` derives the **outages** from all
 ## Waiting in rows
 
 Blocks are owned after the plain reach, and `Row::decide` asks for the deadline. A plan says which range of times has become settled, and the rows whose last span lies in it are woken. Waits of under 2 s still hold the watermark,
-as a busy machine has many, and each would examine every trace twice. The lookback counts from the first unsettled block, as before. The rows still pin the plans since their errors.
+as a busy machine has many, and each would examine every trace twice. The lookback counts from the first unsettled block, as before.
+
+The rows are saved with their spans, so they keep the log only while it is within its budget. They still pin the plans since their errors, from which a takeover makes them again. In a simulation with a bucket of 30 ms and two failing traces a second,
+a row had waited for 31 minutes when the leader was killed. Other traces then waited up to 11.6 s. Unpinning the rows alone would not end that: beside a stuck sender, the lookback needs the same plans.
+
+## What real processes showed
+
+One run each, with development builds on a machine whose load was 50 to 200. The names are those of `lab/checks`.
+
+| Case | Traces | Result |
+|---|---|---|
+| `losses/overload.py requests=8`: four real Collectors offer twice what the bucket takes, for a minute | 1,734 | None partial. Up to 135 s, and prompt from 21 s after they had caught up |
+| The same with `requests=3`, in which 197 tries were repeated | 917 | None partial. Up to 196 s, and prompt at once afterwards |
+| `declared-failover-zone`: a third of all nodes is silent, with the leader | 1,738 | Whole. Up to 31.3 s, and none late or marked after a minute |
+| `declared-failover-replaced`: 17 receivers are replaced at new addresses | 1,495 | Whole and unmarked. Up to 8.6 s |
+| `declared-retry-kill`, `-pause` and `-zone`, with `--sender-retry 6s` | 6,664 | Whole and unmarked. Up to 14.2 s |
+
+The overload is of the bucket's bandwidth, at 1 MB/s. An overload of the receivers' CPU was not run.
 
 ## Wrong guesses
 
-- An overload that no planner had seen was taken for a failure, which a declaration covers. An independent reading found that. It also found that refusals in the first 2 s after a long failure still count as part of it, since they look like the requests that have hung.
+- An overload that no planner had seen was taken for a failure, which a declaration covers. An independent reading found that. It also found that refusals in the first 2 s after a long failure counted as part of it ([650](bugs/650-refusals-just-after-a-failure.md)). Both came from guessing in the planner what only the receiver knows.
 - Refusals that a receiver reports after a silence were dated to that report, and made traces wait 42 s. They are part of its failure, whose wait allows for them.
 - A refusal was chained to the absence of a receiver that had never started, which cost 36 s.
