@@ -287,9 +287,9 @@ impl Assembler {
             Puller { fetcher: self.fetcher(&collectors), plans, plan: &plan, shard, gaps, limits };
         let spare = self.spare_sorters.lock().unwrap().pop();
         let mut sorters = spare.unwrap_or_else(|| Sorters::new(limits.sort_bytes));
-        let part = PartMaker { puller, format: self.manifest.input, sorters: &mut sorters, part }
-            .run()
-            .await?;
+        let (format, migrated) = (self.manifest.input, self.manifest.migrated.as_ref());
+        let part =
+            PartMaker { puller, format, migrated, sorters: &mut sorters, part }.run().await?;
         self.spare_sorters.lock().unwrap().push(sorters);
         Ok(part)
     }

@@ -45,6 +45,7 @@ impl Sorters {
 pub struct PartMaker<'a, 'store> {
     pub puller: Puller<'a>,
     pub format: Format,
+    pub migrated: Option<&'a etg_store::Migrated>,
     pub sorters: &'a mut Sorters,
     pub part: PartWriter<'store>,
 }
@@ -119,7 +120,12 @@ impl<'store> PartMaker<'_, 'store> {
                         && plan.shard_of(span.fingerprint) == Some(shard)
                         && choose(span.fingerprint)
                     {
-                        let evidence = Evidence::of_error(plan, stream, position);
+                        let evidence = match self.migrated {
+                            Some(it) if it.covers(span.trace_id(), (stream, position)) => {
+                                Evidence::EARLIER_ERROR
+                            }
+                            _ => Evidence::of_error(plan, stream, position),
+                        };
                         self.sorters
                             .errors
                             .push(SortKey::of_evidence(span.trace_id(), evidence), &[])

@@ -130,6 +130,11 @@ impl RecordIndex {
         )
     }
 
+    /// The hash of each of its spans.
+    pub fn span_hashes(&self) -> impl Iterator<Item = EntryHash> {
+        self.entries.iter().map(|entry| entry.hash).filter(|hash| hash.kind() == EntryKind::Span)
+    }
+
     /// The size of its encoding.
     pub fn encoded_bytes(&self) -> usize {
         22 + 16 * self.errors.len()

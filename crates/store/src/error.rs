@@ -38,8 +38,8 @@ pub enum StoreError {
     Newer(Version),
     /// The store has a version from before [`Version::OLDEST`].
     #[error(
-        "the store has format {0}, and this etg opens only format {oldest} and later ones; read it with the etg \
-         that made it, and give this one a new store",
+        "the store has format {0}, and this etg opens only format {oldest} and later ones; `etg migrate` \
+         makes a current store from one of formats 1, 2 or 5",
         oldest = Version::OLDEST
     )]
     TooOld(Version),

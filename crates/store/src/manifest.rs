@@ -5,7 +5,7 @@ use etg_span::{Format, Rules, Secret};
 use etg_stream::{BootTime, Offset, StreamId};
 use serde::{Deserialize, Serialize};
 
-use crate::StoreError;
+use crate::{Migrated, StoreError};
 
 /// Which streams a store belongs to, and the settings with which it began.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,6 +30,9 @@ pub struct Manifest {
     /// When the store was made, on the machine that did so. Set if that had just found its files or its topic available.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub made_at: Option<BootTime>,
+    /// Set if `etg migrate` has made the store, and its records alone would not keep it from repeating the old output.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub migrated: Option<Migrated>,
     /// The settings with which the store began. [`Store::settings_log`](crate::Store::settings_log) has
     /// the later ones, and each plan records those of its own window.
     pub settings: Settings,
@@ -85,6 +88,7 @@ impl Manifest {
             topic: None,
             log: None,
             made_at: None,
+            migrated: None,
             settings,
         }
     }

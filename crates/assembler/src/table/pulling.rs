@@ -204,7 +204,14 @@ impl Sink<Want> for TableSink<'_, '_> {
                 Some(entry) => entry,
                 None => {
                     let (id, _) = self.format.sort_key(pulled.span).ok_or(DecodeError("span"))?;
-                    Entry { key: id.key(*secret), hash: EntryHash::of_line(place.0, place.1) }
+                    let (key, migrated) = (id.key(*secret), &assembler.manifest.migrated);
+                    if migrated.as_ref().is_some_and(|it| it.covers(id, place)) {
+                        let is_late = rows.with(key, id, |kept| kept.row.as_pending().is_none());
+                        if is_late.map_err(SpillError::from)? == Some(true) {
+                            continue;
+                        }
+                    }
+                    Entry { key, hash: EntryHash::of_line(place.0, place.1) }
                 }
             };
             context.take_if(|_| pulled.has_new_context);

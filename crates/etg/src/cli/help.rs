@@ -48,6 +48,7 @@ const EXAMPLES: &[(&str, &str, &str)] = &[
         "--streams kafka://broker:9092/otlp_spans --store store --dry-run",
     ),
     ("upgrade", "Put the formats and rules of this release in force", "--store store"),
+    ("migrate", "Bring an old store's traces and requests over", "--from old --store store"),
     ("positions", "See what may be deleted from the streams", "--store store"),
     (
         "init",

@@ -365,8 +365,56 @@ def told(world: World) -> None:
     write(range(311, 401), ["Usual"])
 
 
+def ended(world: World) -> None:
+    """Files of lines that were read to their end, with an error rule."""
+    write_lines(world, range(7, 41))
+    world.append(0, line(41, 1, "code=503"))
+    world.run(f"up --run-dir run --streams streams --reach 10 --error-rule code>=500 {NODES}")
+
+
+def unfinished(world: World) -> None:
+    """A backlog whose last window lacks its last part, as when an assembler was killed."""
+    for trace in range(2, 6002):
+        world.append(trace % 2, line(trace // 2, 1, "error=1&filler=" + "x" * 20_000))
+    world.start(f"up --run-dir run --streams streams --follow --reach 2 {NODES} --memory 4GB")
+    world.await_trace(2990)
+    world.kill()
+    last = max(world.root.glob("store/windows/*/*-1.part"))
+    for path in world.root.glob("store/windows/*/*"):
+        if path.name >= last.name and path.name != f"{last.name[:10]}.plan":
+            path.unlink()
+
+
+def json_in_time(world: World) -> None:
+    """A file of OTLP JSON with a late record, and a trace whose error has not been read."""
+
+    def write(spans: list[Span]) -> None:
+        world.append(0, request(spans) + b"\n")
+
+    write(exception(1) + exception(2) + [span(2, 2, 1, INTERNAL), span(20, 2, 1, INTERNAL)])
+    world.start(f"up --run-dir run --streams streams --follow --input otlp-json --reach-time 300ms {NODES}")
+    world.await_trace(2)
+    write([span(1, 2, 1, INTERNAL)])
+    world.await_trace(1, "--late")
+    world.kill()
+    write(exception(20))
+
+
+def late_lines(world: World) -> None:
+    """As `lines_in_time`, with flags that every version has, and with a late line that has not been read."""
+    write_lines(world, range(7, 41))
+    world.start(f"up --run-dir run --streams streams --follow --reach-time 300ms {NODES}")
+    world.await_trace(39)
+    world.append(0, line(9, 3, "late=1"))
+    world.await_trace(9, "--late")
+    world.kill()
+    world.append(0, line(12, 3, "late=1"))
+    write_lines(world, range(41, 101))
+
+
+# Those that open in place, and are made by default. The others are for `etg migrate`.
 ALL = [requests, gap, outage, learned, short_log, lines, lines_in_time, exposed, told]
-STORES = {it.__name__: it for it in ALL}
+STORES = {it.__name__: it for it in [*ALL, ended, unfinished, json_in_time, late_lines]}
 
 
 def make(name: str) -> None:
@@ -381,4 +429,4 @@ def make(name: str) -> None:
 
 if __name__ == "__main__":
     with ThreadPoolExecutor(len(STORES)) as pool:
-        list(pool.map(make, sys.argv[3:] or STORES))
+        list(pool.map(make, sys.argv[3:] or [it.__name__ for it in ALL]))

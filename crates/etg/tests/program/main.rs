@@ -27,6 +27,7 @@ mod live;
 mod machines;
 mod memory;
 mod memory_receiving;
+mod migrate;
 mod misplaced;
 mod monitoring;
 mod nodes;

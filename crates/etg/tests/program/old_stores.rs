@@ -32,7 +32,7 @@ const STORES: [(u64, &str, u64); 16] = [
     (11, "exposed", 0),
     (11, "told", 0),
 ];
-const LONG: &str = "--reach-time 300ms --lookback 10m --hold 10m";
+pub const LONG: &str = "--reach-time 300ms --lookback 10m --hold 10m";
 
 pub fn unpack(version: u64, name: &str) -> World {
     let world = World::new(0);
@@ -66,7 +66,7 @@ pub fn lose_parts(world: &World, first: u64) {
     lost.into_iter().for_each(|object| fs::remove_file(object).unwrap());
 }
 
-fn printed_then(world: &World, name: &str) -> Vec<u8> {
+pub fn printed_then(world: &World, name: &str) -> Vec<u8> {
     fs::read(world.path("printed").join(name)).unwrap()
 }
 
@@ -78,7 +78,7 @@ fn marked(warnings: &str) -> Vec<&str> {
 
 /// Checks that `etg cat` prints what the release printed, and then perhaps more. Returns whether that is all.
 #[track_caller]
-fn begins_as_then(world: &World) -> bool {
+pub fn begins_as_then(world: &World) -> bool {
     let mut is_all = true;
     for (name, flags) in [("items", ""), ("late", "--late")] {
         let mut cat = world.etg(&format!("cat --store store --format items {flags}"));
@@ -121,7 +121,11 @@ fn every_part_is_rebuilt_as_it_was() {
 
 /// Sends `spans` to a store with a log of requests, and a copy of all that it has output. Has a cluster finish it, and
 /// returns the traces and the late records that are new, each in the order of their IDs.
-fn resume(world: &World, flags: &str, spans: &[etg_otlp::proto::trace::v1::Span]) -> [String; 2] {
+pub fn resume(
+    world: &World,
+    flags: &str,
+    spans: &[etg_otlp::proto::trace::v1::Span],
+) -> [String; 2] {
     let (sender, before) = (Sender::new(), ["", "--late"].map(|it| cat(world, it).0.len()));
     let mut receiver =
         world.etg(&format!("receiver --store store --listen-otlp {}", sender.address));

@@ -1,0 +1,43 @@
+//! What a store knows of the store from which `etg migrate` has made it.
+
+use std::collections::BTreeSet;
+
+use etg_span::TraceId;
+use etg_stream::{Position, StreamId};
+use serde::{Deserialize, Serialize};
+
+use crate::envelope::Envelope;
+use crate::names::MANIFEST;
+use crate::{Manifest, Store, StoreError};
+
+/// How far the old store had come. The first windows of the new one read its last lookback again, and leave this out.
+///
+/// With a reach in lines, an error span that it [covers](Self::covers) belongs to a trace that is output already. With a
+/// reach in time, a line that it covers is in no new late record.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Migrated {
+    /// For each stream, the position up to which the old store's finished windows had dealt with all traces.
+    pub until: Vec<Position>,
+    /// The IDs of the traces in the next window, if only some of its parts were written.
+    pub traces: BTreeSet<String>,
+    /// What `until` is for those traces.
+    pub traces_until: Vec<Position>,
+}
+
+impl Migrated {
+    /// Whether the old store had dealt with the span of the trace `id` at this place.
+    pub fn covers(&self, id: TraceId, (stream, position): (StreamId, Position)) -> bool {
+        let is_before =
+            |ends: &[Position]| ends.get(stream.index()).is_some_and(|&it| position < it);
+        is_before(&self.until)
+            || is_before(&self.traces_until) && self.traces.contains(&id.to_string())
+    }
+}
+
+impl Store {
+    /// Gives a `manifest` to windows that were written without one. Only now are they a store.
+    pub async fn conclude_migration(&self, manifest: &Manifest) -> Result<(), StoreError> {
+        self.create(&MANIFEST.into(), &Envelope::of_json(manifest)).await?;
+        self.keep_spares().await
+    }
+}
