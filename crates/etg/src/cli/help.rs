@@ -91,6 +91,7 @@ const EXAMPLES: &[(&str, &str, &str)] = &[
     ),
     ("demo", "Run until Ctrl-C", ""),
     ("demo", "Run for half a minute, and check every answer", "--seconds 30"),
+    ("reference", "To read in a Markdown viewer", ""),
     ("completions", "For this bash, with `source <(...)` around it", "bash"),
     ("completions", "For fish, into ~/.config/fish/completions/etg.fish", "fish"),
 ];

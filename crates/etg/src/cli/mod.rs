@@ -1,5 +1,7 @@
 //! Parses the arguments and the configuration file into a [`Command`].
 
+#[cfg(test)]
+mod documents;
 mod help;
 
 use anyhow::Result;
