@@ -12,7 +12,7 @@
 //! 4. `body` reads the body into memory that `pool` accounts for.
 //! 5. `decompress` and `validate` check that a collector will be able to read the body, and index it.
 //!    One that is very large, or has very many failing spans, is `split`. `bad_ids` rejects the spans that no backend would
-//!    take, and `other_signals` all that is not a span.
+//!    take, and `other_signals` all that is not a span. `redact` replaces the values that must not be stored.
 //! 6. `receiver` appends the body and its index to the log, and waits until it is durable.
 //! 7. `reply` encodes the acknowledgement, or the `refusal` that any step gave.
 //!
@@ -43,6 +43,7 @@ mod nap;
 mod other_signals;
 mod pool;
 mod receiver;
+mod redact;
 mod refusal;
 mod reply;
 mod route;
@@ -62,4 +63,5 @@ pub use self::host::is_private_host;
 pub use self::limits::{Limits, REQUEST_BYTES_DEFAULT, Spare};
 pub use self::nap::nap_if_busy;
 pub use self::receiver::{Link, Receiver};
+pub use self::redact::Redaction;
 pub use self::server::{Listener, serve};

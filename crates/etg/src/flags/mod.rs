@@ -3,6 +3,7 @@
 mod alerts;
 pub mod bounds;
 mod memory;
+mod redaction;
 mod retention;
 pub mod rules;
 mod senders;
@@ -14,6 +15,7 @@ pub mod tls;
 
 pub use self::alerts::{AlertFlags, MuteFlag};
 pub use self::memory::{MEMORY_DEFAULT, memory_bytes, spare_memory};
+pub use self::redaction::RedactionFlags;
 pub use self::retention::RetentionFlags;
 pub use self::store::StoreFlag;
 pub use self::streams::{EndFlags, KafkaConfigFlag, Source, StreamsFlags, log_location, open_log};

@@ -44,6 +44,7 @@ mod query;
 mod receiver;
 mod receiver_faults;
 mod reconfigure;
+mod redaction;
 mod refusals;
 mod repair;
 mod replaced;

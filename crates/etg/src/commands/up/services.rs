@@ -39,6 +39,8 @@ pub struct ServiceFlags {
     #[command(flatten)]
     pub requests: RequestFlags,
     #[command(flatten)]
+    redaction: crate::flags::RedactionFlags,
+    #[command(flatten)]
     access: AccessFlags,
     #[command(flatten)]
     alerts: AlertFlags,
@@ -75,6 +77,10 @@ impl ServiceFlags {
         (self.forward_to.as_deref().map_or(Ok(()), export::check_forwarding))
             .context("--forward-to cannot work with these OTEL_EXPORTER_OTLP_* variables")?;
         self.access.check(&receivers.concat())?;
+        ensure!(
+            self.redaction.load()?.is_none() || !receivers.is_empty(),
+            "only receivers redact, so redact the spans before they enter the streams"
+        );
         ensure!(
             page.is_none_or(|address| address.ip().is_loopback()),
             "--page must be on loopback; to share the page, run `etg query` with TLS and a token"
@@ -171,6 +177,7 @@ impl Services<'_> {
         let (mut processes, endpoint) = (Vec::new(), self.endpoint());
         let mut own = self.flags.access.words()?;
         own.extend(self.flags.requests.words());
+        own.extend(self.flags.redaction.words()?);
         own.extend(self.flags.log_size.map(|bytes| format!("--log-size={bytes}")));
         for (id, ports) in self.receivers.into_iter().enumerate() {
             let slot = id.to_string();

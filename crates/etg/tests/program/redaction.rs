@@ -1,0 +1,78 @@
+//! Values that receivers mask or hash reach neither the log of requests nor the output.
+
+use std::fs;
+
+use etg_otlp::ExportTraceServiceRequest;
+use prost::Message;
+use serde_json::json;
+
+use crate::harness::{Sender, World};
+
+const FLAGS: &str = r"--redact card.* --redact-matches \w+@\w+ --redact-by-hash user.id --redact-secret-file secret";
+
+fn request(trace: u32) -> serde_json::Value {
+    let pairs =
+        [("card.number", "private"), ("user.id", "private"), ("note", "to private@example")];
+    let attributes = pairs.map(|(key, text)| json!({"key": key, "value": {"stringValue": text}}));
+    let span = json!({
+        "traceId": format!("{trace:032x}"), "spanId": "01".repeat(8), "attributes": attributes, "status": {"code": 2},
+    });
+    json!({"resourceSpans": [{"scopeSpans": [{"spans": [span]}]}]})
+}
+
+/// `bytes`, and the content of each zstd frame in them.
+fn with_frames_decompressed(bytes: &[u8]) -> String {
+    let mut all = bytes.to_vec();
+    for start in memchr::memmem::find_iter(bytes, b"\x28\xb5\x2f\xfd") {
+        _ = std::io::copy(
+            &mut zstd::Decoder::new(&bytes[start..]).unwrap().single_frame(),
+            &mut all,
+        );
+    }
+    String::from_utf8_lossy(&all).into()
+}
+
+#[test]
+fn no_encoding_leaves_a_chosen_value_in_the_store_and_a_retry_is_still_a_copy() {
+    let (world, sender) = (World::new(0), Sender::new());
+    fs::write(world.path("secret"), "0123456789abcdef\n").unwrap();
+    let _up = world.up_receiving(&sender, &format!("--reach-time 300ms {FLAGS}"));
+    sender.send(&[]);
+    let protobuf = |trace| {
+        serde_json::from_value::<ExportTraceServiceRequest>(request(trace)).unwrap().encode_to_vec()
+    };
+    let agent = ureq::Agent::from(ureq::Agent::config_builder().proxy(None).build());
+    for (format, encoding, body) in [
+        ("x-protobuf", "identity", protobuf(1)),
+        ("x-protobuf", "zstd", zstd::encode_all(&protobuf(1)[..], 1).unwrap()),
+        ("json", "identity", request(2).to_string().into_bytes()),
+    ] {
+        let post = agent.post(format!("http://{}/v1/traces", sender.address));
+        post.content_type(format!("application/{format}"))
+            .header("content-encoding", encoding)
+            .send(&body)
+            .unwrap();
+    }
+    world.await_status("both traces", |it| it["counts"]["traces"] == 2);
+
+    let output = String::from_utf8(world.cat()).unwrap();
+    let stored = "card.number=****&user.id=447ff42b1674baab68bd6d693c896577&note=to ****";
+    assert_eq!(output.matches(stored).count(), 2, "{output}");
+    let files = walkdir::WalkDir::new(world.path("store/log")).into_iter().flatten();
+    let log = String::from_iter(
+        files.flat_map(|it| fs::read(it.path())).map(|it| with_frames_decompressed(&it)),
+    );
+    assert!(log.contains("to ****") && !log.contains("private"));
+}
+
+#[test]
+fn a_redaction_that_would_not_happen_is_refused() {
+    let world = World::new(1);
+    fs::write(world.path("secret"), "short").unwrap();
+    assert!(world.up("--redact user.id").fails().contains("only receivers redact"));
+    for (flags, reason) in
+        [(FLAGS, "shorter than"), ("--redact-matches (", "no regular expression")]
+    {
+        assert!(world.up_receiving(&Sender::new(), flags).fails().contains(reason));
+    }
+}
