@@ -119,9 +119,12 @@ exporterPods:
 
 # For the Prometheus Operator. `labels` are those by which your Prometheus selects these objects.
 monitoring:
+  # Scrapes the nodes and the page. A query.secret of your own then needs ca.crt, and the name RELEASE-query.NAMESPACE.svc.
   serviceMonitor: false
-  # The alerts cover every cluster that this Prometheus scrapes, so turn them on in one release only.
+  # Alerts on etg itself, and on new and surging failures in your services. They cover every cluster that this
+  # Prometheus scrapes, so turn them on in one release only.
   rules: false
+  failureRules: false
   labels: {}
 
 # For every object.

@@ -2,8 +2,9 @@
 """Upgrades a cluster under load, one node at a time, and checks every trace: upgrade.py OLD NEW ROLE..
 
 OLD and NEW are two programs. The ROLEs give the order, as in `collector assembler receiver`, and each names two
-nodes. With --back, all nodes are then rolled back and upgraded again. Senders retry until they are acknowledged, so
-every failing trace must come out once and whole. It exits with 1 otherwise.
+nodes. With --back, all nodes are then rolled back and upgraded again. With --migrate, all are killed instead, and start
+again on a migrated store. Senders retry until they are acknowledged, so every failing trace must come out once and
+whole. It exits with 1 otherwise.
 """
 
 import argparse
@@ -120,6 +121,17 @@ class Cluster:
             self.start(program, role, number)
             self.supervise(5)
 
+    def migrate(self, program: str) -> None:
+        for _, process in self.nodes.values():
+            process.kill()
+            process.wait()
+        (self.folder / "store").rename(self.folder / "old")
+        migrated = self.run(program, "migrate --from old")
+        print(migrated.stdout + migrated.stderr, end="")
+        migrated.check_returncode()
+        for role, number in list(self.nodes):
+            self.start(program, role, number)
+
     def run(self, program: str, arguments: str) -> subprocess.CompletedProcess[str]:
         command = [program, *arguments.split(), "--store", "store"]
         return subprocess.run(command, cwd=self.folder, capture_output=True, text=True, check=False)
@@ -146,6 +158,7 @@ def main() -> int:
     parser.add_argument("programs", nargs=2, type=lambda it: str(Path(it).resolve()))
     parser.add_argument("roles", nargs=3, choices=["collector", "assembler", "receiver"])
     parser.add_argument("--back", action="store_true")
+    parser.add_argument("--migrate", action="store_true")
     arguments = parser.parse_args()
     old, new = arguments.programs
     cluster = Cluster(Path(tempfile.mkdtemp(prefix="etg-upgrade-")))
@@ -158,8 +171,11 @@ def main() -> int:
                 cluster.start(old, role, number)
         traffic.start()
         cluster.supervise(25)
-        for program in [new, old, new] if arguments.back else [new]:
-            cluster.replace(program, arguments.roles)
+        if arguments.migrate:
+            cluster.migrate(new)
+        else:
+            for program in [new, old, new] if arguments.back else [new]:
+                cluster.replace(program, arguments.roles)
         finalised = cluster.run(new, "upgrade")
         print(finalised.stdout + finalised.stderr, end="")
         cluster.supervise(10)

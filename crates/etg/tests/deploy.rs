@@ -198,6 +198,8 @@ fn every_option_reaches_its_object() {
         ("Ingress", "sale-receiver", "number: 4318"),
         ("ServiceMonitor", "sale", r#"replacement: "etg/default/sale""#),
         ("PrometheusRule", "sale", "alert: EtgErrorsWaiting"),
+        ("ServiceMonitor", "sale-query", "credentials: {name: sale-query-auto, key: token}"),
+        ("PrometheusRule", "sale-failures", "alert: EtgNewFailure"),
         ("Secret", "sale-receiver-auto", "token:"),
     ] {
         assert!(object(&rendered, kind, name).contains(wanted), "{kind} {name} lacks {wanted}");
@@ -207,4 +209,27 @@ fn every_option_reaches_its_object() {
 #[test]
 fn the_example_configuration_is_accepted() {
     check_offline(&Path::new(DEPLOY).join("etg.toml"));
+}
+
+#[test]
+fn redaction_is_refused_without_receivers() {
+    let mut helm = helm().unwrap();
+    helm.args(["template", "--set=store=s3://a/b,streams=kafka://k:1/t,settings.redact={user.id}"]);
+    let error = run(helm.arg(Path::new(DEPLOY).join("chart"))).unwrap_err();
+    assert!(format!("{error:#}").contains("only receivers redact"));
+}
+
+#[test]
+fn the_workflows_and_the_image_use_the_pinned_toolchain() {
+    let read = |file| fs::read_to_string(Path::new(DEPLOY).join(file)).unwrap();
+    let pinned: toml::Table = read("release/rust-toolchain.toml").parse().unwrap();
+    let pinned = pinned["toolchain"]["channel"].as_str().unwrap();
+    assert!(pinned.starts_with(env!("CARGO_PKG_RUST_VERSION")));
+    for file in ["Containerfile", "../.github/workflows/ci.yml", "../.github/workflows/release.yml"]
+    {
+        let text = read(file);
+        let named = ["rust:", "RUSTUP_TOOLCHAIN: "].map(|before| text.split(before).skip(1));
+        let named = Vec::from_iter(named.into_iter().flatten());
+        assert!(!named.is_empty() && named.iter().all(|it| it.starts_with(pinned)), "{file}");
+    }
 }

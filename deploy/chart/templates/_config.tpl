@@ -38,6 +38,9 @@
 {{- end }}
 
 {{- define "etg.config" }}
+    {{- if and (not (include "etg.receives" .)) (keys .Values.settings .Values.receivers.settings | join " " | contains "redact") }}
+    {{- fail "only receivers redact, so redact the spans before they enter the topic" }}
+    {{- end }}
     {{- include "etg.commonKeys" . }}
     collectors = {{ include "etg.addresses" (dict "root" . "role" "collector" "set" .Values.collectors) }}
     assemblers = {{ include "etg.addresses" (dict "root" . "role" "assembler" "set" .Values.assemblers) }}

@@ -30,6 +30,32 @@ spec:
       # The alerts and the dashboard expect one job for each cluster, whose name starts with etg.
       relabelings:
         - {action: replace, targetLabel: job, replacement: "etg/{{ .Release.Namespace }}/{{ $name }}"}
+{{- if .Values.query.enabled }}
+---
+# The groups of failures. Their job is not the cluster's, as a page that is still indexing is no node that is down.
+apiVersion: monitoring.coreos.com/v1
+kind: ServiceMonitor
+metadata:
+  name: {{ $name }}-query
+  labels: {{ $labels }}
+spec:
+  selector:
+    matchLabels: {{- include "etg.selector" (dict "root" . "role" "query") | nindent 6 }}
+  endpoints:
+    - interval: 15s
+      relabelings:
+        - {action: replace, targetLabel: job, replacement: "failures/{{ .Release.Namespace }}/{{ $name }}"}
+      {{- with include "etg.secret" (dict "root" . "role" "query" "name" .Values.query.secret) }}
+      port: https
+      scheme: https
+      authorization: {credentials: {name: {{ . }}, key: token}}
+      tlsConfig:
+        serverName: {{ $name }}-query.{{ $.Release.Namespace }}.svc
+        ca: {secret: {name: {{ . }}, key: ca.crt}}
+      {{- else }}
+      port: http
+      {{- end }}
+{{- end }}
 {{- end }}
 {{- if (.Values.monitoring).rules }}
 ---
@@ -39,4 +65,13 @@ metadata:
   name: {{ $name }}
   labels: {{ $labels }}
 spec: {{- .Files.Get "alerts.yml" | nindent 2 }}
+{{- end }}
+{{- if (.Values.monitoring).failureRules }}
+---
+apiVersion: monitoring.coreos.com/v1
+kind: PrometheusRule
+metadata:
+  name: {{ $name }}-failures
+  labels: {{ $labels }}
+spec: {{- .Files.Get "failure-alerts.yml" | nindent 2 }}
 {{- end }}

@@ -24,4 +24,4 @@ query:
   ingress: {enabled: true, host: errors.example.com, className: nginx, tlsSecret: errors-tls}
 exporters: {jaeger: [otlp, --to, "https://jaeger:4317"]}
 exporterPods: {memoryMi: 200}
-monitoring: {serviceMonitor: true, rules: true, labels: {release: prometheus}}
+monitoring: {serviceMonitor: true, rules: true, failureRules: true, labels: {release: prometheus}}

@@ -1,0 +1,1 @@
+../monitoring/failure-alerts.yml
