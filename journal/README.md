@@ -109,4 +109,6 @@ was doing other work too. Every answer was right.
 - [Early bugs](bugs.md): those that were fixed up to bfd119b, and what found them.
 - [Bugs](bugs/README.md): an entry for each since then, with its cause, its fix, what that cost, and its test.
 - [The chart](chart.md): settings with two writers, old values, generated secrets, and runs on a real Kubernetes.
+- [Migrating old stores](migration.md): copying the output, and reading the old lookback again without repeating it.
+- [Redacting attributes](redaction.md): why receivers do it, and on the wire format.
 - [The release build](release-build.md): where its time goes, what was saved, and how the packages are made.

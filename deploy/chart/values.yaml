@@ -16,6 +16,7 @@ store: ""
 streams: ""
 # More keys for the top of the configuration file, such as reach-time or error-rule. With receivers, the chart
 # adds `balanced: true`. Set that to false if senders reach the pods without the Service or a balancer that obeys /readyz.
+# With `span-metrics: true`, the Service RELEASE-span-metrics serves them, from a pod like those of exporters.
 settings: {}
 
 secrets:

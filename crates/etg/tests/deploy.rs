@@ -200,6 +200,8 @@ fn every_option_reaches_its_object() {
         ("PrometheusRule", "sale", "alert: EtgErrorsWaiting"),
         ("ServiceMonitor", "sale-query", "credentials: {name: sale-query-auto, key: token}"),
         ("PrometheusRule", "sale-failures", "alert: EtgNewFailure"),
+        ("Deployment", "sale-span-metrics", "args: [metrics, --serve"),
+        ("ServiceMonitor", "sale-span-metrics", "port: http"),
         ("Secret", "sale-receiver-auto", "token:"),
     ] {
         assert!(object(&rendered, kind, name).contains(wanted), "{kind} {name} lacks {wanted}");

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use etg_core::{
-    Counts,  PartSummary, Plan, RestartPoint, Sharding, StreamPlan, TablePlan,
-    TableSummary, Version, WindowId,
+    Counts, PartSummary, Plan, RestartPoint, Sharding, StreamPlan, TablePlan, TableSummary,
+    Version, WindowId,
 };
 use etg_index::{EntryHash, RecordIndex};
 use etg_span::otlp::write_item;

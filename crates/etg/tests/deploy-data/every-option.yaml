@@ -25,3 +25,4 @@ query:
 exporters: {jaeger: [otlp, --to, "https://jaeger:4317"]}
 exporterPods: {memoryMi: 200}
 monitoring: {serviceMonitor: true, rules: true, failureRules: true, labels: {release: prometheus}}
+settings: {span-metrics: true, redact: [user.id]}

@@ -40,6 +40,14 @@ pub fn unpack(version: u64, name: &str) -> World {
         format!("{}/tests/old-stores/{version}/{name}.tar.gz", env!("CARGO_MANIFEST_DIR"));
     let tar = Command::new("tar").args(["-xzf", &archive, "-C"]).arg(world.path("")).status();
     assert!(tar.unwrap().success());
+    // The ports of its nodes may now be those of other tests, which would pass for a running cluster.
+    let addresses =
+        serde_json::json!({"collectors": ["127.0.0.1:1"], "assemblers": ["127.0.0.1:1"]});
+    with_store(&world, async |store| {
+        let mut info: serde_json::Value = store.cluster_info().await.unwrap().unwrap_or_default();
+        info["addresses"] = addresses;
+        store.write_cluster_info(&info).await.unwrap();
+    });
     world
 }
 
@@ -267,8 +275,6 @@ fn a_trace_that_was_exposed_gets_the_span_of_its_sender() {
 fn an_upgrade_waits_for_receivers_exporters_and_pages() {
     for version in VERSIONS {
         let world = unpack(version, "requests");
-        // The ports of its collector and assemblers may now be those of other tests.
-        fs::remove_file(world.path("store/cluster-info")).unwrap();
         let refusal = || world.etg("upgrade --store store").fails();
         let older = ["receiver 0 was of an older", "exporter otlp-backend was", "; index "];
         assert_eq!(older.map(|it| refusal().contains(it)), [true; 3], "{}", refusal());
