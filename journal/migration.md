@@ -23,3 +23,8 @@ Copied windows say that they are of version 10. In a later version a trace witho
 ## Limits
 
 Exporters' checkpoints and learned verdicts are not carried over. If a log of version 5 was short of room, a trace that is output after the migration is not marked for spans that the log had dropped before.
+
+## Under traffic
+
+Each version was killed after 15 of 25 s of live files, migrated, resumed and verified: lines with either kind of reach, and OTLP. Eight of the nine runs were right, and one found [820](bugs/820-migrated-line-is-repeated.md).
+`lab/scripts/upgrade.py --migrate` gave all 7,440 traces whole from version 5. From version 2, 160 of 7,680 were cut short, as many as that release had already output short. Topics and buckets were not tried.

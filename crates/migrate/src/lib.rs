@@ -17,8 +17,8 @@ mod windows;
 
 use anyhow::{Context, Result, ensure};
 use etg_core::{Gap, Settings, WindowId};
-use etg_span::Format;
-use etg_store::{Location, LogOrigin, Manifest, Migrated, Store};
+use etg_span::{Format, TraceId};
+use etg_store::{Location, LogOrigin, Manifest, Migrated, Section, Store};
 use etg_stream::Position;
 use futures::{StreamExt, TryStreamExt};
 
@@ -78,7 +78,7 @@ pub async fn migrate(
         old.is_unchanged().await?,
         "{from} has changed meanwhile; stop all its nodes, delete {to}, and run this again"
     );
-    manifest.migrated = migrated(&manifest, copied.finished.as_ref(), copied.unfinished);
+    manifest.migrated = migrated(&manifest, &copied);
     store.conclude_migration(&manifest).await?;
     let (version, settings, given_up_parts) =
         (old.version, manifest.settings, copied.given_up_parts);
@@ -119,8 +119,8 @@ async fn keep_near_gaps(
 struct Copied {
     /// The last window that has all its parts.
     finished: Option<OldPlan>,
-    /// The window after that, with the IDs in those of its parts that readers could see.
-    unfinished: Option<(OldPlan, Vec<String>)>,
+    /// See [`Migrated::further`].
+    further: Vec<(Vec<Position>, Vec<TraceId>)>,
     given_up_parts: u64,
 }
 
@@ -132,42 +132,45 @@ async fn copy_output(
 ) -> Result<Copied> {
     let mut copied = Copied::default();
     let Some(newest) = newest else { return Ok(copied) };
+    let is_in_time = old.current_manifest(0, Some(newest)).settings.bounds.reach.millis.is_some();
     let mut plans = old.retained_plans().boxed_local();
     while let Some(plan) = plans.try_next().await? {
         let needs_records = plan.window >= newest.first_plan_needed
             || plan.time.saturating_add(RECORDS_MILLIS) >= newest.time;
-        let (mut parts, mut ids) = (old.parts(&plan).boxed_local(), Vec::new());
+        let mut parts = old.parts(&plan).boxed_local();
         while let Some(part) = parts.try_next().await? {
             let Some(part) = part else {
                 ensure!(
                     plan.window >= newest.finished_below && !old.has_ended().await?,
                     old::damage(&format!("a part of window {}", plan.window), "missing")
                 );
-                drop(parts);
-                copied.unfinished = Some((plan, ids.iter().map(ToString::to_string).collect()));
                 return Ok(copied);
             };
             copied.given_up_parts += u64::from(part.is_given_up());
-            ids.extend(windows.copy(part, &plan, needs_records).await?);
+            let ids = windows.copy(part, &plan, needs_records).await?;
+            for ids in ids.chunk_by(|a, b| a.0 == b.0) {
+                let until = plan.output_until(is_in_time, ids[0].0);
+                copied.further.push((until, ids.iter().map(|it| it.1).collect()));
+            }
         }
         drop(parts);
+        let all_until = plan.output_until(is_in_time, Section::Late);
+        copied
+            .further
+            .retain(|(until, _)| until.iter().zip(&all_until).any(|(own, all)| own > all));
         copied.finished = Some(plan);
     }
     Ok(copied)
 }
 
 /// What keeps the engine from repeating the old output, unless it recognises that by its records.
-fn migrated(
-    manifest: &Manifest,
-    finished: Option<&OldPlan>,
-    unfinished: Option<(OldPlan, Vec<String>)>,
-) -> Option<Migrated> {
+fn migrated(manifest: &Manifest, copied: &Copied) -> Option<Migrated> {
     let is_in_time = manifest.settings.bounds.reach.millis.is_some();
-    let until = |plan: &OldPlan| -> Vec<Position> { plan.output_until(is_in_time) };
-    (!is_in_time || manifest.input == Format::Lines).then(|| {
-        let (traces_until, traces) = unfinished
-            .map(|(plan, ids)| (until(&plan), ids.into_iter().collect()))
-            .unwrap_or_default();
-        Migrated { until: finished.map(until).unwrap_or_default(), traces, traces_until }
-    })
+    let until = copied.finished.as_ref().map(|it| it.output_until(is_in_time, Section::Late));
+    let further = copied
+        .further
+        .iter()
+        .map(|(until, ids)| (until.clone(), ids.iter().map(TraceId::to_string).collect()));
+    (!is_in_time || manifest.input == Format::Lines)
+        .then(|| Migrated { until: until.unwrap_or_default(), further: further.collect() })
 }

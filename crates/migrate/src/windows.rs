@@ -42,7 +42,7 @@ impl<'a> Windows<'a> {
         old: OldPart<'_>,
         old_plan: &OldPlan,
         needs_records: bool,
-    ) -> Result<Vec<TraceId>> {
+    ) -> Result<Vec<(Section, TraceId)>> {
         let (mut pages, mut copy) = (old.pages().boxed_local(), None);
         while let Some(page) = pages.try_next().await? {
             for piece in page.pieces().with_context(|| damage(&page.name, "damaged"))? {
@@ -148,7 +148,7 @@ struct PartCopy<'a> {
     part: PartWriter<'a>,
     has_records: bool,
     /// The last is that of the current trace.
-    ids: Vec<TraceId>,
+    ids: Vec<(Section, TraceId)>,
     is_in_trace: bool,
     /// Those of the current trace's OTLP spans.
     hashes: Vec<EntryHash>,
@@ -172,7 +172,7 @@ impl PartCopy<'_> {
             let (id, _) = format.sort_key(item).with_context(|| damage(&page.name, "damaged"))?;
             self.part.select(page.section);
             self.part.set_trace_doubts(id, page.doubts(id));
-            self.ids.push(id);
+            self.ids.push((page.section, id));
         }
         if self.has_records && format != Format::Lines {
             // A span that cannot be indexed here cannot be indexed when it is read again either.
@@ -189,7 +189,7 @@ impl PartCopy<'_> {
     /// Writes the records that an assembler would have written.
     async fn end_trace(&mut self, section: Section) -> Result<()> {
         let is_in_trace = std::mem::take(&mut self.is_in_trace);
-        let Some(&id) = self.ids.last().filter(|_| is_in_trace) else { return Ok(()) };
+        let Some(&(_, id)) = self.ids.last().filter(|_| is_in_trace) else { return Ok(()) };
         self.part.end_trace();
         if !self.has_records {
             return Ok(());

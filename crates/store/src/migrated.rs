@@ -18,10 +18,9 @@ use crate::{Manifest, Store, StoreError};
 pub struct Migrated {
     /// For each stream, the position up to which the old store's finished windows had dealt with all traces.
     pub until: Vec<Position>,
-    /// The IDs of the traces in the next window, if only some of its parts were written.
-    pub traces: BTreeSet<String>,
-    /// What `until` is for those traces.
-    pub traces_until: Vec<Position>,
+    /// Later positions, each with the IDs of the traces that it had dealt with up to there. A window may have had only
+    /// some of its parts, and version 5 released a trace with the spans of blocks that it had yet to own.
+    pub further: Vec<(Vec<Position>, BTreeSet<String>)>,
 }
 
 impl Migrated {
@@ -30,7 +29,10 @@ impl Migrated {
         let is_before =
             |ends: &[Position]| ends.get(stream.index()).is_some_and(|&it| position < it);
         is_before(&self.until)
-            || is_before(&self.traces_until) && self.traces.contains(&id.to_string())
+            || self
+                .further
+                .iter()
+                .any(|(ends, ids)| is_before(ends) && ids.contains(&id.to_string()))
     }
 }
 

@@ -412,9 +412,20 @@ def late_lines(world: World) -> None:
     write_lines(world, range(41, 101))
 
 
+def ahead(world: World) -> None:
+    """A trace that version 5 has released with a line from a block that it had yet to own."""
+    world.append(0, line(1, 1, "error=1"))
+    world.start(f"up --run-dir run --streams streams --follow --reach-time 6s {NODES}")
+    time.sleep(4.5)
+    world.append(0, line(1, 2, "error=0"))
+    world.await_trace(1)
+    world.kill()
+    world.append(0, line(1, 3, "late=1"))
+
+
 # Those that open in place, and are made by default. The others are for `etg migrate`.
 ALL = [requests, gap, outage, learned, short_log, lines, lines_in_time, exposed, told]
-STORES = {it.__name__: it for it in [*ALL, ended, unfinished, json_in_time, late_lines]}
+STORES = {it.__name__: it for it in [*ALL, ended, unfinished, json_in_time, late_lines, ahead]}
 
 
 def make(name: str) -> None:

@@ -148,3 +148,10 @@ fn a_log_that_is_kept_elsewhere_is_found_and_a_current_store_is_refused() {
         world.etg("migrate --from old --from-log log --store old").fails().contains("is not empty")
     );
 }
+
+#[test]
+fn a_line_that_was_output_before_it_was_owned_is_not_repeated() {
+    let world = migrated(5, "ahead");
+    world.up("--reach-time 6s --collectors 1").succeeds();
+    assert_eq!([sizes(&world, ""), sizes(&world, "--late")], [[(1, 2)], [(1, 1)]]);
+}

@@ -5,6 +5,7 @@ use std::ops::Range;
 use anyhow::{Context, Result};
 use etg_core::{Counts, RestartPoint};
 use etg_span::Rule;
+use etg_store::Section;
 use etg_stream::{Cursor, Framing, Position, Positions};
 use futures::{Stream, StreamExt, stream};
 use serde::Deserialize;
@@ -98,10 +99,12 @@ impl OldPlan {
         Some([&self.settings.as_ref()?.error_rules[..], &self.revision.removed_rules].concat())
     }
 
-    /// The [`Migrated::until`](etg_store::Migrated::until) of a store whose last window is this one.
-    pub fn output_until(&self, is_reach_in_time: bool) -> Vec<Position> {
+    /// Up to where the window has dealt with the traces in one `section` of its parts. What holds for those with late
+    /// records holds for all traces, once it is finished.
+    pub fn output_until(&self, is_reach_in_time: bool, section: Section) -> Vec<Position> {
         let until = |it: &OldStreamPlan| match it.new_from {
             Some(_) if is_reach_in_time => it.read.end,
+            None if is_reach_in_time && section == Section::Traces => Position(it.totals.positions),
             _ => it.owned.end,
         };
         self.streams.iter().map(until).collect()
