@@ -141,14 +141,14 @@ impl<'a> Sharing<'a> {
             .iter()
             .rev()
             .take(COPIES_MAX / 2)
-            .find(|it| it.is_only_in_store())
+            .find(|it| it.is_only_in_bucket())
             .cloned();
         drop(snapshot);
         let fits = |it: &Arc<Segment>| {
             own_bytes + it.bytes <= common.limits.disk_bytes / 8 * 3
                 && folder.has_room(8 * it.bytes)
         };
-        let Some(segment) = wanted.filter(|it| backend.store.is_billed() && fits(it)) else {
+        let Some(segment) = wanted.filter(fits) else {
             return Ok(false);
         };
         copy_from_store(&backend, folder, &segment)?;
@@ -159,9 +159,9 @@ impl<'a> Sharing<'a> {
     }
 }
 
-/// The size of those that are not only in the store.
+/// The room that they take on a disk. That of a store in a folder counts too, as it is often the same one.
 pub(super) fn own_bytes(segments: &[Arc<Segment>]) -> u64 {
-    segments.iter().filter(|it| !it.is_only_in_store()).map(|it| it.bytes).sum()
+    segments.iter().filter(|it| !it.is_only_in_bucket()).map(|it| it.bytes).sum()
 }
 
 impl Index {

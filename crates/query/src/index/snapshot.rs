@@ -139,7 +139,7 @@ impl Snapshot {
 
     /// Whether reading it can mean to wait for a bucket.
     pub(super) fn is_remote(&self) -> bool {
-        self.backend.store.is_billed() && self.segments.iter().any(|it| it.is_only_in_store())
+        self.segments.iter().any(|it| it.is_only_in_bucket())
     }
 
     /// Applies `read` to all `items`. If that may wait for a bucket, it is done side by side.

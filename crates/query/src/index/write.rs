@@ -18,6 +18,9 @@ use super::storage::rows::{Kind, Progress, Removal, Source};
 use super::storage::segment::{Backend, Body, Head, Segment, Tab};
 use super::terms::Fact;
 
+/// About the memory that it takes to remember a listed snapshot.
+const SNAPSHOT_BYTES: usize = 160;
+
 /// The only one that adds or removes rows.
 pub struct Writer<'a> {
     pub(super) index: &'a Index,
@@ -57,6 +60,7 @@ impl<'a> Writer<'a> {
     /// index did not have as a snapshot.
     pub fn add(&mut self, mut chunk: Chunk, source: &Source, effort: u64) -> Result<bool> {
         chunk.head.tables[Tab::Sources as usize] = chunk.writer.table_of([((0, 0), source)])?;
+        let snapshots_max = self.index.common.limits.cache_bytes / 2 / SNAPSHOT_BYTES;
         let (mut removals, mut traces) = (Vec::new(), 0);
         for (row, &(id, brief)) in (self.progress.rows..).zip(&chunk.briefs) {
             if brief.kind == Kind::Late {
@@ -66,7 +70,10 @@ impl<'a> Writer<'a> {
             removals.extend(
                 self.arriving.remove(&id).inspect(|it| _ = self.arriving_rows.remove(&it.row)),
             );
-            if brief.kind == Kind::Arriving {
+            // Beyond the limit a held trace is listed only once it is released, as one without a snapshot is.
+            if brief.kind == Kind::Arriving && self.arriving.len() >= snapshots_max {
+                removals.push(brief.removal(row));
+            } else if brief.kind == Kind::Arriving {
                 self.note_snapshot(id, brief.removal(row), brief.window);
             }
         }

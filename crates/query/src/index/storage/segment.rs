@@ -213,6 +213,10 @@ impl Segment {
         matches!(*self.body.lock().unwrap(), Body::Store)
     }
 
+    pub fn is_only_in_bucket(&self) -> bool {
+        self.backend.store.is_billed() && self.is_only_in_store()
+    }
+
     pub fn piece(&self) -> IndexPiece {
         self.head.link.piece(self.bytes)
     }
