@@ -1,5 +1,7 @@
 # The index of `etg query`
 
+This is the first index. [Segments](index-in-segments.md) have replaced it.
+
 **Problem.** Among 5 million traces, find one by ID in 50 ms and any tag's in 500 ms, while 500 more come each second
 and at times 20,000. The store is ordered by window alone.
 

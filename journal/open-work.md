@@ -11,6 +11,6 @@ In the order of harm. The [list of bugs](bugs/README.md) has each bug's cause an
 5. **Formats:** `etg migrate`; stores that version 11 wrote, among the tests' old stores, before any decision changes; and the planner must take its version from the manifest before there is a version 12.
 6. **The split of the crates, and the data path** for a bucket with a long tail. Of that, only [the bucket's client](hedged-requests.md) exists.
 7. **Policies in the engine, and span metrics.** [The crate's entry](policies.md) has the steps. The status does not count each rule's matches yet.
-8. **Diagnosis:** failure rates, slow traces, the held-out third of its benchmark, and a calm hour. Its judge was changed after a run to accept `callee.host.name`, which has had no independent reading.
+8. **Diagnosis:** sampled traces in [the index](index-in-segments.md#not-done) with the views of slow and of healthy ones, and the held-out third of its benchmark. Its judge was changed after a run to accept `callee.host.name`, which has had no independent reading.
 9. **Packages:** the build takes 33 CPU-minutes in place of 39, and no toolchain file pins Rust. The chart has neither the page's metrics nor its rules, and has not run on Kubernetes since the model of the senders came.
 10. **Documents:** the README and `docs/` are not rewritten, and `docs/` has grown by about 2,000 words. The screenshot shows the former page.

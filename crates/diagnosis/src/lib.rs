@@ -3,7 +3,8 @@
 //! Two small summaries are taken of a trace, and all else works on those:
 //!
 //! - Its [`Group`] says where and how it failed. A group's counts over time give its [`Incident`]s, and a [`Standing`]
-//!   ranks it among the others. A [`Ledger`] turns incidents into [`Notice`]s, each once.
+//!   ranks it among the others. A [`Ledger`] turns incidents into [`Notice`]s, each once. [`Traffic`] knows of how many
+//!   calls its failures are a share.
 //! - Its [`Features`] are the attributes at its origin. [`differences`] finds those that set a group apart.
 //!
 //! Within one trace, [`time_spent`] finds the critical path, and [`UsualTimes`] the span that has made it slow. A [`Pairing`]
@@ -32,6 +33,7 @@ mod slowness;
 mod standing;
 mod text;
 mod timing;
+mod traffic;
 
 pub use cause::is_about_errors;
 pub use difference::{Difference, differences};
@@ -45,3 +47,4 @@ pub use slowness::{Delay, UsualTimes};
 pub use standing::Standing;
 pub use text::truncated;
 pub use timing::{TimeSpent, time_spent};
+pub use traffic::{Base, Calls, Traffic};

@@ -4,7 +4,7 @@ import { change, go, link, newestOnly, parameters, period, remember, ROOT } from
 import { howToConnect } from './connect.js';
 import { empty, figure, fill, h, markRow, onRowPicked, refill, row, stepRow } from './dom.js';
 import { age, count, gist, moment, percent, plural, rate } from './format.js';
-import { differences, facets, name } from './group.js';
+import { differences, facets, failureRate, name, shareOfCalls } from './group.js';
 import { createPlot, sparkline } from './plot.js';
 import { createTrace } from './trace.js';
 
@@ -116,7 +116,11 @@ function groupRow(group, nowMs) {
       h('.line', badges, h('.cut.quiet', { title: group.message }, group.message && gist(group.message, 48))),
     ),
     sparkline(group.counts),
-    h('b.number', count(group.traces)),
+    h(
+      '.number',
+      h('b', count(group.traces)),
+      group.failure_rate && h('.quiet', { title: 'Of all calls' }, shareOfCalls(group.failure_rate)),
+    ),
     h('.number.quiet', time(group.first_ms), time(group.last_ms)),
   );
 }
@@ -135,6 +139,7 @@ export function createFailures() {
   const [words, list, shares, apart, pager, total] = ['.headline', '.list.groups', '.facets', '.apart', '.pager', 'span'].map(
     (it) => h(it),
   );
+  const ofCalls = h('.apart.rate');
   const pin = (trace, span) => remember({ group: group.id, trace, span });
   const [plot, trace] = [createCountPlot(), createTrace({ extras: pager, onSpan: pin })];
   const heads = h(
@@ -146,7 +151,7 @@ export function createFailures() {
   );
   const body = [
     h('.summary', words, plot.element),
-    h('.split', h('.pane', createServicesBox(), heads, list), h('.pane', apart, shares, trace.element)),
+    h('.split', h('.pane', createServicesBox(), heads, list), h('.pane', apart, ofCalls, shares, trace.element)),
   ];
   const element = h('.view');
   const [getOverview, getDetail, getExamples, getComparison] = Array.from({ length: 4 }, newestOnly);
@@ -181,6 +186,7 @@ export function createFailures() {
     const isOther = before?.id !== group.id;
     markRow(list, group.id, reveal);
     plot.show(overview, group);
+    refill(ofCalls, failureRate(group));
     if (isOther || performance.now() - comparedAt > COMPARISON_INTERVAL_MS) compare(isOther);
     // A link may name a group that has since left the period. Its trace is still the one to show.
     const isMissing = asked.group && !find(asked.group);

@@ -2,12 +2,14 @@
 
 import { link } from './api.js';
 import { h } from './dom.js';
-import { count, percent, plural, tagWord } from './format.js';
+import { age, count, percent, plural, tagWord } from './format.js';
 
 const LINES = 3;
 
 /**
- * @typedef {{id: number, service: string, operation: string, peer: string, cause: string, traces: number}} Group
+ * @typedef {{id: number, service: string, operation: string, peer: string, cause: string, traces: number, failure_rate: FailureRate | null}} Group
+ * @typedef {{start_second: number, end_second: number, traces: number, calls: number}} Share
+ * @typedef {Share & {of: string, usual: Share | null}} FailureRate
  * @typedef {{traces: number, entry_count: number, entries: [[string, string], number][], messages: [string, number][]}} Detail
  * @typedef {{key: string, value: string, these: [number, number], others: [number, number]}} Difference
  * @typedef {{differences: Difference[], is_with_earlier: boolean, others: number}} Comparison
@@ -20,6 +22,20 @@ export const name = ({ service, operation, peer, cause }) => [
   peer && [h('span', ' → '), h('b', peer)],
   cause && [': ', h('em', cause)],
 ];
+
+/** @param {Share} share */
+export const shareOfCalls = ({ traces, calls }) => `${Number(((100 * traces) / calls).toPrecision(2))}%`;
+
+/** @param {Group} group */
+export function failureRate({ service, operation, failure_rate: rate }) {
+  if (!rate) return [];
+  const what = rate.of === 'operation' ? `calls of ${service} ${operation}` : `requests to ${service}`;
+  const usual = rate.usual && `, and ${shareOfCalls(rate.usual)} before`;
+  return [
+    h('h3', 'Failure rate'),
+    h('span', h('b', shareOfCalls(rate)), ` of ${count(rate.calls)} ${what} in ${age(rate.end_second - rate.start_second)}`, usual),
+  ];
+}
 
 /**
  * @param {Detail} detail

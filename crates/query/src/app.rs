@@ -15,9 +15,10 @@ use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, watch};
 
 use crate::freshness::{CatchUp, Freshness};
-use crate::index::{Index, Limits, Loading, Quiet, Reader};
+use crate::index::{Index, Limits, Loading, Period, Quiet, Reader, View};
 use crate::liveness::Liveness;
 use crate::reply::{Replies, Reply};
+use crate::traffic::TrafficWatch;
 
 /// The number of requests that are processed concurrently. Further requests wait.
 const WORKERS: usize = 4;
@@ -57,6 +58,8 @@ pub struct App {
     pub freshness: Mutex<Freshness>,
     /// Whether traces that the store still has were dropped to keep to the limit on the index's size.
     pub is_index_full: AtomicBool,
+    /// Why late spans are not being added to their traces.
+    pub merge_trouble: Mutex<Option<String>>,
     /// For each destination of notifications, why it is not being told.
     pub notification_troubles: Mutex<BTreeMap<String, Option<String>>>,
     pub catch_up: watch::Sender<CatchUp>,
@@ -72,6 +75,7 @@ pub struct Source {
     /// Queries every node, for the cluster view.
     pub observer: Observer,
     pub liveness: Arc<Liveness>,
+    pub traffic: Arc<TrafficWatch>,
 }
 
 impl Source {
@@ -80,6 +84,7 @@ impl Source {
         Self {
             history: Mutex::new(History::new(&manifest)),
             observer: observer(),
+            traffic: Arc::default(),
             liveness: Arc::new(Liveness::new(observer().without_collectors())),
             store,
             manifest,
@@ -104,6 +109,7 @@ impl App {
             source: Mutex::default(),
             freshness: Mutex::default(),
             is_index_full: AtomicBool::new(false),
+            merge_trouble: Mutex::default(),
             notification_troubles: Mutex::default(),
             catch_up: watch::Sender::new(CatchUp::begin()),
         }
@@ -113,8 +119,30 @@ impl App {
         self.source.lock().unwrap().clone()
     }
 
+    /// A view of all groups in `period`.
+    pub async fn view(&self, period: Period) -> View {
+        let traffic = self.source().map(|it| it.traffic.traffic()).unwrap_or_default();
+        View {
+            period,
+            quiet: self.quiet().await,
+            services: Vec::new(),
+            muted: self.options.muted.clone(),
+            traffic,
+        }
+    }
+
+    /// Takes a sample of the span metrics, and returns how long to wait before the next.
+    pub async fn sample_traffic(&self) -> Duration {
+        // The source is not held meanwhile, as its index could then not be opened again.
+        let Some((store, traffic)) = self.source().map(|it| (it.store.clone(), it.traffic.clone()))
+        else {
+            return Duration::from_secs(1);
+        };
+        traffic.sample(&store, self.options.shares_index).await
+    }
+
     /// For how long no error trace has come although one could have.
-    pub async fn quiet(&self) -> Quiet {
+    async fn quiet(&self) -> Quiet {
         let (Some(source), complete_at) =
             (self.source(), self.freshness.lock().unwrap().complete_at)
         else {

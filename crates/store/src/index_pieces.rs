@@ -8,11 +8,13 @@ use std::fs::File;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
+use etg_core::WindowId;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
-use etg_core::WindowId;
-
+use crate::envelope::Envelope;
 use crate::names::INDEX;
 use crate::store::window_object;
 use crate::{Store, StoreError};
@@ -55,7 +57,21 @@ impl IndexPiece {
     }
 }
 
+fn traffic_name() -> Path {
+    Path::from(INDEX).join("traffic")
+}
+
 impl Store {
+    /// The samples that a page has taken of the span metrics, if they are intact.
+    pub async fn traffic_samples<T: DeserializeOwned>(&self) -> Result<Option<T>, StoreError> {
+        self.get_if_intact(&traffic_name()).await
+    }
+
+    /// Replaces those samples.
+    pub async fn write_traffic_samples(&self, samples: &impl Serialize) -> Result<(), StoreError> {
+        self.replace(&traffic_name(), &Envelope::of_json(samples)).await
+    }
+
     /// All pieces, including any whose slices retention has deleted.
     pub async fn index_pieces(&self) -> Result<Vec<IndexPiece>, StoreError> {
         Ok(self.list(Some(&INDEX.into())).await?.iter().filter_map(IndexPiece::of_marker).collect())
@@ -67,6 +83,9 @@ impl Store {
         piece: &IndexPiece,
         file: &File,
     ) -> Result<(), StoreError> {
+        if self.disk().await?.is_some_and(|disk| !disk.has_room_for_index(piece.bytes)) {
+            return Err(StoreError::Unavailable("the rest of its disk is kept for traces".into()));
+        }
         let write = async |(name, range): (Path, Range<u64>)| {
             let mut bytes = vec![0; (range.end - range.start) as usize];
             file.read_exact_at(&mut bytes, range.start)?;
@@ -109,10 +128,12 @@ impl Store {
         piece: &IndexPiece,
         (name, range): (Path, Range<u64>),
     ) -> Result<bytes::Bytes, StoreError> {
-        let start = range.start % SLICE_BYTES;
-        match self.read(&name, Some((start..start + range.end - range.start).into())).await? {
-            Some(bytes) => Ok(bytes),
-            None => Err(self.explain(piece.window, StoreError::damaged(&name, "missing")).await),
+        let (start, bytes) = (range.start % SLICE_BYTES, range.end - range.start);
+        match self.read(&name, Some((start..start + bytes).into())).await {
+            Ok(Some(read)) if read.len() as u64 == bytes => Ok(read),
+            // A range beyond the end of a slice that was cut short gives no particular error.
+            Err(error) if self.size(&name).await? >= Some(start + bytes) => Err(error),
+            _ => Err(self.explain(piece.window, StoreError::damaged(&name, "missing")).await),
         }
     }
 

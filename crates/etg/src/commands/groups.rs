@@ -97,6 +97,9 @@ fn describe(
     };
     let new = if group.is_new { "  new" } else { "" };
     writeln!(text, "{:>9}  {BOLD}{title}{BOLD:#}{state}{new}", count(group.traces))?;
+    if let Some(rate) = group.failure_rate {
+        writeln!(text, "{:11}{rate}", "")?;
+    }
     for difference in comparison.iter().flat_map(|it| &it.differences) {
         writeln!(text, "{:11}{}", "", sanitize(&difference.to_string(), TEXT_CHARS_MAX))?;
     }

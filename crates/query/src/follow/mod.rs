@@ -29,14 +29,7 @@ use crate::app::{App, Source};
 use crate::freshness::{CatchUp, Freshness};
 use crate::index::{Index, Indexer, Link, Opening, Sharing, Writer, merge_late_records};
 
-/// Indexing runs at a low priority, so that it does not slow down a cluster on the same machine.
-#[cfg(target_os = "linux")]
-const NICENESS: i32 = 10;
-
 pub fn run(app: &App) {
-    // On Linux the priority applies to this thread, and to the threads that it starts.
-    #[cfg(target_os = "linux")]
-    rustix::process::setpriority_process(None, NICENESS).ok();
     let mut unusable = Vec::new();
     loop {
         let followed = wait_for_store(app)
@@ -209,11 +202,14 @@ fn keep_trying(
 fn merge_late(app: &App, index: &Index, writer: &Mutex<Writer>, stop: &Stop) -> Result<()> {
     let rest = |time| stop.sleep(if app.has_caught_up() { time } else { Duration::ZERO });
     keep_trying("add late spans to their traces", index, stop, POLL_INTERVAL / 2, || {
-        merge_late_records(index, writer, rest).inspect_err(|error| {
-            if !app.has_caught_up() {
-                app.freshness.lock().unwrap().trouble = Some(format!("{error:#}"));
-            }
-        })
+        let result = merge_late_records(index, writer, rest);
+        let trouble =
+            result.as_ref().err().map(|error| format!("searches do not see late spans: {error:#}"));
+        if trouble.is_some() && !app.has_caught_up() {
+            app.freshness.lock().unwrap().trouble.clone_from(&trouble);
+        }
+        *app.merge_trouble.lock().unwrap() = trouble;
+        result
     })
 }
 

@@ -194,10 +194,10 @@ impl Model {
             assert_eq!(loaded.map(|it| it.items(Format::Lines).count()), expected, "{id:x}");
         }
         for seconds in [20, 100, 5_000] {
-            let (period, (services, muted)) =
+            let (period, (services, muted, traffic)) =
                 (Period { seconds, end_second: None }, Default::default());
             let survey = reader
-                .survey(&View { period, quiet: Quiet::Unknown, services, muted })
+                .survey(&View { period, quiet: Quiet::Unknown, services, muted, traffic })
                 .unwrap()
                 .unwrap();
             assert_eq!(survey.groups.len(), 5);
@@ -227,7 +227,11 @@ fn follows_through_restarts_retention_and_a_takeover(store: Store) {
     let (mut model, [first, second, third]) =
         (Model::new(store), [(); 3].map(|()| tempfile::tempdir().unwrap()));
     model.write_windows(60);
-    model.serve(first.path(), |model, _| model.write_windows(70));
+    model.serve(first.path(), |model, app| {
+        model.write_windows(70);
+        model.check(app);
+        app.source().unwrap().index.save().unwrap();
+    });
     let resumed_at = model.serve(first.path(), |model, app| {
         share_now(app);
         model.write_windows(40);

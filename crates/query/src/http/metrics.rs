@@ -9,7 +9,7 @@ use axum::response::IntoResponse;
 
 use crate::api::ApiError;
 use crate::app::App;
-use crate::index::{Period, Survey, Surveyed, View};
+use crate::index::{Period, Reader, Survey, Surveyed};
 
 /// Only so many of the most urgent groups have series of their own.
 const GROUPS_MAX: usize = 50;
@@ -22,14 +22,9 @@ const GAUGES: [(&str, &str); 3] = [
 
 pub async fn metrics(State(app): State<Arc<App>>) -> Result<impl IntoResponse, ApiError> {
     let period = Period { seconds: PERIOD_SECONDS, end_second: None };
-    let view = View {
-        period,
-        quiet: app.quiet().await,
-        services: Vec::new(),
-        muted: app.options.muted.clone(),
-    };
+    let view = app.view(period).await;
     let text = app
-        .read(move |_, reader| Ok(reader.survey(&view)?.as_ref().map(text).transpose()?))
+        .read(move |_, reader| reader.survey(&view)?.map(|it| text(reader, &it)).transpose())
         .await?;
     Ok((
         [(header::CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")],
@@ -37,8 +32,8 @@ pub async fn metrics(State(app): State<Arc<App>>) -> Result<impl IntoResponse, A
     ))
 }
 
-fn text(survey: &Survey) -> Result<String, std::fmt::Error> {
-    let Survey { frame, now, groups } = survey;
+fn text(reader: &Reader, survey: &Survey) -> anyhow::Result<String> {
+    let Survey { frame, now, groups, .. } = survey;
     // The frame ends at the newest trace, which may be long ago.
     let passed_slots =
         (now - i64::from(PERIOD_SECONDS) - frame.seconds().start).max(0) / frame.width;
@@ -56,14 +51,7 @@ fn text(survey: &Survey) -> Result<String, std::fmt::Error> {
         let value = |it| values(it)[number];
         writeln!(text, "# HELP etg_group_{name} {help}\n# TYPE etg_group_{name} gauge")?;
         for it in own {
-            let [service, operation, peer, cause] =
-                [&it.group.service, &it.group.operation, &it.group.peer, &it.group.cause].map(
-                    |text| text.replace('\\', r"\\").replace('"', "\\\"").replace('\n', r"\n"),
-                );
-            let labels = format!(
-                r#"service="{service}",operation="{operation}",peer="{peer}",cause="{cause}""#
-            );
-            writeln!(text, r#"etg_group_{name}{{group="{}",{labels}}} {}"#, it.id, value(it))?;
+            writeln!(text, "etg_group_{name}{{{}}} {}", labels(it), value(it))?;
         }
         writeln!(
             text,
@@ -71,5 +59,21 @@ fn text(survey: &Survey) -> Result<String, std::fmt::Error> {
             others.iter().map(value).sum::<u64>()
         )?;
     }
+    let help = "Its share of all calls in the last five minutes, if the store has span metrics.";
+    writeln!(text, "# HELP etg_group_failure_ratio {help}\n# TYPE etg_group_failure_ratio gauge")?;
+    for it in own {
+        if let Some(share) = reader.share(survey, it, now - i64::from(PERIOD_SECONDS)..*now)? {
+            writeln!(text, "etg_group_failure_ratio{{{}}} {}", labels(it), share.ratio())?;
+        }
+    }
     Ok(text)
+}
+
+fn labels(Surveyed { id, group, .. }: &Surveyed) -> String {
+    let [service, operation, peer, cause] =
+        [&group.service, &group.operation, &group.peer, &group.cause]
+            .map(|text| text.replace('\\', r"\\").replace('"', "\\\"").replace('\n', r"\n"));
+    format!(
+        r#"group="{id}",service="{service}",operation="{operation}",peer="{peer}",cause="{cause}""#
+    )
 }

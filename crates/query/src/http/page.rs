@@ -97,11 +97,11 @@ async fn view(app: &App, params: &Pairs) -> Result<View, ApiError> {
         let words = params.all(name).flat_map(|it| it.split(',')).map(str::trim);
         Vec::from_iter(words.filter(|it| !it.is_empty()).map(Pattern::new))
     };
+    let all = app.view(Period { seconds, end_second: params.parsed("end")? }).await;
     Ok(View {
-        period: Period { seconds, end_second: params.parsed("end")? },
         services: patterns("services"),
-        muted: [patterns("mute"), app.options.muted.clone()].concat(),
-        quiet: app.quiet().await,
+        muted: [patterns("mute"), all.muted].concat(),
+        ..all
     })
 }
 

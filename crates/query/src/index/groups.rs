@@ -7,6 +7,7 @@ use anyhow::Result;
 use etg_diagnosis::{Group, Incident};
 use serde::Serialize;
 
+use super::rates::FailureRate;
 use super::schema::COUNT_WIDTHS;
 use super::search::Search;
 use super::snapshot::Snapshot;
@@ -45,6 +46,7 @@ pub struct Listed {
     pub traces: u64,
     counts: Vec<u32>,
     pub surge: Option<Surge>,
+    pub failure_rate: Option<FailureRate>,
     pub is_new: bool,
     pub is_muted: bool,
 }
@@ -124,6 +126,7 @@ impl Snapshot {
             traces: it.traces,
             counts: it.counts.clone(),
             surge: incident.map(surge),
+            failure_rate: self.failure_rate(survey, it, incident)?,
             is_new: it.is_new(frame),
             is_muted: it.is_muted,
         })

@@ -2,9 +2,10 @@
 
 use std::cmp::Reverse;
 use std::ops::Range;
+use std::sync::Arc;
 
 use anyhow::Result;
-use etg_diagnosis::{Bin, Group, Incident, Standing, incidents};
+use etg_diagnosis::{Bin, Group, Incident, Standing, Traffic, incidents};
 use etg_trace::Pattern;
 use foldhash::{HashMap, HashSet};
 
@@ -41,6 +42,7 @@ pub struct View {
     /// Only the groups that [involve](Group::involves) one of these, unless there are none.
     pub services: Vec<Pattern>,
     pub muted: Vec<Pattern>,
+    pub traffic: Arc<Traffic>,
 }
 
 /// The groups that have failed in a period, most urgent first.
@@ -49,6 +51,7 @@ pub struct Survey {
     /// The second up to which the index has every failure, or the period's end if that is earlier.
     pub now: i64,
     pub groups: Vec<Surveyed>,
+    pub traffic: Arc<Traffic>,
 }
 
 pub struct Surveyed {
@@ -107,7 +110,7 @@ impl Snapshot {
             group.standing = Standing::new(group.traces, &period, &bins, &group.incidents);
         }
         groups.sort_by_key(|it| (it.is_muted, Reverse(it.standing), it.id));
-        Ok(Some(Survey { frame, now, groups }))
+        Ok(Some(Survey { frame, now, groups, traffic: view.traffic.clone() }))
     }
 
     fn groups_in(&self, frame: &Frame, view: &View) -> Result<Vec<Surveyed>> {

@@ -17,7 +17,7 @@ use tracing::{info, warn};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::app::{App, Source};
-use crate::index::{Loading, Period, Quiet, Reader, Search, Survey, View};
+use crate::index::{Loading, Period, Quiet, Reader, Search, Survey};
 
 const LOOK_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL: Duration = Duration::from_secs(3);
@@ -163,9 +163,8 @@ impl Notifier {
 
     async fn updated(&self, ledger: Ledger) -> Result<Ledger> {
         let period = Period { seconds: PERIOD_SECONDS, end_second: None };
-        let (muted, limits, mut updated) =
-            (self.app.options.muted.clone(), self.app.limits, ledger.clone());
-        let mut view = View { period, quiet: self.app.quiet().await, services: Vec::new(), muted };
+        let (mut view, limits, mut updated) =
+            (self.app.view(period).await, self.app.limits, ledger.clone());
         let updated = self.app.read(move |source, reader| {
             let Some(mut survey) = reader.survey(&view)? else {
                 updated.begin_before_any_trace();

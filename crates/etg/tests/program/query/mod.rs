@@ -12,7 +12,9 @@ mod jaeger;
 mod late;
 mod odd_spans;
 mod on_call;
+mod rates;
 mod rules;
+mod sharing;
 mod size;
 mod told;
 
