@@ -3,13 +3,15 @@
 //! The planner decides from these when senders may have been kept from delivering their spans. Its
 //! module `receivers` has the rules.
 
+use std::net::SocketAddr;
+
 use etg_senders::BACKOFF_MILLIS_FIRST;
 use etg_stream::{BootTime, LogicalTime, Moment, Offset};
 use serde::{Deserialize, Serialize};
 
 use crate::Version;
 
-/// What a receiver writes into the log of requests, a few times a second.
+/// What a receiver says of itself a few times a second, when it is asked or else in the log of requests.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(remote = "Self")]
 pub struct ReceiverReport {
@@ -66,6 +68,12 @@ pub struct ReceiverReport {
     /// declaration about the senders can cover. No declaration covers the others.
     #[serde(default)]
     pub refused_unready: u64,
+    /// Where it answers calls for its report, if it does.
+    #[serde(default)]
+    pub answers_at: Option<SocketAddr>,
+    /// Whether it was made in answer to the cut that has found it, and so after that cut was requested.
+    #[serde(default)]
+    pub is_answer: bool,
 }
 crate::growable!(ReceiverReport);
 

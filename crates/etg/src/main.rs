@@ -18,6 +18,7 @@ mod log;
 mod node;
 mod probes;
 mod reader_reports;
+mod report_calls;
 mod terminal;
 mod usage;
 

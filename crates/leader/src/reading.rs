@@ -63,7 +63,7 @@ impl Driver<'_> {
                 }
             }
         }
-        if started.elapsed() >= SLOW_QUERY_MIN && self.assembler.manifest.log.is_none() {
+        if started.elapsed() >= SLOW_QUERY_MIN {
             *self.slow_query.lock().unwrap() = Some((query, Instant::now()));
         }
         // Collectors that were out of reach at the start may know more.
@@ -97,7 +97,12 @@ impl Driver<'_> {
 
     /// The number of the next query, which says whose turn it is. A slow query passes for a stall of the streams, but may
     /// be one collector's alone. So the turn that was slow last is left out for a while.
+    ///
+    /// A log of requests has no turns. Its collector keeps track of the receivers from one query to the next.
     fn next_query(&self) -> u64 {
+        if self.assembler.manifest.log.is_some() {
+            return 0;
+        }
         let slow =
             self.slow_query.lock().unwrap().filter(|(_, at)| at.elapsed() < SLOW_QUERY_PENALTY);
         let query = self.queries.fetch_add(1, Relaxed);

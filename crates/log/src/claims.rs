@@ -2,7 +2,7 @@
 //!
 //! Creating a segment only if it is absent keeps two writers apart for as long as nobody else deletes segments. But if they
 //! take turns and the segment of one is deleted, the other can fill that hole. Readers may have passed it, and would never
-//! see what was acknowledged. So a receiver *claims* its slot, with an empty object whose name has the slot's next epoch.
+//! see what was acknowledged. So a receiver *claims* its slot, with an object whose name has the slot's next epoch.
 //!
 //! # Invariants
 //!
@@ -12,6 +12,14 @@
 //!    at its address, or has been silent for so long that the leader has deleted its report.
 //! 3. **A segment counts only if its writer's claim is found *afterwards* to be the newest.** That fences off a holder which
 //!    was wrongly taken for dead. It writes those requests again under a new claim.
+//! 4. **In a bucket, a claim is *revoked* before anything happens that its holder must notice**: before the next claim of its slot
+//!    is made, its report is deleted, the slot's floor is moved past its end, or a seal or a fence is relied on. A revocation is
+//!    an empty object that is never deleted, so no pause and no late write can undo it. A holder that finds its claim revoked
+//!    makes a new one.
+//!
+//! So a writer in a bucket need not list the floors after each segment. It is enough that its claim [`stands`], provided that
+//! one segment under this claim has passed that listing. Earlier holders can only try the numbers up to that segment's. All later
+//! ones are this writer's alone, so none can have been used and trimmed.
 //!
 //! Nobody waits for a claim to end. For example, the machine of receiver 0 is lost, and receiver 1 is running. A new
 //! receiver 0 at another address finds the slots 0 and 1 held, and claims slot 2. Ten minutes later slot 0 is free again.
@@ -22,10 +30,13 @@ use std::sync::Mutex;
 use etg_core::{ReceiverReport, ReceiverState, SlotClaim};
 use etg_store::StoreError;
 use futures::future::join;
+use object_store::path::Path;
 use tokio::sync::Notify;
 
+use crate::bell;
 use crate::floors::{Floors, RECEIVERS_MAX};
 use crate::log::Log;
+use crate::objects::Objects;
 
 /// If all slots are held, one is taken from a receiver whose last report is this much older than the taker's.
 const ABANDONED_AFTER_MILLIS: u64 = 60_000;
@@ -112,13 +123,39 @@ pub async fn try_claim(
             "all its {RECEIVERS_MAX} slots are held by running receivers; run fewer and larger ones"
         ))
     })?;
-    Ok(if free != slot {
-        Outcome::Held { free }
-    } else if Floors::claim(&log.objects, claim).await? {
-        Outcome::Claimed(claim)
-    } else {
-        Outcome::Contested
-    })
+    if free != slot {
+        return Ok(Outcome::Held { free });
+    }
+    let claiming = async {
+        revoke(&log.objects, floors.newest_claim(slot)).await?;
+        Floors::claim(&log.objects, claim, own.process).await
+    };
+    let (is_made, ()) = futures::try_join!(claiming, bell::ring(&log.objects))?;
+    Ok(if is_made { Outcome::Claimed(claim) } else { Outcome::Contested })
+}
+
+/// Revokes `claim`, whether or not it has been made. In a folder that is needless, as writers list the floors every time.
+pub async fn revoke(objects: &Objects, claim: SlotClaim) -> Result<(), StoreError> {
+    if objects.folder.is_some() || claim.epoch == 0 {
+        return Ok(());
+    }
+    objects.ensure(&revocation(claim), Default::default()).await
+}
+
+pub async fn is_revoked(objects: &Objects, claim: SlotClaim) -> Result<bool, StoreError> {
+    objects.exists(&revocation(claim)).await
+}
+
+/// Whether the `claim` of the process `holder` has not been revoked. It must also still exist, or else the log may have been
+/// wiped or replaced together with the revocation.
+pub async fn stands(objects: &Objects, claim: SlotClaim, holder: u64) -> Result<bool, StoreError> {
+    let (is_held, is_revoked) =
+        futures::try_join!(Floors::is_held_by(objects, claim, holder), is_revoked(objects, claim))?;
+    Ok(is_held && !is_revoked)
+}
+
+fn revocation(SlotClaim { slot, epoch }: SlotClaim) -> Path {
+    format!("revoked/{slot:03}-{epoch:012}").into()
 }
 
 /// The first slot from `wanted` on that the receiver with the report `own` may claim. The `floors` must have been read before

@@ -24,6 +24,7 @@ use crate::log::Log;
 use crate::objects::ID;
 use crate::reader::SlotReader;
 use crate::segment;
+use crate::{bell, claims};
 
 /// No slot gets this far ahead of the plans: that takes two months of the fastest writing.
 const LEAP_SEGMENTS: u64 = 1_000_000_000;
@@ -131,7 +132,7 @@ impl Log {
     /// If `damage` has a wiped slot, keeps receivers from acknowledging anything until the log is [mended](Self::mend).
     /// Returns false, and lets them go on, if such a slot has got a segment since, so that `damage` is out of date.
     ///
-    /// The fence is an unreadable ID, as by the log's seventh invariant a writer reads that after each segment.
+    /// The fence is an unreadable ID, as by the log's seventh invariant a writer whose claim is revoked reads that after each segment.
     pub async fn fence(&self, id: u64, damage: &[SlotDamage]) -> Result<bool, StoreError> {
         let mut wiped = (0..).zip(damage).filter(|it| it.1.is_wiped).peekable();
         if wiped.peek().is_none() {
@@ -139,7 +140,9 @@ impl Log {
         }
         let had_id = matches!(self.id().await, Ok(Some(_)));
         self.objects.replace(&ID.into(), FENCE.into()).await?;
+        let floors = Floors::read_if_any(&self.objects).await?;
         for (slot, SlotDamage { floor, .. }) in wiped {
+            claims::revoke(&self.objects, floors.newest_claim(slot)).await?;
             if !self.segments_from(slot, floor.saturating_sub(1)).await?.is_empty() {
                 if had_id {
                     self.record_id(id).await?;
@@ -165,6 +168,7 @@ impl Log {
             }
             let floors = Floors::read_if_any(&self.objects).await?;
             if slot >= floors.slot_count() || floor.segment > floors.of(slot).segment {
+                claims::revoke(&self.objects, floors.newest_claim(slot)).await?;
                 Floors::record(&self.objects, slot, floor).await?;
                 has_written = true;
             }
@@ -177,6 +181,7 @@ impl Log {
         {
             tokio::time::sleep(2 * READ_TOGETHER_WITHIN).await;
         }
+        bell::ring(&self.objects).await?;
         // This comes last, as nodes take a log without an ID to be away.
         self.record_id(id).await.map(|()| has_written)
     }

@@ -9,13 +9,14 @@
 //! system returns a directory of this size in a single system call. For servers that do neither, each
 //! slot keeps its two highest floors, so that a listing would have to outlast two trims to go wrong.
 //!
-//! The slots' [claims](crate::claims) are kept in the same way and in the same place, as every write is followed by this listing.
+//! The slots' [claims](crate::claims) are kept in the same way and in the same place, so that one listing shows a writer all that can stop it.
 
 use std::collections::BTreeMap;
 
 use etg_core::SlotClaim;
 use etg_store::StoreError;
 use etg_stream::Offset;
+use object_store::path::Path;
 
 use crate::objects::{Objects, log_is_gone};
 
@@ -24,7 +25,7 @@ pub const SLOTS_MAX: u32 = 4096;
 /// Receivers use all but the last, so that there is always one for [copies](crate::rescue).
 pub const RECEIVERS_MAX: u32 = SLOTS_MAX - 1;
 const DIRECTORY: &str = "floors";
-/// It is kept among the floors, as every write is followed by a listing of those.
+/// It is kept among the floors for the same reason as the claims.
 const SEAL: &str = "sealed";
 const CLAIM: &str = "claim-";
 /// Sorts after the name of every floor.
@@ -89,10 +90,23 @@ impl Floors {
         objects.ensure(&name.into(), Default::default()).await
     }
 
-    /// Tries to make `claim`, and returns whether this call is known to have done so.
-    pub async fn claim(objects: &Objects, claim: SlotClaim) -> Result<bool, StoreError> {
-        let name = format!("{DIRECTORY}/{CLAIM}{:03}-{:012}", claim.slot, claim.epoch);
-        objects.create(&name.into(), Default::default()).await
+    /// Tries to make `claim` for the process `holder`, and returns whether this call is known to have done so.
+    pub async fn claim(
+        objects: &Objects,
+        claim: SlotClaim,
+        holder: u64,
+    ) -> Result<bool, StoreError> {
+        objects.create(&claim_name(claim), claim_content(holder).into()).await
+    }
+
+    /// Whether `claim` is in the log, and is that of the process `holder`.
+    pub async fn is_held_by(
+        objects: &Objects,
+        claim: SlotClaim,
+        holder: u64,
+    ) -> Result<bool, StoreError> {
+        let content = objects.read(&claim_name(claim), 0..64).await?;
+        Ok(content.is_some_and(|it| it == claim_content(holder)))
     }
 
     /// Makes the floors durable that were listed. Whoever has linked one may not have synced it yet.
@@ -124,6 +138,15 @@ impl Floors {
         SlotClaim { slot, epoch: self.epochs.get(&slot).copied().unwrap_or(0) }
     }
 
+    pub fn newest_claims(&self) -> impl Iterator<Item = SlotClaim> {
+        self.epochs.iter().map(|(&slot, &epoch)| SlotClaim { slot, epoch })
+    }
+
+    /// Takes over those of the `other` floors that are higher, but not its claims.
+    pub fn raise_to(&mut self, other: &Self) {
+        self.marks.iter_mut().zip(&other.marks).for_each(|(own, &other)| *own = other.max(*own));
+    }
+
     pub fn slot_count(&self) -> u32 {
         self.marks.len() as u32
     }
@@ -131,6 +154,14 @@ impl Floors {
     pub fn of(&self, slot: u32) -> Mark {
         self.marks.get(slot as usize).copied().unwrap_or_default()
     }
+}
+
+fn claim_name(SlotClaim { slot, epoch }: SlotClaim) -> Path {
+    format!("{DIRECTORY}/{CLAIM}{slot:03}-{epoch:012}").into()
+}
+
+fn claim_content(holder: u64) -> String {
+    format!("{holder:016x}\n")
 }
 
 fn parse_claim(name: &str) -> Option<SlotClaim> {

@@ -6,12 +6,15 @@
 //! makes its receiver count as silent, which it then is.
 
 use std::collections::BTreeMap;
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 
 use etg_core::{Delay, LogRoom, ReceiverReport, ReceiverState, SlotClaim, SlotEnd, Version};
 use etg_planner::Progress;
 use etg_store::StoreError;
 use etg_stream::{BootTime, Offset};
+use futures::future::try_join_all;
 
+use crate::claims;
 use crate::floors::SLOTS_MAX;
 use crate::log::Log;
 
@@ -34,10 +37,7 @@ impl Log {
     /// The newest report of each process.
     pub async fn reports(&self) -> Result<Vec<ReceiverReport>, StoreError> {
         let names = self.objects.list(DIRECTORY, ALL).await?;
-        let mut reports = Vec::from_iter(names.iter().filter_map(|name| parse(name)));
-        reports.sort_by_key(|report| report.uptime_millis);
-        let newest = BTreeMap::from_iter(reports.into_iter().map(|it| (it.process, it)));
-        Ok(newest.into_values().collect())
+        Ok(newest_in(&names).into_values().collect())
     }
 
     /// For the first slots, how far receivers say that they have been written.
@@ -66,23 +66,32 @@ impl Log {
                 streams.get(report.written.slot as usize).map_or(0, |it| it.indexed_offset);
             ends_in(&[report], self.expected_id()).iter().all(|&end| end <= indexed)
         };
-        let is_useless = |report: ReceiverReport| {
-            let known = receivers.iter().find(|it| it.report.process == report.process);
-            known.is_some_and(|it| {
-                match it.report.uptime_millis.checked_sub(report.uptime_millis) {
-                    Some(age_millis) => {
-                        it.is_obsolete && is_indexed(report) || age_millis >= STRAY_MILLIS
-                    }
-                    None => false,
-                }
-            })
-        };
         let mut names = self.objects.list(DIRECTORY, ALL).await?;
+        let newest = newest_in(&names);
+        let obsolete = receivers.iter().filter(|it| it.is_obsolete).map(|it| it.report);
+        let obsolete = BTreeMap::from_iter(obsolete.map(|it| (it.process, it.uptime_millis)));
+        let is_obsolete = |report: ReceiverReport| {
+            obsolete.get(&report.process).is_some_and(|&it| report.uptime_millis <= it)
+                && is_indexed(report)
+        };
+        let is_useless = |it: ReceiverReport| {
+            is_obsolete(it) || newest[&it.process].uptime_millis - it.uptime_millis >= STRAY_MILLIS
+        };
+        // Readers cease to watch a slot whose holder has no report, and that holder may only be asleep.
+        let claims = newest.values().filter(|&&it| is_obsolete(it)).filter_map(|it| it.claim);
+        try_join_all(claims.map(|claim| claims::revoke(&self.objects, claim))).await?;
         // A process's newest report goes last, or an older one would seem to be its last word.
         names.sort();
         names.retain(|name| parse(name).is_some_and(is_useless));
         self.objects.delete(DIRECTORY, names).await
     }
+}
+
+/// The newest report of each process among `names`.
+fn newest_in(names: &[String]) -> BTreeMap<u64, ReceiverReport> {
+    let mut reports = Vec::from_iter(names.iter().filter_map(|name| parse(name)));
+    reports.sort_by_key(|report| report.uptime_millis);
+    reports.into_iter().map(|it| (it.process, it)).collect()
 }
 
 /// For the first slots of the log with this `id`, how far `reports` say that they have been written. A report is made only
@@ -102,6 +111,7 @@ pub(crate) fn ends_in(reports: &[ReceiverReport], id: u64) -> Vec<Offset> {
 fn name(report: &ReceiverReport) -> String {
     let ReceiverReport { id, process, address, started_at, uptime_millis, state, .. } = *report;
     let (_, state) = STATES.iter().find(|(it, _)| *it == state).expect("every state has a name");
+    let [port, ip_high, ip_low] = report.answers_at.map_or([0; 3], address_numbers);
     let numbers = [
         started_at,
         report.fault_millis,
@@ -128,12 +138,28 @@ fn name(report: &ReceiverReport) -> String {
         report.refused_sizes,
         report.newest_version.0.into(),
         report.refused_unready,
+        port,
+        ip_high,
+        ip_low,
     ];
     let numbers = numbers.map(in_base_36).join("-");
     let end = report.written.end;
     format!(
         "{id:03}-{process:016x}-{uptime_millis:013}-{state}-{address:x}-{BASE_36}-{numbers}-{end}"
     )
+}
+
+fn address_numbers(address: SocketAddr) -> [u64; 3] {
+    let ip = match address.ip() {
+        IpAddr::V4(ip) => ip.to_ipv6_mapped().to_bits(),
+        IpAddr::V6(ip) => ip.to_bits(),
+    };
+    [address.port().into(), (ip >> u64::BITS) as u64, ip as u64]
+}
+
+fn address_of([port, ip_high, ip_low]: [u64; 3]) -> Option<SocketAddr> {
+    let ip = Ipv6Addr::from_bits(u128::from(ip_high) << u64::BITS | u128::from(ip_low));
+    Some((ip.to_canonical(), u16::try_from(port).ok().filter(|&it| it > 0)?).into())
 }
 
 fn in_base_36(number: u64) -> String {
@@ -189,6 +215,8 @@ fn parse(name: &str) -> Option<ReceiverReport> {
         refused_sizes: number().unwrap_or(0),
         newest_version: number().map(|it| Version(it as u32)).unwrap_or_default(),
         refused_unready: number().unwrap_or(0),
+        answers_at: address_of([(); 3].map(|()| number().unwrap_or(0))),
+        is_answer: false,
     })
 }
 
@@ -209,5 +237,9 @@ mod tests {
             ReceiverReport { last_slow_write: old.last_fault, refused_sizes: u64::MAX, ..old };
         assert_eq!(parse(&name(&new).replace("-1200000000", "-more-1200000000")), Some(new));
         assert!(name(&new).len() < 230, "{}", name(&new));
+        for address in ["10.1.2.3:8888", "[fd00:ffff::ffff:1:2:3]:65535"] {
+            let asked = ReceiverReport { answers_at: address.parse().ok(), ..new };
+            assert_eq!(parse(&name(&asked)), Some(asked));
+        }
     }
 }

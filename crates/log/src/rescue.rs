@@ -14,6 +14,7 @@ use etg_core::{Block, Gaps, Plan, WindowId};
 use etg_store::{Manifest, Store, StoreError};
 use etg_stream::{Cursor, Offset, StreamId};
 
+use crate::bell;
 use crate::damage::SlotDamage;
 use crate::floors::{Floors, Mark, RECEIVERS_MAX};
 use crate::log::Log;
@@ -175,6 +176,7 @@ impl Log {
             }
             self.objects.make_durable(&name).await?;
         }
+        bell::ring(&self.objects).await?;
         Ok(Rescue { copied: count, left: 0 })
     }
 

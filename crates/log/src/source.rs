@@ -6,19 +6,24 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use async_trait::async_trait;
+use etg_core::ReceiverReport;
 use etg_source::{Ending, Ends, Reader, Readers, Source, SourceError, Upcoming};
 use etg_store::StoreError;
 use etg_stream::{Cursor, Interval, Offset, StreamEnd, StreamId};
-use futures::future::try_join_all;
+use futures::future::{OptionFuture, join_all, try_join_all};
 use futures::{StreamExt, stream};
-use tokio::time::Instant;
+use tokio::sync::OnceCell;
+use tokio::time::{Instant, timeout};
 
+use crate::bell;
 use crate::cache::{SegmentCache, unavailable};
+use crate::calls::{Caller, Question};
 use crate::floors::{Floors, SLOTS_MAX};
 use crate::log::Log;
 use crate::objects::ID;
 use crate::reader::SlotReader;
 use crate::reports::ends_in;
+use crate::roster::{Roster, Round, Survey};
 use crate::segment;
 
 /// How many readers one [`Source::open`] prepares at once. They share the memory of one fetch.
@@ -39,9 +44,22 @@ pub struct LogSource {
     ending: Ending,
     /// Whether the log has been seen to be sealed, so that all ends that are found afterwards are final.
     is_sealed: AtomicBool,
+    /// Set once this source has sealed the log itself.
+    sealing: OnceCell<()>,
     /// For each slot, an end up to which its segments are known to be durable.
     known_ends: Vec<AtomicU64>,
     seen: Mutex<Vec<Seen>>,
+    /// Without one, every cut lists the reports and searches all slots.
+    caller: Option<Arc<dyn Caller>>,
+    roster: Mutex<Roster>,
+}
+
+/// What one cut has found.
+struct Found {
+    /// One for each slot that was asked about.
+    ends: Vec<Offset>,
+    floors: Floors,
+    receivers: Vec<ReceiverReport>,
 }
 
 /// When a slot was last listed, and when it was last seen to grow.
@@ -58,11 +76,105 @@ impl Log {
         let known_ends = (0..SLOTS_MAX).map(|_| AtomicU64::new(0)).collect();
         let seen = Mutex::new(vec![Seen::default(); SLOTS_MAX as usize]);
         let cache = SegmentCache::new(self.clone(), 0).into();
-        LogSource { log: self.clone(), cache, ending, is_sealed: false.into(), known_ends, seen }
+        let (is_sealed, sealing, caller, roster) = Default::default();
+        LogSource {
+            log: self.clone(),
+            cache,
+            ending,
+            is_sealed,
+            sealing,
+            known_ends,
+            seen,
+            caller,
+            roster,
+        }
     }
 }
 
 impl LogSource {
+    /// Makes it ask the receivers through `caller` for their reports and the ends of their slots, if the log is in a bucket.
+    pub fn asking(self, caller: Arc<dyn Caller>) -> Self {
+        Self { caller: self.log.is_billed().then_some(caller), ..self }
+    }
+
+    /// Finds the ends of some slots, which have reached the `known` ones, in the log's objects alone.
+    async fn look_up(&self, known: &[(u32, Offset)]) -> Result<Found, StoreError> {
+        let ((ends, floors), receivers) =
+            futures::try_join!(self.find_ends(known), self.log.reports())?;
+        for (&known, &end) in known.iter().zip(&ends) {
+            self.note_end(known, end).await?;
+        }
+        Ok(Found { ends, floors, receivers })
+    }
+
+    /// Finds the same by asking the receivers, and looks up only what the [roster](crate::roster) finds lacking.
+    async fn ask(&self, caller: &dyn Caller, known: &[(u32, Offset)]) -> Result<Found, StoreError> {
+        let (roster, slots) = (self.roster.lock().unwrap().clone(), known.iter().map(|it| it.0));
+        let (mut survey, first) = Survey::begin(roster, slots.clone(), Instant::now());
+        let mut next = Some(first);
+        while let Some(round) = next {
+            self.perform(caller, round, &mut survey).await?;
+            next = survey.next_round();
+        }
+        for (slot, end) in survey.claimed().into_iter().filter(|it| it.0 < SLOTS_MAX) {
+            self.note_end(self.known(slot), end.unwrap_or(0)).await?;
+        }
+        let (floors, receivers) = (survey.floors().clone(), survey.reports().collect());
+        *self.roster.lock().unwrap() = survey.finish();
+        Ok(Found { ends: slots.map(|slot| self.known(slot).1).collect(), floors, receivers })
+    }
+
+    async fn perform(
+        &self,
+        caller: &dyn Caller,
+        Round { reads_bell, lists, calls, searches }: Round,
+        survey: &mut Survey,
+    ) -> Result<(), StoreError> {
+        let known = Vec::from_iter(searches.into_iter().map(|slot| self.known(slot)));
+        let call = |(address, question, patience): (_, Question, _)| async move {
+            (
+                question.process,
+                timeout(patience, caller.ask(address, question)).await.ok().flatten(),
+            )
+        };
+        let (answers, rings, reports, searched) = futures::join!(
+            join_all(calls.into_iter().map(call)),
+            OptionFuture::from(reads_bell.then(|| bell::count(&self.log.objects, survey.rings()))),
+            OptionFuture::from(lists.then(|| self.log.reports())),
+            OptionFuture::from((lists || !known.is_empty()).then(|| self.find_ends(&known))),
+        );
+        let (ends, floors) = searched.transpose()?.unwrap_or_default();
+        if let Some(reports) = reports.transpose()? {
+            survey.on_listing(reports, floors);
+        }
+        if let Some(rings) = rings.transpose()? {
+            survey.on_bell(rings);
+        }
+        answers.into_iter().for_each(|(process, answer)| survey.on_answer(process, answer));
+        for (known, end) in known.into_iter().zip(ends) {
+            self.note_end(known, end).await?;
+            survey.on_searched(known.0);
+        }
+        Ok(())
+    }
+
+    /// `slot`, with the end that it is known to have reached.
+    fn known(&self, slot: u32) -> (u32, Offset) {
+        (slot, self.known_ends[slot as usize].load(Relaxed))
+    }
+
+    /// Takes in that `slot`, which had reached `known`, has this `end`.
+    async fn note_end(&self, (slot, known): (u32, Offset), end: Offset) -> Result<(), StoreError> {
+        if end > known {
+            // A plan must not name a segment that a loss of power could still take away.
+            self.log.objects.make_durable(&segment::name(slot, end - 1)).await?;
+            self.known_ends[slot as usize].fetch_max(end, Relaxed);
+            // What the first look at a slot finds may be of any age.
+            self.seen.lock().unwrap()[slot as usize].grown = (known > 0).then(Instant::now);
+        }
+        Ok(())
+    }
+
     /// Whether the end of `slot` is to be found by a listing. In a bucket that is so for every busy slot, as
     /// a search takes several requests one after another.
     fn is_listing_due(&self, slot: u32) -> bool {
@@ -131,34 +243,28 @@ impl Source for LogSource {
 
     async fn ends(&self, streams: &[StreamId]) -> Result<Ends, SourceError> {
         // The file first, as an end that was found before it could miss the last write.
-        let was_sealed = self.is_sealed.load(Relaxed);
-        let is_final = was_sealed || self.ending.is_due()?;
-        if is_final && !was_sealed {
-            Floors::seal(&self.log.objects).await.map_err(unavailable)?;
+        let is_final = self.is_sealed.load(Relaxed) || self.ending.is_due()?;
+        if is_final {
+            // Whoever has made the seal may have died before revoking the claims.
+            self.sealing.get_or_try_init(|| self.log.seal()).await.map_err(unavailable)?;
         }
         // A slot may have lost its newest segments. If no plan has those, the next planner must get its true end.
         for slot in self.cache.take_shrunk().into_iter().filter(|&it| it < SLOTS_MAX) {
             self.known_ends[slot as usize].store(0, Relaxed);
             self.seen.lock().unwrap()[slot as usize] = Seen::default();
+            *self.roster.lock().unwrap() = Roster::default();
         }
         let known = |stream: &StreamId| match self.known_ends.get(stream.index()) {
             Some(end) => Ok((stream.0, end.load(Relaxed))),
             None => Err(SourceError::Unavailable(format!("a log has no slot {}", stream.0))),
         };
         let known = streams.iter().map(known).collect::<Result<Vec<_>, _>>()?;
-        let found = futures::try_join!(self.find_ends(&known), self.log.reports());
-        let ((ends, floors), receivers) = found.map_err(unavailable)?;
+        let found = match self.caller.as_deref().filter(|_| !is_final) {
+            Some(caller) => self.ask(caller, &known).await,
+            None => self.look_up(&known).await,
+        };
+        let Found { ends, floors, receivers } = found.map_err(unavailable)?;
         self.is_sealed.fetch_or(floors.is_sealed, Relaxed);
-        for ((slot, known), &end) in known.into_iter().zip(&ends) {
-            if end > known {
-                // A plan must not name a segment that a loss of power could still take away.
-                let newest = segment::name(slot, end - 1);
-                self.log.objects.make_durable(&newest).await.map_err(unavailable)?;
-                self.known_ends[slot as usize].fetch_max(end, Relaxed);
-                // What the first look at a slot finds may be of any age.
-                self.seen.lock().unwrap()[slot as usize].grown = (known > 0).then(Instant::now);
-            }
-        }
         // Nothing but the reports shows that a slot has lost its newest segments. Readers are to run into that too.
         let reported = ends_in(&receivers, self.log.expected_id());
         let end = |(stream, found): (&StreamId, Offset)| {

@@ -52,6 +52,9 @@ const OUTAGE_MIN: Duration = Duration::from_millis(1200);
 /// follow each other quickly.
 const FIRST_CUTS: u64 = 4;
 
+/// A cut is put off by at most this much, so that it can confirm a deadline although writes are under way.
+const UNCONFIRMED_MILLIS_MAX: u64 = 250;
+
 /// A time on both of the planner's clocks.
 #[derive(Clone, Copy, Debug)]
 pub struct Timestamp {
@@ -138,6 +141,8 @@ pub struct Cuts {
     covered_until: LogicalTime,
     /// The times at which recent cuts will have aged by the reach, oldest first.
     deadlines: VecDeque<LogicalTime>,
+    /// How much of a cut's time the receivers' answers have lately left unconfirmed, as writes were under way.
+    unconfirmed_millis: u64,
     /// When the newest cut was answered.
     time: LogicalTime,
     /// Everything that entered any stream before this is indexed.
@@ -175,6 +180,7 @@ impl Cuts {
             count: 0,
             covered_until,
             deadlines: VecDeque::new(),
+            unconfirmed_millis: 0,
             time,
             indexed_until: Timestamp { logical: indexed_until, instant: None },
             faults: last.map(Plan::faults).unwrap_or_default(),
@@ -368,7 +374,11 @@ impl Cuts {
         }
         self.deadlines.retain(|&deadline| deadline > requested);
         let reach = schedule.reach_millis.filter(|_| found.is_new);
-        self.deadlines.extend(reach.map(|reach| self.time.plus(reach)));
+        let is_answered = found.reports.iter().any(|it| it.is_answer);
+        let unconfirmed_millis = requested.since(self.covered_until) * u64::from(is_answered);
+        self.unconfirmed_millis =
+            unconfirmed_millis.clamp(self.unconfirmed_millis * 31 / 32, UNCONFIRMED_MILLIS_MAX);
+        self.deadlines.extend(reach.map(|reach| self.time.plus(reach + self.unconfirmed_millis)));
         self.count += 1;
         self.next_query = query.requested + self.time_to_next_query(requested, schedule);
     }

@@ -39,7 +39,7 @@ mod watch;
 pub mod words;
 
 pub use followers::Followers;
-pub use http::{Probed, serve_http};
+pub use http::{Probed, REPORT_PATH, serve_http};
 pub use input::input_warnings;
 pub use metrics::as_prometheus_text;
 pub use monitor::Monitor;

@@ -1,12 +1,14 @@
 //! What every node reports about itself: its readiness, its resource usage and the calls it has served.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, OnceLock};
 
 use async_trait::async_trait;
 use etg_rpc::protocol::{Answer, Call};
 use etg_rpc::{CallError, Node};
+use futures::future::BoxFuture;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::registry::Registry;
 use rustix::time::{ClockId, clock_gettime};
@@ -42,10 +44,13 @@ pub struct Monitor {
     warning: Mutex<Option<String>>,
     pub(crate) watch: OnceLock<Arc<Watch>>,
     pub(crate) more_metrics: OnceLock<MoreMetrics>,
+    pub(crate) reporting: OnceLock<Reporting>,
+    address: OnceLock<SocketAddr>,
     /// For each file of certificates in use, the Unix time at which the first of them expires.
     pub(crate) certificates: Mutex<BTreeMap<String, i64>>,
 }
 
+type Reporting = Box<dyn Fn(String) -> BoxFuture<'static, Option<Vec<u8>>> + Send + Sync>;
 type MoreMetrics = Box<dyn Fn(&mut Registry) + Send + Sync>;
 type Readiness = Box<dyn Fn() -> Option<&'static str> + Send + Sync>;
 
@@ -73,6 +78,8 @@ impl Monitor {
             warning: Mutex::default(),
             watch,
             more_metrics: OnceLock::new(),
+            reporting: OnceLock::new(),
+            address: OnceLock::new(),
             certificates: Mutex::default(),
         })
     }
@@ -100,6 +107,24 @@ impl Monitor {
     /// Has every scrape call `register`, which adds the metrics that only this node's role has.
     pub fn set_more_metrics(&self, register: impl Fn(&mut Registry) + Send + Sync + 'static) {
         _ = self.more_metrics.set(Box::new(register));
+    }
+
+    /// Has `answer` make the body for each call for a receiver's report. It gets the last part of the path.
+    pub fn set_reporting(
+        &self,
+        answer: impl Fn(String) -> BoxFuture<'static, Option<Vec<u8>>> + Send + Sync + 'static,
+    ) {
+        _ = self.reporting.set(Box::new(answer));
+    }
+
+    /// Records where the metrics are served.
+    pub fn set_address(&self, address: SocketAddr) {
+        _ = self.address.set(address);
+    }
+
+    /// Where the metrics are served, once their port is bound.
+    pub fn address(&self) -> Option<SocketAddr> {
+        self.address.get().copied()
     }
 
     /// Records the Unix time at which the first of the certificates in `file` expires.

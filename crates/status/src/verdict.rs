@@ -381,6 +381,8 @@ mod tests {
             refused_sizes: 0,
             newest_version: etg_core::Version::NEWEST,
             refused_unready: 0,
+            answers_at: None,
+            is_answer: false,
             claim: None,
         };
         progress.receivers.push(ReceiverProgress {

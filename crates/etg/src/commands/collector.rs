@@ -12,6 +12,7 @@ use super::init;
 use crate::flags::{EndFlags, Source, StreamsFlags};
 use crate::node::following::{OnUnresponsive, Run};
 use crate::node::{NodeFlags, supervised, terminated};
+use crate::report_calls;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -47,10 +48,16 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
     if let (Some(Source::Folder(folder)), None) = (source, manifest.log) {
         monitor.set_folder(std::path::absolute(folder)?.display().to_string());
     }
-    let source = args
-        .streams
-        .open(&args.node.store.location, &manifest, &args.end, args.node.memory)
-        .await?;
+    let location = &args.node.store.location;
+    let source: Box<dyn etg_source::Source> = match manifest.log {
+        Some(_) => {
+            args.streams.check(&manifest)?;
+            let source =
+                args.streams.open_log(location, &manifest).await?.source(args.end.ending());
+            Box::new(source.asking(Arc::new(report_calls::Client::new(&manifest)?)))
+        }
+        None => args.streams.open(location, &manifest, &args.end, args.node.memory).await?,
+    };
     let limits = CollectorLimits::for_store(args.node.memory, &manifest);
     let started = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
     let collector = Collector::new(source, &manifest, limits, started.as_millis() as u64);

@@ -104,7 +104,8 @@ impl Run<'_> {
         if before.is_empty() {
             return Ok(false);
         }
-        tokio::time::sleep(Duration::from_millis(ReceiverReport::SILENCE_MILLIS_MAX)).await;
+        let rest = etg_log::REPORT_INTERVAL_MAX * u32::from(log.is_billed());
+        tokio::time::sleep(rest + Duration::from_millis(ReceiverReport::SILENCE_MILLIS_MAX)).await;
         Ok(running().await?.iter().any(|report| !before.contains(report)))
     }
 }

@@ -32,5 +32,6 @@ pub async fn serve(address: Option<SocketAddr>, monitor: Arc<Monitor>) {
     {
         info!("metrics are at http://{bound}/metrics");
     }
+    listener.local_addr().into_iter().for_each(|bound| monitor.set_address(bound));
     match etg_status::serve_http(listener, monitor).await {}
 }

@@ -48,6 +48,7 @@ mod redaction;
 mod refusals;
 mod repair;
 mod replaced;
+mod report_calls;
 mod request_log;
 mod resume;
 mod retention;

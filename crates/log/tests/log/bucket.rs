@@ -36,6 +36,8 @@ pub struct Fate {
 pub enum Answer {
     /// The true one, this long after the request took effect.
     True(Duration),
+    /// The true one, at once. A second copy of the write takes effect after this long.
+    Hedged(Duration),
     /// An error, after a millisecond.
     Failure,
     /// "It exists already", after a millisecond, as for S3's 409 and for a retry of a write that succeeded.
@@ -72,7 +74,13 @@ impl Bucket {
         name: &Path,
         effect: impl Future<Output = Result<T>> + Send + 'static,
     ) -> Result<T> {
-        let Fate { applied_after, answer } = (self.judge)(verb, name.as_ref());
+        Self::meet((self.judge)(verb, name.as_ref()), effect).await
+    }
+
+    async fn meet<T: Send + 'static>(
+        Fate { applied_after, answer }: Fate,
+        effect: impl Future<Output = Result<T>> + Send + 'static,
+    ) -> Result<T> {
         let applied = applied_after.map(|delay| tokio::spawn(sleep(delay).then(|()| effect)));
         if let Answer::True(delay) = answer {
             let result = applied.expect("a true answer needs an effect").await.unwrap();
@@ -81,9 +89,7 @@ impl Bucket {
         }
         sleep(Duration::from_millis(1)).await;
         Err(match answer {
-            Answer::Conflict => {
-                Error::AlreadyExists { path: name.to_string(), source: "409".into() }
-            }
+            Answer::Conflict => Error::AlreadyExists { path: String::new(), source: "409".into() },
             _ => Error::Generic { store: "test", source: "the request timed out".into() },
         })
     }
@@ -93,7 +99,14 @@ impl Bucket {
 impl ObjectStore for Bucket {
     async fn put_opts(&self, name: &Path, data: PutPayload, how: PutOptions) -> Result<PutResult> {
         let (objects, path) = (self.objects.clone(), name.clone());
-        self.request(Verb::Put, name, async move { objects.put_opts(&path, data, how).await }).await
+        let put = move || async move { objects.put_opts(&path, data, how).await };
+        let mut fate = (self.judge)(Verb::Put, name.as_ref());
+        if let Answer::Hedged(delay) = fate.answer {
+            let copy = put.clone();
+            tokio::spawn(sleep(delay).then(|()| copy()));
+            fate.answer = Answer::True(Duration::ZERO);
+        }
+        Self::meet(fate, put()).await
     }
 
     async fn get_opts(&self, name: &Path, options: GetOptions) -> Result<GetResult> {

@@ -1,7 +1,7 @@
 //! Makes logs and requests, and reads them back.
 
 use std::io::Write;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use etg_log::{AppendLimits, Appender, Compression, Log, Request};
@@ -10,6 +10,8 @@ use etg_store::Location;
 use etg_stream::{Cursor, Interval, StreamEnd, StreamId};
 use object_store::memory::InMemory;
 use tempfile::TempDir;
+
+use crate::bucket::{Bucket, Fate, Verb};
 
 pub const COMPRESSIONS: [Compression; 3] =
     [Compression::None, Compression::Gzip, Compression::Zstd];
@@ -80,15 +82,31 @@ pub async fn contents(log: &Log) -> Vec<Vec<String>> {
     for (slot, extent) in (0..).zip(log.extents().await.unwrap()) {
         let bytes =
             read(&source, (slot, Cursor::at(extent.start), extent.end), 4096).await.unwrap();
-        let (mut rest, mut texts) = (&bytes[..], Vec::new());
-        while let Some((length, after)) = rest.split_first_chunk() {
-            let (text, after) = after.split_at(u32::from_be_bytes(*length) as usize);
-            if text.first() != Some(&Request::PADDING_KEY) {
-                texts.push(String::from_utf8(text.into()).unwrap());
-            }
-            rest = after;
-        }
-        slots.push(texts);
+        slots.push(texts(&bytes));
     }
     slots
+}
+
+/// The requests among these `records`, as text.
+pub fn texts(mut records: &[u8]) -> Vec<String> {
+    let mut texts = Vec::new();
+    while let Some((length, after)) = records.split_first_chunk() {
+        let (text, after) = after.split_at(u32::from_be_bytes(*length) as usize);
+        if text.first() != Some(&Request::PADDING_KEY) {
+            texts.push(String::from_utf8(text.into()).unwrap());
+        }
+        records = after;
+    }
+    texts
+}
+
+/// A log that notes each request to its bucket.
+pub fn observed(objects: &InMemory) -> (Log, Arc<Mutex<Vec<Verb>>>) {
+    let requests = Arc::<Mutex<Vec<Verb>>>::default();
+    let noted = requests.clone();
+    let bucket = Bucket::over(objects, move |verb, _| {
+        noted.lock().unwrap().push(verb);
+        Fate::PASS
+    });
+    (Log::new(bucket), requests)
 }

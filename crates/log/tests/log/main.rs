@@ -2,6 +2,7 @@
 
 mod appending;
 mod bucket;
+mod calls;
 mod common;
 mod indexes;
 mod reading;

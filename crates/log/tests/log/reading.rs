@@ -1,7 +1,6 @@
 //! Reading from any cursor, what that costs, and damage.
 
 use std::io::Write;
-use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use etg_log::{Compression, Log, Request};
@@ -9,11 +8,12 @@ use etg_source::{Change, Ending, Source, open_one};
 use etg_stream::{Cursor, Interval, StreamEnd, StreamId};
 use fastrand::Rng;
 use futures::future::try_join_all;
-use object_store::memory::InMemory;
 use tokio::time::Instant;
 
 use crate::bucket::{Bucket, Fate, Verb};
-use crate::common::{COMPRESSIONS, appender, compressed, in_folder, in_memory, plain, read};
+use crate::common::{
+    COMPRESSIONS, appender, compressed, in_folder, in_memory, observed, plain, read,
+};
 
 /// Bytes that compress to about half.
 fn noise(rng: &mut Rng, bytes: usize) -> Vec<u8> {
@@ -22,17 +22,6 @@ fn noise(rng: &mut Rng, bytes: usize) -> Vec<u8> {
 
 fn framed(content: &[u8]) -> Vec<u8> {
     [&(content.len() as u32).to_be_bytes(), content].concat()
-}
-
-/// A log that notes each request to its bucket.
-fn observed(objects: &InMemory) -> (Log, Arc<Mutex<Vec<Verb>>>) {
-    let requests = Arc::<Mutex<Vec<Verb>>>::default();
-    let noted = requests.clone();
-    let bucket = Bucket::over(objects, move |verb, _| {
-        noted.lock().unwrap().push(verb);
-        Fate::PASS
-    });
-    (Log::new(bucket), requests)
 }
 
 #[tokio::test]

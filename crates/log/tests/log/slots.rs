@@ -3,7 +3,7 @@
 use std::future::pending;
 use std::time::{Duration, SystemTime};
 
-use etg_log::{AppendError, Appender, Log, RECEIVERS_MAX, Rescue, SlotDamage};
+use etg_log::{AppendError, Appender, Identity, Log, RECEIVERS_MAX, Rescue, SlotDamage};
 use etg_source::{Ending, check_cursor};
 use etg_stream::{BootTime, Cursor, StreamId};
 use futures::TryStreamExt;
@@ -23,7 +23,10 @@ async fn receiver(log: &Log, slot: u32, seconds: u64) -> Appender {
     let appender = appender(log, slot, u64::MAX);
     let (reported, now) = (appender.clone(), SystemTime::UNIX_EPOCH + Duration::from_secs(seconds));
     let (started, address) = ((now, BootTime::default()), format!("{slot} {seconds}"));
-    tokio::spawn(async move { reported.report_until(started, &address, pending()).await });
+    tokio::spawn(async move {
+        let identity = Identity { now: started, address: &address, answers_at: None };
+        reported.report_until(identity, pending()).await;
+    });
     tokio::task::yield_now().await;
     appender
 }

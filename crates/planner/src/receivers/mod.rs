@@ -2,13 +2,14 @@
 //!
 //! To a sender, a receiver that is dead, paused, cut off or refusing is a stream that cannot be written.
 //! The log itself shows nothing of that: its slots merely stop growing, as they do when nothing is sent.
-//! So each receiver keeps writing reports, and every cut comes with the newest report of each.
+//! So each receiver keeps making reports, and every cut comes with the newest report of each.
 //!
 //! # Invariants
 //!
 //! 1. **Time counts towards a reach only once every accepting receiver has confirmed it.** A report that
 //!    one cut finds and the cut before did not was written after that earlier cut was requested. It
-//!    confirms that time, less the time by which the receiver says that it is behind.
+//!    confirms that time, less the time by which the receiver says that it is behind. One that was made in answer to a cut
+//!    confirms the time at which that very cut was requested.
 //! 2. **A receiver that was slow or has refused a request says so before it confirms a later time** (`process`).
 //! 3. **A receiver stops holding time back only by a recorded failure or stop** (`failures`). That begins at the last time
 //!    that it has confirmed, so no trace that could have lost a span to the fault has been released by then.

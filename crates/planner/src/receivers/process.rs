@@ -21,6 +21,9 @@ fn unseen_millis(report: &ReceiverReport, until_millis: u64) -> u64 {
     report.uptime_millis.saturating_sub(until_millis.saturating_add(CUT_MILLIS_MAX))
 }
 
+/// No balancer finds a receiver this soon after its start. So one that drains by then takes nothing away from senders.
+const FOUND_AFTER_MILLIS: u64 = 250;
+
 /// The times of the cut that has brought some reports.
 #[derive(Clone, Copy, Debug)]
 pub struct CutTimes {
@@ -235,7 +238,8 @@ impl Process {
         };
         self.save_counters(&report, cut);
 
-        let is_leaving = report.state == ReceiverState::Stopped || report.is_draining;
+        let is_leaving = report.state == ReceiverState::Stopped
+            || report.is_draining && report.uptime_millis >= FOUND_AFTER_MILLIS;
         let left = match had_break {
             true => Moment {
                 time: self.confirmed,
@@ -348,15 +352,16 @@ impl Process {
 
     /// Takes it for what `report` says, if it had this `health` before.
     fn judge_health(&mut self, report: &ReceiverReport, health: ReceiverHealth, times: CutTimes) {
-        // What a planner finds in its first cut may be of any age.
-        match (report.state, times.previous) {
+        // What a planner finds in the log in its first cut may be of any age.
+        let made_after = if report.is_answer { Some(times.requested) } else { times.previous };
+        match (report.state, made_after) {
             (ReceiverState::Stopped, _) if health != ReceiverHealth::Stopped => {
                 self.saved.health = ReceiverHealth::Stopped;
                 self.saved.stopped_at = Some(self.confirmed);
             }
-            (ReceiverState::Ready, Some(previous)) => {
+            (ReceiverState::Ready, Some(made_after)) => {
                 self.saved.health = ReceiverHealth::Accepting;
-                self.confirmed = self.confirmed.max(previous.minus(report.behind_millis));
+                self.confirmed = self.confirmed.max(made_after.minus(report.behind_millis));
             }
             (ReceiverState::Ready, None) if health == ReceiverHealth::Accepting => {
                 self.saved.health = ReceiverHealth::Accepting;

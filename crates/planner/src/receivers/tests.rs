@@ -65,6 +65,8 @@ impl Rig {
             refused_sizes: 0,
             newest_version: etg_core::Version::NEWEST,
             refused_unready: 0,
+            answers_at: None,
+            is_answer: false,
             behind_millis: 0,
             has_grpc_senders: false,
             is_draining: false,

@@ -15,6 +15,7 @@ use futures::StreamExt;
 use object_store::ObjectStore;
 use tokio::time::sleep;
 
+use super::network::ReceiverCalls;
 use super::sim::Sim;
 use super::{log_bucket, senders};
 use crate::fault::{Fault, Host};
@@ -33,6 +34,7 @@ struct EndingSource {
 /// The log as the collector on `host` reads it.
 pub fn source(sim: &Arc<Sim>, host: Host) -> Box<dyn Source> {
     let source = log_bucket::log(sim, host).source(Ending::Never);
+    let source = source.asking(Arc::new(ReceiverCalls { sim: sim.clone(), from: host }));
     Box::new(EndingSource { sim: sim.clone(), source })
 }
 

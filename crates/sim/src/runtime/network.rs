@@ -2,19 +2,22 @@
 //! a call, and a long silence ends it. A caller that gives a call up cancels its work, if word of that
 //! gets through. Both ends keep to the real transport's limits on calls, which probes bypass.
 
+use std::fmt;
 use std::future::pending;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use etg_log::{Caller, Question};
 use etg_rpc::grpc::{CONTROL_CALLS_PER_CALLER, CallLimits};
 use etg_rpc::protocol::{Answer, Call, decode, encode};
 use etg_rpc::{CallError, Node};
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::process::Process;
+use super::process::{Process, Role};
 use super::sim::Sim;
 use crate::fault::{Fault, Host, Step};
 use crate::random::{chance, millis};
@@ -85,6 +88,39 @@ impl Node for Link {
         }
         sim.reach(*from, Step::Hears(*to, &answer)).await;
         Ok(answer)
+    }
+}
+
+/// A collector's calls to the receivers.
+pub struct ReceiverCalls {
+    pub sim: Arc<Sim>,
+    pub from: Host,
+}
+
+/// Where the receiver on `host` answers calls.
+pub fn address_of(host: Host) -> SocketAddr {
+    let Host::Receiver(number) = host else { unreachable!("only receivers have such an address") };
+    (Ipv4Addr::LOCALHOST, 1 + number as u16).into()
+}
+
+#[async_trait]
+impl Caller for ReceiverCalls {
+    async fn ask(&self, address: SocketAddr, question: Question) -> Option<etg_log::Answer> {
+        let (sim, from, to) =
+            (&self.sim, self.from, Host::Receiver(usize::from(address.port() - 1)));
+        let route = Route { sim: sim.clone(), from, to };
+        route.travel(from, to).await?;
+        let process = sim.state().processes.get(&to).cloned().filter(|it| !it.is_dead())?;
+        let Role::Receiver(server) = process.role.clone() else { unreachable!("it is a receiver") };
+        let answer = sim.spawn(&process, async move { server.appender.answer(question).await });
+        let answer = answer.await.ok()??;
+        route.travel(to, from).await.and(answer)
+    }
+}
+
+impl fmt::Debug for ReceiverCalls {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "the calls of {:?}", self.from)
     }
 }
 
