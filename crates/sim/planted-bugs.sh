@@ -317,16 +317,18 @@ plant cut-off-receiver-refuses-late 'a_receiver_gets_no_replies the_bucket_is_ki
 file=log/src/appender.rs
 plant refusing-receiver-is-ready a_receiver_gets_no_replies \
     'Some("the log of requests cannot be written")' 'None'
+
+file=log/src/pipeline.rs
 plant receiver-stays-unready 'a_receiver_gets_no_replies the_bucket_is_killed' \
     'outcome.clone().err()' 'None'
 
 file=log/src/reporter.rs
 plant hung-request-is-no-fault hangs_for_seven_seconds \
-    'behind.max(notes.longest_wait.saturating_sub(self.appender.write_interval))' 'Duration::ZERO'
+    'behind.max(notes.longest_wait.saturating_sub(self.appender.pace.interval))' 'Duration::ZERO'
 
 file=log/src/writer.rs
 plant probe-writes-no-segment no_segment_can_be_written \
-    'self.write(&[Request::padding(bytes.min(PROBE_BYTES_MAX))]).await' 'Ok(())'
+    'self.write(&[Request::padding(bytes.min(PROBE_BYTES_MAX))], None).await' 'Ok(())'
 
 file=planner/src/watch.rs
 plant unwatched-time-is-no-outage 'a_whole_outage that_nobody_saw while_nobody_watches' \

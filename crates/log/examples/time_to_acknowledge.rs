@@ -45,14 +45,7 @@ async fn measure(name: &str, log: Log, senders: usize) -> Result<(), Box<dyn Err
     log.initialise(1).await?;
     let (appender, body) = (log.appender(0, AppendLimits::default()), vec![1; REQUEST_BYTES]);
     let body = Bytes::from(body);
-    let request = Request {
-        body,
-        compression: Compression::None,
-        decompressed_bytes: REQUEST_BYTES,
-        index: Default::default(),
-        connection: Default::default(),
-        notices: Vec::new(),
-    };
+    let request = Request::new(body, Compression::None, REQUEST_BYTES);
     // The first append also finds the slot's end.
     appender.append(request.clone()).await?;
     let started = Instant::now();

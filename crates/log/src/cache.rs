@@ -217,7 +217,7 @@ impl SegmentCache {
             return Err(unavailable(written_by_newer_release()));
         }
         let header = Arc::new(Header::decode(&bytes).ok_or_else(|| self.damaged(segment))?);
-        let is_small = header.segment_bytes() <= self.small_bytes();
+        let is_small = header.upload.is_none() && header.segment_bytes() <= self.small_bytes();
         let start_bytes = if is_small { header.segment_bytes() } else { header.front_bytes() };
         let mut state = self.state.lock().unwrap();
         if let Some(usual) = state.start_bytes.get_mut(segment.0 as usize) {
@@ -272,8 +272,8 @@ impl SegmentCache {
 
     async fn fetch(&self, extent: &Arc<Extent>) -> Result<Bytes, SourceError> {
         let Extent { segment, ref range, .. } = **extent;
-        let name = segment::name(segment.0, segment.1);
-        let read = self.log.objects.read(&name, range.start.into()..range.end.into()).await;
+        let header = self.header(segment);
+        let read = self.log.read_segment(segment, header.as_deref(), range.clone()).await;
         let Some(bytes) = read.map_err(unavailable)? else {
             return Err(self.explain_missing(segment).await);
         };

@@ -171,7 +171,11 @@ impl Log {
             let requests = self.requests_in(slot, segment).await?;
             total_bytes += segment::size(&requests);
             let (id, name) = (WriteId { writer, write: number }, segment::name(new_slot, number));
-            if !self.objects.create(&name, segment::encode(id, total_bytes, &requests)).await? {
+            if !self
+                .objects
+                .create(&name, segment::encode(id, total_bytes, &requests, None))
+                .await?
+            {
                 return Err(StoreError::Unavailable(format!("writes of {name} collided")));
             }
             self.objects.make_durable(&name).await?;
@@ -223,18 +227,27 @@ impl Log {
         let name = segment::name(slot, segment);
         let gone = || StoreError::Unavailable(format!("{name} has changed while it was copied"));
         let header = self.header(slot, segment).await?.ok_or_else(gone)?;
-        let content = self.objects.read(&name, 0..header.segment_bytes() as u64).await?;
-        let content: Bytes =
-            content.filter(|it| it.len() == header.segment_bytes()).ok_or_else(gone)?;
-        let slice = |range: &Range<u32>| content.slice(range.start as usize..range.end as usize);
+        let read = async |range: Range<u32>| match range.len() {
+            0 => Ok(Bytes::new()),
+            bytes => {
+                let content = self.read_segment((slot, segment), Some(&header), range).await?;
+                content.filter(|it| it.len() == bytes).ok_or_else(gone)
+            }
+        };
+        let (front, bodies) =
+            (read(0..header.front_bytes() as u32).await?, read(header.bodies()).await?);
+        let slice = |content: &Bytes, offset: u32, range: &Range<u32>| {
+            content.slice((range.start - offset) as usize..(range.end - offset) as usize)
+        };
         let requests = header.entries.iter().map(|entry| Request {
-            body: slice(&entry.body),
+            body: slice(&bodies, header.bodies().start, &entry.body),
             compression: entry.compression,
             decompressed_bytes: entry.record.len() - LENGTH_BYTES,
-            index: slice(&entry.index),
+            index: slice(&front, 0, &entry.index),
             connection: entry.connection,
             // They would be taken for news.
             notices: Vec::new(),
+            spans: 0,
         });
         Ok(requests.collect())
     }

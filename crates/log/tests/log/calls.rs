@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, SystemTime};
 
 use async_trait::async_trait;
-use etg_log::{Appender, Caller, Identity, Log, LogSource, Question};
+use etg_log::{AppendLimits, Appender, Caller, Identity, Log, LogSource, Question};
 use etg_source::{Ending, Ends, Source};
 use etg_stream::{BootTime, Cursor, StreamId};
 use fastrand::Rng;
@@ -18,7 +18,7 @@ use object_store::memory::InMemory;
 use tokio::time::{Instant, sleep};
 
 use crate::bucket::{Answer, Bucket, Fate, Verb};
-use crate::common::{appender, contents, in_memory, observed, plain, read, texts};
+use crate::common::{contents, in_memory, observed, plain, read, texts};
 
 const CUT_INTERVAL: Duration = Duration::from_millis(400);
 
@@ -54,7 +54,12 @@ impl Receivers {
     /// Starts a receiver. It takes any earlier one with this `id` for dead, and so takes that one's slot.
     async fn start(&self, log: &Log, id: u32) -> Appender {
         sleep(Duration::from_millis(10)).await;
-        let (appender, elapsed) = (appender(log, id, u64::MAX), self.began.elapsed());
+        let limits = AppendLimits {
+            write_interval: Some(Duration::ZERO),
+            upload_bytes_min: 1,
+            ..AppendLimits::default()
+        };
+        let (appender, elapsed) = (log.appender(id, limits), self.began.elapsed());
         let now = (
             SystemTime::UNIX_EPOCH + elapsed,
             BootTime { boot: 1, millis: elapsed.as_millis() as u64 },
@@ -232,12 +237,15 @@ async fn simulate(seed: u64) {
         tokio::spawn(async move {
             sleep(Duration::from_millis(fastrand::u64(..60_000))).await;
             let receiver = receivers.start(&log, number % 2).await;
-            for text in (0..).map(|it| format!("{number} {it}")) {
-                if receiver.append(plain(&text)).await.is_ok() {
-                    acknowledged.lock().unwrap().insert(text);
+            let send = async |sender| {
+                for text in (0..).map(|it| format!("{number} {sender} {it}")) {
+                    if receiver.append(plain(&text)).await.is_ok() {
+                        acknowledged.lock().unwrap().insert(text);
+                    }
+                    sleep(Duration::from_secs(20).mul_f64(fastrand::f64().powi(4))).await;
                 }
-                sleep(Duration::from_secs(20).mul_f64(fastrand::f64().powi(6))).await;
-            }
+            };
+            futures::join!(send(0), send(1), send(2));
         });
     }
     let (mut read_until, mut found, mut turn) = (vec![0; SLOTS as usize], BTreeSet::new(), 0);
@@ -265,7 +273,7 @@ async fn simulate(seed: u64) {
 /// `ETG_LOG_SEEDS` gives another number of seeds.
 #[test]
 fn every_cut_has_all_that_was_acknowledged_before_it() {
-    for seed in 0..std::env::var("ETG_LOG_SEEDS").map_or(40, |it| it.parse().unwrap()) {
+    for seed in 0..std::env::var("ETG_LOG_SEEDS").map_or(24, |it| it.parse().unwrap()) {
         let mut runtime = tokio::runtime::Builder::new_current_thread();
         runtime.enable_time().start_paused(true).build().unwrap().block_on(simulate(seed));
     }

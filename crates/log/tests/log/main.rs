@@ -5,5 +5,6 @@ mod bucket;
 mod calls;
 mod common;
 mod indexes;
+mod pace;
 mod reading;
 mod slots;

@@ -1,0 +1,189 @@
+//! Gathers requests into the batches that become segments (group commit), and says when each is due.
+//!
+//! A write to a bucket costs the same whatever its size, so the interval between writes follows the load.
+//!
+//! | The load | From the start of one batch's write to that of the next |
+//! |---|---|
+//! | Under 4,096 spans in that time, and no sender is held up | 600 ms |
+//! | More | 250 ms |
+//! | Over 16 MiB in that time | As soon as there is that much |
+//!
+//! A rest saves up for a few short intervals, so sporadic requests are written at once. A sender is *held up* if it sends its next
+//! request as soon as its last is acknowledged, as its rate is then limited by the interval.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
+use tokio::time::Instant;
+
+use crate::segment::{NOTICES_MAX, REQUESTS_MAX, Request};
+use crate::writer::AppendError;
+
+/// A segment takes no more requests once they decompress to this much. A cursor counts those bytes in 32 bits.
+const DECOMPRESSED_BYTES_MAX: usize = 1 << 30;
+const FOLDER_INTERVAL: Duration = Duration::from_millis(25);
+/// In a folder, the time after a write is only this much for each of its requests. A lone sender that waits for
+/// every acknowledgement is then not slowed down for a saving that only a busy receiver has.
+const FOLDER_INTERVAL_PER_REQUEST: Duration = Duration::from_millis(5);
+const BUCKET_INTERVAL: Duration = Duration::from_millis(250);
+/// So much is added to that under a light load.
+const LINGERING_MAX: Duration = Duration::from_millis(350);
+/// That keeps each segment in the log as much longer, for which a smaller one may have no room.
+const LINGERING_LOG_BYTES_MIN: u64 = 64_000_000;
+const LIGHT_SPANS_MAX: usize = 4096;
+/// So much of a rest counts towards later intervals.
+const SAVED_MAX: Duration = Duration::from_secs(2);
+/// An SDK that is behind sends batches of this size, perhaps each on a new connection.
+const FULL_BATCH_SPANS: usize = 512;
+/// A sender that was held up sends again within this time after an acknowledgement.
+const FOLLOWS_WITHIN: Duration = Duration::from_millis(50);
+/// A connection to a bucket moves this much in less than an interval.
+const BUCKET_BATCH_BYTES: usize = 16 << 20;
+
+/// A request that waits for the log.
+pub struct Queued {
+    pub request: Request,
+    pub since: Instant,
+    pub outcome: oneshot::Sender<Result<(), AppendError>>,
+    pub _room: OwnedSemaphorePermit,
+}
+
+/// The requests of one segment, oldest first.
+#[derive(Default)]
+pub struct Batch {
+    pub queued: Vec<Queued>,
+    pub stored_bytes: usize,
+    /// For how much longer than the usual interval its oldest request is kept waiting on purpose.
+    pub lingering: Duration,
+    decompressed_bytes: usize,
+    notices: usize,
+    spans: usize,
+    holds_up_sender: bool,
+}
+
+impl Batch {
+    /// When its oldest request came.
+    pub fn since(&self) -> Option<Instant> {
+        self.queued.first().map(|it| it.since)
+    }
+
+    fn is_light(&self) -> bool {
+        self.spans < LIGHT_SPANS_MAX && self.notices == 0 && !self.holds_up_sender
+    }
+}
+
+/// When an appender writes.
+#[derive(Clone, Copy, Debug)]
+pub struct Pace {
+    /// The usual time between the starts of two writes.
+    pub interval: Duration,
+    /// So much longer it may be.
+    pub lingering_max: Duration,
+    /// After a write of few requests, it is only this much for each.
+    interval_per_request: Duration,
+    /// A batch of this size is due at once.
+    due_bytes: usize,
+    /// One of this size takes no more requests.
+    full_bytes: usize,
+}
+
+impl Pace {
+    /// That for a bucket if it `is_billed`, or for a folder, unless the interval is `given`. The log may have `log_bytes_max`.
+    pub fn new(
+        is_billed: bool,
+        given: Option<Duration>,
+        full_bytes: usize,
+        log_bytes_max: u64,
+    ) -> Self {
+        let interval = given.unwrap_or(if is_billed { BUCKET_INTERVAL } else { FOLDER_INTERVAL });
+        let steady = Self {
+            interval,
+            lingering_max: Duration::ZERO,
+            interval_per_request: interval,
+            due_bytes: full_bytes,
+            full_bytes,
+        };
+        match (given, is_billed) {
+            (Some(_), _) => steady,
+            (None, true) => Self {
+                lingering_max: LINGERING_MAX * u32::from(log_bytes_max >= LINGERING_LOG_BYTES_MIN),
+                due_bytes: BUCKET_BATCH_BYTES.min(full_bytes / 2),
+                ..steady
+            },
+            (None, false) => Self { interval_per_request: FOLDER_INTERVAL_PER_REQUEST, ..steady },
+        }
+    }
+}
+
+/// The batch that is being gathered.
+pub struct Gatherer {
+    pace: Pace,
+    pub batch: Batch,
+    /// When the usual interval ends.
+    usually_due: Instant,
+    /// When that for a light load ends.
+    lightly_due: Instant,
+    /// When the last requests were answered, and their connections.
+    answered: (Instant, BTreeSet<u32>),
+}
+
+impl Gatherer {
+    pub fn new(pace: Pace) -> Self {
+        let now = Instant::now();
+        let (batch, answered) = (Batch::default(), (now, BTreeSet::new()));
+        Self { pace, batch, usually_due: now, lightly_due: now - SAVED_MAX, answered }
+    }
+
+    pub fn add(&mut self, queued: Queued) {
+        let (batch, Queued { request, since, .. }) = (&mut self.batch, &queued);
+        batch.stored_bytes += request.stored_bytes();
+        batch.decompressed_bytes += request.decompressed_bytes;
+        batch.notices += request.notices.len();
+        batch.spans += request.spans;
+        batch.holds_up_sender |= (self.answered.0..self.answered.0 + FOLLOWS_WITHIN)
+            .contains(since)
+            && (self.answered.1.contains(&request.connection.0)
+                || request.spans >= FULL_BATCH_SPANS);
+        batch.queued.push(queued);
+        if let Some(since) = batch.since().filter(|_| batch.is_light()) {
+            batch.lingering = self.lightly_due - (since + self.pace.interval);
+        }
+    }
+
+    /// Whether the batch takes no more requests.
+    pub fn is_full(&self) -> bool {
+        self.batch.queued.len() == REQUESTS_MAX
+            || self.batch.notices + Request::NOTICES_MAX > NOTICES_MAX
+            || self.batch.stored_bytes >= self.pace.full_bytes.max(1)
+            || self.batch.decompressed_bytes >= DECOMPRESSED_BYTES_MAX
+    }
+
+    /// When the batch should be written, unless it is empty.
+    pub fn due(&self) -> Option<Instant> {
+        let since = self.batch.since()?;
+        Some(if self.is_full() || self.batch.stored_bytes >= self.pace.due_bytes {
+            since
+        } else if self.batch.is_light() {
+            self.usually_due.max(self.lightly_due)
+        } else {
+            self.usually_due
+        })
+    }
+
+    /// Takes the batch, whose write begins now.
+    pub fn take(&mut self) -> Batch {
+        let (now, requests) = (Instant::now(), self.batch.queued.len() as u32);
+        let interval = self.pace.interval.min(self.pace.interval_per_request * requests);
+        self.usually_due = now + interval;
+        self.lightly_due =
+            self.lightly_due.clamp(now - SAVED_MAX, now) + interval + self.pace.lingering_max;
+        std::mem::take(&mut self.batch)
+    }
+
+    /// The requests of `batch` are being answered.
+    pub fn on_answered(&mut self, batch: &Batch) {
+        self.answered =
+            (Instant::now(), batch.queued.iter().map(|it| it.request.connection.0).collect());
+    }
+}

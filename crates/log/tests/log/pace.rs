@@ -1,0 +1,107 @@
+//! When an appender writes to a bucket, and how it overlaps large writes.
+
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::time::Duration;
+
+use etg_core::ConnectionId;
+use etg_log::{AppendLimits, Log, Request, Rescue, SlotDamage};
+use futures::TryStreamExt;
+use futures::future::join_all;
+use object_store::memory::InMemory;
+use object_store::path::Path;
+use object_store::{ObjectStore, ObjectStoreExt};
+use tokio::time::{Instant, sleep};
+
+use crate::bucket::{Bucket, Fate, Verb};
+use crate::common::{contents, in_memory, plain};
+
+/// How many segments a minute of requests makes, which come every 50 ms on new connections, each with so many `spans`.
+async fn segments_in_a_minute(spans: usize) -> u64 {
+    let (log, _) = in_memory().await;
+    let appender = log.appender(0, AppendLimits::default());
+    let send = async |number| {
+        sleep(Duration::from_millis(50) * number).await;
+        appender
+            .append(Request { spans, connection: ConnectionId(number), ..plain("a") })
+            .await
+            .unwrap();
+    };
+    join_all((0..1200).map(send)).await;
+    log.extents().await.unwrap()[0].end
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_interval_between_writes_follows_the_load() {
+    assert_eq!([segments_in_a_minute(1).await, segments_in_a_minute(512).await], [105, 241]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sender_that_waits_for_each_acknowledgement_gets_the_short_interval() {
+    let (appender, began) =
+        (in_memory().await.0.appender(0, AppendLimits::default()), Instant::now());
+    for _ in 0..9 {
+        appender.append(plain("a")).await.unwrap();
+    }
+    assert_eq!(began.elapsed().as_secs(), 2);
+}
+
+/// Appends the numbers up to `count`, one every 250 ms. A segment takes 300 ms, the first upload `slow_millis`, and others
+/// no time. Returns after how many milliseconds each was acknowledged.
+async fn append_beside_a_slow_upload(
+    objects: &InMemory,
+    count: u32,
+    slow_millis: u64,
+) -> Vec<u128> {
+    let uploads = AtomicU32::new(0);
+    let log = Log::new(Bucket::over(objects, move |verb, name| {
+        Fate::after(Duration::from_millis(
+            match verb == Verb::Put && name.starts_with("segments") {
+                true if !name.contains('.') => 300,
+                true if uploads.fetch_add(1, Relaxed) == 0 => slow_millis,
+                _ => 0,
+            },
+        ))
+    }));
+    let appender = log.appender(0, AppendLimits { upload_bytes_min: 1, ..AppendLimits::default() });
+    let send = async |number: u32| {
+        sleep(Duration::from_millis(250) * number).await;
+        let began = Instant::now();
+        appender.append(Request { spans: 512, ..plain(&number.to_string()) }).await.unwrap();
+        began.elapsed().as_millis()
+    };
+    join_all((0..count).map(send)).await
+}
+
+async fn uploads(objects: &InMemory) -> Vec<Path> {
+    let all: Vec<_> = objects.list(Some(&"segments".into())).try_collect().await.unwrap();
+    all.into_iter().map(|it| it.location).filter(|it| it.extension().is_some()).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_upload_holds_up_no_later_request() {
+    let (log, objects) = in_memory().await;
+    let waits = append_beside_a_slow_upload(&objects, 4, 2_000).await;
+    assert!(waits[1] > 2_000 && waits[2..].iter().all(|&it| it < 500), "{waits:?}");
+    assert_eq!(contents(&log).await, [["0", "2", "3", "1"]]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_upload_is_trimmed_before_its_segment_however_many_overtake_it() {
+    let (log, objects) = in_memory().await;
+    append_beside_a_slow_upload(&objects, 14, 3_900).await;
+    for floor in 0..14 {
+        log.trim(&[floor]).await.unwrap();
+        assert_eq!(contents(&log).await[0].len() as u64, 14 - floor);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upload_is_copied_with_its_segment_and_its_loss_is_found() {
+    let (log, objects) = in_memory().await;
+    append_beside_a_slow_upload(&objects, 2, 0).await;
+    let given_up = [SlotDamage { lost: vec![1..2; 1], ..SlotDamage::default() }];
+    assert_eq!(log.rescue(&given_up).await.unwrap(), Rescue { copied: 1, left: 0 });
+    assert_eq!(contents(&log).await[1], ["1"]);
+    objects.delete(&uploads(&objects).await[0]).await.unwrap();
+    assert_eq!(log.find_damage(&[]).await.unwrap()[0], given_up[0]);
+}
