@@ -23,10 +23,11 @@ use tokio::sync::{OnceCell, Semaphore};
 use crate::floors::{Floors, SLOTS_MAX};
 use crate::log::Log;
 use crate::objects::written_by_newer_release;
+use crate::one_step::OneStep;
 use crate::segment::{self, Entry, HEADER_BYTES_MAX, Header};
 
 /// No extent is larger, but for the start of a segment in a large cache.
-pub const FETCH_BYTES_MAX: usize = 2 << 20;
+pub const FETCH_BYTES_MAX: usize = OneStep::STORED_BYTES_MAX;
 /// How many segments are fetched from at once.
 pub const SEGMENTS_AT_ONCE: usize = 128;
 /// Fetching this much that nobody wants costs less than another request. So wanted ranges that are no further

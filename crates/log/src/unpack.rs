@@ -6,7 +6,7 @@ use bytes::{Buf, Bytes};
 use etg_source::{Change, SourceError};
 use flate2::bufread::MultiGzDecoder;
 
-use crate::gzip::{gunzip, is_small_gzip};
+use crate::one_step::OneStep;
 use crate::segment::{Compression, Entry, LENGTH_BYTES};
 
 /// A zstd decoder touches its window only as far as it has decompressed. So a request of up to this size
@@ -60,24 +60,25 @@ impl Read for Input {
     }
 }
 
-/// A request for [`gunzip`], whose body comes in one piece.
-struct SmallGzip {
+/// A request that is decompressed in one step, and whose body comes in one piece.
+struct Whole {
+    format: OneStep,
     input: Input,
     decompressed_bytes: usize,
     /// What is left of its content, if the first buffer was too small for that.
     content: Option<Bytes>,
 }
 
-impl Read for SmallGzip {
+impl Read for Whole {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         if self.content.is_none() {
             let body = self.input.fill_buf()?;
             if buffer.len() == self.decompressed_bytes {
                 self.content = Some(Bytes::new());
-                return gunzip(body, buffer).map_err(io::Error::other);
+                return self.format.decompress(body, buffer).map_err(io::Error::other);
             }
             let mut content = vec![0; self.decompressed_bytes];
-            let length = gunzip(body, &mut content).map_err(io::Error::other)?;
+            let length = self.format.decompress(body, &mut content).map_err(io::Error::other)?;
             self.content = Some(Bytes::from(content).slice(..length));
         }
         self.content.get_or_insert_default().reader().read(buffer)
@@ -86,7 +87,7 @@ impl Read for SmallGzip {
 
 enum Decoder {
     Plain(Input),
-    SmallGzip(SmallGzip),
+    Whole(Whole),
     Gzip(Box<MultiGzDecoder<Input>>),
     Zstd(zstd::Decoder<'static, Input>),
 }
@@ -107,24 +108,25 @@ impl Unpacker {
     pub fn new(entry: &Entry) -> io::Result<Self> {
         let input = Input { piece: Bytes::new(), missing_bytes: entry.body.len() };
         let decompressed_bytes = entry.record.len() - LENGTH_BYTES;
-        let decoder = match entry.compression {
-            Compression::None => Decoder::Plain(input),
-            Compression::Gzip if is_small_gzip(entry.body.len(), decompressed_bytes) => {
-                Decoder::SmallGzip(SmallGzip { input, decompressed_bytes, content: None })
+        let one_step = OneStep::of(entry.compression, entry.body.len(), decompressed_bytes);
+        let decoder = match (one_step, entry.compression) {
+            (Some(format), _) => {
+                Decoder::Whole(Whole { format, input, decompressed_bytes, content: None })
             }
-            Compression::Gzip => Decoder::Gzip(Box::new(MultiGzDecoder::new(input))),
-            Compression::Zstd => {
+            (None, Compression::Gzip) => Decoder::Gzip(Box::new(MultiGzDecoder::new(input))),
+            (None, Compression::Zstd) => {
                 let mut decoder = zstd::Decoder::with_buffer(input)?;
                 decoder.window_log_max(ZSTD_WINDOW_LOG_MAX)?;
                 Decoder::Zstd(decoder)
             }
+            (None, _) => Decoder::Plain(input),
         };
         Ok(Self { entry: entry.clone(), decoder, checksum: 0, produced_bytes: 0, failure: None })
     }
 
     fn input(&mut self) -> &mut Input {
         match &mut self.decoder {
-            Decoder::Plain(input) | Decoder::SmallGzip(SmallGzip { input, .. }) => input,
+            Decoder::Plain(input) | Decoder::Whole(Whole { input, .. }) => input,
             Decoder::Gzip(decoder) => decoder.get_mut(),
             Decoder::Zstd(decoder) => decoder.get_mut(),
         }
@@ -162,7 +164,7 @@ impl Unpacker {
                 (&length[self.produced_bytes..]).read(buffer)
             }
             Decoder::Plain(input) => input.read(buffer),
-            Decoder::SmallGzip(decoder) => decoder.read(buffer),
+            Decoder::Whole(decoder) => decoder.read(buffer),
             Decoder::Gzip(decoder) => decoder.read(buffer),
             Decoder::Zstd(decoder) => decoder.read(buffer),
         };

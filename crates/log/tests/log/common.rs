@@ -13,8 +13,13 @@ use tempfile::TempDir;
 
 use crate::bucket::{Bucket, Fate, Verb};
 
-pub const COMPRESSIONS: [Compression; 3] =
-    [Compression::None, Compression::Gzip, Compression::Zstd];
+pub const COMPRESSIONS: [Compression; 5] = [
+    Compression::None,
+    Compression::Gzip,
+    Compression::Zstd,
+    Compression::GzipInOneStep,
+    Compression::ZstdInOneStep,
+];
 
 pub async fn in_folder() -> (Log, TempDir) {
     let folder = TempDir::new().unwrap();
@@ -39,13 +44,13 @@ pub fn appender(log: &Log, slot: u32, log_bytes_max: u64) -> Appender {
 pub fn compressed(content: &[u8], compression: Compression) -> Request {
     let body = match compression {
         Compression::None => content.to_vec(),
-        Compression::Gzip => {
+        Compression::Gzip | Compression::GzipInOneStep => {
             let mut encoder =
                 flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast());
             encoder.write_all(content).unwrap();
             encoder.finish().unwrap()
         }
-        Compression::Zstd => zstd::encode_all(content, 1).unwrap(),
+        Compression::Zstd | Compression::ZstdInOneStep => zstd::encode_all(content, 1).unwrap(),
     };
     Request::new(body.into(), compression, content.len())
 }
