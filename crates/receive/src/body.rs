@@ -22,6 +22,7 @@ const WRONG_LENGTH: Refusal =
     Refusal::Malformed("the body must be exactly one message of the announced length");
 
 /// A request's message as it was sent, and how it is compressed.
+#[derive(Clone)]
 pub struct Payload {
     pub bytes: Bytes,
     pub encoding: Encoding,

@@ -34,6 +34,7 @@ const REQUEST_BYTES_MAX: usize = 64 << 10;
 const LIMITS: Limits = Limits {
     lingering_sockets: 0,
     connections: 1,
+    workers: 0,
     spare: crate::Spare { assured_connections: 1, closing_bytes: 0, breaking_bytes: 0 },
     bodies_bytes: 64 * REQUEST_BYTES_MAX,
     protobuf_bytes: REQUEST_BYTES_MAX,

@@ -10,7 +10,7 @@
 //! 2. `access` checks the client's certificate or token. Without those, `host` keeps web sites out.
 //! 3. `route` tells from the headers which of OTLP's three protocols the client speaks.
 //! 4. `body` reads the body into memory that `pool` accounts for.
-//! 5. `decompress` and `validate` check that a collector will be able to read the body, and index it.
+//! 5. `decompress` and `validate` check that a collector will be able to read the body, and index it, on one of the `workers` if need be.
 //!    One that is very large, or has very many failing spans, is `split`. `bad_ids` rejects the spans that no backend would
 //!    take, and `other_signals` all that is not a span. `redact` replaces the values that must not be stored.
 //! 6. `receiver` appends the body and its index to the log, and waits until it is durable.
@@ -57,6 +57,7 @@ mod turns;
 mod uploading;
 mod validate;
 mod wire;
+mod workers;
 
 pub use self::access::{Access, Credentials, TlsFiles};
 pub use self::host::is_private_host;

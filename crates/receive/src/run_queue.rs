@@ -1,6 +1,6 @@
 //! Has traces wait for the requests that are held up by the work of other connections.
 //!
-//! A receiver has one thread. If thousands of connections each need a little of it, as for a TLS handshake, a request waits
+//! One thread serves all connections. If thousands of connections each need a little of it, as for a TLS handshake, a request waits
 //! for all of them at each of its steps. Reports are written by the main task, which does not queue, so they would show none
 //! of that. An empty task is therefore sent through the queue again and again, as a new connection that must also wait for its
 //! [turn among strangers](crate::turns). A small request takes a few such turns.
