@@ -9,10 +9,7 @@ use futures::future::join;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::floors::{Floors, Mark};
-use crate::log::Log;
-
-/// Hundreds of receivers that start together would otherwise open a connection for each slot.
-const SLOTS_AT_ONCE: usize = 32;
+use crate::log::{Log, SLOTS_AT_ONCE};
 
 /// The end of a slot, with what the header before it says.
 type End = (Offset, Result<Option<Mark>, StoreError>);

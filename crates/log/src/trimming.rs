@@ -18,6 +18,8 @@ const BUCKET_INTERVAL: Duration = Duration::from_secs(8);
 const LOOK_INTERVAL: Duration = Duration::from_millis(100);
 /// The log is also trimmed early whenever it has grown by its budget divided by this.
 const ROUNDS_PER_LIMIT: u64 = 32;
+/// One regular round in so many also looks for what failed or late requests have left behind.
+const ROUNDS_PER_SWEEP: u64 = 8;
 
 impl Log {
     /// Trims the log whenever `progress` returns that of a planner, as it does on the leader.
@@ -33,14 +35,20 @@ impl Log {
         let interval = if self.is_billed() { BUCKET_INTERVAL } else { FOLDER_INTERVAL };
         let (mut trimmed, mut was_failing) = (Vec::new(), false);
         let (mut due, mut written_when_trimmed) = (Instant::now() + interval, 0);
+        let mut rounds = 0_u64;
         loop {
             sleep(LOOK_INTERVAL).await;
             let Some(progress) = progress() else { continue };
             let written: u64 = progress.streams.iter().map(|it| it.totals.stored_bytes).sum();
             if Instant::now() >= due {
                 due = Instant::now() + interval;
+                rounds += 1;
                 // If this fails, so does the trimming below, which says why.
-                _ = self.prune_reports(&progress).await;
+                if rounds.is_multiple_of(ROUNDS_PER_SWEEP)
+                    || progress.receivers.iter().any(|it| it.is_obsolete)
+                {
+                    _ = self.prune_reports(&progress).await;
+                }
             } else if was_failing
                 || !is_short_of_room(&progress, written.saturating_sub(written_when_trimmed))
             {
@@ -50,7 +58,8 @@ impl Log {
             if needed == trimmed {
                 continue;
             }
-            let result = self.trim(&needed).await;
+            let spared = if rounds.is_multiple_of(ROUNDS_PER_SWEEP) { &[] } else { &trimmed[..] };
+            let result = self.trim_further(spared, &needed).await;
             match &result {
                 Err(error) if !was_failing => {
                     warn!("cannot delete old segments of the log: {error}");
