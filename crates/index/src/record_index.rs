@@ -70,21 +70,31 @@ impl RecordIndex {
         } else if record.is_empty() {
             return Ok(Default::default());
         }
-        let (entries, errors) = size_check::count_if_large(format, record, rules)?;
-        let mut indexer = Indexer {
-            format,
-            record,
-            secret,
-            spans: Vec::with_capacity(entries.max(record.len() / 512)),
-            links: Vec::new(),
-            errors: Vec::with_capacity(errors),
-            ended_nanos: (u64::MAX, 0),
-            open: Default::default(),
-            examples: Examples::default(),
-            resource_examples: Examples::default(),
-            request: RequestFacts::default(),
+        let walk = |(entries, errors): (usize, usize), items_left| {
+            let mut indexer = Indexer {
+                items_left,
+                format,
+                record,
+                secret,
+                spans: Vec::with_capacity(entries.max(record.len() / 512)),
+                links: Vec::new(),
+                errors: Vec::with_capacity(errors),
+                ended_nanos: (u64::MAX, 0),
+                open: Default::default(),
+                examples: Examples::default(),
+                resource_examples: Examples::default(),
+                request: RequestFacts::default(),
+            };
+            otlp::walk(format, record, Some(rules), &mut indexer)
+                .map(|_| indexer)
+                .ok_or(Malformed::Record)
         };
-        otlp::walk(format, record, Some(rules), &mut indexer).ok_or(Malformed::Record)?;
+        let uncounted =
+            Some(walk((0, 0), size_check::UNCOUNTED_ITEMS_MAX)?).filter(|it| it.items_left > 0);
+        let mut indexer = match uncounted {
+            Some(indexer) => indexer,
+            None => walk(size_check::count(format, record, rules)?, usize::MAX)?,
+        };
         indexer.request.expansion.check_usual()?;
         let examples = std::mem::take(&mut indexer.examples);
         let Indexer {
@@ -226,6 +236,8 @@ struct Indexer<'a> {
     /// Those of the open resource, whose service may be named after its spans.
     resource_examples: Examples,
     request: RequestFacts,
+    /// How many more [items](size_check::UNCOUNTED_ITEMS_MAX) it takes. At 0 it has given up.
+    items_left: usize,
 }
 
 /// What the walk finds that only a receiver needs.
@@ -244,6 +256,13 @@ struct OpenMessage<'a> {
 }
 
 impl Indexer<'_> {
+    /// Counts so many `items`, and returns whether the walk goes on.
+    #[inline(always)]
+    fn takes(&mut self, items: usize) -> bool {
+        self.items_left = self.items_left.saturating_sub(items);
+        self.items_left > 0
+    }
+
     #[cold]
     fn push_links(&mut self, span: &[u8], operation: Option<Operation>) {
         if otlp::is_consumer(self.format, span) {
@@ -261,6 +280,11 @@ impl Indexer<'_> {
 impl Visitor for Indexer<'_> {
     #[inline(always)]
     fn span(&mut self, bytes: Range<usize>, facts: Result<Facts, BadSpan>) {
+        let links_max = facts
+            .map_or(0, |it| usize::from(it.has_links) * bytes.len() / size_check::LINK_BYTES_MIN);
+        if !self.takes(1 + links_max) {
+            return;
+        }
         self.request.expansion.span(bytes.clone(), facts);
         let span = &self.record[bytes];
         let Facts { trace_id, end_nanos, is_error, has_links, has_bad_id, operation, .. } =
@@ -289,6 +313,9 @@ impl Visitor for Indexer<'_> {
 
     #[inline(always)]
     fn fields(&mut self, level: Level, bytes: Range<usize>) {
+        if !self.takes(1) {
+            return;
+        }
         self.request.expansion.fields(level, bytes.clone());
         let (fields, more) = (&mut self.open[level as usize].fields, &self.record[bytes]);
         if fields.is_empty() {

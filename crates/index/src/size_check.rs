@@ -1,7 +1,7 @@
 //! The limits on one OTLP record, which receivers and collectors apply alike, but for that on its expansion.
 //!
-//! A large record gets a first walk, which counts what its index and its layout would hold. So one that
-//! must be refused takes no memory, and the index of any other is allocated once.
+//! The walk that indexes a record gives up if that is unusually dense. Another then counts what its index and its layout would hold. So one that
+//! must be refused takes little memory, and the index of any other is allocated once.
 //!
 //! A record of any size can expand too much, so its [`Expansion`] is also measured while it is indexed.
 
@@ -17,8 +17,16 @@ pub const RECORD_INDEX_BYTES_MAX: usize = 16 << 20;
 /// So is a record with more spans and links, because the list of its error spans, or that of its
 /// fingerprints, might not fit a message between nodes.
 const RECORD_ENTRIES_MAX: usize = 300_000;
-/// An entry takes at least two bytes of its record, so a shorter record need not be counted.
-const COUNTED_BYTES_MIN: usize = 2 * RECORD_ENTRIES_MAX;
+/// A record with fewer spans, links and runs of other fields than this cannot break those two limits.
+pub(super) const UNCOUNTED_ITEMS_MAX: usize = 100_000;
+const _: () = {
+    let item_bytes_max =
+        3 * size_of::<Range<u32>>() + size_of::<Fingerprint>() + ErrorSpan::BYTES_MAX;
+    assert!(UNCOUNTED_ITEMS_MAX <= RECORD_ENTRIES_MAX);
+    assert!(UNCOUNTED_ITEMS_MAX * item_bytes_max <= RECORD_INDEX_BYTES_MAX);
+};
+/// A link counts only if it has a trace ID.
+pub(super) const LINK_BYTES_MIN: usize = 16;
 /// An encoder writes the other fields of a message in two runs at most: before its children, and after.
 const USUAL_RUNS_MAX: u64 = 2;
 /// Each further run counts as this much besides its own size, because it is copied by itself. Millions of
@@ -215,15 +223,11 @@ impl RequestOutline {
     }
 }
 
-/// At most how many entries and how many errors the index of `record` has, if that is worth knowing in
-/// advance. Fails if the record must be refused.
-pub(super) fn count_if_large(
+/// At most how many entries and how many errors the index of `record` has. Fails if the record must be refused.
+pub(super) fn count(
     format: Format,
     record: &[u8],
     rules: &Rules,
 ) -> Result<(usize, usize), Malformed> {
-    if record.len() < COUNTED_BYTES_MIN {
-        return Ok((0, 0));
-    }
     Sizes::of(format, record, Some(rules)).map(|sizes| (sizes.entries(), sizes.errors))
 }
