@@ -81,6 +81,12 @@ pub struct Process {
     pub refusals: Option<(LogicalTime, Refusals)>,
 }
 
+/// Whether `report` says that senders can no longer use its receiver.
+fn is_leaving(report: &ReceiverReport) -> bool {
+    report.state == ReceiverState::Stopped
+        || report.is_draining && report.uptime_millis >= FOUND_AFTER_MILLIS
+}
+
 impl Process {
     pub fn resume(saved: KnownReceiver, confirmed: LogicalTime, now: LogicalTime) -> Self {
         let fault_millis_before = saved.fault_millis;
@@ -238,8 +244,6 @@ impl Process {
         };
         self.save_counters(&report, cut);
 
-        let is_leaving = report.state == ReceiverState::Stopped
-            || report.is_draining && report.uptime_millis >= FOUND_AFTER_MILLIS;
         let left = match had_break {
             true => Moment {
                 time: self.confirmed,
@@ -255,7 +259,7 @@ impl Process {
             self.saved.arrived = Moment { time: times.answered, at_millis: recovered_at };
         }
         self.judge_health(&report, last.health, times);
-        (was_accepting && !last.is_draining && (had_break || is_leaving)).then_some(left)
+        (was_accepting && !last.is_draining && (had_break || is_leaving(&report))).then_some(left)
     }
 
     fn save_counters(&mut self, report: &ReceiverReport, cut: u64) {
