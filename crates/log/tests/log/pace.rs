@@ -32,7 +32,7 @@ async fn segments_in_a_minute(spans: usize) -> u64 {
 
 #[tokio::test(start_paused = true)]
 async fn the_interval_between_writes_follows_the_load() {
-    assert_eq!([segments_in_a_minute(1).await, segments_in_a_minute(512).await], [105, 241]);
+    assert_eq!([segments_in_a_minute(1).await, segments_in_a_minute(4096).await], [105, 241]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -66,7 +66,7 @@ async fn append_beside_a_slow_upload(
     let send = async |number: u32| {
         sleep(Duration::from_millis(250) * number).await;
         let began = Instant::now();
-        appender.append(Request { spans: 512, ..plain(&number.to_string()) }).await.unwrap();
+        appender.append(Request { spans: 4096, ..plain(&number.to_string()) }).await.unwrap();
         began.elapsed().as_millis()
     };
     join_all((0..count).map(send)).await

@@ -129,8 +129,10 @@ fn receivers_are_not_blamed_when_the_collectors_were_cut_off() {
 fn a_slow_bucket_is_named() {
     let (mut world, latency_millis) = (World::new(0), Arc::new(AtomicU64::new(0)));
     let latency = latency_millis.clone();
-    let _bucket = serve(&mut world, move |_, _| {
-        std::thread::sleep(Duration::from_millis(latency.load(Relaxed)));
+    let _bucket = serve(&mut world, move |_, path| {
+        // A cut makes only this one request. It must take over 1.2 s to count as an outage.
+        let times = if path.contains("/log/bell/") { 2 } else { 1 };
+        std::thread::sleep(Duration::from_millis(times * latency.load(Relaxed)));
         Fate::Pass
     });
     let mut shop = Shop::start(&world, "--collectors 1 --assemblers 1");
