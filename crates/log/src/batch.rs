@@ -31,6 +31,8 @@ const BUCKET_INTERVAL: Duration = Duration::from_millis(250);
 const LINGERING_MAX: Duration = Duration::from_millis(350);
 /// That keeps each segment in the log as much longer, for which a smaller one may have no room.
 const LINGERING_LOG_BYTES_MIN: u64 = 64_000_000;
+/// Traces wait as much longer too, for which there is no time on a bucket whose writes usually take this long.
+const SLOW_WRITE_MIN: Duration = Duration::from_millis(150);
 const LIGHT_SPANS_MAX: usize = 4096;
 /// So much of a rest counts towards later intervals.
 const SAVED_MAX: Duration = Duration::from_secs(2);
@@ -124,6 +126,8 @@ pub struct Gatherer {
     usually_due: Instant,
     /// When that for a light load ends.
     lightly_due: Instant,
+    /// A moving average.
+    usual_write_time: Duration,
     /// When the last requests were answered, and their connections.
     answered: (Instant, BTreeSet<u32>),
 }
@@ -132,7 +136,14 @@ impl Gatherer {
     pub fn new(pace: Pace) -> Self {
         let now = Instant::now();
         let (batch, answered) = (Batch::default(), (now, BTreeSet::new()));
-        Self { pace, batch, usually_due: now, lightly_due: now - SAVED_MAX, answered }
+        Self {
+            pace,
+            batch,
+            usually_due: now,
+            lightly_due: now - SAVED_MAX,
+            usual_write_time: Duration::ZERO,
+            answered,
+        }
     }
 
     pub fn add(&mut self, queued: Queued) {
@@ -175,14 +186,15 @@ impl Gatherer {
     pub fn take(&mut self) -> Batch {
         let (now, requests) = (Instant::now(), self.batch.queued.len() as u32);
         let interval = self.pace.interval.min(self.pace.interval_per_request * requests);
+        let lingering = self.pace.lingering_max * u32::from(self.usual_write_time < SLOW_WRITE_MIN);
         self.usually_due = now + interval;
-        self.lightly_due =
-            self.lightly_due.clamp(now - SAVED_MAX, now) + interval + self.pace.lingering_max;
+        self.lightly_due = self.lightly_due.clamp(now - SAVED_MAX, now) + interval + lingering;
         std::mem::take(&mut self.batch)
     }
 
-    /// The requests of `batch` are being answered.
-    pub fn on_answered(&mut self, batch: &Batch) {
+    /// The requests of `batch` are being answered, whose write has taken this `time`.
+    pub fn on_answered(&mut self, batch: &Batch, time: Duration) {
+        self.usual_write_time = (7 * self.usual_write_time + time.min(2 * SLOW_WRITE_MIN)) / 8;
         self.answered =
             (Instant::now(), batch.queued.iter().map(|it| it.request.connection.0).collect());
     }

@@ -26,16 +26,19 @@ pub async fn ring(objects: &Objects) -> Result<(), StoreError> {
     if objects.folder.is_some() {
         return Ok(());
     }
-    objects.ensure(&name(count(objects, None).await?), Default::default()).await
+    objects.ensure(&name(count(objects).await?), Default::default()).await
 }
 
-/// The first missing number. If that is still the `known` one, finding it takes one read.
-pub async fn count(objects: &Objects, known: Option<u64>) -> Result<u64, StoreError> {
-    if let Some(known) = known
-        && !objects.exists(&name(known)).await?
-    {
-        return Ok(known);
+/// The bell's count. If one is `known`, this takes a single read, and returns `None` if the bell has rung since.
+pub async fn read(objects: &Objects, known: Option<u64>) -> Result<Option<u64>, StoreError> {
+    match known {
+        Some(known) => Ok((!objects.exists(&name(known)).await?).then_some(known)),
+        None => count(objects).await.map(Some),
     }
+}
+
+/// The first missing number.
+async fn count(objects: &Objects) -> Result<u64, StoreError> {
     let mut listing = objects.store.list(Some(&DIRECTORY.into()));
     while let Some(object) = listing.try_next().await? {
         let name = object.location.filename().and_then(|it| it.parse().ok());

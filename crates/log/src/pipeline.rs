@@ -53,6 +53,7 @@ enum Done {
 struct Closed {
     /// Counts the appender's batches.
     number: u64,
+    closed_at: Instant,
     batch: Batch,
     upload: Option<Upload>,
 }
@@ -158,7 +159,7 @@ impl Pipeline {
         self.timings.observe("gather", since.elapsed());
         self.batches += 1;
         self.unanswered.insert(self.batches, (since, batch.lingering));
-        Some(Closed { number: self.batches, batch, upload: None })
+        Some(Closed { number: self.batches, closed_at: Instant::now(), batch, upload: None })
     }
 
     fn upload(&self, closed: Closed) -> impl Future<Output = Done> + use<> {
@@ -187,9 +188,9 @@ impl Pipeline {
         self.health.set_room(writer.room());
         self.writer = Some(writer);
         self.failure = outcome.clone().err().map(|error| (error, Instant::now() + PROBE_INTERVAL));
-        let Some(Closed { number, batch, .. }) = closed else { return };
+        let Some(Closed { number, closed_at, batch, .. }) = closed else { return };
         self.unanswered.remove(&number);
-        self.gatherer.on_answered(&batch);
+        self.gatherer.on_answered(&batch, closed_at.elapsed());
         for queued in batch.queued {
             if !was_refused(&queued, &self.health) && queued.outcome.send(outcome.clone()).is_err()
             {

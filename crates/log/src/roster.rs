@@ -131,8 +131,9 @@ impl Survey {
         self.roster.rings_before_listing = self.roster.rings;
     }
 
-    pub fn on_bell(&mut self, rings: u64) {
-        if self.roster.rings.replace(rings) != Some(rings) {
+    /// Takes in what [reading the bell](crate::bell::read) has found.
+    pub fn on_bell(&mut self, rings: Option<u64>) {
+        if std::mem::replace(&mut self.roster.rings, rings) != rings {
             self.unsettle();
         }
     }
@@ -160,8 +161,10 @@ impl Survey {
             claimed.get(slot).map_or(!state.is_settled, Option::is_none)
                 || state.search_again_at.is_some_and(|at| at <= self.now)
         };
+        let lists = !self.has_listed && (self.has_bell_rung() || self.is_irregular());
         let round = Round {
-            lists: !self.has_listed && (self.has_bell_rung() || self.is_irregular()),
+            reads_bell: lists && self.roster.rings.is_none(),
+            lists,
             searches: self.unsearched.iter().copied().filter(is_due).collect(),
             ..Round::default()
         };

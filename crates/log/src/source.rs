@@ -115,6 +115,10 @@ impl LogSource {
         while let Some(round) = next {
             self.perform(caller, round, &mut survey).await?;
             next = survey.next_round();
+            // A search that was not foreseen is a listing, which takes a single round trip.
+            let (mut seen, searches) =
+                (self.seen.lock().unwrap(), next.iter().flat_map(|it| &it.searches));
+            searches.for_each(|&slot| seen[slot as usize].listed = None);
         }
         for (slot, end) in survey.claimed().into_iter().filter(|it| it.0 < SLOTS_MAX) {
             self.note_end(self.known(slot), end.unwrap_or(0)).await?;
@@ -139,7 +143,7 @@ impl LogSource {
         };
         let (answers, rings, reports, searched) = futures::join!(
             join_all(calls.into_iter().map(call)),
-            OptionFuture::from(reads_bell.then(|| bell::count(&self.log.objects, survey.rings()))),
+            OptionFuture::from(reads_bell.then(|| bell::read(&self.log.objects, survey.rings()))),
             OptionFuture::from(lists.then(|| self.log.reports())),
             OptionFuture::from((lists || !known.is_empty()).then(|| self.find_ends(&known))),
         );
