@@ -81,6 +81,16 @@ pub struct Process {
     pub refusals: Option<(LogicalTime, Refusals)>,
 }
 
+/// Whether its receiver has lately been paused or has failed. Its senders may have been held up for somewhat longer than it can
+/// tell, so its answers confirm only the cut before, like a report in the log.
+fn may_have_late_senders(report: &ReceiverReport) -> bool {
+    const PAUSE_MILLIS_MIN: u64 = 1_500;
+    const LATELY_MILLIS: u64 = 60_000;
+    [report.last_stall, report.last_fault].iter().any(|it| {
+        it.millis >= PAUSE_MILLIS_MIN && report.uptime_millis < it.until_millis + LATELY_MILLIS
+    })
+}
+
 /// Whether `report` says that senders can no longer use its receiver.
 fn is_leaving(report: &ReceiverReport) -> bool {
     report.state == ReceiverState::Stopped
@@ -357,7 +367,12 @@ impl Process {
     /// Takes it for what `report` says, if it had this `health` before.
     fn judge_health(&mut self, report: &ReceiverReport, health: ReceiverHealth, times: CutTimes) {
         // What a planner finds in the log in its first cut may be of any age.
-        let made_after = if report.is_answer { Some(times.requested) } else { times.previous };
+        let made_after = match report.is_answer {
+            true => {
+                times.previous.filter(|_| may_have_late_senders(report)).or(Some(times.requested))
+            }
+            false => times.previous,
+        };
         match (report.state, made_after) {
             (ReceiverState::Stopped, _) if health != ReceiverHealth::Stopped => {
                 self.saved.health = ReceiverHealth::Stopped;
