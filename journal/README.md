@@ -67,6 +67,8 @@ was doing other work too. Every answer was right.
 - [One sender must not harm the others](harmful-requests.md): a limit on expansion, a mark for one trace only, and rate limits for the log.
 - [Memory budgets](memory-budgets.md): one heap for all threads, and freed memory is returned near the budget.
 - [A slow bucket](slow-bucket.md): the waits came from requests that were made one after another, in every step.
+- [Calls are for news](calls-for-news.md): a cut asks the receivers and reads one object, and a write is followed by two reads.
+- [Few, large receivers](few-large-receivers.md): uploads beside the writer, an interval that follows the load, workers, and full batches in one step.
 - [Hedged requests](hedged-requests.md): a slow request to a bucket is sent again after the p95, and a create is told from its own copy by metadata.
 - [A bucket](bucket.md): its conditional write is tested at the start, and receipts keep a repair from changing a trace.
 - [Retention](retention.md): record a floor, then delete.

@@ -1,0 +1,64 @@
+# The bucket is for durability, and calls are for news
+
+## The problem
+
+Three quarters of what a receiver cost in requests were reports and listings. Each acknowledgement waited for a listing of all floors, and each cut for the slowest of one listing for each slot.
+A receiver's first write measured every slot, so 200 that started together made 40,000 listings at once. And a report that a cut finds in the bucket can confirm only the cut before, which adds 0.4 s to every trace.
+
+## How a call travels
+
+| Option | Verdict |
+|---|---|
+| gRPC with the nodes' mutual TLS, on a new port | Not built. That certificate opens every stream, and receivers, which face the senders, are not given it |
+| The port for OTLP | Not built. It has the senders' credentials and limits, and the collector would count as a sender |
+| Signed datagrams | Not built. They would be cheapest, but need a new port and their own retries |
+| **Signed HTTP requests on the port for metrics** | Chosen. Load balancers reach that port already, so there is no new flag or port |
+
+A receiver cannot know that its answer has arrived, so each question names the last answer that did. That needs the same collector for each cut, so the queries of a log no longer take turns.
+
+## How a cut learns of a new receiver
+
+| Option | Verdict |
+|---|---|
+| A listing for each cut | $33 a month, and it grows with the receivers |
+| A numbered series of registrations | 512 receivers would take 512 rounds to get a number each |
+| One object that is overwritten | A retry that lands late puts an old value back, and hides a newer change |
+| **A numbered series of empty objects, where losing the race counts as winning** | Chosen. `log/src/bell.rs` has the argument |
+
+## What follows a write
+
+| Option | Verdict |
+|---|---|
+| Nothing, under a lease | One round trip, but a frozen virtual machine would lose acknowledged spans |
+| A read of the slot's next claim | Claims could never be deleted, and every listing of the floors would grow with each restart |
+| **A read of the own claim, and of its revocation** | Chosen. Revocations are never listed, so they can stay. It takes 45 ms and costs a seventh of the listing |
+
+The first guess was that a valid claim is enough. It is not: an earlier holder may still write the next number, and that can be read and trimmed. So the first segment under a claim is still checked against the floors.
+
+## Numbers
+
+These are single runs of `etg-lab bench` with three receivers, against 8895fbfb at the same time, on a machine that was overloaded with other work. The new build also had other changes to the assemblers.
+
+| `target-sale --rate 600000`, in dollars a month | Before | After |
+|---|---|---|
+| Reports | 152 | 11 |
+| The check after each write | 161 | 27 |
+| Cuts | 195 | 3 |
+| Segments | 145 | 170 |
+
+All requests of `target-idle` went from $233 to $56 a month, of which the receivers and the cuts have $24. The aim for those was $10. A receiver still writes a report every 3.5 s, for $3.70 a month, because
+only a write shows within 5 s that it can no longer write.
+
+`every_cut_has_all_that_was_acknowledged_before_it` simulates receivers that take each other's slots, lost answers, hedged copies that land up to 12 s late, and trimming at once. It passed 1,500 seeds.
+
+## What it costs
+
+- An idle receiver notices a lost bucket after 5 s, and not after 2 s.
+- A slot's newest segments are in a written report after up to 3.5 s. If someone deletes them while both their receiver and the leader are lost, that can go unnoticed for so long.
+- **The 0.4 s had been slack.** In `senders_stay_paused_while_a_hold_runs_out`, a span was late by more than any node could see, and only that slack had kept its trace whole. So for a minute after a receiver's pause or fault, its answers confirm only the cut before.
+
+## What is left
+
+- While any receiver is silent, which is up to ten minutes after a loss, each cut lists all reports and floors.
+- A receiver lists them a few times when it starts. With `--log-size` it also measures every slot.
+- A folder is listed as before.
