@@ -1,7 +1,7 @@
 # 77. In the burst, the page, the OTLP exporter and JSON output fall behind
 
 **Status:** partly fixed
-**Known issue:** When a fifth of 2M spans/s fail, the page and `etg export otlp` fall behind by a minute or more, and `etg cat --format otlp-json` can fall behind too. Nothing is lost while retention keeps the traces, and `etg cat --format items` keeps up.
+**Known issue:** When a fifth of 2M spans/s fail, `etg cat` falls behind in the formats `tree` and `parquet`, and with conditions. Nothing is lost while retention keeps the traces.
 
 **How it showed.** The burst outputs 385,000 spans a second. On a store of a million failing spans, the page's index took 43,000 a second, JSON 74,000, lines 176,000 and
 the OTLP exporter 205,000.
@@ -30,7 +30,9 @@ The other two were looked into, and no fix was built.
 - The exporter reads a batch, encodes it and awaits the answer, one after another. The test counts only CPU time, so to overlap the wait would not help it. Without any of the kernel's share it would still take 0.4 s.
   It needs several threads and several requests in flight, each with its own batch in memory, and a checkpoint that moves only past what all of them have delivered. That was not built.
 
+**Since then** the page has a new index, and [exporters work on several threads](../parallel-export.md). The tree, Parquet and conditions still decode on one thread.
+
 **Cost.** `etg cat` takes up to about 60 MB more memory, and a tenth more CPU time.
 
-**Tests.** `cargo test -p etg -- json_is_converted_by_other it_prints_what_one_thread`. `pace::no_thread_of_a_reader_is_too_slow_for_the_burst` is still a known failure. It compares the CPU time of each reader's
+**Tests.** `cargo test -p etg -- json_is_converted_by_other it_prints_what_one_thread`. `pace::no_thread_of_a_reader_is_too_slow_for_the_burst` now passes. It compares the CPU time of each reader's
 busiest thread with the time that the burst takes to output the same spans.

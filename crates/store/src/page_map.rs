@@ -26,6 +26,9 @@ use crate::envelope::{CONTENT_BYTES_MAX, Envelope};
 /// The shared contexts of a part count as lying at this offset in the content of each of its pages.
 pub(crate) const SHARED_START: u64 = 1 << 40;
 
+const THREADS_MAX: usize = 4;
+const FRAMES_PER_THREAD_MIN: usize = 4;
+
 /// Where the bytes of a page are. The page's index stores this, so a change needs a new version of that.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct PageMap {
@@ -76,6 +79,28 @@ impl Frames {
             content += u64::from(content_bytes);
             Frame { stored: starts.0..stored, content: starts.1..content, hash }
         })
+    }
+
+    /// The whole content of their `object`. A large one is decompressed by several threads.
+    pub fn decompress(&self, object: &[u8]) -> Option<Vec<u8>> {
+        let bytes = self.frames.iter().map(|it| it.1 as usize).sum();
+        let mut content = (bytes <= CONTENT_BYTES_MAX).then(|| vec![0; bytes])?;
+        let (frames, mut rest) = (Vec::from_iter(self.iter()), &mut content[..]);
+        let frames_per_thread = frames.len().div_ceil(THREADS_MAX).max(FRAMES_PER_THREAD_MIN);
+        let mut jobs = frames.chunks(frames_per_thread).map(|run| {
+            let (first, last) = (&run[0], &run[run.len() - 1]);
+            let stored = &object[first.stored.start as usize..last.stored.end as usize];
+            let place = rest.split_off_mut(..(last.content.end - first.content.start) as usize);
+            move || place.is_some_and(|it| zstd::bulk::decompress_to_buffer(stored, it).is_ok())
+        });
+        let is_whole = match frames.len() > frames_per_thread {
+            true => std::thread::scope(|scope| {
+                let threads = Vec::from_iter(jobs.map(|job| scope.spawn(job)));
+                threads.into_iter().all(|it| it.join().expect("a panic ends the process"))
+            }),
+            false => jobs.all(|job| job()),
+        };
+        is_whole.then_some(content)
     }
 
     pub fn content(&self) -> Range<u64> {

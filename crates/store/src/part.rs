@@ -360,8 +360,9 @@ impl PartReader {
         &mut self,
         page: usize,
     ) -> Result<Option<(Page, PageHeader, PageNotes)>, StoreError> {
-        let Some((.., it)) = self.stored_page(page)? else { return Ok(None) };
-        let page = || Some((Page(it.content()?), it.header()?, PageNotes::of(&it)?));
+        let Some((_, name, it)) = self.stored_page(page)? else { return Ok(None) };
+        let content = Frames::of(&name, &it, 0).and_then(|frames| frames.decompress(&it.bytes()));
+        let page = || Some((Page(content?), it.header()?, PageNotes::of(&it)?));
         page().ok_or_else(|| StoreError::damaged(&self.name, "damaged")).map(Some)
     }
 
