@@ -106,6 +106,8 @@ was doing other work too. Every answer was right.
 - [A security review](security-review.md): what was attacked, what gave way, and what held.
 - [The lab](lab.md): benchmarks and checkers are a program of their own, on one harness.
 - [Stalls](stalls.md): a black-box test for each stall of the first engine, and the causes and cures of four in the second.
+- [The split of the crates](split-of-the-crates.md): `core` and `cluster` became thirteen, along the imports that they had.
+- [Parallel export](parallel-export.md): pages and batches on threads, many requests in flight, and shares among processes.
 - [The size of the engine](engine-size.md): what was simplified after the rewrite, and what was not worth it.
 - [Changed fault tests](changed-tests.md): an independent reading of each test that was changed after it had failed, and their restoration.
 - [What the fixes have cost](cost-of-the-fixes.md): longer waits after faults, a larger log, and the benchmarks before and after.

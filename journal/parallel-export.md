@@ -1,0 +1,40 @@
+# Exporters on several threads and in several processes
+
+**Problem.** A burst at 2M spans/s outputs 385,000 spans a second, and the OTLP exporter sent 60,000 to 90,000 ([bug 77](bugs/77-readers-fall-behind.md)). One thread decompressed a page, expanded each span with its resource,
+parsed that again, copied it three times into a request, and then waited for the answer. At 30 ms and 2 MB a request, the wait alone allows 58,000 spans a second.
+
+## Within a process
+
+| Option | Judgement, on paper unless a figure is given |
+|---|---|
+| Many fixed shares, each a whole exporter on a thread | The least code. But each share polls the plans and saves a checkpoint, which is $26 a month for each in the smallest cluster |
+| A thread for each part | Checkpoints need no arithmetic. But parts are large in a backlog, just when speed matters, and then only one is worked on |
+| **A thread for each page, and one for each batch** | Chosen. A trace that a page's end divides is joined in order, and spans share their resources until they are encoded, in one copy |
+| Grouping a request's spans by resource | It would save about half of the bytes, but spans would no longer be in order of start time |
+
+Requests in flight grow by one with each acceptance, up to 32, and fall to one after any other answer. Answers are dealt with in the order of the output, so the checkpoint, the halving and the backlog are as they were.
+A failure of a request that was sent before an earlier one failed is not counted, or 32 copies of one `Retry-After` would be waited for in turn. Kafka's transactions take batches for 300 ms in a burst.
+
+## Among processes
+
+| Question | Choice | The other way |
+|---|---|---|
+| What is a share? | A range of trace keys. A part that two shares overlap is read by both | Parts in turn would read nothing twice, but a late record could overtake its trace in Kafka |
+| How many? | `--shares`, a power of two that only rises | Following the number of processes would give up the order of a topic whenever a standby starts |
+| How does the number change? | A half begins where its parent stopped. In Kafka, the parent's last transaction says so, which fences whoever still runs it | A mark in the store alone repeats traces once the store is put back from a backup |
+| Who runs which? | Each process works that out from heartbeats in the store | Leases would need a clock, and nothing but effort depends on the answer |
+
+An independent check found that shares put records between the fragments of another share's trace, which broke a consumer that joined consecutive ones. Giving each partition to one share would cure that, but partitions go by Kafka's hash of the ID
+and parts by the store's, so every share would decompress all output. The manual now tells users of `--shares` to join by key. Without that flag nothing has changed.
+
+A share that retention was told to pass cannot count its loss, as plans count only the whole output.
+
+## Measured
+
+One run of `etg-lab bench target-burst --rate 1000000 --seconds 25 --readers store,backend --latency constant`, in the tests' build on a very busy machine: the backend had all 208,413 traces, the last 0.14 s after the store's reader.
+The exporter took 4.5 µs for each span that it sent, against 9 to 12 before, and 186 MB. The steps were not timed apart, and Kafka was not timed.
+
+`etg cat --format otlp-json` took 24 µs of CPU for a generated span, and now takes 9, with the same bytes for a million spans. The converter allocated a list for each message and formatted each key.
+It now keeps one stack of fields, and writes a string attribute directly. A large page is decompressed by four threads, which takes that work off the thread that prints.
+
+**A mistake.** The first version dropped the spans of a trace that a page's end divided. Four tests failed on that.
