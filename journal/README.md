@@ -118,3 +118,4 @@ was doing other work too. Every answer was right.
 - [Migrating old stores](migration.md): copying the output, and reading the old lookback again without repeating it.
 - [Redacting attributes](redaction.md): why receivers do it, and on the wire format.
 - [The release build](release-build.md): where its time goes, what was saved, and how the packages are made.
+- [Running the shards](running-the-shards.md): errors grouped by shard, threads, the number of shards, and open windows.

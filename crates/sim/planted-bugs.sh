@@ -137,7 +137,7 @@ plant never-hedge 'a_call_to_a_silent_collector a_collector_is_cut_from an_assem
 plant silent-node-is-no-suspect a_call_to_a_silent_collector \
     'self.suspect(silent.node, "it is silent or stuck")' '()'
 plant working-node-is-silent 'losing_one_broker not_made_twice' \
-    'health.is_some_and(|health| health.stuck_for.is_none())' 'false'
+    'it.stuck_for <= Some(patience.while_stuck)' 'false'
 plant unreachable-node-is-no-suspect refuses_connections \
     'self.suspect(node, reason)' '()'
 plant suspects-never-recover gets_its_work_back \
@@ -687,14 +687,10 @@ plant short-log-keeps-the-lookback 'a_short_log_marks too_small_for_the_lookback
     'self.affordable_from(owed_from, wanted_from.min(needs.searches_from))' 'None::<LogicalTime>'
 plant nothing-is-forgotten is_delivered_after_the_lookback_is_marked \
     'forgotten.fold(last.forgotten_until_millis, Ord::max)' '0'
-plant shards-change-before-they-are-saved changes_again_before \
-    'is_saved || last.earlier_sharding.is_none()' 'true'
 plant errors-are-admitted-at-once a_few_at_a_time \
     'it.errors <= self.admitted_errors_max()' 'true'
 plant rows-need-only-their-own-window a_few_at_a_time \
     'needs.window.min(window)' 'window'
-plant shards-never-change 'pass_to_more_and_to_fewer different_numbers_of_shards' \
-    'count != wanted.count' 'false'
 
 file=planner/src/reconfiguring.rs
 plant longer-reach-stays-in-force a_mistyped_reach \
@@ -748,9 +744,31 @@ file=rpc/src/dispatch/peers.rs
 plant stuck-is-not-compared slow_for_all_assemblers \
     '*it <= self.watchdog.stalled_lately() * STUCK_FACTOR' 'false'
 
+file=planner/src/sharding.rs
+plant shards-change-before-they-are-saved changes_again_before \
+    'is_saved || last.earlier_sharding.is_none()' 'true'
+plant shards-never-change 'pass_to_more_and_to_fewer different_numbers_of_shards' \
+    'count != wanted' 'false'
+plant a-shard-for-each-assembler 'light_traffic_has_one_shard the_number_of_shards_follows_the_load' \
+    'if pace.saves_requests' 'if false'
+
+file=planner/src/backpressure.rs
+plant no-shard-runs-ahead a_shard_runs_ahead \
+    'AHEAD_FACTOR: usize = 4' 'AHEAD_FACTOR: usize = 1'
+
+file=store/src/error_groups.rs
+plant only-the-first-group-is-read find_their_errors_in_the_groups \
+    'first..first + 1 + groups.count()' 'first..first + 1'
+
 file=leader/src/writing.rs
+plant no-plan-is-enclosed healthy_assemblers_read_no_plan \
+    'shard, Enclosure::BYTES_MAX' 'shard, 0'
+
+file=leader/src/assignment.rs
+plant shard-is-never-handed-back a_stand_in_goes_on_while \
+    'owner.node != home' 'false'
 plant shard-is-handed-back-at-once holds_on_to_a_shard \
-    'started < until' 'false'
+    '.clamp(KEPT_MIN, KEPT_MAX)' '.min(Duration::ZERO)'
 
 file=senders/src/outages.rs
 file=senders/src/losses.rs plant age-marks-nothing marked_by_its_own_age \

@@ -1,7 +1,7 @@
 //! The driver performs the planner's actions, and tells it what has come of them. It decides nothing
 //! itself but which node gets each call. This is what all of its actions share.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -14,6 +14,7 @@ use etg_store::StoreError;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
+use super::assignment::Assignment;
 use super::halt::{Halt, retry};
 use super::retention::Retainer;
 
@@ -38,8 +39,7 @@ pub struct Driver<'a> {
     pub gaps: Mutex<Arc<Gaps>>,
     /// Notified when the planner has been given an event.
     pub changed: Notify,
-    /// For each shard of the table, who has written its last part, and until when that one keeps it in any case.
-    pub keepers: Mutex<BTreeMap<u32, (usize, Instant)>>,
+    pub assignment: Mutex<Assignment>,
     /// The plan that was just stored, until its window is begun, and the number of gaps by then.
     pub fresh: Mutex<Option<(etg_store::StoredPlan, usize)>>,
     pub queries: AtomicU64,
@@ -74,7 +74,7 @@ impl<'a> Driver<'a> {
             collectors: assembler.collectors(),
             gaps: Mutex::default(),
             changed: Notify::new(),
-            keepers: Mutex::default(),
+            assignment: Mutex::new(Assignment::new(assemblers.count())),
             turns: Mutex::default(),
             fresh: Mutex::default(),
             queries: AtomicU64::new(0),

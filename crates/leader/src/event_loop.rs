@@ -242,7 +242,7 @@ impl Driver<'_> {
                     .chain([stages.time("store_plan", self.create_plan(plan, entries)).boxed()])
                     .collect()
             }
-            Action::Assemble { plan, is_adopted } => vec![self.assemble(plan, is_adopted).boxed()],
+            Action::Assemble { plan, is_adopted } => self.begin_window(plan, is_adopted),
             Action::Finish { last, part_summaries } => {
                 vec![self.finish(last, part_summaries).boxed()]
             }

@@ -2,9 +2,11 @@
 //!
 //! `leadership` decides which node that is. There a `driver` performs the planner's actions: its
 //! `event_loop` starts them, `reading` has those on the collectors, and `writing` those on the store.
+//! `assignment` says which assembler has each shard.
 //! The leader also looks for new settings (`reconfiguring`), deletes old windows (`retention`), keeps the span metrics (`counting`), and logs
 //! what traces wait for (`wait_log`).
 
+mod assignment;
 mod counting;
 mod driver;
 mod event_loop;

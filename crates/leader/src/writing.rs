@@ -5,14 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use etg_assembler::Assembler;
-use etg_core::{BlockEntry, PartSummary, Plan, WindowId};
+use etg_core::{BlockEntry, PartSummary, Plan, Sharding, WindowId};
 use etg_planner::{Cause, Event, Failure, Task};
 use etg_rpc::protocol::{Answer, Call, CallError, Enclosure};
 use etg_rpc::{CallStatus, Patience};
 use etg_span::{Format, Shard};
 use etg_store::{PartStatus, StoreError};
-use futures::future::{OptionFuture, join};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::future::{BoxFuture, OptionFuture, join};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{debug, info, warn};
 
@@ -31,20 +31,18 @@ const LAST_DELETIONS_AT_ONCE: usize = 4;
 const STORE_PROBE_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Whoever takes a shard over in a backlog must read much of that again, which takes seconds and slows all others.
-/// So its assembler is first given this long, in which a busy machine or disk usually recovers.
+/// So its assembler may be silent for this long, in which a busy machine or disk usually recovers.
 const BACKLOG_PATIENCE: Duration = Duration::from_secs(3);
 /// A takeover takes at least this long for each held row that does not fit the memory. If that adds up to a dear one,
 /// an assembler may be silent for as long, which at most doubles the wait if it is really gone.
 const SPILLED_ROW_TIME: Duration = Duration::from_micros(40);
 const DEAR_TAKEOVER: Duration = Duration::from_secs(1);
+const PATIENCE_MAX: Duration = Duration::from_secs(60);
+/// A takeover takes about this long for each row. An assembler that answers probes may be stuck for as long.
+const ROW_TIME: Duration = Duration::from_micros(30);
 
 /// So many numbers fit a request to an assembler.
 const CUT_OFF_NAMED_MAX: usize = 256;
-/// Handing a shard back is a takeover too. So a stand-in keeps it for this many times as long as its own has taken.
-const KEPT_FACTOR: u32 = 8;
-/// It keeps it at least until the traces that its own has delayed are out, which is this long after their reach.
-const KEPT_BEYOND_REACH: Duration = Duration::from_secs(4);
-const KEPT_MAX: Duration = Duration::from_secs(60);
 
 impl Driver<'_> {
     pub async fn create_plan(&self, plan: Arc<Plan>, entries: Vec<BlockEntry>) -> Performed {
@@ -104,10 +102,35 @@ impl Driver<'_> {
         )
     }
 
+    /// The tasks that have the parts of a window written.
+    pub fn begin_window(&self, plan: Arc<Plan>, is_adopted: bool) -> Vec<BoxFuture<'_, Performed>> {
+        let (enclosures, mut tasks) =
+            (self.enclosures(plan.window).unwrap_or_default(), Vec::new());
+        if let Some(table) = plan.table.as_ref().filter(|_| plan.shards > 0) {
+            let assignment = &mut *self.assignment.lock().unwrap();
+            assignment.begin(plan.window, (table.sharding, table.earlier_sharding));
+            for (shard, enclosure) in plan.shards().zip(&enclosures) {
+                let home = assignment.returning_home(table.sharding, shard);
+                if let Some(home) = home.filter(|&it| !self.assemblers.is_suspect(it)) {
+                    let call = self.call_for(plan.window, shard, Some(enclosure.clone()));
+                    tasks.push(
+                        self.hand_back(home, (table.sharding, shard), plan.window, call).boxed(),
+                    );
+                }
+            }
+        }
+        tasks.push(self.assemble(plan, is_adopted, enclosures).boxed());
+        tasks
+    }
+
     /// Returns once every part of the window is in the store.
-    pub async fn assemble(&self, plan: Arc<Plan>, is_adopted: bool) -> Performed {
-        let (started, mut enclosures) =
-            (Instant::now(), self.enclosures(plan.window).into_iter().flatten());
+    async fn assemble(
+        &self,
+        plan: Arc<Plan>,
+        is_adopted: bool,
+        enclosures: Vec<Enclosure>,
+    ) -> Performed {
+        let (started, mut enclosures) = (Instant::now(), enclosures.into_iter());
         let parts = stream::iter(plan.shards())
             .map(|shard| self.finish_part(&plan, shard, is_adopted, enclosures.next()));
         let at_once = if plan.table.is_some() { usize::MAX } else { self.assemblers.count() };
@@ -203,42 +226,72 @@ impl Driver<'_> {
         Ok(status)
     }
 
+    /// The order in which assemblers are asked for a part of the window rule. Each is given parts in turn.
+    fn in_turn(&self, plan: &Plan, shard: Shard) -> Vec<usize> {
+        let (turn, count) =
+            (plan.window.0.wrapping_mul(plan.shards.into()), self.assemblers.count());
+        let first = (turn.wrapping_add(shard.index().into()) % count as u64) as usize;
+        let mut order = Vec::from_iter((first..count).chain(0..first));
+        // Among many assemblers the leader is asked last, as a part would slow its planning.
+        order.sort_by_key(|&node| node == self.id && count >= 8);
+        order
+    }
+
+    fn call_for(&self, window: WindowId, shard: Shard, enclosure: Option<Enclosure>) -> Call {
+        let cut_off =
+            self.collectors.without_source().into_iter().take(CUT_OFF_NAMED_MAX).collect();
+        Call::Assemble { window, shard: shard.index(), cut_off, enclosure }
+    }
+
+    /// Asks the `home` of a shard that has a stand-in for its part too, so that it builds its table.
+    async fn hand_back(
+        &self,
+        home: usize,
+        shard: (Sharding, Shard),
+        window: WindowId,
+        call: Call,
+    ) -> Performed {
+        let started = Instant::now();
+        let answer =
+            timeout(PATIENCE_MAX, self.assemblers.ask([home].into_iter(), &call, |_| ())).await;
+        self.assignment.lock().unwrap().on_return(
+            shard,
+            window,
+            matches!(answer, Ok(Ok(_))).then(|| started.elapsed()),
+        );
+        Ok(None)
+    }
+
     async fn have_assembled(
         &self,
         plan: &Plan,
         shard: Shard,
         enclosure: Option<Enclosure>,
     ) -> Result<PartSummary, StepError> {
-        let (window, count) = (plan.window, self.assemblers.count());
-        // A shard of a table stays with one assembler. Other parts are given to each in turn.
-        let turn = if plan.table.is_some() { 0 } else { window.0.wrapping_mul(plan.shards.into()) };
-        let home = (turn.wrapping_add(shard.index().into()) % count as u64) as usize;
-        let (started, keeper) =
-            (Instant::now(), self.keepers.lock().unwrap().get(&shard.index()).copied());
-        let first = keeper.filter(|&(_, until)| started < until).map_or(home, |(node, _)| node);
-        // Among many assemblers the leader is asked last, as a part would slow its planning.
-        let is_spared = |&node: &usize| node == self.id && count >= 8 && plan.table.is_none();
-        let order = (first..count).chain(0..first);
-        let order = order.clone().filter(|node| !is_spared(node)).chain(order.filter(is_spared));
+        let (window, started, sharding) =
+            (plan.window, Instant::now(), plan.table.as_ref().map(|it| it.sharding));
+        let order = match sharding {
+            Some(sharding) => self.assignment.lock().unwrap().order(sharding, shard),
+            None => self.in_turn(plan, shard),
+        };
         let on_status = |status: CallStatus| {
             if let CallStatus::Silent = status {
                 let reason = format!("no assembler gets on with window {window}");
                 self.on_delay(Task::Assemble(window))(Failure { cause: Cause::Assemblers, reason });
             }
         };
-        let cut_off =
-            self.collectors.without_source().into_iter().take(CUT_OFF_NAMED_MAX).collect();
-        let call = Call::Assemble { window, shard: shard.index(), cut_off, enclosure };
-        let patience = self.patience();
-        match self.assemblers.ask_patiently(order, &call, patience, on_status).await {
+        let (call, patience) = (self.call_for(window, shard, enclosure), self.patience(plan));
+        match self.assemblers.ask_patiently(order.iter().copied(), &call, patience, on_status).await
+        {
             Ok((node, Answer::Assembled(summary, tallies))) => {
                 self.handle(Event::Tallied(tallies));
-                if plan.table.is_some() && (node != first || keeper.is_none_or(|it| it.0 != node)) {
-                    let reach =
-                        Duration::from_millis(plan.settings.bounds.reach.millis.unwrap_or(0));
-                    let kept = (started.elapsed() * KEPT_FACTOR).max(reach + KEPT_BEYOND_REACH);
-                    let until = Instant::now() + kept.min(KEPT_MAX);
-                    self.keepers.lock().unwrap().insert(shard.index(), (node, until));
+                if let Some(sharding) = sharding {
+                    self.assignment.lock().unwrap().on_answer(
+                        (sharding, shard),
+                        window,
+                        [order[0], node],
+                        started,
+                    );
                 }
                 Ok(summary)
             }
@@ -247,16 +300,23 @@ impl Driver<'_> {
         }
     }
 
-    fn patience(&self) -> Patience {
-        let (is_backlog, rows) = self.with_planner(|it| (it.is_in_lockstep(), it.spilled_rows()));
-        let takeover = SPILLED_ROW_TIME.saturating_mul(rows.try_into().unwrap_or(u32::MAX));
+    /// The dearer a takeover would be, the longer the assembler that is asked for a part of `plan` may go without progress.
+    fn patience(&self, plan: &Plan) -> Patience {
+        if plan.table.is_none() {
+            return Patience::default();
+        }
+        let (is_backlog, spilled, rows) =
+            self.with_planner(|it| (it.is_in_backlog(), it.spilled_rows(), it.rows_per_shard()));
+        let time_for = |rows: u64, each: Duration| {
+            each.saturating_mul(rows.try_into().unwrap_or(u32::MAX)).min(PATIENCE_MAX)
+        };
+        let for_spilled =
+            Some(time_for(spilled, SPILLED_ROW_TIME)).filter(|&it| it >= DEAR_TAKEOVER);
         Patience {
-            at_first: if is_backlog { BACKLOG_PATIENCE } else { Duration::ZERO },
-            with_silence: if takeover < DEAR_TAKEOVER {
-                Duration::ZERO
-            } else {
-                takeover.min(KEPT_MAX)
-            },
+            with_silence: for_spilled
+                .max(is_backlog.then_some(BACKLOG_PATIENCE))
+                .unwrap_or_default(),
+            while_stuck: time_for(rows, ROW_TIME),
         }
     }
 

@@ -105,8 +105,10 @@ impl Planner {
         let ends = self.ends.iter().map(|end| end.furthest).collect();
         let (held_due, is_otlp) = (self.table.next_due, self.setup.settings.hold.is_some());
         let windows = self.windows();
-        let unowned =
-            (self.setup.pace.unowned_blocks_max, windows.earliest_entry(&windows.start()));
+        let unowned = (
+            self.setup.pace.unowned_blocks_max / self.shard_count(),
+            windows.earliest_entry(&windows.start()),
+        );
         let (reach_millis, senders) = (reach.millis, self.setup.settings.senders);
         let schedule = Schedule { interval, reach_millis, held_due, is_otlp, senders, unowned };
         self.cuts.finish_query(now, Found { ends, is_new, reports }, schedule);

@@ -17,6 +17,7 @@
 //! `state` holds what the planner knows. `cutting`, `indexing` and `planning` each advance it by their
 //! steps, and `machine` passes time and events to them. `reconfiguring` changes the settings, `table`
 //! keeps what the table of traces needs, `waiting` lets its rows wait for senders, and `room` decides what a short log of requests keeps.
+//! `sharding` chooses the number of shards, and `backpressure` how many windows may be open.
 //!
 //! A planner holds nothing that it could not get back from the plans and the streams, so it may be
 //! dropped at any point. Several may run at once: the store accepts one plan for each window, and a
@@ -25,6 +26,7 @@
 //! Whoever drives the [`Planner`] performs each action until it succeeds, and reports failed
 //! attempts as [`Event::Delayed`].
 
+mod backpressure;
 mod clock;
 mod cuts;
 mod cutting;
@@ -41,6 +43,7 @@ mod progress;
 mod receivers;
 mod reconfiguring;
 mod room;
+mod sharding;
 mod state;
 mod table;
 mod waiting;

@@ -47,7 +47,7 @@ impl Planner {
             Event::Indexed(interval, outcome) => self.on_indexed(now, interval, outcome),
             Event::Capacity(capacity) => self.capacity = capacity,
             Event::PlanCreated { bytes } => self.on_plan_created(now, bytes),
-            Event::WindowFinished(window, parts) => self.on_finished(window, parts),
+            Event::WindowFinished(window, parts) => self.on_finished(now, window, parts),
             Event::Tallied(tallies) => self.learner.add(tallies, self.cuts.indexed_until.logical),
             Event::Settings { revision, settings } => self.on_settings(now, revision, settings),
             Event::Expired(window) => self.expired_below = self.expired_below.max(window),

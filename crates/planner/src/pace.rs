@@ -9,6 +9,10 @@ const ROWLESS_BYTES: u64 = 44 << 20;
 const BUDGET_BYTES_PER_ROW: u64 = 3_700;
 /// No more than one row is admitted for every so many bytes of [`Pace::error_bytes_max`].
 const PLANNED_BYTES_PER_ROW: usize = 128;
+/// A budget of 256 MiB has room for so many rows. About an eighth of what a larger one adds is for the planner's error spans.
+const ROWS_OF_SMALL_BUDGET: u64 = 60_000;
+/// No plan then comes near the size of the largest object.
+const ERROR_BYTES_MAX: usize = 128 << 20;
 /// The smallest budget has this much for the blocks that wait to be owned, and larger ones an eighth of what they add.
 const UNOWNED_BYTES_MIN: u64 = 12 << 20;
 const BUDGET_BYTES_MIN: u64 = 64 << 20;
@@ -25,10 +29,11 @@ pub struct Pace {
     pub cut_interval: Duration,
     /// Whatever has changed is recorded in a plan after this long, even if no window is due.
     pub plan_interval: Duration,
-    /// When catching up, a window owns about this many spans, over all streams.
+    /// When catching up, a window owns about this many spans, over all streams. With a table of traces, that
+    /// is for every four shards.
     pub window_spans_max: u64,
-    /// Backpressure: no plan is made while this many windows lack parts. Indexing then stops too,
-    /// once another window's worth is waiting.
+    /// Backpressure: no plan is made while this many windows lack parts, unless shards have the memory
+    /// to run ahead. Indexing then stops too, once another window's worth is waiting.
     pub unfinished_max: usize,
     /// The size of a block.
     pub block_bytes: usize,
@@ -46,6 +51,15 @@ pub struct Pace {
     pub unowned_blocks_max: u64,
     /// A window gets a shard for about this much output, while there are assemblers to take them.
     pub shard_bytes: u64,
+    /// With a table of traces, one shard keeps up with so much traffic if a fifth of its traces fail.
+    pub shard_spans_per_second: u64,
+    /// The table has at least so many shards, if there are threads for them.
+    pub shards_min: u32,
+    /// How many shards of the table one assembler can work on at once.
+    pub threads: u32,
+    /// Requests to the store cost money. So assemblers may go without a shard, and calm traffic makes a window only once in
+    /// each `plan_interval`.
+    pub saves_requests: bool,
 }
 
 impl Default for Pace {
@@ -61,6 +75,10 @@ impl Default for Pace {
             rows_max: u64::MAX,
             unowned_blocks_max: u64::MAX,
             shard_bytes: 32 << 20,
+            shard_spans_per_second: 250_000,
+            shards_min: 1,
+            threads: 1,
+            saves_requests: false,
         }
     }
 }
@@ -87,12 +105,18 @@ impl Pace {
     /// The same for the table of traces on so many `assemblers`. A window admits whole plans, so the errors of a full
     /// plan, which take a quarter of `error_bytes_max`, must be no more than half of the rows that fit.
     pub(super) fn for_table(self, assemblers: usize) -> Self {
-        let rows_max = self.rows_max.min((self.error_bytes_max / PLANNED_BYTES_PER_ROW) as u64);
+        let error_bytes_max = match self.rows_max {
+            u64::MAX => self.error_bytes_max,
+            rows => self.error_bytes_max.max(
+                rows.saturating_sub(ROWS_OF_SMALL_BUDGET) as usize * 4 * PLANNED_BYTES_PER_ROW,
+            ),
+        };
+        let rows_max = self.rows_max.min((error_bytes_max / PLANNED_BYTES_PER_ROW) as u64);
         let fitting = self.rows_max.saturating_mul((2 * assemblers * ErrorSpan::BYTES_MAX) as u64);
         Self {
             rows_max,
-            unowned_blocks_max: self.unowned_blocks_max / assemblers.max(1) as u64,
-            error_bytes_max: fitting.min(self.error_bytes_max as u64) as usize,
+
+            error_bytes_max: fitting.min(error_bytes_max.min(ERROR_BYTES_MAX) as u64) as usize,
             ..self
         }
     }

@@ -50,12 +50,10 @@ impl Planner {
     }
 
     pub(super) fn poll_plan(&mut self, now: Instant) -> Option<Action> {
-        let is_one_by_one = self.is_in_lockstep || self.awaits_giant() || self.was_plan_giant;
-        let unfinished_max = if is_one_by_one { 1 } else { self.setup.pace.unfinished_max };
         // Only the planner of the first window after a rewind is told of that, so its plan must have what follows from it.
         let is_blocked = self.storing.is_some()
             || self.cuts.receivers.is_rewound
-            || self.open_windows.len() >= unfinished_max
+            || !self.has_room_for_window(now)
             || self.is_giant_requested() && !self.has_unsaved_failure();
         if is_blocked || self.stored.as_ref().is_some_and(|plan| plan.is_last()) {
             return None;
@@ -70,7 +68,7 @@ impl Planner {
         self.owns_unsettled = self.may_own_unsettled();
         let end = self.windows().watermark();
         let is_due = has_ended
-            || self.is_window_due(&end, now)
+            || self.is_window_due(&end, now) && (is_old || !self.is_calm())
             || self.has_unsaved_failure()
             || self.is_first_plan_due();
         if !(is_due || is_old || self.is_plan_full()) {
@@ -88,7 +86,8 @@ impl Planner {
         }
         self.has_trimming_failed = false;
         self.probed_store_at = probes_store.then_some(now).or(self.probed_store_at);
-        self.is_in_lockstep = self.needs_lockstep(&plan);
+        self.note_backlog(&plan);
+        self.note_need_of_shards();
         self.was_plan_full = self.is_plan_full();
         self.was_plan_giant = self.is_giant(self.unplanned.error_bytes);
         for (history, stream) in self.histories.iter_mut().zip(&plan.streams) {
@@ -230,7 +229,7 @@ impl Planner {
         let is_hiccup = ripe.spans <= HICCUP_WINDOWS_MAX * self.window_spans();
         let spans_max = match is_hiccup && ripe.errors < ripe.spans / SPARSE_SPANS_PER_ERROR {
             true => ripe.spans,
-            false => self.window_spans().min(self.capacity.pullable_spans / 2).max(1),
+            false => self.window_spans().min(self.capacity.pullable_spans / 6).max(1),
         };
         let is_small =
             |it: Counts| it.spans <= spans_max && it.errors <= self.admitted_errors_max() / 2;
@@ -338,18 +337,22 @@ impl Planner {
     fn open(&mut self, plan: Arc<Plan>, is_adopted: bool, now: Instant) {
         self.start_waiting(Task::Assemble(plan.window), now);
         self.ready.push_back(Action::Assemble { plan: plan.clone(), is_adopted });
-        self.open_windows.push_back(OpenWindow { plan, parts: None });
+        let planned_at = (!is_adopted).then_some(self.planned_at);
+        self.open_windows.push_back(OpenWindow { plan, planned_at, parts: None });
     }
 
     /// Readers take windows in order, so a window counts as output only once all before it are.
-    pub(super) fn on_finished(&mut self, window: WindowId, parts: Vec<PartSummary>) {
+    pub(super) fn on_finished(&mut self, now: Instant, window: WindowId, parts: Vec<PartSummary>) {
         self.waits.remove(&Task::Assemble(window));
         let finished = self.open_windows.iter_mut().find(|open| open.plan.window == window);
         finished.expect("only open windows are assembled").parts = Some(parts);
-        while let Some(OpenWindow { plan, parts }) =
+        while let Some(OpenWindow { plan, planned_at, parts }) =
             self.open_windows.pop_front_if(|it| it.parts.is_some())
         {
             let parts = parts.unwrap_or_default();
+            if let Some(took) = planned_at.filter(|_| plan.shards > 0).map(|at| now - at) {
+                self.window_time = Some((self.window_time.unwrap_or(took) * 7 + took) / 8);
+            }
             self.on_tables_stepped(&plan, &parts);
             // A damaged part has no summary, and readers must run into it.
             let is_quiet = parts.iter().filter(|it| it.is_empty()).count() == plan.shards as usize;

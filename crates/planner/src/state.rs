@@ -60,6 +60,8 @@ pub(super) struct KnownEnd {
 #[derive(Debug)]
 pub(super) struct OpenWindow {
     pub plan: Arc<Plan>,
+    /// Unless it was adopted.
+    pub planned_at: Option<Instant>,
     /// Once all its parts are written.
     pub parts: Option<Vec<PartSummary>>,
 }
@@ -104,8 +106,16 @@ pub struct Planner {
     /// When it last made a plan for that reason.
     pub(super) probed_store_at: Option<Instant>,
     pub(super) open_windows: VecDeque<OpenWindow>,
-    /// The newest window is to be finished before the next is planned.
-    pub(super) is_in_lockstep: bool,
+    /// The newest window owns a large piece of a backlog.
+    pub(super) is_in_backlog: bool,
+    /// It does not own all blocks that were ripe.
+    pub(super) has_left_ripe_blocks: bool,
+    /// A moving average of the time from a plan of its own to the last part, once one has finished.
+    pub(super) window_time: Option<std::time::Duration>,
+    /// The window of its first plan.
+    pub(super) resumed_at: WindowId,
+    /// When the load last called for over half of the shards.
+    pub(super) shards_needed_at: LogicalTime,
     /// The watermark does not wait for senders, as [rows do](super::waiting).
     pub(super) owns_unsettled: bool,
     /// The last plan was full, so the next has more of the same backlog, if only its remainder.
@@ -165,7 +175,11 @@ impl Planner {
             counted_until: None,
             probed_store_at: None,
             open_windows: VecDeque::new(),
-            is_in_lockstep: false,
+            is_in_backlog: false,
+            has_left_ripe_blocks: false,
+            window_time: None,
+            resumed_at: stored.as_ref().map_or(WindowId(0), |it| it.window.next()),
+            shards_needed_at: stored.as_ref().map(|it| it.time).unwrap_or_default(),
             owns_unsettled: false,
             was_plan_full: false,
             was_plan_giant: false,
@@ -263,12 +277,12 @@ impl Planner {
     /// How many spans a window owns when catching up: few enough that collectors still have them in
     /// memory when all unfinished windows pull theirs.
     pub(super) fn window_spans(&self) -> u64 {
-        let capacity = match self.setup.settings.bounds.reach.millis {
+        let (capacity, factor) = match self.setup.settings.bounds.reach.millis {
             // The table of traces fetches the entries of a plan's blocks at once, and reads a backlog again anyway.
-            Some(_) => self.capacity.searchable_spans,
-            None => self.capacity.pullable_spans,
+            Some(_) => (self.capacity.searchable_spans, self.shard_count().div_ceil(4)),
+            None => (self.capacity.pullable_spans, 1),
         };
-        self.setup.pace.window_spans_max.min(capacity / 8).max(1)
+        self.setup.pace.window_spans_max.saturating_mul(factor).min(capacity / 8).max(1)
     }
 
     /// The same in positions of one stream, and never so few that a window reads mostly what others own.

@@ -4,15 +4,13 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use etg_core::{Exposures, Needs, PartSummary, Plan, Sharding, TablePlan, TableSummary, WindowId};
+use etg_core::{Exposures, Needs, PartSummary, Plan, TablePlan, TableSummary, WindowId};
 use etg_stream::{LogicalTime, Position};
 
 use super::history::History;
 use super::state::Planner;
 use super::windows::Windows;
 
-/// A window that owns more time than this is catching up.
-const LIVE_WINDOW_MILLIS_MAX: u64 = 1_500;
 /// While no checkpoint is saved, the planner keeps so many plans. The oldest of them stands for the rest.
 const REPAIRABLE_MAX: usize = 32;
 /// On quiet streams, a window is made after this long just so that the tables save what they have.
@@ -22,7 +20,7 @@ const SAVE_AFTER_MILLIS: u64 = 5_000;
 const SAVE_AFTER_MILLIS_SHORT: u64 = 1_000;
 
 impl Planner {
-    fn last_table_plan(&self) -> Option<&TablePlan> {
+    pub(super) fn last_table_plan(&self) -> Option<&TablePlan> {
         self.stored.as_ref()?.table.as_ref()
     }
 
@@ -159,32 +157,21 @@ impl Planner {
         (table, reads_from.max(self.stored.as_ref().map(|it| it.reads_from).unwrap_or_default()))
     }
 
-    /// Whether the newest window owns a large piece of a backlog, so that the next waits for it.
-    pub fn is_in_lockstep(&self) -> bool {
-        self.is_in_lockstep
+    /// About how many error spans belong to traces that are not output yet.
+    pub(super) fn pending_errors(&self) -> u64 {
+        let indexed = Vec::from_iter(self.histories.iter().map(History::end));
+        self.table.held + self.windows().estimate(&self.windows().start(), &indexed).errors
+    }
+
+    /// About how many rows each shard has.
+    pub fn rows_per_shard(&self) -> u64 {
+        self.pending_errors().min(self.admitted_errors_max().max(self.table.held))
+            / self.shard_count()
     }
 
     /// About how many held rows of each shard do not fit their assembler's memory.
     pub fn spilled_rows(&self) -> u64 {
-        self.table.held.saturating_sub(self.admitted_errors_max()) / self.setup.assemblers as u64
-    }
-
-    /// Whether `plan`, which is the next, owns a large piece of a backlog.
-    ///
-    /// A collector reads a block once for all shards only if they pull from it at about the same time. On live
-    /// streams they do, as each waits for the next plan. In a backlog, a quick shard would get whole windows
-    /// ahead of the others. So there, every window is finished before the next is planned.
-    pub(super) fn needs_lockstep(&self, plan: &Plan) -> bool {
-        let (windows, end) =
-            (self.windows(), Vec::from_iter(plan.streams.iter().map(|it| it.owned.end)));
-        let (start, millis) = (windows.start(), |at| windows.earliest_entry(at));
-        let is_behind = end != windows.watermark()
-            || millis(&end).since(millis(&start)) > LIVE_WINDOW_MILLIS_MAX;
-        plan.table.is_some()
-            && plan.shards > 1
-            && is_behind
-            && (self.table.has_deferred
-                || windows.estimate(&start, &end).spans > self.capacity.pullable_spans / 8)
+        self.table.held.saturating_sub(self.admitted_errors_max()) / self.busy_assemblers()
     }
 
     /// The time after which the blocks have entered whose errors no window has admitted yet.
@@ -197,7 +184,7 @@ impl Planner {
 
     /// How many errors may have been admitted without being owned.
     pub(super) fn admitted_errors_max(&self) -> u64 {
-        self.setup.pace.rows_max.saturating_mul(self.setup.assemblers as u64)
+        self.setup.pace.rows_max.saturating_mul(self.busy_assemblers())
     }
 
     /// The [`TablePlan::admits`] of the next window, which owns up to `end`.
@@ -213,23 +200,6 @@ impl Planner {
         let fitting = windows
             .last_plan_within(&indexed, window, |it| it.errors <= self.admitted_errors_max());
         from..from.max(fitting.max(windows.last_plan_listing(end)).next())
-    }
-
-    /// There is a shard for each assembler. That changes only once the shards before have all been saved.
-    fn sharding(&self, last: &TablePlan, has_parts: bool) -> (Sharding, Option<Sharding>) {
-        let wanted = Sharding { since: self.next_window(), count: self.setup.assemblers as u32 };
-        let is_saved = self.table.saved_below > last.sharding.since;
-        match last.sharding.count {
-            0 => (wanted, None),
-            count
-                if count != wanted.count
-                    && has_parts
-                    && (is_saved || last.earlier_sharding.is_none()) =>
-            {
-                (wanted, Some(last.sharding))
-            }
-            _ => (last.sharding, last.earlier_sharding.filter(|_| !is_saved)),
-        }
     }
 
     /// Whether finished windows are kept repairable only until a plan says that they have left nothing to save.

@@ -229,3 +229,21 @@ fn the_last_fit_assembler_plans() {
         checked(&scenario);
     }
 }
+
+/// These loads are tiny, so a shard is taken to be far slower than it is.
+#[test]
+fn promises_hold_while_the_number_of_shards_follows_the_load() {
+    let seeds = [Kind::Tables, Kind::Receivers].map(|it| it.first_seed()..it.first_seed() + 24);
+    let has_grown = Vec::from_iter(seeds.into_iter().flatten()).into_par_iter().map(|seed| {
+        let mut scenario = draw(seed);
+        let pace = &mut scenario.layout.pace;
+        (pace.saves_requests, pace.threads) = (true, 2);
+        pace.shard_spans_per_second = [100, 500, 250_000][seed as usize % 3];
+        let record = run(&scenario);
+        check(&scenario, &record).map_err(|it| format!("the seed {seed} breaks {it}"))?;
+        Ok(record.plans.iter().any(|it| it.shards > 1))
+    });
+    let has_grown: Vec<Result<bool, String>> = has_grown.collect();
+    assert_eq!(Vec::from_iter(has_grown.iter().filter_map(|it| it.as_ref().err())), [""; 0]);
+    assert!(has_grown.contains(&Ok(true)));
+}

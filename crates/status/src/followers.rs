@@ -21,9 +21,9 @@ use crate::report::{self, ClusterInfo, REPORT_TIMEOUT};
 /// At most this many collectors are asked, evenly spread over the list. Otherwise a thousand nodes
 /// that start together would make a million calls.
 const ASKED_MAX: usize = 16;
-pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(3);
+pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(5);
 /// A cluster whose heartbeat is missing for this long counts as dead. That allows for a change of leader.
-const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(12);
+const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(14);
 const HEARTBEAT_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// What is known of the collectors of the store's most recent cluster.

@@ -35,6 +35,8 @@ const INFO_INTERVAL_IDLE: Duration = Duration::from_secs(300);
 /// How often the store is tried, and how long it is given. A standby would otherwise never find it lost.
 const STORE_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 const STORE_CHECK_TIMEOUT: Duration = Duration::from_secs(3);
+/// A bucket that has no reader is listed for one so many times less often.
+const NO_READER_FACTOR: u32 = 4;
 const FINAL_WRITE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A leader that works without a fault for this many ticks shows that an earlier halt was put right.
 const TICKS_TO_CLEAR_HALT: u32 = 5;
@@ -151,12 +153,16 @@ impl Watch {
                 continue;
             }
             let read_at = Instant::now();
+            let mut pause = self.store.reader_report_interval();
             if let Ok(reports) = self.store.reader_reports().await {
+                if reports.is_empty() && self.store.is_billed() {
+                    pause *= NO_READER_FACTOR;
+                }
                 self.state.lock().unwrap().readers.update(reports, read_at);
             }
             let obsolete = self.state.lock().unwrap().readers.obsolete();
             join_all(obsolete.iter().map(|name| self.store.forget_reader(name))).await;
-            sleep(self.store.reader_report_interval()).await;
+            sleep(pause).await;
         }
     }
 

@@ -8,6 +8,7 @@
 //! and the hole lies behind them. Assemblers therefore also probe older plans, at ages that grow by a quarter. That
 //! finds a hole at once if it is a quarter as long as its distance from the newest plan. They probe only plans that
 //! were made in their own time, so a node that is started again does not object to the same hole twice.
+//! The hole ends near the plan that was the newest when the copying began, so most looks probe only recent plans.
 
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -18,6 +19,11 @@ use object_store::{GetOptions, GetRange};
 use crate::store::plan_name;
 use crate::{Store, StoreError};
 
+/// One look in so many probes plans of all ages.
+const LOOKS_PER_FULL_LOOK: u64 = 6;
+/// The others go back by this many times the plans that are new since the last look.
+const RECENT_FACTOR: u64 = 4;
+
 /// What one node has seen of a store's plans.
 #[derive(Debug)]
 pub struct Witness {
@@ -26,12 +32,14 @@ pub struct Witness {
     newest: Option<(WindowId, u64)>,
     /// If it probes older plans, the first of them.
     probes_from: Option<WindowId>,
+    /// How many looks have found a new plan.
+    looks: u64,
 }
 
 impl Witness {
     /// It watches the newest plan that this handle [knows of](Store::note_plan).
     pub fn new(store: Store) -> Self {
-        Self { store, newest: None, probes_from: None }
+        Self { store, newest: None, probes_from: None, looks: 0 }
     }
 
     /// Makes it probe older plans too, from that of the window `first` on.
@@ -49,7 +57,16 @@ impl Witness {
         {
             return Ok(true);
         }
-        let oldest = match self.probes_from {
+        let new_plans = newest.0.saturating_sub(self.newest.map_or(0, |it| it.0.0));
+        let recent = match self.looks.is_multiple_of(LOOKS_PER_FULL_LOOK) {
+            false if self.store.is_billed => {
+                WindowId(newest.0.saturating_sub(RECENT_FACTOR * new_plans))
+            }
+            _ => WindowId(0),
+        };
+        self.looks += u64::from(new_plans > 0);
+        let probes_from = self.probes_from.filter(|_| new_plans > 0 || !self.store.is_billed);
+        let oldest = match probes_from.map(|it| it.max(recent)) {
             Some(first) => first.max(self.store.low_watermark().await?.window).min(newest),
             None => newest,
         };

@@ -38,6 +38,9 @@ pub struct Args {
     /// The consumer group whose offsets show the progress
     #[arg(long, value_name = "NAME", default_value = topic::GROUP_DEFAULT)]
     group: String,
+    /// Keep at least this many shards, as before a planned peak. Their number follows the load beyond that
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=1024))]
+    min_shards: u16,
     #[command(flatten)]
     kafka: KafkaConfigFlag,
     #[command(flatten)]
@@ -59,6 +62,7 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
     let (memory, streams_max) = leave_room_for_partitions(memory, &manifest);
     let limits = AssemblerLimits::for_store(memory, &manifest);
     let threads = ShardThreads::new(limits.parts)?;
+    let pace = pace(memory, &threads, args.min_shards, &store);
     let collectors = membership.collectors(&manifest)?;
     let assembler = Assembler::new(store.clone(), manifest.clone(), collectors, limits);
     let assembler = Arc::new(assembler.with_streams_max(streams_max).after_waiting(away_for));
@@ -79,7 +83,7 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
             assembler.set_collectors(collectors);
             let (id, assemblers) = membership.assemblers()?;
             let members = membership.members(nodes, &assemblers, credentials.tls.is_some());
-            let (pace, retention) = (Pace::within(memory), args.retention.resolve());
+            let retention = args.retention.resolve();
             let coordinator = Coordinator::new(
                 assembler.clone(),
                 id,
@@ -110,6 +114,15 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
         Some(never) = OptionFuture::from(trimming) => match never {},
         Some(error) = OptionFuture::from(log.as_ref().map(identity::log_is_replaced)) => Err(error),
         never = topic::watch_compaction(&assembler, client.as_ref(), &monitor) => match never {},
+    }
+}
+
+fn pace(memory_bytes: u64, threads: &ShardThreads, shards_min: u16, store: &Store) -> Pace {
+    Pace {
+        threads: threads.count as u32,
+        shards_min: shards_min.into(),
+        saves_requests: store.is_billed(),
+        ..Pace::within(memory_bytes)
     }
 }
 

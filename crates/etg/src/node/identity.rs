@@ -10,17 +10,24 @@ use etg_core::WindowId;
 use etg_log::Log;
 use etg_status::Role;
 use etg_store::{Manifest, Store, StoreError, Witness};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 const FOLDER_INTERVAL: Duration = Duration::from_secs(2);
 /// Longer, because each request costs money.
 const BUCKET_INTERVAL: Duration = Duration::from_secs(10);
 
+/// A node that learns of no new plan waits for this share of the time that it has been idle, up to a limit.
+const IDLE_DIVISOR: u32 = 3;
+const IDLE_INTERVAL_MAX: Duration = Duration::from_secs(120);
+
 /// Returns once `store` has another manifest than this one, has a version that this release does not know, or has
 /// lost plans that a node of this `role` knows of.
 pub async fn store_is_replaced(store: &Store, manifest: &Manifest, role: Role) -> Error {
-    let mut witness = Witness::new(store.clone());
+    let (mut witness, mut newest) = (Witness::new(store.clone()), (None, Instant::now()));
     loop {
+        if newest.0 != store.newest_known_plan() {
+            newest = (store.newest_known_plan(), Instant::now());
+        }
         // Collectors may be a thousand, and the leader's calls tell them of the newest plans for free.
         if role != Role::Collector
             && let Ok(latest) = store.latest_window().await
@@ -42,7 +49,11 @@ pub async fn store_is_replaced(store: &Store, manifest: &Manifest, role: Role) -
                 );
             }
             Err(newer @ StoreError::Newer(_)) => return newer.into(),
-            _ => sleep(interval(store.is_billed())).await,
+            _ if !store.is_billed() => sleep(FOLDER_INTERVAL).await,
+            _ => {
+                sleep((newest.1.elapsed() / IDLE_DIVISOR).clamp(BUCKET_INTERVAL, IDLE_INTERVAL_MAX))
+                    .await
+            }
         }
     }
 }

@@ -13,20 +13,22 @@ use crate::allocator;
 /// A pool of threads. An assembler whose budget has room for only one step at a time has none.
 pub struct ShardThreads {
     pool: Option<Runtime>,
+    /// How many shards can compute at once.
+    pub count: usize,
 }
 
 impl ShardThreads {
     /// For an assembler that has the memory for so many `steps` at once.
     pub fn new(steps: usize) -> io::Result<Self> {
         if steps == 1 {
-            return Ok(Self { pool: None });
+            return Ok(Self { pool: None, count: 1 });
         }
         let count = steps.min(std::thread::available_parallelism().map_or(1, NonZero::get));
         // Threads that share a heap wait for its lock.
         allocator::use_heaps(1 + count);
         let mut builder = Builder::new_multi_thread();
         builder.worker_threads(count).max_blocking_threads(16).thread_name("shard");
-        Ok(Self { pool: Some(builder.enable_all().build()?) })
+        Ok(Self { pool: Some(builder.enable_all().build()?), count })
     }
 
     /// Runs `work` until it ends or the result is dropped. A panic is passed on to the caller.

@@ -102,6 +102,8 @@ struct NodeState {
     has_lost_source: bool,
     /// A hash of the reason that was last logged for its being a suspect.
     logged_reason: u64,
+    /// When it last answered a probe, and how.
+    probed: Option<(Instant, Health)>,
 }
 
 /// What a caller is told while its call is not answered yet.
@@ -136,8 +138,8 @@ struct Attempt {
 /// How long a node has a call to itself, unless it fails.
 #[derive(Clone, Copy, Default)]
 pub struct Patience {
-    /// From the start of the call.
-    pub at_first: Duration,
+    /// While it answers probes, but calls itself stuck.
+    pub while_stuck: Duration,
     /// From its last sign of life. With any of this, the first node is asked even if it is a suspect.
     pub with_silence: Duration,
 }
@@ -171,6 +173,7 @@ impl Peers {
             is_slow: false,
             has_lost_source: false,
             logged_reason: 0,
+            probed: None,
         };
         Self {
             role,
@@ -251,7 +254,7 @@ impl Peers {
         let (mut withdrawn, mut are_all_asked) = (Vec::new(), false);
         loop {
             if needs_attempt && let Some(node) = withdrawn.pop().or_else(&mut next_node) {
-                let attempt = self.attempt(node, call.clone(), !attempts.is_empty());
+                let attempt = self.attempt(node, call.clone(), !attempts.is_empty(), patience);
                 let (attempt, withdraw) = stream::abortable(attempt);
                 updates.push(attempt);
                 let started = Instant::now();
@@ -377,15 +380,16 @@ impl Peers {
         let is_working = |it: &&Attempt| !it.is_silent && !self.has_lost_source(it.node);
         let working = attempts.iter().filter(is_working).count();
         let heard_at = newest.last_answer.map_or(newest.started, |(at, _)| at);
-        let is_too_soon = newest.started.elapsed() < patience.at_first
-            || heard_at.elapsed() < patience.with_silence;
+        let is_too_soon = heard_at.elapsed() < patience.with_silence;
         if is_too_soon || is_part(call) && attempts.iter().any(Attempt::deserves_patience) {
             return false;
         }
         if working == 0 {
             // Many silent nodes in a row suggest that it is the caller that is cut off.
             let backoff = self.silence() * ((1 << (attempts.len() / 4).min(8)) - 1);
-            return newest.started.elapsed() >= backoff && self.hedges.allows();
+            // Once a stand-in has made one part, the calls for all others must follow.
+            let is_replaced = is_part(call) && attempts.len() == 1 && self.is_suspect(newest.node);
+            return newest.started.elapsed() >= backoff && (is_replaced || self.hedges.allows());
         }
         !is_part(call)
             && working < SLOW_ATTEMPTS_MAX
@@ -395,13 +399,23 @@ impl Peers {
     }
 
     /// Makes `call` to `node`, and probes the node for as long as that takes. A hedge is probed at once.
-    fn attempt(&self, node: usize, call: Call, is_hedge: bool) -> BoxStream<'_, (usize, Update)> {
+    fn attempt(
+        &self,
+        node: usize,
+        call: Call,
+        is_hedge: bool,
+        patience: Patience,
+    ) -> BoxStream<'_, (usize, Update)> {
+        let shares_probes = is_part(&call);
         let probes = stream::unfold(is_hedge, move |is_due| async move {
             if !is_due {
                 _ = timeout(self.silence() / 3, self.found_cut_off.notified()).await;
             }
-            let health = self.probe_within(node, self.probe_limit()).await;
-            let is_working = health.is_some_and(|health| health.stuck_for.is_none());
+            let health = match self.recent_health(node).filter(|_| shares_probes) {
+                None => self.probe_within(node, self.probe_limit()).await,
+                recent => recent,
+            };
+            let is_working = health.is_some_and(|it| it.stuck_for <= Some(patience.while_stuck));
             Some((if is_working { Update::Working } else { Update::Silent }, false))
         });
         let result = self.nodes[node].call(call).map(Update::Done).into_stream();
@@ -416,6 +430,12 @@ impl Peers {
             },
         );
         updates.boxed()
+    }
+
+    /// What `node` has just answered to another call's probe. An assembler that is behind has dozens of calls waiting.
+    fn recent_health(&self, node: usize) -> Option<Health> {
+        let (at, health) = self.states.lock().unwrap()[node].probed?;
+        (at.elapsed() < self.silence() / 6).then_some(health)
     }
 
     /// The node's health, unless it is silent.
@@ -435,6 +455,7 @@ impl Peers {
         *self.unanswered_since.lock().unwrap() = None;
         self.states.lock().unwrap()[node].incarnation = health.incarnation;
         health.stuck_for.take_if(|it| *it <= self.watchdog.stalled_lately() * STUCK_FACTOR);
+        self.states.lock().unwrap()[node].probed = Some((Instant::now(), health));
         Some(health)
     }
 

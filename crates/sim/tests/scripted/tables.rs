@@ -32,7 +32,7 @@ fn with_traces(script: Script, during: Range<u32>) -> Script {
     script.true_clocks()
 }
 
-fn store(assemblers: usize) -> Script {
+pub fn store(assemblers: usize) -> Script {
     Script::files(2)
         .nodes(2, assemblers)
         .reach_seconds(2.0)
@@ -40,25 +40,25 @@ fn store(assemblers: usize) -> Script {
         .lookback_seconds(15.0)
 }
 
-fn shop(assemblers: usize) -> Script {
+pub fn shop(assemblers: usize) -> Script {
     with_traces(store(assemblers), 1..END)
 }
 
-fn restart_all(script: Script, at: f64) -> Script {
+pub fn restart_all(script: Script, at: f64) -> Script {
     let hosts = script.hosts();
     script.fault_of_each(at..at + 0.5, Crash, &hosts)
 }
 
 /// Checks the script, in which no trace has any reason to be marked.
 #[track_caller]
-fn unmarked(script: &Script) -> Record {
+pub fn unmarked(script: &Script) -> Record {
     let record = script.check();
     assert_eq!(record.counts.possibly_incomplete, 0, "{:?}", record.counts);
     record
 }
 
 /// The numbers of shards that the run has had, in order.
-fn shard_counts(record: &Record) -> Vec<u32> {
+pub fn shard_counts(record: &Record) -> Vec<u32> {
     let mut counts = Vec::from_iter(record.plans.iter().map(|it| it.shards).filter(|&it| it > 0));
     counts.dedup();
     counts

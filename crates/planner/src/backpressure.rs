@@ -1,0 +1,85 @@
+//! Decides whether another window may be planned.
+//!
+//! Each shard of the table of traces works through the open windows at its own speed, so the quickest is ahead of the slowest
+//! by at most all of them. Two kinds of memory bound those. The assemblers hold their plans. And a collector reads a block
+//! once for all shards only if it can keep the block until the slowest has pulled from it.
+
+use std::time::{Duration, Instant};
+
+use etg_core::{BlockEntry, Plan, StreamPlan};
+
+use super::state::Planner;
+
+/// A window that owns more time than this is catching up.
+const LIVE_WINDOW_MILLIS_MAX: u64 = 1_500;
+/// Memory allows at most this many times [`Pace::unfinished_max`](super::Pace::unfinished_max) windows.
+const AHEAD_FACTOR: usize = 4;
+/// With fewer error spans than this in a second for each shard, traffic is calm.
+const CALM_ERRORS_MAX: u64 = 1_000;
+/// Beside a shorter reach than this, the wait for the next window would be much of a trace's whole wait.
+const CALM_REACH_MILLIS_MIN: u64 = 5_000;
+/// If windows take longer than this from their plan to their last part, traces have no time to spare.
+const CALM_WINDOW_TIME_MAX: Duration = Duration::from_millis(600);
+
+impl Planner {
+    /// Whether the open windows leave room for another.
+    pub(super) fn has_room_for_window(&self, now: Instant) -> bool {
+        let (open, pace) = (self.open_windows.len(), &self.setup.pace);
+        // The shards take their turns at old blocks together.
+        let takes_turns = self.is_in_backlog && self.table.has_deferred;
+        if open == 0 || takes_turns || self.awaits_giant() || self.was_plan_giant {
+            return open == 0;
+        }
+        if self.reach_millis() == 0 || !self.is_in_backlog && open < pace.unfinished_max {
+            return open < pace.unfinished_max;
+        }
+        let plan_bytes = self.histories.len() * (size_of::<StreamPlan>() + size_of::<BlockEntry>());
+        let fitting = pace.error_bytes_max / plan_bytes / pace.threads as usize;
+        // Each window costs the slowest shard round trips, so one that is behind gets fewer and larger ones.
+        let spacing = pace.plan_interval * (open / pace.unfinished_max) as u32;
+        open < fitting.clamp(pace.unfinished_max, AHEAD_FACTOR * pace.unfinished_max)
+            && self.shard_count() > 1
+            && self.collectors_keep_open_windows()
+            && (self.is_in_backlog || self.is_plan_full() || now >= self.planned_at + spacing)
+    }
+
+    /// Whether what the open windows list and own takes less than half of the collectors' caches.
+    fn collectors_keep_open_windows(&self) -> bool {
+        let (mut listed, mut owned) = (0, 0);
+        let oldest = self.open_windows.front().into_iter().flat_map(|it| &it.plan.streams);
+        for (history, stream) in self.histories.iter().zip(oldest) {
+            listed += history.totals.spans - stream.totals.spans;
+            owned += history.estimate(&(stream.owned.start..history.owned_until)).spans;
+        }
+        listed < self.capacity.searchable_spans / 2 && owned < self.capacity.pullable_spans / 2
+    }
+
+    /// Whether a window that is due may wait until the plan interval has passed, which saves requests.
+    pub(super) fn is_calm(&self) -> bool {
+        self.setup.pace.saves_requests
+            && self.reach_millis() >= CALM_REACH_MILLIS_MIN
+            && self.window_time.is_some_and(|it| it < CALM_WINDOW_TIME_MAX)
+            && !self.has_left_ripe_blocks
+            && self.rates(super::sharding::LOAD_MILLIS).1 < CALM_ERRORS_MAX * self.shard_count()
+            && !self.log_progress().is_tight()
+    }
+
+    /// Whether the newest window owns a large piece of a backlog.
+    pub fn is_in_backlog(&self) -> bool {
+        self.is_in_backlog
+    }
+
+    /// Notes how far behind `plan` is, which is the next.
+    pub(super) fn note_backlog(&mut self, plan: &Plan) {
+        let (windows, end) =
+            (self.windows(), Vec::from_iter(plan.streams.iter().map(|it| it.owned.end)));
+        let (start, millis) = (windows.start(), |at| windows.earliest_entry(at));
+        let has_left_some = end != windows.watermark();
+        self.is_in_backlog = plan.table.is_some()
+            && plan.shards > 1
+            && (has_left_some || millis(&end).since(millis(&start)) > LIVE_WINDOW_MILLIS_MAX)
+            && (self.table.has_deferred
+                || windows.estimate(&start, &end).spans > self.capacity.pullable_spans / 16);
+        self.has_left_ripe_blocks = has_left_some;
+    }
+}

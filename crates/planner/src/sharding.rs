@@ -1,0 +1,128 @@
+//! Chooses the number of shards of the table of traces.
+//!
+//! Each shard costs a few requests a second, and a change of their number is a takeover of all. So the number is chosen for a
+//! burst of errors at the present rate of spans, and the burst itself changes nothing. It rises at once, but only by half or
+//! more, and falls only after an hour. The first eight shards come early, so that a rise of the traffic to ten times finds
+//! them in place.
+//!
+//! | Spans a second | Under 50,000 | Under 150,000 | Up to 2M | 12M |
+//! |---|---|---|---|---|
+//! | Shards, if there are threads for them | 1 | 3 | 8 | 48 |
+
+use etg_core::{Counts, Sharding, TablePlan};
+
+use super::history::History;
+use super::state::Planner;
+
+/// These numbers of shards each come at a tenth of the load that the second number could take.
+const EARLY_SHARDS: [(u64, u64); 2] = [(8, 6), (3, 2)];
+const EARLY_FACTOR: u64 = 10;
+/// An error span counts for as much as the spans that come with it in a usual burst.
+const SPANS_PER_ERROR: u64 = 20;
+/// The load is measured over the time in which an SDK exports once.
+pub(super) const LOAD_MILLIS: u64 = 5_000;
+/// Senders that catch up after a stall are no reason for more shards. So only half of a load counts until it has lasted this long.
+const LASTING_MILLIS: u64 = 30_000;
+/// Shards that are no longer needed stay for this long.
+const SPARE_MILLIS: u64 = 3_600_000;
+
+impl Planner {
+    /// The number of shards in force.
+    pub(super) fn shard_count(&self) -> u64 {
+        self.last_table_plan().map_or(self.shards_min(), |it| it.sharding.count.into())
+    }
+
+    /// How many assemblers have a shard.
+    pub(super) fn busy_assemblers(&self) -> u64 {
+        self.shard_count().max(self.shards_min()).min(self.setup.assemblers as u64)
+    }
+
+    fn shards_min(&self) -> u64 {
+        let pace = &self.setup.pace;
+        u64::from(pace.shards_min).min(self.shards_max()).max(if pace.saves_requests {
+            1
+        } else {
+            self.setup.assemblers as u64
+        })
+    }
+
+    /// The spans and the error spans that have entered in a second, over the last `period_millis`.
+    pub(super) fn rates(&self, period_millis: u64) -> (u64, u64) {
+        let windows = self.windows();
+        let start = windows.entered_before(self.cuts.indexed_until.logical.minus(period_millis));
+        let end = Vec::from_iter(self.histories.iter().map(History::end));
+        let Counts { spans, errors, .. } = windows.estimate(&start, &end);
+        // After a gap in the cuts, one block has the traffic of all that time.
+        let millis = self.cuts.indexed_until.logical.since(windows.earliest_entry(&start));
+        let rate = |count: u64| count.saturating_mul(1000) / millis.max(period_millis);
+        (rate(spans), rate(errors))
+    }
+
+    /// The load over the last `period_millis`, in spans a second.
+    fn load(&self, period_millis: u64) -> u64 {
+        let (spans, errors) = self.rates(period_millis);
+        spans.max(errors * SPANS_PER_ERROR)
+    }
+
+    /// The number of shards that the present load calls for.
+    fn shards_wanted(&self) -> u64 {
+        self.shards_for_load(self.load(LOAD_MILLIS))
+    }
+
+    /// The number for as much of it as has lasted.
+    fn shards_needed(&self) -> u64 {
+        let load = self.load(LOAD_MILLIS);
+        self.shards_for_load(self.load(LASTING_MILLIS).clamp(load / 2, load))
+    }
+
+    /// The early shards go by the present load, whatever this `load` is.
+    fn shards_for_load(&self, load: u64) -> u64 {
+        let (pace, assemblers) = (&self.setup.pace, self.setup.assemblers as u64);
+        let fitting = self.load(LOAD_MILLIS) * EARLY_FACTOR / pace.shard_spans_per_second;
+        let early = EARLY_SHARDS.iter().find(|it| fitting >= it.1).map_or(1, |it| it.0);
+        let for_cpu = early.max(load / pace.shard_spans_per_second);
+        let for_memory = match self.was_plan_full && self.is_plan_full() {
+            true => assemblers,
+            false => (2 * self.pending_errors()).div_ceil(pace.rows_max.max(1)).min(assemblers),
+        };
+        for_cpu.max(for_memory).min(self.shards_max()).max(self.shards_min())
+    }
+
+    fn shards_max(&self) -> u64 {
+        self.setup.assemblers as u64 * u64::from(self.setup.pace.threads)
+    }
+
+    /// Call this for each plan. It notes when the shards were last of use.
+    pub(super) fn note_need_of_shards(&mut self) {
+        if 2 * self.shards_wanted() > self.shard_count() {
+            self.shards_needed_at = self.cuts.indexed_until.logical;
+        }
+    }
+
+    /// The sharding of the window after that of `last`, and the one before it if that is still needed. It changes only once
+    /// the shards before have all been saved.
+    pub(super) fn sharding(
+        &self,
+        last: &TablePlan,
+        has_parts: bool,
+    ) -> (Sharding, Option<Sharding>) {
+        let (count, wanted) = (u64::from(last.sharding.count), self.shards_wanted());
+        let next = Sharding { since: self.next_window(), count: wanted as u32 };
+        // A planner starts anew when assemblers are removed. Their shards go with them, unless the load needs those.
+        let is_left_over = !self.setup.pace.saves_requests
+            && last.sharding.since < self.resumed_at
+            && wanted == self.shards_min();
+        let is_due = is_left_over
+            || !(self.shards_min()..=self.shards_max()).contains(&count)
+            || 2 * self.shards_needed() >= 3 * count
+            || 2 * wanted <= count
+                && self.cuts.indexed_until.logical.since(self.shards_needed_at) >= SPARE_MILLIS;
+        let is_saved = self.table.saved_below > last.sharding.since;
+        let may_change = has_parts && (is_saved || last.earlier_sharding.is_none());
+        match count {
+            0 => (next, None),
+            _ if count != wanted && is_due && may_change => (next, Some(last.sharding)),
+            _ => (last.sharding, last.earlier_sharding.filter(|_| !is_saved)),
+        }
+    }
+}

@@ -1,0 +1,91 @@
+//! How the leader runs the shards: their number, how far they get ahead of each other, and when they move.
+
+use etg_sim::Fault::{Crash, StoreSlow};
+use etg_sim::Host::Assembler;
+use etg_sim::{CallKind, Record, Script, seconds};
+
+use crate::hold::failed_root;
+use crate::tables::{restart_all, shard_counts, shop, store, unmarked};
+
+/// One shard is taken to keep up with so many spans a second.
+fn on_a_bucket(script: Script, shard_spans_per_second: u64) -> Script {
+    script.layout(|layout| {
+        let pace = &mut layout.pace;
+        (pace.saves_requests, pace.threads) = (true, 2);
+        pace.shard_spans_per_second = shard_spans_per_second;
+    })
+}
+
+/// Ten traces fail in each second from `start` to `end`.
+fn failing(script: Script, start: u32, end: u32) -> Script {
+    (10 * start..10 * end).fold(script, |it, n| it.sdk_trace(&[failed_root(f64::from(n) / 10.0)]))
+}
+
+fn calls_to(record: &Record, id: usize, during: std::ops::Range<f64>) -> usize {
+    record.calls_of(CallKind::Assemble, during).filter(|it| it.to == Assembler(id)).count()
+}
+
+#[test]
+fn light_traffic_has_one_shard_and_a_window_a_second() {
+    let record = unmarked(
+        &on_a_bucket(failing(store(4).reach_seconds(6.0), 1, 40), 250_000).waits_at_most(8.0),
+    );
+    assert_eq!(shard_counts(&record), [1]);
+    assert!(record.calls_of(CallKind::Assemble, 10.0..30.0).count() <= 20);
+}
+
+#[test]
+fn the_number_of_shards_follows_the_load() {
+    let script = failing(on_a_bucket(shop(3), 200), 20, 30).sdk_trace(&[failed_root(3_800.0)]);
+    let script = script.sdk_trace(&[failed_root(3_820.0)]).true_clocks();
+    for script in [script.clone(), restart_all(script, 22.0)] {
+        let counts = shard_counts(&unmarked(&script));
+        assert_eq!(
+            (counts[0], counts.iter().max(), counts.last()),
+            (1, Some(&6), Some(&1)),
+            "{counts:?}"
+        );
+    }
+}
+
+#[test]
+fn healthy_assemblers_read_no_plan_from_the_store() {
+    let record = unmarked(&failing(store(3), 1, 20));
+    let with_parts = |window| record.plans.iter().any(|it| it.window == window && it.shards > 0);
+    let mut read = record.plan_reads.keys().filter(|it| matches!(it.0, Assembler(_)));
+    assert_eq!(read.find(|it| with_parts(it.1)), None);
+}
+
+/// Even a single error span goes into the group of its shard here.
+#[test]
+fn takeovers_and_new_shards_find_their_errors_in_the_groups_of_earlier_plans() {
+    let script = shop(5).layout(|layout| layout.pace.error_bytes_max = 16 << 10);
+    let script = script
+        .fault(..10.0, etg_sim::Fault::Assemblers(2))
+        .fault(20.0..32.0, etg_sim::Fault::Assemblers(3));
+    assert_eq!(shard_counts(&unmarked(&restart_all(script, 25.0))), [2, 5, 3, 5]);
+}
+
+/// Each part takes the second assembler over a second to store, which is not so much slower than the leader that it loses its shard.
+#[test]
+fn a_shard_runs_ahead_of_a_slow_one() {
+    let slow = StoreSlow(vec![Assembler(1)], seconds(0.6));
+    let record = unmarked(
+        &failing(store(2), 1, 40)
+            .fault(5.0..35.0, slow)
+            .fault(5.0..35.0, StoreSlow(vec![Assembler(0)], seconds(0.4))),
+    );
+    let open = record.plans.iter().map(|it| it.window.0 + 1 - it.finished_below.0).max();
+    assert!(open > Some(4), "at most {open:?} windows were open");
+}
+
+#[test]
+fn a_stand_in_goes_on_while_the_assembler_that_is_back_builds_its_table() {
+    let record = unmarked(
+        &failing(store(2), 1, 50).bucket_takes(0.1).fault(10.0..12.0, Crash(Assembler(1))),
+    );
+    let back = record.calls_of(CallKind::Assemble, 12.0..50.0).find(|it| it.to == Assembler(1));
+    let back = back.unwrap().at.as_secs_f64();
+    assert_eq!(calls_to(&record, 0, back - 0.01..back + 0.01), 2);
+    assert_eq!(calls_to(&record, 0, 40.0..45.0), calls_to(&record, 1, 40.0..45.0));
+}
