@@ -70,6 +70,8 @@ Two runs of the other 16, on a machine with a load average of about 100:
 
 Between the runs the callee's resource became a feature. And a held trace's release no longer sets its group's present back, which by reading is why one incident was not resolved.
 
+A third run, on the index in segments, had all 16 right. Notifications came after 11.7 to 17.0 s, but one after 20.2 s, and there was no other.
+
 A calm run of 17 minutes, with the first run's program, had no alert, and no surge or difference in 297 looks at a group. A later one of a whole hour, on one shop, had none either, in 1,079 looks. That was before the [index in segments](index-in-segments.md).
 
 On that machine, with 61,000 traces in 1,300 groups, the overview took 0.16 s, a comparison 3 s, and a search for text read about 600 traces a second. Each of those traces is loaded by its ID.
