@@ -42,7 +42,7 @@ Plans record **faults** as facts. `SenderModel` derives the **outages** from all
 
 - **Plans also carry the derived outages.** Deriving them in the assemblers would save bytes, but every later change to the model would change the digests of old windows, which could then not be repaired.
 - **A fault that is long over is kept only as its outages.** That bounds the list. A plan of version 10 is the same case, so it needs no conversion.
-- **The seven kinds of outage remain**, as the effects that the table knows, since old windows depend on them. The hope for less code was not met: with facts, declarations and refusals, these files have grown from 1,802 lines to 2,447, and by another 170 with bugs 301, 650 and 651. No attempt has been made yet to merge the kinds.
+- **The seven kinds of outage remain**, as the effects that the table knows, since old windows depend on them. The hope for less code was not met: with facts, declarations and refusals, these files have grown from 1,802 lines to 2,447, and to about 2,550 with bugs 301, 650 and 651. No attempt has been made yet to merge the kinds.
 - **Refusals chain by count and by time.** The rest after a refusal grows only if a Collector can have failed that often in that time. Refusals that are over 7.5 s apart chain only if their requests may have had the same size.
   Without that, one refusal every 13 s would hold all output for the whole patience.
 - **`--failover 10s` waits 23.5 s.** A Collector that is refused at once three times within 10 s, and then takes its longest rest, needs 26.9 s. With the reach and a change of leader that would pass 35 s. The wait covers any two failures, and most thirds. Those traces are marked in any case.

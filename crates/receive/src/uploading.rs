@@ -18,13 +18,14 @@ use std::ops::Range;
 use std::time::Duration;
 
 use etg_log::Appender;
+use etg_senders::SENDER_TIMEOUT_MILLIS;
 use tokio::time::Instant;
 
 use crate::connections::Connection;
 use crate::evidence::Evidence;
 use crate::pool::STALL_MIN;
 
-const SENDER_TIMEOUT: Duration = Duration::from_secs(10);
+const SENDER_TIMEOUT: Duration = Duration::from_millis(SENDER_TIMEOUT_MILLIS);
 /// No sender gives a request up sooner. One that is cancelled within this time after a pause was sent before its end.
 const TIMEOUT_MIN: Duration = Duration::from_secs(1);
 

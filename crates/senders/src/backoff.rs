@@ -12,6 +12,12 @@ pub const LOSS_MILLIS_MIN: u64 = 5_000;
 pub const BACKOFF_MILLIS_FIRST: u64 = 7_500;
 /// It grows to this.
 const BACKOFF_MILLIS_MAX: u64 = 45_000;
+/// A sender's next export is due within 5 s of a fault. By this time that has failed and been retried.
+pub const FIRST_RETRY_MILLIS: u64 = 5_000 + FAILOVER_MILLIS;
+/// If each try hangs for 5 s, and its sender takes the shortest rests, a request fails for the third time after this long.
+pub const THIRD_TIMEOUT_MILLIS: u64 = 21_250;
+/// Until then it rests no longer than this.
+pub const SECOND_REST_MILLIS: u64 = BACKOFF_MILLIS_FIRST / 2 * 3;
 /// A gRPC channel that cannot connect tries again after 1 s. Each further delay is 1.6 times as long, up to this.
 const RECONNECT_MILLIS_MAX: u64 = 144_000;
 /// After a fault of this length no backoff grows any further. So it stands for a fault of unknown length.

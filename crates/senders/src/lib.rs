@@ -29,10 +29,11 @@ mod faults;
 mod losses;
 mod model;
 mod outages;
+mod retries;
 
 pub use backoff::{
-    BACKOFF_MILLIS_FIRST, BACKOFF_SETTLED_MILLIS, Backoff, FAILOVER_MILLIS, LOSS_MILLIS_MIN,
-    SENDER_TIMEOUT_MILLIS,
+    BACKOFF_MILLIS_FIRST, BACKOFF_SETTLED_MILLIS, Backoff, FAILOVER_MILLIS, FIRST_RETRY_MILLIS,
+    LOSS_MILLIS_MIN, SECOND_REST_MILLIS, SENDER_TIMEOUT_MILLIS, THIRD_TIMEOUT_MILLIS,
 };
 pub use faults::{Break, Cause, Failure, Faults, How, Refusals, StreamsAway};
 pub use losses::{Loss, UnderWay};

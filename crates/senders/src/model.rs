@@ -22,7 +22,8 @@ use super::backoff::{
 };
 use super::faults::{Break, Cause, Failure, Fault, Faults, How, Refusals, StreamsAway};
 use super::losses::Loss;
-use super::outages::{Culprit, Outage, OutageKind, Outages, Retries};
+use super::outages::{Culprit, Outage, OutageKind, Outages};
+use super::retries::Retries;
 
 /// Beyond so many faults, those that are over are kept only as their outages.
 const FAULTS_MAX: usize = 32;

@@ -69,50 +69,20 @@ pub(super) struct Culprit {
 /// How late a span can be that an outage has held up.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum OutageKind {
-    /// It enters by the outage's end, and nothing is retried.
+    /// Requests were slow, and none has failed. The span enters by the outage's end.
     Stall,
-    /// It enters within a reach of the end, in which senders work off their queues.
+    /// Requests have failed, and are retried by the outage's end. The span enters within a reach of that, in which senders work off their queues.
     Total,
-    /// The same, but it is no more than [`FAILOVER_MILLIS`] late.
+    /// Senders are leaving a failed receiver. As in a total outage, but no span is over [`FAILOVER_MILLIS`] late.
     Failover,
-    /// The same, but it is late by no more than one try and one rest.
+    /// A quiet sender may still meet a failed receiver. As in a total outage, but no span is late by over one try and one rest.
     Absence,
     /// As a total outage. But the log drains only as blocks are pulled, so this never holds the watermark back.
     FullLog,
-    /// Nothing waits for it. Its trace is still marked if it has left the lookback.
+    /// An operator has given up what a full log refused. No trace waits, but one that has left the lookback is marked.
     WrittenOff,
-    /// Nothing waits for it. But the lookback of an error counts from when it was first sent.
+    /// A sender may be stuck at a failed receiver. No trace waits, but the lookback of an error counts from when it was first sent.
     Stranded,
-}
-
-/// The requests that senders are retrying at some time, because of earlier faults.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Retries {
-    /// None was due before this. It is that very time if there are none.
-    pub due_since: LogicalTime,
-    /// At their next failure, their senders will have backed off as in a fault of this length.
-    pub backed_off_millis: u64,
-    /// The [`Outage::stopped_millis`] since they were due.
-    pub stopped_millis: u64,
-}
-
-impl Retries {
-    /// No request is being retried at `time`.
-    pub fn none(time: LogicalTime) -> Self {
-        Self { due_since: time, backed_off_millis: 0, stopped_millis: 0 }
-    }
-
-    /// The same requests after a fault that has taken so many real `millis`, and was seen `during` this time.
-    pub fn through(self, during: &Range<LogicalTime>, millis: u64) -> Self {
-        let stopped_millis = millis.saturating_sub(during.end.since(during.start));
-        Self { stopped_millis: self.stopped_millis.saturating_add(stopped_millis), ..self }
-    }
-
-    /// The outage of these requests if `culprit` fails them again, so that their next tries come by `end`.
-    pub fn fail(self, end: LogicalTime, culprit: Option<Culprit>) -> Outage {
-        let Self { due_since, stopped_millis, .. } = self;
-        Outage { culprit, stopped_millis, ..Outage::new(OutageKind::Total, due_since..end) }
-    }
 }
 
 impl Outage {
@@ -126,7 +96,7 @@ impl Outage {
         self.during.end.plus(queue_millis).min(due.plus(self.delay_millis_max()))
     }
 
-    fn delay_millis_max(&self) -> u64 {
+    pub fn delay_millis_max(&self) -> u64 {
         self.delay_millis.unwrap_or(match self.kind {
             OutageKind::Stall | OutageKind::Total | OutageKind::FullLog => u64::MAX,
             OutageKind::Failover => FAILOVER_MILLIS,
@@ -136,7 +106,7 @@ impl Outage {
     }
 
     /// From this time on, nothing that enters was held up by it.
-    fn over_at(&self, reach_millis: u64) -> LogicalTime {
+    pub fn over_at(&self, reach_millis: u64) -> LogicalTime {
         self.delivered_by(LogicalTime(u64::MAX), reach_millis)
     }
 
@@ -205,29 +175,6 @@ impl Outages {
             |it: &mut Outage| it.kind == OutageKind::Failover && it.during.contains(&since);
         let failovers = self.outages.extract_if(.., is_failing).map(|it| it.during);
         failovers.fold(since..since, |all, it| all.start.min(it.start)..all.end.max(it.end))
-    }
-
-    /// The requests that are still being retried at `time`, of those whose culprit `counts`.
-    pub(super) fn retries_at(
-        &self,
-        time: LogicalTime,
-        reach_millis: u64,
-        counts: impl Fn(Culprit) -> bool,
-    ) -> Retries {
-        let mut retries = Retries::none(time);
-        for it in self.of(&[OutageKind::Total, OutageKind::Failover, OutageKind::Absence]) {
-            if time < it.over_at(reach_millis) && it.culprit.is_none_or(&counts) {
-                let millis = time.since(it.during.start).min(it.delay_millis_max());
-                let millis = millis.min(self.patience_millis());
-                let rested = |it: Culprit| Backoff::after_another_failure(it.backed_off_millis);
-                let real_millis = millis.saturating_add(it.stopped_millis);
-                let rested_millis = it.culprit.map_or(real_millis, rested).min(real_millis);
-                retries.stopped_millis = retries.stopped_millis.max(it.stopped_millis);
-                retries.due_since = retries.due_since.min(time.minus(millis));
-                retries.backed_off_millis = retries.backed_off_millis.max(rested_millis);
-            }
-        }
-        retries
     }
 
     /// Since when a full log has been refusing the requests that senders are still retrying at `time`.
@@ -299,7 +246,10 @@ impl Outages {
         self.patience_millis.unwrap_or(PATIENCE_MILLIS_UNNAMED)
     }
 
-    fn of(&self, kinds: &'static [OutageKind]) -> impl DoubleEndedIterator<Item = &Outage> {
+    pub(crate) fn of(
+        &self,
+        kinds: &'static [OutageKind],
+    ) -> impl DoubleEndedIterator<Item = &Outage> {
         self.outages.iter().filter(|it| kinds.contains(&it.kind))
     }
 

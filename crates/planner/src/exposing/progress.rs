@@ -3,11 +3,10 @@
 use std::time::Duration;
 
 use etg_core::{Exposure, Failed, Plan, ResourceId};
-use etg_senders::{FAILOVER_MILLIS, LostReceiver, SenderModel};
+use etg_senders::{FAILOVER_MILLIS, FIRST_RETRY_MILLIS, LostReceiver, SenderModel};
 use etg_stream::{LogicalTime, StreamId};
 
 use super::deliveries::{Deliveries, MOVED_WITHIN_MILLIS};
-use super::rules::FIRST_RETRY_MILLIS;
 
 /// So many of a failed receiver's resources are followed, to check a declared retry.
 const FOLLOWED_MAX: usize = 256;

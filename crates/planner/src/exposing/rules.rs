@@ -18,19 +18,16 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use etg_core::{BlockEntry, Exposure, Exposures, Failed, Notice, Route};
-use etg_senders::{BACKOFF_MILLIS_FIRST, Backoff, FAILOVER_MILLIS, LOSS_MILLIS_MIN, LostReceiver};
+use etg_senders::{
+    Backoff, FIRST_RETRY_MILLIS, LOSS_MILLIS_MIN, LostReceiver, SECOND_REST_MILLIS,
+    THIRD_TIMEOUT_MILLIS,
+};
 use etg_stream::{LogicalTime, StreamId};
 
 use super::deliveries::{
     Deliveries, Heard, LAST_WRITE_MILLIS, MOVED_WITHIN_MILLIS, QUIET_MILLIS_MAX,
 };
 
-/// A sender's next export is due within 5 s of a fault. By this time that has failed and been retried.
-pub const FIRST_RETRY_MILLIS: u64 = 5_000 + FAILOVER_MILLIS;
-/// If each try hangs for 5 s, and its sender takes the shortest rests, a request fails for the third time after this long.
-const THIRD_TIMEOUT_MILLIS: u64 = 21_250;
-/// Until then it rests no longer than this.
-const SECOND_REST_MILLIS: u64 = BACKOFF_MILLIS_FIRST / 2 * 3;
 /// A plan has no more exposures than this. Those that are over give way first.
 const EXPOSURES_MAX: usize = 2 << 10;
 /// Each end has all held rows examined, so ends are rounded up to multiples of this.
