@@ -29,7 +29,7 @@ None of these was built, so they have no measurements.
 
 The first guess was that a resource which is delivered elsewhere always shows that its sender has moved. But instances can share a resource. So for a failed connection, at first only a *new* connection that began with that resource counted.
 An independent check then found waits of a whole hold after senders had moved, probably because a sender with many resources begins each request with another. From 5 s on, when the traces are marked anyway, a delivery at another receiver now counts too.
-That did not shorten those waits, which had [five other causes](bugs/622-long-waits-for-senders-that-have-moved.md).
+That did not shorten those waits, which had [several other causes](bugs/622-long-waits-for-senders-that-have-moved.md).
 For a failed receiver any delivery must count, since a sender that balances by itself keeps its other connections.
 
 ## Cost

@@ -934,6 +934,6 @@ plant 459-no-sender-is-stuck 'stays_with_a_failed_receiver lost_with_its_senders
 plant 622-first-retry-is-a-backoff move_at_their_first_retry \
     'it.time.since(lost.stuck.start) <= FIRST_RETRY_MILLIS' 'it.time.since(lost.stuck.start) <= MOVED_WITHIN_MILLIS'
 plant 700-coming-back-is-leaving after_a_short_kill \
-    'it.slot != lost.slot' 'true'
+    'slot != lost.slot' 'true'
 plant 701-replacement-is-the-same-receiver replacement_with_the_same_slot \
     'lost.is_slot_taken' 'false'

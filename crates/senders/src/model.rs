@@ -51,6 +51,8 @@ pub struct LostReceiver {
     pub slot: StreamId,
     /// From the failure until no sender can be stuck there any longer. It is empty if senders are declared to leave.
     pub stuck: Range<LogicalTime>,
+    /// See [`Failure::back`].
+    pub back: Option<LogicalTime>,
     /// See [`Failure::fails_tries_at_once`].
     pub fails_tries_at_once: bool,
     /// See [`Failure::is_slot_taken`].
@@ -106,6 +108,7 @@ impl SenderModel {
                 .then_some(LostReceiver {
                     slot: failure.slot?,
                     stuck: since..end,
+                    back: failure.back,
                     fails_tries_at_once: failure.fails_tries_at_once,
                     is_slot_taken: failure.is_slot_taken,
                 })

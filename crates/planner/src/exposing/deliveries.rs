@@ -95,8 +95,19 @@ impl Deliveries {
 
     /// The earliest known delivery of `resource` since its receiver was `lost`.
     pub fn heard_since(&self, resource: ResourceId, lost: &LostReceiver) -> Option<Heard> {
+        self.heard_at(resource, lost, |_| true)
+    }
+
+    /// The earliest known delivery of `resource` to a slot that `counts`, since its receiver was `lost`.
+    pub fn heard_at(
+        &self,
+        resource: ResourceId,
+        lost: &LostReceiver,
+        counts: impl Fn(StreamId) -> bool,
+    ) -> Option<Heard> {
         // A sender that moves at once delivers within the very cut in which the failure begins, and may have nothing more to send.
         self.earliest(resource, lost.stuck.start, |slot, came| match slot == lost.slot {
+            _ if !counts(slot) => false,
             true => lost.stuck.start.plus(LAST_WRITE_MILLIS) < came.start,
             false => lost.stuck.start < came.end,
         })

@@ -17,7 +17,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use etg_core::{BlockEntry, Exposure, Exposures, Failed, Notice, Route};
+use etg_core::{BlockEntry, Exposure, Exposures, Failed, Notice, ResourceId, Route};
 use etg_senders::{
     Backoff, FIRST_RETRY_MILLIS, LOSS_MILLIS_MIN, LostReceiver, SECOND_REST_MILLIS,
     THIRD_TIMEOUT_MILLIS,
@@ -96,7 +96,8 @@ impl Step<'_> {
                     // A receiver that was cut off from the log notes the failure and the answer together.
                     self.follow(&mut all[place]);
                     if is_open(&all[place]) {
-                        self.hear(&mut all[place], entered.end);
+                        let lost = self.lost_with(indexed.block.stream, all[place].during.start);
+                        self.hear(&mut all[place], entered.end, lost);
                     }
                 }
             }
@@ -106,7 +107,7 @@ impl Step<'_> {
     /// An exposure for each resource that has not left the `lost` receiver.
     fn expose_resources(&self, lost: &LostReceiver) -> impl Iterator<Item = Exposure> {
         let resources = self.deliveries.resources_of(lost, QUIET_MILLIS_MAX);
-        let stuck = resources.filter(|&it| !has_left(lost, self.deliveries.heard_since(it, lost)));
+        let stuck = resources.filter(|&it| !self.has_left(lost, it));
         stuck.map(|resource| Exposure {
             route: Route::of_resource(resource, lost.slot),
             during: lost.stuck.clone(),
@@ -129,26 +130,18 @@ impl Step<'_> {
                 (lost, lost.and_then(|it| self.deliveries.heard_since(exposure.resource, it)))
             }
             Some(Failed::Connection(slot) | Failed::Request(slot)) => {
-                let is_near =
-                    |it: &&LostReceiver| it.stuck.start.0.abs_diff(since.0) <= LAST_WRITE_MILLIS;
-                let lost = self.lost.iter().filter(is_near).find(|it| it.slot == slot);
+                let lost = self.lost_with(slot, since);
                 (lost, self.heard_on_another_connection(exposure, slot))
             }
         };
-        if lost.is_some_and(|it| has_left(it, heard)) {
+        if lost.is_some_and(|it| self.has_left(it, exposure.resource)) {
             // The receiver's failure has a wait and marks of its own.
             let end = exposure.during.end.min(self.time.end);
             (exposure.during.end, exposure.failed, exposure.is_lossy) = (end, None, false);
         } else if let Some(Heard { time, .. }) =
             heard.filter(|_| self.time.start < exposure.during.end)
         {
-            self.hear(exposure, time);
-            if lost.is_some_and(|it| !it.fails_tries_at_once)
-                && time.since(since) < THIRD_TIMEOUT_MILLIS
-            {
-                exposure.during.end =
-                    exposure.during.end.min(rounded(time.plus(SECOND_REST_MILLIS)));
-            }
+            self.hear(exposure, time, lost);
         }
         let declared = self
             .failover_millis
@@ -156,6 +149,26 @@ impl Step<'_> {
         if let Some(end) = declared.filter(|&it| it < exposure.during.end) {
             (exposure.during.end, exposure.is_lossy) = (end, true);
         }
+    }
+
+    /// The failure of the receiver of `slot` that explains why a connection to it has been failing `since` then.
+    fn lost_with(&self, slot: StreamId, since: LogicalTime) -> Option<&LostReceiver> {
+        self.lost.iter().find(|it| {
+            let start = it.stuck.start;
+            // While only replies are lost, each retransmission ends a silence, and a new one begins.
+            let is_within = !it.is_slot_taken
+                && it.back.is_none_or(|back| since < back)
+                && (start..start.plus(FIRST_RETRY_MILLIS)).contains(&since);
+            it.slot == slot && (is_within || start.0.abs_diff(since.0) <= LAST_WRITE_MILLIS)
+        })
+    }
+
+    /// Whether the sender of `resource` has left the `lost` receiver at its first retry, or is declared to.
+    fn has_left(&self, lost: &LostReceiver, resource: ResourceId) -> bool {
+        let is_another = |slot| slot != lost.slot || lost.is_slot_taken;
+        let elsewhere = self.deliveries.heard_at(resource, lost, is_another);
+        lost.stuck.is_empty()
+            || elsewhere.is_some_and(|it| it.time.since(lost.stuck.start) <= FIRST_RETRY_MILLIS)
     }
 
     /// A delivery by the sender of `exposure` on another connection than the one to `slot` that has failed.
@@ -180,12 +193,17 @@ impl Step<'_> {
         elsewhere
     }
 
-    /// Lets `exposure` end once its sender has caught up, who was heard again at this `time`.
-    fn hear(&self, exposure: &mut Exposure, time: LogicalTime) {
+    /// Lets `exposure` end once its sender has caught up, who was heard again at this `time`. Its receiver may be `lost`.
+    fn hear(&self, exposure: &mut Exposure, time: LogicalTime, lost: Option<&LostReceiver>) {
         let (failed, millis) = (exposure.failed.take(), time.since(exposure.during.start));
         let caught_up = match failed {
             Some(Failed::Connection(_)) if millis < LOSS_MILLIS_MIN => {
                 Backoff::Tcp.catch_up_millis(millis)
+            }
+            _ if lost.is_some_and(|it| !it.fails_tries_at_once)
+                && millis < THIRD_TIMEOUT_MILLIS =>
+            {
+                SECOND_REST_MILLIS
             }
             _ => Backoff::Sender.catch_up_millis(millis) + self.reach_millis,
         };
@@ -219,11 +237,4 @@ impl Step<'_> {
 
 fn rounded(time: LogicalTime) -> LogicalTime {
     LogicalTime(time.0.next_multiple_of(END_STEP_MILLIS))
-}
-
-/// Whether a sender has left the `lost` receiver at its first retry, by where it was `heard` since or by a declaration.
-fn has_left(lost: &LostReceiver, heard: Option<Heard>) -> bool {
-    let elsewhere = heard.filter(|it| it.slot != lost.slot || lost.is_slot_taken);
-    lost.stuck.is_empty()
-        || elsewhere.is_some_and(|it| it.time.since(lost.stuck.start) <= FIRST_RETRY_MILLIS)
 }

@@ -1,5 +1,7 @@
 //! Exposures as the planner makes them, with a plan each second and a reach of 6 s.
 
+use std::ops::Range;
+
 use etg_core::{Block, IndexedBlock};
 use etg_core::{ConnectionId, Exposure, Failed, Notice, ResourceId, Route};
 use etg_senders::{LostReceiver, SenderModel};
@@ -14,7 +16,30 @@ const CONNECTION: ConnectionId = ConnectionId(1);
 /// The receiver of slot 0 is killed at 100 s, and its senders may be stuck until this `second`.
 fn lost_until(second: u64) -> Vec<LostReceiver> {
     let stuck = LogicalTime(100_000)..LogicalTime(second * 1_000);
-    vec![LostReceiver { slot: StreamId(0), stuck, fails_tries_at_once: true, is_slot_taken: false }]
+    vec![LostReceiver {
+        slot: StreamId(0),
+        stuck,
+        back: None,
+        fails_tries_at_once: true,
+        is_slot_taken: false,
+    }]
+}
+
+fn step<'a>(
+    time: Range<LogicalTime>,
+    deliveries: &'a Deliveries,
+    lost: &'a [LostReceiver],
+) -> Step<'a> {
+    let (reach_millis, hold_millis, lookback_millis) = (6_000, 60_000, 300_000);
+    Step {
+        time,
+        deliveries,
+        lost,
+        reach_millis,
+        hold_millis,
+        lookback_millis,
+        failover_millis: None,
+    }
 }
 
 fn block_with((second, slot, notice): (u64, u32, Notice)) -> BlockEntry {
@@ -62,15 +87,7 @@ fn wait(route: Route, notices: &[(u64, u32, Notice)], stuck: &[LostReceiver]) ->
         let notices = notices.iter().filter(|it| it.0 == second);
         let blocks = Vec::from_iter(notices.map(|&it| block_with(it)));
         blocks.iter().for_each(|block| deliveries.add(block));
-        let step = Step {
-            time,
-            deliveries: &deliveries,
-            lost: stuck,
-            reach_millis: 6_000,
-            hold_millis: 60_000,
-            lookback_millis: 300_000,
-            failover_millis: None,
-        };
+        let step = step(time, &deliveries, stuck);
         let (next, routes) = (step.exposures(&last, &blocks), [route]);
         let own = Vec::from_iter(next.of_trace(&routes, LogicalTime(99_000)..LogicalTime(105_000)));
         if own.iter().any(|it| step.time.end < it.during.end) {
@@ -144,6 +161,28 @@ fn a_failure_that_is_noted_late_exposes_no_sender_that_had_left_in_time() {
     let notices =
         Vec::from_iter(moved.chain([(160, 0, failure), (160, 0, Notice::Answered(CONNECTION))]));
     assert_eq!(wait(Route::of_connection(CONNECTION), &notices, &lost_until(205)).0, 0);
+}
+
+/// Its receiver's replies are lost. Retransmissions end each silence, and even bring a request into the log.
+#[test]
+fn a_connection_that_flickers_at_a_failed_receiver_holds_nothing_for_long_if_its_sender_leaves() {
+    let failure =
+        Notice::Failed { connection: CONNECTION, resource: OWN, millis: 1_000, is_broken: false };
+    let (answer, delivery) = (Notice::Answered(CONNECTION), Notice::Delivered(OWN));
+    let notices = [
+        (102, 0, failure),
+        (109, 0, answer),
+        (109, 0, delivery),
+        (112, 0, failure),
+        (114, 1, delivery),
+    ];
+    let lost = [LostReceiver { fails_tries_at_once: false, ..lost_until(205).remove(0) }];
+    let (mut deliveries, mut exposures) = (Deliveries::default(), Exposures::default());
+    for block in notices.map(block_with) {
+        deliveries.add(&block);
+        exposures = step(block.entered.clone(), &deliveries, &lost).exposures(&exposures, &[block]);
+    }
+    assert_eq!(exposures.all.iter().map(|it| it.during.end).max(), Some(LogicalTime(120_500)));
 }
 
 #[test]
