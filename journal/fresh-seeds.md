@@ -74,3 +74,15 @@ a partial trace unmarked. Those of the senders were traced later, and the others
 | A small log stops before any fault (bug 105) | 39071300103, 166071300103, 166071300304, 39071300305 |
 | A takeover on a bucket of 100 ms makes a trace wait 10.2 and 10.9 s (bug 70) | 7071300402, 16071300702 |
 | A needless mark by a slow clock, as in bug 62 | 319071300802 |
+
+## With connections and resources
+
+2,672 seeds of all kinds ran on the product code of 60fa3e09, with `--from 72000000`, which was all that a busy machine allowed. Ten failed. None doubled or lost a span, or left a trace partial that was owed whole.
+
+| Cause | Seeds |
+|---|---|
+| A small log stops without a fault (bug 105) | 36072000000, 166072000000, 36072000010, 39072000010 |
+| A wait of 10.03 s after one fault on a slow bucket (bug 70) | 316072000001 |
+| The only receiver's replies were lost for long (bug 154) | 226072000009, 59072000016 |
+| A sender stays with a receiver that has failed for good. As in 319071300003, the checker counts from the start of that fault | 319072000014, 376072000014 |
+| With `--sender-retry 3s`, a whole trace waits over 13 s | 396072000014 |
