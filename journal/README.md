@@ -82,7 +82,8 @@ was doing other work too. Every answer was right.
 - [The page](page.md): the first screen takes no click, and the build needs no bundler.
 - [A status that sees both ends](status-of-both-ends.md): readers report through the store, a bad trace is set aside, and bounds count blocks.
 - [The oldest error](oldest-error.md): one number that rises whatever is wrong.
-- [Reading a Collector's policies](policies.md): evidence that adds up, triggers, limits without a clock, and how the engine is to use them.
+- [Reading a Collector's policies](policies.md): evidence that adds up, triggers, limits without a clock, and how the engine uses them.
+- [Span metrics](span-metrics.md): one sum from each collector, request IDs against copies, and checkpoints by the leader.
 - [One way of testing a span](testing-a-span.md): rules and policies compare what an attribute means, and JSON in other forms is rewritten before the walk.
 
 ## Checking and measuring

@@ -722,3 +722,11 @@ These came with "Ask receivers for their reports and ends, and check claims by r
 |---|---|---|
 | `a_full_log_of_any_size_loses_no_acknowledged_span` | Logs of 210 and 220 kB are now held to what one of 250 kB is: to refuse nothing, and to keep 7 s. Logs of 160 and 170 kB take their place among those that fill and must keep every trace whole | Blocks are trimmed about a second sooner, so those two no longer fill. A log that does not fill shortens the lookback by design, and marks the traces that lose by it |
 | `a_slow_bucket_is_named` | Reading the bell takes 1.4 s, while other requests still take 0.7 s | The test needs a cut that is slow enough to count as an outage. That was two requests in a row, and is now one |
+## Sampled traces
+
+The checker `sampled` is new. Its first draft failed on some seeds, and was changed in two ways. Nobody else has checked these changes yet.
+
+| It demanded | Now |
+|---|---|
+| That no two spans of a trace have the same IDs, name and times (seed 2004000000012) | No two have the same bytes. The simulator puts equal lines into different resources, and those are distinct spans |
+| Every span of a drawn trace, also beyond a reach in lines (seed 2004000000024) | Traces that break such a reach are exempt. With a reach in time none is, and the engine was changed for that |

@@ -26,7 +26,7 @@ All agree on the project's capture. By hand, with `ETG_OTLP_CAPTURE`, they also 
 policies match nothing there. The demo has one exception: for `http.status_code >= 500`, `etg` keeps 155 traces and the Collector 154. That capture also has the status as the string `"500"`.
 
 **A wrong guess** was that one long span nearly always gives a slow trace away, as it does in the demo: all 196 of its traces over 2 s have a trigger. But in the test shop, with its queues, 3,377 of 4,440 have none,
-and in the project's capture 1,047 of 2,073 (`kept_without_trigger` in `etg policies --json`). So the extents of step 3 below are needed from the start.
+and in the project's capture 1,047 of 2,073 (`kept_without_trigger` in `etg policies --json`). So the times of step 2 below are needed from the start.
 
 | Difference | Reason |
 |---|---|
@@ -51,13 +51,22 @@ and in the project's capture 1,047 of 2,073 (`kept_without_trigger` in `etg poli
 
 The policies hardly matter, so the cost is that of reading the span a second time. The scanner has not been tuned. In the engine it should share the index's pass over the fields.
 
-## How the engine is to use it
+## In the engine
 
-1. **Settings** carry `Option<Policies>`, and plans only its `hash()`. Parsing compiles patterns, so cache by that hash. A stored index notes the hash beside that of the rules.
-2. **In the walk**, give one `Scanner` a record's resource, scope and spans. A resource may follow its spans, so use `Scanner::request`, or collect the ranges first. Send the trace of each span for which `is_triggered`
-   holds to its shard. JSON and lines must be converted to protobuf first. Without policies, make no scanner.
-3. If `needs_extents()`, each key also carries its trace's earliest start and latest end. The shard asks `is_triggered` with those, within `decision_wait()`.
-4. **At release**, add up the evidence of the trace's spans, without copies, and ask `verdict`. Store `kept_by` and `threshold`. Ask it for error traces too: `dropped_by` and an empty `kept_by` only keep those from being exported.
-5. **Limits:** each shard reports the `Demand` of its releases. The leader adds those up, and puts `shares()` into a later plan, so a window made twice reads the same shares. A burst therefore overshoots for as long as that takes.
-6. A policy that `needs_every_trace()` (`always_sample`, a bare inversion, `span_count` or a bare limit) makes a row for all traces. For a limit, the next step is to put its share into the trigger and to scale the demand up again.
-7. The exporter writes `th`, and never lowers one that a span has. That is not written yet.
+1. A record's synopsis names the traces that have a trigger in it. Each shard asks the collectors for its own (`ListTriggers`), after it has admitted the window's errors.
+2. While a duration is a trigger, the reply also has the times of every trace in every record, in about 9 bytes each. The shard compares those over the `decision_wait`.
+3. A trigger makes a sampled row. An error replaces that by the very row that it would have had without policies.
+4. At release, the evidence of the distinct spans gives the verdict. A trace that no policy keeps leaves only a record.
+5. With a reach in lines there are no rows. The first window that owns a span of a triggered trace judges it.
+
+**Triggers are recorded in parts, not listed in plans.** At 1% they can outnumber the errors, and every ID in a plan passes through the leader. A takeover reads the recorded triggers of the pending rows.
+The price is that the planner cannot size a window by its triggers. So in a backlog, or if every trace has a trigger, sampled rows spill to disk and error traces wait for that.
+
+**Each shard has an equal part of a rate limit**, and a demand that fades over 2 s, which its parts record. Shares from the leader would lag by the windows in flight.
+
+## Not done
+
+- Exporters send only error traces, so nothing writes `th` or caps the output. Both classes have one retention. The page does not read the sampled class.
+- The cost under load has not been measured. That of the times is the first to look at, since they cross zones.
+- After a part is given up, a sampled trace may be released again. In a backlog, a sampled trace may hold an error that is not admitted yet. Its error trace follows.
+- Sampled traces add to what is learned about awaited spans, so with policies an error trace may be held for a different time.

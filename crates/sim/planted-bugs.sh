@@ -937,3 +937,8 @@ plant 700-coming-back-is-leaving after_a_short_kill \
     'slot != lost.slot' 'true'
 plant 701-replacement-is-the-same-receiver replacement_with_the_same_slot \
     'lost.is_slot_taken' 'false'
+
+file=assembler/src/table/recovery.rs
+plant triggers-are-not-restored a_slow_trace_of_short_spans 'self.restore_triggers(plan).await?' '()'
+file=leader/src/counting/batch.rs
+plant copies-are-counted stored_twice_counts_once 'originals.len() < requests.len()' 'false'

@@ -24,6 +24,7 @@ const GIANT_BYTES_MIN: usize = 1 << 20;
 pub const MALFORMED: DecodeError = DecodeError("answer");
 
 /// A slice, with what only the assembler needs to know of it.
+#[derive(Clone)]
 pub struct Target<T> {
     pub slice: Slice,
     /// The position of its block's first line.
@@ -297,7 +298,7 @@ pub fn call_length<T>(targets: &VecDeque<Target<T>>) -> usize {
 
 /// Drops from the first `count` of `targets` all that a reply has answered for, which must be something.
 /// Returns how many targets that were.
-fn advance<T>(
+pub fn advance<T>(
     targets: &mut VecDeque<Target<T>>,
     count: usize,
     skip_bytes: u64,

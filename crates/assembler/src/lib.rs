@@ -7,6 +7,7 @@
 
 mod fetch;
 mod guesses;
+mod judging;
 mod large_contexts;
 mod limits;
 mod node;
@@ -16,6 +17,7 @@ mod queues;
 mod sorter;
 mod stages;
 mod table;
+mod triggers;
 mod window_rule;
 
 pub use guesses::Guesses;

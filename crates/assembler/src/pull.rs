@@ -16,7 +16,7 @@ use tokio::sync::Mutex;
 
 use super::fetch::{Fetcher, Job, MALFORMED, Sink, Target, call_length};
 use crate::limits::AssemblerLimits;
-use crate::plan_log::PlanLog;
+use crate::plan_log::{Listing, PlanLog};
 
 /// What the work on one shard of one window needs.
 pub struct Puller<'a> {
@@ -41,20 +41,25 @@ impl Puller<'_> {
         let (sink, mut targets, mut plans) =
             (Mutex::new(sink), Vec::new(), self.plans.blocks(self.plan));
         while let Some(listing) = plans.next().await? {
-            for entry in listing.blocks.iter().filter(|it| !self.gaps.has_lost(&it.indexed.block)) {
-                if let Some(lines) =
-                    entry.lines_at(&self.plan.streams[entry.indexed.block.stream.index()].read)
-                {
-                    targets.push(Target::new(entry, listing.plan.window, ()));
-                    targets.last_mut().expect("it was just added").slice.lines = lines;
-                }
-            }
+            targets.extend(self.targets_in(&listing));
             if size_of_val(&targets[..]) > self.limits.set_bytes {
                 drop(listing);
                 self.pull_batch(std::mem::take(&mut targets), wanted, &sink).await?;
             }
         }
         self.pull_batch(targets, wanted, &sink).await
+    }
+
+    /// What the window reads of the blocks of `listing`.
+    pub fn targets_in(&self, listing: &Listing) -> impl Iterator<Item = Target<()>> {
+        listing.blocks.iter().filter(|it| !self.gaps.has_lost(&it.indexed.block)).filter_map(
+            |entry| {
+                let mut target = Target::new(entry, listing.plan.window, ());
+                target.slice.lines =
+                    entry.lines_at(&self.plan.streams[entry.indexed.block.stream.index()].read)?;
+                Some(target)
+            },
+        )
     }
 
     async fn pull_batch(

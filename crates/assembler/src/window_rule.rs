@@ -5,6 +5,8 @@
 //! under its trace ID, where it comes out just ahead of that trace's spans. One pass over the sorted
 //! records then applies the window rule to each trace in turn.
 
+mod sampling;
+
 use std::borrow::Cow;
 use std::collections::BTreeSet;
 
@@ -19,7 +21,7 @@ use etg_store::PartWriter;
 use etg_stream::Positions;
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::fetch::{Reply, Sink};
+use super::fetch::{Pulled, Reply, Sink};
 use super::large_contexts::{self, GIANT_SPAN_BYTES_MIN, Shortener};
 use super::pull::Puller;
 use super::sorter::{Record, SortKey, Sorter, SpillError};
@@ -57,6 +59,8 @@ enum Errors {
     Candidates,
     /// Those before the owned range.
     Earlier,
+    /// All that the window reads.
+    All,
 }
 
 impl<'store> PartMaker<'_, 'store> {
@@ -80,6 +84,8 @@ impl<'store> PartMaker<'_, 'store> {
         self.puller.pull(&wanted, &mut sink).await?;
         let SpanSink { arena, undecodable, .. } = sink;
         self.write_sorted(&arena, &undecodable).await?;
+        drop((wanted, arena));
+        self.add_sampled().await?;
         Ok(self.part)
     }
 
@@ -172,8 +178,7 @@ impl<'store> PartMaker<'_, 'store> {
         }
         let (mut sorted, mut steps) = (self.sorters.spans.sorted().await?, 0);
         let (mut trace, mut evidence, mut is_open) = (None, Evidence::NONE, false);
-        // Copies of an OTLP span have the same start time, so only the spans with one start time are compared.
-        let (mut start_time, mut seen) = (0, BTreeSet::new());
+        let mut copies = Copies::default();
         while let Some((key, item)) = sorted.next_owning_giants()? {
             if trace != Some(key.trace_id()) {
                 if is_open {
@@ -193,15 +198,10 @@ impl<'store> PartMaker<'_, 'store> {
                     Doubts::default().with(Doubt::UndecodableSpan, is_marked),
                 );
                 is_open = true;
-                seen.clear();
+                copies = Copies::default();
             }
-            if self.format != Format::Lines
-                && (std::mem::replace(&mut start_time, key.start_time()) != key.start_time()
-                    || seen.len() >= REMEMBERED_MAX)
+            if is_open && (self.format == Format::Lines || copies.is_first(key.start_time(), &item))
             {
-                seen.clear();
-            }
-            if is_open && (self.format == Format::Lines || seen.insert(identity(&item))) {
                 let watchdog = &self.puller.plans.watchdog;
                 write_sorted_item(self.format, &mut self.part, watchdog, arena, item).await?;
             }
@@ -232,6 +232,25 @@ fn parse_apart(item: &[u8]) -> Option<([&[u8]; 3], &[u8])> {
     let size = |level: usize| u32::from_le_bytes(sizes.as_chunks().0[level]) as usize;
     let [a, b, c] = [0, 1, 2].map(|level| rest.split_off(..size(level)));
     Some(([a?, b?, c?], rest))
+}
+
+/// Recognises the copies among the sorted OTLP spans of one trace. They have the same start time, so only the spans with
+/// one start time are compared.
+#[derive(Default)]
+struct Copies {
+    start_time: u64,
+    seen: BTreeSet<u128>,
+}
+
+impl Copies {
+    fn is_first(&mut self, start_time: u64, item: &[u8]) -> bool {
+        if std::mem::replace(&mut self.start_time, start_time) != start_time
+            || self.seen.len() >= REMEMBERED_MAX
+        {
+            self.seen.clear();
+        }
+        self.seen.insert(identity(item))
+    }
 }
 
 /// What the copies of an OTLP span have in common.
@@ -272,6 +291,46 @@ struct SpanSink<'a> {
     undecodable: BTreeSet<Fingerprint>,
 }
 
+impl SpanSink<'_> {
+    #[inline(always)]
+    async fn take_one(&mut self, pulled: &Pulled<'_, ()>) -> Result<(), CallError> {
+        let sort_key: Option<(TraceId, u64)> =
+            match pulled.entry.map(|entry| (entry.hash.kind(), entry.key)) {
+                None => self.format.sort_key(pulled.span),
+                Some((EntryKind::Span, _)) => Facts::of(self.format, pulled.span, None)
+                    .map(|it| (it.trace_id, it.start_nanos)),
+                Some((EntryKind::Link, _)) => return Ok(()),
+                Some((EntryKind::Undecodable, key)) => {
+                    self.undecodable.insert(key.fingerprint());
+                    return Ok(());
+                }
+            };
+        let ((id, start_time), position) =
+            (sort_key.ok_or(DecodeError("span"))?, pulled.target.first + pulled.line.into());
+        let evidence = Evidence::of_span(self.plan, position);
+        if evidence != Evidence::NONE {
+            self.sorter.push(SortKey::of_evidence(id, evidence), &[]).await?;
+        }
+        let key = SortKey::of_span(id, start_time, pulled.target.slice.block.stream, position);
+        match self.format {
+            Format::Lines => self.sorter.push(key, pulled.span).await?,
+            _ if pulled.context.into_iter().any(large_contexts::is_large)
+                && pulled.span.len() <= GIANT_SPAN_BYTES_MIN =>
+            {
+                let context = self.shortener.shorten(pulled.context, &mut self.arena);
+                let context = context.map_err(SpillError::from)?;
+                self.sorter.push_with(key, |write| write_apart(context, pulled.span, write)).await?
+            }
+            format => {
+                self.sorter
+                    .push_with(key, |write| write_item(format, pulled.context, pulled.span, write))
+                    .await?
+            }
+        }
+        Ok(())
+    }
+}
+
 impl Sink<()> for SpanSink<'_> {
     async fn make_room_for(&mut self, bytes: usize) -> Result<(), CallError> {
         Ok(self.sorter.make_room_for(bytes).await?)
@@ -280,43 +339,7 @@ impl Sink<()> for SpanSink<'_> {
     async fn take(&mut self, mut reply: Reply<'_, ()>) -> Result<(), CallError> {
         self.shortener.begin_buffer();
         while let Some(pulled) = reply.next()? {
-            let sort_key: Option<(TraceId, u64)> =
-                match pulled.entry.map(|entry| (entry.hash.kind(), entry.key)) {
-                    None => self.format.sort_key(pulled.span),
-                    Some((EntryKind::Span, _)) => Facts::of(self.format, pulled.span, None)
-                        .map(|it| (it.trace_id, it.start_nanos)),
-                    Some((EntryKind::Link, _)) => continue,
-                    Some((EntryKind::Undecodable, key)) => {
-                        self.undecodable.insert(key.fingerprint());
-                        continue;
-                    }
-                };
-            let ((id, start_time), position) =
-                (sort_key.ok_or(DecodeError("span"))?, pulled.target.first + pulled.line.into());
-            let evidence = Evidence::of_span(self.plan, position);
-            if evidence != Evidence::NONE {
-                self.sorter.push(SortKey::of_evidence(id, evidence), &[]).await?;
-            }
-            let key = SortKey::of_span(id, start_time, pulled.target.slice.block.stream, position);
-            match self.format {
-                Format::Lines => self.sorter.push(key, pulled.span).await?,
-                _ if pulled.context.into_iter().any(large_contexts::is_large)
-                    && pulled.span.len() <= GIANT_SPAN_BYTES_MIN =>
-                {
-                    let context = self.shortener.shorten(pulled.context, &mut self.arena);
-                    let context = context.map_err(SpillError::from)?;
-                    self.sorter
-                        .push_with(key, |write| write_apart(context, pulled.span, write))
-                        .await?
-                }
-                format => {
-                    self.sorter
-                        .push_with(key, |write| {
-                            write_item(format, pulled.context, pulled.span, write)
-                        })
-                        .await?
-                }
-            }
+            self.take_one(&pulled).await?;
         }
         Ok(())
     }
@@ -326,6 +349,7 @@ impl Errors {
     fn positions(self, plan: &Plan, entry: &BlockEntry) -> Positions {
         let ranges = &plan.streams[entry.indexed.block.stream.index()];
         match self {
+            Self::All => ranges.read.clone(),
             Self::Earlier => ranges.read.start..ranges.owned.start,
             Self::Candidates if plan.early.is_empty() => ranges.owned.clone(),
             Self::Candidates => ranges.owned.start..ranges.read.end,
@@ -337,6 +361,6 @@ impl Errors {
         let block = &entry.indexed.block;
         block.counts.errors > 0
             && entry.lines_at(&self.positions(puller.plan, entry)).is_some()
-            && (matches!(self, Self::Earlier) || !puller.gaps.has_lost(block))
+            && (matches!(self, Self::Earlier | Self::All) || !puller.gaps.has_lost(block))
     }
 }

@@ -454,6 +454,7 @@ impl Node for Collector {
             Call::Index(index) => self.index(index).await,
             Call::ListEntries(list) => self.list_entries(list).await,
             Call::ListSpans(list) => self.list_spans(list).await,
+            Call::ListTriggers(list) => self.list_triggers(list).await,
             Call::CountSpans(wanted) => self.count_spans(wanted).await,
             Call::Pull(pull) => self.pull(pull).await,
             Call::Assemble { .. } | Call::Report { .. } => {

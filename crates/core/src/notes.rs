@@ -13,6 +13,22 @@ pub struct TraceNotes {
     /// show which end that is, but not whether a consumer in another trace has linked to a message.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_open_ended: bool,
+    /// The names of the sampling policies that keep it, in the order of their file. An error trace is output without any.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub kept_by: Vec<String>,
+    /// The first `drop` policy that matches it. Only an error trace is output all the same.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub dropped_by: Option<String>,
+    /// OpenTelemetry's rejection threshold: those policies leave out so many of 2^56 such traces.
+    #[serde(skip_serializing_if = "is_zero")]
+    pub threshold: u64,
+    /// It is an error trace that was output as a sampled trace before it failed, with some of these spans.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub supersedes: bool,
+}
+
+fn is_zero(number: &u64) -> bool {
+    *number == 0
 }
 
 impl TraceNotes {

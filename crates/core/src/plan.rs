@@ -156,6 +156,11 @@ impl Plan {
         self.streams.iter().all(|it| it.indexed.has_ended())
     }
 
+    /// False only if neither this window nor an earlier one has had sampling policies.
+    pub fn may_sample(&self) -> bool {
+        self.settings.analysis.policies.is_some() || self.revision.has_removed_policies
+    }
+
     /// The last finished windows, as far back as none has anything for any reader.
     pub fn quiet(&self) -> Range<WindowId> {
         WindowId(self.finished_below.0.saturating_sub(self.quiet_windows))..self.finished_below
@@ -316,6 +321,10 @@ pub struct OutputCounts {
     pub by_doubt: [u64; Doubt::ALL.len()],
     /// The traces that are not possibly incomplete, but [open-ended](crate::TraceNotes::is_open_ended).
     pub open_ended: u64,
+    /// The traces of the class sampled, and their late records. No count above includes them.
+    pub sampled_traces: u64,
+    /// See [`Self::sampled_traces`].
+    pub sampled_late_records: u64,
 }
 crate::growable!(OutputCounts);
 
@@ -329,6 +338,10 @@ impl OutputCounts {
             possibly_incomplete: self.possibly_incomplete.saturating_add(more.possibly_incomplete),
             by_doubt: std::array::from_fn(|n| self.by_doubt[n].saturating_add(more.by_doubt[n])),
             open_ended: self.open_ended.saturating_add(more.open_ended),
+            sampled_traces: self.sampled_traces.saturating_add(more.sampled_traces),
+            sampled_late_records: self
+                .sampled_late_records
+                .saturating_add(more.sampled_late_records),
         }
     }
 

@@ -59,6 +59,9 @@ pub struct Revision {
     /// When the lookback was last shortened, and how many milliseconds it really covered then.
     #[serde(default)]
     pub shortened_lookback: Option<(LogicalTime, u64)>,
+    /// Some revision has removed all sampling policies. The tables may still have sampled traces.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_removed_policies: bool,
 }
 
 impl Revision {

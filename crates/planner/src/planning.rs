@@ -14,6 +14,8 @@ use super::windows::{Windows, ranges};
 
 /// A guess at how many spans are output for each error span. Only speed depends on it.
 const SPANS_PER_ERROR: u64 = 5;
+/// Another such guess: one span in so many triggers a sampling policy.
+const SPANS_PER_TRIGGER: u64 = 50;
 /// With a reach in time, ripe blocks that would fill more windows than this are a backlog.
 const HICCUP_WINDOWS_MAX: u64 = 4;
 /// With more spans than this for each error span, few records are wanted by several shards.
@@ -214,6 +216,13 @@ impl Planner {
             windows.estimate(&start, if plan.early.is_empty() { end } else { &read_end }),
         );
         plan.errors_max = windows.estimate(&read_start, &read_end).errors;
+        if plan.settings.analysis.policies.is_some() && start != end {
+            // Plans know nothing of triggers, so any span may be one.
+            let owned = windows.estimate(&start, end);
+            let errors = owned.errors + owned.spans.div_ceil(SPANS_PER_TRIGGER);
+            plan.shards = plan.shards.max(self.shards_for(Counts { errors, ..owned })).max(1);
+            plan.errors_max = plan.errors_max.max(plan.shards.into());
+        }
         plan.reads_from = windows.earliest_entry(&read_start);
         plan.first_plan_needed = self.first_plan_for(&read_start);
         plan

@@ -122,6 +122,8 @@ impl Planner {
                 .may_hold_longer_than(&new)
                 .then_some(time)
                 .or(self.revision.hold_shortened_at),
+            has_removed_policies: self.revision.has_removed_policies
+                || old.analysis.policies.is_some() && new.analysis.policies.is_none(),
             shortened_lookback: covered.map(|it| (time, it)).or(self.revision.shortened_lookback),
             ..self.revision.clone()
         };

@@ -25,6 +25,18 @@ pub enum Condition {
     Any(Vec<Self>),
 }
 
+impl Condition {
+    /// Whether it looks at the span's resource or scope.
+    pub fn reads_context(&self) -> bool {
+        match self {
+            Self::OfResource(_) | Self::Field(Field::ScopeName, _) => true,
+            Self::SomeEvent(inner) | Self::Not(inner) => inner.reads_context(),
+            Self::All(parts) | Self::Any(parts) => parts.iter().any(Self::reads_context),
+            Self::OfSpan(_) | Self::OfEvent(_) | Self::Field(..) | Self::TraceState(..) => false,
+        }
+    }
+}
+
 /// A value of a span that is no attribute.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Field {

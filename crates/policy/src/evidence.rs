@@ -6,7 +6,7 @@ use std::ops::AddAssign;
 pub(crate) const CONDITIONS_MAX: usize = 256;
 
 /// A set of numbers below [`CONDITIONS_MAX`].
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub(crate) struct Bits([u64; CONDITIONS_MAX / 64]);
 
 impl Bits {
@@ -27,7 +27,7 @@ impl Bits {
 /// What some spans of one trace show. Add up that of all its spans to get the trace's.
 ///
 /// It is valid only for the [`Policies`](crate::Policies) with which it was gathered.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Evidence {
     /// The conditions that some span meets.
     pub(crate) met: Bits,

@@ -34,5 +34,5 @@ pub use self::evidence::Evidence;
 pub use self::limit::{Demand, Shares};
 pub use self::parse::{Note, Parsed, Refusal, parse};
 pub use self::policies::{Policies, Policy};
-pub use self::scanner::Scanner;
+pub use self::scanner::{Context, Scanner};
 pub use self::verdict::{Threshold, Verdict};

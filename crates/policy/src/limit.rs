@@ -19,6 +19,18 @@ use crate::{Evidence, Policies};
 pub struct Demand(Vec<u64>);
 
 impl Demand {
+    /// A demand that [fades](Self::fade) stands for this much time. So a burst of twice a limit passes whole, as in the Collector.
+    pub const HORIZON: Duration = Duration::from_secs(2);
+
+    /// Lets so many milliseconds pass. If a steady demand is added between such calls, it stays that of one [horizon](Self::HORIZON).
+    pub fn fade(&mut self, millis: u64) {
+        let (twice, millis) = (2 * Self::HORIZON.as_millis(), u128::from(millis));
+        for amount in &mut self.0 {
+            *amount =
+                (u128::from(*amount) * twice.saturating_sub(millis) / (twice + millis)) as u64;
+        }
+    }
+
     fn add(&mut self, limit: usize, amount: u64) {
         self.0.resize(self.0.len().max(limit + 1), 0);
         self.0[limit] += amount;

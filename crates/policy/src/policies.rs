@@ -16,6 +16,7 @@ pub struct Policies {
     pub(crate) conditions: Conditions,
     pub(crate) filter: KeyFilter,
     pub(crate) limits: Vec<Limit>,
+    pub(crate) reads_context: bool,
     pub(crate) stops_at_first_match: bool,
     pub(crate) decision_wait: Duration,
     pub(crate) source: String,
@@ -36,6 +37,11 @@ pub struct Policy {
 }
 
 impl Policy {
+    /// Whether it limits the rate of what it keeps.
+    pub fn has_limit(&self) -> bool {
+        self.test.has_limit()
+    }
+
     /// Whether no single span can rule a trace out, so that every trace must be assembled to be judged.
     pub fn needs_every_trace(&self) -> bool {
         self.triggers.iter().any(Trigger::is_universal)
@@ -46,6 +52,11 @@ impl Policies {
     /// The policies, in the order of their file.
     pub fn list(&self) -> &[Policy] {
         &self.list
+    }
+
+    /// Whether any of them looks at the resource or the scope of a span.
+    pub fn reads_context(&self) -> bool {
+        self.reads_context
     }
 
     /// The processor's `decision_wait`: how long after a trace's first span the Collector still counts its spans.

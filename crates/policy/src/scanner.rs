@@ -27,10 +27,27 @@ pub struct Scanner<'a> {
     attributes: Vec<(usize, Attribute<'a>)>,
 }
 
+/// All that policies need to know of a resource and a scope.
+#[derive(Debug, Default)]
+pub struct Context {
+    resource: Bits,
+    scope_name: Vec<u8>,
+}
+
 impl<'a> Scanner<'a> {
     /// A scanner for the conditions of these `policies`.
     pub fn new(policies: &'a Policies) -> Self {
         Self { policies, resource: Bits::default(), scope_name: &[], attributes: Vec::new() }
+    }
+
+    /// A scanner that goes on in the resource and the scope of an earlier one.
+    pub fn within(policies: &'a Policies, context: &'a Context) -> Self {
+        Self { resource: context.resource, scope_name: &context.scope_name, ..Self::new(policies) }
+    }
+
+    /// What it knows of its resource and its scope.
+    pub fn context(&self) -> Context {
+        Context { resource: self.resource, scope_name: self.scope_name.into() }
     }
 
     /// Calls `visit` with the trace ID, the evidence and the bytes of each valid span of an `ExportTraceServiceRequest`.

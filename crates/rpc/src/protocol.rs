@@ -81,6 +81,8 @@ pub enum Call {
     Recall(Duration),
     /// Leader to collector: add up the spans of these records. Answered with [`Answer::Counted`].
     CountSpans(Synopses),
+    /// Assembler to collector. Answered with [`Answer::Triggers`].
+    ListTriggers(ListTriggers),
 }
 
 impl Call {
@@ -228,6 +230,35 @@ pub struct Counted {
 
 etg_core::growable!(Counted);
 
+/// Send what some records say to the sampling policies about the traces of one shard.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
+pub struct ListTriggers {
+    /// The records.
+    pub synopses: Synopses,
+    /// The shard's number, and the number of shards.
+    pub shard: (u32, u32),
+    /// If there are any, only these traces are wanted, and no times. Each has its short key, by which they are sorted, and
+    /// how many milliseconds it is known to last.
+    pub slow: Vec<(u64, u64)>,
+}
+
+etg_core::growable!(ListTriggers);
+
+/// What a [`ListTriggers`] has found, as far as that fits one reply.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
+pub struct Triggers {
+    /// The OTLP ID of each trace that has a trigger, with the number of each slice in which it has one.
+    pub traces: Vec<(u32, [u8; 16])>,
+    /// If a duration can be a trigger, the times of all traces, as the crate `etg-synopsis` encodes them.
+    pub times: Bytes,
+    /// Where to go on, unless that was all.
+    pub resume: Option<Place>,
+}
+
+etg_core::growable!(Triggers);
+
 /// A reply from a node.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Answer {
@@ -254,6 +285,8 @@ pub enum Answer {
     Recalled(Vec<(StreamId, Availability)>),
     /// The spans that were counted.
     Counted(Counted),
+    /// The triggers that were listed.
+    Triggers(Triggers),
 }
 
 /// How a node is.

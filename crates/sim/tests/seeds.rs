@@ -145,6 +145,17 @@ fn span_metrics_are_exact_under_faults() {
 }
 
 #[test]
+fn policies_are_honoured_under_faults() {
+    let kinds = [(Kind::Otlp, 30), (Kind::Tables, 20), (Kind::Receivers, 10)];
+    let seeds = kinds
+        .into_iter()
+        .flat_map(|(kind, count)| (etg_sim::SAMPLING + kind.first_seed()..).take(count));
+    // In this one, all earlier times expire while those of new blocks are in use.
+    let seeds = seeds.chain([2_004_000_000_118]);
+    assert!(checked_seeds(seeds).iter().any(|it| it.leaders.len() > 1 && it.sampled.len() > 2));
+}
+
+#[test]
 fn a_seed_repeats_its_history() {
     let seeds = Kind::ALL.map(|kind| kind.sample(20)).into_iter().flatten();
     Vec::from_iter(seeds.chain(20..100)).into_par_iter().for_each(|seed| {

@@ -272,6 +272,11 @@ impl BlockReader {
         Ok(cached)
     }
 
+    /// The secret of the store.
+    pub fn secret(&self) -> Secret {
+        self.secret
+    }
+
     /// The format of the streams.
     pub fn format(&self) -> Format {
         self.format

@@ -201,7 +201,10 @@ impl Node for Monitored {
             Call::Report { is_brief } => return Ok(self.monitor.report(is_brief)),
             Call::Ends(_) => 0,
             Call::Index(_) => 1,
-            Call::ListSpans(_) | Call::CountSpans(_) | Call::ListEntries(_) => 2,
+            Call::ListSpans(_)
+            | Call::CountSpans(_)
+            | Call::ListTriggers(_)
+            | Call::ListEntries(_) => 2,
             Call::Pull(_) => 3,
             Call::Assemble { .. } => 4,
             Call::Probe { .. } | Call::Ping(_) | Call::Expect(_) | Call::Recall(_) => 5,

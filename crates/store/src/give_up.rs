@@ -16,11 +16,11 @@ use std::ops::Range;
 
 use etg_core::{OutputCounts, PartSummary, Sharding, WindowId};
 use etg_span::{Shard, TraceId, TraceKey};
-use etg_table::{IndexKind, LateSpan, Record};
+use etg_table::{IndexKind, LateSpan, Record, Trigger};
 
 use crate::envelope::{Content, Envelope};
 use crate::part::{
-    HELD, Header, Loss, PageHeader, RECORDS, SHARED, get_page, page_name, table_page,
+    HELD, Header, Loss, PageHeader, RECORDS, SAMPLED, SHARED, get_page, page_name, table_page,
 };
 use crate::records::encode;
 use crate::store::part_name;
@@ -94,7 +94,10 @@ impl Store {
         let with_notes = |it: Envelope| Some((it.content()?, it.frames().0.to_vec()));
         let mut content = Envelope::open(bytes).filter(|_| has_header).and_then(with_notes);
         let has_shared = has_pages(SHARED..RECORDS).await?;
-        if !has_shared || !has_pages(0..Section::Arriving as usize).await? {
+        if !has_shared
+            || !has_pages(0..Section::Arriving as usize).await?
+            || !has_pages(SAMPLED).await?
+        {
             content = None;
         }
         let has_snapshots = has_pages(Section::Arriving as usize..RECORDS).await?;
@@ -104,6 +107,7 @@ impl Store {
             loss.traces = summary.is_none_or(|it| it.output != OutputCounts::default());
             header = Header { counts: OutputCounts::default(), doubts: Vec::new(), ..header };
             header.pages[..Section::Arriving as usize].fill(Vec::new());
+            header.pages[SAMPLED].fill(Vec::new());
         }
         if !has_shared {
             header.pages[SHARED].clear();
@@ -153,7 +157,7 @@ impl Store {
         header: &mut Header,
         records: &mut Records,
     ) -> Result<bool, StoreError> {
-        header.pages[RECORDS..].fill(Vec::new());
+        header.pages[RECORDS..=HELD].fill(Vec::new());
         let (mut late_spans, mut is_intact) = (0, true);
         for (name, checksum) in
             self.list_records(window..window.next(), window).await?.names(window, shard)
@@ -195,9 +199,15 @@ impl Store {
         }
         for file in checkpoint.files.iter().filter(|it| it.windows.contains(&window)) {
             let take = |key, value: &[u8]| match file.kind {
-                IndexKind::Records => IndexKind::decode::<Record>(value)
-                    .filter(|it| it.as_ref().map_or(true, |it| it.window() == window))
+                IndexKind::Triggers => IndexKind::decode::<Trigger>(value)
+                    .filter(|it| it.as_ref().map_or(true, |it| it.window == window))
                     .try_for_each(|it| it.map(|it| records.push(file.kind, key, &it))),
+                IndexKind::Demand => Ok(()),
+                IndexKind::Records | IndexKind::SampledRecords => {
+                    IndexKind::decode::<Record>(value)
+                        .filter(|it| it.as_ref().map_or(true, |it| it.window() == window))
+                        .try_for_each(|it| it.map(|it| records.push(file.kind, key, &it)))
+                }
                 _ => IndexKind::decode::<LateSpan>(value)
                     .filter(|it| it.map_or(true, |it| it.window() == window))
                     .try_for_each(|it| it.map(|it| records.push(file.kind, key, &it))),

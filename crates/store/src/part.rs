@@ -5,7 +5,8 @@
 //! trace. For span lines, that is exactly what is stored, and what `etg cat --format lines` prints. OTLP items are
 //! stored in a [compact](crate::compact) form, whose shared contexts are a fourth section. Two further sections
 //! are for the table of traces: its records, and a second copy of the held traces while the log of requests is short.
-//! Their pages have names of their own, since retention keeps them for longer than the part.
+//! Their pages have names of their own, since retention keeps them for longer than the part. The last two sections are
+//! like the first two, for the traces that only a sampling policy keeps.
 //!
 //! Sections are split into pages at item boundaries. The last page of traces is in the part's own
 //! object. Every other page is a separate object, which the part's header lists and which is written
@@ -55,6 +56,10 @@ pub enum Section {
     /// All that has come so far of traces that are held. A later snapshot of a trace replaces an
     /// earlier one, and so does the trace itself when it is output. They are not part of the output.
     Arriving,
+    /// As [`Self::Late`], of sampled traces.
+    SampledLate = 6,
+    /// The traces without an error that a sampling policy keeps.
+    Sampled,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -64,8 +69,9 @@ pub(crate) struct Header {
     pub shard: u32,
     #[serde(default, skip_serializing_if = "is_default")]
     pub format: Format,
-    /// For each [`Section`], and then for [`SHARED`], [`RECORDS`] and [`HELD`]: the checksums of its separate pages.
-    pub pages: [Vec<u64>; 6],
+    /// For each [`Section`], and then for [`SHARED`], [`RECORDS`] and [`HELD`], by their numbers: the checksums of its separate pages.
+    #[serde(with = "PageLists")]
+    pub pages: [Vec<u64>; SECTIONS],
     /// The doubts about every trace of the part.
     #[serde(default, skip_serializing_if = "Doubts::is_empty")]
     pub part_doubts: Doubts,
@@ -129,7 +135,24 @@ pub(crate) const SHARED: usize = 3;
 pub(crate) const RECORDS: usize = 4;
 pub(crate) const HELD: usize = 5;
 /// What comes before the checksum in the names of each section's pages.
-const PREFIXES: [&str; 6] = ["", "", "", "", "r", "h"];
+const PREFIXES: [&str; SECTIONS] = ["", "", "", "", "r", "h", "", ""];
+/// The places of the sections of sampled traces, which are the last.
+pub(crate) const SAMPLED: std::ops::Range<usize> = Section::SampledLate as usize..SECTIONS;
+pub(crate) const SECTIONS: usize = 8;
+
+// A header lists the sections of sampled traces only if it has any.
+serde_with::serde_conv!(
+    PageLists,
+    [Vec<u64>; SECTIONS],
+    |lists: &[Vec<u64>; SECTIONS]| {
+        lists[..if lists[SAMPLED].iter().all(Vec::is_empty) { SAMPLED.start } else { SECTIONS }]
+            .to_vec()
+    },
+    |mut lists: Vec<Vec<u64>>| {
+        lists.resize(if lists.len() == SAMPLED.start { SECTIONS } else { lists.len() }, Vec::new());
+        <[Vec<u64>; SECTIONS]>::try_from(lists).map_err(|_| "a part has six or eight sections")
+    }
+);
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct PageHeader {
@@ -157,9 +180,14 @@ pub(crate) struct SpareDigest {
 }
 
 impl Header {
-    /// The names and the checksums of the pages of all sections from `first` on.
-    pub fn pages_from(&self, first: usize, window: WindowId, shard: Shard) -> Vec<(Path, u64)> {
-        let sections = self.pages.iter().enumerate().skip(first);
+    /// The names and the checksums of the pages of these `sections`.
+    pub fn pages_in(
+        &self,
+        sections: std::ops::Range<usize>,
+        window: WindowId,
+        shard: Shard,
+    ) -> Vec<(Path, u64)> {
+        let sections = self.pages.iter().enumerate().take(sections.end).skip(sections.start);
         let pages =
             sections.flat_map(|(section, sums)| sums.iter().map(move |&sum| (section, sum)));
         pages.map(|(section, sum)| (page_name(window, shard, section, sum), sum)).collect()
@@ -208,6 +236,16 @@ pub enum Sections {
     All,
     /// As [`Self::All`], and also the snapshots of traces that are still arriving.
     WithArriving,
+    /// The sampled traces.
+    Sampled,
+    /// Their late records.
+    SampledLate,
+    /// The error traces and the sampled traces.
+    BothClasses,
+    /// The late records of both.
+    LateOfBothClasses,
+    /// All sections.
+    Everything,
 }
 
 /// The name of a page, and where it starts and ends in a spool.
@@ -309,9 +347,11 @@ impl PartReader {
         plan: &StoredPlan,
         shard: Shard,
     ) -> Result<Option<Self>, StoreError> {
-        let part = Self::open(store, plan, shard, Sections::WithArriving).await?;
+        let part = Self::open(store, plan, shard, Sections::Everything).await?;
         let header = part.as_ref().and_then(|part| part.own_object.header::<Header>());
-        for (name, checksum) in header.unwrap_or_default().pages_from(RECORDS, plan.window, shard) {
+        for (name, checksum) in
+            header.unwrap_or_default().pages_in(RECORDS..HELD + 1, plan.window, shard)
+        {
             get_page(store, &name, checksum).await?;
         }
         Ok(part)
@@ -417,6 +457,17 @@ impl Sections {
             Self::Late => &[Section::Late],
             Self::All => &[Section::Late, Section::Traces],
             Self::WithArriving => &[Section::Late, Section::Traces, Section::Arriving],
+            Self::Sampled => &[Section::Sampled],
+            Self::SampledLate => &[Section::SampledLate],
+            Self::BothClasses => &[Section::Traces, Section::Sampled],
+            Self::LateOfBothClasses => &[Section::Late, Section::SampledLate],
+            Self::Everything => &[
+                Section::Late,
+                Section::Traces,
+                Section::Arriving,
+                Section::SampledLate,
+                Section::Sampled,
+            ],
         }
     }
 }
@@ -546,7 +597,7 @@ impl Store {
             let header: Header = part.header()?;
             let window = window_of(name.filename()?)?;
             let shard = Shard::new(header.shard, u32::MAX)?;
-            Some(header.pages_from(0, window, shard).into_iter().map(|it| it.0).collect())
+            Some(header.pages_in(0..SECTIONS, window, shard).into_iter().map(|it| it.0).collect())
         };
         match self.get_as(name, pages).await {
             Err(StoreError::Damaged { .. }) => Ok(None),

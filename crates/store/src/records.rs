@@ -110,7 +110,8 @@ impl Store {
         let damaged = |defect| StoreError::damaged(&part_name(window, shard), defect);
         let (header, _) =
             self.part_header(window, shard).await?.ok_or_else(|| damaged("missing"))?;
-        let pages = header.ok_or_else(|| damaged("damaged"))?.pages_from(RECORDS, window, shard);
+        let pages =
+            header.ok_or_else(|| damaged("damaged"))?.pages_in(RECORDS..HELD + 1, window, shard);
         Ok(RecordPages { store: self, unread: pages.into_iter() })
     }
 

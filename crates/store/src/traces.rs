@@ -63,6 +63,8 @@ pub struct TracePiece {
     pub id: TraceId,
     /// Whether this is a late record: spans that came after the trace with this ID was output.
     pub is_late: bool,
+    /// Whether its trace has no error, and was kept by a sampling policy.
+    pub is_sampled: bool,
     /// How its spans are encoded.
     pub format: Format,
     /// The plan of its window: the evidence that it is whole.
@@ -264,6 +266,7 @@ impl Traces {
         Ok(TracePiece {
             id,
             is_late: self.output.is_late(),
+            is_sampled: self.output.is_sampled(),
             format: self.format,
             plan: self.output.current_part().0.clone(),
             is_arriving: self.output.is_arriving(),

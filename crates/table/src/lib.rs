@@ -19,6 +19,9 @@
 //!    [`Row::next_step`] and [`Row::decide`]. Before that, the postings are searched once for the row's older spans.
 //! 5. **Pulled spans of a trace that is released make a late record**, unless they are copies.
 //!
+//! With sampling policies, a [`Trigger`] makes a row too, of the [`Class`] *sampled*. It takes the same steps, with its first
+//! trigger in place of its first error, and is output only if a policy keeps the trace that was gathered.
+//!
 //! For example, with a reach of 6 s, a trace has spans at 1 s, 4 s (an error) and 7 s. Its row is made at 4 s.
 //! At 7 s the first span is pulled, and the third is noted as ahead. At 10 s the error is pulled, but the trace
 //! is still growing. At 13 s the third span is pulled and nothing is ahead, so the trace is released.
@@ -47,9 +50,11 @@ mod records;
 mod row;
 #[cfg(test)]
 mod tests;
+mod trigger;
 pub mod v10;
 
 pub use allowance::SnapshotAllowance;
 pub use pulled::{HASHES_MAX, HELD_ENTRIES_MAX, Pulled, TRACE_BYTES_MAX, held_bytes};
-pub use records::{BlockId, IndexKind, LateSpan, Past, Posting, Record, late_span_key};
+pub use records::{BlockId, Class, IndexKind, LateSpan, Past, Posting, Record, late_span_key};
 pub use row::{Decision, Findings, NextStep, Origin, Pending, Released, Row, State, Window};
+pub use trigger::Trigger;

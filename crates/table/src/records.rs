@@ -24,11 +24,24 @@ pub enum IndexKind {
     LateSpans,
     /// From a trace's key to the copies of its row that were saved, with their spans, while it was held.
     Rows,
+    /// As [`Self::Records`], for the traces that only a sampling policy has made a row for. An error need not look at those.
+    SampledRecords,
+    /// From a trace's key to the [`Trigger`](crate::Trigger)s of its sampled rows.
+    Triggers,
+    /// What a shard's traces have lately asked of the policies' rate limits, under the key of any of them.
+    Demand,
 }
 
 impl IndexKind {
     /// Those whose files are merged. Saved rows are large and short-lived, so theirs are not.
-    pub const MERGED: [Self; 3] = [Self::Postings, Self::Records, Self::LateSpans];
+    pub const MERGED: [Self; 6] = [
+        Self::Postings,
+        Self::Records,
+        Self::LateSpans,
+        Self::SampledRecords,
+        Self::Triggers,
+        Self::Demand,
+    ];
 
     /// Appends `element` to a value.
     pub fn encode(element: &impl Serialize, value: &mut Vec<u8>) {
@@ -48,6 +61,26 @@ impl IndexKind {
             value = rest;
             Some(Ok(element))
         })
+    }
+}
+
+/// Why a trace has a row, or was output.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Class {
+    /// It has an error.
+    #[default]
+    Error,
+    /// It has none so far, but a sampling policy may keep it.
+    Sampled,
+}
+
+impl Class {
+    /// The index that has the [`Record`]s of such traces.
+    pub fn records(self) -> IndexKind {
+        match self {
+            Self::Error => IndexKind::Records,
+            Self::Sampled => IndexKind::SampledRecords,
+        }
     }
 }
 
@@ -130,6 +163,8 @@ enum Event {
     Shown { spans: u32 },
     /// Late spans or links have answered some of its lacks. These are all of them, with their answers so far.
     Answered { lacks: Vec<Lack> },
+    /// It was assembled for a trigger, and no policy has kept it. A later trigger makes a row again.
+    Dropped,
 }
 
 impl Record {
@@ -180,6 +215,11 @@ impl Record {
         Self::new(id, window, Event::Answered { lacks })
     }
 
+    /// No policy has kept the trace.
+    pub fn dropped(id: TraceId, window: WindowId) -> Self {
+        Self::new(id, window, Event::Dropped)
+    }
+
     /// A snapshot of the trace with so many `spans` was stored.
     pub fn shown(id: TraceId, window: WindowId, spans: u32) -> Self {
         Self::new(id, window, Event::Shown { spans })
@@ -224,6 +264,10 @@ pub struct Past {
     pub lacks_in: Option<WindowId>,
     /// The window and the size of its last snapshot.
     pub shown: Option<(WindowId, u32)>,
+    /// The last window that has [dropped](Record::dropped) it.
+    pub dropped_in: Option<WindowId>,
+    /// Whose records these are.
+    pub class: Class,
 }
 
 impl Past {
@@ -264,6 +308,7 @@ impl Past {
                 (self.lacks, self.lacks_in) = (lacks, window);
             }
             Event::Answered { .. } => {}
+            Event::Dropped => self.dropped_in = self.dropped_in.max(window),
             Event::Shown { spans } => self.shown = self.shown.max(Some((record.window, spans))),
         }
     }

@@ -11,7 +11,8 @@ use etg_stream::LogicalTime;
 use serde::{Deserialize, Serialize};
 
 use super::pulled::{HASHES_MAX, HELD_ENTRIES_MAX, Pulled};
-use super::records::{BlockId, Past, Posting, Record};
+use super::records::{BlockId, Class, Past, Posting, Record};
+use crate::trigger::Trigger;
 
 /// Wall clocks that are no further apart than this seem right.
 const CLOCK_SKEW_MILLIS_MAX: u64 = 5_000;
@@ -171,7 +172,7 @@ impl Origin {
     }
 }
 
-/// A trace that has an error.
+/// A trace that has an error, or the trigger of a sampling policy.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Row {
     /// The trace.
@@ -206,6 +207,8 @@ pub struct Pending {
     pub first_error_after: LogicalTime,
     /// As [`Past::shown`].
     pub shown: Option<(WindowId, u32)>,
+    /// For a sampled trace, the fields above are about its triggers, and it gets no snapshots.
+    pub class: Class,
 }
 
 /// A trace that an earlier window has output.
@@ -281,8 +284,44 @@ impl Row {
         entered: &Range<LogicalTime>,
     ) -> Self {
         let first_error = (entered.end, block);
-        let pending = Pending { since, first_error, first_error_after: entered.start, shown: None };
+        let pending = Pending {
+            since,
+            first_error,
+            first_error_after: entered.start,
+            shown: None,
+            class: Class::Error,
+        };
         Self::new(id, State::Pending(pending))
+    }
+
+    /// The row for a `trigger` of `id`.
+    pub fn sampled(id: TraceId, trigger: &Trigger) -> Self {
+        let mut row = Self::pending(id, trigger.since, trigger.block, &trigger.entered);
+        if let State::Pending(pending) = &mut row.state {
+            pending.class = Class::Sampled;
+        }
+        row
+    }
+
+    /// Why it is there.
+    pub fn class(&self) -> Class {
+        match &self.state {
+            State::Pending(pending) => pending.class,
+            State::Released(released) => released.past.class,
+        }
+    }
+
+    /// Its first trigger as `window` knows it, if it is sampled and pending.
+    pub fn trigger(&self, window: WindowId) -> Option<Trigger> {
+        let pending = self.as_pending().filter(|it| it.class == Class::Sampled)?;
+        let Pending { since, first_error: (entered_by, block), first_error_after, .. } = *pending;
+        Some(Trigger {
+            id: self.id.to_otlp(),
+            since,
+            window,
+            block,
+            entered: first_error_after..entered_by,
+        })
     }
 
     /// The row of a trace that is released.
@@ -465,6 +504,7 @@ impl Row {
                     <= window.plan.window.0
         };
         window.can_hold()
+            && self.class() == Class::Error
             && !window.table.is_catching_up
             && !self.pulled.is_large()
             && self.entries_ahead() <= HASHES_MAX as u64
@@ -476,6 +516,7 @@ impl Row {
     pub fn lacks_snapshot(&self, window: &Window) -> bool {
         let is_ahead = |block| window.unowned.contains_key(&block);
         window.can_hold()
+            && self.class() == Class::Error
             && !self.pulled.is_large()
             && self.as_pending().is_some_and(|it| it.shown.is_none() && !is_ahead(it.first_error.1))
             && !self.blocks_ahead().any(is_ahead)

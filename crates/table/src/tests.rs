@@ -436,6 +436,7 @@ fn only_the_records_of_the_windows_that_count_make_a_past() {
         lacks: Vec::new(),
         lacks_in: Some(WindowId(5)),
         shown: Some((WindowId(4), 2)),
+        ..Past::default()
     };
     let mut reversed = history();
     reversed.reverse();

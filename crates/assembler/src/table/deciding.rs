@@ -8,7 +8,10 @@ use etg_core::{Needs, Plan, WindowId};
 use etg_rpc::protocol::CallError;
 use etg_span::{TraceId, TraceKey};
 use etg_store::PartWriter;
-use etg_table::{BlockId, IndexKind, NextStep, Record, SnapshotAllowance, Window, late_span_key};
+use etg_synopsis::Analyser;
+use etg_table::{
+    BlockId, Class, IndexKind, NextStep, Record, SnapshotAllowance, Window, late_span_key,
+};
 
 use super::examining::{Due, Examiner};
 use super::rows::Kept;
@@ -27,6 +30,8 @@ impl<'a> Table<'a> {
         owned: &[BlockId],
         part: &mut PartWriter<'a>,
     ) -> Result<(), CallError> {
+        let analysis = &plan.settings.analysis;
+        let analyser = analysis.policies.as_ref().map(|_| Analyser::of(analysis)).transpose()?;
         let unowned = self.unowned.clone();
         let window = window_of(plan, &unowned);
         self.touch_due(&window).await?;
@@ -38,6 +43,10 @@ impl<'a> Table<'a> {
         let (indexes, verdicts_in) = (self.indexes.clone(), self.verdicts_in.clone());
         let verdicts = verdicts_of(verdicts_in.as_deref());
         let mut examiner = Examiner::new(self.assembler, part, &indexes, (&window, verdicts));
+        if let Some(policies) = analyser.as_ref().and_then(|it| it.policies()) {
+            examiner.judge = Some(self.judge(plan, policies).await?);
+        }
+        let demand_before = examiner.judge.as_ref().map(|it| it.demand.clone());
         loop {
             let mut batch = Vec::new();
             while batch.len() < self.batch_length()
@@ -55,6 +64,7 @@ impl<'a> Table<'a> {
             }
             self.complete(&window, &mut batch).await?;
             self.pull_ahead(&window, &mut batch, &mut allowance).await?;
+            self.find_superseded(plan, &mut batch).await?;
             let copies = self.late_copies(plan, &batch).await?;
             for due in batch {
                 self.conclude(&window, due, &copies, &mut examiner).await?;
@@ -62,7 +72,16 @@ impl<'a> Table<'a> {
                 yield_now_and_then(&mut steps).await;
             }
         }
+        let demand = examiner
+            .judge
+            .take()
+            .map(|it| it.demand)
+            .filter(|it| Some(it) != demand_before.as_ref());
+        let changed_demand = examiner.last_judged.zip(demand);
         examiner.finish()?;
+        if let Some(demand) = changed_demand {
+            self.record_demand(plan, demand, part).await?;
+        }
         drop(sorted);
         sorter.clear();
         self.sorter = sorter;
@@ -91,7 +110,14 @@ impl<'a> Table<'a> {
         };
         let is_error_new = self.rows.with(key, id, look)?.flatten();
         let draw = self.picker.thinning().draw(key);
-        Ok(is_error_new.map(|is_error_new| Due { key, id, is_error_new, is_chosen: false, draw }))
+        Ok(is_error_new.map(|is_error_new| Due {
+            key,
+            id,
+            is_error_new,
+            is_chosen: false,
+            was_sampled: false,
+            draw,
+        }))
     }
 
     /// Searches for the rows of `batch`, unless all are complete.
@@ -144,7 +170,10 @@ impl<'a> Table<'a> {
         plan: &Plan,
         batch: &[Due],
     ) -> Result<BTreeSet<TraceKey>, CallError> {
-        let mut copies = self.released_copies(plan, batch).await?;
+        let mut copies = self.released_copies(plan, batch, Class::Error).await?;
+        if plan.may_sample() {
+            copies.extend(self.released_copies(plan, batch, Class::Sampled).await?);
+        }
         for from in BTreeSet::from([plan.first_plan_needed, table_of(plan).records_from]) {
             if !self.indexes.has_any(IndexKind::LateSpans, &(from..plan.window)) {
                 continue;
@@ -168,15 +197,18 @@ impl<'a> Table<'a> {
         Ok(copies)
     }
 
-    /// The same for the spans that the records of their releases have.
+    /// The same for the spans that the records of their releases have, for the rows of one `class`.
     async fn released_copies(
         &mut self,
         plan: &Plan,
         batch: &[Due],
+        class: Class,
     ) -> Result<BTreeSet<TraceKey>, CallError> {
         let (mut keys, mut copies) = (Vec::new(), BTreeSet::new());
         for &Due { key, id, .. } in batch {
-            let is_late = |it: &mut Kept| it.row.as_pending().is_none() && it.spans.bytes > 0;
+            let is_late = |it: &mut Kept| {
+                it.row.as_pending().is_none() && it.spans.bytes > 0 && it.row.class() == class
+            };
             let is_late = self.rows.with(key, id, is_late).map_err(SpillError::from)?;
             keys.extend((is_late == Some(true)).then_some(key));
         }
@@ -195,7 +227,7 @@ impl<'a> Table<'a> {
             }
             Ok(ControlFlow::Continue(()))
         };
-        let index = (IndexKind::Records, table_of(plan).records_from..plan.window);
+        let index = (class.records(), table_of(plan).records_from..plan.window);
         _ = self.indexes.find(self.assembler, index, &keys, take).await?;
         Ok(copies)
     }
@@ -222,12 +254,7 @@ impl<'a> Table<'a> {
         examiner.near_gap =
             self.nearness.doubts(&self.gaps, window.plan, window.table, origin.needs);
         if examiner.decide(&self.spans, &origin, due, &mut kept, &mut self.tallies).await? {
-            self.holds.remove(pending.first_error);
-            let (_, rows) = self.origins.get_mut(&pending.since).expect("each row is counted");
-            *rows -= 1;
-            if *rows == 0 {
-                self.origins.remove(&pending.since);
-            }
+            self.forget_pending(&pending);
             return Ok(());
         }
         if kept.row.lacks_snapshot(window) {

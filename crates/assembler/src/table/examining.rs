@@ -6,18 +6,19 @@
 use std::borrow::Cow;
 use std::collections::BTreeSet;
 
-use etg_core::{Doubt, Doubts, Draw, Tallies, TraceNotes, Verdicts, Version};
+use etg_core::{Doubt, Doubts, Draw, Lack, Tallies, TraceNotes, Verdicts, Version};
 use etg_hold::{Examined, LateAnswers, SpanFacts};
 use etg_index::EntryHash;
 use etg_lsm::Extent;
+use etg_policy::Evidence;
 use etg_rpc::protocol::CallError;
 use etg_span::otlp::write_item;
 use etg_span::{Format, TraceId, TraceKey};
 use etg_store::{PartWriter, Section};
 use etg_stream::{Position, StreamId};
 use etg_table::{
-    Decision, Findings, IndexKind, LateSpan, NextStep, Origin, Record, State, TRACE_BYTES_MAX,
-    Window, held_bytes, late_span_key,
+    Class, Decision, Findings, IndexKind, LateSpan, NextStep, Origin, Record, State,
+    TRACE_BYTES_MAX, Window, held_bytes, late_span_key,
 };
 
 use super::copies::SeenHashes;
@@ -26,6 +27,7 @@ use super::reader::{SpanReader, Stored};
 use super::rows::{Kept, KeyMap};
 use super::spans::{Span, Spans};
 use super::survey::{Survey, start_time};
+use crate::judging::Judge;
 use crate::large_contexts::{self, GIANT_SPAN_BYTES_MIN, resolve, write_span};
 use crate::sorter::{SortKey, Sorter, SpillError};
 use crate::{Assembler, yield_now_and_then};
@@ -41,10 +43,15 @@ pub struct Due {
     pub is_chosen: bool,
     /// How the sample would have drawn it, had it been healthy.
     pub draw: Draw,
+    /// It was output as a sampled trace within the lookback.
+    pub was_sampled: bool,
 }
 
 /// Up to version 11, a part takes no further snapshot once their spans have this size.
 pub const SNAPSHOTS_BYTES_MAX: usize = 1 << 20;
+/// The indexes that it adds to.
+const RECORDED: [IndexKind; 3] =
+    [IndexKind::Records, IndexKind::LateSpans, IndexKind::SampledRecords];
 /// Each lookup of copies may read much of an index, so none is for fewer spans than this.
 const LOOKED_UP_MIN: usize = 16 << 10;
 
@@ -70,8 +77,12 @@ pub struct Examiner<'p, 'a> {
     verdicts: &'p Verdicts,
     /// Has the mark if the current row lies near a gap. Whatever is written of that row gets it.
     pub near_gap: Doubts,
-    /// The records and the late spans that were written.
-    additions: [Additions; 2],
+    /// Set if the window has sampling policies.
+    pub judge: Option<Judge<'p>>,
+    /// The key of the last trace that they have judged.
+    pub last_judged: Option<TraceKey>,
+    /// What was written for each of [`RECORDED`].
+    additions: [Additions; 3],
     snapshots_bytes: usize,
     /// The spans of the current row, if they are few enough, and where each is.
     buffer: Vec<u8>,
@@ -105,6 +116,8 @@ impl<'p, 'a> Examiner<'p, 'a> {
             window,
             verdicts,
             near_gap: Doubts::default(),
+            judge: None,
+            last_judged: None,
             additions,
             snapshots_bytes,
             buffer,
@@ -122,7 +135,7 @@ impl<'p, 'a> Examiner<'p, 'a> {
         &mut self,
         spans: &Spans,
         origin: &Origin,
-        Due { key, id, is_chosen, draw, .. }: Due,
+        Due { key, id, is_chosen, draw, was_sampled, .. }: Due,
         kept: &mut Kept,
         tallies: &mut Tallies,
     ) -> Result<bool, CallError> {
@@ -144,6 +157,7 @@ impl<'p, 'a> Examiner<'p, 'a> {
         let findings = Findings { is_large, ..findings };
         match kept.row.decide(window, &findings, is_chosen) {
             Decision::Release(doubts) => {
+                let verdict = self.verdict(spans, key, kept, is_large).await?;
                 // A trace that may have lost spans in some other way does not show that they never come.
                 let is_telling =
                     doubts.iter().all(|it| matches!(it, Doubt::HoldExpired | Doubt::NotAwaited));
@@ -155,30 +169,11 @@ impl<'p, 'a> Examiner<'p, 'a> {
                 for (signature, sighting) in sightings.into_iter().filter(|_| is_telling) {
                     tallies.add_sighting(signature, sighting);
                 }
-                // A line has no copies, but the stand-in for a lost plan may list it again.
-                let mut hashes = Vec::new();
-                self.begin(Section::Traces, id, doubts);
-                if window.plan.version >= Version::V11 {
-                    self.part.set_trace_notes(id, &TraceNotes { is_open_ended });
-                }
-                if is_large {
-                    let sorter = self.sort_large(spans, key, kept, &BTreeSet::new()).await?;
-                    self.write_large(spans, sorter, key).await?;
-                } else {
-                    self.write_small(spans).await?;
-                    let buffered = self.buffered.iter();
-                    hashes.extend(buffered.map(|it| spans.parse(&self.buffer[it.at..]).0.hash));
-                }
-                if hashes.len() > Record::HASHES_MAX {
-                    self.remember(key, std::mem::take(&mut hashes)).await?;
-                }
-                let lacks_from = kept.row.leaves_ahead(window).then_some(window.table.unowned_from);
-                let record = Record::released(id, number, &hashes)
-                    .with_lacks(&lacks)
-                    .lacking_from(lacks_from);
-                self.record(IndexKind::Records, key, &record).await?;
+                let notes = TraceNotes { is_open_ended, supersedes: was_sampled, ..verdict };
+                self.release(spans, (key, kept, is_large), (doubts, notes), &lacks).await?;
                 return Ok(true);
             }
+            Decision::Show if kept.row.class() == Class::Sampled => {}
             Decision::Show
                 if self.window.plan.version >= etg_core::Version::V12
                     || self.snapshots_bytes < SNAPSHOTS_BYTES_MAX =>
@@ -196,6 +191,74 @@ impl<'p, 'a> Examiner<'p, 'a> {
         Ok(false)
     }
 
+    /// What the sampling policies say of the trace of `kept`. Its spans are buffered, unless they `are_large`.
+    async fn verdict(
+        &mut self,
+        spans: &Spans,
+        key: TraceKey,
+        kept: &Kept,
+        are_large: bool,
+    ) -> Result<TraceNotes, SpillError> {
+        let Some(judge) = &mut self.judge else { return Ok(TraceNotes::default()) };
+        let mut sum = Evidence::default();
+        let mut add = |span: Span| {
+            let found = judge.evidence(span.context, span.bytes, &spans.arena)?;
+            found.filter(|it| it.0 == kept.row.id).inspect(|it| sum += it.1);
+            Ok::<_, SpillError>(())
+        };
+        self.buffered.iter().try_for_each(|it| add(spans.parse(&self.buffer[it.at..]).0))?;
+        let (mut reader, mut seen, mut steps) =
+            (SpanReader::new(spans, kept), SeenHashes::default(), 0);
+        while are_large && let Some(Stored { span, .. }) = reader.next()? {
+            if seen.insert(span.hash)? {
+                add(span)?;
+            }
+            yield_now_and_then(&mut steps).await;
+        }
+        self.last_judged = Some(key);
+        Ok(judge.verdict(kept.row.id, &sum))
+    }
+
+    /// Writes the trace of `kept` and the record of that, or only a record if it is sampled and no policy keeps it.
+    async fn release(
+        &mut self,
+        spans: &Spans,
+        (key, kept, is_large): (TraceKey, &Kept, bool),
+        (doubts, notes): (Doubts, TraceNotes),
+        lacks: &[Lack],
+    ) -> Result<(), CallError> {
+        let (window, number, id, class) =
+            (self.window, self.window.plan.window, kept.row.id, kept.row.class());
+        if class == Class::Sampled && notes.kept_by.is_empty() {
+            return self.record(class.records(), key, &Record::dropped(id, number)).await;
+        }
+        // A line has no copies, but the stand-in for a lost plan may list it again.
+        let mut hashes = Vec::new();
+        self.begin(
+            if class == Class::Error { Section::Traces } else { Section::Sampled },
+            id,
+            doubts,
+        );
+        if window.plan.version >= Version::V11 {
+            self.part.set_trace_notes(id, &notes);
+        }
+        if is_large {
+            let sorter = self.sort_large(spans, key, kept, &BTreeSet::new()).await?;
+            self.write_large(spans, sorter, key).await?;
+        } else {
+            self.write_small(spans).await?;
+            let buffered = self.buffered.iter();
+            hashes.extend(buffered.map(|it| spans.parse(&self.buffer[it.at..]).0.hash));
+        }
+        if hashes.len() > Record::HASHES_MAX {
+            self.remember(key, std::mem::take(&mut hashes)).await?;
+        }
+        let lacks_from = kept.row.leaves_ahead(window).then_some(window.table.unowned_from);
+        let record =
+            Record::released(id, number, &hashes).with_lacks(lacks).lacking_from(lacks_from);
+        self.record(class.records(), key, &record).await
+    }
+
     /// Writes the late record of a released row, if any of its spans is not among the `copies`. All are remembered
     /// anew, as retention may let the first record of a span expire.
     pub async fn write_late(
@@ -209,7 +272,12 @@ impl<'p, 'a> Examiner<'p, 'a> {
         let is_new =
             |hash: EntryHash| copies.is_empty() || !copies.contains(&late_span_key(key, hash));
         let format = self.format;
-        self.begin(Section::Late, id, kept.row.late_doubts());
+        let class = kept.row.class();
+        self.begin(
+            if class == Class::Error { Section::Late } else { Section::SampledLate },
+            id,
+            kept.row.late_doubts(),
+        );
         let has_new_span = if self.read_small(spans, kept, is_new)? {
             self.sort_small(spans, |span| start_time(format, id, span.bytes));
             self.tally_late_answers(spans, (key, kept), false, tallies).await?;
@@ -222,7 +290,7 @@ impl<'p, 'a> Examiner<'p, 'a> {
             self.write_large(spans, sorter, key).await?
         };
         match kept.row.renewal(self.window.plan, has_new_span) {
-            Some(record) => self.record(IndexKind::Records, key, &record).await,
+            Some(record) => self.record(class.records(), key, &record).await,
             None => Ok(()),
         }
     }
@@ -259,14 +327,14 @@ impl<'p, 'a> Examiner<'p, 'a> {
         }
         gained.into_iter().for_each(|(signature, most)| tallies.add_late_answer(signature, most));
         let record = Record::answered(kept.row.id, self.window.plan.window, lacks);
-        self.record(IndexKind::Records, key, &record).await
+        self.record(kept.row.class().records(), key, &record).await
     }
 
     /// Hands the last of its records to the indexes.
     pub fn finish(mut self) -> Result<(), SpillError> {
         let window = self.window.plan.window;
-        self.indexes.add(IndexKind::Records, window, &mut self.additions[0])?;
-        self.indexes.add(IndexKind::LateSpans, window, &mut self.additions[1])
+        let mut all = RECORDED.into_iter().zip(&mut self.additions);
+        all.try_for_each(|(kind, additions)| self.indexes.add(kind, window, additions))
     }
 
     /// Buffers the spans of `kept` that are `wanted`, without copies. Returns false if they are too large for that.
@@ -481,7 +549,8 @@ impl<'p, 'a> Examiner<'p, 'a> {
         key: TraceKey,
         element: &(impl serde::Serialize + Sync),
     ) -> Result<(), CallError> {
-        let additions = &mut self.additions[usize::from(kind == IndexKind::LateSpans)];
+        let additions =
+            &mut self.additions[RECORDED.iter().position(|&it| it == kind).expect("it is listed")];
         let encoded = additions.push(key, |value| IndexKind::encode(element, value));
         if self.part.push_record(kind, key, encoded) {
             self.assembler.watchdog.during(self.part.flush_pages()).await?;

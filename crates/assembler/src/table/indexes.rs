@@ -16,7 +16,8 @@ use etg_span::TraceKey;
 use etg_store::{KeyRange, SortedFile, TableCheckpoint, TableFolder};
 use etg_stream::LogicalTime;
 use etg_table::IndexKind;
-use futures::future::try_join_all;
+use futures::future::{try_join, try_join_all};
+use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::Semaphore;
 use xxhash_rust::xxh3::xxh3_64;
@@ -153,6 +154,9 @@ impl Additions {
         ))
     }
 }
+
+/// The elements of one file, and the windows for which they count.
+pub type Scanned<T> = (Vec<T>, Range<WindowId>);
 
 /// Whether a lookup is to go on after a value, or why that value was of no use.
 pub type Taken = Result<ControlFlow<()>, CallError>;
@@ -338,6 +342,36 @@ impl Indexes {
             }
         }
         Ok(ControlFlow::Continue(()))
+    }
+
+    /// All elements in the files of `kind` that answer for some of `windows`, a file at a time. Those of each file come
+    /// with the part of `windows` for which they count.
+    pub fn scan<'a, T: serde::de::DeserializeOwned + Send + 'a>(
+        &'a self,
+        assembler: &'a Assembler,
+        kind: IndexKind,
+        windows: Range<WindowId>,
+    ) -> BoxStream<'a, Result<Scanned<T>, CallError>> {
+        let read = move |(file, windows): (Arc<File>, _)| async move {
+            let (index, bytes) =
+                try_join(self.index_of(&file), self.read(&file, 0..file.about.index.start)).await?;
+            Ok((file, windows, index, bytes))
+        };
+        let at_once = (assembler.limits.replies_bytes / assembler.limits.set_bytes.max(1) * 3)
+            .clamp(1, READS_AT_ONCE_MAX);
+        let files = stream::iter(self.files_for(kind, &windows)).map(read).buffered(at_once);
+        let decode = move |(file, windows, index, bytes): (Arc<File>, _, Arc<FileIndex>, Bytes)| async move {
+            let mut elements = Vec::new();
+            for page in index.pages_between(TraceKey(0), TraceKey(u64::MAX)) {
+                for (_, value) in
+                    page_records(index.page(page, 0, &bytes).ok_or_else(|| self.damaged(&file))?)
+                {
+                    IndexKind::decode(value).try_for_each(|it| it.map(|it| elements.push(it)))?;
+                }
+            }
+            Ok((elements, windows))
+        };
+        files.and_then(decode).boxed()
     }
 
     async fn plan_reads(

@@ -9,7 +9,7 @@ use etg_index::Entry;
 use etg_rpc::protocol::{Answer, Call, CallError, Entries, ListEntries};
 use etg_span::{Format, TraceId, TraceKey};
 use etg_stream::LogicalTime;
-use etg_table::{BlockId, IndexKind, Origin, Past, Posting, Row, State};
+use etg_table::{BlockId, Class, IndexKind, Origin, Past, Pending, Posting, Row, State};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::Mutex;
 
@@ -129,16 +129,64 @@ impl<'a> Table<'a> {
     /// Returns false if the error's trace has no row.
     fn add_to_row(&mut self, error: &NewError) -> Result<bool, SpillError> {
         let first_error = |row: &Row| row.as_pending().map(|it| it.first_error);
+        let mut sampled = None;
         let change = self.rows.with(error.key, error.id, |Kept { row, .. }| {
+            sampled = row.as_pending().filter(|it| it.class == Class::Sampled).cloned();
             let before = first_error(row);
             row.add_error(error.block, &error.entered);
             before.zip(first_error(row)).filter(|(before, after)| before != after)
         })?;
+        if let Some(pending) = sampled {
+            // The error gets the very row that it would have without policies.
+            self.rows.remove(error.key, error.id)?;
+            self.forget_pending(&pending);
+            return Ok(false);
+        }
         if let Some((before, after)) = change.flatten() {
             self.holds.remove(before);
             self.holds.add(error.id, after, true, false)?;
         }
         Ok(change.is_some())
+    }
+
+    /// Adds a pending `row` in the window of `plan`. The window of `admitted_by` has made it first.
+    pub(super) fn insert_pending(
+        &mut self,
+        plan: &Plan,
+        admitted_by: &Plan,
+        key: TraceKey,
+        row: Row,
+    ) -> Result<(), SpillError> {
+        let (id, pending) = (row.id, row.as_pending().expect("it is pending"));
+        let needs_no_snapshot = pending.shown.is_some() || pending.class == Class::Sampled;
+        self.holds.add(
+            id,
+            pending.first_error,
+            admitted_by.window < plan.window,
+            needs_no_snapshot,
+        )?;
+        let table = table_of(admitted_by);
+        let origin = Origin {
+            needs: Needs::of(table),
+
+            forgotten_until_millis: table.forgotten_until_millis,
+            indexed_at_millis: table.indexed_at_millis,
+        };
+        self.origins.entry(admitted_by.window).or_insert((origin, 0)).1 += 1;
+        if size_of::<TraceId>() * self.unsearched.len() < self.assembler.limits.set_bytes {
+            self.unsearched.push_back(id);
+        }
+        Ok(self.rows.insert(key, Kept::new(row))?)
+    }
+
+    /// Stops counting a `pending` row that was taken out of the table.
+    pub(super) fn forget_pending(&mut self, pending: &Pending) {
+        self.holds.remove(pending.first_error);
+        let (_, rows) = self.origins.get_mut(&pending.since).expect("each row is counted");
+        *rows -= 1;
+        if *rows == 0 {
+            self.origins.remove(&pending.since);
+        }
     }
 
     async fn make_rows(&mut self, plan: &Plan, errors: Vec<NewError<'_>>) -> Result<(), CallError> {
@@ -168,25 +216,8 @@ impl<'a> Table<'a> {
                     if let State::Pending(pending) = &mut row.state {
                         pending.shown =
                             past.and_then(|it| it.shown).filter(|it| it.0 >= pending.since);
-                        let is_rebuilt = admitted_by.window < plan.window;
-                        self.holds
-                            .add(id, pending.first_error, is_rebuilt, pending.shown.is_some())
-                            .map_err(SpillError::from)?;
                     }
-                    let table = table_of(admitted_by);
-                    let origin = Origin {
-                        needs: Needs::of(table),
-
-                        forgotten_until_millis: table.forgotten_until_millis,
-                        indexed_at_millis: table.indexed_at_millis,
-                    };
-                    self.origins.entry(admitted_by.window).or_insert((origin, 0)).1 += 1;
-                    if size_of::<TraceId>() * self.unsearched.len()
-                        < self.assembler.limits.set_bytes
-                    {
-                        self.unsearched.push_back(id);
-                    }
-                    self.rows.insert(key, Kept::new(row)).map_err(SpillError::from)?;
+                    self.insert_pending(plan, admitted_by, key, row)?;
                 }
             }
         }

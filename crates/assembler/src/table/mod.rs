@@ -24,9 +24,11 @@ mod intake;
 mod listing;
 mod nearness;
 mod pasts;
+mod policies;
 mod pulling;
 mod rare;
 mod reader;
+mod recent_times;
 mod recovery;
 mod rows;
 mod sampling;
@@ -35,6 +37,7 @@ mod saving;
 mod search;
 mod spans;
 mod survey;
+mod triggering;
 mod waking;
 mod wanted;
 mod worker;
@@ -59,6 +62,7 @@ use self::holds::Holds;
 use self::indexes::{Indexes, RowsSaved};
 use self::nearness::Nearness;
 use self::rare::RareTraces;
+use self::recent_times::RecentTimes;
 use self::rows::Rows;
 use self::sampling::Picker;
 use self::spans::Spans;
@@ -125,6 +129,12 @@ pub struct Table<'a> {
     /// The rows that the current window has touched, on their way into `sorter`.
     touched: Vec<TraceId>,
     sorter: Sorter,
+    /// The sampled rows whose first trigger the current window has found.
+    triggered: Sorter,
+    /// Set while there are sampling policies.
+    recent_times: Option<RecentTimes>,
+    /// The newest demand on the rate limits, once the indexes were searched for it.
+    demand: Option<RecordedDemand>,
     /// The [moves](Rows::moves) of its rows when it last let other tasks run.
     yielded_at: u64,
 }
@@ -137,6 +147,9 @@ struct Compaction {
     /// The same once the pass under way has ended, and the key with which that goes on.
     pass: Option<(WindowId, TraceKey)>,
 }
+
+/// An element of [`etg_table::IndexKind::Demand`]: a window, the time of its plan, and the demand after it.
+type RecordedDemand = (WindowId, LogicalTime, etg_policy::Demand);
 
 /// A block that waits to be owned.
 struct Listed {
@@ -188,6 +201,7 @@ impl<'a> Table<'a> {
         let owned = self.pass_owned(plan);
         let is_search_due = self.take_turns(plan).await?;
         self.add_errors(plan, &[listing]).await?;
+        self.add_triggers(plan, &mut part).await?;
         self.add_entries(plan.window..plan.window.next(), plan.window, |_, _| true).await?;
         self.pull_owned(plan, &owned).await?;
         if is_search_due {
@@ -236,6 +250,7 @@ impl<'a> Table<'a> {
         self.indexes.set_memory(bytes / 3, bytes / 10);
         let taken_bytes = self.rows.bytes()
             + self.indexes.bytes()
+            + self.recent_times.as_ref().map_or(0, |it| it.arena.bytes())
             + self.share(self.assembler.plans.giant_bytes());
         self.spans.set_memory(bytes.saturating_sub(taken_bytes + bytes / 16));
     }

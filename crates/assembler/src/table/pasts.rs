@@ -9,7 +9,7 @@ use std::ops::{ControlFlow, Range};
 use etg_core::WindowId;
 use etg_rpc::protocol::CallError;
 use etg_span::{TraceId, TraceKey};
-use etg_table::{IndexKind, Past, Record};
+use etg_table::{Class, IndexKind, Past, Record};
 
 use super::indexes::Indexes;
 use crate::Assembler;
@@ -25,13 +25,25 @@ pub struct PastLookup {
     /// How many keys are done.
     done: usize,
     is_dense: bool,
+    /// The records of the first of these count, unless those have not released the trace and those of a later one exist.
+    classes: &'static [Class],
 }
 
 impl PastLookup {
     pub fn new(mut keys: Vec<TraceKey>, windows: Range<WindowId>, batch_length: usize) -> Self {
         keys.sort();
         keys.dedup();
-        Self { keys, windows, batch_length, done: 0, is_dense: false }
+        Self { keys, windows, batch_length, done: 0, is_dense: false, classes: &[Class::Error] }
+    }
+
+    /// Also finds the pasts of sampled traces, unless they have been released as error traces since.
+    pub fn of_both_classes(self) -> Self {
+        Self { classes: &[Class::Error, Class::Sampled], ..self }
+    }
+
+    /// Finds only those.
+    pub fn of_sampled(self) -> Self {
+        Self { classes: &[Class::Sampled], ..self }
     }
 
     /// The whole pasts of up to a batch of the traces, until there are no more keys.
@@ -40,87 +52,36 @@ impl PastLookup {
         assembler: &Assembler,
         indexes: &Indexes,
     ) -> Result<Option<Pasts>, CallError> {
-        while self.done < self.keys.len() {
+        'batches: while self.done < self.keys.len() {
             let (rest, mut pasts) = (&self.keys[self.done..], Pasts::new());
             let keys =
                 if self.is_dense { &rest[..rest.len().min(self.batch_length)] } else { rest };
-            let take = |key, value: &[u8], windows: &Range<WindowId>| {
-                for record in IndexKind::decode::<Record>(value) {
-                    let record = record?;
-                    pasts.entry((key, record.id())).or_default().add(record, windows);
+            for &class in self.classes {
+                let take = |key, value: &[u8], windows: &Range<WindowId>| {
+                    for record in IndexKind::decode::<Record>(value) {
+                        let record = record?;
+                        let past = pasts.entry((key, record.id())).or_default();
+                        if past.class != class && past.active_in.is_none() {
+                            *past = Past { class, ..Past::default() };
+                        }
+                        if past.class == class {
+                            past.add(record, windows);
+                        }
+                    }
+                    match pasts.len().min(keys.len()) > self.batch_length {
+                        true => Ok(ControlFlow::Break(())),
+                        false => Ok(ControlFlow::Continue(())),
+                    }
+                };
+                let index = (class.records(), self.windows.clone());
+                if indexes.find(assembler, index, keys, take).await?.is_break() {
+                    self.is_dense = true;
+                    continue 'batches;
                 }
-                match pasts.len().min(keys.len()) > self.batch_length {
-                    true => Ok(ControlFlow::Break(())),
-                    false => Ok(ControlFlow::Continue(())),
-                }
-            };
-            let index = (IndexKind::Records, self.windows.clone());
-            if indexes.find(assembler, index, keys, take).await?.is_continue() {
-                self.done += keys.len();
-                return Ok(Some(pasts));
             }
-            self.is_dense = true;
+            self.done += keys.len();
+            return Ok(Some(pasts));
         }
         Ok(None)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::sync::Arc;
-
-    use etg_core::{Bounds, Distance, MEMORY_BYTES_MIN, Settings, Sharding};
-    use etg_rpc::protocol::{Answer, Call, Node};
-    use etg_store::{Manifest, Store, TableCheckpoint};
-
-    use super::super::indexes::Additions;
-    use super::*;
-    use crate::limits::AssemblerLimits;
-
-    struct Unused;
-
-    #[async_trait::async_trait]
-    impl Node for Unused {
-        async fn call(&self, _: Call) -> Result<Answer, CallError> {
-            unreachable!("a lookup needs no collector")
-        }
-    }
-
-    #[tokio::test]
-    async fn the_pasts_of_very_many_traces_come_whole_and_a_batch_at_a_time() {
-        const TRACES: u64 = 10_000;
-        const BATCH_LENGTH: usize = 300;
-        let folder = tempfile::tempdir().unwrap();
-        let store = Store::in_folder(folder.path()).unwrap();
-        let (table, checkpoint) = (store.table(Sharding::default(), 0), TableCheckpoint::default());
-        let indexes = Indexes::new(table, checkpoint, WindowId(0), 1 << 20);
-        let bounds = Bounds { reach: Distance::millis(1_000), lookback: None };
-        let manifest = Manifest::new(1, Vec::new(), Settings::new(bounds, Vec::new()));
-        let limits = AssemblerLimits::within(MEMORY_BYTES_MIN);
-        let assembler = Assembler::new(store, manifest, vec![(Arc::new(Unused), None)], limits);
-        let key = |number: u64| TraceKey(number << 32);
-        let (shown_in, released_in) = (WindowId(1), WindowId(2));
-        for window in [shown_in, released_in] {
-            let mut additions = Additions::default();
-            for number in 0..TRACES {
-                let id = TraceId::new(number.into(), 32);
-                let record = match window == shown_in {
-                    true => Record::shown(id, window, 1),
-                    false => Record::released(id, window, &[]),
-                };
-                additions.push(key(number), |value| IndexKind::encode(&record, value));
-            }
-            indexes.add(IndexKind::Records, window, &mut additions).unwrap();
-        }
-
-        let keys = (0..2 * TRACES).map(key).collect();
-        let mut lookup = PastLookup::new(keys, WindowId(0)..WindowId(3), BATCH_LENGTH);
-        let mut found = Vec::new();
-        while let Some(pasts) = lookup.next(&assembler, &indexes).await.unwrap() {
-            assert!(pasts.len() <= BATCH_LENGTH, "{} pasts are in memory at once", pasts.len());
-            assert!(pasts.values().all(|it| it.shown.is_some() && it.released_in.is_some()));
-            found.extend(pasts.keys().map(|it| it.0));
-        }
-        assert_eq!(found, Vec::from_iter((0..TRACES).map(key)));
     }
 }

@@ -94,7 +94,10 @@ impl<'a> Table<'a> {
             plan.first_plan_needed
         };
         let windows = from..plan.window;
-        if !self.indexes.has_any(IndexKind::Records, &windows) {
+        if ![IndexKind::Records, IndexKind::SampledRecords]
+            .iter()
+            .any(|&it| self.indexes.has_any(it, &windows))
+        {
             return Ok(());
         }
         let lists = owned
@@ -112,7 +115,8 @@ impl<'a> Table<'a> {
                 batch.push((block, self.read_keys(extent)?));
                 keys.extend_from_slice(&batch[batch.len() - 1].1);
             }
-            let mut lookup = PastLookup::new(keys, windows.clone(), self.batch_length());
+            let mut lookup =
+                PastLookup::new(keys, windows.clone(), self.batch_length()).of_both_classes();
             while let Some(pasts) = lookup.next(self.assembler, &self.indexes).await? {
                 self.add_late_rows(plan, pasts, &batch, is_old)?;
                 self.yield_if_busy().await;

@@ -79,8 +79,7 @@ impl<'a> Table<'a> {
                 && watchdog.during(is_of_lost_windows(store, &checkpoint, shard)).await?;
         if is_damaged || checkpoint.number > 0 && checkpoint.below == WindowId(0) {
             warn_of_damage(shard);
-            checkpoint =
-                TableCheckpoint { number: checkpoint.number, ..TableCheckpoint::default() };
+            checkpoint = TableCheckpoint { number: checkpoint.number, ..Default::default() };
         }
         let (stored_below, has_checkpoint) =
             (checkpoint.below.min(plan.window), checkpoint.below > WindowId(0));
@@ -135,6 +134,9 @@ impl<'a> Table<'a> {
             is_degraded: false,
             touched,
             sorter: Sorter::new(limits.sort_bytes / 2),
+            triggered: Sorter::new(limits.sort_bytes / 2),
+            recent_times: None,
+            demand: None,
         })
     }
 
@@ -161,6 +163,7 @@ impl<'a> Table<'a> {
             self.add_errors(plan, &listings).await?;
             self.divide_memory();
         }
+        self.restore_triggers(plan).await?;
         let mut listings = batches(postings_from.min(table.unowned_from), Errors::None);
         while let Some(listings) = listings.try_next().await? {
             self.list_again(plan, &listings, postings_from).await?;
@@ -377,6 +380,12 @@ impl Indexes {
         state.files.retain(|file| has_postings || file.about.kind != IndexKind::Postings);
         let from =
             |is_covered, needed: WindowId| if is_covered { below.max(needed) } else { needed };
-        (from(has_postings, plan.first_plan_needed), from(has_records, table_of(plan).records_from))
+        let pending_from = table_of(plan).pending_from;
+        let lacks_triggers =
+            plan.may_sample() && checkpoints().any(|it| it.rows_from > pending_from);
+        let records_from = from(has_records, table_of(plan).records_from);
+        let records_from =
+            if lacks_triggers { records_from.min(pending_from) } else { records_from };
+        (from(has_postings, plan.first_plan_needed), records_from)
     }
 }

@@ -282,7 +282,9 @@ impl Table<'_> {
                         entry if entry.entered.end < needs.searches_from => has_dropped = true,
                         // The row was saved with these spans, but that copy is lost.
                         entry if entry.entered.end < plan.reads_from => {
-                            if row.as_pending().is_some_and(|it| it.first_error.1 == block) {
+                            if row.as_pending().is_some_and(|it| {
+                                it.first_error.1 == block && it.class == etg_table::Class::Error
+                            }) {
                                 return Err(lost(id));
                             }
                             has_lost = true;

@@ -196,7 +196,9 @@ impl<'a> Survey<'a> {
         let least_millis = self.row.least_lookback_millis(self.window, findings.searched_from);
         if is_old && !is_long || due_millis <= forgotten_millis.saturating_add(least_millis) {
             let rules = self.rules.get_or_insert_with(|| self.window.plan.rules_as_planned());
-            is_error = Facts::of(self.format, span, Some(rules)).is_some_and(|it| it.is_error);
+            // Any span of a sampled trace may have been its trigger.
+            is_error = self.row.class() == etg_table::Class::Sampled
+                || Facts::of(self.format, span, Some(rules)).is_some_and(|it| it.is_error);
             findings.has_old_error |= is_error;
         }
         if is_old {

@@ -2,8 +2,9 @@
 
 use etg_core::DecodeError;
 use etg_metrics::Tally;
-use etg_rpc::protocol::{Answer, CallError, Counted, Place, Synopses};
-use etg_synopsis::Synopsis;
+use etg_policy::Evidence;
+use etg_rpc::protocol::{Answer, CallError, Counted, ListTriggers, Place, Synopses, Triggers};
+use etg_synopsis::{Analyser, Synopsis, TimesWriter, short_key};
 use tokio::time::Instant;
 
 use super::Collector;
@@ -49,5 +50,35 @@ impl Collector {
         };
         let resume = self.visit_synopses(&wanted, add).await?;
         Ok(Answer::Counted(Counted { tally: tally.encode().into(), requests, resume }))
+    }
+
+    pub(super) async fn list_triggers(&self, list: ListTriggers) -> Result<Answer, CallError> {
+        let (ListTriggers { synopses, shard, slow }, secret) = (list, self.reader.secret());
+        let analyser = Analyser::of(&synopses.analysis)?;
+        let policies = analyser.policies().ok_or(DecodeError("request"))?;
+        let wants_times = slow.is_empty() && policies.slow_from_millis().is_some();
+        let (mut traces, mut keys, mut times) = (Vec::new(), Vec::new(), TimesWriter::default());
+        let add = |place: Place, synopsis: Synopsis| {
+            for trace in synopsis.traces(shard, secret) {
+                let (id, key) = (trace.id.to_otlp(), short_key(trace.key));
+                let is_triggered = match slow.binary_search_by_key(&key, |it| it.0) {
+                    Ok(at) => policies.is_triggered(id, &Evidence::lasting(slow[at].1)),
+                    Err(_) => trace.is_triggered && slow.is_empty(),
+                };
+                if is_triggered {
+                    traces.push((place.slice, id));
+                    keys.push(trace.key.fingerprint());
+                }
+                if let Some(range) = trace.times.filter(|_| wants_times) {
+                    times.push(key, range);
+                }
+            }
+            Ok(size_of_val(&traces[..]) + times.encoded.len())
+        };
+        let resume = self.visit_synopses(&synopses, add).await?;
+        traces.sort_unstable();
+        traces.dedup();
+        self.reader.expect(&keys);
+        Ok(Answer::Triggers(Triggers { traces, times: times.encoded.into(), resume }))
     }
 }

@@ -27,6 +27,13 @@ pub async fn needs_change(previous: &Path, flag: &StoreFlag, cli: &clap::Command
     let (current, wanted) = (&log[log.len() - 1], wanted.settings);
     // Without an earlier file for this store, all that it has got since it was made counts as changed by hand.
     let before = settings_in(previous, flag, cli)?.unwrap_or_else(|| log[0].clone());
+    // The previous file names only the path of its policies, where the new ones are by now.
+    let mut before = before;
+    if before.analysis.policies.is_some()
+        && log.iter().all(|it| it.analysis.policies != before.analysis.policies)
+    {
+        before.analysis.policies.clone_from(&current.analysis.policies);
+    }
     // `etg init` adds a declaration about the senders that the store has never had, and changes nothing else.
     let is_declared_by_init = init::is_new_declaration(&log, wanted.senders);
     let senders = if is_declared_by_init { wanted.senders } else { before.senders };

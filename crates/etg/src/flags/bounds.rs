@@ -1,10 +1,11 @@
-//! The flags for the reach, the lookback, the hold, the senders and the span metrics.
+//! The flags for the reach, the lookback, the hold, the senders, the policies and the span metrics.
 
 use anyhow::{Result, bail, ensure};
 use etg_core::{Analysis, Bounds, Distance, Hold, Settings};
 use etg_senders::SenderModel;
 use etg_span::{Format, Rule};
 
+use super::policies::{self, PolicyFlags};
 use super::senders::{self, SendersFlags};
 use super::span_metrics::{self, SpanMetricsFlags};
 use super::time::{format_millis as time, millis};
@@ -50,6 +51,8 @@ pub struct BoundsFlags {
     #[command(flatten)]
     senders: SendersFlags,
     #[command(flatten)]
+    policies: PolicyFlags,
+    #[command(flatten)]
     span_metrics: SpanMetricsFlags,
 }
 
@@ -60,7 +63,7 @@ impl BoundsFlags {
         let defaults = Hold { millis: HOLD_MILLIS, silent_peers: Vec::new() };
         let hold = self.hold(input, bounds, defaults);
         let senders = self.senders.apply(SenderModel::default());
-        let analysis = self.analysis(Analysis::default(), input)?;
+        let analysis = self.analysis(Analysis::default(), input, bounds)?;
         Ok(Settings { hold, senders, analysis, ..Settings::new(bounds, rules) })
     }
 
@@ -69,13 +72,20 @@ impl BoundsFlags {
         let bounds = self.bounds_or(current.bounds.reach, |_| current.bounds.lookback)?;
         let hold = self.hold(input, bounds, current.hold.clone().unwrap_or_default());
         let senders = self.senders.apply(current.senders);
-        let analysis = self.analysis(current.analysis.clone(), input)?;
+        let analysis = self.analysis(current.analysis.clone(), input, bounds)?;
         Ok(Settings { hold, senders, analysis, ..Settings::new(bounds, rules) })
     }
 
-    fn analysis(&self, current: Analysis, input: Format) -> Result<Analysis> {
+    fn analysis(&self, current: Analysis, input: Format, bounds: Bounds) -> Result<Analysis> {
         let span_metrics = self.span_metrics.apply(current.span_metrics, input)?;
-        Ok(Analysis { span_metrics, ..current })
+        Ok(Analysis {
+            policies: self.policies.apply(
+                current.policies,
+                input,
+                bounds.reach.millis.is_some(),
+            )?,
+            span_metrics,
+        })
     }
 
     fn hold(&self, input: Format, bounds: Bounds, defaults: Hold) -> Option<Hold> {
@@ -147,7 +157,8 @@ pub fn all_flags(settings: &Settings) -> String {
 
 /// The flags that would produce `analysis`.
 pub fn analysis_flags(analysis: &Analysis) -> Vec<String> {
-    analysis.span_metrics.iter().flat_map(span_metrics::flags).collect()
+    let policies = analysis.policies.iter().flat_map(|it| policies::flags(it));
+    policies.chain(analysis.span_metrics.iter().flat_map(span_metrics::flags)).collect()
 }
 
 /// Formats the bounds, the hold and the senders of `settings` as the flags that would produce them.

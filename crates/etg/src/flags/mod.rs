@@ -3,6 +3,7 @@
 mod alerts;
 pub mod bounds;
 mod memory;
+pub mod policies;
 mod redaction;
 mod retention;
 pub mod rules;

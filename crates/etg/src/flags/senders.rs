@@ -5,7 +5,7 @@ use etg_senders::SenderModel;
 use super::time::{format_millis, millis};
 
 /// Keeps clap from taking `off` for a flag without a value.
-type MillisOrOff = Option<u64>;
+pub type MillisOrOff = Option<u64>;
 
 #[derive(clap::Args)]
 pub struct SendersFlags {
@@ -28,7 +28,7 @@ pub struct SendersFlags {
     sender_patience: Option<u64>,
 }
 
-fn millis_or_off(text: &str) -> Result<MillisOrOff, String> {
+pub fn millis_or_off(text: &str) -> Result<MillisOrOff, String> {
     if text == "off" { Ok(None) } else { millis(text).map(Some).map_err(|it| it + ", or off") }
 }
 

@@ -52,6 +52,7 @@ mod report_calls;
 mod request_log;
 mod resume;
 mod retention;
+mod sampled;
 mod secrets;
 mod sender_configs;
 mod shared_machine;

@@ -16,6 +16,7 @@ use self::node::{Node, Result};
 use self::policy::Builder;
 pub use self::policy::Note;
 use crate::Policies;
+use crate::condition::Condition;
 
 /// The processor's settings that bear on which traces are kept.
 const SETTINGS: [&str; 3] = ["policies", "decision_wait", "sample_on_first_match"];
@@ -89,6 +90,7 @@ fn build(settings: &Node) -> Result<(Policies, Vec<Note>)> {
     let policies = Policies {
         list,
         filter: KeyFilter::new(conditions.keys.iter().map(|(key, _)| key.as_bytes())),
+        reads_context: conditions.of_spans.iter().any(Condition::reads_context),
         conditions,
         limits,
         stops_at_first_match: settings.flag("sample_on_first_match")?,

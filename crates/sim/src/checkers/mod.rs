@@ -10,6 +10,7 @@ mod labels;
 mod lessons;
 mod received;
 mod receivers;
+mod sampled;
 mod span_metrics;
 mod verdict;
 mod violation;

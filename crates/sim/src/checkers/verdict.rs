@@ -28,6 +28,7 @@ pub fn check(scenario: &Scenario, record: &Record) -> Result<(), Violation> {
         labels::check(scenario, record),
         any_world::check_rest(scenario, record),
         cost::check(scenario, record),
+        super::sampled::check(scenario, record),
         super::span_metrics::check(scenario, record),
     ])
 }

@@ -19,9 +19,15 @@ pub struct LateRecords {
 }
 
 impl LateRecords {
-    pub fn new(store: Store, manifest: &Manifest, from: Checkpoint, warnings: Warnings) -> Self {
+    pub fn new(
+        store: Store,
+        sections: Sections,
+        manifest: &Manifest,
+        from: Checkpoint,
+        warnings: Warnings,
+    ) -> Self {
         let records = Traces::new(store, manifest.input, from)
-            .with_sections(Sections::Late)
+            .with_sections(sections)
             .with_abridger(abridger(manifest.input, &<_>::default()));
         Self { records, warnings }
     }

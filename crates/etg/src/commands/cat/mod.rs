@@ -48,8 +48,36 @@ pub struct Args {
     /// Print the late records instead: spans that came after their trace was output
     #[arg(long)]
     late: bool,
+    /// Which traces to print
+    #[arg(long, value_enum, default_value_t = Class::Error)]
+    class: Class,
     #[command(flatten)]
     selection: Selection,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Class {
+    /// Those with an error, whatever the policies say
+    #[value(alias = "errors")]
+    Error,
+    /// Those without one that a policy keeps
+    Sampled,
+    /// Both. A sampled trace that fails later comes again, whole
+    All,
+}
+
+impl Class {
+    /// The sections with such traces, or with their `late` records.
+    fn sections(self, late: bool) -> Sections {
+        match (self, late) {
+            (Self::Error, false) => Sections::Traces,
+            (Self::Error, true) => Sections::Late,
+            (Self::Sampled, false) => Sections::Sampled,
+            (Self::Sampled, true) => Sections::SampledLate,
+            (Self::All, false) => Sections::BothClasses,
+            (Self::All, true) => Sections::LateOfBothClasses,
+        }
+    }
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -90,7 +118,9 @@ async fn print_all(args: &Args, store: Store, manifest: Manifest) -> Result<()> 
         return printing.await;
     }
     let from = args.selection.first_checkpoint(&store, &manifest).await?;
-    LateRecords::new(store, &manifest, from, warnings).around(printing).await
+    LateRecords::new(store, args.class.sections(true), &manifest, from, warnings)
+        .around(printing)
+        .await
 }
 
 async fn print(args: &Args, store: Store, manifest: Manifest, warnings: Warnings) -> Result<()> {
@@ -111,7 +141,7 @@ async fn print(args: &Args, store: Store, manifest: Manifest, warnings: Warnings
             Box::new(Printer { input, encoder, style, out })
         }
     };
-    let sections = if args.late { Sections::Late } else { Sections::Traces };
+    let sections = args.class.sections(args.late);
     if !args.selection.is_everything() {
         let copy =
             args.selection.copy((store, manifest), sections, args.follow, &mut *out, warnings);

@@ -4,24 +4,21 @@ mod outcome;
 mod traffic;
 
 use std::fmt::Write;
-use std::fs;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::Result;
 use etg_policy::{Parsed, Policies};
-use etg_status::words::{count, sanitize, several};
+use etg_status::words::{count, several};
 use serde_json::json;
 
 use self::outcome::{Amount, Outcome};
 use self::traffic::Traffic;
+use crate::flags::policies::{read, shown};
 use crate::terminal;
-
-/// A name or a meaning is cut off after this many characters.
-const SHOWN_CHARS_MAX: usize = 2_000;
 
 #[derive(clap::Args)]
 #[command(
-    after_help = "This changes nothing. `etg up` keeps only error traces, whatever the policies say."
+    after_help = "This changes nothing. To apply the policies, give the file to `etg up` or `etg reconfigure` as --policies."
 )]
 pub struct Args {
     /// An OpenTelemetry Collector's configuration with a `tail_sampling` processor, or a chart's values or a manifest
@@ -41,11 +38,7 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> Result<()> {
-    let file = args.file.display();
-    let text = fs::read_to_string(&args.file).with_context(|| format!("cannot read {file}"))?;
-    let parsed =
-        etg_policy::parse(&text, args.processor.as_deref(), &|name| std::env::var(name).ok())
-            .map_err(|refusal| anyhow!("{file}, {}", shown(&refusal.to_string())))?;
+    let parsed = read(&args.file, args.processor.as_deref())?;
     let policies = &parsed.policies;
     let traffic =
         (!args.traffic.is_empty()).then(|| Traffic::read(&args.traffic, policies)).transpose()?;
@@ -129,8 +122,4 @@ fn share(part: Amount, all: Amount) -> String {
         several(part.traces, "trace"),
         several(part.spans, "span")
     )
-}
-
-fn shown(text: &str) -> String {
-    sanitize(text, SHOWN_CHARS_MAX)
 }

@@ -155,7 +155,7 @@ impl Search {
             let from = Checkpoint { window, shard: shard.index(), spans: 0 };
             let traces = Traces::of_part(store.clone(), manifest.input, from);
             let mut traces = traces
-                .with_sections(Sections::WithArriving)
+                .with_sections(Sections::Everything)
                 .with_abridger(abridger(manifest.input, &<_>::default()));
             while let NextTrace::Trace(piece) = traces.next().await? {
                 if ids.contains(&piece.id) && self.take(piece) {

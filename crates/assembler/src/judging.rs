@@ -1,0 +1,70 @@
+//! The verdict of the sampling policies on a trace that is assembled.
+
+use etg_core::{Plan, TraceNotes};
+use etg_lsm::Arena;
+use etg_policy::{Demand, Evidence, Policies};
+use etg_span::{Format, TraceId};
+use etg_synopsis::SpanScanner;
+
+use crate::large_contexts::resolve;
+use crate::sorter::SpillError;
+
+/// Judges the traces of one window.
+pub struct Judge<'a> {
+    policies: &'a Policies,
+    scanner: SpanScanner<'a>,
+    /// The fields around the last span, with references for large ones.
+    context: Option<[Vec<u8>; 3]>,
+    /// What the shard's traces have lately asked of the rate limits.
+    pub demand: Demand,
+    shards: u32,
+}
+
+impl<'a> Judge<'a> {
+    /// The judge for the window of `plan`, which has these `policies`.
+    pub fn new(policies: &'a Policies, plan: &Plan, format: Format) -> Self {
+        Self {
+            policies,
+            scanner: SpanScanner::new(policies, format),
+            context: None,
+            demand: Demand::default(),
+            shards: plan.shards,
+        }
+    }
+
+    /// The trace and the evidence of `span`, unless it is invalid. The large fields of its `context` are in `arena`.
+    #[inline]
+    pub fn evidence(
+        &mut self,
+        context: [&[u8]; 3],
+        span: &[u8],
+        arena: &Arena,
+    ) -> Result<Option<(TraceId, Evidence)>, SpillError> {
+        if self.policies.reads_context()
+            && self.context.as_ref().is_none_or(|last| *last != context)
+        {
+            self.scanner.enter(resolve(context, arena)?.each_ref().map(|it| &it[..]));
+            let last = self.context.get_or_insert_default();
+            context.into_iter().zip(last).for_each(|(new, last)| new.clone_into(last));
+        }
+        Ok(self
+            .scanner
+            .span(span)
+            .and_then(|(id, evidence)| Some((TraceId::of_otlp(id)?, evidence))))
+    }
+
+    /// What the policies say of the trace `id`, whose spans add up to `evidence`.
+    pub fn verdict(&mut self, id: TraceId, evidence: &Evidence) -> TraceNotes {
+        // Keys spread the traces evenly, so each shard gets an equal part of every limit.
+        let shares = self.policies.shares(&self.demand, Demand::HORIZON / self.shards);
+        let verdict = self.policies.verdict(id.to_otlp(), evidence, &shares);
+        self.policies.add_demand(id.to_otlp(), evidence, &mut self.demand);
+        let name = |number: usize| self.policies.list()[number].name.clone();
+        TraceNotes {
+            kept_by: verdict.kept_by.into_iter().filter(|_| evidence.spans > 0).map(name).collect(),
+            dropped_by: verdict.dropped_by.map(name),
+            threshold: verdict.threshold.0,
+            ..TraceNotes::default()
+        }
+    }
+}

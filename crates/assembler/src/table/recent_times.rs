@@ -1,0 +1,56 @@
+//! The [times](crate::triggers) of a shard's traces in the blocks of the last plans. They are only a cache.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use etg_core::{Plan, WindowId};
+use etg_lsm::{Arena, Extent};
+use etg_stream::LogicalTime;
+
+use crate::plan_log::Listing;
+
+pub struct RecentTimes {
+    pub arena: Arena,
+    pub listed: BTreeMap<WindowId, ListedTimes>,
+}
+
+/// The times in the blocks that one plan lists.
+pub struct ListedTimes {
+    pub extents: Vec<Extent>,
+    /// By when the first and the last of those blocks had entered. Without blocks, it is the time of the plan.
+    entered_by: RangeInclusive<LogicalTime>,
+}
+
+impl ListedTimes {
+    pub fn new(listing: &Listing, extents: Vec<Extent>) -> Self {
+        let (entered, planned_at) =
+            (listing.blocks.iter().map(|it| it.entered.end), listing.plan.time);
+        Self {
+            extents,
+            entered_by: entered.clone().min().unwrap_or(planned_at)
+                ..=entered.max().unwrap_or(planned_at),
+        }
+    }
+
+    /// Whether some of its blocks entered `from` this time on, and the window of `plan` can read them all.
+    pub fn counts(&self, from: LogicalTime, plan: &Plan) -> bool {
+        *self.entered_by.end() >= from && *self.entered_by.start() >= plan.reads_from
+    }
+}
+
+impl RecentTimes {
+    pub fn new(memory_bytes: usize) -> Self {
+        Self { arena: Arena::new(memory_bytes), listed: BTreeMap::new() }
+    }
+
+    /// Notes that the times of `listing` are at these `extents` of the arena.
+    pub fn insert(&mut self, listing: &Listing, extents: Vec<Extent>) {
+        self.listed.insert(listing.plan.window, ListedTimes::new(listing, extents));
+    }
+
+    pub fn forget_before(&mut self, window: WindowId) {
+        self.listed = self.listed.split_off(&window);
+        let starts = self.listed.values().filter_map(|it| Some(it.extents.first()?.start));
+        self.arena.forget_before(starts.min().unwrap_or(self.arena.end()));
+    }
+}

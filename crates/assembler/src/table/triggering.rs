@@ -1,0 +1,295 @@
+//! Makes the rows of traces that a sampling policy may keep.
+//!
+//! A window admits the triggers of the same plans as it admits the errors, and after those. A trigger makes a row unless
+//! its trace has one, or is released. The row is then gathered and held like that of an error, with its first trigger in
+//! place of its first error. If an error comes after all, that replaces the row by one of its own, so an error trace is the
+//! same with and without policies.
+//!
+//! Each new row is recorded as a [`Trigger`], in the part and in the indexes. A takeover reads those, and need not ask the
+//! collectors for old triggers.
+
+use std::ops::Range;
+
+use etg_core::{DecodeError, Plan, WindowId};
+use etg_lsm::Extent;
+use etg_rpc::protocol::CallError;
+use etg_span::TraceId;
+use etg_store::PartWriter;
+use etg_stream::LogicalTime;
+use etg_synopsis::Analyser;
+use etg_table::{BlockId, Class, IndexKind, Row, Trigger};
+use futures::TryStreamExt;
+
+use super::indexes::Additions;
+use super::listing::blocks_of;
+use super::pasts::PastLookup;
+use super::recent_times::{ListedTimes, RecentTimes};
+use super::rows::Kept;
+use super::{Table, table_of};
+use crate::fetch::{Fetcher, Target};
+use crate::plan_log::Listing;
+use crate::sorter::{SortKey, Sorter, SpillError};
+use crate::triggers::{Ignored, TriggerSearch, TriggerSink};
+
+/// A block, and when it entered.
+type Entered = (BlockId, Range<LogicalTime>);
+
+/// Makes rows in one window, a batch at a time.
+struct RowMaker<'t, 'a> {
+    table: &'t mut Table<'a>,
+    plan: &'t Plan,
+    waiting: Vec<Trigger>,
+}
+
+impl TriggerSink<Entered> for RowMaker<'_, '_> {
+    async fn take(&mut self, triggers: Vec<(TraceId, Entered)>) -> Result<(), CallError> {
+        let window = self.plan.window;
+        for (id, (block, entered)) in triggers {
+            self.waiting.push(Trigger { id: id.to_otlp(), since: window, window, block, entered });
+            if self.waiting.len() >= self.table.batch_length() {
+                self.table.make_sampled_rows(self.plan, std::mem::take(&mut self.waiting)).await?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl<'a> Table<'a> {
+    /// Makes rows for the triggers that the window of `plan` admits.
+    pub(super) async fn add_triggers(
+        &mut self,
+        plan: &Plan,
+        part: &mut PartWriter<'a>,
+    ) -> Result<(), CallError> {
+        if !plan.may_sample() {
+            self.recent_times = None;
+            return Ok(());
+        }
+        let (assembler, collectors) = (self.assembler, self.assembler.collectors());
+        let (fetcher, Range { start, end }) =
+            (assembler.fetcher(&collectors), table_of(plan).admits.clone());
+        let mut listings = assembler.plans.outlines((start.0..end.0).map(WindowId));
+        let mut times =
+            self.recent_times.take().unwrap_or_else(|| RecentTimes::new(self.times_bytes()));
+        times.arena.set_memory(self.times_bytes());
+        let mut maker = RowMaker { table: self, plan, waiting: Vec::new() };
+        while let Some(listing) = listings.try_next().await? {
+            let Some(search) = maker.table.search_of(&fetcher, &listing) else { continue };
+            let own = search.list(&mut times.arena, &mut maker).await?;
+            // They are noted first, or forgetting older times could take them along.
+            times.insert(&listing, own.clone());
+            if !own.is_empty() {
+                let earlier =
+                    maker.table.earlier_times(plan, &listing, &mut times, &fetcher).await?;
+                search
+                    .find_slow(
+                        &mut times.arena,
+                        (&own, &earlier),
+                        assembler.limits.set_bytes,
+                        &mut maker,
+                    )
+                    .await?;
+            }
+        }
+        let waiting = maker.waiting;
+        times.forget_before(plan.first_plan_needed);
+        self.recent_times = Some(times);
+        self.make_sampled_rows(plan, waiting).await?;
+        self.record_triggers(plan, part).await
+    }
+
+    /// The memory for the recent times. It is taken from that for spans.
+    fn times_bytes(&self) -> usize {
+        self.share(self.assembler.limits.table_bytes) / 8
+    }
+
+    /// The search of the blocks of `listing`, unless it has no blocks or no policies.
+    fn search_of<'s>(
+        &self,
+        fetcher: &'s Fetcher<'s>,
+        listing: &'s Listing,
+    ) -> Option<TriggerSearch<'s, Entered>> {
+        let blocks = blocks_of(listing).filter(|(_, it)| {
+            !(listing.is_stand_in && it.is_blank() || self.gaps.has_lost(&it.indexed.block))
+        });
+        let targets = Vec::from_iter(
+            blocks.map(|(block, it)| Target::new(it, block.window(), (block, it.entered.clone()))),
+        );
+        let (settings, shard) = (&listing.plan.settings, (self.shard.index(), self.sharding.count));
+        (settings.analysis.policies.is_some() && !targets.is_empty()).then_some(TriggerSearch {
+            fetcher,
+            settings,
+            shard,
+            targets,
+        })
+    }
+
+    /// The times in the blocks that entered within the `decision_wait` before those of `listing`, as far as the window of
+    /// `plan` can still read them. They are fetched again if `times` lacks them, as after a takeover.
+    async fn earlier_times(
+        &mut self,
+        plan: &Plan,
+        listing: &Listing,
+        times: &mut RecentTimes,
+        fetcher: &Fetcher<'_>,
+    ) -> Result<Vec<Extent>, CallError> {
+        let analyser = Analyser::of(&listing.plan.settings.analysis)?;
+        let wait_millis = analyser.policies().map_or(0, |it| it.decision_wait().as_millis() as u64);
+        let from = listing
+            .blocks
+            .iter()
+            .map(|it| it.entered.start)
+            .min()
+            .unwrap_or_default()
+            .minus(wait_millis);
+        let mut earlier = Vec::new();
+        for window in (plan.first_plan_needed.0..listing.plan.window.0).rev().map(WindowId) {
+            if !times.listed.contains_key(&window) {
+                let listing = self.assembler.plans.outline(window).await?;
+                let search = self.search_of(fetcher, &listing);
+                let extents = match search {
+                    _ if !ListedTimes::new(&listing, Vec::new()).counts(from, plan) => break,
+                    Some(search) => search.list(&mut times.arena, &mut Ignored).await?,
+                    None => Vec::new(),
+                };
+                times.insert(&listing, extents);
+            }
+            if !times.listed[&window].counts(from, plan) {
+                times.forget_before(window);
+                break;
+            }
+            earlier.extend(&times.listed[&window].extents);
+        }
+        Ok(earlier)
+    }
+
+    /// Makes the rows again that earlier windows than that of `plan` have made for triggers, unless they have ended.
+    pub(super) async fn restore_triggers(&mut self, plan: &Plan) -> Result<(), CallError> {
+        let indexes = self.indexes.clone();
+        let windows = table_of(plan).pending_from..plan.window;
+        let mut scan = indexes.scan::<Trigger>(self.assembler, IndexKind::Triggers, windows);
+        let mut waiting = Vec::new();
+        while let Some((triggers, windows)) =
+            self.assembler.watchdog.during(scan.try_next()).await?
+        {
+            let counts = |it: &Trigger| {
+                windows.contains(&it.window) && it.since >= table_of(plan).pending_from
+            };
+            waiting.extend(triggers.into_iter().filter(counts));
+            while waiting.len() >= self.batch_length() {
+                let batch = waiting.split_off(waiting.len() - self.batch_length());
+                self.make_sampled_rows(plan, batch).await?;
+                self.divide_memory();
+            }
+        }
+        self.make_sampled_rows(plan, waiting).await
+    }
+
+    async fn make_sampled_rows(
+        &mut self,
+        plan: &Plan,
+        triggers: Vec<Trigger>,
+    ) -> Result<(), CallError> {
+        let mut new = Vec::new();
+        for trigger in triggers {
+            let id = TraceId::of_otlp(trigger.id).ok_or(DecodeError("trigger"))?;
+            let key = id.key(self.secret);
+            if key.shard(self.sharding.count) == self.shard.index()
+                && !self.add_trigger(plan, id, &trigger).await?
+            {
+                new.push((key, id, trigger));
+            }
+        }
+        let (keys, from) = (Vec::from_iter(new.iter().map(|it| it.0)), table_of(plan).records_from);
+        let mut lookup = PastLookup::new(keys, from..plan.window, usize::MAX).of_both_classes();
+        let (pasts, mut restored) =
+            (lookup.next(self.assembler, &self.indexes).await?.unwrap_or_default(), Vec::new());
+        for (key, id, trigger) in new {
+            let past = pasts.get(&(key, id));
+            if self.add_trigger(plan, id, &trigger).await?
+                || past.is_some_and(|it| it.dropped_in >= Some(trigger.since))
+            {
+                continue;
+            }
+            if let Some(past) = past.filter(|it| it.active_in.is_some()) {
+                // As a further error does, a further trigger finds late spans although the trace is no longer watched.
+                if past.class == Class::Sampled
+                    && past.lacks(trigger.block)
+                    && trigger.since == plan.window
+                {
+                    let mut kept = Kept::new(Row::failed_again(id, past.clone(), plan));
+                    kept.touch(plan.window, &mut self.touched);
+                    self.rows.insert(key, kept).map_err(SpillError::from)?;
+                }
+                continue;
+            }
+            let made_by = self.assembler.plans.outline(trigger.since).await?;
+            self.insert_pending(plan, &made_by.plan, key, Row::sampled(id, &trigger))?;
+            match trigger.since < plan.window {
+                true => restored.push(key),
+                false => {
+                    self.triggered.push(SortKey::of_evidence(id, Default::default()), &[]).await?
+                }
+            }
+        }
+        self.restore_rows(plan, restored).await?;
+        self.sort_touched().await?;
+        self.yield_if_busy().await;
+        Ok(())
+    }
+
+    /// Returns false if the trace `id` has no row.
+    async fn add_trigger(
+        &mut self,
+        plan: &Plan,
+        id: TraceId,
+        trigger: &Trigger,
+    ) -> Result<bool, SpillError> {
+        let change = self.rows.with(id.key(self.secret), id, |Kept { row, .. }| {
+            let before = row.trigger(plan.window)?;
+            row.add_error(trigger.block, &trigger.entered);
+            row.trigger(plan.window).filter(|after| *after != before).map(|after| (before, after))
+        })?;
+        if let Some(Some((before, after))) = &change {
+            self.holds.add(id, (after.entered.end, after.block), true, true)?;
+            self.holds.remove((before.entered.end, before.block));
+            if trigger.window == plan.window {
+                self.triggered.push(SortKey::of_evidence(id, Default::default()), &[]).await?;
+            }
+        }
+        Ok(change.is_some())
+    }
+
+    /// Records the first trigger of each row for which the window of `plan` has found that. They are in the order of the
+    /// IDs, as the digest of `part` covers them.
+    async fn record_triggers(
+        &mut self,
+        plan: &Plan,
+        part: &mut PartWriter<'a>,
+    ) -> Result<(), CallError> {
+        let mut triggered = std::mem::replace(
+            &mut self.triggered,
+            Sorter::new(self.assembler.limits.sort_bytes / 2),
+        );
+        let (mut sorted, mut additions, mut last) =
+            (triggered.sorted().await?, Additions::default(), None);
+        while let Some(id) = sorted.next()?.map(|(key, _)| key.trace_id()) {
+            let key = id.key(self.secret);
+            let trigger = self
+                .rows
+                .with(key, id, |it| it.row.trigger(plan.window))
+                .map_err(SpillError::from)?;
+            if let Some(trigger) = trigger.flatten().filter(|_| last.replace(id) != Some(id)) {
+                let encoded = additions.push(key, |value| IndexKind::encode(&trigger, value));
+                if part.push_record(IndexKind::Triggers, key, encoded) {
+                    self.assembler.watchdog.during(part.flush_pages()).await?;
+                }
+            }
+            if additions.bytes() > self.assembler.limits.set_bytes / 2 {
+                self.indexes.add(IndexKind::Triggers, plan.window, &mut additions)?;
+            }
+            self.yield_if_busy().await;
+        }
+        Ok(self.indexes.add(IndexKind::Triggers, plan.window, &mut additions)?)
+    }
+}

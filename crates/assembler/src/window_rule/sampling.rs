@@ -1,0 +1,218 @@
+//! The sampled traces of a part, with a reach in lines.
+//!
+//! A trace without an error belongs to the first window that owns any of its spans. That window reads all of it, so it
+//! finds the triggers in all that it reads, pulls those traces, and judges the ones that are its own. The facts of each
+//! span go into one sorter and the span into another, so a trace is judged before its first span is written.
+
+use std::collections::BTreeSet;
+
+use etg_core::{DecodeError, Doubt, Doubts, Plan, TraceNotes};
+use etg_index::{EntryKind, FingerprintSet};
+use etg_lsm::Arena;
+use etg_policy::Evidence;
+use etg_rpc::protocol::CallError;
+use etg_span::{Shard, TraceId};
+use etg_store::Section;
+use etg_stream::{Position, StreamId};
+use etg_synopsis::Analyser;
+use serde::{Deserialize, Serialize};
+
+use super::{Copies, Errors, PartMaker, SpanSink, write_sorted_item};
+use crate::fetch::{Reply, Sink};
+use crate::judging::Judge;
+use crate::large_contexts::Shortener;
+use crate::sorter::{Record, SortKey, Sorted, Sorter};
+use crate::triggers::{TriggerSearch, TriggerSink};
+use crate::yield_now_and_then;
+
+/// What one span, or all of a trace, says about whether the window outputs that trace.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Facts {
+    evidence: Evidence,
+    is_owned: bool,
+    /// An earlier window has owned a span of it, or it has an error.
+    is_ruled_out: bool,
+}
+
+/// The traces of one shard that have a trigger.
+struct Triggered<'a>(FingerprintSet, &'a Plan, Shard);
+
+impl TriggerSink<()> for Triggered<'_> {
+    async fn take(&mut self, triggers: Vec<(TraceId, ())>) -> Result<(), CallError> {
+        let fingerprints = triggers.into_iter().map(|it| it.0.fingerprint());
+        fingerprints
+            .filter(|&it| self.1.shard_of(it) == Some(self.2))
+            .for_each(|it| self.0.insert(it));
+        Ok(())
+    }
+}
+
+struct JudgingSink<'a> {
+    spans: SpanSink<'a>,
+    facts: &'a mut Sorter,
+    judge: Judge<'a>,
+}
+
+impl Sink<()> for JudgingSink<'_> {
+    async fn make_room_for(&mut self, bytes: usize) -> Result<(), CallError> {
+        self.spans.make_room_for(bytes).await
+    }
+
+    async fn take(&mut self, mut reply: Reply<'_, ()>) -> Result<(), CallError> {
+        self.spans.shortener.begin_buffer();
+        while let Some(pulled) = reply.next()? {
+            self.spans.take_one(&pulled).await?;
+            let Some(entry) = pulled.entry.filter(|it| it.hash.kind() == EntryKind::Span) else {
+                continue;
+            };
+            let SpanSink { plan, shortener, arena, .. } = &mut self.spans;
+            let context = shortener
+                .shorten(pulled.context, arena)
+                .map_err(crate::sorter::SpillError::from)?;
+            let Some((id, evidence)) = self.judge.evidence(context, pulled.span, arena)? else {
+                continue;
+            };
+            let owned = &plan.streams[pulled.target.slice.block.stream.index()].owned;
+            let position = pulled.target.first + pulled.line.into();
+            let facts = Facts {
+                evidence,
+                is_owned: owned.contains(&position),
+                is_ruled_out: position < owned.start,
+            };
+            // Sorting by the hash puts the copies of a span together.
+            let key = SortKey::of_span(id, entry.hash.0, StreamId(0), Position(0));
+            self.facts.push(key, &postcard::to_stdvec(&facts).expect("it is plain data")).await?;
+        }
+        Ok(())
+    }
+}
+
+/// Goes through the sorted facts, a trace at a time.
+struct SortedFacts<'a> {
+    sorted: Sorted<'a>,
+    next: Option<(SortKey, Facts)>,
+}
+
+impl SortedFacts<'_> {
+    /// The facts of the trace `id`, which must not come before the last one that was asked for.
+    fn of(&mut self, id: TraceId) -> Result<Facts, CallError> {
+        let (mut sum, mut last) = (Facts::default(), None);
+        loop {
+            if self.next.is_none() {
+                self.next = match self.sorted.next()? {
+                    Some((key, _)) if key.record == Record::Evidence => {
+                        Some((key, Facts { is_ruled_out: true, ..Facts::default() }))
+                    }
+                    Some((key, facts)) => {
+                        Some((key, postcard::from_bytes(facts).map_err(|_| DecodeError("span"))?))
+                    }
+                    None => None,
+                };
+            }
+            let Some((key, facts)) = self.next.take_if(|it| it.0.trace_id().value() <= id.value())
+            else {
+                return Ok(sum);
+            };
+            if key.trace_id() == id {
+                (sum.is_owned, sum.is_ruled_out) =
+                    (sum.is_owned | facts.is_owned, sum.is_ruled_out | facts.is_ruled_out);
+                if last.replace(key) != Some(key) {
+                    sum.evidence += facts.evidence;
+                }
+            }
+        }
+    }
+}
+
+impl PartMaker<'_, '_> {
+    /// Adds the traces that the window's policies keep, if it has any. Both sorters must be empty, and are so afterwards.
+    pub(super) async fn add_sampled(&mut self) -> Result<(), CallError> {
+        let (plan, limits, shard, format) =
+            (self.puller.plan, self.puller.limits, self.puller.shard, self.format);
+        let analysis = &plan.settings.analysis;
+        let analyser = analysis.policies.as_ref().map(|_| Analyser::of(analysis)).transpose()?;
+        let Some(policies) = analyser.as_ref().and_then(|it| it.policies()) else { return Ok(()) };
+        let wanted = self.find_triggered().await?;
+        self.sort_errors(Errors::All, |fingerprint| wanted.may_contain(fingerprint)).await?;
+        let (arena, shortener, undecodable) =
+            (Arena::new(limits.set_bytes), Shortener::new(format), BTreeSet::new());
+        let spans = SpanSink {
+            plan,
+            format,
+            sorter: &mut self.sorters.spans,
+            arena,
+            shortener,
+            undecodable,
+        };
+        let mut sink = JudgingSink {
+            spans,
+            facts: &mut self.sorters.errors,
+            judge: Judge::new(policies, plan, format),
+        };
+        self.puller.pull(&wanted, &mut sink).await?;
+
+        let JudgingSink { spans: SpanSink { sorter, arena, undecodable, .. }, facts, mut judge } =
+            sink;
+        let (mut spans, mut facts) =
+            (sorter.sorted().await?, SortedFacts { sorted: facts.sorted().await?, next: None });
+        let (mut trace, mut is_open, mut copies, mut steps) = (None, false, Copies::default(), 0);
+        self.part.select(Section::Sampled);
+        while let Some((key, item)) = spans.next_owning_giants()? {
+            let id = key.trace_id();
+            if trace.replace(id) != Some(id) {
+                if is_open {
+                    self.part.end_trace();
+                }
+                let Facts { evidence, is_owned, is_ruled_out } = facts.of(id)?;
+                // A filter also lets some spans of other traces through, and not all of theirs.
+                let is_whole = plan.shard_of(id.fingerprint()) == Some(shard)
+                    && wanted.may_contain(id.fingerprint());
+                let notes = if is_whole && is_owned && !is_ruled_out {
+                    judge.verdict(id, &evidence)
+                } else {
+                    TraceNotes::default()
+                };
+                (is_open, copies) = (!notes.kept_by.is_empty(), Copies::default());
+                self.part.set_trace_doubts(
+                    id,
+                    Doubts::default()
+                        .with(Doubt::UndecodableSpan, undecodable.contains(&id.fingerprint())),
+                );
+                self.part.set_trace_notes(id, &notes);
+            }
+            if is_open && key.record == Record::Span && copies.is_first(key.start_time(), &item) {
+                let watchdog = &self.puller.plans.watchdog;
+                write_sorted_item(format, &mut self.part, watchdog, &arena, item).await?;
+            }
+            yield_now_and_then(&mut steps).await;
+        }
+        if is_open {
+            self.part.end_trace();
+        }
+        drop((spans, facts));
+        self.sorters.spans.clear();
+        self.sorters.errors.clear();
+        Ok(())
+    }
+
+    async fn find_triggered(&mut self) -> Result<FingerprintSet, CallError> {
+        let (puller, mut targets) = (&self.puller, Vec::new());
+        let (plan, mut listings) = (puller.plan, puller.plans.blocks(puller.plan));
+        while let Some(listing) = listings.next().await? {
+            targets.extend(puller.targets_in(&listing));
+        }
+        let spans = targets.iter().map(|it| it.share_of(it.slice.block.counts.spans)).sum::<u64>();
+        let wanted = FingerprintSet::new(spans / u64::from(plan.shards), puller.limits.set_bytes);
+        let (mut sink, mut arena) =
+            (Triggered(wanted, plan, puller.shard), Arena::new(puller.limits.set_bytes));
+        let search = TriggerSearch {
+            fetcher: &puller.fetcher,
+            settings: &plan.settings,
+            shard: (0, 1),
+            targets,
+        };
+        let times = search.list(&mut arena, &mut sink).await?;
+        search.find_slow(&mut arena, (&times, &[]), puller.limits.replies_bytes, &mut sink).await?;
+        Ok(sink.0)
+    }
+}

@@ -1,0 +1,135 @@
+//! The flags that say which traces without an error are kept.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use etg_policy::{Parsed, Policies};
+use etg_span::Format;
+use etg_status::words::sanitize;
+use serde_json::{Value, json};
+
+use super::senders::{MillisOrOff, millis_or_off};
+use super::time::format_millis;
+
+/// The names of the policies that the two simple flags stand for.
+const SLOW: &str = "keep-slower-than";
+const PERCENT: &str = "keep-percent";
+/// Every plan has the policies, and so do several calls for each window.
+const STORED_BYTES_MAX: usize = 64 << 10;
+/// A name or a meaning is cut off after this many characters.
+const SHOWN_CHARS_MAX: usize = 2_000;
+
+#[derive(clap::Args)]
+pub struct PolicyFlags {
+    /// Also keep the traces that the `tail_sampling` processor in this OpenTelemetry Collector's configuration would
+    /// keep. They are the class `sampled`. `none` removes all policies
+    #[arg(long, value_name = "FILE")]
+    policies: Option<PathBuf>,
+    /// The processor of --policies, if there are several, as in tail_sampling/prod
+    #[arg(long, value_name = "NAME", requires = "policies")]
+    processor: Option<String>,
+    /// Also keep the traces that last longer than this [default: off]
+    #[arg(long, value_name = "TIME", value_parser = millis_or_off)]
+    keep_slower_than: Option<MillisOrOff>,
+    /// Also keep this share of all traces [default: 0]
+    #[arg(long, value_name = "PERCENT", value_parser = percent)]
+    keep_percent: Option<f64>,
+}
+
+fn percent(text: &str) -> Result<f64, &'static str> {
+    let number = text.trim_end_matches('%').parse().ok();
+    number.filter(|it| (0.0..=100.0).contains(it)).ok_or("write a number from 0 to 100")
+}
+
+/// Reads the policies in a Collector's configuration.
+pub fn read(path: &Path, processor: Option<&str>) -> Result<Parsed> {
+    let file = path.display();
+    let text = fs::read_to_string(path).with_context(|| format!("cannot read {file}"))?;
+    etg_policy::parse(&text, processor, &|name| std::env::var(name).ok())
+        .map_err(|refusal| anyhow!("{file}, {}", shown(&refusal.to_string())))
+}
+
+/// Some `text` of such a file, fit for a terminal.
+pub fn shown(text: &str) -> String {
+    sanitize(text, SHOWN_CHARS_MAX)
+}
+
+impl PolicyFlags {
+    /// The `current` policies in their stored form, changed as the flags say. A file replaces them all, and each of the
+    /// simple flags only its own.
+    pub fn apply(
+        &self,
+        current: Option<String>,
+        input: Format,
+        has_table: bool,
+    ) -> Result<Option<String>> {
+        let stored = match &self.policies {
+            Some(path) if path == Path::new("none") => None,
+            Some(path) => Some(read(path, self.processor.as_deref())?.policies.stored().into()),
+            None => current,
+        };
+        let mut settings =
+            stored.map_or(Ok(json!({"policies": []})), |it| serde_json::from_str(&it))?;
+        let list =
+            settings["policies"].as_array_mut().context("the stored policies are no list")?;
+        // The stored form has every number as text.
+        if let Some(millis) = self.keep_slower_than {
+            list.retain(|it| it["name"] != SLOW);
+            list.extend(millis.map(
+                |it| json!({"name": SLOW, "type": "latency", "latency": {"threshold_ms": it.to_string()}}),
+            ));
+        }
+        if let Some(percent) = self.keep_percent {
+            list.retain(|it| it["name"] != PERCENT);
+            let policy = json!({"name": PERCENT, "type": "probabilistic", "probabilistic": {"sampling_percentage": percent.to_string()}});
+            list.extend((percent > 0.0).then_some(policy));
+        }
+        if list.is_empty() {
+            return Ok(None);
+        }
+        ensure!(input != Format::Lines, "sampling policies need OTLP, and the input is lines");
+        let policies =
+            Policies::from_stored(&settings.to_string()).map_err(|why| anyhow!(shown(&why)))?;
+        if let Some(limited) = policies.list().iter().find(|it| it.has_limit() && !has_table) {
+            anyhow::bail!(
+                "the policy `{}` limits a rate, which needs a reach in time; give --reach-time",
+                shown(&limited.name)
+            );
+        }
+        ensure!(
+            policies.stored().len() <= STORED_BYTES_MAX,
+            "the policies take over {STORED_BYTES_MAX} bytes; replace long lists of values by patterns"
+        );
+        Ok(Some(policies.stored().into()))
+    }
+}
+
+/// The flags that would produce the `stored` policies. A file is shown as the names of its policies, and a hash.
+pub fn flags(stored: &str) -> Vec<String> {
+    let mut settings = serde_json::from_str::<Value>(stored).unwrap_or_default();
+    let number = |value: &Value| value.as_str()?.parse::<f64>().ok();
+    let (mut flags, mut names) = (Vec::new(), Vec::new());
+    if let Some(list) = settings["policies"].as_array_mut() {
+        list.retain(|policy| {
+            let name = policy["name"].as_str().unwrap_or_default();
+            let value =
+                match name {
+                    SLOW => number(&policy["latency"]["threshold_ms"])
+                        .map(|it| format_millis(it as u64)),
+                    PERCENT => number(&policy["probabilistic"]["sampling_percentage"])
+                        .map(|it| it.to_string()),
+                    _ => None,
+                };
+            flags.extend(value.iter().map(|value| format!("--{name} {value}")));
+            names.extend(value.is_none().then(|| shown(name)));
+            value.is_none()
+        });
+    }
+    let hash = xxhash_rust::xxh3::xxh3_64(settings.to_string().as_bytes()) as u32;
+    flags.splice(
+        ..0,
+        (!names.is_empty()).then(|| format!("--policies <{}; {hash:08x}>", names.join(", "))),
+    );
+    flags
+}
