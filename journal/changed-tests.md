@@ -730,3 +730,9 @@ The checker `sampled` is new. Its first draft failed on some seeds, and was chan
 |---|---|
 | That no two spans of a trace have the same IDs, name and times (seed 2004000000012) | No two have the same bytes. The simulator puts equal lines into different resources, and those are distinct spans |
 | Every span of a drawn trace, also beyond a reach in lines (seed 2004000000024) | Traces that break such a reach are exempt. With a reach in time none is, and the engine was changed for that |
+
+## "Put a calm window off for only one cut"
+
+| Test | What changed | Why |
+|---|---|---|
+| `light_traffic_has_one_shard_and_a_window_a_second`, now `…_for_every_other_cut` | It allows 26 windows in 20 s where it allowed 20, and a wait of 7.2 s where it allowed 8 s | A window a second made traces wait over 10 s when an assembler was lost |

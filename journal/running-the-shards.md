@@ -16,7 +16,7 @@ replaced, and their takeovers made others late. Each assembler was one shard on 
 | The number of shards goes by the rate of spans, with room for a burst of errors | A change is a takeover of all shards, so a burst must not cause one |
 | Open windows are bounded by the collectors' caches and by the memory for plans | Beyond four they are spaced out, since each costs a slow shard its round trips |
 | An assembler that is back is asked beside its stand-in | Both write the same parts, so this needs no new protocol |
-| Calm windows come once a second on a bucket, unless they take over 0.6 s | A slow bucket has no time to spare |
+| On a bucket, a calm window is put off for 0.45 s, unless windows take over 0.6 s | A slow bucket has no time to spare |
 
 ## Not built
 
@@ -31,3 +31,4 @@ replaced, and their takeovers made others late. Each assembler was one shard on 
 - **Going by the last 5 s alone.** A starved run at 2M spans/s rebuilt 20 tables, probably because senders were catching up. Now only half of a load counts until it has lasted 30 s.
 - **Handing a shard back only once its home has caught up.** A part that loses its race takes twice the round trips, so on a bucket of 100 ms the home never did. It now also gets the shard when it has stopped gaining.
 - **A window a second, whatever the reach.** With a reach of 1 s, two of 48 simulated runs missed their bounds on waits. It now takes a reach of 5 s.
+- **A window a second, by a timer.** That added up to a second to each wait. An independent check then saw 10.4 and 10.5 s when an assembler was lost. Putting a window off for just one cut costs a quarter more windows.

@@ -16,6 +16,9 @@ const LIVE_WINDOW_MILLIS_MAX: u64 = 1_500;
 const AHEAD_FACTOR: usize = 4;
 /// With fewer error spans than this in a second for each shard, traffic is calm.
 const CALM_ERRORS_MAX: u64 = 1_000;
+/// A calm window is put off for a little longer than the time between two cuts. A takeover needs the rest of the time that
+/// traces can spare.
+const CALM_DELAY: Duration = Duration::from_millis(450);
 /// Beside a shorter reach than this, the wait for the next window would be much of a trace's whole wait.
 const CALM_REACH_MILLIS_MIN: u64 = 5_000;
 /// If windows take longer than this from their plan to their last part, traces have no time to spare.
@@ -54,8 +57,12 @@ impl Planner {
         listed < self.capacity.searchable_spans / 2 && owned < self.capacity.pullable_spans / 2
     }
 
-    /// Whether a window that is due may wait until the plan interval has passed, which saves requests.
-    pub(super) fn is_calm(&self) -> bool {
+    /// Whether a window that is due is put off, so that it can take the next cut too, which saves requests.
+    pub(super) fn puts_off_window(&mut self, now: Instant) -> bool {
+        self.is_calm() && now < *self.put_off_until.get_or_insert(now + CALM_DELAY)
+    }
+
+    fn is_calm(&self) -> bool {
         self.setup.pace.saves_requests
             && self.reach_millis() >= CALM_REACH_MILLIS_MIN
             && self.window_time.is_some_and(|it| it < CALM_WINDOW_TIME_MAX)

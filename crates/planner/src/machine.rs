@@ -29,7 +29,12 @@ impl Planner {
         let is_timed = self.setup.settings.bounds.reach.millis.is_some();
         let has_open_stream = self.ends.iter().any(|it| !it.furthest.is_final);
         let tick = (is_timed && has_open_stream).then(|| now + TICK);
-        retries.chain(cut).chain(plan).chain(tick).min()
+        retries
+            .chain(cut)
+            .chain(plan)
+            .chain(self.put_off_until.filter(|&at| at > now))
+            .chain(tick)
+            .min()
     }
 
     fn tick(&mut self, now: Instant) {

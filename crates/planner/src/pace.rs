@@ -57,8 +57,8 @@ pub struct Pace {
     pub shards_min: u32,
     /// How many shards of the table one assembler can work on at once.
     pub threads: u32,
-    /// Requests to the store cost money. So assemblers may go without a shard, and calm traffic makes a window only once in
-    /// each `plan_interval`.
+    /// Requests to the store cost money. So assemblers may go without a shard, and calm traffic makes a window only for
+    /// every other cut.
     pub saves_requests: bool,
 }
 

@@ -70,7 +70,7 @@ impl Planner {
         self.owns_unsettled = self.may_own_unsettled();
         let end = self.windows().watermark();
         let is_due = has_ended
-            || self.is_window_due(&end, now) && (is_old || !self.is_calm())
+            || self.is_window_due(&end, now) && !self.puts_off_window(now)
             || self.has_unsaved_failure()
             || self.is_first_plan_due();
         if !(is_due || is_old || self.is_plan_full()) {
@@ -88,6 +88,7 @@ impl Planner {
         }
         self.has_trimming_failed = false;
         self.probed_store_at = probes_store.then_some(now).or(self.probed_store_at);
+        self.put_off_until = None;
         self.note_backlog(&plan);
         self.note_need_of_shards();
         self.was_plan_full = self.is_plan_full();

@@ -112,6 +112,8 @@ pub struct Planner {
     pub(super) has_left_ripe_blocks: bool,
     /// A moving average of the time from a plan of its own to the last part, once one has finished.
     pub(super) window_time: Option<std::time::Duration>,
+    /// Set while a window that is due is put off.
+    pub(super) put_off_until: Option<Instant>,
     /// The window of its first plan.
     pub(super) resumed_at: WindowId,
     /// When the load last called for over half of the shards.
@@ -178,6 +180,7 @@ impl Planner {
             is_in_backlog: false,
             has_left_ripe_blocks: false,
             window_time: None,
+            put_off_until: None,
             resumed_at: stored.as_ref().map_or(WindowId(0), |it| it.window.next()),
             shards_needed_at: stored.as_ref().map(|it| it.time).unwrap_or_default(),
             owns_unsettled: false,

@@ -26,12 +26,12 @@ fn calls_to(record: &Record, id: usize, during: std::ops::Range<f64>) -> usize {
 }
 
 #[test]
-fn light_traffic_has_one_shard_and_a_window_a_second() {
+fn light_traffic_has_one_shard_and_a_window_for_every_other_cut() {
     let record = unmarked(
-        &on_a_bucket(failing(store(4).reach_seconds(6.0), 1, 40), 250_000).waits_at_most(8.0),
+        &on_a_bucket(failing(store(4).reach_seconds(6.0), 1, 40), 250_000).waits_at_most(7.2),
     );
     assert_eq!(shard_counts(&record), [1]);
-    assert!(record.calls_of(CallKind::Assemble, 10.0..30.0).count() <= 20);
+    assert!(record.calls_of(CallKind::Assemble, 10.0..30.0).count() <= 26);
 }
 
 #[test]
