@@ -85,4 +85,4 @@ a partial trace unmarked. Those of the senders were traced later, and the others
 | A wait of 10.03 s after one fault on a slow bucket (bug 70) | 316072000001 |
 | The only receiver's replies were lost for long (bug 154) | 226072000009, 59072000016 |
 | A sender stays with a receiver that has failed for good. As in 319071300003, the checker counts from the start of that fault | 319072000014, 376072000014 |
-| With `--sender-retry 3s`, a whole trace waits over 13 s | 396072000014 |
+| With `--sender-retry 3s`, a whole trace waits 14.3 s after a receiver wakes. Not traced. It passes at d3fd24e8 | 396072000014 |

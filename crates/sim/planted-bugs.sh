@@ -942,3 +942,5 @@ file=assembler/src/table/recovery.rs
 plant triggers-are-not-restored a_slow_trace_of_short_spans 'self.restore_triggers(plan).await?' '()'
 file=leader/src/counting/batch.rs
 plant copies-are-counted stored_twice_counts_once 'originals.len() < requests.len()' 'false'
+file=log/src/pipeline.rs plant 622-hung-write-fails has_hung_in_a_pause_does_not \
+    'health.resumed_at() <= Some(began + PAUSE_MIN)' 'true'

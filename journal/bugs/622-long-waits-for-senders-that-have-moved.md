@@ -15,12 +15,12 @@ With that mended, the outside check showed six more causes.
 - After a cut, TCP brought pieces of requests that had long been given up. Each counted as a new failure of its connection: 58 s in `receiver-loses-senders`.
 - A receiver that was cut off from the log too dated its connections' failures to when it could write them: 46 s in `receiver-loses-bucket`.
 - While only a receiver's replies were lost, each retransmission counted as a sender that was heard again, and began a backoff: 44 s in `receiver-replies-lost`.
-- A write that had hung in a pause failed, so its connection was closed. By reading, the requests that had hung on that then counted as refused: 26 s in `declared-failover-pause`. Only that scenario tests this.
+- A write whose time had run out in a pause failed, which counted as a new failure or closed connections: 26 to 41 s in `declared-failover-pause`. Keeping the connections open was tried first. On a bucket of 120 ms, five runs of eight still failed.
 - A stall from the start of a fault was dated to the first report after it: 10.6 s in `declared-failover-zone`.
 
 **Fix.** A sender that reaches *another* receiver within 25 s after its own has failed has left at its first retry, for which all traces wait anyway. Its exposures end at once, and so do all of a failed receiver's if senders are declared to leave.
 A single request shows a backlog only in an overload. To forgive a pause just where senders are declared was tried first, and left the undeclared case as it was. An upload that is cut off after a silence of 5 s or more, and
-within as long again, is part of that silence. An old stall costs only what is left of its wait, and a notice has its age when it is written. A connection's failures in the first 25 s of its receiver's are part of that, and a write that has hung closes no connection.
+within as long again, is part of that silence. An old stall costs only what is left of its wait, and a notice has its age when it is written. A connection's failures in the first 25 s of its receiver's are part of that, and a write that has hung in a pause is made again.
 
 **Cost.** A sender that fails several times within those 25 s, and then moves, looks the same. Its other requests can come after their traces, which are marked. A sender that comes back to the same receiver keeps the full backoff.
 

@@ -24,7 +24,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::batch::{Batch, Gatherer, Pace, Queued};
-use crate::health::Health;
+use crate::health::{Health, PAUSE_MIN};
 use crate::log::Log;
 use crate::segment::Upload;
 use crate::timings::Timings;
@@ -224,21 +224,28 @@ async fn write(
     let queued = closed.iter().flat_map(|it| &it.batch.queued);
     let wanted = queued.clone().filter(|it| !was_refused(it, &health));
     let requests = Vec::from_iter(wanted.map(|it| it.request.clone()));
-    let upload =
+    let mut upload =
         closed.as_ref().and_then(|it| it.upload).filter(|_| requests.len() == queued.count());
-    let write = match (&closed, &failure) {
-        (None, Some(failure)) => writer.probe(failure).left_future(),
-        _ if requests.is_empty() => {
-            return Done::Written(writer, closed, failure.map_or(Ok(()), Err));
-        }
-        _ => writer.write(&requests, upload).right_future(),
-    };
-    let sent = health.running_time();
+    let probed = failure.as_ref().filter(|_| closed.is_none());
+    if probed.is_none() && requests.is_empty() {
+        return Done::Written(writer, closed, failure.map_or(Ok(()), Err));
+    }
     health.begin_write();
-    let outcome =
-        timeout(WRITE_TIMEOUT, health.while_reachable(write)).await.unwrap_or_else(|_| {
-            Err(AppendError::Unavailable(format!("a write took over {WRITE_TIMEOUT:?}")))
-        });
+    let (outcome, sent) = loop {
+        let write = match probed {
+            Some(failure) => writer.probe(failure).left_future(),
+            None => writer.write(&requests, upload.take()).right_future(),
+        };
+        let (began, sent) = (Instant::now(), health.running_time());
+        let outcome = timeout(WRITE_TIMEOUT, health.while_reachable(write)).await;
+        let timed_out =
+            |_| Err(AppendError::Unavailable(format!("a write took over {WRITE_TIMEOUT:?}")));
+        let outcome = outcome.unwrap_or_else(timed_out);
+        // Timeouts run out in a pause of this process, which says nothing about the log. Such a write is made again.
+        if outcome.is_ok() || health.resumed_at() <= Some(began + PAUSE_MIN) {
+            break (outcome, sent);
+        }
+    };
     health.end_write(writer.written(), writer.proven_claim().filter(|_| outcome.is_ok()));
     health.on_outcome(&outcome, sent);
     Done::Written(writer, closed, outcome)

@@ -287,3 +287,13 @@ fn a_receiver_that_was_cut_off_from_everything_does_not_expose_its_former_sender
     let script = script.fault(20.0..60.0, etg_sim::Fault::StoreCut(vec![Receiver(0)]));
     script.fault(20.0..80.0, RepliesLost(Receiver(0))).waits_at_most(10.0).check();
 }
+
+/// The write's time runs out in the pause, and its reply is still missing afterwards.
+#[test]
+fn a_write_that_has_hung_in_a_pause_does_not_make_its_receiver_fail_again() {
+    let script = Script::receivers(2).sdk_trace(&two_spans(19.0, 19.7));
+    let script = script.senders(|it| it.timeout = Some(seconds(30.0)));
+    let script = script.sdk_trace(&[SdkSpan::new(Role::Server).enters(0, 15.0)]);
+    let script = script.fault(19.0..21.0, SegmentsSlow(vec![Receiver(0)], seconds(12.0)));
+    assert_eq!(script.fault(20.0..29.0, Pause(Receiver(0))).check().log.refusals(), 0);
+}
