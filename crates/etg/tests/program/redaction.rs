@@ -46,6 +46,8 @@ fn no_encoding_leaves_a_chosen_value_in_the_store_and_a_retry_is_still_a_copy() 
         ("x-protobuf", "identity", protobuf(1)),
         ("x-protobuf", "zstd", zstd::encode_all(&protobuf(1)[..], 1).unwrap()),
         ("json", "identity", request(2).to_string().into_bytes()),
+        // So large a request goes to another thread.
+        ("json", "identity", (request(2).to_string() + &" ".repeat(200_000)).into_bytes()),
     ] {
         let post = agent.post(format!("http://{}/v1/traces", sender.address));
         post.content_type(format!("application/{format}"))
