@@ -14,6 +14,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use etg_core::Notice;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 use tokio::time::Instant;
 
@@ -62,6 +63,7 @@ pub struct Batch {
     notices: usize,
     spans: usize,
     holds_up_sender: bool,
+    tells_of_fault: bool,
 }
 
 impl Batch {
@@ -71,7 +73,7 @@ impl Batch {
     }
 
     fn is_light(&self) -> bool {
-        self.spans < LIGHT_SPANS_MAX && self.notices == 0 && !self.holds_up_sender
+        self.spans < LIGHT_SPANS_MAX && !self.tells_of_fault && !self.holds_up_sender
     }
 }
 
@@ -152,6 +154,8 @@ impl Gatherer {
         batch.decompressed_bytes += request.decompressed_bytes;
         batch.notices += request.notices.len();
         batch.spans += request.spans;
+        batch.tells_of_fault |=
+            request.notices.iter().any(|it| !matches!(it, Notice::LastDelivered(..)));
         batch.holds_up_sender |= (self.answered.0..self.answered.0 + FOLLOWS_WITHIN)
             .contains(since)
             && (self.answered.1.contains(&request.connection.0)

@@ -11,7 +11,7 @@
 //!
 //! The slots' [claims](crate::claims) are kept in the same way and in the same place, so that one listing shows a writer all that can stop it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use etg_core::SlotClaim;
 use etg_store::StoreError;
@@ -44,6 +44,8 @@ pub struct Mark {
 #[derive(Clone, Debug, Default)]
 pub struct Floors {
     marks: Vec<Mark>,
+    /// The slots that have a floor of their own. The others exist only because a higher one does.
+    recorded: BTreeSet<u32>,
     /// The highest epoch of each slot that has been claimed.
     epochs: BTreeMap<u32, u64>,
     /// See the log's seventh invariant.
@@ -66,8 +68,9 @@ impl Floors {
     }
 
     fn highest(names: &[String]) -> Self {
-        let mut floors = Vec::new();
+        let (mut floors, mut recorded) = (Vec::new(), BTreeSet::new());
         for (slot, floor) in names.iter().filter_map(|name| parse(name)) {
+            recorded.insert(slot);
             floors.resize(floors.len().max(slot as usize + 1), Mark::default());
             floors[slot as usize] = floor.max(floors[slot as usize]);
         }
@@ -76,7 +79,7 @@ impl Floors {
             let highest = epochs.entry(slot).or_insert(epoch);
             *highest = epoch.max(*highest);
         }
-        Self { marks: floors, epochs, is_sealed: names.iter().any(|name| name == SEAL) }
+        Self { marks: floors, recorded, epochs, is_sealed: names.iter().any(|name| name == SEAL) }
     }
 
     pub async fn seal(objects: &Objects) -> Result<(), StoreError> {
@@ -145,6 +148,11 @@ impl Floors {
     /// Takes over those of the `other` floors that are higher, but not its claims.
     pub fn raise_to(&mut self, other: &Self) {
         self.marks.iter_mut().zip(&other.marks).for_each(|(own, &other)| *own = other.max(*own));
+    }
+
+    /// Whether anyone has ever joined `slot`.
+    pub fn is_used(&self, slot: u32) -> bool {
+        self.recorded.contains(&slot) || self.epochs.contains_key(&slot)
     }
 
     pub fn slot_count(&self) -> u32 {

@@ -13,8 +13,9 @@
 //! | The slot's running claimants | Its end |
 //! |---|---|
 //! | Just one, which has the newest claim and has answered with an exact end | That answer |
+//! | Just one, which is the slot's first and has answered that it has written nothing yet | 0 |
 //! | Any other | Is searched for in the bucket |
-//! | None | Is searched for once, and then stands until the bell rings |
+//! | None | Is searched for once if the slot was ever used, and then stands until the bell rings |
 //!
 //! A report is passed on to the planner only by the cut that got it as an answer or listed it. One that was kept from an
 //! earlier cut could confirm a time at which its receiver was dead. Only a receiver's last report, which confirms none, is kept.
@@ -158,7 +159,8 @@ impl Survey {
         let claimed = self.claimed();
         let is_due = |slot: &u32| {
             let state = self.roster.slots.get(slot).copied().unwrap_or_default();
-            claimed.get(slot).map_or(!state.is_settled, Option::is_none)
+            let is_unknown = !state.is_settled && self.roster.floors.is_used(*slot);
+            claimed.get(slot).map_or(is_unknown, Option::is_none)
                 || state.search_again_at.is_some_and(|at| at <= self.now)
         };
         let lists = !self.has_listed && (self.has_bell_rung() || self.is_irregular());
@@ -185,7 +187,10 @@ impl Survey {
         let mut claimed = BTreeMap::new();
         for Answer { report, is_end_exact } in self.running() {
             let Some(claim) = report.claim else { continue };
-            let is_trusted = is_end_exact && claim == self.roster.floors.newest_claim(claim.slot);
+            let newest = self.roster.floors.newest_claim(claim.slot);
+            let is_first = claim.epoch.max(newest.epoch) == 1 && report.written.end == 0;
+            let is_trusted = is_end_exact && claim == newest
+                || is_first && report.is_answer && report.state == ReceiverState::Ready;
             let end = is_trusted.then_some(report.written.end);
             claimed.entry(claim.slot).and_modify(|it| *it = None).or_insert(end);
         }

@@ -204,6 +204,22 @@ async fn receivers_that_start_together_each_make_as_many_requests_as_one_alone()
     assert!(together <= alone + 2, "{alone} requests alone, and {together} together");
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_cut_lists_no_slot_for_receivers_that_are_making_their_first_write() {
+    let ((_, objects), receivers) = (in_memory().await, Receivers::new());
+    let slow = Log::new(Bucket::over(&objects, |verb, name| {
+        Fate::after(Duration::from_secs((verb == Verb::Put && name.starts_with("segments")).into()))
+    }));
+    for id in (1..40).step_by(2) {
+        let receiver = receivers.start(&slow, id).await;
+        tokio::spawn(async move { receiver.append(plain("a")).await });
+    }
+    sleep(Duration::from_millis(10)).await;
+    let (log, requests) = observed(&objects);
+    assert_eq!(offsets(&cut(&receivers.source(&log), 40).await), [0; 40]);
+    assert!(requests.lock().unwrap().len() < 10, "{requests:?}");
+}
+
 /// The log on a bucket whose requests take seconds now and then, fail with any outcome, or are hedged by a copy that lands late.
 fn erratic(objects: &InMemory) -> Log {
     Log::new(Bucket::over(objects, |verb, _| {
