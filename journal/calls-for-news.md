@@ -51,10 +51,12 @@ only a write shows within 5 s that it can no longer write.
 
 `every_cut_has_all_that_was_acknowledged_before_it` simulates receivers that take each other's slots, lost answers, hedged copies that land up to 12 s late, and trimming at once. It passed 1,500 seeds.
 
+In `target-many-nodes`, 512 receivers get their first requests together. One cut then listed all their slots, which counted as an outage, and traces waited 15.7 s. So a first claimant that has written nothing is believed too.
+
 ## What it costs
 
 - An idle receiver notices a lost bucket after 5 s, and not after 2 s.
-- A slot's newest segments are in a written report after up to 3.5 s. If someone deletes them while both their receiver and the leader are lost, that can go unnoticed for so long.
+- A busy receiver still writes two reports a second, for $26 a month, so that a deleted end shows within half a second. The figures above are of a first version that wrote one every 3.5 s, which an independent reading found to weaken that promise. Questions could carry the end that the plans show, and so save most of those reports.
 - **The 0.4 s had been slack.** In `senders_stay_paused_while_a_hold_runs_out`, a span was late by more than any node could see, and only that slack had kept its trace whole. So for a minute after a receiver's pause or fault, its answers confirm only the cut before.
 
 ## What is left

@@ -716,12 +716,12 @@ The scenarios without the declaration keep those senders.
 The excuses for bugs 621 and 622 are gone from `lab/checks/expected-failures.txt`.
 ## Cuts that ask the receivers
 
-These came with "Ask receivers for their reports and ends, and check claims by reads". They have had no independent reading yet.
+These came with "Ask receivers for their reports and ends, and check claims by reads". An independent reading asked that the first assert which logs fill, and that the second await its warning under the old latency. Both now do.
 
 | Test | What changed | Why |
 |---|---|---|
 | `a_full_log_of_any_size_loses_no_acknowledged_span` | Logs of 210 and 220 kB are now held to what one of 250 kB is: to refuse nothing, and to keep 7 s. Logs of 160 and 170 kB take their place among those that fill and must keep every trace whole | Blocks are trimmed about a second sooner, so those two no longer fill. A log that does not fill shortens the lookback by design, and marks the traces that lose by it |
-| `a_slow_bucket_is_named` | Reading the bell takes 1.4 s, while other requests still take 0.7 s | The test needs a cut that is slow enough to count as an outage. That was two requests in a row, and is now one |
+| `a_slow_bucket_is_named` | After the warning, reading the bell takes 1.4 s, while other requests still take 0.7 s | The test needs a cut that is slow enough to count as an outage. That was two requests in a row, and is now one |
 ## Sampled traces
 
 The checker `sampled` is new. Its first draft failed on some seeds, and was changed in two ways. Nobody else has checked these changes yet.

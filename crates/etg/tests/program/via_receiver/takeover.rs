@@ -128,10 +128,10 @@ fn receivers_are_not_blamed_when_the_collectors_were_cut_off() {
 #[test]
 fn a_slow_bucket_is_named() {
     let (mut world, latency_millis) = (World::new(0), Arc::new(AtomicU64::new(0)));
-    let latency = latency_millis.clone();
+    let times_for_bell = Arc::new(AtomicU64::new(1));
+    let (latency, for_bell) = (latency_millis.clone(), times_for_bell.clone());
     let _bucket = serve(&mut world, move |_, path| {
-        // A cut makes only this one request. It must take over 1.2 s to count as an outage.
-        let times = if path.contains("/log/bell/") { 2 } else { 1 };
+        let times = if path.contains("/log/bell/") { for_bell.load(Relaxed) } else { 1 };
         std::thread::sleep(Duration::from_millis(times * latency.load(Relaxed)));
         Fate::Pass
     });
@@ -140,6 +140,8 @@ fn a_slow_bucket_is_named() {
     world.await_condition("flowing");
     latency_millis.store(700, Relaxed);
     world.await_warning("The store is slow");
+    // A cut only reads the bell. It must take over 1.2 s to count as an outage.
+    times_for_bell.store(2, Relaxed);
     let status = world.await_status("a wait for senders", |status| {
         status["verdict"]["sentence"].as_str().unwrap().contains("Traces wait another")
     });
