@@ -52,6 +52,7 @@ only a write shows within 5 s that it can no longer write.
 `every_cut_has_all_that_was_acknowledged_before_it` simulates receivers that take each other's slots, lost answers, hedged copies that land up to 12 s late, and trimming at once. It passed 1,500 seeds.
 
 In `target-many-nodes`, 512 receivers get their first requests together. One cut then listed all their slots, which counted as an outage, and traces waited 15.7 s. So a first claimant that has written nothing is believed too.
+The only run after that change had far too little CPU, and collapsed: 24,409 requests failed, and traces waited 136 s. They were whole and marked. Joins timed out and began again, each with its listings of all reports, which probably fed the overload.
 
 ## What it costs
 

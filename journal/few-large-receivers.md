@@ -25,7 +25,7 @@ Under a light load, writes are 600 ms apart. That is about the most that leaves 
 - A log of a small `--log-size` filled up, as its segments were trimmed later.
 - With 100 ms for each request, a lost leader made a trace wait 10.1 s. So a slow bucket keeps 250 ms.
 
-**It gains little in `target-small`.** Three receivers still write 9 segments a second, where 250 ms would allow 12 and 600 ms 5. Which of the limits causes that was not traced. The log costs $175 a month there, against an aim of $75.
+**It gains little in `target-small`.** Three receivers still write 9 segments a second, where 250 ms would allow 12 and 600 ms 5. Which of the limits causes that was not traced. The log cost $175 a month there before busy receivers went back to two reports a second, which adds about $65, against an aim of $75.
 
 ## Threads
 
