@@ -92,9 +92,10 @@ fn judge(fleet: &Fleet, case: &Case) -> Result<()> {
         rows.iter().any(|(group, differences)| {
             let has_value = |(key, values): (&str, &str)| {
                 values.split('|').all(|it| {
-                    differences
-                        .iter()
-                        .any(|found| found.trim_start_matches("callee.") == format!("{key}={it}"))
+                    differences.iter().any(|found| {
+                        found.replacen("callee.host.name=", "host.name=", 1)
+                            == format!("{key}={it}")
+                    })
                 })
             };
             let is_surging = group["surge"]["is_ongoing"] == true;
