@@ -2,6 +2,9 @@
 
 A trial as a new user took 48 CPU-minutes to build a program of 256 MB, and there was nothing else to install. The aim was to halve that time without slowing the program. **On the same sources it fell from 39.4 to 21.2 CPU-minutes.**
 
+**LTO, measured again** after the split of the crates, at 781726be on a quiet machine: three alternating runs of `target-burst` at 1M spans/s took 375 to 428 CPU-seconds with thin LTO, and 362 to 393 without.
+Both medians were 382. With one unit for each crate the build took 325 s on 32 cores, and with four units and LTO 230 s.
+
 ## Where the time goes
 
 Each row is one clean build of c4ec0c4 with 12 jobs, on a machine that others kept busy, so differences of a tenth mean little. A wrapper around `rustc` and `cc` took the CPU seconds.

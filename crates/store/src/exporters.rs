@@ -26,6 +26,8 @@ use crate::{Checkpoint, CheckpointLog, History, Share, Store, StoreError};
 
 /// The name of an OTLP exporter has no underscore, so its folder never begins like this.
 const KAFKA_PREFIX: &str = "kafka_";
+/// The checkpoints of shares that have all caught up are fewer windows apart than this.
+const SHARES_APART_MAX: u64 = 30;
 const RELEASED: &str = "released";
 const RETIRED: &str = "retired";
 
@@ -111,20 +113,25 @@ impl Store {
             if names.any(|name| [RELEASED, RETIRED].contains(&name)) {
                 continue;
             }
-            let (mut windows, count) = (Vec::new(), self.share_count(&exporter, 1).await?);
-            let mut shares = BTreeSet::from_iter(Share::all(count));
-            while let Some(share) = shares.pop_last() {
-                match self.pinned_by(exporter.share_folder(share)).await? {
-                    Some(window) => windows.push(window),
-                    None => shares.extend(share.parent()),
-                }
-            }
+            let windows = self.pinned_by_shares(&exporter).await?;
             pins.extend(windows.into_iter().min().map(|window| Pin { exporter, window }));
         }
         // An unmounted store would list as empty.
         self.check_present()?;
         pins.sort_by_key(|pin| pin.window);
         Ok(pins)
+    }
+
+    async fn pinned_by_shares(&self, exporter: &ExporterName) -> Result<Vec<WindowId>, StoreError> {
+        let (mut windows, count) = (Vec::new(), self.share_count(exporter, 1).await?);
+        let mut shares = BTreeSet::from_iter(Share::all(count));
+        while let Some(share) = shares.pop_last() {
+            match self.pinned_by(exporter.share_folder(share)).await? {
+                Some(window) => windows.push(window),
+                None => shares.extend(share.parent()),
+            }
+        }
+        Ok(windows)
     }
 
     /// The window that the checkpoints in `folder` pin, if there are any. An exporter that cannot use its
@@ -156,10 +163,19 @@ impl Store {
         self.delete_if_present(&exporter.folder().join(RETIRED)).await
     }
 
-    /// Makes retention wait for `exporter` again, whatever an operator has said before.
+    /// Makes retention wait for `exporter` again, whatever an operator has said before, unless another of its shares is
+    /// still far behind the one that has caught up.
     pub async fn note_caught_up(&self, exporter: &ExporterName) -> Result<(), StoreError> {
         self.note_started(exporter).await?;
-        self.delete_if_present(&exporter.folder().join(RELEASED)).await
+        let mark = exporter.folder().join(RELEASED);
+        if self.is_visible(&mark).await? {
+            let windows = self.pinned_by_shares(exporter).await?;
+            let ends = windows.iter().min().zip(windows.iter().max());
+            if ends.is_none_or(|(oldest, newest)| newest.0 - oldest.0 <= SHARES_APART_MAX) {
+                self.delete(&mark).await?;
+            }
+        }
+        Ok(())
     }
 
     async fn delete_if_present(&self, name: &Path) -> Result<(), StoreError> {

@@ -58,7 +58,7 @@ pub struct Tally {
 pub struct Delivery {
     client: Client,
     health: ShareHealth,
-    pub request_bytes_max: usize,
+    request_bytes_max: usize,
     stops_on_rejection: bool,
     pub rejections: Rejections,
     /// What the backend said to the last request that it did not accept.
@@ -162,6 +162,11 @@ impl Delivery {
         }
         unsent.reverse();
         Ok((tally, Leftover { failed, untried: unsent }))
+    }
+
+    /// The largest request that may be sent right now. That is none while the backend has asked for a pause.
+    pub fn allowed_bytes(&self) -> usize {
+        if Instant::now() < self.quiet_until { 0 } else { self.request_bytes_max }
     }
 
     /// Whether to halve a single trace after this `failure`, so that a bad span keeps no other from the backend.

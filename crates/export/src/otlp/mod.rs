@@ -184,6 +184,8 @@ async fn export(
         exporter.save().await?;
         return Ok(Ended::GivenUp);
     }
+    // The share that this one was cut from may have set more aside before it stopped.
+    exporter.set_aside.list().await?;
     exporter.finish(patience).await?;
     has_losses.fetch_or(exporter.progress.has_losses, Relaxed);
     Ok(Ended::Finished)
@@ -208,7 +210,7 @@ impl Exporter<'_> {
         let batches = Batches::start(source, (self.progress.position, sizes), health, encode);
         let mut in_flight = InFlight::new(batches, client);
         while !self.job.is_given_up() || in_flight.drains() {
-            let (ready, answer) = in_flight.next(self.delivery.request_bytes_max).await?;
+            let (ready, answer) = in_flight.next(self.delivery.allowed_bytes()).await?;
             let (batch, mut rest) = (&ready.batch, Duration::ZERO);
             if let Some(request) = Request::of(&batch.traces, self.progress.spans_read) {
                 self.progress.spans_read += request.span_count();

@@ -63,17 +63,21 @@ impl Queue {
         exporter: &ExporterName,
         share: Share,
     ) -> Result<Self, StoreError> {
-        let objects =
-            retry_while_unavailable(async || store.list_set_aside(exporter, share).await).await?;
-        let entry = |object| Entry { object, failures: 1, tried: 0, due: None };
-        let entries = objects.into_iter().map(entry).collect();
-        Ok(Self {
-            store: store.clone(),
-            exporter: exporter.clone(),
-            share,
-            entries,
-            rests_until: Instant::now(),
-        })
+        let (store, exporter) = (store.clone(), exporter.clone());
+        let mut queue =
+            Self { store, exporter, share, entries: Vec::new(), rests_until: Instant::now() };
+        queue.list().await.map(|()| queue)
+    }
+
+    /// Adds the objects in the store that it does not know yet.
+    pub async fn list(&mut self) -> Result<(), StoreError> {
+        let list = async || self.store.list_set_aside(&self.exporter, self.share).await;
+        for object in retry_while_unavailable(list).await? {
+            if self.entries.iter().all(|it| it.object != object) {
+                self.entries.push(Entry { object, failures: 1, tried: 0, due: None });
+            }
+        }
+        Ok(())
     }
 
     pub fn spans(&self) -> u64 {

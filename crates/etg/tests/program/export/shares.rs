@@ -149,3 +149,17 @@ fn kafka_gets_each_trace_once_while_the_export_is_divided_and_its_processes_are_
     start(1).succeeds();
     kafka::assert_lines_once(&world, &kafka, "traces");
 }
+
+#[test]
+fn no_batch_is_sent_ahead_while_the_backend_has_asked_for_a_pause() {
+    let world = World::new(1);
+    ["a1", "a2"].iter().for_each(|id| append_trace(&world, id, 1, 350_000));
+    world.up(IN_TIME).succeeds();
+    // The second answer is the last for the first batch, which is a single trace.
+    let receiver =
+        Receiver::start(|call, _| if call < 2 { Answer::Throttle } else { Answer::Accept });
+    otlp::export(&world, &receiver, "grpc", "--request-size 400kB").succeeds();
+    let calls = receiver.calls();
+    assert!(calls[2].at - calls[1].at >= receiver::THROTTLE);
+    assert_same(&receiver.taken(), &stored_span_ids(&world));
+}
