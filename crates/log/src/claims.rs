@@ -30,13 +30,13 @@ use std::sync::Mutex;
 use etg_core::{ReceiverReport, ReceiverState, SlotClaim};
 use etg_store::StoreError;
 use futures::future::join;
-use object_store::path::Path;
 use tokio::sync::Notify;
 
 use crate::bell;
 use crate::floors::{Floors, RECEIVERS_MAX};
 use crate::log::Log;
 use crate::objects::Objects;
+use crate::revocations::{is_revoked, revoke};
 
 /// If all slots are held, one is taken from a receiver whose last report is this much older than the taker's.
 const ABANDONED_AFTER_MILLIS: u64 = 60_000;
@@ -134,28 +134,12 @@ pub async fn try_claim(
     Ok(if is_made { Outcome::Claimed(claim) } else { Outcome::Contested })
 }
 
-/// Revokes `claim`, whether or not it has been made. In a folder that is needless, as writers list the floors every time.
-pub async fn revoke(objects: &Objects, claim: SlotClaim) -> Result<(), StoreError> {
-    if objects.folder.is_some() || claim.epoch == 0 {
-        return Ok(());
-    }
-    objects.ensure(&revocation(claim), Default::default()).await
-}
-
-pub async fn is_revoked(objects: &Objects, claim: SlotClaim) -> Result<bool, StoreError> {
-    objects.exists(&revocation(claim)).await
-}
-
 /// Whether the `claim` of the process `holder` has not been revoked. It must also still exist, or else the log may have been
 /// wiped or replaced together with the revocation.
 pub async fn stands(objects: &Objects, claim: SlotClaim, holder: u64) -> Result<bool, StoreError> {
     let (is_held, is_revoked) =
         futures::try_join!(Floors::is_held_by(objects, claim, holder), is_revoked(objects, claim))?;
     Ok(is_held && !is_revoked)
-}
-
-fn revocation(SlotClaim { slot, epoch }: SlotClaim) -> Path {
-    format!("revoked/{slot:03}-{epoch:012}").into()
 }
 
 /// The first slot from `wanted` on that the receiver with the report `own` may claim. The `floors` must have been read before

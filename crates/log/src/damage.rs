@@ -24,7 +24,7 @@ use crate::log::Log;
 use crate::objects::ID;
 use crate::reader::SlotReader;
 use crate::segment;
-use crate::{bell, claims};
+use crate::{bell, revocations};
 
 /// No slot gets this far ahead of the plans: that takes two months of the fastest writing.
 const LEAP_SEGMENTS: u64 = 1_000_000_000;
@@ -142,7 +142,7 @@ impl Log {
         self.objects.replace(&ID.into(), FENCE.into()).await?;
         let floors = Floors::read_if_any(&self.objects).await?;
         for (slot, SlotDamage { floor, .. }) in wiped {
-            claims::revoke(&self.objects, floors.newest_claim(slot)).await?;
+            revocations::revoke(&self.objects, floors.newest_claim(slot)).await?;
             if !self.segments_from(slot, floor.saturating_sub(1)).await?.is_empty() {
                 if had_id {
                     self.record_id(id).await?;
@@ -168,7 +168,7 @@ impl Log {
             }
             let floors = Floors::read_if_any(&self.objects).await?;
             if slot >= floors.slot_count() || floor.segment > floors.of(slot).segment {
-                claims::revoke(&self.objects, floors.newest_claim(slot)).await?;
+                revocations::revoke(&self.objects, floors.newest_claim(slot)).await?;
                 Floors::record(&self.objects, slot, floor).await?;
                 has_written = true;
             }

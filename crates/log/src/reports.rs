@@ -14,9 +14,9 @@ use etg_store::StoreError;
 use etg_stream::{BootTime, Offset};
 use futures::future::try_join_all;
 
-use crate::claims;
 use crate::floors::SLOTS_MAX;
 use crate::log::Log;
+use crate::revocations;
 
 const DIRECTORY: &str = "receivers";
 /// Precedes the numbers in a name, which are then in base 36, as a file's name may have only 255 bytes. Those of version 10 are decimal.
@@ -79,7 +79,7 @@ impl Log {
         };
         // Readers cease to watch a slot whose holder has no report, and that holder may only be asleep.
         let claims = newest.values().filter(|&&it| is_obsolete(it)).filter_map(|it| it.claim);
-        try_join_all(claims.map(|claim| claims::revoke(&self.objects, claim))).await?;
+        try_join_all(claims.map(|claim| revocations::revoke(&self.objects, claim))).await?;
         // A process's newest report goes last, or an older one would seem to be its last word.
         names.sort();
         names.retain(|name| parse(name).is_some_and(is_useless));

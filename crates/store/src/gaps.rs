@@ -151,7 +151,7 @@ mod tests {
         let store = Store::new(std::sync::Arc::new(object_store::memory::InMemory::new()));
         let bounds = Bounds { reach: Distance::millis(1_000), lookback: None };
         let manifest = Manifest::new(1, Vec::new(), Settings::new(bounds, Vec::new()));
-        store.create(&crate::store::plan_name(WindowId(3)), &Envelope::of_json(&())).await.unwrap();
+        store.create(&crate::names::plan_name(WindowId(3)), &Envelope::of_json(&())).await.unwrap();
         for window in [3, 4].map(WindowId) {
             store.accept_gap(&Gap { window, unpins_log: true, ..Gap::default() }).await.unwrap();
         }

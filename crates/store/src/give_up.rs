@@ -19,11 +19,11 @@ use etg_span::{Shard, TraceId, TraceKey};
 use etg_table::{IndexKind, LateSpan, Record, Trigger};
 
 use crate::envelope::{Content, Envelope};
+use crate::names::part_name;
 use crate::part::{
     HELD, Header, Loss, PageHeader, RECORDS, SAMPLED, SHARED, get_page, page_name, table_page,
 };
 use crate::records::encode;
-use crate::store::part_name;
 use crate::{Manifest, Section, Store, StoreError, StoredPlan};
 
 /// The size of a page of the records that a placeholder makes up.

@@ -15,8 +15,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::envelope::Envelope;
-use crate::names::INDEX;
-use crate::store::window_object;
+use crate::names::{INDEX, window_object};
 use crate::{Store, StoreError};
 
 const SLICE_BYTES: u64 = 4 << 20;

@@ -28,8 +28,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 
 use crate::envelope::Envelope;
+use crate::names::plan_name;
 use crate::plan_format::plan_content;
-use crate::store::plan_name;
 use crate::stored_plan::StandInHeader;
 use crate::{PartStatus, Store, StoreError, StoredPlan};
 

@@ -6,10 +6,6 @@ use etg_span::TraceId;
 use etg_stream::{Position, StreamId};
 use serde::{Deserialize, Serialize};
 
-use crate::envelope::Envelope;
-use crate::names::MANIFEST;
-use crate::{Manifest, Store, StoreError};
-
 /// How far the old store had come. The first windows of the new one read its last lookback again, and leave this out.
 ///
 /// With a reach in lines, an error span that it [covers](Self::covers) belongs to a trace that is output already. With a
@@ -33,13 +29,5 @@ impl Migrated {
                 .further
                 .iter()
                 .any(|(ends, ids)| is_before(ends) && ids.contains(&id.to_string()))
-    }
-}
-
-impl Store {
-    /// Gives a `manifest` to windows that were written without one. Only now are they a store.
-    pub async fn conclude_migration(&self, manifest: &Manifest) -> Result<(), StoreError> {
-        self.create(&MANIFEST.into(), &Envelope::of_json(manifest)).await?;
-        self.keep_spares().await
     }
 }

@@ -1,6 +1,7 @@
 //! Object names that several modules need.
 
 use etg_core::WindowId;
+use etg_span::Shard;
 use object_store::path::Path;
 
 use crate::Disk;
@@ -35,6 +36,22 @@ pub(crate) const OWN_NAMES: [&str; 18] = [
     "own-folders",
     "end",
 ];
+
+pub(crate) const WINDOWS: &str = "windows";
+/// Keeps folders small enough to list by hand.
+pub(crate) const WINDOWS_PER_FOLDER: u64 = 10_000;
+
+pub(crate) fn window_object(window: WindowId, suffix: &str) -> Path {
+    format!("{WINDOWS}/{:06}/{:010}{suffix}", window.0 / WINDOWS_PER_FOLDER, window.0).into()
+}
+
+pub(crate) fn plan_name(window: WindowId) -> Path {
+    window_object(window, ".plan")
+}
+
+pub(crate) fn part_name(window: WindowId, shard: Shard) -> Path {
+    window_object(window, &format!("-{}.part", shard.index()))
+}
 
 pub(crate) fn low_watermark_name(window: WindowId) -> Path {
     format!("{LOW_WATERMARKS}/{:010}", window.0).into()

@@ -29,10 +29,9 @@ use tempfile::SpooledTempFile;
 
 use crate::compact::Unread;
 use crate::envelope::Envelope;
-use crate::names::window_of;
+use crate::names::{part_name, window_object, window_of};
 use crate::page_map::{Frames, SHARED_START};
 use crate::page_notes::PageNotes;
-use crate::store::{part_name, window_object};
 use crate::{Abridger, Store, StoreError, StoredPlan};
 
 /// A reader keeps up to this many bytes of a part's pages in memory, and more in a temporary file.

@@ -11,7 +11,7 @@ use etg_core::WindowId;
 use crate::envelope::Envelope;
 
 /// A larger plan gets no copy, as whoever reads plans would need memory for that.
-const COPY_BYTES_MAX: usize = 256 << 10;
+pub(crate) const COPY_BYTES_MAX: usize = 256 << 10;
 /// A write that is repeated needs the same copy, although its own plan may have been read meanwhile.
 const KEPT: usize = 2;
 
@@ -36,17 +36,6 @@ impl PlanCopies {
         let copies = self.0.lock().unwrap();
         let copy = window.0.checked_sub(1).and_then(|before| copies.get(&WindowId(before)));
         copy.cloned().unwrap_or_default()
-    }
-}
-
-impl crate::Store {
-    /// Reads the plan before that of `window`, unless it is too large for a copy or this handle has one. Without it, the plan of
-    /// `window` just carries none.
-    pub async fn fetch_copy_for(&self, window: WindowId) {
-        if self.is_pinned && window.0 > 0 && self.plan_copies.carried_by(window).is_empty() {
-            let store = self.clone().reading_up_to(3 * COPY_BYTES_MAX as u64);
-            _ = store.plan(WindowId(window.0 - 1)).await;
-        }
     }
 }
 

@@ -7,8 +7,8 @@ use etg_core::{BlockEntry, WindowId};
 use object_store::GetRange;
 
 use crate::envelope::Envelope;
+use crate::names::plan_name;
 use crate::plan_format::OutlineHeader;
-use crate::store::plan_name;
 use crate::{ErrorGroups, Store, StoreError, StoredPlan};
 
 /// The first request fetches so much, which holds the outline of a plan with a thousand blocks.

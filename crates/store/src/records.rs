@@ -13,9 +13,8 @@ use futures::TryStreamExt;
 use object_store::path::Path;
 
 use crate::envelope::Envelope;
-use crate::names::window_of;
+use crate::names::{WINDOWS_PER_FOLDER, part_name, window_of};
 use crate::part::{HELD, PageHeader, RECORDS, table_page};
-use crate::store::{WINDOWS_PER_FOLDER, part_name};
 use crate::{Store, StoreError, StoredPlan};
 
 /// The records of one part, a page at a time.

@@ -17,8 +17,7 @@ use walkdir::WalkDir;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::envelope::Envelope;
-use crate::names::{EXPORTS, LOW_WATERMARKS};
-use crate::store::WINDOWS;
+use crate::names::{EXPORTS, LOW_WATERMARKS, WINDOWS};
 use crate::tables::TABLES;
 use crate::{Disk, Store, StoreError};
 

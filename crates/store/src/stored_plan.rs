@@ -13,9 +13,9 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::StoreError;
 use crate::envelope::{Envelope, in_blocks};
 use crate::error_groups::ErrorGroups;
+use crate::names::plan_name;
 use crate::plan_copies::copy_in;
 use crate::plan_format::{OutlineHeader, blocks_in, outline_start};
-use crate::store::plan_name;
 
 /// A plan that is in the store: the only kind from which a part can be written.
 #[derive(Clone, Debug, derive_more::Deref)]

@@ -11,9 +11,8 @@ use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 
-use crate::names::{OWN_NAMES, window_of};
+use crate::names::{OWN_NAMES, WINDOWS, WINDOWS_PER_FOLDER, plan_name, window_object, window_of};
 use crate::part::{HELD, is_of_later_section, table_page};
-use crate::store::{WINDOWS, WINDOWS_PER_FOLDER, plan_name, window_object};
 use crate::{LogOrigin, Store, StoreError};
 
 /// A sweep holds no more names than this. A bucket deletes them in four requests.

@@ -8,7 +8,7 @@ use etg_core::{Doubts, TraceNotes, WindowId};
 use etg_span::{Format, Shard, TraceId};
 use serde_with::{DeserializeFromStr, SerializeDisplay};
 
-use crate::store::part_name;
+use crate::names::part_name;
 use crate::{
     Abridger, History, Next, Originals, Output, Page, Sections, Store, StoreError, StoredPlan,
 };

@@ -16,7 +16,7 @@ use etg_core::WindowId;
 use futures::future::try_join_all;
 use object_store::{GetOptions, GetRange};
 
-use crate::store::plan_name;
+use crate::names::plan_name;
 use crate::{Store, StoreError};
 
 /// One look in so many probes plans of all ages.

@@ -1,27 +1,19 @@
-//! Old manifests and settings, and what they are today.
+//! Old manifests and settings, as they are stored.
 
-use etg_core::{Bounds, Distance, Hold, Settings};
+use etg_core::{Distance, Hold};
 use etg_span::{Format, Rule};
-use etg_store::{Manifest, TopicOrigin};
+use etg_store::TopicOrigin;
 use serde::Deserialize;
-
-use super::{OldPlan, OldStore};
-
-/// Version 1 held no traces, and had one default lookback for all input. Its OTLP stores get what the same flags
-/// have given since version 2.
-const V1_LOOKBACK_MILLIS: u64 = 30_000;
-const V2_OTLP_LOOKBACK_MILLIS: u64 = 300_000;
-const V2_HOLD_MILLIS: u64 = 60_000;
 
 #[derive(Deserialize)]
 pub struct OldManifest {
     pub input: Format,
     pub streams: Vec<String>,
     pub topic: Option<OldTopic>,
-    origin: Option<V1Origin>,
+    pub origin: Option<V1Origin>,
     pub log: Option<OldLogOrigin>,
     #[serde(flatten)]
-    settings: PlaceOfSettings,
+    pub settings: PlaceOfSettings,
 }
 
 #[derive(Deserialize)]
@@ -32,9 +24,9 @@ pub enum OldTopic {
 }
 
 #[derive(Clone, Default, Deserialize)]
-struct V1Origin {
-    id: String,
-    starts: Vec<u64>,
+pub struct V1Origin {
+    pub id: String,
+    pub starts: Vec<u64>,
 }
 
 #[derive(Deserialize)]
@@ -45,56 +37,21 @@ pub struct OldLogOrigin {
 
 #[derive(Deserialize)]
 #[serde(untagged)]
-enum PlaceOfSettings {
+pub enum PlaceOfSettings {
     Field { settings: OldSettings },
     V1(OldSettings),
 }
 
 #[derive(Deserialize)]
 pub struct OldSettings {
-    bounds: OldBounds,
+    pub bounds: OldBounds,
     pub error_rules: Vec<Rule>,
-    hold: Option<Hold>,
+    pub hold: Option<Hold>,
 }
 
 #[derive(Deserialize)]
-struct OldBounds {
-    reach: Distance,
+pub struct OldBounds {
+    pub reach: Distance,
     #[serde(alias = "horizon")]
-    lookback: Option<Distance>,
-}
-
-impl OldStore {
-    /// The manifest of a store for the same files or topic, with the settings of the `newest` plan.
-    pub fn current_manifest(&self, id: u64, newest: Option<&OldPlan>) -> Manifest {
-        let OldManifest { input, streams, topic, origin, settings, .. } = &self.manifest;
-        let (PlaceOfSettings::Field { settings } | PlaceOfSettings::V1(settings)) = settings;
-        let settings = newest.and_then(|plan| plan.settings.as_ref()).unwrap_or(settings);
-        let topic = topic.as_ref().map(|topic| match topic {
-            OldTopic::Origin(origin) => origin.clone(),
-            OldTopic::V1Name(name) => {
-                let V1Origin { id, starts } = origin.clone().unwrap_or_default();
-                TopicOrigin { name: name.clone(), id, start_offsets: starts, ..Default::default() }
-            }
-        });
-        let settings = self.current_settings(settings);
-        Manifest { input: *input, topic, ..Manifest::new(id, streams.clone(), settings) }
-    }
-
-    /// Before version 5, a reach or a lookback could be in lines and in time at once. Only the time is kept then.
-    fn current_settings(&self, old: &OldSettings) -> Settings {
-        let (OldBounds { reach, lookback }, rules) = (&old.bounds, old.error_rules.clone());
-        let Some(reach) = reach.millis else {
-            return Settings::new(Bounds { reach: *reach, lookback: None }, rules);
-        };
-        let is_otlp = self.manifest.input != Format::Lines;
-        let lookback = lookback.map(|it| match it.millis.unwrap_or(V1_LOOKBACK_MILLIS) {
-            V1_LOOKBACK_MILLIS if self.version == 1 && is_otlp => V2_OTLP_LOOKBACK_MILLIS,
-            millis => millis,
-        });
-        let lookback = lookback.map(|millis| Distance::millis(millis.max(reach)));
-        let hold = old.hold.clone().unwrap_or(Hold { millis: V2_HOLD_MILLIS, ..Hold::default() });
-        let bounds = Bounds { reach: Distance::millis(reach), lookback };
-        Settings { hold: is_otlp.then_some(hold), ..Settings::new(bounds, rules) }
-    }
+    pub lookback: Option<Distance>,
 }

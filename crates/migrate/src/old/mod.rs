@@ -13,6 +13,7 @@ mod log;
 mod manifest;
 mod part;
 mod plan;
+mod settings;
 
 use std::ops::Range;
 

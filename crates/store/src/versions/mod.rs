@@ -14,8 +14,8 @@ use object_store::path::Path;
 use serde::Deserialize;
 
 use crate::envelope::Envelope;
-use crate::names::{GAPS, MANIFEST};
-use crate::store::{END, WINDOWS};
+use crate::names::{GAPS, MANIFEST, WINDOWS};
+use crate::store::END;
 use crate::tables::TABLES;
 use crate::{Manifest, Store, StoreError};
 

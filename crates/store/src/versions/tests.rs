@@ -7,8 +7,7 @@ use etg_span::{Format, Shard, TraceId};
 use serde_json::{Value, json};
 
 use crate::envelope::Envelope;
-use crate::names::MANIFEST;
-use crate::store::{part_name, plan_name, window_object};
+use crate::names::{MANIFEST, part_name, plan_name, window_object};
 use crate::{
     Checkpoint, Manifest, NextTrace, PartWriter, Store, StoreError, StoredPlan, TableCheckpoint,
     Traces,
