@@ -671,6 +671,34 @@ It covered the sections from "The chart's small defaults" on, and the difference
 Reading the code found an overload that a declaration wrongly covered, which is [fixed](sender-model.md), and [bug 650](bugs/650-refusals-just-after-a-failure.md). It found no way to lose data in the bucket's client,
 the compaction of the arena, the filters on disk, `LateSpan` or the exporters' pins.
 
+## An independent reading of the new data path
+
+It covers the sections from the next to "Put a calm window off for only one cut", and the differences from 8895fbfb to c5662ae2 in tests, checkers, judges, lists of expected failures and planted bugs.
+It ran no test. No frozen scenario was changed, and no planted bug was removed.
+
+| Weaker | Outcome |
+|---|---|
+| `a_slow_bucket_is_named` no longer demanded its warning at 0.7 s for every request | Restored |
+| `a_full_log_of_any_size_…` got other sizes, and nothing showed that any of them fills | It asserts which do. Logs of 210 and 220 kB owe only 7 s of lookback, but may refuse nothing |
+| The diagnosis benchmark's judge ignored `callee.` before any key. All services share their versions, so blaming the wrong one passed | It does so only for `host.name`, whose values name the service |
+| The guarantee for a slot's lost end went from half a second to 4 s | Restored |
+| `the_pasts_of_very_many_traces_…` was removed with the sampled class | Mended by "Put back the test of very many pasts" |
+| Two tests of SQLite's log went with it. One showed that the index keeps to its size beside a search that goes on | Open: no test shows that of the segments |
+| `light_traffic_has_one_shard_…` allows 26 windows in place of 20 | It is weaker on cost and stricter on the wait, as the design has changed |
+
+The other changes are as strict as before, or stricter. These have no account below:
+
+- `old_stores::` runs each case for versions 10 and 11, and demands a raise beyond 11. Trace 4 fails only in version 11, which counts an error before CR LF. Each unpacked store gets dead addresses for its nodes, and the test of a silent node sets its own.
+- The store's raising test demands version 12 in place of 11.
+- There are 40 twists, where there were 34. So seeds from 34 × 10^10 on, and not only from 10^12, stand for other scenarios.
+
+Both changes to the checker `sampled` are sound. It does not demand that a slow trace of short spans is kept, which only a script does.
+
+Reading the code found no way to lose an acknowledged request in the log, to lose or repeat a trace in Kafka, or to miscount span metrics. It found that the exporter sent batches ahead during a backend's pause,
+and that one share could undo an operator's release of another. Both are fixed. A takeover could give a row the trigger or the saved spans of an earlier sampled row.
+A draft of the lists of keys lost the rest of a block when a reply ended within it, and so cut traces short without a mark: a reply must end with the first block that it cannot finish.
+Still open: a share that retention passes reports a loss even if those windows were empty, and what a divided share sets aside in its last seconds may be sent only at a restart or at the end.
+
 ## The page's index in segments
 
 The commit is "Build the page's index in segments that point into the parts". None of these tests had failed before it.
