@@ -159,8 +159,9 @@ impl<'p, 'a> Examiner<'p, 'a> {
             Decision::Release(doubts) => {
                 let verdict = self.verdict(spans, key, kept, is_large).await?;
                 // A trace that may have lost spans in some other way does not show that they never come.
-                let is_telling =
-                    doubts.iter().all(|it| matches!(it, Doubt::HoldExpired | Doubt::NotAwaited));
+                // Nor does a sampled one, or a policy could cut the holds of error traces short.
+                let is_telling = kept.row.class() == Class::Error
+                    && doubts.iter().all(|it| matches!(it, Doubt::HoldExpired | Doubt::NotAwaited));
                 for (signature, count) in answers.into_iter().filter(|it| is_telling || it.1 > 0) {
                     tallies.add(signature, count, draw, self.verdicts);
                 }
