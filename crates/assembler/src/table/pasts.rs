@@ -85,3 +85,63 @@ impl PastLookup {
         Ok(None)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use etg_core::{Bounds, Distance, MEMORY_BYTES_MIN, Settings, Sharding};
+    use etg_rpc::protocol::{Answer, Call, Node};
+    use etg_store::{Manifest, Store, TableCheckpoint};
+
+    use super::super::indexes::Additions;
+    use super::*;
+    use crate::limits::AssemblerLimits;
+
+    struct Unused;
+
+    #[async_trait::async_trait]
+    impl Node for Unused {
+        async fn call(&self, _: Call) -> Result<Answer, CallError> {
+            unreachable!("a lookup needs no collector")
+        }
+    }
+
+    #[tokio::test]
+    async fn the_pasts_of_very_many_traces_come_whole_and_a_batch_at_a_time() {
+        const TRACES: u64 = 10_000;
+        const BATCH_LENGTH: usize = 300;
+        let folder = tempfile::tempdir().unwrap();
+        let store = Store::in_folder(folder.path()).unwrap();
+        let (table, checkpoint) = (store.table(Sharding::default(), 0), TableCheckpoint::default());
+        let indexes = Indexes::new(table, checkpoint, WindowId(0), 1 << 20);
+        let bounds = Bounds { reach: Distance::millis(1_000), lookback: None };
+        let manifest = Manifest::new(1, Vec::new(), Settings::new(bounds, Vec::new()));
+        let limits = AssemblerLimits::within(MEMORY_BYTES_MIN);
+        let assembler = Assembler::new(store, manifest, vec![(Arc::new(Unused), None)], limits);
+        let key = |number: u64| TraceKey(number << 32);
+        let (shown_in, released_in) = (WindowId(1), WindowId(2));
+        for window in [shown_in, released_in] {
+            let mut additions = Additions::default();
+            for number in 0..TRACES {
+                let id = TraceId::new(number.into(), 32);
+                let record = match window == shown_in {
+                    true => Record::shown(id, window, 1),
+                    false => Record::released(id, window, &[]),
+                };
+                additions.push(key(number), |value| IndexKind::encode(&record, value));
+            }
+            indexes.add(IndexKind::Records, window, &mut additions).unwrap();
+        }
+
+        let keys = (0..2 * TRACES).map(key).collect();
+        let mut lookup = PastLookup::new(keys, WindowId(0)..WindowId(3), BATCH_LENGTH);
+        let mut found = Vec::new();
+        while let Some(pasts) = lookup.next(&assembler, &indexes).await.unwrap() {
+            assert!(pasts.len() <= BATCH_LENGTH, "{} pasts are in memory at once", pasts.len());
+            assert!(pasts.values().all(|it| it.shown.is_some() && it.released_in.is_some()));
+            found.extend(pasts.keys().map(|it| it.0));
+        }
+        assert_eq!(found, Vec::from_iter((0..TRACES).map(key)));
+    }
+}
