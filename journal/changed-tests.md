@@ -764,3 +764,4 @@ The checker `sampled` is new. Its first draft failed on some seeds, and was chan
 | Test | What changed | Why |
 |---|---|---|
 | `light_traffic_has_one_shard_and_a_window_a_second`, now `…_for_every_other_cut` | It allows 26 windows in 20 s where it allowed 20, and a wait of 7.2 s where it allowed 8 s | A window a second made traces wait over 10 s when an assembler was lost |
+The reference for span metrics took two requests for copies if only one had a further, invalid span (seeds 2004000000050 and 2004000000131). It now tells them apart. The totals must still be exact.

@@ -1,9 +1,9 @@
 # Seeds that fail with policies
 
-Open. Each passes without span metrics and policies, which is the same seed less 2 × 10^12, unless the table says otherwise.
+**Open.** In seed 2279000000101, the repair of a part that is some 40 s old is refused, because it would come out differently. The rebuilt table does not release a sampled trace.
+Earlier repairs of the same part succeed. So look first at how triggers are read from the parts once the table's checkpoint no longer has them.
 
-| Seeds | Checker | What is known |
-|---|---|---|
-| 2279000000101 | `the_newest_window_can_be_repaired` | Every trace is sampled. A repaired part would differ, so the repair is refused |
-| 2288000000101, 2285000000101 | `an_expired_hold_is_marked_truthfully` | Probably sampled traces have taught that a span need not be awaited |
-| 2004000000050, 2004000000131 | `totals_are_exact` | Not tried without. Probably the reference takes two requests for copies that differ only in what it does not decode |
+**Fixed.** In seeds 2288000000101 and 2285000000101, sampled traces taught that a span need not be awaited, and an error trace lost its mark. They now teach only that spans do come.
+
+**Fixed after reading, with no test yet.** A takeover could give a row the trigger of an earlier one that was dropped, or the saved spans of a sampled row that it had replaced.
+The second fix has a price: with policies, a row that the stand-in for a lost plan admits does without its saved copy.

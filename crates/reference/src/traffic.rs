@@ -51,17 +51,20 @@ impl Traffic {
         let with_spans = |request: &[u8]| {
             let mut spans =
                 if request.starts_with(b"{") { of_json(request) } else { of_protobuf(request) };
-            spans.retain(|span| span.trace_id != 0);
             spans.sort();
             spans
         };
         Self { requests: requests.into_iter().map(with_spans).collect() }
     }
 
+    fn valid_spans(&self) -> impl Iterator<Item = &PlainSpan> {
+        self.requests.iter().flatten().filter(|span| span.trace_id != 0)
+    }
+
     /// The distinct spans of each trace.
     pub fn traces(&self) -> BTreeMap<u128, BTreeSet<&PlainSpan>> {
         let mut traces = BTreeMap::<_, BTreeSet<_>>::new();
-        for span in self.requests.iter().flatten() {
+        for span in self.valid_spans() {
             traces.entry(span.trace_id).or_default().insert(span);
         }
         traces
@@ -86,7 +89,7 @@ impl Traffic {
     /// What `etg metrics` must print with the default settings, if no series overflows.
     pub fn span_metrics(&self) -> Samples {
         let mut series = BTreeMap::<_, Vec<u64>>::new();
-        for span in self.requests.iter().flatten() {
+        for span in self.valid_spans() {
             let quoted =
                 |text: &str| text.replace('\\', "\\\\").replace('"', "\\\"").replace('\n', "\\n");
             let labels = format!(

@@ -260,10 +260,14 @@ impl Table<'_> {
                 }
                 restored.insert(saved.identity.0, saved.window);
                 let fill = |rows: &mut Vec<Kept>| {
-                    // The stand-in for a lost plan admits an error later than that plan did.
+                    // The stand-in for a lost plan admits an error later than that plan did. But with policies, an older copy
+                    // may be that of a sampled row, which was dropped or replaced.
                     let (id, since) = saved.identity;
-                    let is_it =
-                        |it: &&mut Kept| identity(it).is_some_and(|it| it.0 == id && it.1 >= since);
+                    let is_it = |it: &&mut Kept| {
+                        identity(it).is_some_and(|it| {
+                            it.0 == id && (it.1 == since || it.1 > since && !plan.may_sample())
+                        })
+                    };
                     let Some(kept) = rows.iter_mut().find(is_it) else { return Ok(()) };
                     (kept.row.pulled, kept.saved_in) = (saved.pulled, Some(0));
                     kept.row.pulled.is_complete = false;

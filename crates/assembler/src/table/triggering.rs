@@ -246,7 +246,8 @@ impl<'a> Table<'a> {
         trigger: &Trigger,
     ) -> Result<bool, SpillError> {
         let change = self.rows.with(id.key(self.secret), id, |Kept { row, .. }| {
-            let before = row.trigger(plan.window)?;
+            // A takeover also finds the triggers of an earlier row of the trace, which was dropped.
+            let before = row.trigger(plan.window).filter(|it| it.since <= trigger.since)?;
             row.add_error(trigger.block, &trigger.entered);
             row.trigger(plan.window).filter(|after| *after != before).map(|after| (before, after))
         })?;
