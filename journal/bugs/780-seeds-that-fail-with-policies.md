@@ -1,7 +1,6 @@
 # Seeds that fail with policies
 
-**Open.** In seed 2279000000101, the repair of a part that is some 40 s old is refused, because it would come out differently. The rebuilt table does not release a sampled trace.
-Earlier repairs of the same part succeed. So look first at how triggers are read from the parts once the table's checkpoint no longer has them.
+**Fixed.** In seed 2279000000101, a repair left a sampled trace out, and then blamed the streams. Its trigger was in another damaged part, and no longer in the table's checkpoint. The repair now says that it needs that part.
 
 **Fixed.** In seeds 2288000000101 and 2285000000101, sampled traces taught that a span need not be awaited, and an error trace lost its mark. They now teach only that spans do come.
 

@@ -239,4 +239,4 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | 701 | [A sender that reaches a replacement with the same ID seems not to have moved](701-replacement-with-the-same-slot.md) | fixed |
 | 702 | [A receiver that wakes on a slow bucket still delays traces](702-wake-on-a-slow-bucket.md) | open |
 | 820 | [A line that version 5 had output came again as a late record](820-migrated-line-is-repeated.md) | fixed |
-| 780 | [Seeds that fail with policies](780-seeds-that-fail-with-policies.md) | open |
+| 780 | [Seeds that fail with policies](780-seeds-that-fail-with-policies.md) | fixed |

@@ -152,6 +152,8 @@ fn policies_are_honoured_under_faults() {
         .flat_map(|(kind, count)| (etg_sim::SAMPLING + kind.first_seed()..).take(count));
     // In this one, all earlier times expire while those of new blocks are in use.
     let seeds = seeds.chain([2_004_000_000_118]);
+    // Here a repair needs a trigger that is lost.
+    let seeds = seeds.chain([2_279_000_000_101]);
     // In these, sampled traces lack a span that an error trace must await.
     let seeds = seeds.chain([2_288_000_000_101, 2_285_000_000_101]);
     assert!(checked_seeds(seeds).iter().any(|it| it.leaders.len() > 1 && it.sampled.len() > 2));

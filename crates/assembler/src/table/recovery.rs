@@ -263,9 +263,11 @@ impl<'a> Table<'a> {
                 stream::iter(shard.overlapping(count, shards).map(move |it| Ok((window, it))))
             });
         // A repair reads from before the checkpoint if that has let go of the oldest records. It still has the later ones.
-        let saved = &{
+        // But it keeps triggers only as long as rows.
+        let (saved, without_triggers) = &{
             let checkpoint = &indexes.state.lock().unwrap().checkpoint;
-            checkpoint.records_from..checkpoint.below
+            let triggers_from = if plan.may_sample() { checkpoint.rows_from } else { held_from };
+            (checkpoint.records_from..checkpoint.below, held_from..triggers_from)
         };
         let guesses = self.guesses.map(|it| it.0);
         let read_own = move |window: WindowId, part: Shard| async move {
@@ -277,7 +279,11 @@ impl<'a> Table<'a> {
         };
         let read = |(window, part): (WindowId, Shard)| async move {
             match (read_own(window, part).await, guesses) {
-                (Err(CallError::Damaged(_)), _) if saved.contains(&window) => Ok(()),
+                (Err(CallError::Damaged(_)), _)
+                    if saved.contains(&window) && !without_triggers.contains(&window) =>
+                {
+                    Ok(())
+                }
                 (Err(CallError::Damaged(_)), Some(guesses)) => {
                     add(window, guess_records(store, guesses, window, part).await?).await
                 }
