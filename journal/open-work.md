@@ -1,16 +1,20 @@
-# What is open after version 11
+# What is open after version 12
 
 In the order of harm. The [list of bugs](bugs/README.md) has each bug's cause and test.
 
-1. **Partial traces:** [620](bugs/620-copy-hides-the-lookback.md) and [650](bugs/650-refusals-just-after-a-failure.md) without a mark, and [651](bugs/651-refusal-after-a-long-outage.md) with one.
-2. **Waits that have grown with the [model of the senders](sender-model.md) and [exposure](exposure.md):** [621](bugs/621-waits-chain-after-an-unwatched-fault.md), [622](bugs/622-long-waits-for-senders-that-have-moved.md), and every hold for an hour
-   after a machine is lost with its senders ([459](bugs/459-sender-stays-with-a-failed-receiver.md)), which the status does not name. The model is 2,447 lines, against 1,802 before. Waiting rows still pin the plans and the log.
-3. **A disk that a backend's outage has filled** does not always resume by itself ([105](bugs/105-calm-traffic-stops-a-small-log.md)). No outage longer than 130 s was run. A record of over 16 MiB marks the traces near it, but its spans are lost.
-4. **What no simulation covers:** connections and resources of senders, hedged requests, and faults of the exporters' pins. The planted bugs apply, but were not run after the changes. [The outside check](check-of-senders-and-upgrades.md)
-   has not been run whole. It has scenarios that fail and are not listed as expected, and its stream scenarios now get `near_gap` from their own malformed records.
-5. **Formats:** `etg migrate`; stores that version 11 wrote, among the tests' old stores, before any decision changes; and the planner must take its version from the manifest before there is a version 12.
-6. **The split of the crates, and the data path** for a bucket with a long tail. Of that, only [the bucket's client](hedged-requests.md) exists.
-7. **Policies in the engine, and span metrics.** [The crate's entry](policies.md) has the steps. The status does not count each rule's matches yet.
-8. **Diagnosis:** sampled traces in [the index](index-in-segments.md#not-done) with the views of slow and of healthy ones, and the held-out third of its benchmark. Its judge was changed after a run to accept `callee.host.name`, which has had no independent reading.
-9. **Packages:** the build takes 33 CPU-minutes in place of 39, and no toolchain file pins Rust. The chart has neither the page's metrics nor its rules, and has not run on Kubernetes since the model of the senders came.
-10. **Documents:** the README and `docs/` are not rewritten, and `docs/` has grown by about 2,000 words. The screenshot shows the former page.
+1. **Wholeness.** The fix of [622](bugs/622-long-waits-for-senders-that-have-moved.md) lets a sender that fails repeatedly, and then moves within 25 s, leave partial traces with a mark.
+   A record of over 16 MiB marks the traces near it, but its spans are lost. An independent reading suspects that saved rows are not restored under a lost plan's stand-in once policies have been on.
+   A disk that a backend's outage has filled does not always resume by itself ([105](bugs/105-calm-traffic-stops-a-small-log.md)).
+2. **The page has two regressions** from [its new index](index-in-segments.md): no trace opens while the store is down, and a trace whose part is given up stays listed.
+3. **Keys and prefetching** exist only as [a patch](keys-and-prefetching.md). Without it, traffic between zones costs several times the aim. It changes the calls between nodes, so it must either keep today's or raise the protocol's number.
+   Giant traces, floods of tiny ones, late errors and the CPU of collectors and assemblers are untouched.
+4. **The target is not met.** Of six bursts at 1M spans/s on the long-tailed bucket, at 781726be, three had a longest wait of 9.5 to 10.6 s at the store, and three of 12.9 to 15.7 s. The slow ones are not traced.
+   2M was not measured on a quiet machine, and nothing ran on several. 512 receivers collapsed on an overloaded machine, as each join [lists all reports and floors](calls-for-news.md). Idle and small clusters miss their costs.
+5. **The model of the senders** has about 2,550 lines, against 1,802 before it. Waiting rows pin the plans. Bugs 157, 310, 360, 362 and 702 remain, and undeclared senders that are lost with their machine stall holds for the patience.
+6. **Checks.** 2,672 fresh seeds ran, before the log's calls, the changing number of shards and the sampled class. The planted bugs apply, but were not run. `lab/checks/run` has not been run whole, nor the overload check since the last change to the receivers' queues.
+   No test shows that the index keeps its size beside a long search. Four of the lab's judges are still apart.
+7. **Policies.** Exporters do not send sampled traces. There is no cap, no `tracestate`, no retention by class, no dry run on live traffic and no fetching of any trace from the log. The chart takes no file of policies.
+8. **Readers.** The page does not divide its indexing among processes, and does not index sampled traces, so the slow and the healthy view are missing. `etg cat --since` does not seek, and the tree, Parquet and conditions use one thread.
+   The export to Kafka was not timed. The held-out third of the diagnosis benchmark has not been run.
+9. **Upgrades.** No run has had two releases from version 12 on. `etg migrate` has not met Kafka, a bucket or a large store. The own decoders for zstd and snappy are neither replaced nor justified.
+10. **Packages and documents.** `cargo install --git` and a path prefix are untried, and the chart's presets fit the former nodes. The README and `docs/` are not rewritten, and have grown. The screenshot shows the former page.

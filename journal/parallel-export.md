@@ -32,7 +32,10 @@ A share that retention was told to pass cannot count its loss, as plans count on
 ## Measured
 
 One run of `etg-lab bench target-burst --rate 1000000 --seconds 25 --readers store,backend --latency constant`, in the tests' build on a very busy machine: the backend had all 208,413 traces, the last 0.14 s after the store's reader.
-The exporter took 4.5 µs for each span that it sent, against 9 to 12 before, and 186 MB. The steps were not timed apart, and Kafka was not timed.
+The exporter took 186 MB. The steps were not timed apart, and Kafka was not timed.
+
+In six runs of that burst for 20 s, in release builds on a quiet machine and the long-tailed bucket, the backend's median wait was 0.1 to 0.3 s above the store's, and its longest 0.1 to 1.0 s above.
+Over the whole run, the exporter took about 8 µs for each span that it sent. So it keeps up, but its CPU is far from the aim of 3 µs.
 
 `etg cat --format otlp-json` took 24 µs of CPU for a generated span, and now takes 9, with the same bytes for a million spans. The converter allocated a list for each message and formatted each key.
 It now keeps one stack of fields, and writes a string attribute directly. A large page is decompressed by four threads, which takes that work off the thread that prints.
