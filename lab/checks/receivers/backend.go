@@ -5,11 +5,10 @@ package main
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
-	"os"
-	"os/exec"
 	"slices"
 	"sync/atomic"
 )
@@ -17,9 +16,9 @@ import (
 const backendAddress = "127.0.0.1:4318"
 
 type backend struct {
-	status   atomic.Int64 // of its answers, if not 200
-	exporter atomic.Pointer[os.Process]
-	isDown   atomic.Bool // the exporter is not to be restarted yet
+	status    atomic.Int64 // of its answers, if not 200
+	shares    atomic.Int64 // the exporters' --shares, if not 0
+	exporters [3]reader
 }
 
 // children returns the content of each field with that number, in a message whose fields all have a length.
@@ -53,7 +52,7 @@ func spanSums(request []byte) (sums []uint64) {
 	return sums
 }
 
-// forward serves the backend, and restarts the exporter whenever it ends.
+// forward serves the backend, and runs the exporters.
 func (w *World) forward() {
 	go http.Serve(must(net.Listen("tcp", backendAddress)), http.HandlerFunc(func(reply http.ResponseWriter, request *http.Request) {
 		body, err := io.ReadAll(request.Body)
@@ -62,20 +61,20 @@ func (w *World) forward() {
 			reply.WriteHeader(int(status))
 		} else if err == nil {
 			sums := spanSums(body)
-			w.note(func(r *Record) { r.Exported = append(r.Exported, sums...) })
+			w.note(func(r *Record) {
+				r.Exported, r.ExportedAt = append(r.Exported, sums...), append(r.ExportedAt, slices.Repeat([]float64{now()}, len(sums))...)
+			})
 		}
 	}))
-	for ; ; rest(1) {
-		if w.backend.isDown.Load() {
-			continue
-		}
-		command := exec.Command(w.release(), "export", "otlp", "--store", w.store, "--protocol", "http", "--to", "http://"+backendAddress)
-		command.Stdout, command.Stderr = w.log("exporter"), w.log("exporter")
-		check(command.Start())
-		w.backend.exporter.Store(command.Process)
-		if command.Wait(); command.ProcessState.Exited() && !w.storeWasAway(now()-30) {
-			w.incident("R68", "the exporter ended by itself", w.lastWords("exporter"))
-		}
+	w.backend.shares.Store(w.Shares)
+	for number := range max(1, w.Exporters) {
+		go w.keepRunning(&w.backend.exporters[number], fmt.Sprint("exporter-", number), "R68", func() []string {
+			words := []string{"export", "otlp", "--protocol", "http", "--to", "http://" + backendAddress}
+			if shares := w.backend.shares.Load(); shares > 0 {
+				words = append(words, "--shares", fmt.Sprint(shares))
+			}
+			return words
+		})
 	}
 }
 
@@ -89,10 +88,7 @@ func refuse(status int64, length float64) func(*World) {
 func killExporter(length float64) func(*World) {
 	return func(w *World) {
 		w.during(Fault{How: backendAway, Effect: Drain}, nil, func() {
-			w.backend.isDown.Store(true)
-			check(w.backend.exporter.Load().Kill())
-			rest(length)
-			w.backend.isDown.Store(false)
+			w.backend.exporters[0].stayDown(func() { rest(length) })
 		})
 	}
 }

@@ -55,11 +55,16 @@ func (w *World) storeWasAway(since float64) (was bool) {
 	return was
 }
 
+// failsReads says whether the bucket may fail anybody's reads.
+func (f Fault) failsReads() bool {
+	return f.How == "pause of the bucket" || strings.HasPrefix(f.How, "errors at") || strings.HasPrefix(f.How, "bucket of")
+}
+
 // commandsFailed says whether the store could fail a command, which no cut between nodes affects.
 func (w *World) commandsFailed(since float64, writes bool) (could bool) {
 	w.note(func(r *Record) {
 		could = slices.ContainsFunc(r.Faults, func(f Fault) bool {
-			reads := f.How == "pause of the bucket" || strings.HasPrefix(f.How, "errors at") || strings.HasPrefix(f.How, "bucket of") || f.Freeze && w.Bucket
+			reads := f.failsReads() || f.Freeze && w.Bucket
 			return f.To > since && (reads || writes && (strings.Contains(f.How, "at the bucket") || f.How == "full disk"))
 		})
 	})

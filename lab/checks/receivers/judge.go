@@ -67,6 +67,15 @@ func judge(r *Record) *verdict {
 	if v.Setup.Forwards {
 		v.judgeExport()
 	}
+	if v.Setup.Exporters > 1 {
+		v.judgeHandovers()
+	}
+	if v.Setup.Counts {
+		v.judgeMetrics()
+	}
+	if v.Setup.Page {
+		v.judgePage()
+	}
 	return v
 }
 

@@ -247,7 +247,38 @@ var plants = []plant{
 	}},
 }
 
-func plantAll(good *Record) int {
+// lastAnswer is one that the page gave when all was over, for a trace of several spans.
+func lastAnswer(r *Record) *Answer {
+	return &r.Answers[slices.IndexFunc(r.Answers, func(a Answer) bool { return a.IsLast && len(a.Spans) > 1 })]
+}
+
+func miscount(r *Record, back int, by Tally) {
+	r.Scrapes[len(r.Scrapes)-1-back].Tallies.add(seriesOf(0, "server", server, false), by)
+}
+
+var readerPlants = []plant{
+	{"R68", "a span is not exported", func(r *Record, o *Output) {
+		r.Exported = slices.DeleteFunc(r.Exported, func(sum uint64) bool { return sum == o.Sums[0] })
+	}},
+	{"R69", "an exported span is changed", func(r *Record, o *Output) { r.Exported[0]++ }},
+	{"R73", "a call is counted twice", func(r *Record, o *Output) { miscount(r, 0, Tally{Calls: 1}) }},
+	{"R73", "a call is not counted", func(r *Record, o *Output) { miscount(r, 0, Tally{Calls: -1}) }},
+	{"R73", "a span is in the wrong bucket", func(r *Record, o *Output) { miscount(r, 0, Tally{Buckets: [len(bounds)]int{5: 1}}) }},
+	{"R73", "a sum is a millisecond short", func(r *Record, o *Output) { miscount(r, 0, Tally{Millis: -1}) }},
+	{"R74", "the totals vanish for a moment", func(r *Record, o *Output) { r.Scrapes[len(r.Scrapes)/2].Tallies = nil }},
+	{"R75", "an export is 16 s late", func(r *Record, o *Output) { o.At, r.Stalls = o.At-16, nil }},
+	{"R76", "the page lacks a span", func(r *Record, o *Output) { a := lastAnswer(r); a.Spans = a.Spans[1:] }},
+	{"R76", "the page doubles a span", func(r *Record, o *Output) { a := lastAnswer(r); a.Spans = append(a.Spans, a.Spans[0]) }},
+	{"R76", "the page lacks a trace", func(r *Record, o *Output) { a := lastAnswer(r); a.Status, a.IsLast = 404, false }},
+	{"R76", "a trace stays arriving", func(r *Record, o *Output) { lastAnswer(r).Warnings = "Still arriving" }},
+	{"R76", "the page leaves out a mark", func(r *Record, o *Output) { r.FollowedMarks = map[ID][]string{lastAnswer(r).ID: {"hold_expired"}} }},
+	{"R77", "the list lacks a trace", func(r *Record, o *Output) { r.Surveys[0].Listed = r.Surveys[0].Listed[1:] }},
+	{"R77", "the list repeats a trace", func(r *Record, o *Output) { r.Surveys[1].Listed = append(r.Surveys[1].Listed, o.ID) }},
+	{"R77", "a search finds everything", func(r *Record, o *Output) { r.Surveys[0].Found = r.Surveys[0].Listed }},
+	{"R77", "a group counts a trace twice", func(r *Record, o *Output) { r.Surveys[0].Grouped++ }},
+}
+
+func plantAll(good *Record, plants []plant) int {
 	if v := judge(good); len(v.findings)+len(v.gaps) > 0 {
 		return v.print()
 	}

@@ -24,8 +24,12 @@ type Record struct {
 	Followed, FollowedLate []Output
 	Reads                  []Read // the last is made when all is over
 	Late                   []Output
-	Resumed                []uint64 // what runs of `etg cat --checkpoint` printed
-	Exported               []uint64 // the spans that the backend has accepted
+	Resumed                []uint64  // what runs of `etg cat --checkpoint` printed
+	Exported               []uint64  // the spans that the backend has accepted
+	ExportedAt             []float64 // when it got each
+	Scrapes                []Scrape
+	Answers                []Answer
+	Surveys                []Survey
 	Verified               string
 	VerifyCode             int
 	Marks, FollowedMarks   map[ID][]string
@@ -81,6 +85,7 @@ type Request struct {
 	Spans            int
 	Copy             int // index of the request that repeats it, or 0
 	Tries            []Try
+	Tallies          Tallies // with --span-metrics
 }
 
 type Try struct {
@@ -92,6 +97,8 @@ type Try struct {
 
 type Span struct {
 	Sum        uint64
+	ID         uint64 // as Jaeger's API prints it
+	Service    int
 	Start, End float64
 	Parent     int // index in the trace, or -1
 	Request    int

@@ -29,6 +29,11 @@ type Setup struct {
 	Tail                              bool    // of the bucket's requests, 1 in 20 takes five times as long, 1 in 100 a second more, and 1 in 1,000 five seconds more
 	Declared                          string  // the flag that declares what the senders do
 	Forwards                          bool    // an exporter sends to a backend
+	Exporters                         int     // if there are several
+	Shares                            int64   // their first --shares
+	Counts                            bool    // --span-metrics
+	Page                              bool    // `etg query` runs, and is asked
+	Surge                             float64 // by how much the rate rises in the burst
 	Upgrades                          bool    // it begins with the previous release
 	OldDisks                          bool    // a node comes back with the disk that it had at the end of its first life
 	Unattended                        bool    // no operator gives a full log more room
@@ -461,11 +466,71 @@ func scenarios() (all []Scenario) {
 	add("full-log-unattended", "a log of 40 s fills while the assemblers are away, and no operator comes", 100, inTurn(0, func(w *World) { w.at(25); kill("assemblers", 50)(w) }),
 		logOf(40), backoff, unannounced, func(s *Setup) { s.Unattended = true })
 
+	// Span metrics, shared exporters and the page.
+	counts := func(s *Setup) { s.Counts = true }
+	copies := func(s *Setup) { s.Copies, s.CopyAfter = 0.2, 100 }
+	page := func(s *Setup) { s.Page = true }
+	shared := func(shares int64) option {
+		return func(s *Setup) { s.Forwards, s.Exporters, s.Shares = true, 3, shares }
+	}
+	pageKills := inTurn(28, killPage("kept"), killPage("empty"), killPage("kept"), killPage("old"), killPage("empty"))
+	add("plants-readers", "no fault; then faults are planted in what the metrics, the exporters and the page gave", 50, nothing, counts, page, shared(4), unannounced)
+	add("metrics-chaos", "span metrics, while every role fails and a fifth of the requests are sent again", 160, chaos(3, everyRole...), counts, copies, small, nodes(3, 3, 3))
+	add("metrics-chaos-bucket", "the same on a bucket that fails too, with a short lookback", 160, chaos(3, withBucket...), counts, copies, bucket, lookback(40), nodes(3, 3, 3))
+	add("metrics-leader-flaps", "span metrics, while the leader is killed or paused every few seconds, on a bucket with a long tail", 140, again(5, func(w *World) {
+		[]func(*World){kill("leader", 0), kill("assemblers", 0), pause("leader", w.between(2, 9)), kill("collectors", 0)}[w.dice(4)](w)
+	}), counts, copies, tail, lookback(40), unannounced)
+	add("metrics-zombie-leader", "span metrics, while the leader is paused for longer than the retention and the lookback", 130, inTurn(0, pause("leader", 90)), counts, bucket, shortLived, unannounced)
+	add("shares-lost", "one of three exporters with --shares is killed or paused again and again, while workers fail", 160, together(again(8, loseExporter), chaos(1, workers...)), shared(8), shortLived, unannounced)
+	add("shares-raised", "the same on a bucket with a long tail, while --shares is first given and then raised, and the number of assemblers changes", 160, together(
+		inTurn(25, raiseShares(2), loseExporter, raiseShares(4), loseExporter, raiseShares(32), loseExporter), again(20, func(w *World) { w.resize("assembler", 1+w.dice(4)) })), shared(0), shortLived, unannounced, tail)
+	add("shares-backend-away", "exporters with --shares are lost while the backend refuses, for longer than --retain, and --shares is raised meanwhile", 160, together(again(5, loseExporter),
+		inTurn(48, refuse(503, 40), refuse(400, 40), refuse(500, 30)), after(85, raiseShares(16))), shared(4), shortLived, unannounced, bucket)
+	add("page-chaos", "the page is killed, and returns with its index, an old one or none, while every role fails", 160, together(pageKills, chaos(2, everyRole...)), page, burst(60, 100), nodes(3, 3, 3))
+	add("page-chaos-bucket", "the same on a bucket that fails too", 160, together(pageKills, chaos(2, withBucket...)), page, rate(8000), bucket, nodes(3, 3, 3))
+	add("page-retention", "the same with --retain 60s, while workers fail", 160, together(pageKills, chaos(1, workers...)), page, rate(8000), lookback(45), func(s *Setup) { s.Retain = 60 })
+
+	// Reports that travel by calls, writes that overlap, and a number of shards that changes. Span metrics show the loss of any request.
+	add("uncalled", "no collector, or only some, can call the receivers, which reach the bucket", 140, inTurn(30, hideReceivers("collectors", 20), hideReceivers("collector", 20), hideReceivers("collectors", 3), hideReceivers("collectors", 20)),
+		bucketOf(0.03), closeCalls, counts)
+	add("uncalled-faults", "a receiver fails while it cannot be called, and just after", 170, inTurn(55, together(hideReceivers("collectors", 30), after(1, pause("receiver", 12))),
+		together(hideReceivers("collectors", 30), after(8, cut("receiver", "bucket", "both", 12))), together(hideReceivers("collectors", 6), after(6.5, kill("receiver", 12)))), bucketOf(0.03), closeCalls, counts)
+	add("uncalled-blinks", "calls are lost and receivers are paused for seconds at random, and spans come close to the limits", 160, together(
+		again(5, func(w *World) { hideReceivers("collectors", w.between(0.5, 6))(w) }), again(16, func(w *World) { pause("receiver", w.between(0.5, 2.4))(w) })), bucketOf(0.03), closeCalls, counts)
+	add("unwatched-blinks", "a receiver is paused or killed for seconds, and the collectors or the leader that have heard of it are killed", 160, again(30, func(w *World) {
+		pause("receiver", w.between(1, 4))(w)
+		rest(w.between(0, 0.5))
+		together(kill([]string{"collectors", "leader"}[w.dice(2)], 0), []func(*World){nothing, kill("receiver", 0)}[w.dice(2)])(w)
+	}), bucketOf(0.03), closeCalls, counts)
+	add("supplanted", "receivers with one ID take each other's slots while they sleep across a trim, on a bucket with a long tail", 170, inTurn(50,
+		supplant(func(w *World, old []*Node) { w.pause(old, 48) }), supplant(func(w *World, old []*Node) { w.cut(old, "bucket", "out", 48) }), supplant(func(w *World, old []*Node) { w.stutter(old, 2, 30) })),
+		tail, nodes(2, 2, 2), lookback(10), failover, counts, only(Mix{"ordinary": 8, "slow leaf": 1}), func(s *Setup) { s.SameID = true })
+	add("overlapping-writes", "bursts of 50 MB make writes overlap on a bucket with a long tail, while receivers are killed and writes land late", 130, together(
+		again(9, func(w *World) {
+			inject("ballast", 24)(w)
+			if rest(w.between(1.2, 2)); w.dice(2) == 0 {
+				w.kill(w.all("receiver")[1:], 0)
+			}
+		}), inTurn(45, nothing, trouble("late writes", 0.2, 20), trouble("lost replies", 0.2, 15))), tail, bucketOf(0.15), lookback(10), counts, only(Mix{"ordinary": 8, "slow leaf": 4}))
+	reshards := inTurn(35, reshard(5), reshard(2), reshard(8), reshard(12))
+	add("shards-change", "--min-shards changes, and assemblers fail just then, beside the page and shared exporters", 160, reshards, bucket, counts, copies, page, shared(4), lookback(45))
+	add("shards-change-folder", "the same in a folder, and nodes return with an old disk", 160, reshards, counts, copies, page, shared(4), func(s *Setup) { s.OldDisks = true })
+	add("shards-follow-load", "the load rises twentyfold, and assemblers fail just then, on a bucket with a long tail", 100, func(w *World) {
+		w.at(w.between(43, 47))
+		kill("leader", 5)(w)
+		rest(8)
+		pause("assembler", 15)(w)
+	}, tail, counts, shared(4), burst(40, 58), lookback(45), func(s *Setup) { s.Surge = 20 })
+
 	if os.Getenv("OLD_ETG") != "" {
 		upgrades := func(s *Setup) { s.Upgrades, s.Forwards = true, true }
 		add("upgrade-at-once", "all nodes are stopped, and started with the new release", 120, after(45, upgrade(allAtOnce)), upgrades, backoff)
 		add("upgrade-rolling", "they are replaced one by one, on a bucket", 170, after(45, upgrade(oneByOne)), upgrades, bucket, nodes(2, 2, 2))
 		add("upgrade-any-order", "they are killed and replaced in any order", 140, after(45, upgrade(inAnyOrder)), upgrades)
+		add("upgrade-readers", "the same on a bucket with a long tail, beside the page, and the exporter then gets --shares", 140, after(45, func(w *World) {
+			upgrade(inAnyOrder)(w)
+			raiseShares(4)(w)
+		}), upgrades, page, tail, func(s *Setup) { s.Exporters = 1 })
 		add("upgrade-in-outage", "the upgrade comes while traces wait for senders that back off", 140, after(45, func(w *World) {
 			kill("receivers", 25)(w)
 			rest(3)

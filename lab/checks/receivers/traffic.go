@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -57,6 +58,13 @@ func attributes(number int, pairs ...any) (out []byte) {
 	return out
 }
 
+// noise is text that hardly compresses.
+func noise(length int) string {
+	raw := make([]byte, length*3/4)
+	rand.NewChaCha8([32]byte{}).Read(raw)
+	return base64Raw.EncodeToString(raw)
+}
+
 func digest(pieces ...[]byte) uint64 {
 	hash := sha256.New()
 	for _, it := range pieces {
@@ -84,6 +92,7 @@ var (
 		"mail":     attributes(9, "messaging.system", "kafka", "messaging.destination.name", "sales", "messaging.consumer.group.name", "mail"),
 		"billing":  attributes(9, "messaging.system", "kafka", "messaging.destination.name", "sales", "messaging.consumer.group.name", "billing"),
 		"bulky":    attributes(9, "http.request.body", strings.Repeat("x", 3<<20)),
+		"noise":    attributes(9, "http.request.body", noise(3<<20)),
 		"risky":    attributes(9, "app.risk", 95),
 	}
 	idKey = field(nil, 1, []byte("request.id"))
@@ -95,7 +104,9 @@ type pending struct {
 	scope    int
 	trace    *Trace // nil if it is healthy
 	index    int
-	alone    bool // exported at once, in a request of its own
+	alone    bool   // exported at once, in a request of its own
+	series   string // with --span-metrics
+	millis   float64
 }
 
 type generator struct {
@@ -129,7 +140,7 @@ func newGenerator(w *World) *generator {
 		var instances []*instance
 		for n := range 1 + 2/(1+service/3) {
 			resource := attributes(1, "service.name", fmt.Sprint("service-", service), "host.name", fmt.Sprintf("pod-%d-%d", service, n), "telemetry.sdk.language", "java", "process.pid", 1+n)
-			it := &instance{resource: resource, skew: g.random.Float64()*0.1 - 0.05, timer: g.random.Float64() * 5, grpc: g.random.IntN(3) > 0, gzip: g.random.IntN(4) > 0, place: g.random.IntN(1000)}
+			it := &instance{service: service, resource: resource, skew: g.random.Float64()*0.1 - 0.05, timer: g.random.Float64() * 5, grpc: g.random.IntN(3) > 0, gzip: g.random.IntN(4) > 0, place: g.random.IntN(1000)}
 			it.grpc = it.grpc || w.OneSender
 			instances, w.instances = append(instances, it), append(w.instances, it)
 		}
@@ -200,6 +211,11 @@ func (d *draft) shape(t float64) {
 	d.alone = d.Shape == "slow leaf" || strings.HasPrefix(d.Shape, "end of") || d.Shape == "canary" || d.Shape == "bulky"
 	if d.Shape == "canary" {
 		d.fail(d.add(-1, d.anyInstance(), server, "server", t-0.01, t))
+		return
+	}
+	if d.Shape == "ballast" { // healthy, and large enough for a receiver to overlap its writes
+		d.alone = true
+		d.add(-1, d.instances[d.random.IntN(len(d.instances))], internal, "noise", t+0.9, t+1+0.3*d.random.Float64())
 		return
 	}
 	if d.Shape == "late producer" {
@@ -354,7 +370,7 @@ func (g *generator) compose(shape string, t float64) (spans []pending, ticks []i
 	le.PutUint64(d.ID[8:], g.random.Uint64())
 	d.shape(t)
 	var kept *Trace
-	if shape != "healthy" {
+	if shape != "healthy" && shape != "ballast" {
 		kept = &Trace{d.ID, shape, d.Spans, d.Grows}
 	}
 	for i, s := range d.Spans {
@@ -378,20 +394,28 @@ func (g *generator) compose(shape string, t float64) (spans []pending, ticks []i
 		scope := m.kind % 2
 		if kept != nil {
 			kept.Spans[i].Sum = digest(m.instance.resource, []byte(schema), scopes[scope], b)
+			kept.Spans[i].ID, kept.Spans[i].Service = bits.ReverseBytes64(m.id), m.instance.service
 		}
 		tick := int(math.Ceil((s.End + m.behind) * ticksPerSecond))
 		if m.alone && s.End < t+1 { // such spans end together
 			tick = int(math.Ceil(d.Spans[0].End * ticksPerSecond))
 		}
-		spans, ticks = append(spans, pending{b, m.instance, scope, kept, i, m.alone}), append(ticks, tick)
+		series, millis := "", float64(max(0, int64(nanos(s.End)-nanos(s.Start))))/1e6
+		if g.Counts {
+			series = seriesOf(m.instance.service, m.tags, m.kind, s.Error)
+		}
+		spans, ticks = append(spans, pending{b, m.instance, scope, kept, i, m.alone, series, millis}), append(ticks, tick)
 	}
 	return spans, ticks
 }
 
 func (g *generator) export(at *instance, batch []pending, due float64) {
 	var byScope [2][]byte
-	request := &Request{Due: due, Spans: len(batch)}
+	request := &Request{Due: due, Spans: len(batch), Tallies: Tallies{}}
 	for _, it := range batch {
+		if g.Counts {
+			request.Tallies.count(it.series, it.millis)
+		}
 		if byScope[it.scope] = field(byScope[it.scope], 2, it.bytes); it.trace != nil {
 			it.trace.Spans[it.index].Request = len(g.record.Requests)
 		}
@@ -447,7 +471,7 @@ func (g *generator) run() {
 		g.Lock()
 		oneIn, rate := g.OneIn, g.Rate*(1+0.4*math.Sin(t/7))
 		if t >= g.Burst[0] && t < g.Burst[1] {
-			oneIn = 5
+			oneIn, rate = 5, rate*max(1, g.Surge)
 		}
 		if t < g.Seconds && now() < t+1 {
 			credit += rate / ticksPerSecond

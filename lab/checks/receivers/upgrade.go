@@ -5,6 +5,7 @@ package main
 import (
 	"os"
 	"slices"
+	"syscall"
 )
 
 // release is the program that nodes and commands run. Readers always run the new one.
@@ -15,12 +16,13 @@ func (w *World) release() string {
 	return w.program
 }
 
-// upgrade records the replacement of all nodes as one outage, as the two releases cannot work together. The exporter goes first.
+// upgrade records the replacement of all nodes as one outage, as the two releases cannot work together. The exporter and the page go first.
 func upgrade(replace func(*World)) func(*World) {
 	return func(w *World) {
 		w.during(Fault{How: "upgrade", Effect: Outage}, w.all(""), func() {
 			w.isUpgraded.Store(true)
-			check(w.backend.exporter.Load().Kill())
+			w.backend.exporters[0].signal(syscall.SIGKILL)
+			w.page.signal(syscall.SIGKILL)
 			replace(w)
 		})
 	}

@@ -58,6 +58,7 @@ type World struct {
 	random     *rand.Rand
 	bucket     *bucket
 	backend    backend
+	page       reader
 	isUpgraded atomic.Bool
 	traffic    *generator
 	instances  []*instance
@@ -215,6 +216,9 @@ func (w *World) settingFlags() (flags []string) {
 	}
 	if w.Declared != "" {
 		flags = append(flags, w.Declared)
+	}
+	if w.Counts {
+		flags = append(flags, "--span-metrics")
 	}
 	if w.EdgeNamed {
 		flags = append(flags, "--silent-peer", fmt.Sprint("service-", edge))
@@ -508,6 +512,13 @@ func play(program string, s Scenario, seed uint64, folder string) int {
 	if w.Forwards {
 		go w.forward()
 	}
+	if w.Counts {
+		go w.watchMetrics()
+	}
+	if w.Page {
+		go w.servePage()
+		go w.watchPage()
+	}
 	go w.follow("follower", &r.Followed)
 	go w.follow("late-follower", &r.FollowedLate, "--late")
 	for _, ask := range []func(){w.show, w.resume, func() { w.readAnew(false) }} {
@@ -523,6 +534,12 @@ func play(program string, s Scenario, seed uint64, folder string) int {
 	w.settle()
 	if w.Forwards {
 		w.awaitExport()
+	}
+	if w.Counts {
+		w.awaitMetrics()
+	}
+	if w.Page {
+		w.surveyPage()
 	}
 	w.operating.Lock()
 

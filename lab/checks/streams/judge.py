@@ -92,6 +92,8 @@ class Judge:
                 self.broken("S7", "what retention has kept is not the end of what was followed")
         self.output, self.late = self.traces(self.data), self.traces(late)
         self.marks = {id: why for id, why in re.findall(r"trace (\w+) is possibly incomplete(.*)", warnings)}
+        self.flagged = set(self.marks)
+        self.take_off_skips()
         self.called_complete = set(re.findall(r"^trace (\w+) .*\n.*Complete as far as", record["drawn"].decode(errors="replace"), re.M))
         self.by_id, self.late_by_id = {}, defaultdict(list)
         for trace in self.output:
@@ -104,6 +106,25 @@ class Judge:
         for part in (self.contents, self.prefixes, self.processes, self.kafka, self.otlp, self.query, self.commands):
             part()
         return self.found, self.facts
+
+    def take_off_skips(self):
+        """Judges the marks for skipped records, and takes off those that are due. All other rules then see such a trace as if it had no such mark."""
+        c, record, skipped = self.c, self.record, self.record["written"]["skipped"]
+        self.facts["near_skipped"] = 0
+        for id in record["printed"].keys() & self.written.keys() if skipped else []:
+            spans, printed, why = self.written[id], record["printed"][id], self.marks.get(id, "")
+            begun, error = min(map(sent, spans)), min([sent(it) for it in spans if it.error] + [printed])
+            reach, lookback = (values(c, record, key, begun - 30, printed) for key in ("reach_time", "lookback"))
+            stood = lambda since: sum(min(end, error) - max(began, since) + 2 for _, began, end in record["faults"] if began < error and end > since) + self.backoff(since, error, False)
+            if "near a gap" not in why:
+                seen = min([acked(it) for it in spans if it.error is True] + [FOREVER])
+                if any(seen - max(min(reach), min(lookback)) < began and end < error for began, end in skipped) and not record.get("deleted"):
+                    self.broken("S21", f"a record was skipped within its lookback, and it has no mark for that; first error at {self.when(error)}", id)
+            elif any(began < printed and error - end - stood(end) < max(lookback) + max(reach) + 2 for began, end in skipped):
+                self.facts["near_skipped"] += 1
+                if begun >= record["gap_until"] or not record.get("deleted"):
+                    self.marks[id] = "; ".join(it for it in why.split("; ") if "near a gap" not in it)
+                    self.marks[id] or self.marks.pop(id)
 
     def gaps(self):
         """Why the record cannot show that the promises held."""
@@ -383,7 +404,7 @@ class Judge:
                 if "etg-piece" in headers and "etg-last-piece" not in headers:
                     continue
                 is_late = "etg-late" in headers
-                if not is_late and ("etg-possibly-incomplete" in headers) != (id in self.marks):
+                if not is_late and ("etg-possibly-incomplete" in headers) != (id in self.flagged):
                     self.broken("S31", f"its headers {headers} differ from cat's mark", id)
                 if is_late and id in self.by_id and id not in got[False] and not self.may_lose("export-kafka"):
                     self.broken("S31", "a late record comes before its trace", id)
@@ -404,14 +425,16 @@ class Judge:
         got, flagged = {}, set()
         for trace, id, resource, scope, span in (it for request in self.record["received"] for it in otlp.spans_of(request)):
             got[trace, id] = span
-            b"etg.possibly_incomplete" in resource and flagged.add(trace)
+            b"etg.possibly_incomplete" in resource and flagged.add((trace, id))
         stored = {(trace.zfill(32), id): body for it in self.output + self.late for trace, id, body in it}
         if missing := [] if self.may_lose("export-otlp") else sorted(stored.keys() - got.keys()):
             self.broken("S32", f"{len(missing)} spans were never delivered, such as {missing[0]}")
         if wrong := [key for key, it in got.items() if key not in stored or self.is_framed and not stored[key].endswith(it)]:
             self.broken("S32", f"{len(wrong)} delivered spans are not in the store, such as {wrong[0]}")
-        if wrong := (flagged ^ {it.zfill(32) for it in self.marks}) & {it[0] for it in got}:
-            self.broken("S32", f"{len(wrong)} traces are marked otherwise than by cat, such as {min(wrong)}")
+        keys = lambda traces, ids: {(trace.zfill(32), id) for it in traces for trace, id, _ in it if trace in ids}
+        late_marks = set(re.findall(r"trace (\w+) is possibly incomplete", self.record["logs"]["cat-late"] if self.c.retain else self.record["final_late"][2]))  # a late record has marks of its own
+        if wrong := (flagged ^ keys(self.output, self.flagged)) & got.keys() - keys(self.late, late_marks | self.flagged):
+            self.broken("S32", f"{len(wrong)} spans are marked otherwise than by cat, such as {min(wrong)}")
         self.facts["delivered"] = len(got)
 
     def query(self):
@@ -429,7 +452,7 @@ class Judge:
                     self.broken("S34", text, id)
                 elif "till arriving" in warnings and Counter(spans) - inside:
                     self.broken("S34", "it was output without a span that it had while still arriving: " + text, id)
-                elif is_last and ("ossibly incomplete" in warnings) != (id in self.marks):
+                elif is_last and ("ossibly incomplete" in warnings) != (id in self.flagged):
                     self.broken("S34", "its warnings differ from cat's: " + text, id)
             elif is_last or status not in (0, 404, 503):
                 self.broken("S34", text, id)

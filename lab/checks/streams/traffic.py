@@ -248,7 +248,7 @@ class Traffic:
         self.c, self.control, self.rng = c, control, random.Random(c.seed)
         self.format, self.traces, self.serial = Format(c.input, self.rng), [], itertools.count(1)
         self.sink = Kafka(c, random.Random(c.seed + 1), self.poison) if c.kafka else Files(c, random.Random(c.seed + 1))
-        self.progress = [[] for _ in range(c.streams)]
+        self.progress, self.junk = [[] for _ in range(c.streams)], []
 
     def poison(self):
         """For aborted transactions: an error of a trace that does not exist, and one of a recent trace."""
@@ -367,7 +367,10 @@ class Traffic:
                         for _ in range(1 + (rng.random() < 0.02)):  # a request that is sent twice
                             self.sink.write(stream, [record], list(enumerate(some)))
                         if rng.random() < 0.002:
-                            self.sink.write(stream, [format.malformed()], [])
+                            junk = Span()  # only to note when it is written
+                            junk.data, junk.at = format.malformed(), []
+                            self.junk.append(junk)
+                            self.sink.write(stream, [junk.data], [(0, junk)])
 
     def by_position(self):
         """All streams follow one front, each with a lag of its own that comes and goes."""
@@ -423,6 +426,7 @@ def produce(c, control):
     traces = {it.id: {"kind": it.kind, "high": getattr(it, "high", 0),
                       "spans": [(s.id, s.data, s.start, s.error, s.awaited, s.service, s.at) for s in it.spans if s.at]} for it in traffic.traces}
     progress = [[(count, batch.acked) for count, batch in it] for it in traffic.progress]
+    skipped = sorted((batch.sent, batch.acked) for it in traffic.junk for batch, _ in it.at if it.data and batch.ok)
     with open(f"{c.folder}/written.pickle", "wb") as out:
-        pickle.dump({"traces": traces, "progress": progress, "transactions": transactions}, out)
+        pickle.dump({"traces": traces, "progress": progress, "transactions": transactions, "skipped": skipped}, out)
     os._exit(0)
