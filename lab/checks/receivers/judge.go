@@ -73,6 +73,9 @@ func judge(r *Record) *verdict {
 	if v.Setup.Counts {
 		v.judgeMetrics()
 	}
+	if v.Setup.Samples {
+		v.judgeSampled()
+	}
 	if v.Setup.Page {
 		v.judgePage()
 	}

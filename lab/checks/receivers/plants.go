@@ -278,6 +278,26 @@ var readerPlants = []plant{
 	{"R77", "a group counts a trace twice", func(r *Record, o *Output) { r.Surveys[0].Grouped++ }},
 }
 
+// spoilSample changes a trace that is only sampled, for its follower and for the last read alike.
+func spoilSample(change func(Output) []Output) func(*Record, *Output) {
+	return func(r *Record, _ *Output) {
+		at := slices.IndexFunc(r.Sampled, func(o Output) bool { return traceOf(r, &o).isOnlySampled() })
+		r.Sampled, r.SampledRead = slices.Replace(r.Sampled, at, at+1, change(r.Sampled[at])...), nil
+		for _, o := range r.Sampled {
+			r.SampledRead = append(r.SampledRead, o.digest())
+		}
+	}
+}
+
+var sampledPlants = []plant{
+	{"R78", "a sampled trace is missing", spoilSample(func(o Output) []Output { return nil })},
+	{"R78", "it is doubled", spoilSample(func(o Output) []Output { return []Output{o, o} })},
+	{"R78", "it lacks a span", spoilSample(func(o Output) []Output { o.Sums = o.Sums[1:]; return []Output{o} })},
+	{"R78", "it has a changed span", spoilSample(func(o Output) []Output { o.Sums[0]++; return []Output{o} })},
+	{"R78", "another trace is kept too", spoilSample(func(o Output) []Output { return []Output{o, {ID: ID{1}}} })},
+	{"R78", "the last read differs", func(r *Record, o *Output) { slices.Reverse(r.SampledRead[:2]) }},
+}
+
 func plantAll(good *Record, plants []plant) int {
 	if v := judge(good); len(v.findings)+len(v.gaps) > 0 {
 		return v.print()

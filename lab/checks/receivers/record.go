@@ -27,6 +27,8 @@ type Record struct {
 	Resumed                []uint64  // what runs of `etg cat --checkpoint` printed
 	Exported               []uint64  // the spans that the backend has accepted
 	ExportedAt             []float64 // when it got each
+	Sampled                []Output  // what the follower of `--class sampled` got
+	SampledRead            []uint64  // and a read of them at the end
 	Scrapes                []Scrape
 	Answers                []Answer
 	Surveys                []Survey

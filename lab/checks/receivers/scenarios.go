@@ -33,6 +33,7 @@ type Setup struct {
 	Shares                            int64   // their first --shares
 	Counts                            bool    // --span-metrics
 	Page                              bool    // `etg query` runs, and is asked
+	Samples                           bool    // --policies
 	Surge                             float64 // by how much the rate rises in the burst
 	Upgrades                          bool    // it begins with the previous release
 	OldDisks                          bool    // a node comes back with the disk that it had at the end of its first life
@@ -521,6 +522,13 @@ func scenarios() (all []Scenario) {
 		rest(8)
 		pause("assembler", 15)(w)
 	}, tail, counts, shared(4), burst(40, 58), lookback(45), func(s *Setup) { s.Surge = 20 })
+
+	// Sampled traces.
+	samples := func(s *Setup) { s.Samples, s.Forwards, s.OneIn, s.Mix = true, true, 10, sampledMix }
+	add("plants-sampled", "no fault; then faults are planted in the sampled traces", 40, nothing, samples)
+	add("sampled-workers", "policies keep more traces, while collectors and assemblers fail and a fifth of the requests are sent again", 140, chaos(3, workers...), samples, copies, small)
+	add("sampled-chaos", "the same with every role, on a bucket that fails too", 140, chaos(2, withBucket...), samples, copies, bucket, nodes(3, 3, 3))
+	add("sampled-resized", "the same while the number of assemblers changes", 140, again(8, func(w *World) { w.randomFault(workers); w.resize("assembler", 1+w.dice(4)) }), samples, lookback(45))
 
 	if os.Getenv("OLD_ETG") != "" {
 		upgrades := func(s *Setup) { s.Upgrades, s.Forwards = true, true }

@@ -208,7 +208,7 @@ func (d *draft) calledEndpoint(t, end float64) {
 
 func (d *draft) shape(t float64) {
 	end := t + 0.02 + 0.3*d.random.Float64()*d.random.Float64()
-	d.alone = d.Shape == "slow leaf" || strings.HasPrefix(d.Shape, "end of") || d.Shape == "canary" || d.Shape == "bulky"
+	d.alone = d.Shape == "slow leaf" || d.Shape == "sampled, slow" || strings.HasPrefix(d.Shape, "end of") || d.Shape == "canary" || d.Shape == "bulky"
 	if d.Shape == "canary" {
 		d.fail(d.add(-1, d.anyInstance(), server, "server", t-0.01, t))
 		return
@@ -252,6 +252,14 @@ func (d *draft) shape(t float64) {
 		}
 	case "by rule":
 		d.Spans[d.add(root, at, internal, "risky", t, end)].ByRule = true
+	case "sampled":
+		d.add(root, d.anyInstance(), internal, "risky", t, end)
+	case "sampled, slow": // no single span is long
+		d.add(root, d.anyInstance(), internal, "internal", end+2.9, end+3)
+	case "sampled, then failing":
+		d.add(root, at, internal, "risky", t, end)
+		later := end + 5 + 15*d.random.Float64()
+		d.fail(d.add(root, at, internal, "internal", later-0.1, later))
 	case "slow leaf": // the callee's SDK takes its full 5 s
 		d.fail(root)
 		d.add(d.add(root, at, client, "call", t, end), d.anyInstance(), server, "server", t, end+5)

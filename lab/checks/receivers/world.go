@@ -220,6 +220,10 @@ func (w *World) settingFlags() (flags []string) {
 	if w.Counts {
 		flags = append(flags, "--span-metrics")
 	}
+	if w.Samples {
+		check(os.WriteFile("/run/policies.yaml", []byte(policies), 0o644))
+		flags = append(flags, "--policies", "/run/policies.yaml")
+	}
 	if w.EdgeNamed {
 		flags = append(flags, "--silent-peer", fmt.Sprint("service-", edge))
 	}
@@ -467,7 +471,7 @@ func (w *World) settle() {
 		open, absent := 0, 0
 		w.note(func(r *Record) {
 			seen, out := map[uint64]bool{}, map[ID]bool{}
-			for _, o := range slices.Concat(r.Followed, r.FollowedLate) {
+			for _, o := range slices.Concat(r.Followed, r.FollowedLate, r.Sampled) {
 				for _, sum := range o.Sums {
 					seen[sum], out[o.ID] = true, true
 				}
@@ -519,6 +523,9 @@ func play(program string, s Scenario, seed uint64, folder string) int {
 		go w.servePage()
 		go w.watchPage()
 	}
+	if w.Samples {
+		go w.follow("sampled-follower", &r.Sampled, "--class", "sampled")
+	}
 	go w.follow("follower", &r.Followed)
 	go w.follow("late-follower", &r.FollowedLate, "--late")
 	for _, ask := range []func(){w.show, w.resume, func() { w.readAnew(false) }} {
@@ -554,6 +561,12 @@ func play(program string, s Scenario, seed uint64, folder string) int {
 	late, _, err := w.cat("--late")
 	if err != nil {
 		w.incident("R9", "`etg cat --late` failed", err.Error())
+	}
+	if w.Samples {
+		sampled, _, _ := w.cat("--class", "sampled")
+		for _, o := range sampled {
+			r.SampledRead = append(r.SampledRead, o.digest())
+		}
 	}
 	parts, _ := w.sizes(".pa")
 	if os.Getenv("KEEP_STORE") != "" {
