@@ -92,7 +92,8 @@ class Judge:
                 self.broken("S7", "what retention has kept is not the end of what was followed")
         self.output, self.late = self.traces(self.data), self.traces(late)
         self.marks = {id: why for id, why in re.findall(r"trace (\w+) is possibly incomplete(.*)", warnings)}
-        self.flagged = set(self.marks)
+        self.flagged, self.expired = set(self.marks), {id for id, why in self.marks.items() if "hold ran out" in why}
+        self.late_flagged = set(re.findall(r"trace (\w+) is possibly incomplete: it lies near a gap", record["logs"]["cat-late"] if c.retain else record["final_late"][2]))
         self.take_off_skips()
         self.called_complete = set(re.findall(r"^trace (\w+) .*\n.*Complete as far as", record["drawn"].decode(errors="replace"), re.M))
         self.by_id, self.late_by_id = {}, defaultdict(list)
@@ -404,7 +405,7 @@ class Judge:
                 if "etg-piece" in headers and "etg-last-piece" not in headers:
                     continue
                 is_late = "etg-late" in headers
-                if not is_late and ("etg-possibly-incomplete" in headers) != (id in self.flagged):
+                if not is_late and ("etg-possibly-incomplete" in headers, b"hold_expired" in headers.get("etg-reasons", b"")) != (id in self.flagged, id in self.expired):
                     self.broken("S31", f"its headers {headers} differ from cat's mark", id)
                 if is_late and id in self.by_id and id not in got[False] and not self.may_lose("export-kafka"):
                     self.broken("S31", "a late record comes before its trace", id)
@@ -422,18 +423,18 @@ class Judge:
     def otlp(self):
         if not {"http", "grpc"} & set(self.c.readers):
             return
-        got, flagged = {}, set()
+        got, flagged, expired = {}, set(), set()
         for trace, id, resource, scope, span in (it for request in self.record["received"] for it in otlp.spans_of(request)):
             got[trace, id] = span
             b"etg.possibly_incomplete" in resource and flagged.add((trace, id))
+            b"hold_expired" in resource and expired.add((trace, id))
         stored = {(trace.zfill(32), id): body for it in self.output + self.late for trace, id, body in it}
         if missing := [] if self.may_lose("export-otlp") else sorted(stored.keys() - got.keys()):
             self.broken("S32", f"{len(missing)} spans were never delivered, such as {missing[0]}")
         if wrong := [key for key, it in got.items() if key not in stored or self.is_framed and not stored[key].endswith(it)]:
             self.broken("S32", f"{len(wrong)} delivered spans are not in the store, such as {wrong[0]}")
         keys = lambda traces, ids: {(trace.zfill(32), id) for it in traces for trace, id, _ in it if trace in ids}
-        late_marks = set(re.findall(r"trace (\w+) is possibly incomplete", self.record["logs"]["cat-late"] if self.c.retain else self.record["final_late"][2]))  # a late record has marks of its own
-        if wrong := (flagged ^ keys(self.output, self.flagged)) & got.keys() - keys(self.late, late_marks | self.flagged):
+        if wrong := (flagged ^ keys(self.output, self.flagged) | expired ^ keys(self.output, self.expired)) & got.keys() - keys(self.late, self.late_flagged | self.flagged):
             self.broken("S32", f"{len(wrong)} spans are marked otherwise than by cat, such as {min(wrong)}")
         self.facts["delivered"] = len(got)
 
@@ -452,7 +453,7 @@ class Judge:
                     self.broken("S34", text, id)
                 elif "till arriving" in warnings and Counter(spans) - inside:
                     self.broken("S34", "it was output without a span that it had while still arriving: " + text, id)
-                elif is_last and ("ossibly incomplete" in warnings) != (id in self.flagged):
+                elif is_last and (("ossibly incomplete" in warnings) != (id in self.flagged | self.late_flagged) or id in self.expired and "hold ran out" not in warnings):
                     self.broken("S34", "its warnings differ from cat's: " + text, id)
             elif is_last or status not in (0, 404, 503):
                 self.broken("S34", text, id)
