@@ -367,12 +367,12 @@ class Rig:
             Node(self, "cat-checkpoint", "resumer", cat + ["--checkpoint", f"{c.folder}/checkpoint"], reader=self.follower("checkpoint"))
         for n in range(2 * ("kafka" in c.readers)):
             Node(self, f"export-kafka-{n}", "exporter", [c.etg, "export", "kafka", "--store", self.store, "--to", f"kafka://{c.bootstrap}/errors", "--format", c.input,
-                                                         "--record-size", c.record_size, "--takeover", "3s", "--timeout", "10s"])
+                                                         "--record-size", c.record_size, "--takeover", "3s", "--timeout", "10s", *c.shares])
         if "http" in c.readers or "grpc" in c.readers:
             self.serve_otlp()
             for n in range(c.otlp_exporters):
                 Node(self, f"export-otlp-{n}", "exporter", [c.etg, "export", "otlp", "--store", self.store, "--to", f"http://127.0.0.1:{SINK}", "--timeout", "5s",
-                                                            "--protocol", "http" if "http" in c.readers else "grpc"])
+                                                            "--protocol", "http" if "http" in c.readers else "grpc", *c.shares])
         if "query" in c.readers:
             Node(self, "query", "query", [c.etg, "query", "--store", self.store, "--listen", f"127.0.0.1:{QUERY}", "--index", f"{c.folder}/index", "--memory", "256MiB"], QUERY, 256 << 20)
             self.background(self.probe)

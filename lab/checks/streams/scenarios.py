@@ -8,7 +8,7 @@ DEFAULTS = dict(
     streams=6, collectors=6, assemblers=3, memory="64MiB", reach=20000, reach_time=0, spread=0, lookback=14, hold=12, rule=False, retain=[],
     rate=40_000, one_in=200, bursts=[(20, 28), (50, 55)], lulls=[], stalls=0, kinds={"plain": 10, "edge": 3, "healthy": 3, "copies": 1}, rare={"wide": 15, "many": 15},
     seconds=70, calm=5, backlog=0, patience=90, faults=[], overlap=3, gap=(0.5, 5), longest=18, choices={}, trim=False, script=None, afterwards=None,
-    readers=[], otlp_exporters=1, backend_fails=0, backend_delay=0, forward=False, record_size="1MB", verify=True, repair=0, fault_wait=0, strict=False, cores=2)
+    readers=[], otlp_exporters=1, shares=[], backend_fails=0, backend_delay=0, forward=False, record_size="1MB", verify=True, repair=0, fault_wait=0, strict=False, cores=2)
 
 NODES = [f"{how} {role}" for how in ("kill", "pause", "cut") for role in ("collector", "collector", "assembler", "leader")] + ["drain collector", "drain leader"]
 PARTITIONS = ["split assemblers", "blind assemblers"]
@@ -222,6 +222,8 @@ SCENARIOS = {
     "replication-stalls": dict(LINES, kafka=True, brokers=3, rate=4000, one_in=20, rare={}, bursts=[], faults=["lag broker"], overlap=1, gap=(8, 10), seconds=25, cores=4),
     "kafka-compacted": dict(LINES, **KAFKA, rate=2000, script=compaction, seconds=20),
     "exporters": dict(OTLP, brokers=1, faults=READERS + ["pause broker", "kill broker", "kill leader", "fail backend", "fail backend", "damage parts", "damage parts"], gap=(0.2, 2), readers=EVERY_READER, record_size="100kB", otlp_exporters=2, cores=3),
+    "exporters-shared": dict(OTLP, brokers=1, shares=["--shares", "4"], faults=READERS[:2] * 2 + ["pause exporter", "cut exporter", "drain exporter"] * 2 + ["pause broker", "kill broker", "kill everything", "fail backend"],
+                             gap=(0.2, 2), readers=["kafka", "grpc"], record_size="100kB", otlp_exporters=3, backend_fails=0.1, cores=3),
     # The kinds of request and fault behind the known failures, and where the documents promise less than the brief
     "slow-streams": dict(rate=6000, seconds=15, bursts=[], rare={}, strict=True, cores=1),
     "never-comes": dict(OTLP, rate=2000, one_in=20, kinds={"never": 1}, rare={}, seconds=10, strict=True, cores=1),
