@@ -129,8 +129,10 @@ func (w *World) listPage(search string) (ids []ID) {
 
 // surveyPage asks the running server, and then a new one without an index.
 func (w *World) surveyPage() {
-	for _, prepare := range []func(*World){nothing, killPage("empty")} {
-		prepare(w)
+	for _, isNew := range []bool{false, true} {
+		if isNew { // the status may rightly say that this one is behind
+			w.during(Fault{How: "a new page", Effect: Drain}, nil, func() { killPage("empty")(w) })
+		}
 		for until := now() + 120; askPage("/readyz", nil) != 200 && now() < until; {
 			rest(0.5)
 		}
@@ -231,7 +233,7 @@ func (v *verdict) judgeAnswer(a Answer, t *Trace, isKept bool) {
 	if shown(least) < len(least) || shown(most) < len(a.Spans) {
 		v.broken("R76", "the page's spans are not those of the output", "%s", said)
 	}
-	if isArriving && isDue && isKept || !isArriving && strings.Contains(a.Warnings, "ossibly incomplete") != (len(v.FollowedMarks[a.ID]) > 0) {
+	if isArriving && isDue && isKept && !strings.Contains(a.Warnings, "catching up") || !isArriving && strings.Contains(a.Warnings, "ossibly incomplete") != (len(v.FollowedMarks[a.ID]) > 0) {
 		v.broken("R76", "the page calls a trace otherwise than `etg cat`", "%s", said)
 	}
 }

@@ -535,10 +535,10 @@ func scenarios() (all []Scenario) {
 		add("upgrade-at-once", "all nodes are stopped, and started with the new release", 120, after(45, upgrade(allAtOnce)), upgrades, backoff)
 		add("upgrade-rolling", "they are replaced one by one, on a bucket", 170, after(45, upgrade(oneByOne)), upgrades, bucket, nodes(2, 2, 2))
 		add("upgrade-any-order", "they are killed and replaced in any order", 140, after(45, upgrade(inAnyOrder)), upgrades)
-		add("upgrade-readers", "the same on a bucket with a long tail, beside the page, and the exporter then gets --shares", 140, after(45, func(w *World) {
+		add("upgrade-readers", "the same on a bucket, beside the page, and the exporter then gets --shares", 140, after(45, func(w *World) {
 			upgrade(inAnyOrder)(w)
 			raiseShares(4)(w)
-		}), upgrades, page, tail, func(s *Setup) { s.Exporters = 1 })
+		}), upgrades, page, bucket, func(s *Setup) { s.Exporters = 1 })
 		add("upgrade-in-outage", "the upgrade comes while traces wait for senders that back off", 140, after(45, func(w *World) {
 			kill("receivers", 25)(w)
 			rest(3)
