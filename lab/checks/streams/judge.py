@@ -388,18 +388,19 @@ class Judge:
             return
         c, got = self.c, {False: defaultdict(list), True: defaultdict(list)}
         for partition, records in enumerate(self.record["consumed"]):
-            fragments, pieces, count, open_key = [], [], 0, None
+            fragments, begun, open_key = defaultdict(list), defaultdict(list), None
             for key, value, headers in records:
                 id = key.decode()
                 if murmur2(key) % 3 != partition or open_key not in (None, key):
                     self.broken("S31", "is in the wrong partition, or comes between the pieces of another", id)
                 open_key = key
                 if "etg-fragment" in headers:
-                    fragments.append(value)
+                    fragments[key].append(value)
                     if len(set(headers["etg-fragment"].split(b"/"))) > 1:
                         continue
-                    value, fragments = b"".join(fragments), []
-                pieces, count = pieces + parse(c, value.rstrip(b"\n").split(b"\n") if c.input == "lines" else [value]), count + 1
+                    value = b"".join(fragments.pop(key))
+                begun[key].append(parse(c, value.rstrip(b"\n").split(b"\n") if c.input == "lines" else [value]))
+                count = len(begun[key])
                 if int(headers.get("etg-piece", 1)) != count:
                     self.broken("S31", f"piece {headers.get('etg-piece')} comes as number {count}", id)
                 if "etg-piece" in headers and "etg-last-piece" not in headers:
@@ -409,8 +410,8 @@ class Judge:
                     self.broken("S31", f"its headers {headers} differ from cat's mark", id)
                 if is_late and id in self.by_id and id not in got[False] and not self.may_lose("export-kafka"):
                     self.broken("S31", "a late record comes before its trace", id)
-                got[is_late][id].append(pieces)
-                pieces, count, open_key = [], 0, None
+                got[is_late][id].append(sum(begun.pop(key), []))
+                open_key = None
         for id in self.by_id.keys() | got[False].keys():
             if got[False][id] != [self.by_id.get(id)] and (got[False][id] or not self.may_lose("export-kafka")):
                 self.broken("S33" if c.retain and not got[False][id] else "S30", f"consumed {[len(it) for it in got[False][id]]} spans, for {len(self.by_id.get(id, []))} in the store", id)
