@@ -386,13 +386,14 @@ class Judge:
     def kafka(self):
         if "consumed" not in self.record:
             return
-        c, got = self.c, {False: defaultdict(list), True: defaultdict(list)}
+        c, got, between = self.c, {False: defaultdict(list), True: defaultdict(list)}, []
         for partition, records in enumerate(self.record["consumed"]):
             fragments, begun, open_key = defaultdict(list), defaultdict(list), None
             for key, value, headers in records:
                 id = key.decode()
-                if murmur2(key) % 3 != partition or open_key not in (None, key):
-                    self.broken("S31", "is in the wrong partition, or comes between the pieces of another", id)
+                if murmur2(key) % 3 != partition:
+                    self.broken("S31", "is in the wrong partition", id)
+                between += [id] * (open_key not in (None, key))
                 open_key = key
                 if "etg-fragment" in headers:
                     fragments[key].append(value)
@@ -412,6 +413,8 @@ class Judge:
                     self.broken("S31", "a late record comes before its trace", id)
                 got[is_late][id].append(sum(begun.pop(key), []))
                 open_key = None
+        if between:  # as one finding, so that it hides no other
+            self.broken("S31", f"records come between the pieces of another trace: {len(between)}, such as {between[0]}")
         for id in self.by_id.keys() | got[False].keys():
             if got[False][id] != [self.by_id.get(id)] and (got[False][id] or not self.may_lose("export-kafka")):
                 self.broken("S33" if c.retain and not got[False][id] else "S30", f"consumed {[len(it) for it in got[False][id]]} spans, for {len(self.by_id.get(id, []))} in the store", id)
