@@ -739,6 +739,7 @@ The commit is "Count all spans before sampling, as the spanmetrics connector doe
 
 In "Date a connection's failure by when it was found", the outside scenarios `rolling-restart-balanced`, `resize-folder-balanced` and `resize-bucket-balanced` got the balancer of `rolling-balancer`, which learns of `/readyz` 4.5 s late.
 They declared `--balanced`, but their senders connected to a draining receiver again for as long as it listened, which its log showed in each run. The judge is unchanged, and still demands 10 s and no mark.
+An independent reading accepted that. [The checks' review](../lab/checks/REVIEW.md#changes-for-the-new-data-path) lists the rules of the outside judges that were replaced at the same time.
 The scenarios without the declaration keep those senders.
 
 The excuses for bugs 621 and 622 are gone from `lab/checks/expected-failures.txt`.

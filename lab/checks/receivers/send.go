@@ -29,7 +29,6 @@ type instance struct {
 	skew, timer  float64
 	grpc, gzip   bool
 	place        int
-	service      int
 	batch, alone []pending
 	sync.Mutex
 	link *link
@@ -87,7 +86,7 @@ func (w *World) connect(at *instance, failed *Node) *link {
 		time.AfterFunc(11*time.Second, old.transport.CloseIdleConnections)
 	}
 	l := &link{to: w.pick(at.place, failed), since: now(), secure: w.TLS, transport: &http.Transport{Protocols: &http.Protocols{}, MaxIdleConnsPerHost: 1}}
-	if (w.Lag > 0 || w.Declared == "--balanced") && !w.failsOver() { // the balancer chooses anew for each connection
+	if w.Lag > 0 && !w.failsOver() { // the balancer chooses anew for each connection
 		l.transport.DialContext = func(limited context.Context, network, _ string) (net.Conn, error) {
 			return new(net.Dialer).DialContext(limited, network, w.pick(at.place, nil).address)
 		}
