@@ -3,7 +3,7 @@
 **Status:** open
 
 **How it showed.** Within a second of the first new assembler or receiver, every node of 8895fbfb exited, receivers too. That release had promised that later ones could be rolled out one node at a time.
-If a receiver came first, old assemblers halted with "a damaged or missing segment", and the status advised `etg accept-gap`. Every trace was whole, as the senders retried. An SDK gives up after 10 s.
+If a receiver came first, old assemblers halted with "a damaged or missing segment", and the status advised `etg accept-gap`. Those of c4ec0c4 halt too. Every trace was whole, as the senders retried. An SDK gives up after 10 s.
 
 **Cause.** The first new writer raises the store to version 12, and nodes of version 11 exit when they see that. They cannot call new nodes either.
 
