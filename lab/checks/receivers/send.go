@@ -29,6 +29,7 @@ type instance struct {
 	skew, timer  float64
 	grpc, gzip   bool
 	place        int
+	service      int
 	batch, alone []pending
 	sync.Mutex
 	link *link
