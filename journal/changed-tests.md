@@ -634,6 +634,11 @@ In "Check declared senders, exporters and upgrades from outside".
 - Under `--sender-retry`, the judge of receivers does not demand `receiver_outage` for one lost receiver. R65 forbids that mark instead, and allows a wait of only the declared time. No earlier scenario declares it.
 - `lab/checks/run` exits with 0 if all that breaks is in `expected-failures.txt`. The three checks still report each of those as broken. A script may take 1,200 s instead of 900, for the new cut of 720 s.
 
+## A mark for spans that are known to be lost
+
+"Mark a trace whose lost spans a retried root had hidden" lets `other_marks_are_truthful` accept `began_before_lookback` in one more case: the trace lacks a span that entered over a lookback before its error.
+The checker went only by the spans that the trace has, and so demanded that a trace whose root was delivered late be partial without a mark ([bug 620](bugs/620-copy-hides-the-lookback.md)). A whole trace gets no new excuse.
+
 ## An independent reading of all changes since c4ec0c4
 
 It covered the sections from "The chart's small defaults" on, and the differences in the checkers, generators, judges, frozen scenarios, known failures, planted bugs and guarantees. It ran nothing.

@@ -889,6 +889,8 @@ for name in excuse-needs-no-confirming new-table-counts-as-exhaustive \
     quiet-failures-speak-for-busy-times thin-sample-counts-as-exhaustive; do
     plant $name '' 'picker.may_miss_spans()' 'false'
 done
+file=assembler/src/table/examining.rs
+plant expired-postings-are-not-looked-up enters_again_or_late 'findings.has_old_start' 'false'
 file=assembler/src/table/rare.rs
 plant an-example-gets-one-look far_from_its_call 'look.is_first' 'false'
 

@@ -1,6 +1,6 @@
 # 620. A root that is sent again hides that its trace began before the lookback
 
-**Status:** open
+**Status:** fixed
 
 **How it showed.** With `--lookback 20s` and a log that holds less, errors came 30 s after their other spans, and a fifth of all requests were sent again up to 20 s later.
 Of 9,258 failing traces, 38 had their root and their error, lacked other acknowledged spans, and had no mark. At c4ec0c4 it was 21 of 9,212. With a roomy log and 2% of copies, none did.
@@ -8,6 +8,24 @@ Of 9,258 failing traces, 38 had their root and their error, lacked other acknowl
 **Cause.** Not traced to the end. In the 14 traces that were looked at, the root was a copy that entered within the lookback, after the first request had left it.
 `began_before_lookback` goes by when a span entered, so as to compare no clocks, and `lookback_shortened` is not given either. Some of them also waited out the hold for a callee, and still had no `hold_expired`.
 
-**What may fix it.** The copy looks like a prompt root on a slow clock ([bug 62](62-needless-marks.md)). A filter of the trace IDs that have left the lookback would tell them apart. Nothing has been tried.
+**Options.** The copy looks like a prompt root on a slow clock ([bug 62](62-needless-marks.md)).
 
-**Test.** `lab/checks/receivers/run target/release/etg copy-beyond-small-log` breaks R20.
+| Option | Why not |
+|---|---|
+| Mark every trace with a span that is old by its clock, up to the senders' patience | It marks whole traces for any clock that is behind by a few seconds to an hour |
+| Search twice the lookback for every row | It doubles the filters that every search goes through, and those are the first thing to outgrow an assembler's memory |
+| Note in the postings, when a copy is listed, that the trace is older | Only requests that are 30 s old are recognised then, and a slow clock makes all of its requests so |
+
+**Fix.** Postings outlive the lookback: by five minutes, which is how long a Collector retries, but by at least one lookback and at most four. The plans say which are kept. A trace that is about to be released
+without a mark, and has a span that began before the forgotten spans ended, is looked up in them. It is marked `began_before_lookback` only if some block has a span of it that it lacks. That covers a root that
+comes late for the first time too. Such a trace no longer teaches that its missing spans never come. A table that has lost those postings lists their blocks again, and marks `lookback_shortened` if they are gone.
+
+The first version of that stalled for good if retention had deleted those plans, which a seed found.
+
+**Not covered.** A request that is retried for longer than the postings last, and a copy from a host whose clock is ahead by more than the trace lies beyond the lookback.
+
+The outside check still finds some of these traces waiting for up to 11.5 s (16 of 9,267). They are marked. They seem to await a callee whose span has left the lookback, until that peer is excused.
+
+**Cost.** The saved postings take twice the room. A window with a trace that seems old makes one more lookup.
+
+**Tests.** `cargo test -p etg-sim --test scripted enters_again_or_late`, and `lab/checks/receivers/run target/release/etg copy-beyond-small-log`.

@@ -232,6 +232,12 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | 620 | [A root that is sent again hides that its trace began before the lookback](620-copy-hides-the-lookback.md) | open |
 | 621 | [Waits chain after receiver faults that no planner saw](621-waits-chain-after-an-unwatched-fault.md) | fixed |
 | 622 | [Traces wait long for senders that have moved on](622-long-waits-for-senders-that-have-moved.md) | fixed |
+| 620 | [A root that is sent again hides that its trace began before the lookback](620-copy-hides-the-lookback.md) | fixed |
+| 621 | [Waits chain after receiver faults that no planner saw](621-waits-chain-after-an-unwatched-fault.md) | open |
+| 622 | [Traces wait long for senders that have moved on](622-long-waits-for-senders-that-have-moved.md) | open |
+| 650 | [Refusals in the first 2 s after a long failure are not waited for](650-refusals-just-after-a-failure.md) | open |
+| 651 | [A refusal after a long outage is not waited for long enough](651-refusal-after-a-long-outage.md) | open |
+| 652 | [A webhook is sometimes not told that an incident has ended](652-resolution-is-not-told.md) | fixed |
 | 650 | [Refusals in the first 2 s after a long failure are not waited for](650-refusals-just-after-a-failure.md) | fixed |
 | 651 | [A refusal after a long outage is not waited for long enough](651-refusal-after-a-long-outage.md) | fixed |
 | 652 | [A webhook is sometimes not told that an incident has ended](652-resolution-is-not-told.md) | fixed |

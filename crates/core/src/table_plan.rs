@@ -37,6 +37,9 @@ pub struct TablePlan {
     pub searches_from: LogicalTime,
     /// No trace that is not released yet has a lookback that starts before this time.
     pub remembers_from: LogicalTime,
+    /// Which postings from before that time are still kept.
+    #[serde(default, skip_serializing_if = "ExpiredPostings::is_none")]
+    pub expired_postings: ExpiredPostings,
     /// When the newest span ended that entered before `looks_back_from`, in milliseconds on its host's clock.
     /// A trace that began before that may have had spans which can no longer be found.
     pub forgotten_until_millis: u64,
@@ -74,6 +77,43 @@ pub struct TablePlan {
     /// The senders for which only their own traces wait.
     #[serde(default, skip_serializing_if = "Exposures::is_empty")]
     pub exposures: Exposures,
+}
+
+/// Postings outlive the lookback, so that a trace which has lost spans to it can be marked even if the spans that it has
+/// all entered recently, as the copy in a retried request does.
+///
+/// Each element is the [`TablePlan::remembers_from`] and the [`first_plan_needed`](crate::Plan::first_plan_needed) of an
+/// earlier plan, oldest first. Plans before version 12 have none.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExpiredPostings(Vec<(LogicalTime, WindowId)>);
+
+impl ExpiredPostings {
+    /// For so long an OpenTelemetry Collector retries a request by default.
+    const RETRY_MILLIS: u64 = 300_000;
+    /// The time for which they are kept moves on in so many steps.
+    const STEPS: u64 = 8;
+
+    fn is_none(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// The first window whose postings are kept.
+    pub fn kept_from(&self) -> Option<WindowId> {
+        self.0.first().map(|it| it.1)
+    }
+
+    /// The value for the next plan, whose lookback of `lookback_millis` starts at `start`. Expired postings are kept for as long
+    /// as a sender retries, but for at least one lookback and at most four.
+    #[must_use]
+    pub fn next(&self, start: (LogicalTime, WindowId), lookback_millis: u64) -> Self {
+        let millis = Self::RETRY_MILLIS.clamp(lookback_millis, lookback_millis.saturating_mul(4));
+        let mut starts = self.0.clone();
+        if starts.last().is_none_or(|last| start.0.since(last.0) > millis / Self::STEPS) {
+            starts.push(start);
+        }
+        let old = starts.partition_point(|it| it.0.plus(millis) <= start.0);
+        Self(starts.split_off(old.saturating_sub(1)))
+    }
 }
 
 /// A division of all traces into shards, by their keys.

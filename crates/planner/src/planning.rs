@@ -256,6 +256,9 @@ impl Planner {
         table.unowned_from = table.unowned_from.max(self.first_plan_for(&windows.start()));
         let first_plan_needed = first_plan_needed.min(table.pending_from).min(table.unowned_from);
         table.records_from = table.records_from.max(self.expired_below.min(first_plan_needed));
+        let lookback = plan.settings.bounds.behind().millis.unwrap_or(0);
+        table.expired_postings =
+            table.expired_postings.next((table.remembers_from, first_plan_needed), lookback);
         let shards = if has_parts { table.sharding.count } else { 0 };
         let plan = Plan { first_plan_needed, shards, reads_from, ..plan };
         self.learner.fill(&mut table, &plan);

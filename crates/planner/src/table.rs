@@ -141,6 +141,7 @@ impl Planner {
             looks_back_from,
             searches_from,
             remembers_from,
+            expired_postings: last.expired_postings,
             forgotten_until_millis: forgotten.fold(last.forgotten_until_millis, Ord::max),
             indexed_at_millis: indexed_at.max().unwrap_or(last.indexed_at_millis),
             kept_millis: affordable_from.map(|from| self.cuts.indexed_until.logical.since(from)),

@@ -13,7 +13,7 @@ use etg_table::{
     BlockId, Class, IndexKind, NextStep, Record, SnapshotAllowance, Window, late_span_key,
 };
 
-use super::examining::{Due, Examiner};
+use super::examining::{Due, Examiner, Fate};
 use super::rows::Kept;
 use super::wanted::Wanted;
 use super::{Table, table_of, verdicts_of, window_of};
@@ -66,8 +66,12 @@ impl<'a> Table<'a> {
             self.pull_ahead(&window, &mut batch, &mut allowance).await?;
             self.find_superseded(plan, &mut batch).await?;
             let copies = self.late_copies(plan, &batch).await?;
-            for due in batch {
-                self.conclude(&window, due, &copies, &mut examiner).await?;
+            for place in 0..batch.len() {
+                while self.conclude(&window, batch[place], &copies, &mut examiner).await?
+                    == Fate::MayHaveExpired
+                {
+                    self.find_expired(plan, &mut batch[place..]).await?;
+                }
                 steps += 64;
                 yield_now_and_then(&mut steps).await;
             }
@@ -116,6 +120,7 @@ impl<'a> Table<'a> {
             is_error_new,
             is_chosen: false,
             was_sampled: false,
+            expired: None,
             draw,
         }))
     }
@@ -238,7 +243,7 @@ impl<'a> Table<'a> {
         due: Due,
         copies: &BTreeSet<TraceKey>,
         examiner: &mut Examiner<'_, 'a>,
-    ) -> Result<(), CallError> {
+    ) -> Result<Fate, CallError> {
         let mut kept =
             self.rows.remove(due.key, due.id).map_err(SpillError::from)?.expect("it was touched");
         let Some(pending) = kept.row.as_pending().cloned() else {
@@ -248,19 +253,24 @@ impl<'a> Table<'a> {
                 window.table,
                 Needs::of(window.table),
             );
-            return examiner.write_late(&self.spans, due, &kept, copies, &mut self.tallies).await;
+            examiner.write_late(&self.spans, due, &kept, copies, &mut self.tallies).await?;
+            return Ok(Fate::Written);
         };
         let origin = self.origins[&pending.since].0;
         examiner.near_gap =
             self.nearness.doubts(&self.gaps, window.plan, window.table, origin.needs);
-        if examiner.decide(&self.spans, &origin, due, &mut kept, &mut self.tallies).await? {
+        let fate = examiner.decide(&self.spans, &origin, due, &mut kept, &mut self.tallies).await?;
+        if fate == Fate::Written {
             self.forget_pending(&pending);
-            return Ok(());
+            return Ok(fate);
         }
-        if kept.row.lacks_snapshot(window) {
-            self.holds.set_unshown(pending.first_error, Some(0));
+        if fate == Fate::Held {
+            if kept.row.lacks_snapshot(window) {
+                self.holds.set_unshown(pending.first_error, Some(0));
+            }
+            kept.spans_ahead = Default::default();
         }
-        kept.spans_ahead = Default::default();
-        Ok(self.rows.insert(due.key, kept).map_err(SpillError::from)?)
+        self.rows.insert(due.key, kept).map_err(SpillError::from)?;
+        Ok(fate)
     }
 }

@@ -45,6 +45,17 @@ pub struct Due {
     pub draw: Draw,
     /// It was output as a sampled trace within the lookback.
     pub was_sampled: bool,
+    /// Its marks for spans that have [expired](super::expired), once that was looked up.
+    pub expired: Option<Doubts>,
+}
+
+/// What has become of a row that was [due](Due).
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Fate {
+    Written,
+    Held,
+    /// Nothing yet, as [`Due::expired`] must be known first.
+    MayHaveExpired,
 }
 
 /// Up to version 11, a part takes no further snapshot once their spans have this size.
@@ -130,18 +141,18 @@ impl<'p, 'a> Examiner<'p, 'a> {
         self.part.write_in_background();
     }
 
-    /// Decides on a pending row, and writes what follows from that. Returns whether the trace is released.
+    /// Decides on a pending row, and writes what follows from that.
     pub async fn decide(
         &mut self,
         spans: &Spans,
         origin: &Origin,
-        Due { key, id, is_chosen, draw, was_sampled, .. }: Due,
+        Due { key, id, is_chosen, draw, was_sampled, expired, .. }: Due,
         kept: &mut Kept,
         tallies: &mut Tallies,
-    ) -> Result<bool, CallError> {
+    ) -> Result<Fate, CallError> {
         let (window, number) = (self.window, self.window.plan.window);
         if !is_chosen && kept.row.next_step(window) == NextStep::Wait {
-            return Ok(false);
+            return Ok(Fate::Held);
         }
         let mut survey = Survey::new(self.format, &kept.row, (window, origin, self.verdicts));
         let is_large = !self.read_small(spans, kept, |_| true)?;
@@ -156,7 +167,12 @@ impl<'p, 'a> Examiner<'p, 'a> {
             survey.finish();
         let findings = Findings { is_large, ..findings };
         match kept.row.decide(window, &findings, is_chosen) {
-            Decision::Release(doubts) => {
+            Decision::Release(mut doubts) => {
+                let can_look_up = window.table.expired_postings.kept_from().is_some();
+                if can_look_up && findings.has_old_start && doubts.and(self.near_gap).is_empty() {
+                    let Some(expired) = expired else { return Ok(Fate::MayHaveExpired) };
+                    doubts = expired;
+                }
                 let verdict = self.verdict(spans, key, kept, is_large).await?;
                 // A trace that may have lost spans in some other way does not show that they never come.
                 // Nor does a sampled one, or a policy could cut the holds of error traces short.
@@ -172,7 +188,7 @@ impl<'p, 'a> Examiner<'p, 'a> {
                 }
                 let notes = TraceNotes { is_open_ended, supersedes: was_sampled, ..verdict };
                 self.release(spans, (key, kept, is_large), (doubts, notes), &lacks).await?;
-                return Ok(true);
+                return Ok(Fate::Written);
             }
             Decision::Show if kept.row.class() == Class::Sampled => {}
             Decision::Show
@@ -189,7 +205,7 @@ impl<'p, 'a> Examiner<'p, 'a> {
             }
             Decision::Show | Decision::Hold => {}
         }
-        Ok(false)
+        Ok(Fate::Held)
     }
 
     /// What the sampling policies say of the trace of `kept`. Its spans are buffered, unless they `are_large`.

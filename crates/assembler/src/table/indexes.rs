@@ -68,6 +68,8 @@ pub struct State {
     /// The stored files answer for the windows before this one.
     pub stored_below: WindowId,
     pub files: Vec<Arc<File>>,
+    /// The files have all postings from this window on.
+    pub postings_from: WindowId,
     /// See [`TableCheckpoint::unknown_before`].
     pub unknown_before: (LogicalTime, WindowId),
     /// Counts the checkpoints and parts of other assemblers that have taken the place of this table's. Those may have saved other rows than
@@ -174,6 +176,7 @@ impl Indexes {
         let (unknown_before, arena, local) =
             (checkpoint.unknown_before, Arena::new(memory_bytes), VecDeque::new());
         let state = Mutex::new(State {
+            postings_from: checkpoint.postings_from,
             checkpoint,
             stored_below,
             files,

@@ -17,6 +17,7 @@ mod compacting;
 mod copies;
 mod deciding;
 mod examining;
+mod expired;
 mod held;
 mod holds;
 mod indexes;

@@ -372,7 +372,11 @@ impl Indexes {
         };
         let below = checkpoints().map(|it| it.below).fold(plan.window, Ord::min);
         // Only a repair can be of so old a window that the files have let go of what it needs.
-        let has_postings = checkpoints().all(|it| it.postings_from <= plan.first_plan_needed);
+        let postings_from = checkpoints().map(|it| it.postings_from).max().unwrap_or_default();
+        let has_postings = postings_from <= plan.first_plan_needed;
+        let has_expired =
+            has_postings && below >= plan.first_plan_needed.min(table_of(plan).follows);
+        state.postings_from = if has_expired { postings_from } else { plan.first_plan_needed };
         let has_records = checkpoints().all(|it| it.records_from <= table_of(plan).records_from);
         state.unknown_before = checkpoints().map(|it| it.unknown_before).max().unwrap_or_default();
         for (folder, checkpoint) in &earlier {

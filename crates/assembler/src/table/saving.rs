@@ -63,17 +63,26 @@ impl Saver<'_> {
 
     /// Makes a checkpoint, or adopts the one that another assembler has made instead.
     pub async fn save(&self) -> Result<(), CallError> {
-        let (previous, mut files, unknown_before, epoch) = {
+        let (previous, mut files, unknown_before, epoch, postings_from) = {
             let state = self.indexes.state.lock().unwrap();
-            (state.checkpoint.clone(), state.files.clone(), state.unknown_before, state.epoch)
+            (
+                state.checkpoint.clone(),
+                state.files.clone(),
+                state.unknown_before,
+                state.epoch,
+                state.postings_from,
+            )
         };
         let pulls_from = Some(self.rows.pulls_from).filter(|_| self.rows.epoch == epoch);
+        let expired_from = table_of(self.earlier).expired_postings.kept_from();
         let mut next = TableCheckpoint {
             version: self.plan.version,
             number: previous.number + 1,
             below: self.plan.window.next(),
             saved_until: self.plan.indexed_until,
-            postings_from: self.earlier.first_plan_needed.max(previous.postings_from),
+            postings_from: expired_from
+                .unwrap_or(self.earlier.first_plan_needed)
+                .max(postings_from),
             records_from: table_of(self.earlier).records_from.max(previous.records_from),
             rows_from: table_of(self.earlier).pending_from.max(previous.rows_from),
             pulls_from: pulls_from.unwrap_or_default().max(previous.pulls_from),
@@ -144,6 +153,7 @@ impl Saver<'_> {
         });
         state.files = listed.chain(later.cloned()).collect();
         state.unknown_before = state.unknown_before.max(checkpoint.unknown_before);
+        state.postings_from = checkpoint.postings_from;
         (state.stored_below, state.checkpoint) = (checkpoint.below, checkpoint);
     }
 

@@ -49,7 +49,7 @@ impl Found<'_> {
 }
 
 /// Calls `take` for those postings in `value` whose blocks one of `windows` lists.
-fn for_each_posting(
+pub fn for_each_posting(
     value: &[u8],
     windows: &Range<WindowId>,
     mut take: impl FnMut(Posting),
@@ -64,7 +64,7 @@ fn for_each_posting(
 }
 
 /// Whether `row` needs something from `block`, which has a posting of it.
-fn lacks(row: &Row, block: BlockId, unowned: &BTreeMap<BlockId, Range<LogicalTime>>) -> bool {
+pub fn lacks(row: &Row, block: BlockId, unowned: &BTreeMap<BlockId, Range<LogicalTime>>) -> bool {
     !unowned.contains_key(&block)
         && row.pulled.blocks.binary_search(&block).is_err()
         && row.wants(block)

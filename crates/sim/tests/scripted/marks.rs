@@ -329,6 +329,26 @@ fn a_trace_whose_start_has_left_the_lookback_is_marked_although_no_span_is_that_
     );
 }
 
+/// In each trace, one healthy span enters 30 s before the error, and the root enters 15 s before it: as a copy, or late. The last
+/// root is as old by its clock, but nothing of its trace is lost.
+#[test]
+fn a_root_that_enters_again_or_late_does_not_hide_that_spans_have_left_the_lookback() {
+    let step = || SdkSpan::new(Internal).child_of(0);
+    let (lost, error) = (step().enters(1, 20.0), step().failed().enters(1, 50.0));
+    let copied = SdkSpan::new(Server).enters(0, 20.0).enters(0, 35.0);
+    let late = SdkSpan::new(Server).enters(0, 35.0).ended_at(20.0);
+    let script = store().lookback_seconds(20.0).sdk_trace(&[copied, lost.clone(), error.clone()]);
+    let script = script.sdk_trace(&[late.clone(), lost, error.clone()]).sdk_trace(&[late, error]);
+    let script = busy(script, 60).true_clocks();
+    let lost_tables = script.clone().fault(47.1..47.1, Tables(TableDamage::AllLost));
+    let lost_tables = lost_tables.fault_of_each(47.0..47.5, Crash, &[Assembler(0), Assembler(1)]);
+    for script in [script.clone(), script.fault(45.0.., Crash(Assembler(0))), lost_tables] {
+        let record = script.check();
+        assert_eq!(marked(&record, BeganBeforeLookback), [0, 1], "a partial trace has no mark");
+        assert_eq!(record.counts.possibly_incomplete, 2);
+    }
+}
+
 /// Its call was sent again, long after it had ended. Little more has been forgotten than before the change.
 #[test]
 fn a_prompt_error_is_not_called_late_after_the_lookback_was_lengthened() {
