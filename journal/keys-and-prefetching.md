@@ -1,6 +1,6 @@
 # Fewer bytes to the shards, and steps that overlap their waits
 
-**This is not merged.** The code is [keys-and-prefetching.patch](keys-and-prefetching.patch), and the sections below describe it. With it, the seed 6000000051 of `promises_hold_with_receivers` waited 10.2 s after an
+**This is not merged.** The code is [keys-and-prefetching.patch](keys-and-prefetching.patch), and the sections below describe it. It was made against c5662ae2 with the fix of bug 620, and needs merging by hand in `examining.rs` and the changelog. With it, the seed 6000000051 of `promises_hold_with_receivers` waited 10.2 s after an
 assembler lost the store. A draw of `faults_on_a_slow_bucket_with_other_latencies` waited 10.5 s, and passed after unrelated changes to the timing. Neither was traced. In one run of an earlier form, on an overloaded machine,
 `hold::an_assembler_that_stands_in_for_fifteen…` timed out. The last form has not been run with real processes, and its new unit tests have never been run.
 

@@ -20,8 +20,6 @@ Of 9,258 failing traces, 38 had their root and their error, lacked other acknowl
 without a mark, and has a span that began before the forgotten spans ended, is looked up in them. It is marked `began_before_lookback` only if some block has a span of it that it lacks. That covers a root that
 comes late for the first time too. Such a trace no longer teaches that its missing spans never come. A table that has lost those postings lists their blocks again, and marks `lookback_shortened` if they are gone.
 
-With this change, the seed 6000000015 of `promises_hold_while_the_number_of_shards_follows_the_load` reads one plan four times, which its checker forbids. That is not traced. A table tries again at each lookup to list blocks that are gone, which may be the cause.
-
 **Not covered.** A request that is retried for longer than the postings last, and a copy from a host whose clock is ahead by more than the trace lies beyond the lookback.
 
 The outside check still finds some of these traces waiting for up to 11.5 s (16 of 9,267). They are marked. They seem to await a callee whose span has left the lookback, until that peer is excused.

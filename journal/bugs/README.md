@@ -244,6 +244,7 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | 700 | [A sender that comes back to its receiver within 15 s is not waited for](700-sender-comes-back-soon.md) | fixed |
 | 701 | [A sender that reaches a replacement with the same ID seems not to have moved](701-replacement-with-the-same-slot.md) | fixed |
 | 702 | [A receiver that wakes on a slow bucket still delays traces](702-wake-on-a-slow-bucket.md) | open |
+| 760 | [Tables that are rebuilt together each read the same plans](760-one-plan-is-read-four-times.md) | fixed |
 | 820 | [A line that version 5 had output came again as a late record](820-migrated-line-is-repeated.md) | fixed |
 | 780 | [Seeds that fail with policies](780-seeds-that-fail-with-policies.md) | fixed |
 | 870 | [An upgrade from version 11 stops all old nodes at once](870-upgrade-from-11-stops-all-nodes.md) | open |

@@ -18,8 +18,9 @@ use etg_rpc::Watchdog;
 use etg_span::Shard;
 use etg_store::{ErrorGroups, Store, StoreError, StoredPlan};
 use etg_stream::Position;
+use futures::future::{BoxFuture, Shared, WeakShared};
 use futures::stream::BoxStream;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio::time::Instant;
 
 /// How many plans are read from the store at once, at most.
@@ -88,7 +89,12 @@ pub struct PlanLog {
     pub(crate) watchdog: Arc<Watchdog>,
     cache_bytes_max: usize,
     cache: Mutex<Cache>,
+    /// The reads that are under way. Tables that are rebuilt together want the same plans at the same moment.
+    reads: Mutex<BTreeMap<WindowId, WeakShared<Read>>>,
 }
+
+/// Whoever awaits a shared read drives it, since the stream that began it may not be polled meanwhile. Only one of them gets its error.
+type Read = BoxFuture<'static, Result<StoredPlan, Arc<Mutex<Option<StoreError>>>>>;
 
 /// The newest plans.
 #[derive(Default)]
@@ -112,7 +118,13 @@ pub struct Blocks<'a> {
 impl PlanLog {
     /// The plans of `store`, with a cache of `cache_bytes_max`.
     pub fn new(store: Store, cache_bytes_max: usize) -> Self {
-        Self { store, watchdog: Arc::default(), cache_bytes_max, cache: Mutex::default() }
+        Self {
+            store,
+            watchdog: Arc::default(),
+            cache_bytes_max,
+            cache: Mutex::default(),
+            reads: Mutex::default(),
+        }
     }
 
     /// The blocks that the plans up to `plan` list, from the first that its window needs.
@@ -190,10 +202,31 @@ impl PlanLog {
         window: WindowId,
     ) -> Result<Option<Arc<Listing>>, StoreError> {
         let store = self.store.clone().reading_up_to(self.usual_bytes_max() as u64);
-        match store.existing_outline(window).await {
+        let stored =
+            match self.shared_read(&store, window).await.map_err(|it| it.lock().unwrap().take()) {
+                Ok(stored) => Ok(stored),
+                Err(Some(error)) => Err(error),
+                Err(None) => store.existing_outline(window).await,
+            };
+        match stored {
             Err(StoreError::TooLarge) => Ok(None),
             stored => Ok(Some(self.insert(stored?)?).filter(|it| !it.is_giant)),
         }
+    }
+
+    fn shared_read(&self, store: &Store, window: WindowId) -> Shared<Read> {
+        let mut reads = self.reads.lock().unwrap();
+        reads.retain(|_, read| read.upgrade().is_some_and(|it| it.peek().is_none()));
+        if let Some(read) = reads.get(&window).and_then(WeakShared::upgrade) {
+            return read;
+        }
+        let store = store.clone();
+        let read = async move {
+            store.existing_outline(window).await.map_err(|it| Arc::new(Mutex::new(Some(it))))
+        };
+        let read = read.boxed().shared();
+        reads.extend(read.downgrade().map(|it| (window, it)));
+        read
     }
 
     /// The plan of `window`, perhaps without its error spans.
