@@ -32,3 +32,15 @@ replaced, and their takeovers made others late. Each assembler was one shard on 
 - **Handing a shard back only once its home has caught up.** A part that loses its race takes twice the round trips, so on a bucket of 100 ms the home never did. It now also gets the shard when it has stopped gaining.
 - **A window a second, whatever the reach.** With a reach of 1 s, two of 48 simulated runs missed their bounds on waits. It now takes a reach of 5 s.
 - **A window a second, by a timer.** That added up to a second to each wait. An independent check then saw 10.4 and 10.5 s when an assembler was lost. Putting a window off for just one cut costs a quarter more windows.
+
+## At 2M spans/s
+
+Three alternating runs on a quiet machine and the long-tailed bucket. The new build was caacbf65 with two patches that are not merged: [keys and prefetching](keys-and-prefetching.md), and [one](cache-in-stored-bytes.patch) that counts a collector's cache in stored bytes.
+
+| Longest wait at the store | 8895fbfb | New |
+|---|---|---|
+| Sale | 40.2, 23.8, 24.5 s | 13.3, 11.0, 16.4 s |
+| Burst | 40.8, 37.0, 37.5 s | 25.5, 14.6, 16.5 s |
+
+**Two of the new bursts gave a wrong answer:** 15 and 7 spans came as late records, and no trace was marked. The cause is not known, so it may also be in the code without the patches.
+The aim of 9 s is missed. The stage `until_plan` took 2.5 to 5.1 s on average in the sale, against a budget of 1.9 s. The sale cost about $1,150 a month for each million spans/s.
