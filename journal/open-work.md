@@ -2,7 +2,7 @@
 
 In the order of harm. The [list of bugs](bugs/README.md) has each bug's cause and test.
 
-1. **Wholeness.** In [two of three bursts at 2M spans/s](running-the-shards.md#at-2m-spanss), a few spans came as late records of unmarked traces. That build had unmerged patches, and the cause is not known.
+1. **Wholeness.** In [two of three bursts at 2M spans/s](running-the-shards.md#at-2m-spanss), a few spans came as late records of unmarked traces. That build had unmerged patches, and three runs without them were right. The cause is not known.
    The fix of [622](bugs/622-long-waits-for-senders-that-have-moved.md) lets a sender that fails repeatedly, and then moves within 25 s, leave partial traces with a mark.
    A record of over 16 MiB marks the traces near it, but its spans are lost. An independent reading suspects that saved rows are not restored under a lost plan's stand-in once policies have been on.
    Three seeds are untraced: 166071000006 cut a trace short with a mark, 138071000003 stalled, and 8000000007 once stalled with a changing number of shards. The fix of [620](bugs/620-copy-hides-the-lookback.md) covers neither retries older than the kept postings nor fast clocks.
@@ -11,7 +11,7 @@ In the order of harm. The [list of bugs](bugs/README.md) has each bug's cause an
 3. **Keys and prefetching** exist only as [a patch](keys-and-prefetching.md). Without it, traffic between zones costs several times the aim. It changes the calls between nodes, so it must either keep today's or raise the protocol's number.
    Giant traces, floods of tiny ones, late errors and the CPU of collectors and assemblers are untouched.
 4. **The target is not met.** Of six bursts at 1M spans/s on the long-tailed bucket, at 781726be, three had a longest wait of 9.5 to 10.6 s at the store, and three of 12.9 to 15.7 s. The slow ones are not traced.
-   At 2M, with the patches, the longest waits were 11 to 25 s. Nothing ran on several machines. 512 receivers collapsed on an overloaded machine, as each join [lists all reports and floors](calls-for-news.md). Idle and small clusters miss their costs.
+   At 2M, the longest waits of three bursts at ba02d4b0 were 15 to 18 s. Nothing ran on several machines. 512 receivers collapsed on an overloaded machine, as each join [lists all reports and floors](calls-for-news.md). Idle and small clusters miss their costs.
 5. **The model of the senders** has about 2,550 lines, against 1,802 before it. Waiting rows pin the plans. Bugs 157, 310, 360, 362 and 702 remain, and undeclared senders that are lost with their machine stall holds for the patience.
 6. **Checks.** 2,672 fresh seeds ran, before the log's calls, the changing number of shards and the sampled class. The planted bugs apply, but were not run. `lab/checks/run` has not been run whole, nor the overload check since the last change to the receivers' queues.
    These changed checks have had no independent reading: those of the outside check that `lab/checks/REVIEW.md` lists last. Two fixes of takeovers with sampled rows have no test (bug 780).

@@ -40,4 +40,7 @@ Over the whole run, the exporter took about 8 µs for each span that it sent. So
 `etg cat --format otlp-json` took 24 µs of CPU for a generated span, and now takes 9, with the same bytes for a million spans. The converter allocated a list for each message and formatted each key.
 It now keeps one stack of fields, and writes a string attribute directly. A large page is decompressed by four threads, which takes that work off the thread that prints.
 
+**An hour without a backend.** `etg up --forward-to` with its default retention of 500 MB took 6,000 spans a second, with 30% of traces failing. Its store grew to 1.2 GB, and the status named the exporter.
+Three minutes after the backend had started, that had the IDs of all 6,248,866 spans that were output. This was one run, on the first build with the new exporter.
+
 **A mistake.** The first version dropped the spans of a trace that a page's end divided. Four tests failed on that.

@@ -44,3 +44,5 @@ Three alternating runs on a quiet machine and the long-tailed bucket. The new bu
 
 **Two of the new bursts gave a wrong answer:** 15 and 7 spans came as late records, and no trace was marked. The cause is not known, so it may also be in the code without the patches.
 The aim of 9 s is missed. The stage `until_plan` took 2.5 to 5.1 s on average in the sale, against a budget of 1.9 s. The sale cost about $1,150 a month for each million spans/s.
+
+Without the patches, at ba02d4b0, three bursts of 25 s were all right, and so were three at 781726be. Their longest waits were 18.3, 17.6 and 15.0 s, against 32.0, 20.0 and 18.9 s. Six right runs point to the patches, but do not prove it.
