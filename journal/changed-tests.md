@@ -127,7 +127,7 @@ The first version of the new checker for 1876f67 failed seed 5000002800, and was
 had begun under the earlier lookback, so the mark was true. A trace now begins when its first span starts. The other 2,499 seeds from 5000000500 had passed.
 
 **The guarantees** had been narrowed to fit the program. They state the whole promise again for a large backlog, small collectors, short outages, a lost
-leader, snapshots, copies and every acknowledged span. What falls short is under [Known failures](../README.md#known-issues). One of those has no test
+leader, snapshots, copies and every acknowledged span. What falls short is under [Known failures](../docs/known-issues.md). One of those has no test
 in the list. An outage of 1.15 s made a span late in a trial script, as only one of 1.2 s or more is recorded. The seeds with a reach in time draw none under 2 s.
 
 ### Tests that changed after 0c2a7d1
@@ -771,3 +771,9 @@ The checker `sampled` is new. Its first draft failed on some seeds, and was chan
 |---|---|---|
 | `light_traffic_has_one_shard_and_a_window_a_second`, now `…_for_every_other_cut` | It allows 26 windows in 20 s where it allowed 20, and a wait of 7.2 s where it allowed 8 s | A window a second made traces wait over 10 s when an assembler was lost |
 The reference for span metrics took two requests for copies if only one had a further, invalid span (seeds 2004000000050 and 2004000000131). It now tells them apart. The totals must still be exact.
+
+## "Give the chart policies, shared exporters and presets for larger nodes"
+
+| Test | What changed | Why |
+|---|---|---|
+| `each_preset_is_valid` | It expects 12 collectors and 9 assemblers for 2M spans/s, and 24 and 18 for 12M | Those are the new presets. It checks the same things |

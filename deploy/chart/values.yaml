@@ -16,8 +16,12 @@ store: ""
 streams: ""
 # More keys for the top of the configuration file, such as reach-time or error-rule. With receivers, the chart
 # adds `balanced: true`. Set that to false if senders reach the pods without the Service or a balancer that obeys /readyz.
-# With `span-metrics: true`, the Service RELEASE-span-metrics serves them, from a pod like those of exporters.
+# With `span-metrics: true`, and perhaps `span-metrics-dimension: [http.route]`, the Service RELEASE-span-metrics
+# is the one place to scrape them. Its pod is like those of exporters.
 settings: {}
+# The text of an OpenTelemetry Collector's configuration, whose tail_sampling policies then apply. Give it with
+# --set-file policies=otelcol.yaml. It goes into a ConfigMap, so take any secrets out. A change restarts no pod.
+policies: ""
 
 secrets:
   # Make the secrets etg-tls, etg-receiver and etg-query if you have not, as RELEASE-tls-auto and so on. Upgrades keep them.
@@ -114,6 +118,9 @@ query:
 # Retention keeps what an exporter has not sent. So after you remove one, run `etg status --forget NAME`.
 exporters: {}
 exporterPods:
+  # The pods of each exporter divide its traces in `shares`. That is a power of two, at least `replicas`, and can never be lowered.
+  replicas: 1
+  shares: 1
   memoryMi: 448
   cpu: 100m
   scratchMi: 64

@@ -47,7 +47,12 @@ fn render(chart: &Path, values_yaml: &str, nodes: &str) -> String {
     assert!(run(validate_manifests().unwrap().arg(&manifests)).is_err(), "it notices nothing");
 
     let (_, file) = rendered.split_once("etg.toml: |\n").unwrap();
-    fs::write(&config, file.split("\n---").next().unwrap()).unwrap();
+    let file = file.split("\n---").next().unwrap();
+    fs::write(&config, file.replace("/etc/etg/policies", folder.path().to_str().unwrap())).unwrap();
+    if let Some(quoted) = rendered.lines().find_map(|it| it.strip_prefix("  policies.yaml: ")) {
+        let policies: String = serde_json::from_str(quoted).unwrap();
+        fs::write(folder.path().join("policies.yaml"), policies).unwrap();
+    }
     assert!(check_offline(&config).contains(nodes));
     rendered
 }
@@ -151,9 +156,49 @@ fn without_a_secret_the_page_serves_plain_http_for_a_proxy() {
 }
 
 #[test]
+fn policies_reach_the_hook_beside_the_present_ones_and_restart_no_pod() {
+    let policies = fs::read_to_string(Path::new(DEPLOY).join("migration/before.yaml")).unwrap();
+    let values = serde_json::json!({"store": "s3://a/b", "policies": policies});
+    let [without, with] = ["store: s3://a/b", &values.to_string()].map(render_and_check);
+    for (name, folder) in [("sale", "policies"), ("sale-reconfigure", "config")] {
+        let files = object(&with, "ConfigMap", name);
+        assert!(files.contains(&format!(r#"policies = "/etc/etg/{folder}/policies.yaml""#)));
+        assert!(files.contains("tail_sampling"));
+    }
+    let job = object(&with, "Job", "sale-reconfigure");
+    assert!(job.contains("{name: previous, mountPath: /etc/etg/policies,"));
+    for name in ["sale-receiver", "sale-collector", "sale-assembler"] {
+        let nodes = object(&with, "StatefulSet", name);
+        assert!(nodes.contains("{name: config, mountPath: /etc/etg/policies,"));
+        assert_eq!(nodes, object(&without, "StatefulSet", name));
+    }
+}
+
+#[test]
+fn several_pods_of_an_exporter_share_its_traces_or_are_refused() {
+    let rendered = render_and_check(&format!("{VALUES}exporterPods: {{replicas: 3, shares: 8}}"));
+    let exporter = object(&rendered, "Deployment", "sale-export-jaeger");
+    assert!(exporter.contains("replicas: 3") && exporter.contains(r#""--shares=8"]"#));
+
+    let mut helm = helm().unwrap();
+    helm.args(["template", "--set=store=s3://a/b,exporterPods.replicas=2"]);
+    let error = run(helm.arg(Path::new(DEPLOY).join("chart"))).unwrap_err();
+    assert!(format!("{error:#}").contains("set exporterPods.shares"));
+}
+
+#[test]
+fn span_metrics_are_served_whenever_they_are_counted() {
+    for (more, is_counted) in [("", true), ("span-metrics: false", false)] {
+        let values =
+            format!("{{store: s3://a/b, settings: {{span-metrics-dimension: [a], {more}}}}}");
+        assert_eq!(render_and_check(&values).contains("name: sale-span-metrics"), is_counted);
+    }
+}
+
+#[test]
 fn each_preset_is_valid() {
     let chart = Path::new(DEPLOY).join("chart");
-    for (preset, collectors, assemblers) in [("100k", 3, 3), ("2m", 24, 12), ("12m", 108, 54)] {
+    for (preset, collectors, assemblers) in [("100k", 3, 3), ("2m", 12, 9), ("12m", 24, 18)] {
         let values = fs::read_to_string(chart.join(format!("presets/{preset}.yaml"))).unwrap();
         let nodes = format!("{collectors} collectors and {assemblers} assemblers");
         render(&chart, &(values + "store: s3://a/b"), &nodes);

@@ -1,6 +1,7 @@
-# About 12M OTLP spans a second. This is scaled up from runs at 8M, where traces waited over 10 s in a burst, and one reader fell behind.
-receivers: {replicas: 54, cpu: 750m, maxUnavailable: 3, autoscaling: {maxReplicas: 64}}
-collectors: {replicas: 108, memoryMi: 488, cpu: 250m}
-assemblers: {replicas: 54, memoryMi: 488, cpu: 750m, maxUnavailable: 3, scratchMi: 4096}
-query: {memoryMi: 4096, cpu: "4", scratchMi: 65536, settings: {index-size: 64GB}}
-exporterPods: {cpu: "2"}
+# About 12M OTLP spans a second. This is scaled up from 2m.yaml, with twice the nodes at three times the size.
+# Each node costs requests to the bucket, and a larger budget lets a receiver or an assembler use more threads.
+receivers: {replicas: 18, memoryMi: 1464, cpu: 1500m, autoscaling: {maxReplicas: 36}}
+collectors: {replicas: 24, memoryMi: 1464, cpu: 1500m}
+assemblers: {replicas: 18, memoryMi: 1464, cpu: 2250m, scratchMi: 12288, settings: {min-shards: 48}}
+query: {memoryMi: 4096, cpu: "8", scratchMi: 65536, settings: {index-size: 64GB}}
+exporterPods: {replicas: 6, shares: 32, memoryMi: 1024, cpu: "3"}

@@ -52,6 +52,19 @@
     {{- include "etg.section" (dict "role" "query" "set" .Values.query) }}
 {{- end }}
 
+{{/* The data of a ConfigMap. Takes the `root`, and the `folder` in which its pods find the policies. */}}
+{{- define "etg.files" }}
+  {{- with .root.Values.policies }}
+  policies.yaml: {{ toJson . }}
+  {{- end }}
+  etg.toml: |
+    {{- if .root.Values.policies }}
+    {{- if .root.Values.settings.policies }}{{ fail "give policies or settings.policies, but not both" }}{{ end }}
+    policies = "{{ .folder }}/policies.yaml"
+    {{- end }}
+    {{- include "etg.config" .root }}
+{{- end }}
+
 {{/* What a node of the `role` in the context reads only when it starts. */}}
 {{- define "etg.startingKeys" -}}
 {{ include "etg.commonKeys" .root }}{{ include "etg.section" . }}

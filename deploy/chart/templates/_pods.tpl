@@ -104,6 +104,8 @@ volumeMounts:
   {{- if .isHook }}
   - {name: previous, mountPath: /etc/etg/previous, readOnly: true}
   {{- end }}
+  {{- /* The present configuration names this folder, so a hook must find the present policies in it. */}}
+  - {name: {{ .isHook | default false | ternary "previous" "config" }}, mountPath: /etc/etg/policies, readOnly: true}
   {{- if not .callsNoNode }}
   - {name: tls, mountPath: /etc/etg/tls, readOnly: true}
   {{- end }}

@@ -12,5 +12,4 @@ metadata:
   name: {{ include "etg.name" . }}
   labels: {{ include "etg.labels" (dict "root" .) }}
 data:
-  etg.toml: |
-    {{- include "etg.config" . }}
+  {{- include "etg.files" (dict "root" . "folder" "/etc/etg/policies") }}

@@ -36,7 +36,10 @@ spec:
           readinessProbe:
             httpGet: {path: /readyz, port: {{ $scheme }}, scheme: {{ upper $scheme }}}
 {{- end }}
-{{- $set := merge (deepCopy (.Values.exporterPods | default dict)) (dict "memoryMi" 448 "cpu" "100m") }}
+{{- $set := merge (deepCopy (.Values.exporterPods | default dict)) (dict "memoryMi" 448 "cpu" "100m" "replicas" 1 "shares" 1) }}
+{{- if gt (int $set.replicas) (int $set.shares) }}
+{{- fail "set exporterPods.shares to at least exporterPods.replicas, so that the pods divide the traces" }}
+{{- end }}
 {{- range $name, $arguments := .Values.exporters }}
 {{- $context := dict "root" $ "role" (printf "export-%s" $name) "set" $set "callsNoNode" true }}
 {{- $_ := set $context "checksum" (include "etg.commonKeys" $ | sha256sum) }}
@@ -47,6 +50,7 @@ metadata:
   name: {{ include "etg.name" $ }}-export-{{ $name }}
   labels: {{ include "etg.labels" $context }}
 spec:
+  replicas: {{ $set.replicas }}
   strategy: {type: Recreate}
   selector:
     matchLabels: {{- include "etg.selector" $context | nindent 6 }}
@@ -58,6 +62,7 @@ spec:
           {{- range $arguments }}
           {{- $words = append $words (kindIs "string" . | ternary . (toJson .)) }}
           {{- end }}
+          {{- if gt (int $set.shares) 1 }}{{ $words = append $words (printf "--shares=%d" (int $set.shares)) }}{{ end }}
           args: {{ toJson $words }}
           {{- include "etg.container" $context | nindent 10 }}
           ports:

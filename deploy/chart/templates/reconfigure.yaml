@@ -11,8 +11,7 @@ metadata:
     helm.sh/hook-weight: "-1"
     helm.sh/hook-delete-policy: before-hook-creation,hook-succeeded,hook-failed
 data:
-  etg.toml: |
-    {{- include "etg.config" . }}
+  {{- include "etg.files" (dict "root" . "folder" "/etc/etg/config") }}
 ---
 # Nodes refuse settings that their store has never had, so it gets the new ones before any pod does.
 # The Job fails, and stops the upgrade, if that would undo a change that was made with `etg reconfigure`.

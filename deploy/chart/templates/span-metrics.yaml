@@ -1,4 +1,6 @@
-{{- if get .Values.settings "span-metrics" }}
+{{- /* As on the command line, a detail such as span-metrics-dimension turns them on too. */}}
+{{- $hasDetails := pick .Values.settings "span-metrics-dimension" "span-metrics-buckets" "span-metrics-series" | values | compact }}
+{{- if dig "span-metrics" $hasDetails .Values.settings }}
 {{- $name := printf "%s-span-metrics" (include "etg.name" .) }}
 {{- $set := merge (deepCopy (.Values.exporterPods | default dict)) (dict "memoryMi" 448 "cpu" "100m") }}
 {{- $context := dict "root" . "role" "span-metrics" "set" $set "callsNoNode" true "isScraped" true }}
