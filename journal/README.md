@@ -22,6 +22,7 @@ was doing other work too. Every answer was right.
 - [When a trace is whole](when-a-trace-is-whole.md): when every stream is a reach past it. We wait, and never guess on a timer.
 - [The window rule](window-rule.md): a trace belongs to the first window that owns one of its error spans.
 - [Windows by time](windows-by-time.md): time is what the planner saw, by a clock that can only run slow.
+- [The reasons for the limits](reasons-for-the-limits.md): why no design can lift some, and why the others were chosen.
 - [Late spans](late-spans.md): lateness follows from the plan like all else, and the horizon is 30 s by default.
 - [When a real trace is over](when-a-real-trace-is-over.md): when nothing has arrived for 6 s and no span is awaited. Modelled on real SDKs.
 - [Changing the settings](reconfigure.md): a log of requests in the store, and the larger of old and new until the old has passed.

@@ -3,7 +3,7 @@
 The [saved lists of promises](../lab/checks/README.md) were held against the program from outside, without reading its source. Each list has every promise's verdict.
 No limit, timing, workload or seed of an existing scenario was changed. Scenarios were added, and [four faults of the checks](../lab/checks/REVIEW.md#changes-for-the-last-check) were mended.
 
-**The last full check was of f5d7e01a. It found no wrong answer that could be fixed.** Two scenarios lose data where [no design can help](../docs/guarantees.md#what-no-design-can-fix).
+**The last full check was of f5d7e01a. It found no wrong answer that could be fixed.** Two scenarios lose data where [no design can help](reasons-for-the-limits.md#what-no-design-can-fix).
 No other lost a span that was owed, cut a trace short, doubled or missed one, left a mark out, crashed, or passed a budget.
 **It found one new breach:** since the fix of [bug 220](bugs/220-sender-hangs-at-a-stopped-receiver.md), a drain delays traces if senders have no load balancer (R16).
 [The last fixes](#the-last-fixes), at 9032909a, had most of the check again. It found no new wrong answer.

@@ -47,3 +47,21 @@ Each was staged on a running cluster, and its remedy was tried.
 | A part is damaged | `etg accept-gap`, which rebuilds it if it can |
 | The disk is full, or `TMPDIR` is missing | Freeing space, or making the folder |
 | A killed reader is listed as failing | `etg status --forget` |
+
+## Rewriting them for a newcomer
+
+A trial as a new user found a README of which over half was known issues, terms that were used before they were defined, and no guide for a whole migration, for sizing or for a backup.
+The README went from 2,855 words to under 800, the guarantees from 6,868 to about 2,300, and `docs/` from 34,378 to under 28,000, although it gained the known issues and a reference of 5,500.
+
+| Question | Choice | The other way |
+|---|---|---|
+| Where do the guarantees' details go? | What a user can observe is in `limits.md`, and the arguments are [here](reasons-for-the-limits.md). The tests' names are in CONTRIBUTING.md, and the stored objects in ARCHITECTURE.md | One page with a summary on top, which nobody finishes |
+| Is the reference a file? | Yes, with each shared flag described once, which saves 2,600 of 8,053 words. The release workflow refuses a stale one | Only a command, which needs a build before one can read it |
+| Is the node "collector" renamed? | No. The README says "workers", and the concepts define it | That would change flags, metrics and the chart's objects |
+
+**Run as written, at 1089c6f6.** The tutorial, also with a program from `cargo install --debug --git file://…`. The migration, with the Collector 0.165 and 8,486 spans of a capture: the span metrics counted exactly those, and traces and
+metrics reached a backend. A folder's backup and restore. The page behind nginx under `/etg/`, in Chromium: each view loaded and reloaded, and no request or link left the prefix. `aws s3 sync` and the release workflow were not run.
+
+The screenshot is of a capture of the Node.js and Python SDKs, moved to the present. Most of its failing traces were left out, so that one group surges.
+
+The prices for 10,000 and 100,000 spans/s are from one run each of `etg-lab bench target-sale --seconds 90` at 1089c6f6, in the dev profile on a busy machine. Both answers were right. The second missed its aim for waits, with 10.4 s.

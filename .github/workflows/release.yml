@@ -20,6 +20,8 @@ jobs:
       - run: deploy/release/build
       - name: The tag names the version
         run: test -e "target/dist/etg-chart-${GITHUB_REF_NAME#v}.tgz"
+      - name: The reference is current
+        run: tar -C /tmp -xf target/dist/etg-*-linux.tar.gz && /tmp/etg-*-linux/etg reference | diff docs/reference.md -
       - run: deploy/release/check
       - run: gh release create "$GITHUB_REF_NAME" --draft --verify-tag --notes-file CHANGELOG.md target/dist/*
         env:

@@ -21,6 +21,6 @@ No fix can shorten that wait and keep traces whole. Take two runs that are alike
 they are cut off, and deliver a span of a waiting trace just before their five minutes of retries end. The receiver gets the same packets in both,
 namely none, so whatever releases the trace sooner in the first run cuts it short in the second, as this bug did. A sender that is only deaf does
 still send handshakes, but their absence proves nothing, because a cut can be in both directions. So this limit is listed under
-[What no design can fix](../../docs/guarantees.md#what-no-design-can-fix).
+[What no design can fix](../reasons-for-the-limits.md#what-no-design-can-fix).
 
 **Tests.** `cargo test -p etg-receive lost_replies`.

@@ -14,7 +14,7 @@
 | `log_is_kept_beside_a_receiver_whose_disk_is_full` | The log is kept for senders that may be stranded ([bug 163](163-only-a-refusing-receiver-is-reached.md)), as the documents say | [The checker was wrong](../changed-tests.md#segments-that-vanish-and-three-wrong-checkers) |
 | `wait_is_long_after_several_faults` | A second total outage begins while senders still work off the first, so the wait of 51 s after it is needed. One window then owns 110 s of traffic, and takes 22 s to pull that through a cache of 2 kB from a bucket of 100 ms | Fixed. Traces now [wait as rows](../sender-model.md#waiting-in-rows), which leaves no backlog |
 
-The waits of minutes are what the fix of [bug 103](103-backoff-through-several-faults.md) costs, and [no design can shorten them](../../docs/guarantees.md#what-no-design-can-fix).
+The waits of minutes are what the fix of [bug 103](103-backoff-through-several-faults.md) costs, and [no design can shorten them](../reasons-for-the-limits.md#what-no-design-can-fix).
 
 In the seed 199061013017 the log was trimmed late although no fault lasted. Short faults of four receivers followed each other for minutes while hardly any request was accepted, and the plans show their senders as stranded for all that time. So that is the cost of bug 163 too. The seed passes now, but not by a fix.
 

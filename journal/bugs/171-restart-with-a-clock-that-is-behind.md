@@ -19,7 +19,7 @@ Two readings of one boot measure the time between them. Without such a pair, a t
 - If all receivers are replaced like that while the leader changes, traces wait for 45 s and a reach, or 189 s and a reach with gRPC senders. Unless wall clocks show five minutes or more, all traces of that wait are marked `receiver_outage`, though most are whole.
 - With files or Kafka and a reach in time, if no assembler is left to ask and the new leader is not in the boot of the last, traces wait for up to 10 s with lines, and for 45 s and a reach with OTLP.
 
-Reports and plans have new fields. A machine that is frozen together with all its clocks still shows no outage, which [no design can fix](../../docs/guarantees.md#what-no-design-can-fix).
+Reports and plans have new fields. A machine that is frozen together with all its clocks still shows no outage, which [no design can fix](../reasons-for-the-limits.md#what-no-design-can-fix).
 
 **Tests.** `cargo test -p etg-sim --test scripted delayed::` (`everything_is_restarted_with_a_clock_that_is_behind`, `no_wall_clock_shortens_…`, `…_while_all_machines_reboot`), and `cargo test -p etg-core --lib clock`.
 The simulator's machines reboot only in scripts that set `reboots`. Its random scenarios do not, and no test reboots a real machine.

@@ -39,7 +39,7 @@ These were tried or weighed, and dropped:
 An independent check found the last three forms, in about 1 of 150 scripts in which a running receiver is taken for dead and its unreported segments are indexed and deleted. The successor lost a race and moved on; or it stopped, and the old holder
 claimed the slot again; or `etg accept-gap` was run while the leader had the lost segments in no stored plan. A single receiver is enough for the last, if a number is lost twice. With the end of the fourth part and the sixth, none of 1,500 such scripts leaves an acknowledged request unread.
 
-Segments that are deleted before any report or stored plan shows them, or together with those reports, leave the log exactly as if they had never been written. [No design can report that loss](../../docs/guarantees.md#what-no-design-can-fix). A leader that had
+Segments that are deleted before any report or stored plan shows them, or together with those reports, leave the log exactly as if they had never been written. [No design can report that loss](../reasons-for-the-limits.md#what-no-design-can-fix). A leader that had
 indexed them may still halt. `etg accept-gap` then finds nothing to give up, and the next leader goes on.
 
 **Cost.** A receiver takes three more requests to the log when it starts, and three more before its first write. Those are made while it looks for the ends, as two more round trips made a trace wait over 10 s after a drain on a slow bucket. A request that follows 2 s of rest takes three listings, and so one more round trip.

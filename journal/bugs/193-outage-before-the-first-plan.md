@@ -14,7 +14,7 @@
 - Its first query finds a stream out of reach. That outage counts from when the store was made, which the manifest now records, as `etg init` had just seen the streams.
 
 What remains is an outage that is over before a start, of whose predecessors neither a plan nor a node is left. The manifest's age does not show that one. A store that is made at 0 s and first started at 31 s has the same manifest and the same answers
-as one whose nodes ran through an outage, wrote nothing and were all restarted at 31 s. The first must be prompt. See [what no design can fix](../../docs/guarantees.md#what-no-design-can-fix).
+as one whose nodes ran through an outage, wrote nothing and were all restarted at 31 s. The first must be prompt. See [what no design can fix](../reasons-for-the-limits.md#what-no-design-can-fix).
 
 **Cost.** With a reach in time on files or Kafka, a store that has read nothing has one plan, and waits after faults as any other does. So if assemblers have run on empty streams or without collectors, and are all restarted some time later, the first traces wait for up to 10 s with lines, and for up to 45 s and a reach with OTLP.
 So they do if the first leader of a store had to wait 5 s for it or for the lead, or if a store's very first query fails or takes over 1.2 s, and the store was made long before or on another machine. A first start with healthy streams waits for one probe of the collectors more, which is 0.3 s if one is silent. The protocol is version 12.

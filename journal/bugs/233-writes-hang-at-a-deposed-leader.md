@@ -19,7 +19,7 @@ starts later asks for its address with `DescribeCluster`. That takes Kafka 4.0. 
 An independent check then found three ways in which a write hung unseen. It was stuck on its connection behind one to another topic, so the logs of all topics that the broker claims now count (`kafka/src/other_topics.rs`). If the collector may not describe a made-up topic, some are hidden, and the claim alone counts. A rule that hides only topics of certain names is not noticed. The broker was paused, so what
 it has shown now counts until its machine refuses connections. Or the partition was moved off it, so it is now asked for as long as it makes a claim.
 And one collector that could not reach or name that broker overrode all that saw the hang, as a query went on to the next collector after any error. It now ends at that error (`cluster/src/dispatch/peers.rs`).
-Up to four collectors take turns at those queries, so the hang is found within four cuts if one of them sees it. A deposed leader that none of those can reach is under [what no design can fix](../../docs/guarantees.md#what-no-design-can-fix).
+Up to four collectors take turns at those queries, so the hang is found within four cuts if one of them sees it. A deposed leader that none of those can reach is under [what no design can fix](../reasons-for-the-limits.md#what-no-design-can-fix).
 
 **Cost.** Nothing while all replicas are alive. Under traffic, a broker that is cut off from the controller now stops all output until it is reconnected or stopped, or
 for five minutes after the last write to it, although producers may have moved on much sooner. Writes to other topics there do the same, and a broker that vanishes with its machine stops the output for the rest of those minutes. Each collector that asks reads the metadata of all topics once. If that has over 1 MiB, which is about 25,000 partitions, it is left unread for the sake of the memory budget, and the claim alone counts. A collector that restarts counts those minutes anew, and one that still counts stops the output for all. The status names

@@ -14,7 +14,7 @@ delayed copy. (2) is fixed: with a reach in lines, every trace after a gap is ma
 the leader on a bucket notes in the cluster info whether its collectors follow, and if so writes it every 3 s, also while idle. A run that would end
 the store is refused if it sees that change twice, and goes ahead after 12 s without a change. A run that is both out of reach and silent for longer
 cannot be told from a dead one, after which a run must work unaided. That is listed under [what no design can
-fix](../../docs/guarantees.md#what-no-design-can-fix). (3) is fixed: a partition's end counts only if a broker that hears from the controller has
+fix](../reasons-for-the-limits.md#what-no-design-can-fix). (3) is fixed: a partition's end counts only if a broker that hears from the controller has
 contributed to the metadata, or else all brokers have. A broker shows that by its offset in the metadata log, which advances twice a second, and which any client
 is told in the answer to ApiVersions. A request that is forwarded to the controller would need a permission, and would stop the output whenever the controller is down.
 

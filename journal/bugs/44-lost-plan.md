@@ -63,7 +63,7 @@ the parts of a run in full before it decides (`traces_that_are_damaged_in_the_pa
 The command now reads through a source that stops at the very byte where the later block begins (`source/src/truncated.rs`).
 
 **A file whose start was freed**, with all plans lost, had no way on. Read from its start, the hole passed for a malformed line, and the trace at its edge came out partial and without a mark. With `--yes` the command now finds the first
-whole line or record after the hole (`accept_gap/freed.rs`), and records a gap that carries the file's checksum there. With a reach in lines it still refuses, as [no design can count the freed lines](../../docs/guarantees.md#what-no-design-can-fix).
+whole line or record after the hole (`accept_gap/freed.rs`), and records a gap that carries the file's checksum there. With a reach in lines it still refuses, as [no design can count the freed lines](../reasons-for-the-limits.md#what-no-design-can-fix).
 
 An independent check then freed the files as far as `etg positions` allowed, and lost only the newest plans. The plans before them still needed those bytes, so after the rewind the cluster could not start, and the command found nothing wrong.
 It now compares every cursor that is still needed with the file, and gives up the start as far as the first that is intact, as it does for records that Kafka has deleted. That also covers a restored copy of the store.

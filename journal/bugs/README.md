@@ -2,7 +2,7 @@
 
 One entry for each bug of commit bfd119b, and for each that was found since: how it showed, what caused it, how it was fixed, what that cost, and which test shows it.
 Numbers 1 to 77 are in order of harm: lost data, partial or doubled traces, stalls and security, false statements, and waits. Higher numbers are in the order of their finding.
-Those that are not fixed are the README's [known issues](../../README.md#known-issues).
+Those that are not fixed are the [known issues](../../docs/known-issues.md).
 
 | | Bug | Status |
 |---|---|---|

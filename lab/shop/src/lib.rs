@@ -32,6 +32,7 @@ mod table;
 mod tail_sampling;
 mod traces;
 
+pub use install::Programs;
 pub use judge::{Report, Tally};
 pub use orders::Load;
 pub use services::{Protocol, SILENT_PEER};

@@ -115,6 +115,8 @@ fn the_reference_has_inner_commands_and_their_flags_in_tables() {
     assert!(anchors(&reference).contains(&"etg-export-otlp".into()));
     assert!(reference.contains("| `--memory <SIZE>` | The memory budget | `512MB` |"));
     assert!(parse(&reference).any(|it| it == Event::Code("--streams <DIR|TOPIC>".into())));
+    assert_eq!(reference.matches("| `--silent-peer <NAME>` |").count(), 1);
+    assert!(reference.contains("As in [etg up](#etg-up): "));
     let rows = parse(&reference).filter(|it| matches!(it, Event::Start(Tag::TableRow))).count();
     assert_eq!(rows, reference.lines().filter(|it| it.starts_with("| `")).count());
     assert!(

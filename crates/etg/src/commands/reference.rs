@@ -1,4 +1,6 @@
-//! `etg reference`: the help of every command as one Markdown document.
+//! `etg reference`: the help of every command as one Markdown document, which is kept as `docs/reference.md`.
+
+use std::collections::BTreeMap;
 
 use clap::{Arg, Command};
 
@@ -7,26 +9,45 @@ pub fn markdown(mut cli: Command) -> String {
     cli = cli.disable_help_subcommand(true);
     cli.build();
     let mut text = String::from(
-        "# Reference\n\nEach flag is also a key of the configuration file, without its dashes.\n",
+        "# Reference\n\n`etg reference` generates this page. Each flag is also a key of the configuration file, without its dashes.\n",
     );
-    describe(&cli, true, &mut text);
+    describe(&cli, true, &mut BTreeMap::new(), &mut text);
     text
 }
 
-fn describe(command: &Command, is_top: bool, text: &mut String) {
+/// Many commands share flags. `described` has the first command of each row so far, and later ones only link to that.
+fn describe<'a>(
+    command: &'a Command,
+    is_top: bool,
+    described: &mut BTreeMap<String, &'a str>,
+    text: &mut String,
+) {
     let name = command.get_bin_name().unwrap_or(command.get_name());
     let about = command.get_about().map(ToString::to_string).unwrap_or_default();
-    let usage = command.clone().render_usage().to_string();
-    let usage = usage.trim_start_matches("Usage: ");
-    *text += &format!("\n## {name}\n\n{}\n\n```\n{usage}\n```\n", escaped(&about));
+    *text += &format!("\n## {name}\n\n{}\n", escaped(&about));
+    if !command.has_subcommands() {
+        let usage = command.clone().render_usage().to_string();
+        *text += &format!("\n`{}`\n", usage.trim_start_matches("Usage: "));
+    }
     let is_shown =
         |it: &&Arg| !it.is_hide_set() && (is_top || !it.is_global_set() && it.get_id() != "help");
-    let rows = String::from_iter(command.get_arguments().filter(is_shown).map(row));
+    let (mut rows, mut shared) = (String::new(), BTreeMap::<_, Vec<_>>::new());
+    for argument in command.get_arguments().filter(is_shown) {
+        let first = *described.entry(row(argument)).or_insert(name);
+        match argument.get_long().filter(|_| first != name) {
+            Some(flag) => shared.entry(first).or_default().push(format!("`--{flag}`")),
+            None => rows += &row(argument),
+        }
+    }
     if !rows.is_empty() {
         *text += &format!("\n| Argument | Meaning | Default |\n|---|---|---|\n{rows}");
     }
+    for (first, flags) in shared {
+        let (anchor, flags) = (first.replace(' ', "-"), flags.join(", "));
+        *text += &format!("\nAs in [{first}](#{anchor}): {flags}.\n");
+    }
     for inner in command.get_subcommands().filter(|it| !it.is_hide_set()) {
-        describe(inner, false, text);
+        describe(inner, false, described, text);
     }
 }
 

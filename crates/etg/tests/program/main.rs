@@ -16,6 +16,7 @@ mod error_rules;
 mod export;
 mod full_disk;
 mod gaps;
+mod guides;
 mod hold;
 mod hostile;
 mod json_forms;
