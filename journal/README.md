@@ -32,7 +32,7 @@ was doing other work too. Every answer was right.
 - [A table of traces](table-of-traces.md): with a reach in time, each shard is a fold over the plans, and a window costs what is new in it.
 - [One model of the senders](sender-model.md): plans record faults, and every wait and mark follows from those and from what an operator declares.
 - [Saving held traces](saved-rows.md): a takeover need not pull them again, and a small log need not cut them short.
-- [Keys and prefetching](keys-and-prefetching.md): one key for each trace, compressed pulls, and steps that overlap their waits. It is a patch that is not merged yet.
+- [Keys and prefetching](keys-and-prefetching.md): one key for each trace, compressed pulls, and steps that overlap their waits.
 - [Old blocks](old-blocks.md): a burst whose errors come late, each resource once in a page, and a leaked ID.
 
 ## Reading

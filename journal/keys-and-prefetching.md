@@ -1,9 +1,5 @@
 # Fewer bytes to the shards, and steps that overlap their waits
 
-**This is not merged.** The code is [keys-and-prefetching.patch](keys-and-prefetching.patch), and the sections below describe it. It was made against c5662ae2 with the fix of bug 620, and needs merging by hand in `examining.rs` and the changelog. With it, the seed 6000000051 of `promises_hold_with_receivers` waited 10.2 s after an
-assembler lost the store. A draw of `faults_on_a_slow_bucket_with_other_latencies` waited 10.5 s, and passed after unrelated changes to the timing. Neither was traced. In one run of an earlier form, on an overloaded machine,
-`hold::an_assembler_that_stands_in_for_fifteen…` timed out. The last form has not been run with real processes, and its new unit tests have never been run.
-
 **The problem.** Every span sent 16 bytes to its shard, and two thirds of those crossed zones, which alone costs $565 a month for each million spans/s. And a step made up to six rounds of calls and
 requests one after another. On a bucket with a long tail, that takes longer than a window lasts.
 

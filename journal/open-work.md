@@ -8,8 +8,7 @@ In the order of harm. The [list of bugs](bugs/README.md) has each bug's cause an
    Three seeds are untraced: 166071000006 cut a trace short with a mark, 138071000003 stalled, and 8000000007 once stalled with a changing number of shards. The fix of [620](bugs/620-copy-hides-the-lookback.md) covers neither retries older than the kept postings nor fast clocks.
    A disk that a backend's outage has filled does not always resume by itself ([105](bugs/105-calm-traffic-stops-a-small-log.md)).
 2. **The page has two regressions** from [its new index](index-in-segments.md): no trace opens while the store is down, and a trace whose part is given up stays listed.
-3. **Keys and prefetching** exist only as [a patch](keys-and-prefetching.md). Without it, traffic between zones costs several times the aim. It changes the calls between nodes, so it must either keep today's or raise the protocol's number.
-   Giant traces, floods of tiny ones, late errors and the CPU of collectors and assemblers are untouched.
+3. Giant traces, floods of tiny ones, late errors and the CPU of collectors and assemblers are untouched.
 4. **The target is not met.** Of six bursts at 1M spans/s on the long-tailed bucket, at 781726be, three had a longest wait of 9.5 to 10.6 s at the store, and three of 12.9 to 15.7 s. The slow ones are not traced.
    At 2M, the longest waits of three bursts at ba02d4b0 were 15 to 18 s. Nothing ran on several machines. 512 receivers collapsed on an overloaded machine, as each join [lists all reports and floors](calls-for-news.md). Idle and small clusters miss their costs.
 5. **The model of the senders** has about 2,550 lines, against 1,802 before it. Waiting rows pin the plans. Bugs 157, 310, 360, 362 and 702 remain, and undeclared senders that are lost with their machine stall holds for the patience.

@@ -35,7 +35,7 @@ replaced, and their takeovers made others late. Each assembler was one shard on 
 
 ## At 2M spans/s
 
-Three alternating runs on a quiet machine and the long-tailed bucket. The new build was caacbf65 with two patches that are not merged: [keys and prefetching](keys-and-prefetching.md), and [one](cache-in-stored-bytes.patch) that counts a collector's cache in stored bytes.
+Three alternating runs on a quiet machine and the long-tailed bucket. The new build was caacbf65 with two patches that were merged later: [keys and prefetching](keys-and-prefetching.md), and one that counts a collector's cache in stored bytes.
 
 | Longest wait at the store | 8895fbfb | New |
 |---|---|---|

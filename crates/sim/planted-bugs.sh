@@ -568,17 +568,19 @@ plant only-the-lookback-is-remembered 'a_copy_after_the_lookback a_further_error
 plant released-traces-are-forgotten turning_the_hold_off \
     'pasts.get_mut(&(key, id))' 'pasts.get_mut(&(key, id)).filter(|_| admitted_by.window < plan.window)'
 plant no-record-is-old a_healthy_span_that_is_delivered \
-    'entry.indexed.indexed_at_millis.saturating_sub(age_millis)' '0'
+    'it.indexed.indexed_at_millis.saturating_sub(age_millis)' '0'
 plant lost-errors-make-rows given_up_in_the_same_window \
     'self.gaps.has_lost(&entry.indexed.block)' 'false'
+file=assembler/src/table/keys.rs
 plant link-does-not-touch-a-held-trace a_consumer_in_another_trace \
     'is_held && block.window() >= *next' 'false'
 
-file=assembler/src/table/pulling.rs
+file=assembler/src/table/late_rows.rs
 plant fresh-copy-of-an-old-span-is-late whatever_the_clock \
     'past.released_in < Some(plan.first_plan_needed)' 'false'
 plant old-spans-are-looked-up-like-fresh-ones a_healthy_span_that_is_delivered \
     'is_old && has_lookback' 'false'
+file=assembler/src/table/pulling.rs
 plant chance-spans-are-kept has_pulled_for_another_trace \
     'keys.binary_search(&key).is_err()' 'false'
 
@@ -589,10 +591,8 @@ plant held-traces-never-fall-due a_hold_expires_on_silent_streams \
     'row.is_due(window)' 'false'
 
 file=assembler/src/table/search.rs
-# Only the first match is changed, and the search for examples has the same call. Braces tell the two apart.
-sed -i 's/=> \(wanted.add(block, entry, \[key\])\)/=> { \1 }/' "crates/$file"
 plant lookback-is-not-searched 'the_lookback_of_lost_collectors an_error_that_is_retried' \
-    '{ wanted.add(block, entry, [key]) }' '()'
+    'is_in_lookback(it)' 'false'
 plant dropped-block-marks-nothing 'a_shorter_lookback_marks a_short_log_marks' \
     'has_dropped = true' '()'
 plant every-trace-has-lost-a-block 'a_shorter_lookback_marks a_short_log_marks' \
@@ -734,7 +734,7 @@ file=assembler/src/table/search.rs
 plant new-lookback-applies-to-held-traces loses_nothing_to_a_shorter_lookback \
     'entry.entered.end < needs.searches_from' 'entry.entered.end < table_of(plan).searches_from'
 plant deferred-spans-are-forgotten errors_that_all_come_late \
-    '!is_deferred' '{ self.deferred = Default::default(); true }'
+    'self.searches.deferred.take(has_turn)' '{ self.searches.deferred = Default::default(); Wanted::default() }'
 
 file=senders/src/outages.rs
 plant full-log-delays-no-trace a_full_log_delays \
@@ -881,7 +881,7 @@ file=hold/src/open_ends.rs
 plant only-a-message-is-named a_span_below_its_message 'lacks[1].len() >= BELOW_MESSAGES_MAX' 'true'
 file=table/src/row.rs
 plant a-stop-uses-up-the-lookback lasted_through_a_stop 'outages.stops.is_empty()' 'true'
-file=assembler/src/table/listing.rs
+file=assembler/src/table/keys.rs
 plant no-example-is-taken 'hardly_ever_sends far_from_its_call hardly_ever_links' \
     'picker.may_miss_spans()' 'false'
 # The examples find what these bugs make the sample miss.

@@ -4,12 +4,13 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use etg_core::{BlockEntry, ConnectionId, DecodeError, NodeIncarnation, WindowId};
-use etg_index::{Contexts, Entry, Frame};
+use etg_index::{Contexts, Entry, Frame, ShardOf};
 use etg_rpc::protocol::{Answer, Call, CallError, Place, Pull, REPLY_BYTES_MAX, Slice, Spans};
 use etg_rpc::{Collectors, Route, Watchdog};
 use etg_span::Format;
 use etg_stream::Position;
 use futures::TryStreamExt;
+use futures::future::RemoteHandle;
 use futures::stream::FuturesUnordered;
 use tokio::sync::{Mutex, MutexGuard};
 
@@ -42,6 +43,11 @@ impl<T> Target<T> {
         Self { slice, first: entry.first, indexed_by: entry.indexed.indexed_by, about }
     }
 
+    /// The same slice, with something else to know `about` it.
+    pub fn with<U>(&self, about: U) -> Target<U> {
+        Target { slice: self.slice.clone(), first: self.first, indexed_by: self.indexed_by, about }
+    }
+
     fn route(&self) -> Route<'_> {
         Route::Block(&self.slice.block, self.indexed_by)
     }
@@ -58,6 +64,8 @@ pub struct Job<T> {
     pub targets: VecDeque<Target<T>>,
     /// The size of one reply.
     pub reply_bytes: usize,
+    /// Its first call, if that was made ahead of need.
+    pub first_call: Option<RemoteHandle<Result<(usize, Answer), CallError>>>,
 }
 
 /// A line, or an entry of an OTLP record with its span.
@@ -145,6 +153,8 @@ pub struct Fetcher<'a> {
     watchdog: &'a Watchdog,
     format: Format,
     replies_bytes: usize,
+    /// The shard of the table of traces that it works for.
+    pub shard: Option<ShardOf>,
     /// Held while a piece that is larger than a reply is in memory, so that there is only one.
     giant: Mutex<()>,
 }
@@ -161,6 +171,7 @@ impl<'a> Fetcher<'a> {
             watchdog,
             format,
             replies_bytes: replies_bytes.max(1),
+            shard: None,
             giant: Mutex::default(),
         }
     }
@@ -181,7 +192,7 @@ impl<'a> Fetcher<'a> {
             reply_bytes.clamp(REPLY_BYTES_MIN, REPLY_BYTES_MAX).min(self.replies_bytes);
         by_collector
             .into_iter()
-            .map(|((node, _), targets)| Job { node, targets, reply_bytes })
+            .map(|((node, _), targets)| Job { node, targets, reply_bytes, first_call: None })
             .collect()
     }
 
@@ -227,9 +238,10 @@ impl<'a> Fetcher<'a> {
             } else {
                 job.reply_bytes
             };
-            let pull = Pull { slices, skip_bytes, filter: filter.clone(), bytes_max };
+            let pull =
+                Pull { slices, skip_bytes, filter: filter.clone(), bytes_max, shard: self.shard };
             let (node, Answer::Spans(Spans { mut pieces, places, resume })) =
-                self.ask(&job.targets[0], Call::Pull(pull)).await?
+                self.ask_for(job, Call::Pull(pull)).await?
             else {
                 return Err(MALFORMED.into());
             };
@@ -273,6 +285,18 @@ impl<'a> Fetcher<'a> {
                 0 if count == 0 || Some(node) != job.node => return Ok(Some(node) == job.node),
                 _ => {}
             }
+        }
+    }
+
+    /// Makes the next `call` of `job`, unless that is [under way](Job::first_call).
+    pub async fn ask_for<T: Sync>(
+        &self,
+        job: &mut Job<T>,
+        call: Call,
+    ) -> Result<(usize, Answer), CallError> {
+        match job.first_call.take() {
+            Some(made) => made.await,
+            None => self.ask(&job.targets[0], call).await,
         }
     }
 

@@ -187,10 +187,10 @@ pub async fn write_span(
     part: &mut PartWriter<'_>,
     watchdog: &Watchdog,
     arena: &Arena,
-    (context, span): ([&[u8]; 3], &[u8]),
+    (mut written, span): ([Context<'_>; 3], &[u8]),
 ) -> Result<(), CallError> {
-    let mut written = context.map(Context::Fields);
-    for (fields, written) in context.into_iter().zip(&mut written) {
+    for written in &mut written {
+        let (Context::Fields(fields) | Context::Pooled(_, fields)) = *written else { continue };
         let Some(Reference { extent, hash, .. }) = Reference::parse(fields) else { continue };
         let (shared, is_new) = part.share_context(hash, extent.bytes as usize);
         for piece in pieces(if is_new { extent } else { Extent::default() }) {

@@ -17,7 +17,7 @@ use etg_rpc::Watchdog;
 use etg_rpc::protocol::CallError;
 use etg_span::otlp::{Facts, write_item};
 use etg_span::{Fingerprint, Format, TraceId};
-use etg_store::PartWriter;
+use etg_store::{Context, PartWriter};
 use etg_stream::Positions;
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -267,8 +267,14 @@ async fn write_sorted_item(
     arena: &Arena,
     item: Cow<'_, [u8]>,
 ) -> Result<(), CallError> {
-    if let Some(apart) = parse_apart(&item).filter(|_| format != Format::Lines) {
-        return large_contexts::write_span(part, watchdog, arena, apart).await;
+    if let Some((context, span)) = parse_apart(&item).filter(|_| format != Format::Lines) {
+        return large_contexts::write_span(
+            part,
+            watchdog,
+            arena,
+            (context.map(Context::Fields), span),
+        )
+        .await;
     }
     let is_full = match item {
         Cow::Borrowed(item) => part.push_span(item),

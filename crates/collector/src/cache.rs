@@ -40,7 +40,8 @@ impl Cache {
 
     /// About the memory that the index of a block of records will take.
     pub fn estimate(block: &Block) -> usize {
-        (Entry::BYTES as u64 * (block.counts.spans + 4 * block.counts.positions)) as usize
+        ((Entry::BYTES + size_of::<u32>()) as u64
+            * (block.counts.spans + 4 * block.counts.positions)) as usize
             + OVERHEAD_BYTES
     }
 

@@ -4,6 +4,7 @@
 
 mod cache;
 mod limits;
+mod lists;
 mod lookout;
 mod node;
 mod reply;

@@ -16,9 +16,9 @@ use async_trait::async_trait;
 use etg_core::{
     Capacity, Counts, DecodeError, IndexOutcome, IndexedBlock, NodeIncarnation, WindowId,
 };
-use etg_index::{Entry, Filter};
+use etg_index::{Filter, ShardOf};
 use etg_rpc::protocol::{
-    Answer, Call, CallError, Entries, Health, Index, ListEntries, ListSpans, Node, Place, Pull,
+    Answer, Call, CallError, Health, Index, ListEntries, ListKeys, ListSpans, Node, Place, Pull,
     Slice,
 };
 use etg_source::{BlockReader, CachedBlock, NewBlock, Source, SourceError};
@@ -29,6 +29,7 @@ use futures::FutureExt;
 use tokio::time::{Instant, sleep};
 
 use super::cache::Cache;
+use super::lists::{BlockList, EntriesReply, KeysReply};
 use super::lookout::Lookout;
 use super::reply::Reply;
 use crate::CollectorLimits;
@@ -45,6 +46,12 @@ const GIANT_INDEX_BYTES_MIN: usize = 2 << 20;
 /// A leaving collector is no longer needed after this long without a question. That is longer than the
 /// time between two windows.
 const UNASKED_FOR: Duration = Duration::from_millis(1500);
+/// It waits no longer than a reach and this. If it is the only collector, a table that needs one block which it lacks
+/// is rebuilt again and again, and would keep it from ever leaving by asking for the others.
+const LEAVING_TIME_MAX: Duration = Duration::from_secs(15);
+/// For so long after a block was missing for a listing, keys come with their entries. The cache may not hold a block until
+/// those would be asked for.
+const SHORTAGE_REMEMBERED: Duration = Duration::from_secs(10);
 /// A block that was just indexed is listed in one of so many plans, unless planning is far behind.
 const PLANS_UNTIL_LISTED: u64 = 2;
 
@@ -52,8 +59,8 @@ const PLANS_UNTIL_LISTED: u64 = 2;
 pub struct Collector {
     reader: BlockReader,
     limits: CollectorLimits,
-    /// Whether the reach is in time.
-    has_table: bool,
+    /// The reach, if that is in time.
+    reach: Option<Duration>,
     cache: Mutex<Cache>,
     /// Set if the reach is in time, and the streams are no log of requests.
     lookout: Option<Lookout>,
@@ -70,6 +77,8 @@ pub struct Collector {
     is_leaving: AtomicBool,
     /// Counts the blocks that it has answered for.
     blocks_served: AtomicU64,
+    /// When it last lacked a block whose keys or entries were asked for.
+    listing_missed_at: Mutex<Option<Instant>>,
 }
 
 impl Collector {
@@ -82,12 +91,12 @@ impl Collector {
         started_millis: u64,
     ) -> Self {
         let (indexed, is_leaving, blocks_served) = Default::default();
-        let has_table = manifest.settings.bounds.reach.millis.is_some();
+        let reach = manifest.settings.bounds.reach.millis.map(Duration::from_millis);
         Self {
             reader: BlockReader::new(source, manifest.input, manifest.secret(), limits.reading),
             limits,
-            has_table,
-            lookout: (has_table && manifest.log.is_none()).then(Lookout::default),
+            reach,
+            lookout: (reach.is_some() && manifest.log.is_none()).then(Lookout::default),
             first_query_at: OnceLock::new(),
             cache: Mutex::new(Cache::new(limits.index_bytes)),
             started: (started_millis, Instant::now()),
@@ -95,6 +104,7 @@ impl Collector {
             indexed,
             is_leaving,
             blocks_served,
+            listing_missed_at: Mutex::default(),
         }
     }
 
@@ -108,7 +118,8 @@ impl Collector {
     /// has to read them again.
     pub async fn leave(&self) {
         self.is_leaving.store(true, Relaxed);
-        loop {
+        let began = Instant::now();
+        while self.reach.is_none_or(|reach| began.elapsed() < reach + LEAVING_TIME_MAX) {
             let served = self.blocks_served.load(Relaxed);
             sleep(UNASKED_FOR).await;
             if self.blocks_served.load(Relaxed) == served {
@@ -231,11 +242,13 @@ impl Collector {
         let is_compressed =
             self.reader.source().is_remote() && self.reader.format() != Format::Lines;
         let open_bytes = is_compressed.then_some(self.reader.open_bytes());
+        // A log's cache holds its requests as they are stored, which is compressed.
+        let cached_bytes = if totals.stored_bytes > 0 { totals.stored_bytes } else { totals.bytes };
         let cached_spans = self
             .reader
             .cached_bytes()
             .or(open_bytes)
-            .map(|limit| fitting(limit, totals.bytes + PRIOR.1));
+            .map(|limit| fitting(limit, cached_bytes + PRIOR.1));
         Capacity {
             searchable_spans,
             pullable_spans: cached_spans.map_or(searchable_spans, |it| it.min(searchable_spans)),
@@ -309,13 +322,13 @@ impl Collector {
     fn wanted_records<'a>(
         &'a self,
         slices: &'a [Slice],
-        filter: &'a Filter,
+        (filter, shard): (&'a Filter, Option<ShardOf>),
     ) -> Box<dyn Iterator<Item = (StreamId, Cursor)> + Send + 'a> {
         let held = slices.iter().map_while(|slice| Some((slice, self.held(slice)?)));
-        Box::new(held.flat_map(|(slice, cached)| {
-            let mut lines = Vec::from_iter(cached.index.find(&slice.lines, filter).map(|it| it.0));
-            lines.dedup();
-            lines.into_iter().map(move |line| cached.cursor_of(line))
+        Box::new(held.flat_map(move |(slice, cached)| {
+            let mut lines = cached.index.find_in_records(&slice.lines, filter, shard);
+            lines.dedup_by_key(|it| it.0);
+            lines.into_iter().map(move |(line, _)| cached.cursor_of(line))
         }))
     }
 
@@ -342,38 +355,44 @@ impl Collector {
         let cached = self.reader.index_again_under(slice.block, rules).await;
         let cached =
             Arc::new(cached.map_err(|error| CallError::Source(slice.block.stream, error))?);
-        let insert = if self.has_table { Cache::insert } else { Cache::insert_briefly };
+        let insert = if self.reach.is_some() { Cache::insert } else { Cache::insert_briefly };
         insert(&mut self.cache.lock().unwrap(), slice.listed_in, cached.clone());
         Ok(cached)
     }
 
-    async fn list_entries(&self, list: ListEntries) -> Result<Answer, CallError> {
-        let (started, mut answer) = (Instant::now(), Entries::default());
-        let mut room = list.bytes_max.min(self.limits.reply_bytes).div_ceil(Entry::BYTES).max(1);
-        let (slices, old_millis): (Vec<_>, Vec<_>) = list.blocks.into_iter().unzip();
-        for (number, old_millis) in old_millis.into_iter().enumerate() {
-            let cached = match self.block(&slices[number..], number == 0, started).await {
-                Ok(Some(cached)) => cached,
-                Err(error) if number == 0 => return Err(error),
-                Ok(None) | Err(_) => break,
-            };
-            let first = if number == 0 { list.first_entry } else { 0 };
-            let mut entries = cached.index.entries(first, (list.shard, list.shards), old_millis);
-            let mut encoded = [Vec::new(), Vec::new()];
-            for (_, entry, is_old) in entries.by_ref().take(room) {
-                encoded[usize::from(is_old)].extend(entry.to_bytes());
-                room -= 1;
-            }
-            if first == 0 {
-                answer.examples.extend(cached.index.examples((list.shard, list.shards)));
-            }
-            answer.blocks.push(encoded.map(Into::into));
-            answer.resume = entries.next().map(|(number, ..)| number);
-            if room == 0 {
-                break;
+    /// Adds the blocks of `slices` to `reply`: the first, and as many more as fit and go quickly.
+    async fn list(&self, slices: &[Slice], reply: &mut impl BlockList) -> Result<(), CallError> {
+        let started = Instant::now();
+        for place in 0..slices.len() {
+            match self.block(&slices[place..], place == 0, started).await {
+                Ok(Some(cached)) if reply.add(place, &cached.index) => {}
+                Err(error) if place == 0 => return Err(error),
+                _ => break,
             }
         }
-        Ok(Answer::Entries(answer))
+        Ok(())
+    }
+
+    /// Notes that `slices` are to be listed. Returns whether it lacks one of their blocks, or has lately lacked one for a listing.
+    fn note_listing(&self, slices: &[Slice]) -> bool {
+        let lacks_any = slices.iter().any(|it| self.held(it).is_none());
+        let missed_at = &mut *self.listing_missed_at.lock().unwrap();
+        *missed_at = lacks_any.then(Instant::now).or(*missed_at);
+        missed_at.is_some_and(|at| at.elapsed() < SHORTAGE_REMEMBERED)
+    }
+
+    async fn list_keys(&self, list: ListKeys) -> Result<Answer, CallError> {
+        let slices = Vec::from_iter(list.blocks.iter().map(|it| it.0.clone()));
+        let reads_again = self.note_listing(&slices);
+        let mut reply = KeysReply::new(&list, reads_again, self.limits.reply_bytes);
+        self.list(&slices, &mut reply).await.map(|()| Answer::Keys(reply.answer))
+    }
+
+    async fn list_entries(&self, list: ListEntries) -> Result<Answer, CallError> {
+        let filter = Filter::decode(&list.filter)?;
+        self.note_listing(&list.blocks);
+        let mut reply = EntriesReply::new(&list, filter, self.limits.reply_bytes);
+        self.list(&list.blocks, &mut reply).await.map(|()| Answer::Entries(reply.answer))
     }
 
     async fn list_spans(&self, list: ListSpans) -> Result<Answer, CallError> {
@@ -412,7 +431,8 @@ impl Collector {
                 }
                 let cached = self.block(&pull.slices[number..], number == 0, started).await?;
                 let Some(cached) = cached else { return Ok(None) };
-                let mut later = self.wanted_records(&pull.slices[number + 1..], &filter);
+                let mut later =
+                    self.wanted_records(&pull.slices[number + 1..], (&filter, pull.shard));
                 let added = reply.add(number, &cached, &self.reader, &mut *later).await;
                 added.map(Some).map_err(|error| CallError::Source(slice.block.stream, error))
             };
@@ -452,6 +472,7 @@ impl Node for Collector {
                 Ok(Answer::Recalled(self.lookout.iter().flat_map(|it| it.recall(period)).collect()))
             }
             Call::Index(index) => self.index(index).await,
+            Call::ListKeys(list) => self.list_keys(list).await,
             Call::ListEntries(list) => self.list_entries(list).await,
             Call::ListSpans(list) => self.list_spans(list).await,
             Call::ListTriggers(list) => self.list_triggers(list).await,

@@ -62,16 +62,14 @@ impl<'a> Reply<'a> {
         later: Upcoming<'_>,
     ) -> Result<bool, SourceError> {
         let (bytes, places) = (self.bytes, self.places.len());
-        let found = cached.index.find(&self.pull.slices[slice].lines, self.filter);
-        // More than this cannot fit, however short the lines, even if the caller has the first already. A record's entries are needed all together.
-        let found = Vec::from_iter(found.take(if reader.format() == Format::Lines {
-            self.bytes_max + 2
+        let (index, lines) = (&cached.index, &self.pull.slices[slice].lines);
+        let added = if reader.format() == Format::Lines {
+            // More than this cannot fit, however short the lines, even if the caller has the first already.
+            let found = Vec::from_iter(index.find(lines, self.filter).take(self.bytes_max + 2));
+            self.add_lines(slice as u32, &found, cached, reader).await
         } else {
-            usize::MAX
-        }));
-        let added = match reader.format() {
-            Format::Lines => self.add_lines(slice as u32, &found, cached, reader).await,
-            _ => self.add_records(slice as u32, &found, cached, reader, later).await,
+            let found = index.find_in_records(lines, self.filter, self.pull.shard);
+            self.add_records(slice as u32, &found, cached, reader, later).await
         };
         added.inspect_err(|_| {
             self.pieces.truncate(bytes);

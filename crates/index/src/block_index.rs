@@ -2,13 +2,14 @@
 
 use std::borrow::Cow;
 use std::ops::{Range, RangeInclusive};
+use std::sync::OnceLock;
 
 use etg_core::{Counts, ErrorSpan, ErrorSpans};
 use etg_span::{Fingerprint, Format, Malformed, MalformedLine, Rules, Secret, TraceId, TraceKey};
 use etg_stream::Framing;
 
 use super::entry::{Entry, EntryHash};
-use super::examples::{Example, Examples};
+use super::examples::Examples;
 use super::folds::Folds;
 use super::record_index::RecordIndex;
 use crate::Filter;
@@ -34,7 +35,9 @@ pub struct BlockIndex {
     /// The high half of each entry's key.
     pub(super) fingerprints: Vec<Fingerprint>,
     /// The low halves. Without a secret they are of no use, and are left out.
-    low_halves: Vec<u32>,
+    pub(super) low_halves: Vec<u32>,
+    /// See [`Self::entries_of`]. It is made when a shard first asks, and never for lines.
+    pub(super) by_rank: OnceLock<Box<[u32]>>,
     /// Each entry's hash. That of a line follows from its place, and is left out.
     pub(super) hashes: Vec<EntryHash>,
     /// For each record, or each entry of a line, the byte after it.
@@ -80,6 +83,7 @@ impl BlockIndex {
             lacks_last_newline,
             fingerprints,
             low_halves,
+            by_rank: OnceLock::new(),
             hashes,
             line_ends,
             folds: Folds::default(),
@@ -135,7 +139,7 @@ impl BlockIndex {
     /// The memory that the index needs, error spans aside. It depends only on the block's bytes.
     pub fn bytes(&self) -> usize {
         size_of_val(&self.fingerprints[..])
-            + size_of_val(&self.low_halves[..])
+            + size_of_val(&self.low_halves[..]) * if self.format == Format::Lines { 1 } else { 2 }
             + size_of_val(&self.hashes[..])
             + size_of_val(&self.line_ends[..])
             + size_of_val(&self.records[..])
@@ -205,37 +209,23 @@ impl BlockIndex {
         &self.fingerprints[self.entries_in(&(line..line + 1))]
     }
 
-    /// The entries from number `first` on that belong to shard number `shard` of `shards`. Each comes with
-    /// its number, and with whether its record has a span that ended before `old_millis`.
-    pub fn entries(
-        &self,
-        first: usize,
-        (shard, shards): (u32, u32),
-        old_millis: u64,
-    ) -> impl Iterator<Item = (usize, Entry, bool)> {
-        let halves = self.low_halves.iter().enumerate().skip(first);
-        let numbers = halves.filter(move |&(_, &low)| TraceKey(low.into()).shard(shards) == shard);
-        let mut records = &self.records[..];
-        let entries = numbers.map(move |(number, _)| {
-            while records.first().is_some_and(|it| it.entries_end as usize <= number) {
-                records = &records[1..];
-            }
-            let ended = records.first().and_then(|it| it.ended.as_ref());
-            (number, self.entry(number), ended.is_some_and(|it| *it.start() < old_millis))
-        });
-        entries.filter(|(_, entry, _)| entry.key != TraceKey::NONE)
+    /// The key of entry number `number`.
+    #[inline]
+    pub fn key(&self, number: usize) -> TraceKey {
+        let low = self.low_halves.get(number).copied().unwrap_or(0);
+        TraceKey(u64::from(self.fingerprints[number].0) << 32 | u64::from(low))
     }
 
-    /// Those of its examples that belong to shard number `shard` of `shards`.
-    pub fn examples(&self, (shard, shards): (u32, u32)) -> impl Iterator<Item = Example> {
-        self.examples.iter().filter(move |it| it.key().shard(shards) == shard)
+    /// The record that has entry number `number`.
+    #[inline]
+    pub(super) fn record_of(&self, number: usize) -> usize {
+        self.records.partition_point(|it| it.entries_end as usize <= number)
     }
 
     /// Entry number `number`. Without a secret, only the fingerprint of its key is known.
     #[inline]
     pub fn entry(&self, number: usize) -> Entry {
-        let low = self.low_halves.get(number).copied().unwrap_or(0);
-        let key = TraceKey(u64::from(self.fingerprints[number].0) << 32 | u64::from(low));
+        let key = self.key(number);
         let hash = self.hashes.get(number).copied();
         Entry {
             key,
@@ -256,7 +246,7 @@ impl BlockIndex {
         found.filter(|&entry| self.fingerprints[entry] != Fingerprint::NONE).map(|entry| {
             let line = match self.format {
                 Format::Lines => self.folds.line_of(entry) as usize,
-                _ => self.records.partition_point(|it| it.entries_end as usize <= entry),
+                _ => self.record_of(entry),
             };
             (line as u32, entry)
         })

@@ -10,6 +10,8 @@
 use etg_core::DecodeError;
 use etg_span::Fingerprint;
 
+use crate::bits::{BitReader, BitWriter};
+
 /// Keeps a message from making its reader use much memory.
 const COUNT_MAX: usize = 1 << 20;
 /// These take 1 MB. The traces of the densest record would otherwise get 4 MB.
@@ -92,7 +94,7 @@ impl Filter {
 
     /// Whether a span with this fingerprint may be wanted.
     #[inline]
-    fn passes(&self, fingerprint: Fingerprint) -> bool {
+    pub fn passes(&self, fingerprint: Fingerprint) -> bool {
         let value = fingerprint.0 & u32::MAX << (32 - self.bits);
         let (bucket, hint) = place(value, self.buckets.len());
         let Bucket { hints, first } = self.buckets[bucket];
@@ -147,7 +149,7 @@ fn low_bits(bits: u32, count: usize) -> u32 {
 }
 
 fn decode_values(message: &[u8]) -> Option<(u32, Vec<u32>)> {
-    let mut input = BitReader { bytes: message, at: 0 };
+    let mut input = BitReader::new(message);
     let bits = input.take(8).filter(|bits| (1..=u32::BITS).contains(bits))?;
     let count = input.take(32).filter(|&count| count as usize <= COUNT_MAX)? as usize;
     let low_bits = low_bits(bits, count);
@@ -158,69 +160,6 @@ fn decode_values(message: &[u8]) -> Option<(u32, Vec<u32>)> {
         values.push(u32::try_from(value.checked_mul(1 << (32 - bits))?).ok()?);
     }
     Some((bits, values))
-}
-
-/// Packs bits, lowest first.
-#[derive(Default)]
-struct BitWriter {
-    bytes: Vec<u8>,
-    pending: u64,
-    pending_bits: u32,
-}
-
-impl BitWriter {
-    fn put(&mut self, value: u32, bits: u32) {
-        self.pending |= u64::from(value) << self.pending_bits;
-        self.pending_bits += bits;
-        if self.pending_bits >= 32 {
-            self.bytes.extend((self.pending as u32).to_le_bytes());
-            (self.pending, self.pending_bits) = (self.pending >> 32, self.pending_bits - 32);
-        }
-    }
-
-    /// That many zeros, then a one.
-    fn put_unary(&mut self, count: u32) {
-        (0..count / 32).for_each(|_| self.put(0, 32));
-        self.put(1 << (count % 32), count % 32 + 1);
-    }
-
-    fn finish(mut self) -> Vec<u8> {
-        self.bytes.extend(&self.pending.to_le_bytes()[..self.pending_bits.div_ceil(8) as usize]);
-        self.bytes
-    }
-}
-
-struct BitReader<'a> {
-    bytes: &'a [u8],
-    /// In bits.
-    at: usize,
-}
-
-impl BitReader<'_> {
-    /// The next 32 bits, with zeros past the end.
-    fn peek(&self) -> u32 {
-        let rest = &self.bytes[self.at / 8..];
-        let word = rest
-            .first_chunk()
-            .copied()
-            .unwrap_or_else(|| std::array::from_fn(|index| rest.get(index).copied().unwrap_or(0)));
-        (u64::from_le_bytes(word) >> (self.at % 8)) as u32
-    }
-
-    fn take(&mut self, bits: u32) -> Option<u32> {
-        let value = self.peek() & !u32::MAX.unbounded_shl(bits);
-        self.at = Some(self.at + bits as usize).filter(|&at| at <= 8 * self.bytes.len())?;
-        Some(value)
-    }
-
-    fn take_unary(&mut self) -> Option<u64> {
-        let start = self.at;
-        while self.peek() == 0 {
-            self.take(32)?;
-        }
-        self.take(self.peek().trailing_zeros() + 1)?;
-        Some((self.at - start - 1) as u64)
-    }
 }
 
 #[cfg(test)]

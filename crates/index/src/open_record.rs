@@ -81,27 +81,46 @@ impl OpenRecord {
         self.bytes.capacity() + ranges * size_of::<Range<u32>>()
     }
 
-    /// A copy that has only the spans of which `keeps` is true, by their numbers.
-    pub fn with_only(&self, keeps: impl Fn(usize) -> bool) -> Self {
+    /// A copy that has only the spans of which `keeps` is true, by their numbers, and their contexts. `None` if that
+    /// would not save half of its bytes.
+    pub fn with_only(&self, keeps: impl Fn(usize) -> bool) -> Option<Self> {
         let (content, mut layout) = (self.content().unwrap_or_default(), self.layout.clone());
         layout.spans.iter_mut().enumerate().filter(|it| !keeps(it.0)).for_each(|it| *it.1 = 0..0);
+        for Messages { messages, fields, .. } in &mut layout.levels {
+            for (spans, own) in messages {
+                if layout.spans[spans.start as usize..spans.end as usize]
+                    .iter()
+                    .all(|it| it.end == 0)
+                {
+                    fields[own.start as usize..own.end as usize].fill(0..0);
+                }
+            }
+        }
         let fields = layout.levels.iter_mut().flat_map(|it| &mut it.fields);
         let ranges = Vec::from_iter(layout.spans.iter_mut().chain(fields).filter(|it| it.end > 0));
+        let kept_bytes = ranges.iter().map(|it| it.len()).sum::<usize>();
+        if kept_bytes > content.len() / 2 {
+            return None;
+        }
         let framing = &self.bytes[..self.bytes.len() - content.len()];
-        let mut bytes =
-            Vec::with_capacity(framing.len() + ranges.iter().map(|it| it.len()).sum::<usize>());
+        let mut bytes = Vec::with_capacity(framing.len() + kept_bytes);
         bytes.extend_from_slice(framing);
         for range in ranges {
             let start = (bytes.len() - framing.len()) as u32;
             bytes.extend_from_slice(&content[range.start as usize..range.end as usize]);
             *range = start..start + range.len() as u32;
         }
-        Self { format: self.format, bytes, layout }
+        Some(Self { format: self.format, bytes, layout })
     }
 
     /// Whether [`Self::with_only`] has left out the span of this number.
     pub fn lacks(&self, number: usize) -> bool {
         self.layout.spans.get(number).is_some_and(|it| it.end == 0)
+    }
+
+    /// Frees what its buffer has beyond the record.
+    pub fn shrink_to_fit(&mut self) {
+        self.bytes.shrink_to_fit();
     }
 
     /// Gives its buffer back, to be used for another record.

@@ -157,11 +157,11 @@ impl Coordinator {
             let latest = self.latest_window(newest_known).await?;
             // If the store was away, the leader was probably stuck for that reason. It should go on, as
             // it alone knows when the backlog entered the streams.
-            if asked.elapsed() > YIELD_INTERVAL && self.assemblers.count() > 1 {
-                sleep(YIELD_INTERVAL).await;
-                if self.healthy_others().await.iter().any(|(_, health)| health.planning.is_some()) {
-                    continue;
-                }
+            if asked.elapsed() > YIELD_INTERVAL
+                && self.assemblers.count() > 1
+                && self.leader_recovers().await
+            {
+                continue;
             }
             if rival_plan.is_some_and(|seen| latest > seen) {
                 rival_plan = Some(latest);
@@ -174,6 +174,23 @@ impl Coordinator {
             }
             info!("this assembler stands by, as another one plans");
         }
+    }
+
+    /// Whether another assembler plans, and soon ceases to be stuck. It asks the suspects too, as the leader is one by now.
+    async fn leader_recovers(&self) -> bool {
+        const TRIES: usize = 3;
+        for _ in 0..TRIES {
+            sleep(YIELD_INTERVAL).await;
+            let others = (0..self.assemblers.count()).filter(|&it| it != self.id);
+            let healths = join_all(others.map(|it| self.probe(it))).await;
+            let leaders =
+                healths.iter().flatten().filter(|it| it.planning.is_some() && !it.is_leaving);
+            match leaders.map(Health::is_fit).max() {
+                Some(false) => {}
+                is_fit => return is_fit.is_some(),
+            }
+        }
+        false
     }
 
     async fn probe(&self, other: usize) -> Option<Health> {

@@ -139,13 +139,15 @@ impl Driver<'_> {
         retry(&on_delay, attempt).await
     }
 
-    /// While the shards pull much from old blocks, tells the collectors which traces have failed in `entries`.
+    /// Tells the collectors which traces have failed in `entries`, so that they keep only those of a record that they open.
     pub fn hint_errors(
         &self,
         plan: &Plan,
         entries: &[BlockEntry],
     ) -> Option<impl Future<Output = Performed> + use<>> {
-        plan.table.as_ref().filter(|it| it.finished.has_deferred)?;
+        let has_errors = entries.iter().any(|it| it.indexed.block.counts.errors > 0);
+        let has_records = self.assembler.manifest.input != etg_span::Format::Lines;
+        plan.table.as_ref().filter(|_| has_errors && has_records)?;
         let (collectors, secret) = (self.collectors.clone(), self.assembler.manifest.secret());
         let errors = entries.iter().flat_map(|it| it.indexed.errors.iter()).take(HINTED_MAX);
         let traces =

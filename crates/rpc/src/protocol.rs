@@ -7,6 +7,7 @@
 //! Nodes of two releases must understand each other. So a message gains only what an older node may ignore: fields at the
 //! end of its [growable](mod@etg_core::growable) structs. A new variant is sent only under a new [`etg_core::Version`].
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -16,7 +17,7 @@ use etg_core::{
     Analysis, Availability, Block, Capacity, DecodeError, IndexOutcome, IndexRequest, PartSummary,
     Tallies, WindowId,
 };
-use etg_index::Examples;
+use etg_index::{Examples, ShardOf};
 use etg_planner::{Cause, Failure};
 use etg_source::{Ends, SourceError};
 use etg_span::RequestId;
@@ -83,6 +84,8 @@ pub enum Call {
     CountSpans(Synopses),
     /// Assembler to collector. Answered with [`Answer::Triggers`].
     ListTriggers(ListTriggers),
+    /// Assembler to collector. Answered with [`Answer::Keys`].
+    ListKeys(ListKeys),
 }
 
 impl Call {
@@ -138,18 +141,49 @@ pub struct Slice {
 }
 etg_core::growable!(Slice);
 
-/// Send the entries that one shard of the table of traces has in these blocks.
+/// Send the keys of the traces that one shard of the table of traces has in these blocks.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
+pub struct ListKeys {
+    /// Whole blocks. Each comes with the time before which a span must have ended to make its record old.
+    pub blocks: Vec<(Slice, u64)>,
+    /// Where to begin in the first block: 0, or the last reply's [`Keys::resume`].
+    pub first: usize,
+    /// Whose traces.
+    pub shard: ShardOf,
+    /// The reply is to have about so many bytes of keys at most.
+    pub bytes_max: usize,
+}
+etg_core::growable!(ListKeys);
+
+/// The keys that a [`ListKeys`] has found, as far as they fit one reply.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
+pub struct Keys {
+    /// For each of the first so many blocks, two encoded [`etg_index::KeyList`]s. The second is for its old records.
+    pub blocks: Vec<[Bytes; 2]>,
+    /// Where to go on in the last of those blocks, unless that was all of it.
+    pub resume: Option<usize>,
+    /// The shard's examples in those blocks.
+    pub examples: Examples,
+    /// If blocks have lately had to be read again: the encoded entries of those keys, by the places of their blocks. A
+    /// [`ListEntries`] might have such a block read once more.
+    pub entries: BTreeMap<usize, Bytes>,
+}
+etg_core::growable!(Keys);
+
+/// Send the entries of some traces in these blocks, without their spans.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(remote = "Self")]
 pub struct ListEntries {
-    /// Whole blocks. Each comes with the time before which a span must have ended to make its record old.
-    pub blocks: Vec<(Slice, u64)>,
-    /// The entries of the first block before this number were received already.
-    pub first_entry: usize,
-    /// The shard's number.
-    pub shard: u32,
-    /// The number of shards.
-    pub shards: u32,
+    /// Whole blocks.
+    pub blocks: Vec<Slice>,
+    /// Where to begin in the first block: 0, or the last reply's [`Entries::resume`].
+    pub first: usize,
+    /// The shard that has the traces.
+    pub shard: ShardOf,
+    /// An encoded [`etg_index::Filter`] of them.
+    pub filter: Bytes,
     /// The reply is to have no more bytes of entries than this.
     pub bytes_max: usize,
 }
@@ -159,12 +193,10 @@ etg_core::growable!(ListEntries);
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(remote = "Self")]
 pub struct Entries {
-    /// For each of the first so many blocks: its encoded [`etg_index::Entry`]s, those of old records apart.
-    pub blocks: Vec<[Bytes; 2]>,
+    /// The encoded [`etg_index::Entry`]s of each of the first so many blocks.
+    pub blocks: Vec<Bytes>,
     /// Where to go on in the last of those blocks, unless that was all of it.
     pub resume: Option<usize>,
-    /// The shard's examples in those blocks.
-    pub examples: Examples,
 }
 etg_core::growable!(Entries);
 
@@ -197,6 +229,8 @@ pub struct Pull {
     pub filter: Bytes,
     /// The reply is to have no more bytes of spans than this.
     pub bytes_max: usize,
+    /// The shard of the table of traces that has all wanted traces, if there is one.
+    pub shard: Option<ShardOf>,
 }
 etg_core::growable!(Pull);
 
@@ -287,6 +321,8 @@ pub enum Answer {
     Counted(Counted),
     /// The triggers that were listed.
     Triggers(Triggers),
+    /// The keys that were listed.
+    Keys(Keys),
 }
 
 /// How a node is.

@@ -355,14 +355,9 @@ impl BlockReader {
         found: &[(u32, usize)],
         later: Upcoming<'_>,
     ) -> Result<(Vec<Arc<OpenRecord>>, bool), SourceError> {
-        let wanted = |line: u32| {
-            let first = block.index.entries_in(&(line..line + 1)).start;
-            let found = found[found.partition_point(|it| it.0 < line)..].iter();
-            found.take_while(move |it| it.0 == line).map(move |it| it.1 - first)
-        };
         let held = |&line: &u32| {
             let record = self.open_records.lock().unwrap().get(&block.block, line);
-            record.filter(|it| !wanted(line).any(|number| it.lacks(number)))
+            record.filter(|it| !wanted(block, found, line).any(|number| it.lacks(number)))
         };
         let bytes_max = GROUP_BYTES_MAX.min(self.open_bytes / 2);
         let group = || {
@@ -387,17 +382,7 @@ impl BlockReader {
         if is_held {
             return Ok((group.iter().filter_map(held).collect(), false));
         }
-        let records = self.read_records(block, group).await.map_err(shrunk_if_short)?;
-        let open_records = &mut *self.open_records.lock().unwrap();
-        for &line in group {
-            open_records.shrink_record(
-                &block.block,
-                line,
-                block.index.fingerprints_of(line),
-                wanted(line),
-            );
-        }
-        Ok((records, true))
+        Ok((self.read_records(block, group, found).await.map_err(shrunk_if_short)?, true))
     }
 
     /// A server sends whole batches, so what comes with the wanted records is kept for the next pull.
@@ -406,6 +391,7 @@ impl BlockReader {
         block: &CachedBlock,
         lines: &[u32],
         ranges: &[Range<u32>],
+        found: &[(u32, usize)],
     ) -> Result<Vec<Arc<OpenRecord>>, SourceError> {
         let mut end = 0;
         let copy = |from: &Range<u32>| {
@@ -419,7 +405,7 @@ impl BlockReader {
         let open = |(&line, range): (&u32, &Range<u32>)| {
             let mut bytes = self.open_records.lock().unwrap().make_room(range.len());
             bytes.copy_from_slice(rest.split_off(..range.len()).expect("it was copied"));
-            self.keep_open(block, line, bytes)
+            self.keep_open(block, line, bytes, found)
         };
         lines.iter().zip(ranges).map(open).collect()
     }
@@ -429,16 +415,17 @@ impl BlockReader {
         block: &CachedBlock,
         line: u32,
         bytes: Vec<u8>,
+        found: &[(u32, usize)],
     ) -> Result<Arc<OpenRecord>, SourceError> {
-        let record = Arc::new(OpenRecord::new(&block.index, bytes).ok_or(Change::Replaced)?);
-        self.open_records.lock().unwrap().insert(&block.block, line, record.clone());
-        Ok(record)
+        let record = OpenRecord::new(&block.index, bytes).ok_or(Change::Replaced)?;
+        Ok(self.open_records.lock().unwrap().keep(block, line, record, wanted(block, found, line)))
     }
 
     async fn read_records(
         &self,
         block: &CachedBlock,
         lines: &[u32],
+        found: &[(u32, usize)],
     ) -> Result<Vec<Arc<OpenRecord>>, SourceError> {
         let ranges = Vec::from_iter(lines.iter().map(|&line| block.index.bytes_of(line)));
         if self
@@ -446,7 +433,7 @@ impl BlockReader {
             .as_ref()
             .is_some_and(|cache| ranges[0].len() <= cache.capacity().min(GIANT_BYTES_MIN))
         {
-            return self.read_through_cache(block, lines, &ranges).await;
+            return self.read_through_cache(block, lines, &ranges, found).await;
         }
         let (start, end) = (ranges[0].start, ranges[ranges.len() - 1].end);
         let (from, mut next) = block.restart_before(start);
@@ -469,12 +456,17 @@ impl BlockReader {
                 block.read_record((&mut **reader, next), range.start..end, &mut bytes).await?;
                 next = range.end;
             }
-            let record = Arc::new(OpenRecord::new(&block.index, bytes).ok_or(Change::Replaced)?);
-            self.open_records.lock().unwrap().insert(&block.block, line, record.clone());
-            records.push(record);
+            records.push(self.keep_open(block, line, bytes, found)?);
         }
         Ok(records)
     }
+}
+
+/// The numbers within the record `line` of those entries of `block` that were `found`.
+fn wanted(block: &CachedBlock, found: &[(u32, usize)], line: u32) -> impl Iterator<Item = usize> {
+    let first = block.index.entries_in(&(line..line + 1)).start;
+    let found = found[found.partition_point(|it| it.0 < line)..].iter();
+    found.take_while(move |it| it.0 == line).map(move |it| it.1 - first)
 }
 
 /// A stream that does not reach the end of a block that was once read has shrunk.

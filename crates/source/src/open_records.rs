@@ -3,9 +3,10 @@
 //! Every shard pulls from the same records at about the same time. Keeping a record for a moment means
 //! that it is fetched and decompressed once for all of them.
 //!
-//! That moment is about a third of a second of decompressing. When the shards go through many old blocks, they drift
-//! further apart than that, each decompresses everything for itself, and they fall behind for good. So the leader then
-//! says which traces have failed, and only their spans are kept. That makes the memory last five times as long in a burst.
+//! Whole records would fill the memory in a third of a second of decompressing. Shards drift further apart than that,
+//! each then decompresses everything for itself, and they fall behind for good. So the leader says which traces have
+//! failed, and a record is *trimmed* to their spans. The memory then lasts five times as long in a burst, and for many
+//! windows when calm. One buffer serves all records in turn, so none needs fresh pages.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -15,14 +16,20 @@ use etg_index::{FingerprintSet, OpenRecord};
 use etg_span::Fingerprint;
 use etg_stream::{Offset, StreamId};
 
-/// A larger record is not copied, as the memory may have no room for it twice.
-const SHRUNK_BYTES_MAX: usize = 4 << 20;
+use crate::cached_block::CachedBlock;
+
+/// A record is trimmed if it has at most so many bytes, or at most this share of the memory. Others may not fit it twice.
+const TRIMMED_BYTES_MAX: usize = 4 << 20;
+const TRIMMED_DIVISOR: usize = 8;
+/// When a trimmed record has lacked a wanted span, so many of the next stay whole. If some shard always wants more than the
+/// failed traces, few records are then decompressed twice.
+const WHOLE_AFTER_MISS: usize = 8;
 
 /// About what the cache's own structures take for each record.
 const OVERHEAD_BYTES: usize = size_of::<OpenRecord>() + 160;
 
 /// The failed traces are remembered in two sets of this share of the memory each, and with two bytes for a trace.
-const FAILED_DIVISOR: usize = 256;
+const FAILED_DIVISOR: usize = 32;
 
 /// A block's stream, start and digest, and a record's number in it.
 type Key = (StreamId, Offset, u32, u64, u32);
@@ -41,6 +48,10 @@ pub struct OpenRecords {
     by_age: VecDeque<Key>,
     /// The traces that have lately failed, if it is told. The last set takes new ones, and has so many.
     failed: (VecDeque<FingerprintSet>, usize),
+    /// So many records are still to stay whole.
+    whole_records: usize,
+    /// The buffer of the last record that was trimmed.
+    spare: Vec<u8>,
 }
 
 impl OpenRecords {
@@ -51,6 +62,8 @@ impl OpenRecords {
             records: BTreeMap::new(),
             by_age: VecDeque::new(),
             failed: Default::default(),
+            whole_records: 0,
+            spare: Vec::new(),
         }
     }
 
@@ -68,47 +81,65 @@ impl OpenRecords {
         }
     }
 
-    /// Keeps `record` with only the spans of failed traces, if those include the `wanted` ones. Otherwise what it was
-    /// told is out of date. `traces` has the trace of each entry.
-    pub fn shrink_record(
+    /// Keeps the record `line` of `block`. It is trimmed if the failed traces include the `wanted` spans, by their numbers
+    /// in it. Otherwise what it was told is out of date.
+    pub fn keep(
         &mut self,
-        block: &Block,
+        block: &CachedBlock,
         line: u32,
-        traces: &[Fingerprint],
-        mut wanted: impl Iterator<Item = usize>,
-    ) {
-        let has_failed =
-            |number: usize| self.failed.0.iter().any(|it| it.may_contain(traces[number]));
-        if !self.failed.0.is_empty()
-            && let Some(record) =
-                self.get(block, line).filter(|it| it.heap_bytes() < SHRUNK_BYTES_MAX)
+        mut record: OpenRecord,
+        wanted: impl Iterator<Item = usize>,
+    ) -> Arc<OpenRecord> {
+        let (key, traces) = (key(&block.block, line), block.index.fingerprints_of(line));
+        let is_miss = self.records.contains_key(&key);
+        self.whole_records =
+            if is_miss { WHOLE_AFTER_MISS } else { self.whole_records.saturating_sub(1) };
+        let has_failed = |number: usize| {
+            traces
+                .get(number)
+                .is_some_and(|&trace| self.failed.0.iter().any(|it| it.may_contain(trace)))
+        };
+        let spare_bytes_max = self.bytes_max / TRIMMED_DIVISOR;
+        let mut wanted = wanted.peekable();
+        if self.whole_records == 0
+            && wanted.peek().is_some()
+            && record.heap_bytes() < TRIMMED_BYTES_MAX.max(spare_bytes_max)
             && wanted.all(has_failed)
+            && let Some(trimmed) = record.with_only(has_failed)
         {
-            self.insert(block, line, Arc::new(record.with_only(has_failed)));
+            let buffer = std::mem::replace(&mut record, trimmed).into_bytes();
+            self.spare =
+                Some(buffer).filter(|it| it.capacity() <= spare_bytes_max).unwrap_or_default();
         }
+        record.shrink_to_fit();
+        self.bytes += record.heap_bytes() + OVERHEAD_BYTES;
+        let record = Arc::new(record);
+        match self.records.insert(key, record.clone()) {
+            Some(replaced) => self.bytes -= replaced.heap_bytes() + OVERHEAD_BYTES,
+            None => self.by_age.push_back(key),
+        }
+        record
     }
 
     pub fn get(&self, block: &Block, line: u32) -> Option<Arc<OpenRecord>> {
         self.records.get(&key(block, line)).cloned()
     }
 
-    /// Drops records until one of `bytes` fits, and returns a buffer of that length. That is the buffer
-    /// of a dropped record if one has about the right size, as it need not be cleared.
+    /// Drops records until one of `bytes` fits, and returns a buffer of that length. That is the spare one, or that of a
+    /// dropped record if one has about the right size, as those need not be cleared.
     pub fn make_room(&mut self, bytes: usize) -> Vec<u8> {
-        let mut buffer = Vec::new();
-        while self.bytes + bytes > self.bytes_max
+        let mut buffer = Some(std::mem::take(&mut self.spare)).filter(|it| it.capacity() >= bytes);
+        let failed_bytes = self.failed.0.len() * (self.bytes_max / FAILED_DIVISOR);
+        while self.bytes + failed_bytes + bytes > self.bytes_max
             && let Some(oldest) = self.by_age.pop_front()
         {
             let record = self.records.remove(&oldest).expect("it is listed");
             self.bytes -= record.heap_bytes() + OVERHEAD_BYTES;
-            let spare = Arc::into_inner(record).map(OpenRecord::into_bytes);
-            buffer =
-                spare.filter(|it| (bytes..bytes + bytes / 4).contains(&it.len())).unwrap_or(buffer);
+            let dropped = Arc::into_inner(record).map(OpenRecord::into_bytes);
+            buffer = buffer.or(dropped.filter(|it| (bytes..bytes + bytes / 4).contains(&it.len())));
         }
-        if buffer.is_empty() {
-            return vec![0; bytes];
-        }
-        buffer.truncate(bytes);
+        let Some(mut buffer) = buffer else { return vec![0; bytes] };
+        buffer.resize(bytes, 0);
         buffer
     }
 
@@ -120,13 +151,5 @@ impl OpenRecords {
     /// By how much it is over the limit.
     pub fn excess_bytes(&self) -> usize {
         self.bytes.saturating_sub(self.bytes_max)
-    }
-
-    pub fn insert(&mut self, block: &Block, line: u32, record: Arc<OpenRecord>) {
-        self.bytes += record.heap_bytes() + OVERHEAD_BYTES;
-        match self.records.insert(key(block, line), record) {
-            Some(replaced) => self.bytes -= replaced.heap_bytes() + OVERHEAD_BYTES,
-            None => self.by_age.push_back(key(block, line)),
-        }
     }
 }

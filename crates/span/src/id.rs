@@ -160,6 +160,18 @@ impl TraceKey {
         Fingerprint((self.0 >> 32) as u32)
     }
 
+    /// Its place in the order in which each shard is one range.
+    #[inline(always)]
+    pub fn rank(self) -> u64 {
+        self.0.rotate_left(32)
+    }
+
+    /// The key that has this [rank](Self::rank).
+    #[inline(always)]
+    pub fn of_rank(rank: u64) -> Self {
+        Self(rank.rotate_left(32))
+    }
+
     /// The number of its shard, if there are `count`.
     #[inline(always)]
     pub fn shard(self, count: u32) -> u32 {

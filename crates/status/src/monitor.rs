@@ -204,6 +204,7 @@ impl Node for Monitored {
             Call::ListSpans(_)
             | Call::CountSpans(_)
             | Call::ListTriggers(_)
+            | Call::ListKeys(_)
             | Call::ListEntries(_) => 2,
             Call::Pull(_) => 3,
             Call::Assemble { .. } => 4,

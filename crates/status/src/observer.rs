@@ -62,7 +62,7 @@ impl Observer {
     /// For `store`, whose nodes are called with `tls` if they use it.
     pub fn new(store: Store, manifest: Manifest, tls: Option<Tls>) -> Self {
         let (remotes, addresses, collectors, pings, last) = Default::default();
-        let credentials = Credentials { store_id: manifest.id, tls };
+        let credentials = Credentials { store_id: manifest.id, tls, zone: None };
         let state = Mutex::new(State { credentials, remotes, addresses, collectors, pings, last });
         Self { store, manifest, asks_collectors: true, state }
     }

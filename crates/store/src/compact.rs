@@ -40,6 +40,8 @@ pub(crate) enum Head {
 pub enum Context<'a> {
     /// Its bytes.
     Fields(&'a [u8]),
+    /// Its bytes, and a small number that stands for just those bytes throughout the part. That spares comparing them.
+    Pooled(usize, &'a [u8]),
     /// What [`PartWriter::share_context`](crate::PartWriter::share_context) has returned.
     #[allow(missing_docs, reason = "only this crate reads or writes the fields")]
     #[non_exhaustive]
@@ -71,6 +73,8 @@ pub(crate) struct Contexts {
     /// The hash of what last lay at each address. Spans mostly share their contexts, and to compare those is much
     /// quicker than to hash them again.
     hashes: BTreeMap<usize, u64>,
+    /// The number and the hash of each [`Context::Pooled`].
+    pooled: Vec<Option<(u32, u64)>>,
     /// The numbers of the shared ones, by their starts.
     shared: BTreeMap<u64, u32>,
     count: u32,
@@ -78,18 +82,27 @@ pub(crate) struct Contexts {
 
 impl Contexts {
     /// The number and the hash of `context`. If the page lacks it, it is passed to `write`.
-    pub fn number(&mut self, context: Context, mut write: impl FnMut(&[u8])) -> (u32, u64) {
-        let context = match context {
-            Context::Fields(fields) => fields,
+    #[inline]
+    pub fn number(&mut self, context: Context, write: impl FnMut(&[u8])) -> (u32, u64) {
+        match context {
+            Context::Fields(fields) => self.number_fields(fields, write),
+            Context::Pooled(place, fields) => {
+                self.pooled.resize(self.pooled.len().max(place + 1), None);
+                let known = self.pooled[place].unwrap_or_else(|| self.number_fields(fields, write));
+                *self.pooled[place].insert(known)
+            }
             Context::Shared { hash, start, bytes } => {
                 let number = self.shared.entry(start).or_insert_with(|| {
                     Head::Shared(start, bytes).encode(write);
                     self.count += 1;
                     self.count - 1
                 });
-                return (*number, hash);
+                (*number, hash)
             }
-        };
+        }
+    }
+
+    fn number_fields(&mut self, context: &[u8], mut write: impl FnMut(&[u8])) -> (u32, u64) {
         let find = |hash| Some((self.known.get(&hash).filter(|it| *it.1 == *context)?.0, hash));
         if let Some(found) = self.hashes.get(&context.as_ptr().addr()).copied().and_then(find) {
             return found;

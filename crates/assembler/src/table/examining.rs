@@ -26,7 +26,7 @@ use super::indexes::{Additions, Indexes};
 use super::reader::{SpanReader, Stored};
 use super::rows::{Kept, KeyMap};
 use super::spans::{Span, Spans};
-use super::survey::{Survey, start_time};
+use super::survey::{Services, Survey, start_time};
 use crate::judging::Judge;
 use crate::large_contexts::{self, GIANT_SPAN_BYTES_MIN, resolve, write_span};
 use crate::sorter::{SortKey, Sorter, SpillError};
@@ -99,6 +99,7 @@ pub struct Examiner<'p, 'a> {
     buffer: Vec<u8>,
     buffered: Vec<Buffered>,
     places: KeyMap<usize>,
+    services: Services,
 }
 
 /// In the order of the output.
@@ -134,6 +135,7 @@ impl<'p, 'a> Examiner<'p, 'a> {
             buffer,
             buffered,
             places,
+            services: Services::default(),
         }
     }
 
@@ -154,18 +156,8 @@ impl<'p, 'a> Examiner<'p, 'a> {
         if !is_chosen && kept.row.next_step(window) == NextStep::Wait {
             return Ok(Fate::Held);
         }
-        let mut survey = Survey::new(self.format, &kept.row, (window, origin, self.verdicts));
-        let is_large = !self.read_small(spans, kept, |_| true)?;
-        match is_large {
-            true => {
-                let sorter = Sorter::new(self.assembler.limits.sort_bytes);
-                survey.add_large(SpanReader::new(spans, kept), sorter).await?
-            }
-            false => self.sort_small(spans, |span| survey.add(span)),
-        }
         let (findings, Examined { answers, replied, sightings, lacks, is_open_ended, .. }) =
-            survey.finish();
-        let findings = Findings { is_large, ..findings };
+            self.survey(spans, origin, kept).await?;
         match kept.row.decide(window, &findings, is_chosen) {
             Decision::Release(mut doubts) => {
                 let can_look_up = window.table.expired_postings.kept_from().is_some();
@@ -173,6 +165,7 @@ impl<'p, 'a> Examiner<'p, 'a> {
                     let Some(expired) = expired else { return Ok(Fate::MayHaveExpired) };
                     doubts = expired;
                 }
+                let is_large = findings.is_large;
                 let verdict = self.verdict(spans, key, kept, is_large).await?;
                 // A trace that may have lost spans in some other way does not show that they never come.
                 // Nor does a sampled one, or a policy could cut the holds of error traces short.
@@ -206,6 +199,29 @@ impl<'p, 'a> Examiner<'p, 'a> {
             Decision::Show | Decision::Hold => {}
         }
         Ok(Fate::Held)
+    }
+
+    /// Reads the spans of a pending row, and leaves them buffered unless they are large.
+    async fn survey(
+        &mut self,
+        spans: &Spans,
+        origin: &Origin,
+        kept: &Kept,
+    ) -> Result<(Findings, Examined), CallError> {
+        let (mut services, about) =
+            (std::mem::take(&mut self.services), (self.window, origin, self.verdicts));
+        let mut survey = Survey::new(self.format, &kept.row, about, &mut services);
+        let is_large = !self.read_small(spans, kept, |_| true)?;
+        match is_large {
+            true => {
+                let sorter = Sorter::new(self.assembler.limits.sort_bytes);
+                survey.add_large(SpanReader::new(spans, kept), sorter).await?
+            }
+            false => self.sort_small(spans, |span| survey.add(span)),
+        }
+        let (findings, examined) = survey.finish();
+        self.services = services;
+        Ok((Findings { is_large, ..findings }, examined))
     }
 
     /// What the sampling policies say of the trace of `kept`. Its spans are buffered, unless they `are_large`.
@@ -485,13 +501,7 @@ impl<'p, 'a> Examiner<'p, 'a> {
         for buffered in &self.buffered {
             let (span, _) = spans.parse(&self.buffer[buffered.at..]);
             bytes += span.bytes.len();
-            write_span(
-                self.part,
-                &self.assembler.watchdog,
-                &spans.arena,
-                (span.context, span.bytes),
-            )
-            .await?;
+            write_span(self.part, &self.assembler.watchdog, &spans.arena, span.for_part()).await?;
         }
         if !self.buffered.is_empty() {
             self.part.end_trace();
@@ -527,7 +537,7 @@ impl<'p, 'a> Examiner<'p, 'a> {
             }
             if matches!(form, form::EXTENT | form::COPY) {
                 let (span, _) = spans.parse(if form == form::COPY { &item } else { &self.buffer });
-                write_span(self.part, watchdog, &spans.arena, (span.context, span.bytes)).await?;
+                write_span(self.part, watchdog, &spans.arena, span.for_part()).await?;
             } else if form == form::ITEM {
                 let is_full = match item {
                     Cow::Borrowed(item) => self.part.push_span(&item[..bytes]),

@@ -297,7 +297,7 @@ fn encode_spans(spans: &Spans, kept: &Kept) -> Result<Vec<u8>, SpillError> {
     let (mut chain, mut chunk, mut firsts) = (kept.spans, Vec::new(), BTreeMap::new());
     while let Some((mut at, mut pushed_at)) = spans.pop_chunk(&mut chain, &mut chunk)? {
         while at < chunk.len() {
-            let (Span { hash, place, context, bytes }, length) = spans.parse(&chunk[at..]);
+            let (Span { hash, place, context, bytes, .. }, length) = spans.parse(&chunk[at..]);
             if firsts.get(&hash).is_none_or(|(order, _)| (place, pushed_at) < *order) {
                 let context = large_contexts::resolve(context, &spans.arena)?;
                 let context = context.each_ref().map(|it| &it[..]);
@@ -335,7 +335,7 @@ fn decode_spans(
         let (context, bytes) = (saved.context.map(|it| it.0), saved.bytes.0);
         let context = shortener.shorten(context, &mut spans.arena).map_err(SpillError::from)?;
         let (span, ids) =
-            (Span { hash: saved.hash, place: saved.place, context, bytes }, spans.intern(context));
+            (Span::new(saved.hash, saved.place, context, bytes), spans.intern(context));
         spans.push(&mut kept.spans, span, ids).map_err(SpillError::from)?;
     }
     Ok(())

@@ -22,6 +22,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::Semaphore;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::page_cache::PageCache;
 use crate::Assembler;
 use crate::sorter::SpillError;
 
@@ -58,6 +59,7 @@ pub struct Indexes {
     index_bytes_max: AtomicUsize,
     index_bytes: AtomicUsize,
     filters: FilterFile,
+    pages: Mutex<PageCache>,
     /// Set once a stored file was found damaged or missing: the number of the checkpoint that is to blame.
     pub damaged_in: OnceLock<u64>,
 }
@@ -185,8 +187,8 @@ impl Indexes {
             arena,
             local,
         });
-        let (index_bytes_max, index_bytes, filters, damaged_in) = Default::default();
-        Self { folder, state, index_bytes_max, index_bytes, filters, damaged_in }
+        let (index_bytes_max, index_bytes, filters, pages, damaged_in) = Default::default();
+        Self { folder, state, index_bytes_max, index_bytes, filters, pages, damaged_in }
     }
 
     /// Sets the memory for the indexes of files, and for local files.
@@ -303,6 +305,7 @@ impl Indexes {
         mut take: impl FnMut(TraceKey, &[u8], &Range<WindowId>) -> Taken + Send,
     ) -> Result<ControlFlow<()>, CallError> {
         let at_once = (assembler.limits.replies_bytes / READ_BYTES).clamp(2, READS_AT_ONCE_MAX);
+        let cached_bytes_max = self.index_bytes_max.load(Relaxed) / 16;
         // A page with a saved row can be much larger than a usual read.
         let room = Semaphore::new(at_once * READ_BYTES);
         let lookups = self.files_for(kind, &windows).into_iter().filter_map(|(file, windows)| {
@@ -319,12 +322,15 @@ impl Indexes {
             .map_ok(|read| async {
                 let bytes = read.bytes();
                 let room = room.acquire_many(bytes.len().min(at_once * READ_BYTES) as u32).await;
-                let bytes = assembler.watchdog.during(self.read(&read.file, bytes)).await?;
+                let bytes = match read.cached.clone() {
+                    Some(page) => page,
+                    None => assembler.watchdog.during(self.read(&read.file, bytes)).await?,
+                };
                 Ok::<_, CallError>((read, bytes, room))
             })
             .try_buffer_unordered(at_once)
             .boxed();
-        while let Some((Read { file, windows, index, wanted }, bytes, _room)) =
+        while let Some((Read { file, windows, index, wanted, .. }, bytes, _room)) =
             reads.try_next().await?
         {
             for in_page in wanted.chunk_by(|a, b| a.0 == b.0) {
@@ -334,12 +340,16 @@ impl Indexes {
                 let mut keys = in_page.iter().map(|it| it.1).peekable();
                 for (key, value) in page_records(page) {
                     while keys.next_if(|&it| it < key).is_some() {}
-                    match keys.peek() {
-                        Some(&next) if next == key && take(key, value, &windows)?.is_break() => {
-                            return Ok(ControlFlow::Break(()));
-                        }
-                        Some(_) => {}
-                        None => break,
+                    let Some(&next) = keys.peek() else { break };
+                    if next == key
+                        && kind == IndexKind::Records
+                        && !matches!(file.place, Place::Local(_))
+                    {
+                        let id = (file.about.checksum, in_page[0].0);
+                        self.pages.lock().unwrap().insert(id, page, cached_bytes_max);
+                    }
+                    if next == key && take(key, value, &windows)?.is_break() {
+                        return Ok(ControlFlow::Break(()));
                     }
                 }
             }
@@ -393,13 +403,17 @@ impl Indexes {
                     && page <= it.wanted[it.wanted.len() - 1].0 + GAP_PAGES_MAX
                     || page == it.wanted[it.wanted.len() - 1].0
             };
-            match reads.last_mut().filter(is_near) {
+            let cached = self.pages.lock().unwrap().get((file.about.checksum, page));
+            let can_join =
+                |it: &&mut Read| it.cached.is_none() && cached.is_none() || it.wanted[0].0 == page;
+            match reads.last_mut().filter(is_near).filter(can_join) {
                 Some(read) => read.wanted.push((page, key)),
                 None => reads.push(Read {
                     file: file.clone(),
                     windows: windows.clone(),
                     index: index.clone(),
                     wanted: vec![(page, key)],
+                    cached,
                 }),
             }
         }
@@ -497,6 +511,8 @@ struct Read {
     windows: Range<WindowId>,
     index: Arc<FileIndex>,
     wanted: Vec<(usize, TraceKey)>,
+    /// Its only page, if that is in memory.
+    cached: Option<Bytes>,
 }
 
 impl Read {

@@ -183,7 +183,7 @@ mod tests {
         }
         for number in 0..JOBS * SPANS {
             let (hash, place) = (EntryHash(number << 2), (StreamId(0), Position(number)));
-            let span = Span { hash, place, context: [&[]; 3], bytes: b"span" };
+            let span = Span::new(hash, place, [&[]; 3], b"span");
             intake
                 .add((&mut rows, &mut spans), (job(number % JOBS).0, &source), span, &mut None)
                 .unwrap();

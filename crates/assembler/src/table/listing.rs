@@ -1,25 +1,20 @@
-//! The first phase of a step: taking in the errors and the entries of the blocks that a plan lists.
+//! The first phase of a step: taking in the blocks that a plan lists, and their errors.
 
-use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
 use etg_core::{BlockEntry, Needs, Plan, WindowId};
-use etg_index::Entry;
-use etg_rpc::protocol::{Answer, Call, CallError, Entries, ListEntries};
-use etg_span::{Format, TraceId, TraceKey};
+use etg_span::{TraceId, TraceKey};
 use etg_stream::LogicalTime;
-use etg_table::{BlockId, Class, IndexKind, Origin, Past, Pending, Posting, Row, State};
+use etg_table::{BlockId, Class, Origin, Past, Pending, Row, State};
 use futures::{StreamExt, TryStreamExt, stream};
-use tokio::sync::Mutex;
 
-use super::indexes::Additions;
 use super::pasts::PastLookup;
 use super::rows::Kept;
 use super::{Listed, Table, table_of};
-use crate::fetch::{Fetcher, Job, MALFORMED, Target, call_length};
 use crate::plan_log::{Listing, without_errors};
 use crate::sorter::SpillError;
+use etg_rpc::protocol::CallError;
 
 /// A record is old if one of its spans ended this long before it was indexed, or half the lookback if that is
 /// less. Its traces are then looked up among all records, and not only among those of the lookback.
@@ -34,14 +29,6 @@ struct NewError<'a> {
     admitted_by: &'a Plan,
 }
 
-/// What the jobs that fetch entries share.
-struct EntrySink<'t, 'a> {
-    table: &'t mut Table<'a>,
-    /// The first window that lacks postings, and those that were made for each.
-    postings_from: WindowId,
-    postings: BTreeMap<WindowId, Additions>,
-}
-
 /// The blocks of `listing` with their IDs.
 pub fn blocks_of(listing: &Listing) -> impl Iterator<Item = (BlockId, &BlockEntry)> {
     listing
@@ -52,15 +39,25 @@ pub fn blocks_of(listing: &Listing) -> impl Iterator<Item = (BlockId, &BlockEntr
 }
 
 impl<'a> Table<'a> {
-    pub(super) fn add_blocks(&mut self, listing: &Listing) {
+    /// The blocks of `listing` that can be read, each with its [`Listed::old_millis`].
+    pub(super) fn readable_blocks<'l>(
+        &self,
+        listing: &'l Listing,
+    ) -> Vec<(BlockId, &'l BlockEntry, u64)> {
         let age_millis =
             OLD_MILLIS.min(listing.plan.settings.bounds.behind().millis.unwrap_or(0) / 2);
         let is_lost = |it: &BlockEntry| {
             listing.is_stand_in && it.is_blank() || self.gaps.has_lost(&it.indexed.block)
         };
-        for (block, entry) in blocks_of(listing).filter(|it| !is_lost(it.1)) {
+        let blocks = blocks_of(listing).filter(|it| !is_lost(it.1));
+        blocks
+            .map(|(id, it)| (id, it, it.indexed.indexed_at_millis.saturating_sub(age_millis)))
+            .collect()
+    }
+
+    pub(super) fn add_blocks(&mut self, listing: &Listing) {
+        for (block, entry, old_millis) in self.readable_blocks(listing) {
             Arc::make_mut(&mut self.unowned).insert(block, entry.entered.clone());
-            let old_millis = entry.indexed.indexed_at_millis.saturating_sub(age_millis);
             self.listed.insert(
                 block,
                 Box::new(Listed { entry: without_errors(entry), old_millis, keys: Vec::new() }),
@@ -68,12 +65,16 @@ impl<'a> Table<'a> {
         }
     }
 
-    /// Returns the blocks that the window of `plan` owns, which then no longer count as unowned.
-    pub(super) fn pass_owned(&mut self, plan: &Plan) -> Vec<BlockId> {
+    /// The blocks that are listed so far, and that the window of `plan` owns.
+    pub(super) fn owned_by(&self, plan: &Plan) -> Vec<BlockId> {
         let is_owned =
             |it: &BlockEntry| it.ends_by(plan.streams[it.indexed.block.stream.index()].owned.end);
-        let owned =
-            Vec::from_iter(self.listed.iter().filter(|it| is_owned(&it.1.entry)).map(|it| *it.0));
+        self.listed.iter().filter(|it| is_owned(&it.1.entry)).map(|it| *it.0).collect()
+    }
+
+    /// Returns the blocks that the window of `plan` owns, which then no longer count as unowned.
+    pub(super) fn pass_owned(&mut self, plan: &Plan) -> Vec<BlockId> {
+        let owned = self.owned_by(plan);
         owned.iter().for_each(|block| _ = Arc::make_mut(&mut self.unowned).remove(block));
         owned
     }
@@ -223,133 +224,5 @@ impl<'a> Table<'a> {
         }
         self.restore_rows(plan, earlier).await?;
         self.sort_touched().await
-    }
-
-    /// Fetches the shard's entries in the wanted blocks of `self.listed` that `windows` list. It makes postings of
-    /// those from the window `postings_from` on.
-    pub(super) async fn add_entries(
-        &mut self,
-        windows: Range<WindowId>,
-        postings_from: WindowId,
-        is_wanted: impl Fn(BlockId, &BlockEntry) -> bool + Send + Sync,
-    ) -> Result<(), CallError> {
-        let (assembler, collectors) = (self.assembler, self.assembler.collectors());
-        let (fetcher, shard) =
-            (assembler.fetcher(&collectors), (self.shard.index(), self.sharding.count));
-        let blocks =
-            self.listed.range(BlockId::new(windows.start, 0)..BlockId::new(windows.end, 0));
-        let targets = blocks
-            .filter(|(block, it)| is_wanted(**block, &it.entry))
-            .map(|(&block, it)| Target::new(&it.entry, block.window(), (block, it.old_millis)));
-        let jobs = fetcher.jobs(targets);
-        let sink = Mutex::new(EntrySink { table: self, postings_from, postings: BTreeMap::new() });
-        fetcher.run_all(jobs, |job| fetch_entries(&fetcher, job, shard, &sink)).await?;
-        for (window, mut postings) in sink.into_inner().postings {
-            self.indexes.add(IndexKind::Postings, window, &mut postings)?;
-        }
-        Ok(())
-    }
-}
-
-async fn fetch_entries(
-    fetcher: &Fetcher<'_>,
-    mut job: Job<(BlockId, u64)>,
-    (shard, shards): (u32, u32),
-    sink: &Mutex<EntrySink<'_, '_>>,
-) -> Result<VecDeque<Target<(BlockId, u64)>>, CallError> {
-    let mut first_entry = 0;
-    loop {
-        let count = call_length(&job.targets);
-        let blocks =
-            job.targets.iter().take(count).map(|it| (it.slice.clone(), it.about.1)).collect();
-        let list = ListEntries { blocks, first_entry, shard, shards, bytes_max: job.reply_bytes };
-        let (node, Answer::Entries(Entries { blocks, resume, examples })) =
-            fetcher.ask(&job.targets[0], Call::ListEntries(list)).await?
-        else {
-            return Err(MALFORMED.into());
-        };
-        if !(1..=count).contains(&blocks.len())
-            || blocks.len() == 1 && resume.is_some_and(|it| it <= first_entry)
-        {
-            return Err(MALFORMED.into());
-        }
-        let mut sink = sink.lock().await;
-        for (target, [fresh, old]) in job.targets.iter().zip(&blocks) {
-            sink.take(target.about.0, fresh, false)?;
-            sink.take(target.about.0, old, true)?;
-            sink.table.yield_if_busy().await;
-        }
-        let Table { picker, rare, listed, .. } = &mut *sink.table;
-        if picker.may_miss_spans() {
-            let answered = job.targets.iter().take(blocks.len());
-            let entered = answered.map(|it| listed[&it.about.0].entry.entered.end).max();
-            examples.iter().for_each(|it| rare.offer(it, entered.unwrap_or_default()));
-        }
-        sink.table.sort_touched().await?;
-        job.targets.drain(..blocks.len() - usize::from(resume.is_some()));
-        first_entry = resume.unwrap_or(0);
-        if job.targets.is_empty() || first_entry == 0 && Some(node) != job.node {
-            return Ok(job.targets);
-        }
-    }
-}
-
-impl EntrySink<'_, '_> {
-    fn take(&mut self, block: BlockId, entries: &[u8], is_old: bool) -> Result<(), SpillError> {
-        let Table { assembler, rows, unowned, touched, next, picker, listed, .. } = self.table;
-        // A row may have to be fetched from the database, so it takes all its entries at once.
-        let mut entries =
-            Vec::from_iter(entries.as_chunks().0.iter().map(|&it| Entry::from_bytes(it)));
-        if assembler.manifest.input == Format::Lines {
-            let entry = &listed[&block].entry;
-            let wanted = entries.iter_mut().filter(|it| rows.may_have(it.key));
-            wanted.for_each(|it| it.hash = it.hash.placed_in(entry));
-        }
-        entries.sort_unstable_by_key(|it| it.key);
-        let by_key = || entries.chunk_by(|a, b| a.key == b.key).map(|same| (same[0].key, same));
-        for (key, same) in by_key() {
-            if rows.may_have(key) {
-                rows.with_key(key, |rows| {
-                    for kept in rows {
-                        let Some(pending) =
-                            kept.row.as_pending().filter(|it| it.since <= block.window())
-                        else {
-                            continue;
-                        };
-                        let is_held = !unowned.contains_key(&pending.first_error.1);
-                        same.iter().for_each(|it| kept.row.add_ahead(block, it.hash));
-                        if is_held && block.window() >= *next {
-                            kept.touch(block.window(), touched);
-                        }
-                    }
-                })?;
-            } else if picker.picks(key, same.len()) {
-                picker.picked.add(block, &listed[&block].entry, [key]);
-            }
-        }
-        let mut distinct = Vec::with_capacity(entries.len() * size_of::<TraceKey>());
-        let postings_bytes_max = self.table.assembler.limits.set_bytes / self.postings.len().max(1);
-        let mut postings = (block.window() >= self.postings_from)
-            .then(|| self.postings.entry(block.window()).or_default());
-        for (key, same) in by_key() {
-            distinct.extend(key.0.to_le_bytes());
-            if let Some(postings) = &mut postings {
-                postings
-                    .push(key, |value| Posting { block, entries: same.len() as u32 }.encode(value));
-            }
-        }
-        let Table { listed, spans, indexes, unowned, next, .. } = self.table;
-        // A table that is being rebuilt needs only the postings of blocks that were owned earlier.
-        if !distinct.is_empty() && (unowned.contains_key(&block) || block.window() >= *next) {
-            listed
-                .get_mut(&block)
-                .expect("it was asked about")
-                .keys
-                .push((spans.arena.append(&distinct)?, is_old));
-        }
-        match postings.filter(|it| it.bytes() > postings_bytes_max) {
-            Some(postings) => indexes.add(IndexKind::Postings, block.window(), postings),
-            None => Ok(()),
-        }
     }
 }

@@ -3,16 +3,17 @@
 //! ```text
 //!  plan --> listing --> pulling --> deciding --> part --> published --> checkpoint
 //!           errors      owned       release,
-//!           entries     spans       hold, late
+//!           keys        spans       hold, late
 //! ```
 //!
-//! A [`Table`] takes one step for each window, in the three phases above. `search` finds the older spans of new
+//! A [`Table`] takes one step for each window, in the three phases above, whose calls `prefetch` starts early. `search` finds the older spans of new
 //! rows on the way, and `held` saves the rows that stay for long. The `worker` of a shard takes calls from its queue, and overlaps each step with the publishing of the part before it, and
 //! with the `saving` of checkpoints and the `sampling` of healthy traces, which `rare` stratifies. `recovery` rebuilds a table, for a takeover or after any failure.
 //!
 //! All that a table holds is bounded. `rows` overflow into a temporary database, `spans` into the temporary
 //! files of an `arena`, which `compacting` keeps short, and the `indexes` are in the store but for the last few seconds.
 
+mod background;
 mod compacting;
 mod copies;
 mod deciding;
@@ -22,10 +23,14 @@ mod held;
 mod holds;
 mod indexes;
 mod intake;
+mod keys;
+mod late_rows;
 mod listing;
 mod nearness;
+mod page_cache;
 mod pasts;
 mod policies;
+mod prefetch;
 mod pulling;
 mod rare;
 mod reader;
@@ -39,6 +44,7 @@ mod search;
 mod spans;
 mod survey;
 mod triggering;
+mod under_way;
 mod waking;
 mod wanted;
 mod worker;
@@ -55,9 +61,11 @@ use etg_store::{PartWriter, StoredPlan};
 use etg_stream::LogicalTime;
 use etg_table::{BlockId, Origin, Window};
 
+use etg_index::ShardOf;
 use etg_lsm::Extent;
 use etg_rpc::protocol::CallError;
 
+use self::background::Background;
 pub use self::held::saved_in_parts;
 use self::holds::Holds;
 use self::indexes::{Indexes, RowsSaved};
@@ -67,7 +75,7 @@ use self::recent_times::RecentTimes;
 use self::rows::Rows;
 use self::sampling::Picker;
 use self::spans::Spans;
-use self::wanted::Wanted;
+use self::under_way::{Prefetched, Searches};
 use super::Assembler;
 use super::sorter::{SortKey, Sorter};
 
@@ -114,10 +122,13 @@ pub struct Table<'a> {
     holds: Holds,
     /// Rows whose lookback is yet to be searched. Any that do not fit are searched when they are needed.
     unsearched: VecDeque<TraceId>,
-    /// What searches have found, and have left for the turns of its blocks.
-    deferred: Wanted,
-    /// The time by which the last window chose those turns.
-    turned_at: LogicalTime,
+    searches: Searches,
+    background: Background<'a>,
+    /// The plan that was [foreseen](Self::foresee), and then what is under way for it.
+    upcoming: Option<StoredPlan>,
+    prefetched: Option<Prefetched>,
+    /// The newest block that its collector no longer held when it was listed.
+    read_again: Option<BlockId>,
     rows_saved: RowsSaved,
     /// The plan that has the verdicts of the current window.
     verdicts_in: Option<Arc<Plan>>,
@@ -158,7 +169,7 @@ struct Listed {
     entry: BlockEntry,
     /// A record in it is old if one of its spans ended before this time.
     old_millis: u64,
-    /// Sorted lists of the keys that the shard has in it, each with whether they are of old records.
+    /// Lists of the keys that the shard has in it, by their ranks, each with whether they are of old records.
     keys: Vec<(Extent, bool)>,
 }
 
@@ -188,7 +199,7 @@ impl<'a> Table<'a> {
     pub async fn step(&mut self, stored: StoredPlan) -> Result<PartWriter<'a>, CallError> {
         let mut part = self.assembler.new_part(&stored, self.shard, &self.gaps);
         self.guesses.inspect(|(_, store)| part.redirect(store));
-        let listing = self.assembler.plans.remember(stored, self.shard)?;
+        let Prefetched { listing, keys, spans, screening } = self.prefetched(stored).await?;
         let (plan, has_blocks) = (&*listing.plan.clone(), !listing.blocks.is_empty());
         self.nearness.begin_window(&self.assembler.plans, &self.gaps, plan, table_of(plan)).await?;
         self.read_verdicts(plan).await?;
@@ -198,19 +209,20 @@ impl<'a> Table<'a> {
         self.picker.begin_window(&listing, verdicts_of(self.verdicts_in.as_deref()));
         self.rare.begin_window(plan);
 
+        let stages = &self.assembler.stages;
         self.add_blocks(&listing);
         let owned = self.pass_owned(plan);
-        let is_search_due = self.take_turns(plan).await?;
-        self.add_errors(plan, &[listing]).await?;
-        self.add_triggers(plan, &mut part).await?;
-        self.add_entries(plan.window..plan.window.next(), plan.window, |_, _| true).await?;
-        self.pull_owned(plan, &owned).await?;
-        if is_search_due {
-            self.search(plan, Vec::new()).await?;
-        }
-        self.decide_touched(plan, &owned, &mut part).await?;
+        stages.time("step_errors", self.add_errors(plan, &[listing])).await?;
+        stages.time("step_triggers", self.add_triggers(plan, &mut part)).await?;
+        let hashes = stages.time("step_keys", self.add_keys(keys, plan.window)).await?;
+        stages.time("step_late", self.make_late_rows(plan, &owned, screening)).await?;
+        stages.time("step_pull", self.pull_owned(plan, &owned, spans)).await?;
+        stages.time("step_hashes", self.add_hashes(hashes)).await?;
+        stages.time("step_search", self.advance_searches(plan)).await?;
+        self.prefetch_after(plan).await?;
+        stages.time("step_decide", self.decide_touched(plan, &owned, &mut part)).await?;
 
-        self.save_rows(plan, &mut part).await?;
+        stages.time("step_save", self.save_rows(plan, &mut part)).await?;
         self.next = plan.window.next();
         if has_blocks {
             self.listed_below = self.next;
@@ -225,6 +237,10 @@ impl<'a> Table<'a> {
     /// The error spans that it needs of a plan.
     fn own_errors(&self) -> crate::plan_log::Errors {
         crate::plan_log::Errors::Of(self.shard, self.sharding.count)
+    }
+
+    fn shard_of(&self) -> ShardOf {
+        ShardOf { index: self.shard.index(), count: self.sharding.count }
     }
 
     /// Gives `part` the answers that are news, in the table's tallies and in those of a `sample`.
@@ -314,7 +330,7 @@ impl<'a> Table<'a> {
             next_due: next_due.into_iter().chain(look_due).min(),
             needs: self.origins.values().map(|(origin, _)| origin.needs).reduce(|a, b| a.and(b)),
             is_degraded: self.is_degraded,
-            has_deferred: self.deferred.keys() > 0,
+            has_deferred: self.searches.has_deferred(),
             held_bytes: window.table.settles.as_ref().map_or(0, |_| self.pending_bytes()),
             ..self.indexes.saved(self.listed_below)
         }

@@ -27,6 +27,7 @@ use super::indexes::{Additions, File, Indexes, Place, RowsSaved};
 use super::listing::blocks_of;
 use super::rare::RareTraces;
 use super::spans::Spans;
+use super::under_way::Searches;
 use super::{Table, table_of};
 use crate::Assembler;
 use crate::guesses::Guesses;
@@ -48,11 +49,12 @@ impl Assembler {
         loop {
             let mut table = Table::open(self, &plan, shard, gaps.clone(), damaged_in).await?;
             table.guesses = guesses;
+            let background = table.background.clone();
             let part = async {
                 table.rebuild(&plan).await?;
                 table.step(plan.clone()).await
             };
-            match (part.await, table.indexes.damaged_in.get().copied()) {
+            match (background.beside(part).await, table.indexes.damaged_in.get().copied()) {
                 (Err(_), Some(number)) if damaged_in != Some(number) => damaged_in = Some(number),
                 (part, _) => return part,
             }
@@ -88,17 +90,11 @@ impl<'a> Table<'a> {
         let mut rare = RareTraces::default();
         rare.resume(std::mem::take(&mut checkpoint.looks));
         let indexes = Indexes::new(folder, checkpoint, stored_below, table_bytes);
-        let earlier = table.earlier_sharding.filter(|_| !has_checkpoint && !is_damaged).into_iter();
-        let earlier = earlier.flat_map(|it| {
-            shard.overlapping(plan.shards, it.count).map(move |old| store.table(it, old.index()))
-        });
-        let earlier = earlier
-            .map(|folder| async move { folder.newest().await.map(|newest| (folder, newest)) });
-        let earlier = watchdog.during(try_join_all(Vec::from_iter(earlier))).await?;
+        let earlier = table.earlier_sharding.filter(|_| !has_checkpoint && !is_damaged);
+        let earlier = watchdog.during(checkpoints_of(store, earlier, (shard, plan.shards))).await?;
         let inherited = earlier.iter().flat_map(|it| &it.1.looks).copied();
         let is_own = |key| TraceKey(key).shard(table.sharding.count) == shard.index();
         rare.resume(inherited.filter(|it| is_own(it.key)));
-        let (postings_from, records_from) = indexes.choose_files(plan, earlier);
         let (rows, listed, unowned, origins, unsearched, touched) = Default::default();
         Ok(Self {
             assembler,
@@ -111,7 +107,7 @@ impl<'a> Table<'a> {
             nearness: Default::default(),
             next: plan.window,
             listed_below: plan.window.next(),
-            unsaved_from: (postings_from, records_from),
+            unsaved_from: indexes.choose_files(plan, earlier),
             parts_from: low_watermark.window,
             plans_from: low_watermark.plans_from,
             rows,
@@ -123,8 +119,11 @@ impl<'a> Table<'a> {
             origins,
             holds: super::holds::Holds::new(table_bytes),
             unsearched,
-            deferred: Default::default(),
-            turned_at: table.owed_from,
+            searches: Searches::new(table.owed_from),
+            background: Default::default(),
+            upcoming: None,
+            prefetched: None,
+            read_again: None,
             rows_saved,
             verdicts_in: None,
             tallies: Default::default(),
@@ -293,6 +292,21 @@ impl<'a> Table<'a> {
         let at_once = (limits.replies_bytes >> 20).clamp(2, PARTS_AT_ONCE);
         parts.try_flatten().map_ok(read).try_buffer_unordered(at_once).boxed().try_collect().await
     }
+}
+
+/// The newest checkpoints of those shards of the `earlier` sharding that overlap `shard` of so many `shards`.
+async fn checkpoints_of(
+    store: &Store,
+    earlier: Option<etg_core::Sharding>,
+    (shard, shards): (Shard, u32),
+) -> Result<Vec<(TableFolder, TableCheckpoint)>, StoreError> {
+    let Some(earlier) = earlier else { return Ok(Vec::new()) };
+    let folders =
+        shard.overlapping(shards, earlier.count).map(|old| store.table(earlier, old.index()));
+    try_join_all(
+        folders.map(|folder| async move { folder.newest().await.map(|newest| (folder, newest)) }),
+    )
+    .await
 }
 
 fn warn_of_damage(shard: Shard) {

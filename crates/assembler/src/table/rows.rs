@@ -9,7 +9,7 @@ use etg_index::FingerprintSet;
 use etg_lsm::Extent;
 use etg_span::{TraceId, TraceKey};
 use etg_stream::LogicalTime;
-use etg_table::Row;
+use etg_table::{BlockId, Row};
 use rusqlite::{Connection, OptionalExtension};
 use serde::{Deserialize, Serialize};
 
@@ -60,6 +60,8 @@ pub struct Kept {
     pub saved_in: Option<u32>,
     /// When the oldest block entered that it has gained something from since.
     pub gained: Option<LogicalTime>,
+    /// The blocks that a search has found for it, and that are not pulled yet.
+    pub unpulled: Vec<BlockId>,
 }
 
 impl Kept {
@@ -71,6 +73,7 @@ impl Kept {
             touched_in: None,
             saved_in: None,
             gained: None,
+            unpulled: Vec::new(),
         }
     }
 

@@ -4,7 +4,9 @@
 //! that entered over a reach before its error, and most rows lack none. A row of a table that was rebuilt lacks all
 //! that was not saved with it.
 //!
-//! No decision depends on when a row is searched, so many are searched together, every few seconds.
+//! No decision depends on when a row is searched, so many are searched together, every few seconds. A new row is not
+//! needed for a reach, so no step waits for that: one step starts the lookup, a later one starts to pull what it has found,
+//! and the next takes that in. Only a row that is needed sooner, as after a takeover, is searched for within a step.
 //!
 //! If a gateway reports all errors long after their other spans, the rows want something from every old block. A
 //! collector can decompress those once for all shards only if the shards ask for the same few at the same time. So
@@ -13,18 +15,23 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::{ControlFlow, Range};
+use std::sync::Arc;
 
 use etg_core::{BlockEntry, Doubt, Look, Needs, Plan, WindowId};
 use etg_rpc::protocol::CallError;
 use etg_span::{TraceId, TraceKey};
 use etg_stream::LogicalTime;
 use etg_table::{BlockId, IndexKind, Posting, Row, State};
-use futures::TryStreamExt;
+use futures::future::BoxFuture;
+use futures::{FutureExt, TryStreamExt};
 
-use super::indexes::Additions;
+use super::indexes::{Additions, Indexes};
 use super::rows::Kept;
-use super::wanted::Wanted;
+use super::under_way::{Postings, Searches, Traces};
+use super::wanted::{Want, Wanted};
 use super::{Table, table_of};
+use crate::Assembler;
+use crate::fetch::Job;
 use crate::plan_log::{at_odds, without_errors};
 use crate::sorter::SpillError;
 
@@ -36,15 +43,16 @@ const PULLED_AT_ONCE_DIVISOR: usize = 32;
 const RARE_BLOCKS_MAX: usize = 16;
 const RARE_ENTRIES_MAX: u32 = 4 << 10;
 
-/// The postings of some traces, in the order of their keys.
-struct Found<'a>(Vec<(TraceKey, &'a [u8])>);
+/// The postings of some traces, in the order of their keys, and the first window whose postings still count.
+struct Found<'a>(Vec<(TraceKey, &'a [u8])>, WindowId);
 
 impl Found<'_> {
     fn of(&self, key: TraceKey) -> impl Iterator<Item = Posting> {
         let values = self.0[self.0.partition_point(|it| it.0 < key)..].iter();
         let postings =
             values.take_while(move |it| it.0 == key).flat_map(|it| Posting::decode(it.1));
-        postings.map(|it| it.expect("the search has encoded them itself"))
+        let postings = postings.map(|it| it.expect("the search has encoded them itself"));
+        postings.filter(|it| it.block.window() >= self.1)
     }
 }
 
@@ -70,87 +78,213 @@ pub fn lacks(row: &Row, block: BlockId, unowned: &BTreeMap<BlockId, Range<Logica
         && row.wants(block)
 }
 
-impl Table<'_> {
-    /// Pulls what was deferred from the blocks that have their turn in the window of `plan`. That comes first in a
-    /// step, when the shards are still close together. Returns whether it is time to search for all rows.
-    pub(super) async fn take_turns(&mut self, plan: &Plan) -> Result<bool, CallError> {
+/// The postings that `windows` have made of the sorted `keys`, unless they take too much memory.
+async fn find_postings(
+    assembler: &Assembler,
+    indexes: Arc<Indexes>,
+    windows: Range<WindowId>,
+    mut keys: Vec<TraceKey>,
+) -> Postings {
+    // Traces that live for minutes have postings in every block, so fewer of them fit a batch.
+    let bytes_max = if keys.len() > 1 { assembler.limits.set_bytes } else { usize::MAX };
+    keys.dedup();
+    let mut found = Additions::default();
+    let take = |key, value: &[u8], windows: &Range<WindowId>| {
+        let mut decoded = Ok(());
+        found.push(key, |kept| decoded = for_each_posting(value, windows, |it| it.encode(kept)));
+        decoded?;
+        match found.bytes() > bytes_max {
+            true => Ok(ControlFlow::Break(())),
+            false => Ok(ControlFlow::Continue(())),
+        }
+    };
+    let taken = indexes.find(assembler, (IndexKind::Postings, windows), &keys, take).await?;
+    Ok(taken.is_continue().then_some(found))
+}
+
+impl<'a> Table<'a> {
+    /// Takes each search a stage further. The blocks that the window of `plan` owns must have been pulled.
+    pub(super) async fn advance_searches(&mut self, plan: &Plan) -> Result<(), CallError> {
+        let pulling = std::mem::take(&mut self.searches.pulling);
+        self.pull_found(pulling).await?;
+        let mut wanted = Wanted::default();
+        let found = self.searches.lookup.as_mut().and_then(|it| (&mut it.1).now_or_never());
+        if let Some(found) = found {
+            let (traces, _) = self.searches.lookup.take().expect("it has just ended");
+            self.take_lookup(plan, traces, found?, &mut wanted).await?;
+        }
+
         let reach = plan.settings.bounds.reach.millis.unwrap_or(0);
         // Rows fall due as their errors are owned, so that is the clock to go by.
         let owned_until = self.unowned.values().map(|it| it.start).min();
         let now = owned_until.unwrap_or(plan.indexed_until).min(plan.indexed_until.minus(reach));
-        let before = std::mem::replace(&mut self.turned_at, now);
+        let before = std::mem::replace(&mut self.searches.turned_at, now);
         let passes = |since: LogicalTime, period: u64| {
             now.since(since) / period.max(1) > before.since(since) / period.max(1)
         };
-        let period = if self.deferred.keys() > 0 { reach / 5 } else { reach / 4 * 3 };
-        let due = self.deferred.take(|_, entered| passes(entered, reach / 5 * 3));
-        self.pull(due).await?;
-        Ok(passes(LogicalTime(0), period))
+        let period = if self.searches.has_deferred() { reach / 5 } else { reach / 5 * 3 };
+        let is_due = passes(LogicalTime(0), period) || self.unsearched.len() >= self.batch_length();
+        if is_due && !self.can_prefetch() {
+            let waiting = std::mem::take(&mut self.unsearched);
+            self.search_for(plan, waiting, true, &mut wanted).await?;
+        } else if is_due && self.searches.lookup.is_none() {
+            let length = self.batch_length().min(self.unsearched.len());
+            let ids = Vec::from_iter(self.unsearched.drain(..length));
+            let traces = self.unsearched_among(&ids)?;
+            let lookup = self.background.start(self.postings(plan, &traces));
+            self.searches.lookup = Some(((traces, plan.window), lookup));
+        }
+        let has_turn = |block, entered| wanted.has(block) || passes(entered, reach / 5 * 3);
+        wanted.append(self.searches.deferred.take(has_turn));
+        self.searches.pulling = self.start_pull(wanted);
+        Ok(())
     }
 
-    /// Completes the rows of `needed`, and searches for all others that wait for it.
+    /// Completes the rows of `needed`. If that takes a lookup, it is for all rows that wait for one.
     pub(super) async fn search(
         &mut self,
         plan: &Plan,
         needed: Vec<TraceId>,
     ) -> Result<(), CallError> {
-        let waiting = std::mem::take(&mut self.unsearched);
-        // What they want is deferred if it is much, and the rows then stay incomplete until they are needed.
-        let may_defer = needed.is_empty() || self.deferred.keys() > 0;
-        match may_defer {
-            true => {
-                self.search_for(plan, waiting, true).await?;
-                self.search_for(plan, needed.into(), false).await
-            }
-            false => {
-                self.search_for(plan, waiting.into_iter().chain(needed).collect(), false).await
-            }
+        let mut wanted = Wanted::default();
+        if !self.unsearched_among(&needed)?.is_empty()
+            && let Some((traces, lookup)) = self.searches.lookup.take()
+        {
+            self.take_lookup(plan, traces, lookup.await?, &mut wanted).await?;
         }
+        if !self.unsearched_among(&needed)?.is_empty() {
+            let mut ids = std::mem::take(&mut self.unsearched);
+            ids.extend(&needed);
+            self.search_for(plan, ids, self.searches.has_deferred(), &mut wanted).await?;
+        }
+        let mut blocks = BTreeSet::<BlockId>::new();
+        for id in needed {
+            let note = |kept: &mut Kept| blocks.extend(&kept.unpulled);
+            self.rows.with(id.key(self.secret), id, note).map_err(SpillError::from)?;
+        }
+        let Searches { deferred, pulling, .. } = &mut self.searches;
+        wanted.append(deferred.take(|block, _| wanted.has(block) || blocks.contains(&block)));
+        let is_needed =
+            |job: &mut Job<Want>| job.targets.iter().any(|it| blocks.contains(&it.about.block));
+        let mut jobs = Vec::from_iter(pulling.extract_if(.., is_needed));
+        jobs.extend(self.jobs_for(wanted));
+        self.pull_found(jobs).await
     }
 
+    /// Runs `jobs` for blocks that searches have found. A row that then has all of its own is complete.
+    ///
+    /// An error may have replaced the sampled row for which a block was found. The new row gets only what its own search finds.
+    async fn pull_found(&mut self, mut jobs: Vec<Job<Want>>) -> Result<(), CallError> {
+        let mut wants =
+            Vec::from_iter(jobs.iter_mut().flat_map(|it| &mut it.targets).map(|it| &mut it.about));
+        let places = wants.iter().enumerate();
+        let mut pairs = Vec::from_iter(
+            places.flat_map(|(place, it)| it.keys.iter().map(move |&key| (key, place))),
+        );
+        pairs.sort_unstable();
+        pairs.dedup();
+        for (key, place) in pairs {
+            let (want, mut is_awaited) = (&mut wants[place], false);
+            let note = |rows: &mut Vec<Kept>| {
+                for Kept { row, unpulled, .. } in
+                    rows.iter_mut().filter(|it| it.unpulled.contains(&want.block))
+                {
+                    unpulled.retain(|&block| block != want.block);
+                    unpulled.shrink_to(2 * unpulled.len());
+                    (row.pulled.is_complete, is_awaited) = (unpulled.is_empty(), true);
+                }
+            };
+            self.rows.with_key(key, note).map_err(SpillError::from)?;
+            want.stale.extend((!is_awaited).then_some(key));
+        }
+        self.finish_pull(jobs).await
+    }
+
+    /// Those of `ids` whose rows have not been looked up.
+    fn unsearched_among(&mut self, ids: &[TraceId]) -> Result<Traces, SpillError> {
+        let mut traces = Vec::new();
+        for (key, id) in ids.iter().map(|&id| (id.key(self.secret), id)) {
+            let is_unsearched =
+                |it: &mut Kept| !it.row.pulled.is_complete && it.unpulled.is_empty();
+            traces.extend(
+                (self.rows.with(key, id, is_unsearched)? == Some(true)).then_some((key, id)),
+            );
+        }
+        traces.sort_unstable();
+        traces.dedup();
+        Ok(traces)
+    }
+
+    fn postings(&self, plan: &Plan, traces: &Traces) -> BoxFuture<'a, Postings> {
+        let (windows, keys) =
+            (plan.first_plan_needed..plan.window.next(), traces.iter().map(|it| it.0));
+        find_postings(self.assembler, self.indexes.clone(), windows, keys.collect()).boxed()
+    }
+
+    /// Takes in what a lookup in the background has `found`.
+    async fn take_lookup(
+        &mut self,
+        plan: &Plan,
+        (traces, until): (Traces, WindowId),
+        found: Option<Additions>,
+        wanted: &mut Wanted,
+    ) -> Result<(), CallError> {
+        let mut ids = Vec::new();
+        for (key, id) in traces {
+            // A row that has replaced a sampled one since then needs later postings too.
+            let is_same = |it: &mut Kept| it.row.as_pending().is_some_and(|it| it.since <= until);
+            let is_same = self.rows.with(key, id, is_same).map_err(SpillError::from)?;
+            ids.extend((is_same == Some(true)).then_some(id));
+        }
+        let Some(found) = found else {
+            return self.search_for(plan, ids.into(), true, wanted).await;
+        };
+        let traces = self.unsearched_among(&ids)?;
+        self.take_postings(plan, (&traces, found), true, wanted).await
+    }
+
+    /// Looks `ids` up, and adds what their rows lack to `wanted`, or defers it.
     async fn search_for(
         &mut self,
         plan: &Plan,
         mut ids: VecDeque<TraceId>,
         may_defer: bool,
+        wanted: &mut Wanted,
     ) -> Result<(), CallError> {
-        let (mut wanted, mut length) = (Wanted::default(), self.batch_length());
+        let (mut ids, mut length) = (&*ids.make_contiguous(), self.batch_length());
         while !ids.is_empty() {
             self.yield_if_busy().await;
-            let mut batch = Vec::new();
-            for &id in ids.iter().take(length) {
-                let key = id.key(self.secret);
-                let is_complete = self
-                    .rows
-                    .with(key, id, |it| it.row.pulled.is_complete)
-                    .map_err(SpillError::from)?;
-                batch.extend((is_complete == Some(false)).then_some((key, id)));
-            }
-            batch.sort_unstable();
-            batch.dedup();
-            // Traces that live for minutes have postings in every block, so fewer of them fit a batch.
-            let bytes_max =
-                if batch.len() > 1 { self.assembler.limits.set_bytes } else { usize::MAX };
-            let Some(mut found) = self.postings(plan, &batch, bytes_max).await? else {
-                length = length.min(ids.len()).div_ceil(2);
+            length = length.min(ids.len());
+            let batch = self.unsearched_among(&ids[..length])?;
+            let Some(found) = self.postings(plan, &batch).await? else {
+                length = length.div_ceil(2);
                 continue;
             };
-            ids.drain(..length.min(ids.len()));
-            let found = Found(found.sorted().collect());
-            let (blocks, pairs) = self.lacking_blocks(plan, &batch, &found).await?;
-            let shards = self.sharding.count as usize;
-            let defers = may_defer
-                && shards > 1
-                && pairs * shards > self.batch_length() / PULLED_AT_ONCE_DIVISOR;
-            self.choose_blocks(plan, &batch, (&found, &blocks), defers, &mut wanted)?;
-            let is_full = wanted.bytes() + self.deferred.bytes()
-                > 2 * self.assembler.limits.set_bytes
-                || self.deferred.bytes() > self.share(8 * self.assembler.limits.set_bytes);
-            if ids.is_empty() || is_full {
-                let also = self.deferred.take(|block, _| is_full || wanted.has(block));
-                wanted.append(also);
-                self.pull(std::mem::take(&mut wanted)).await?;
-            }
+            ids = &ids[length..];
+            self.take_postings(plan, (&batch, found), may_defer, wanted).await?;
+        }
+        Ok(())
+    }
+
+    async fn take_postings(
+        &mut self,
+        plan: &Plan,
+        (traces, mut found): (&Traces, Additions),
+        may_defer: bool,
+        wanted: &mut Wanted,
+    ) -> Result<(), CallError> {
+        let found = Found(found.sorted().collect(), plan.first_plan_needed);
+        let (blocks, pairs) = self.lacking_blocks(plan, traces, &found).await?;
+        let shards = self.sharding.count as usize;
+        let defers = may_defer && pairs * shards > self.batch_length() / PULLED_AT_ONCE_DIVISOR;
+        self.choose_blocks(plan, traces, (&found, &blocks), defers, wanted)?;
+        let (deferred_bytes, set_bytes) =
+            (self.searches.deferred.bytes(), self.assembler.limits.set_bytes);
+        if wanted.bytes() + deferred_bytes > 2 * set_bytes
+            || deferred_bytes > self.share(8 * set_bytes)
+        {
+            wanted.append(std::mem::take(&mut self.searches.deferred));
+            self.pull_found(self.jobs_for(std::mem::take(wanted))).await?;
         }
         Ok(())
     }
@@ -201,31 +335,6 @@ impl Table<'_> {
         Ok(wanted)
     }
 
-    /// The postings of `traces`, which are sorted, unless they take more than `bytes_max`.
-    async fn postings(
-        &mut self,
-        plan: &Plan,
-        traces: &[(TraceKey, TraceId)],
-        bytes_max: usize,
-    ) -> Result<Option<Additions>, CallError> {
-        let mut keys = Vec::from_iter(traces.iter().map(|it| it.0));
-        keys.dedup();
-        let mut found = Additions::default();
-        let take = |key, value: &[u8], windows: &Range<WindowId>| {
-            let mut decoded = Ok(());
-            found
-                .push(key, |kept| decoded = for_each_posting(value, windows, |it| it.encode(kept)));
-            decoded?;
-            match found.bytes() > bytes_max {
-                true => Ok(ControlFlow::Break(())),
-                false => Ok(ControlFlow::Continue(())),
-            }
-        };
-        let index = (IndexKind::Postings, plan.first_plan_needed..plan.window.next());
-        let is_whole = self.indexes.find(self.assembler, index, &keys, take).await?.is_continue();
-        Ok(is_whole.then_some(found))
-    }
-
     /// The blocks that the rows of `traces` lack, and how many pairs of a row and a block that makes.
     async fn lacking_blocks(
         &mut self,
@@ -247,7 +356,7 @@ impl Table<'_> {
         Ok((self.describe(plan, &lacking).await?, pairs))
     }
 
-    /// Adds what the rows of `traces` lack to `wanted`, and counts them as complete. If it `defers`, it does so only
+    /// Adds what the rows of `traces` lack to `wanted`. If it `defers`, it does so only
     /// for those whose error is owned, as the others are not needed yet.
     fn choose_blocks(
         &mut self,
@@ -260,14 +369,14 @@ impl Table<'_> {
         let unowned = self.unowned.clone();
         let (unknown_before, found_in) = self.indexes.state.lock().unwrap().unknown_before;
         for &(key, id) in traces {
-            let complete = |Kept { row, .. }: &mut Kept| {
+            let complete = |Kept { row, unpulled, .. }: &mut Kept| {
                 let (needs, since) = match &row.state {
                     State::Pending(it) => (self.origins[&it.since].0.needs, it.since),
                     State::Released(_) => (Needs::of(table_of(plan)), WindowId(0)),
                 };
                 let can_wait = defers
                     && row.as_pending().is_some_and(|it| unowned.contains_key(&it.first_error.1));
-                let (from, mut is_deferred) = (needs.looks_back_from, false);
+                let from = needs.looks_back_from;
                 let is_in_lookback =
                     |block: BlockId| blocks.get(&block).is_some_and(|it| it.entered.end >= from);
                 let (mut has_dropped, mut has_lost) = (from < unknown_before, false);
@@ -289,18 +398,21 @@ impl Table<'_> {
                             }
                             has_lost = true;
                         }
-                        entry if can_wait => {
-                            self.deferred.add(block, entry, [key]);
-                            is_deferred = true;
+                        entry => {
+                            if can_wait { &mut self.searches.deferred } else { &mut *wanted }.add(
+                                block,
+                                entry,
+                                [key],
+                            );
+                            unpulled.push(block);
                         }
-                        entry => wanted.add(block, entry, [key]),
                     }
                 }
                 let earlier = found.of(key).filter(|it| it.block.window() < since);
                 row.set_earlier_ahead(earlier.filter(|it| unowned.contains_key(&it.block)));
                 row.pulled.doubts =
                     row.pulled.doubts.with(Doubt::LookbackShortened, has_dropped || has_lost);
-                row.pulled.is_complete = !is_deferred;
+                row.pulled.is_complete = unpulled.is_empty();
                 self.is_degraded |= has_lost;
                 Ok(())
             };

@@ -17,6 +17,7 @@ use std::io;
 use etg_core::WindowId;
 use etg_index::EntryHash;
 use etg_lsm::{Arena, Extent};
+use etg_store::Context;
 use etg_stream::{Position, StreamId};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -42,9 +43,40 @@ pub struct Span<'a> {
     pub place: (StreamId, Position),
     pub context: [&'a [u8]; 3],
     pub bytes: &'a [u8],
+    /// As in its header, if it was [parsed](Spans::parse).
+    ids: [u32; 3],
 }
 
-impl Span<'_> {
+impl<'a> Span<'a> {
+    /// A span that is yet to be pushed.
+    pub fn new(
+        hash: EntryHash,
+        place: (StreamId, Position),
+        context: [&'a [u8]; 3],
+        bytes: &'a [u8],
+    ) -> Self {
+        Self { hash, place, context, bytes, ids: [u32::MAX; 3] }
+    }
+
+    /// A small number that stands for its context at this `level` until the window ends, unless the pool had no room for that.
+    #[inline]
+    pub fn context_number(&self, level: usize) -> Option<usize> {
+        match self.ids[level] {
+            INLINE => Some(0),
+            place => (place < INLINE).then_some(place as usize + 1),
+        }
+    }
+
+    /// Its context and its bytes, as a part takes them.
+    #[inline]
+    pub fn for_part(&self) -> ([Context<'a>; 3], &'a [u8]) {
+        let context = |level: usize| match self.context_number(level) {
+            Some(number) => Context::Pooled(number, self.context[level]),
+            None => Context::Fields(self.context[level]),
+        };
+        (std::array::from_fn(context), self.bytes)
+    }
+
     /// Its size with its context.
     pub fn item_bytes(&self) -> usize {
         self.bytes.len() + self.context.map(large_contexts::size).iter().sum::<usize>()
@@ -225,7 +257,7 @@ impl Spans {
                 context.iter_mut().try_for_each(|it| mover.move_to_end(it, &mut self.arena))?;
                 let context = context.each_ref().map(|it| &it[..]);
                 let ids = self.intern(context);
-                self.push(chain, Span { hash, place, context, bytes }, ids)?;
+                self.push(chain, Span::new(hash, place, context, bytes), ids)?;
                 at += length;
             }
         }
@@ -245,7 +277,7 @@ impl Spans {
         });
         let (place, span) = ((StreamId(stream), Position(position)), &rest[..length as usize]);
         (
-            Span { hash: EntryHash(hash), place, context, bytes: span },
+            Span { hash: EntryHash(hash), place, context, bytes: span, ids },
             bytes.len() - rest.len() + span.len(),
         )
     }
@@ -287,7 +319,7 @@ mod tests {
         while let Some((mut at, mut pushed_at)) = spans.pop_chunk(&mut chain, &mut chunks).unwrap()
         {
             while at < chunks.len() {
-                let (Span { hash, place, context, bytes }, length) = spans.parse(&chunks[at..]);
+                let (Span { hash, place, context, bytes, .. }, length) = spans.parse(&chunks[at..]);
                 assert_eq!(place, (StreamId(hash.0 as u32), Position(!hash.0)));
                 found.push((pushed_at, (hash.0, context.map(Vec::from), bytes.into())));
                 (at, pushed_at) = (at + length, pushed_at + length as u64);
@@ -318,7 +350,7 @@ mod tests {
                     let (owned, bytes) = (contexts.map(|it| vec![it; 5 * usize::from(it)]), vec![hash as u8; size]);
                     let (place, context) = ((StreamId(hash as u32), Position(!hash)), owned.each_ref().map(|it| &it[..]));
                     let ids = spans.intern(context);
-                    spans.push(chain, Span { hash: EntryHash(hash), place, context, bytes: &bytes }, ids).unwrap();
+                    spans.push(chain, Span::new(EntryHash(hash), place, context, &bytes), ids).unwrap();
                     pushed.push((hash, owned, bytes));
                 }
                 rows.get_mut(released).map(Option::take);

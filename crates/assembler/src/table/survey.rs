@@ -30,12 +30,34 @@ pub struct Survey<'a> {
     old: Option<(u64, bool)>,
     /// The first start of a span without a parent.
     root_millis: Option<u64>,
-    /// The fields of the last span's resource, and the service that they name.
-    service: (Vec<u8>, Service),
+    services: &'a mut Services,
     outlines: Vec<Outline>,
     findings: Findings,
     /// Its clues show that it [is open-ended](Examined::is_open_ended).
     is_open_ended: bool,
+}
+
+/// The services that the resources of one window's spans name. Parsing a resource takes longer than parsing a span.
+#[derive(Default)]
+pub struct Services {
+    /// By [`Span::context_number`].
+    numbered: Vec<Option<Service>>,
+    /// The last resource that had no number.
+    last: (Vec<u8>, Service),
+}
+
+impl Services {
+    #[inline]
+    fn of(&mut self, format: Format, span: Span, silent_peers: &[String]) -> Service {
+        let parse = || large_contexts::service(format, span.context[1], silent_peers);
+        if let Some(number) = span.context_number(1) {
+            self.numbered.resize(self.numbered.len().max(number + 1), None);
+            return *self.numbered[number].get_or_insert_with(parse);
+        } else if self.last.0 != span.context[1] {
+            self.last = (span.context[1].into(), parse());
+        }
+        self.last.1
+    }
 }
 
 /// The start time of `span`, unless it is of another trace with the same key as `id`.
@@ -53,13 +75,14 @@ impl<'a> Survey<'a> {
         format: Format,
         row: &'a Row,
         (window, origin, verdicts): (&'a Window, &'a Origin, &'a Verdicts),
+        services: &'a mut Services,
     ) -> Self {
         let findings = Findings {
             is_unsearched: row.is_flood(window),
             searched_from: Some(origin.needs.searches_from),
             ..Findings::default()
         };
-        let (rules, service, outlines) = Default::default();
+        let (rules, outlines) = Default::default();
         Self {
             format,
             row,
@@ -71,7 +94,7 @@ impl<'a> Survey<'a> {
             longest_logical_millis: 0,
             old: None,
             root_millis: None,
-            service,
+            services,
             outlines,
             findings,
             is_open_ended: false,
@@ -133,12 +156,8 @@ impl<'a> Survey<'a> {
         Some(()).filter(|()| facts.trace_id == self.row.id)?;
         self.findings.spans += 1;
         if let Some((decoded, hold)) = decoded.flatten().zip(hold) {
-            let (resource, silent_peers) = (span.context[1], &hold.silent_peers);
-            if self.service.0 != resource {
-                let service = large_contexts::service(self.format, resource, silent_peers);
-                self.service = (resource.into(), service);
-            }
-            self.outlines.push(decoded.outline(self.service.1, silent_peers));
+            let service = self.services.of(self.format, span, &hold.silent_peers);
+            self.outlines.push(decoded.outline(service, &hold.silent_peers));
             let root_millis = decoded.parent.is_none().then_some(facts.start_nanos / 1_000_000);
             self.root_millis = self.root_millis.into_iter().chain(root_millis).min();
         }

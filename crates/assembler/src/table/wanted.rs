@@ -1,14 +1,20 @@
 //! What is to be pulled, block by block.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
+use bytes::Bytes;
 use etg_core::BlockEntry;
+use etg_index::Filter;
 use etg_span::TraceKey;
 use etg_stream::LogicalTime;
 use etg_table::BlockId;
 
-use crate::fetch::Target;
+use crate::fetch::{Target, call_length};
+use etg_rpc::protocol::Slice;
+
+/// Every reply is asked for with the filter, so one call takes no further block once it has this many keys.
+const CALL_KEYS_MAX: usize = 8 << 10;
 
 /// The traces whose entries are to be pulled from some blocks.
 #[derive(Default)]
@@ -21,6 +27,8 @@ pub struct Want {
     pub block: BlockId,
     pub entered: Range<LogicalTime>,
     pub keys: Vec<TraceKey>,
+    /// Those of the keys that are no longer wanted, in order. They stay in the filter, as a pull with that may have begun.
+    pub stale: Vec<TraceKey>,
 }
 
 impl Wanted {
@@ -31,7 +39,8 @@ impl Wanted {
         entry: &BlockEntry,
         keys: impl IntoIterator<Item = TraceKey>,
     ) {
-        let want = || Want { block, entered: entry.entered.clone(), keys: Vec::new() };
+        let want =
+            || Want { block, entered: entry.entered.clone(), keys: Vec::new(), stale: Vec::new() };
         let wanted = &mut self
             .blocks
             .entry(block)
@@ -43,8 +52,12 @@ impl Wanted {
         self.keys += wanted.len();
     }
 
+    /// Its blocks, each with sorted keys.
     pub fn into_targets(self) -> impl DoubleEndedIterator<Item = Target<Want>> {
-        self.blocks.into_values()
+        self.blocks.into_values().map(|mut target| {
+            target.about.keys.sort_unstable();
+            target
+        })
     }
 
     pub fn has(&self, block: BlockId) -> bool {
@@ -80,4 +93,15 @@ impl Wanted {
     pub fn bytes(&self) -> usize {
         self.keys * size_of::<TraceKey>() + self.blocks.len() * size_of::<Target<Want>>()
     }
+}
+
+/// The first few of `targets`, which go into one call, and the encoded [`Filter`] of their keys.
+pub fn next_filter(targets: &VecDeque<Target<Want>>) -> (Vec<Slice>, Bytes) {
+    let sums =
+        targets.iter().scan(0, |sum, it| Some(std::mem::replace(sum, *sum + it.about.keys.len())));
+    let count =
+        sums.take(call_length(targets)).take_while(|&before| before < CALL_KEYS_MAX).count();
+    let keys = targets.iter().take(count).flat_map(|target| &target.about.keys);
+    let filter = Filter::encode(u32::BITS, keys.map(|key| key.fingerprint()));
+    (targets.iter().take(count).map(|it| it.slice.clone()).collect(), filter.into())
 }

@@ -11,6 +11,7 @@
 //! published, the table is dropped with all that came after, and the next call builds it again.
 
 use std::convert::Infallible;
+use std::pin::Pin;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -19,12 +20,13 @@ use etg_rpc::Throttle;
 use etg_rpc::protocol::CallError;
 use etg_store::{PartStatus, PartWriter, StoredPlan};
 use futures::future::{BoxFuture, try_join_all};
-use futures::stream::FuturesUnordered;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::stream::{FuturesUnordered, Peekable};
+use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
 use tokio::sync::{Notify, mpsc};
 use tokio::time::Instant;
 use tracing::{info, warn};
 
+use super::background::Background;
 use super::indexes::{Indexes, RowsSaved};
 use super::rare::Outcome;
 use super::sampling::{Picked, Sample, Sampler};
@@ -156,12 +158,16 @@ impl Worker {
         sampling: &Sampling,
     ) {
         let damaged_in = Mutex::default();
+        let mut requests = stream::poll_fn(|context| requests.poll_recv(context)).peekable();
         loop {
             let ((to_publish, queued), published) =
                 (mpsc::channel(1), (Mutex::default(), Notify::new()));
             let work = async {
+                let background = Background::default();
+                let beside = (sampling, &background);
                 let steps =
-                    self.step_all(assembler, &mut requests, to_publish, &damaged_in, sampling);
+                    self.step_all(assembler, &mut requests, to_publish, &damaged_in, beside);
+                let steps = background.beside(steps);
                 futures::try_join!(steps, self.publish_all(assembler, queued, &published)).map(drop)
             };
             let failure = tokio::select! {
@@ -179,13 +185,13 @@ impl Worker {
     async fn step_all<'a>(
         &self,
         assembler: &'a Assembler,
-        requests: &mut mpsc::UnboundedReceiver<Request>,
+        requests: &mut Peekable<impl Stream<Item = Request> + Unpin>,
         to_publish: mpsc::Sender<Publish<'a>>,
         damaged_in: &Mutex<Option<u64>>,
-        sampling: &Sampling,
+        (sampling, background): (&Sampling, &Background<'a>),
     ) -> Result<(), CallError> {
         let mut table = None::<Table>;
-        while let Some(Request { plan, gaps, reply }) = requests.recv().await {
+        while let Some(Request { plan, gaps, reply }) = requests.next().await {
             if reply.is_closed() {
                 continue;
             }
@@ -204,8 +210,12 @@ impl Worker {
                         )
                     }
                 };
+                if let Some(Some(next)) = Pin::new(&mut *requests).peek().now_or_never() {
+                    table.foresee(&next.plan);
+                }
                 let step = async {
                     if is_new {
+                        table.background = background.clone();
                         assembler.stages.time("takeover", table.rebuild(&newest)).await?;
                     }
                     sampling.report_to(table);

@@ -67,8 +67,10 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<ExitCode> {
     let mut findings = Findings::default();
     if let Some(roles) = findings.note("file", read_roles(cli)) {
         // Looking names up needs no credentials, so any will do.
-        let mut directory =
-            Directory::new(Credentials { store_id: 0, tls: None }, CallLimits::COLLECTOR);
+        let mut directory = Directory::new(
+            Credentials { store_id: 0, tls: None, zone: None },
+            CallLimits::COLLECTOR,
+        );
         let collectors = directory.members(&roles.assembler.members.collectors).await;
         let assemblers = directory.members(&roles.assembler.members.assemblers).await;
         findings.say("nodes", count_nodes(&roles, collectors.len(), assemblers.len()));
@@ -149,7 +151,7 @@ fn count_readers(manifest: &Manifest, collectors: &[Member]) -> Result<String> {
 /// A node that is not running is no fault of the file. One that refuses us is.
 async fn try_nodes(roles: &Roles, stored: Option<&Manifest>, nodes: &[Member]) -> Result<String> {
     let store_id = stored.map_or(0, |manifest| manifest.id);
-    let credentials = Credentials { store_id, tls: roles.assembler.node.tls.load()? };
+    let credentials = Credentials { store_id, tls: roles.assembler.node.tls.load()?, zone: None };
     let security = if credentials.tls.is_some() { "mutual TLS" } else { "plain text" };
     let remotes = Directory::new(credentials, CallLimits::COLLECTOR).connect(nodes)?;
     let probe = Call::Probe { is_leaving: false };

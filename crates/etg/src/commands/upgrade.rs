@@ -50,7 +50,7 @@ pub async fn run(args: Args) -> Result<()> {
 
 /// A clause about each node and reader that may be running a release which does not know the newest version.
 async fn obstacles(args: &Args, store: &Store, manifest: &Manifest) -> Result<Vec<String>> {
-    let credentials = Credentials { store_id: manifest.id, tls: args.cluster.tls()? };
+    let credentials = Credentials { store_id: manifest.id, tls: args.cluster.tls()?, zone: None };
     let info = store.cluster_info::<ClusterInfo>().await?.unwrap_or_default();
     let Addresses { collectors, assemblers, .. } = info.addresses;
     let nodes = [("collector", collectors), ("assembler", assemblers)].into_iter();

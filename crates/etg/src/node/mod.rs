@@ -41,6 +41,9 @@ pub struct NodeFlags {
     pub listen: SocketAddr,
     #[command(flatten)]
     pub tls: TlsFlags,
+    /// This node's availability zone. Spans are sent uncompressed within a zone, which saves CPU
+    #[arg(long, value_name = "NAME")]
+    zone: Option<String>,
     /// After SIGTERM, the longest time that the node keeps running to hand over its work
     #[arg(long, value_name = "TIME", default_value = "25s", value_parser = humantime::parse_duration)]
     pub drain: Duration,
@@ -127,7 +130,7 @@ impl NodeFlags {
     }
 
     pub fn credentials(&self, manifest: &Manifest) -> Result<Credentials> {
-        Ok(Credentials { store_id: manifest.id, tls: self.tls.load()? })
+        Ok(Credentials { store_id: manifest.id, tls: self.tls.load()?, zone: self.zone.clone() })
     }
 
     /// Answers calls until the store says that all work is done.

@@ -295,7 +295,13 @@ fn the_message_that_grows_most_when_it_is_decoded() {
     let block = Block { stream: StreamId(0), start, end, counts, digest };
     let slice = Slice { block, lines, listed_in: WindowId(0) };
     let slices = vec![slice.clone(); 1_026_000 / encode(&slice).len()];
-    let body = framed(&encode(&Call::Pull(Pull { slices, skip_bytes: 0, filter, bytes_max: 1 })));
+    let body = framed(&encode(&Call::Pull(Pull {
+        slices,
+        skip_bytes: 0,
+        filter,
+        bytes_max: 1,
+        shard: None,
+    })));
     assert!((1_000_000..1 << 20).contains(&body.len()), "it is not as large as a request may be");
     survives_insider(|addr, store_id| {
         for headers in [headers(!store_id), headers(store_id)] {

@@ -5,7 +5,7 @@ use std::sync::Mutex;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use bytes::Bytes;
+use etg_core::DecodeError;
 use tokio::sync::{Semaphore, watch};
 use tonic::transport::{Channel, Endpoint, Error as TransportError};
 use tonic::{Code, Request, TimeoutExpired};
@@ -14,7 +14,7 @@ use super::dialer::Dialer;
 use super::tls::{Certificates, Tls};
 use super::wire::control_client::ControlClient;
 use super::wire::work_client::WorkClient;
-use super::wire::{CONTROL_CALLS_PER_CALLER, CallLimits, Credentials, Frame, headers};
+use super::wire::{CONTROL_CALLS_PER_CALLER, CallLimits, Credentials, Frame, ZONE_HEADER, headers};
 use crate::protocol::{Answer, Call, CallError, Node, decode, encode};
 
 /// A reply full of spans, or the error spans of the densest record, with room to spare.
@@ -30,6 +30,7 @@ const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(5);
 pub struct Remote {
     link: Mutex<Link>,
     store_id: u64,
+    zone: Option<u64>,
     work_calls: Semaphore,
     control_calls: Semaphore,
 }
@@ -86,9 +87,19 @@ impl Remote {
         Ok(Self {
             link: Mutex::new(Link { endpoint, dialer, certificates, channel }),
             store_id: credentials.store_id,
+            zone: credentials.zone_hash(),
             work_calls: Semaphore::new(limits.calls_per_caller),
             control_calls: Semaphore::new(CONTROL_CALLS_PER_CALLER),
         })
+    }
+
+    fn request(&self, call: &Call) -> Request<Frame> {
+        let mut request = Request::new(Frame { message: encode(call).into(), ..Frame::default() });
+        let zone = self.zone.map(|it| (ZONE_HEADER, it));
+        for (name, number) in headers(self.store_id).into_iter().chain(zone) {
+            request.metadata_mut().insert(name, number.into());
+        }
+        request
     }
 }
 
@@ -97,11 +108,7 @@ impl Node for Remote {
     async fn call(&self, call: Call) -> Result<Answer, CallError> {
         let calls = if call.is_control() { &self.control_calls } else { &self.work_calls };
         let _permit = calls.acquire().await.expect("the semaphore is never closed");
-        let mut request =
-            Request::new(Frame { message: encode(&call).into(), items: Bytes::new() });
-        for (name, number) in headers(self.store_id) {
-            request.metadata_mut().insert(name, number.into());
-        }
+        let request = self.request(&call);
         let channel = self.link.lock().unwrap().channel.clone();
         let reply = if call.is_control() {
             let client = ControlClient::new(channel);
@@ -122,10 +129,15 @@ impl Node for Remote {
                 cause.map_or_else(|| status.message().into(), ToString::to_string),
             )
         });
-        let Frame { message, items } = reply?.into_inner();
+        let Frame { message, items, decompressed_bytes } = reply?.into_inner();
         let mut result = decode(&message)?;
         if let Ok(Answer::Spans(spans)) = &mut result {
-            spans.pieces = items;
+            spans.pieces = match MESSAGE_BYTES_MAX.min(decompressed_bytes as usize) {
+                0 => items,
+                bytes => {
+                    zstd::bulk::decompress(&items, bytes).map_err(|_| DecodeError("reply"))?.into()
+                }
+            };
         }
         result
     }
@@ -152,7 +164,7 @@ mod tests {
     #[tokio::test]
     async fn a_node_that_ends_a_call_for_taking_too_long_is_not_unreachable() {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let credentials = Credentials { store_id: 1, tls: None };
+        let credentials = Credentials { store_id: 1, tls: None, zone: None };
         let limits =
             CallLimits { call_time: Some(Duration::from_millis(50)), ..CallLimits::COLLECTOR };
         let address = listener.local_addr().unwrap().to_string();
@@ -160,6 +172,34 @@ mod tests {
         tokio::select! {
             ended = serve(listener, Arc::new(WaitsForItsSource), &credentials, limits) => panic!("{ended:?}"),
             reply = remote.call(Call::Ends(Vec::new())) => assert_eq!(reply, Err(CallError::TimedOut)),
+        }
+    }
+
+    struct HasSpans;
+
+    #[async_trait]
+    impl Node for HasSpans {
+        async fn call(&self, _: Call) -> Result<Answer, CallError> {
+            let pieces = b"a span ".repeat(1_000).into();
+            Ok(Answer::Spans(crate::protocol::Spans { pieces, ..Default::default() }))
+        }
+    }
+
+    #[tokio::test]
+    async fn spans_are_compressed_just_on_their_way_to_another_zone() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (address, limits) = (listener.local_addr().unwrap().to_string(), CallLimits::COLLECTOR);
+        let in_zone = |zone: &str| Credentials { store_id: 1, tls: None, zone: Some(zone.into()) };
+        tokio::spawn(
+            async move { serve(listener, Arc::new(HasSpans), &in_zone("a"), limits).await },
+        );
+        for (zone, sizes) in [("a", 7_000..7_001), ("b", 1..100)] {
+            let (remote, call) =
+                (Remote::new(&address, &in_zone(zone), limits).unwrap(), Call::Ends(Vec::new()));
+            assert_eq!(remote.call(call.clone()).await, HasSpans.call(call.clone()).await);
+            let channel = remote.link.lock().unwrap().channel.clone();
+            let sent = WorkClient::new(channel).call(remote.request(&call)).await.unwrap();
+            assert!(sizes.contains(&sent.into_inner().items.len()));
         }
     }
 }

@@ -18,7 +18,7 @@ use super::wire::control_server::{Control, ControlServer};
 use super::wire::work_server::{Work, WorkServer};
 use super::wire::{
     CONTROL_CALLS_PER_CALLER, CallLimits, Credentials, Frame, PROTOCOL, PROTOCOL_HEADER,
-    STORE_HEADER,
+    STORE_HEADER, ZONE_HEADER,
 };
 use crate::protocol::{Answer, Call, Node, decode, encode};
 
@@ -27,6 +27,7 @@ const IDLE_KEEPALIVE_INTERVAL: Duration = Duration::from_secs(60);
 const HEADER_BYTES_MAX: u32 = 2 << 10;
 const CONTROL_REQUEST_BYTES_MAX: usize = 64;
 const CONTROL_CALLS_MAX: usize = 1024;
+const ZSTD_LEVEL: i32 = 1;
 
 /// A node's answer to a caller that is of another cluster.
 pub const OTHER_STORE: &str = "it works for another store; give all the same --store";
@@ -34,7 +35,7 @@ pub const OTHER_STORE: &str = "it works for another store; give all the same --s
 /// Refuses a caller by the headers alone. A message can take many times its size once it is decoded,
 /// and one that never ends would hold one of the few places for calls.
 fn check_headers(request: Request<()>, store_id: u64) -> Result<Request<()>, Status> {
-    let number = |name| request.metadata().get(name)?.to_str().ok()?.parse::<u64>().ok();
+    let number = |name| header(&request, name);
     if number(PROTOCOL_HEADER) != Some(PROTOCOL) {
         return Err(Status::permission_denied(format!(
             "it speaks only protocol {PROTOCOL}; run the same version of etg"
@@ -46,17 +47,31 @@ fn check_headers(request: Request<()>, store_id: u64) -> Result<Request<()>, Sta
     Ok(request)
 }
 
+fn header<T>(request: &Request<T>, name: &str) -> Option<u64> {
+    request.metadata().get(name)?.to_str().ok()?.parse().ok()
+}
+
 #[derive(Clone)]
 struct Service {
     node: Arc<dyn Node>,
+    zone: Option<u64>,
 }
 
 impl Service {
+    /// Whether the reply to `request` may leave the zone. Its bytes then cost a hundred times as much as compressing them does.
+    fn may_leave_zone(&self, request: &Request<Frame>) -> bool {
+        match self.zone.zip(header(request, ZONE_HEADER)) {
+            Some((own, callers)) => own != callers,
+            None => !request.remote_addr().is_some_and(|it| it.ip().to_canonical().is_loopback()),
+        }
+    }
+
     async fn answer(
         &self,
         request: Request<Frame>,
         is_control: bool,
     ) -> Result<Response<Frame>, Status> {
+        let may_leave_zone = self.may_leave_zone(&request);
         let call = decode(&request.into_inner().message)
             .ok()
             .filter(|call: &Call| call.is_control() == is_control);
@@ -66,7 +81,12 @@ impl Service {
             Ok(Answer::Spans(spans)) => std::mem::take(&mut spans.pieces),
             _ => Default::default(),
         };
-        Ok(Response::new(Frame { message: encode(&result).into(), items }))
+        let mut frame = Frame { message: encode(&result).into(), items, decompressed_bytes: 0 };
+        if may_leave_zone && !frame.items.is_empty() {
+            frame.decompressed_bytes = frame.items.len() as u32;
+            frame.items = zstd::bulk::compress(&frame.items, ZSTD_LEVEL)?.into();
+        }
+        Ok(Response::new(frame))
     }
 }
 
@@ -92,7 +112,7 @@ pub async fn serve(
     limits: CallLimits,
 ) -> Result<(), TransportError> {
     let (store_id, unauthenticated) = (credentials.store_id, Arc::new(Unauthenticated::default()));
-    let service = Service { node };
+    let service = Service { node, zone: credentials.zone_hash() };
     let work = WorkServer::new(service.clone()).max_decoding_message_size(limits.request_bytes);
     let control = ControlServer::new(service).max_decoding_message_size(CONTROL_REQUEST_BYTES_MAX);
     let incoming = TcpIncoming::from(listener).with_nodelay(Some(true));

@@ -14,6 +14,7 @@ mod generated {
 pub const PROTOCOL: u64 = 15;
 pub const PROTOCOL_HEADER: &str = "etg-protocol";
 pub const STORE_HEADER: &str = "etg-store";
+pub const ZONE_HEADER: &str = "etg-zone";
 /// How many probes and reports one caller has under way at a node.
 pub const CONTROL_CALLS_PER_CALLER: usize = 4;
 
@@ -24,6 +25,15 @@ pub struct Credentials {
     pub store_id: u64,
     /// With this, both ends of every connection prove who they are.
     pub tls: Option<Tls>,
+    /// The node's availability zone. Spans that stay within one are not compressed.
+    pub zone: Option<String>,
+}
+
+impl Credentials {
+    /// The value of [`ZONE_HEADER`].
+    pub(super) fn zone_hash(&self) -> Option<u64> {
+        self.zone.as_ref().map(|zone| xxhash_rust::xxh3::xxh3_64(zone.as_bytes()))
+    }
 }
 
 /// The headers of a call to a node of the store with this ID.

@@ -69,7 +69,11 @@ impl Node for Link {
         let request = encode(&call);
         assert!(request.len() <= limits_of(*to).request_bytes, "the server would refuse this call");
         sim.note((from, to, &request));
-        let blocks = if let Call::ListEntries(list) = &call { list.blocks.len() } else { 0 };
+        let blocks = match &call {
+            Call::ListKeys(list) => list.blocks.len(),
+            Call::ListEntries(list) => list.blocks.len(),
+            _ => 0,
+        };
         let record =
             CallRecord { at: sim.now(), from: *from, to: *to, kind: CallKind::of(&call), blocks };
         sim.state().record.calls.push(record);

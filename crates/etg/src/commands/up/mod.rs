@@ -125,7 +125,7 @@ pub async fn run(mut args: Args) -> Result<ExitCode> {
     );
     let (location, source) = (&args.init.store.location, args.init.streams.source.as_ref());
     let run = Run { store: &store, location, manifest: &manifest, source, end: &args.end };
-    let credentials = Credentials { store_id: manifest.id, tls: tls.clone() };
+    let credentials = Credentials { store_id: manifest.id, tls: tls.clone(), zone: None };
     let _following = run.guard(credentials, OnUnresponsive::Refuse).await?;
     services.register_exporter(&store, &manifest).await?;
     let audit = tokio::spawn(report_lost_plan(store.clone()));

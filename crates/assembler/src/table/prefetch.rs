@@ -1,0 +1,112 @@
+//! Starts all that a step waits for at once, and a window early if the next plan is known.
+//!
+//! A step needs the keys of the blocks that its plan lists, the records of the traces in the blocks that it owns, and the
+//! wanted spans of those. Each takes a round of calls or of requests to the store, and a round is as slow as its slowest
+//! member. One after another they take longer than a window lasts, and windows then queue up.
+//!
+//! ```text
+//! window 8:  | take in | decide and write |
+//! window 9:            | keys, records, spans ... | take in | decide and write |
+//! ```
+//!
+//! What is prefetched is a guess from the rows that exist at the time. The step still works out what it wants, and pulls
+//! whatever the guess has left out. So no part depends on whether or when anything was prefetched.
+
+use etg_core::Plan;
+use etg_store::StoredPlan;
+use etg_table::BlockId;
+
+use super::under_way::Prefetched;
+use super::{Table, table_of};
+use crate::fetch::{Fetcher, Job, Target};
+use etg_rpc::Collectors;
+use etg_rpc::protocol::{Call, CallError};
+
+impl<'a> Table<'a> {
+    /// Tells it of the plan that follows that of its next step.
+    pub fn foresee(&mut self, plan: &StoredPlan) {
+        let is_giant = self.assembler.plans.is_giant(plan.bytes() as usize);
+        self.upcoming = (!is_giant).then(|| plan.clone());
+    }
+
+    /// Whether it has memory for replies that wait. An assembler that stands in for many others has not.
+    pub(super) fn can_prefetch(&self) -> bool {
+        self.assembler.tables.count() <= 2 * self.assembler.limits.parts
+    }
+
+    /// Whether collectors had to read blocks again at about the time when the `owned` ones were listed, or since.
+    fn are_collectors_short(&self, owned: &[BlockId]) -> bool {
+        const WINDOWS: u64 = 32;
+        let blocks = self.read_again.zip(owned.first());
+        blocks.is_some_and(|(again, first)| first.window().0 <= again.window().0 + WINDOWS)
+    }
+
+    /// What is under way for the window of `stored`. It is started now, unless it was foreseen.
+    pub(super) async fn prefetched(&mut self, stored: StoredPlan) -> Result<Prefetched, CallError> {
+        match self.prefetched.take().filter(|it| it.listing.plan.window == stored.window) {
+            Some(prefetched) => Ok(prefetched),
+            // In a backlog, the keys must first show whether the collectors still hold the blocks.
+            None => self.prefetch(!table_of(&stored).is_catching_up, stored).await,
+        }
+    }
+
+    /// Starts on the window that was foreseen, if that follows that of `plan`.
+    pub(super) async fn prefetch_after(&mut self, plan: &Plan) -> Result<(), CallError> {
+        let follows = |it: &StoredPlan| table_of(it).follows == plan.window.next();
+        if let Some(next) = self.upcoming.take().filter(|it| follows(it) && self.can_prefetch()) {
+            self.prefetched = Some(self.prefetch(true, next).await?);
+        }
+        Ok(())
+    }
+
+    async fn prefetch(
+        &mut self,
+        may_pull: bool,
+        stored: StoredPlan,
+    ) -> Result<Prefetched, CallError> {
+        let listing = self.assembler.plans.remember(stored, self.shard)?;
+        let keys = self.start_on_keys(&listing);
+        let owned = self.owned_by(&listing.plan);
+        // A collector that is short of memory would drop the blocks of one call to read those of the other.
+        let early = if may_pull && self.can_prefetch() && !self.are_collectors_short(&owned) {
+            &owned[..]
+        } else {
+            &[]
+        };
+        let spans = self.start_pull(self.probably_wanted(early)?);
+        let screening = self.start_screening(&listing.plan, owned)?;
+        // The calls leave only once this task waits.
+        tokio::task::yield_now().await;
+        Ok(Prefetched { listing, keys, spans, screening })
+    }
+
+    pub(super) fn fetcher<'c>(&self, collectors: &'c Collectors) -> Fetcher<'c>
+    where
+        'a: 'c,
+    {
+        let mut fetcher = self.assembler.fetcher(collectors);
+        fetcher.shard = Some(self.shard_of());
+        fetcher
+    }
+
+    /// The jobs for `targets`, with the `first_call` of each under way. Those ask for half as much as later calls do, since
+    /// the replies of several sets of jobs may wait at once.
+    pub(super) fn start_jobs<T>(
+        &self,
+        targets: impl DoubleEndedIterator<Item = Target<T>>,
+        first_call: impl Fn(&Job<T>, usize) -> Call,
+    ) -> Vec<Job<T>> {
+        let (assembler, collectors) = (self.assembler, self.assembler.collectors());
+        let mut jobs = self.fetcher(&collectors).jobs(targets);
+        let fitting = jobs.first().filter(|_| self.can_prefetch());
+        let fitting = fitting.map_or(0, |it| assembler.limits.replies_bytes / it.reply_bytes);
+        for job in jobs.iter_mut().take(fitting) {
+            let (call, first) =
+                (first_call(job, job.reply_bytes.div_ceil(2)), job.targets[0].with(()));
+            let collectors = collectors.clone();
+            let ask = async move { assembler.fetcher(&collectors).ask(&first, call).await };
+            job.first_call = Some(self.background.start(ask));
+        }
+        jobs
+    }
+}
