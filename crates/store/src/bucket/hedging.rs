@@ -5,8 +5,14 @@
 //! wait before it. For example, if creates take 30 ms at the median and 120 ms at p95, one that hangs is answered after
 //! about 150 ms.
 //!
-//! Hedges must not add to an overload. Each request therefore earns a tenth of a hedge, and throttling by the bucket takes
-//! all that was earned. A hedge that is not paid for waits until [`HANG`] has passed.
+//! Hedges must not add to an overload, so each request earns a tenth of a hedge. The last of that credit is a *reserve* for
+//! stragglers, which have taken twice the p95. Those are a few in 1,000, and every trace may be waiting for one.
+//!
+//! | The bucket | What is hedged |
+//! |---|---|
+//! | Is well | Every request beyond the p95 |
+//! | Has just throttled a request, or the credit is down to the reserve | Stragglers |
+//! | Throttles a third of all requests, or the reserve is used up | Only a request that has taken [`HANG`] |
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Mutex;
@@ -16,7 +22,7 @@ use futures::StreamExt;
 use futures::future::{Either, select};
 use futures::stream::FuturesUnordered;
 use object_store::{Error, Result};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep_until};
 
 use super::counts::{RequestCounts, RequestKind};
 
@@ -27,13 +33,19 @@ const SAMPLES_MIN: usize = 20;
 const DELAY_MIN: Duration = Duration::from_millis(25);
 /// A request that is this late is hedged whatever the budget. Amazon advises a retry after 2 s.
 const HANG: Duration = Duration::from_secs(1);
-/// The upload speed that is assumed until a class has samples.
-const FIRST_BYTES_PER_SECOND: f64 = 20e6;
+/// The upload speed that is assumed until a class has samples. It is half of what one connection to Amazon S3 moves.
+const FIRST_BYTES_PER_SECOND: f64 = 45e6;
+/// Until then, it goes by the latencies of all classes, once there are so many.
+const BORROWED_SAMPLES_MIN: usize = 5;
 const COPIES_MAX: u32 = 4;
 /// What a hedge costs, in requests.
 const HEDGE_PRICE: u32 = 10;
 /// Enough for a few slow requests among many that run side by side.
-const CREDIT_MAX: u32 = 16 * HEDGE_PRICE;
+const CREDIT_MAX: u32 = 16 * HEDGE_PRICE + RESERVE;
+const RESERVE: u32 = 12 * HEDGE_PRICE;
+/// The share of throttled requests is a moving average over about so many.
+const THROTTLING_REQUESTS: f64 = 32.0;
+const THROTTLED_SHARE_MAX: f64 = 1.0 / 3.0;
 
 /// Requests that should take about equally long.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -58,12 +70,39 @@ impl Class {
 #[derive(Debug, Default)]
 pub(super) struct Hedging(Mutex<State>);
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 struct State {
-    /// How long recent requests took until any copy was answered. A hedge shortens only those that were above the p95
-    /// already, so it does not move the p95.
-    latencies: BTreeMap<Class, VecDeque<Duration>>,
+    by_class: BTreeMap<Class, Latencies>,
+    of_all_classes: Latencies,
     credit: u32,
+    throttled_share: f64,
+}
+
+impl Default for State {
+    fn default() -> Self {
+        let (by_class, of_all_classes) = Default::default();
+        Self { by_class, of_all_classes, credit: RESERVE, throttled_share: 0.0 }
+    }
+}
+
+/// How long recent requests took until any copy was answered. A hedge shortens only those that were above the p95
+/// already, so it does not move the p95.
+#[derive(Debug, Default)]
+struct Latencies(VecDeque<Duration>);
+
+impl Latencies {
+    fn add(&mut self, latency: Duration) {
+        if self.0.len() == SAMPLES_MAX {
+            self.0.pop_front();
+        }
+        self.0.push_back(latency);
+    }
+
+    fn percentile(&self, percent: usize, samples_min: usize) -> Option<Duration> {
+        let mut latencies = Vec::from_iter(self.0.iter().copied());
+        let place = latencies.len() * percent / 100;
+        (latencies.len() >= samples_min).then(|| *latencies.select_nth_unstable(place).1)
+    }
 }
 
 impl Hedging {
@@ -105,7 +144,20 @@ impl Hedging {
         }
     }
 
-    /// The bucket has asked for fewer requests.
+    /// The bucket has answered an HTTP request, perhaps by asking for fewer.
+    pub fn on_response(&self, is_throttled: bool) {
+        let mut state = self.0.lock().unwrap();
+        state.throttled_share +=
+            (f64::from(is_throttled) - state.throttled_share) / THROTTLING_REQUESTS;
+        if state.throttled_share >= THROTTLED_SHARE_MAX {
+            drop(state);
+            self.back_off();
+        } else if is_throttled {
+            state.credit = state.credit.min(RESERVE);
+        }
+    }
+
+    /// Gives up all credit, with the reserve.
     pub fn back_off(&self) {
         self.0.lock().unwrap().credit = 0;
     }
@@ -115,39 +167,43 @@ impl Hedging {
         if sent == COPIES_MAX {
             return std::future::pending().await;
         }
-        sleep(delay).await;
-        if delay >= HANG || self.pay_for_hedge() {
-            return delay;
+        let began = Instant::now();
+        for (wait, kept_credit) in [(delay, RESERVE), (2 * delay, 0)] {
+            if wait < HANG {
+                sleep_until(began + wait).await;
+                if self.pay_for_hedge(if sent > 1 { 0 } else { kept_credit }) {
+                    return delay;
+                }
+            }
         }
-        sleep(HANG - delay).await;
-        HANG
+        sleep_until(began + delay.max(HANG)).await;
+        delay.max(HANG)
     }
 
-    fn pay_for_hedge(&self) -> bool {
+    /// Pays, if that leaves `kept_credit`.
+    fn pay_for_hedge(&self, kept_credit: u32) -> bool {
         let credit = &mut self.0.lock().unwrap().credit;
-        credit.checked_sub(HEDGE_PRICE).inspect(|&left| *credit = left).is_some()
+        let left = credit.checked_sub(HEDGE_PRICE).filter(|&left| left >= kept_credit);
+        left.inspect(|&left| *credit = left).is_some()
     }
 
     fn delay(&self, class: Class) -> Duration {
         let state = self.0.lock().unwrap();
-        let mut latencies =
-            Vec::from_iter(state.latencies.get(&class).into_iter().flatten().copied());
-        if latencies.len() < SAMPLES_MIN {
+        let own = |percent, samples| state.by_class.get(&class)?.percentile(percent, samples);
+        let estimate = || {
             let upload = Duration::from_secs_f64(class.bytes as f64 / FIRST_BYTES_PER_SECOND);
-            return latencies.into_iter().fold(HANG + upload, Duration::max);
-        }
-        let p95 = latencies.len() * 95 / 100;
-        DELAY_MIN.max(*latencies.select_nth_unstable(p95).1)
+            let others = state.of_all_classes.percentile(95, BORROWED_SAMPLES_MIN);
+            (others.map_or(HANG, |it| HANG.min(2 * it)) + upload)
+                .max(2 * own(50, 1).unwrap_or_default())
+        };
+        DELAY_MIN.max(own(95, SAMPLES_MIN).unwrap_or_else(estimate))
     }
 
     fn record(&self, class: Class, latency: Duration) {
         let mut state = self.0.lock().unwrap();
         state.credit = CREDIT_MAX.min(state.credit + 1);
-        let latencies = state.latencies.entry(class).or_default();
-        if latencies.len() == SAMPLES_MAX {
-            latencies.pop_front();
-        }
-        latencies.push_back(latency);
+        state.by_class.entry(class).or_default().add(latency);
+        state.of_all_classes.add(latency);
     }
 }
 

@@ -53,10 +53,11 @@ impl HttpService for Metered {
         let (counts, kind) = (RequestCounts::of_process(), RequestKind::of(&request));
         counts.count_sent(kind);
         let response = self.client.execute(request).await?;
-        if matches!(response.status().as_u16(), 429 | 503) {
+        let is_throttled = matches!(response.status().as_u16(), 429 | 503);
+        if is_throttled {
             counts.count_throttled(kind);
-            self.hedging.back_off();
         }
+        self.hedging.on_response(is_throttled);
         Ok(response)
     }
 }

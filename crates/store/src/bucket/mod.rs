@@ -21,7 +21,7 @@ use object_store::azure::MicrosoftAzureBuilder;
 use object_store::gcp::GoogleCloudStorageBuilder;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{ClientConfigKey, ObjectStore, RetryConfig};
+use object_store::{BackoffConfig, ClientConfigKey, ObjectStore, RetryConfig};
 
 use self::client::Client;
 pub use self::counts::{RequestCounts, RequestKind};
@@ -37,9 +37,13 @@ impl Store {
         prefix: &Path,
     ) -> Result<Self, StoreError> {
         // Keep the library's own retries short. Callers retry too, and they log what they are
-        // waiting for.
-        let retry_timeout = Duration::from_secs(5);
-        let retry = RetryConfig { max_retries: 3, retry_timeout, ..RetryConfig::default() };
+        // waiting for. The first comes soon, as a bucket that throttles one request in ten meets nearly every window.
+        let backoff = BackoffConfig {
+            init_backoff: Duration::from_millis(25),
+            max_backoff: Duration::from_millis(400),
+            base: 4.0,
+        };
+        let retry = RetryConfig { backoff, max_retries: 4, retry_timeout: Duration::from_secs(5) };
         let hedging = Arc::new(Hedging::default());
         let meter = Meter::new(hedging.clone());
         let objects: Arc<dyn ObjectStore> = match provider {

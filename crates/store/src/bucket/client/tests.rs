@@ -230,6 +230,29 @@ async fn a_bucket_that_throttles_gets_hedges_only_for_what_hangs() {
     assert_eq!(timed(read(&client, "warm/000")).await.1, Duration::from_secs(1) + USUAL);
 }
 
+#[tokio::test(start_paused = true)]
+async fn stragglers_are_hedged_while_one_request_in_ten_is_throttled_and_not_while_half_are() {
+    for (every, hedged_after) in [(10, 2 * USUAL), (2, Duration::from_secs(1))] {
+        let (client, bucket) = warm().await;
+        (1..=100).for_each(|nth| client.hedging.on_response(nth % every == 0));
+        bucket.script([Fate::Takes(USUAL * 3 / 2)]);
+        read(&client, "warm/000").await.unwrap();
+        assert_eq!(bucket.requests(), 1);
+        bucket.script([Fate::Takes(FOR_EVER)]);
+        assert_eq!(timed(read(&client, "warm/000")).await.1, hedged_after + USUAL);
+    }
+}
+
+/// A surge makes segments of a size that the client has not written before.
+#[tokio::test(start_paused = true)]
+async fn the_first_create_of_its_size_is_hedged_by_what_others_take() {
+    let (client, bucket) = warm().await;
+    bucket.script([Fate::Takes(FOR_EVER)]);
+    let (name, content) = ("large".into(), vec![0; 4 << 20].into());
+    let (created, time) = timed(client.put_opts(&name, content, PutMode::Create.into())).await;
+    assert!(created.is_ok() && time < Duration::from_millis(200), "{time:?}");
+}
+
 /// Amazon's published median and p99 for a small write, with one request in 1,000 that takes 1.5 s more and one in 10,000
 /// that takes 5 s more.
 #[tokio::test(start_paused = true)]
