@@ -23,6 +23,8 @@ const CALM_DELAY: Duration = Duration::from_millis(450);
 const CALM_REACH_MILLIS_MIN: u64 = 5_000;
 /// If windows take longer than this from their plan to their last part, traces have no time to spare.
 const CALM_WINDOW_TIME_MAX: Duration = Duration::from_millis(600);
+/// With more spans than this in a second, some request to the bucket is slow in most windows, and takes the time that traces can spare.
+const PUT_OFF_SPANS_MAX: u64 = 500_000;
 
 impl Planner {
     /// Whether the open windows leave room for another.
@@ -59,7 +61,9 @@ impl Planner {
 
     /// Whether a window that is due is put off, so that it can take the next cut too, which saves requests.
     pub(super) fn puts_off_window(&mut self, now: Instant) -> bool {
-        self.is_calm() && now < *self.put_off_until.get_or_insert(now + CALM_DELAY)
+        self.is_calm()
+            && self.rates(super::sharding::LOAD_MILLIS).0 < PUT_OFF_SPANS_MAX
+            && now < *self.put_off_until.get_or_insert(now + CALM_DELAY)
     }
 
     fn is_calm(&self) -> bool {
