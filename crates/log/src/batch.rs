@@ -6,12 +6,16 @@
 //! |---|---|
 //! | Under 4,096 spans in that time, and no sender is held up | 600 ms |
 //! | More | 250 ms |
+//! | Four of a Collector's large batches on one connection, or eight in all | 100 ms |
 //! | Over 16 MiB in that time | As soon as there is that much |
 //!
 //! A rest saves up for a few short intervals, so sporadic requests are written at once. A sender is *held up* if it sends its next
 //! request as soon as its last is acknowledged, as its rate is then limited by the interval.
+//!
+//! A Collector has at most ten requests in flight. At 200,000 spans/s it fills those in 0.4 s, so it can only catch up after a
+//! slow write if acknowledgements usually take half as long.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use etg_core::Notice;
@@ -41,6 +45,12 @@ const SAVED_MAX: Duration = Duration::from_secs(2);
 const FULL_BATCH_SPANS: usize = 512;
 /// A sender that was held up sends again within this time after an acknowledgement.
 const FOLLOWS_WITHIN: Duration = Duration::from_millis(50);
+/// Only a Collector sends requests of so many spans.
+const LARGE_REQUEST_SPANS_MIN: usize = 2048;
+/// With so many of those in a batch, their connection may soon be unable to send more. Over HTTP/1 each has a connection of its own,
+/// so twice as many count on any.
+const PRESSING_REQUESTS_MIN: usize = 4;
+const PRESSING_INTERVAL: Duration = Duration::from_millis(100);
 /// A connection to a bucket moves this much in less than an interval.
 const BUCKET_BATCH_BYTES: usize = 16 << 20;
 
@@ -64,6 +74,8 @@ pub struct Batch {
     spans: usize,
     holds_up_sender: bool,
     tells_of_fault: bool,
+    /// How many large requests each connection has in it.
+    large_requests: BTreeMap<u32, usize>,
 }
 
 impl Batch {
@@ -75,6 +87,12 @@ impl Batch {
     fn is_light(&self) -> bool {
         self.spans < LIGHT_SPANS_MAX && !self.tells_of_fault && !self.holds_up_sender
     }
+
+    fn is_pressing(&self) -> bool {
+        let counts = || self.large_requests.values().copied();
+        counts().any(|it| it >= PRESSING_REQUESTS_MIN)
+            || counts().sum::<usize>() >= 2 * PRESSING_REQUESTS_MIN
+    }
 }
 
 /// When an appender writes.
@@ -84,6 +102,8 @@ pub struct Pace {
     pub interval: Duration,
     /// So much longer it may be.
     pub lingering_max: Duration,
+    /// So much shorter it is for a batch that may keep a Collector from sending.
+    hurry: Duration,
     /// After a write of few requests, it is only this much for each.
     interval_per_request: Duration,
     /// A batch of this size is due at once.
@@ -104,6 +124,7 @@ impl Pace {
         let steady = Self {
             interval,
             lingering_max: Duration::ZERO,
+            hurry: Duration::ZERO,
             interval_per_request: interval,
             due_bytes: full_bytes,
             full_bytes,
@@ -112,6 +133,7 @@ impl Pace {
             (Some(_), _) => steady,
             (None, true) => Self {
                 lingering_max: LINGERING_MAX * u32::from(log_bytes_max >= LINGERING_LOG_BYTES_MIN),
+                hurry: BUCKET_INTERVAL - PRESSING_INTERVAL,
                 due_bytes: BUCKET_BATCH_BYTES.min(full_bytes / 2),
                 ..steady
             },
@@ -154,6 +176,9 @@ impl Gatherer {
         batch.decompressed_bytes += request.decompressed_bytes;
         batch.notices += request.notices.len();
         batch.spans += request.spans;
+        if request.spans >= LARGE_REQUEST_SPANS_MIN {
+            *batch.large_requests.entry(request.connection.0).or_default() += 1;
+        }
         batch.tells_of_fault |=
             request.notices.iter().any(|it| !matches!(it, Notice::LastDelivered(..)));
         batch.holds_up_sender |= (self.answered.0..self.answered.0 + FOLLOWS_WITHIN)
@@ -176,6 +201,12 @@ impl Gatherer {
 
     /// When the batch should be written, unless it is empty.
     pub fn due(&self) -> Option<Instant> {
+        let hurried = self.batch.is_pressing().then(|| self.usually_due - self.pace.hurry);
+        self.due_for_upload().into_iter().chain(hurried).min()
+    }
+
+    /// The same while the writer is busy. An upload costs a further request, so that is not hurried.
+    pub fn due_for_upload(&self) -> Option<Instant> {
         let since = self.batch.since()?;
         Some(if self.is_full() || self.batch.stored_bytes >= self.pace.due_bytes {
             since

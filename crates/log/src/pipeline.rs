@@ -136,7 +136,7 @@ impl Pipeline {
             let is_large = self.gatherer.batch.stored_bytes >= self.upload_bytes_min;
             return self
                 .gatherer
-                .due()
+                .due_for_upload()
                 .filter(|_| is_large && self.unanswered.len() <= UPLOADS_MAX);
         }
         let uploaded = self.uploaded.front().and_then(|it| it.batch.since());

@@ -209,6 +209,11 @@ impl Connections {
             .collect()
     }
 
+    /// Whether the connection with this ID is open, so that its socket is still its own.
+    pub fn is_open(&self, id: u64) -> bool {
+        self.table.lock().unwrap().open.contains_key(&id)
+    }
+
     /// The highest ID of a connection that has had a request accepted, whether or not it is still open.
     pub fn newest_proven(&self) -> Option<u64> {
         let table = self.table.lock().unwrap();

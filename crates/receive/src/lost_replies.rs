@@ -16,12 +16,13 @@
 //! other client is heard is dismissed, so no client can make a fault of a receiver that serves others.
 //!
 //! Such a cut shows only with the next probe. So while there are sentinels, the receiver confirms time only up to when a
-//! client was last heard. That adds about 0.3 s to every trace's wait, and up to 1.4 s while all clients are idle.
+//! client was last heard. That adds about 0.2 s to every trace's wait, and up to 1.4 s while all clients are idle.
 //!
 //! A sender that has no connection cannot be seen, because its handshake never completes. That is the state of
 //! every sender once it has timed out. So replies stay lost until some client is heard to get one, or until
 //! nothing has shown the fault for as long as senders retry.
 
+use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::convert::Infallible;
 use std::os::fd::RawFd;
@@ -29,13 +30,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use etg_log::Replies;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 use tracing::warn;
 
 use crate::connections::Connection;
 use crate::receiver::Receiver;
 
 const INTERVAL: Duration = Duration::from_millis(200);
+/// Between two looks at all connections, it looks so often at so many that are being sent something.
+const GLANCES: u32 = 4;
+const GLANCED_MAX: usize = 4;
 const REPEATS_MIN: u32 = 3;
 /// TCP doubles its delay each time. After N repeats, the next must come within N times this.
 const REPEAT_GAP: Duration = Duration::from_millis(1250);
@@ -68,6 +72,8 @@ struct Counters {
     unanswered: u8,
     /// Since when nothing has come, if a probe or a retransmission is overdue.
     silent_for: Option<Duration>,
+    /// When the last data was sent, if the client has acknowledged that.
+    heard_after: Option<Instant>,
 }
 
 /// A run of segments that have brought nothing new.
@@ -113,12 +119,13 @@ impl Detector {
             let [was_silent, is_silent] =
                 [last, counters].map(|it| it.unanswered >= UNANSWERED_MIN);
             is_heard |= counters.bytes_acknowledged > last.bytes_acknowledged;
+            self.heard_after = self.heard_after.max(counters.heard_after);
             let bare = counters.bare_segments_in.zip(last.bare_segments_in);
             if let Some(at) = self.sentinels.get_mut(&id)
                 && bare.is_some_and(|(count, before)| count != before)
             {
                 if counters.unanswered == 0 {
-                    self.heard_after = Some(last_look);
+                    self.heard_after = self.heard_after.max(Some(last_look));
                 }
                 let previous = at.replace(now).filter(|_| counters.unanswered == 0);
                 let gaps = ANSWER_GAP_MAX / 4..ANSWER_GAP_MAX;
@@ -151,7 +158,7 @@ impl Detector {
         let has_all_silent = has_fallen_silent && fewest >= UNANSWERED_MIN;
         self.lost_at = self.lost_at.max(overdue_at).max(has_all_silent.then_some(now));
         if is_heard {
-            self.heard_after = Some(last_look);
+            self.heard_after = self.heard_after.max(Some(last_look));
             self.connections.values_mut().for_each(|(_, repeats)| *repeats = None);
         }
         self.lost_at = self.lost_at.filter(|&at| !is_heard && now - at < self.patience);
@@ -195,8 +202,22 @@ pub async fn watch(receiver: &Receiver) -> Infallible {
     let Receiver { connections, appender, evidence, .. } = receiver;
     let mut silent = HashMap::<u64, (Arc<Connection>, Duration)>::new();
     let (mut detector, mut was_lost) = (Detector::default(), false);
+    let (mut glanced, mut queued_since) = (Vec::<(u64, RawFd)>::new(), None);
+    let hold_time_back = |detector: &Detector, queued_since: Option<Instant>| {
+        let unheard_since = detector.unheard_since(Instant::now());
+        appender.set_unheard_since(unheard_since.into_iter().chain(queued_since).min());
+    };
     loop {
-        sleep(INTERVAL).await;
+        let next_look = Instant::now() + INTERVAL;
+        while !glanced.is_empty() && Instant::now() + INTERVAL / GLANCES < next_look {
+            sleep(INTERVAL / GLANCES).await;
+            glanced.retain(|&(id, _)| connections.is_open(id));
+            let heard_after = glanced.iter().filter_map(|it| counters(it.1)?.heard_after).max();
+            detector.heard_after = detector.heard_after.max(heard_after);
+            hold_time_back(&detector, queued_since);
+        }
+        sleep_until(next_look).await;
+        let mut in_use = Vec::new();
         let (mut all, mut were_silent) = (Vec::new(), std::mem::take(&mut silent));
         for (id, socket, connection) in connections.proven_sockets() {
             if !detector.connections.contains_key(&id) {
@@ -206,6 +227,10 @@ pub async fn watch(receiver: &Receiver) -> Infallible {
             let Some(counters) = counters(socket) else { continue };
             if were_silent.remove(&id).is_some() || counters.silent_for.is_some() {
                 evidence.on_probed(&connection.trail, counters.silent_for);
+            }
+            let last = detector.connections.get(&id).map_or(0, |it| it.0.bytes_received);
+            if connection.is_appending() {
+                in_use.push((Reverse(counters.bytes_received.saturating_sub(last)), (id, socket)));
             }
             silent.extend(counters.silent_for.map(|time| (id, (connection, time))));
             all.push((id, counters));
@@ -224,15 +249,22 @@ pub async fn watch(receiver: &Receiver) -> Infallible {
             warn!("senders get no packets from this receiver, so traces wait for them to retry");
         }
         appender.set_replies(replies);
-        let unheard_since = detector.unheard_since(Instant::now());
-        appender.set_unheard_since(unheard_since.into_iter().chain(receiver.queued_since()).min());
+        queued_since = receiver.queued_since();
+        hold_time_back(&detector, queued_since);
+        in_use.sort_unstable();
+        glanced = in_use.into_iter().map(|it| it.1).take(GLANCED_MAX).collect();
     }
 }
 
 #[cfg(target_os = "linux")]
 fn counters(socket: RawFd) -> Option<Counters> {
     const ESTABLISHED: u8 = 1;
-    let info = crate::tcp::info(socket)?;
+    /// The kernel counts these times in ticks of up to this length.
+    const TICK_MILLIS: u64 = 10;
+    let (now, info) = (Instant::now(), crate::tcp::info(socket)?);
+    let sent_ago = Duration::from_millis(u64::from(info.tcpi_last_data_sent) + TICK_MILLIS);
+    let is_acknowledged =
+        info.tcpi_state == ESTABLISHED && info.tcpi_unacked == 0 && info.tcpi_bytes_acked > 0;
     let unanswered = info.tcpi_probes.max(info.tcpi_retransmits);
     let unheard =
         Duration::from_millis(info.tcpi_last_ack_recv.min(info.tcpi_last_data_recv).into());
@@ -246,6 +278,7 @@ fn counters(socket: RawFd) -> Option<Counters> {
         bytes_acknowledged: info.tcpi_bytes_acked,
         unanswered,
         silent_for: (unanswered > 0 && unheard > overdue).then_some(unheard),
+        heard_after: now.checked_sub(sent_ago).filter(|_| is_acknowledged),
     })
 }
 
@@ -352,6 +385,29 @@ mod tests {
         }
         detector.observe(start + INTERVAL * 20, [].into_iter(), Some(0));
         assert_eq!(detector.unheard_since(start + INTERVAL * 20), None);
+    }
+
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn a_client_is_heard_up_to_the_last_reply_that_it_has_acknowledged() {
+        use std::io::Write;
+        use std::net::{TcpListener, TcpStream};
+        use std::os::fd::AsRawFd;
+
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let _client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let (mut socket, opened_at) = (listener.accept().unwrap().0, Instant::now());
+        std::thread::sleep(INTERVAL);
+        socket.write_all(b"reply").unwrap();
+        let replied_at = Instant::now();
+        std::thread::sleep(INTERVAL);
+        let look = || counters(socket.as_raw_fd()).filter(|it| it.heard_after.is_some());
+        let (counters, mut detector) = (std::iter::repeat_with(look).flatten().next(), detector());
+        detector.appoint(0);
+        detector.observe(opened_at, [(0, Counters::default())].into_iter(), Some(0));
+        detector.observe(replied_at + INTERVAL, counters.into_iter().map(|it| (0, it)), Some(0));
+        let heard_after = detector.heard_after.unwrap();
+        assert!((opened_at + INTERVAL / 2..=replied_at).contains(&heard_after));
     }
 
     #[test]

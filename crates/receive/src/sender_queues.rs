@@ -8,6 +8,13 @@
 //! quarter of that rate otherwise. A connection has a backlog if its lag has grown during the debt, and it sends one request after
 //! another. The receiver then confirms no time beyond what that connection has delivered, but never holds back more than its debt.
 //!
+//! The receiver is also saturated while some sender has ten requests [in flight](InFlight), however quick each acknowledgement is.
+//! That sender's rate is then set by how long those take.
+//!
+//! A sender whose request has failed rests, so its silence does not show that its queue is empty. But a request can only have failed if
+//! the receiver was in *trouble*: it has refused one, taken seconds for one, or has been paused or busy. Without recent trouble, a backlog ends
+//! when its sender falls silent, and holds time back further only while the receiver is saturated.
+//!
 //! Over HTTP/1, a Collector keeps only two idle connections, and opens others all the time. So a new connection takes over what is known from
 //! the last one that had its first resource. Its first request shows a backlog only if the receiver has just been saturated. After a mere pause, an old request
 //! is more likely one that has hung, and whose sender has left.
@@ -17,6 +24,7 @@
 
 use std::collections::HashMap;
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use etg_core::{ReceiverReport, ResourceId};
@@ -33,14 +41,36 @@ const GAP_MAX: Duration = Duration::from_millis(250);
 const GROWTH_MIN: Duration = Duration::from_millis(1_500);
 /// A backlog is over once its connection has brought no newer span for this long. That outlasts a timeout and a first rest.
 const QUIET_MAX: Duration = Duration::from_secs(15);
+/// No sender gives a request up sooner, or pauses for longer while it has a backlog and no failure.
+const TROUBLE_MIN: Duration = Duration::from_secs(2);
 /// A look that is this late follows a pause.
 const PAUSE_MIN: Duration = Duration::from_millis(ReceiverReport::SILENCE_MILLIS_MAX);
 /// So many backlogs are remembered at most, and as many resources. Together they take about 1 MB.
 const REMEMBERED_MAX: usize = 4 << 10;
 
+/// A Collector has no more requests in flight by default.
+const IN_FLIGHT_MAX: u32 = 10;
+
 /// How one connection keeps up with its spans.
 #[derive(Default)]
-pub struct Pace(Mutex<Option<Progress>>);
+pub struct Pace {
+    progress: Mutex<Option<Progress>>,
+    in_flight: AtomicU32,
+}
+
+/// Counts a request among those of its sender until it is dropped.
+pub struct InFlight<'a> {
+    of_sender: &'a AtomicU32,
+    full_senders: &'a AtomicU32,
+}
+
+impl Drop for InFlight<'_> {
+    fn drop(&mut self) {
+        if self.of_sender.fetch_sub(1, Relaxed) == IN_FLIGHT_MAX {
+            self.full_senders.fetch_sub(1, Relaxed);
+        }
+    }
+}
 
 #[derive(Clone, Copy)]
 struct Progress {
@@ -62,7 +92,13 @@ impl Progress {
 }
 
 #[derive(Default)]
-pub struct SenderQueues(Mutex<State>);
+pub struct SenderQueues {
+    state: Mutex<State>,
+    /// How many senders have all their requests in flight.
+    full_senders: AtomicU32,
+    /// Nothing tells whose these are, so they count as one sender's.
+    large_http1_requests: AtomicU32,
+}
 
 #[derive(Default)]
 struct State {
@@ -72,14 +108,29 @@ struct State {
     saturated_at: Option<Instant>,
     /// When the thread was last looked at, and for how long it had worked by then.
     looked: Option<(Instant, Duration)>,
+    /// Since when every look has found a request overdue.
+    overdue_since: Option<Instant>,
+    troubled_at: Option<Instant>,
+    /// By how much the last look has held time back.
+    held_back: Duration,
     next_id: u64,
-    /// For each connection with a backlog, even if it has closed: when its newest span was due, and when it came.
-    backlogs: HashMap<u64, (Instant, Instant)>,
+    /// For each connection with a backlog, even if it has closed.
+    backlogs: HashMap<u64, Progress>,
     /// That of the last connection on which a request has begun with each resource.
     by_resource: HashMap<ResourceId, Progress>,
 }
 
 impl SenderQueues {
+    /// The headers of a request have come on the connection with this `pace`.
+    pub fn begin<'a>(&'a self, pace: &'a Pace, is_large_in_http1: bool) -> InFlight<'a> {
+        let of_sender =
+            if is_large_in_http1 { &self.large_http1_requests } else { &pace.in_flight };
+        if of_sender.fetch_add(1, Relaxed) + 1 == IN_FLIGHT_MAX {
+            self.full_senders.fetch_add(1, Relaxed);
+        }
+        InFlight { of_sender, full_senders: &self.full_senders }
+    }
+
     /// A request that `began_at` this time has arrived whole. It begins with this `resource`, and its newest span has ended at so many
     /// `millis` on its sender's clock.
     pub fn on_request(
@@ -89,7 +140,8 @@ impl SenderQueues {
         resource: Option<ResourceId>,
         millis: u64,
     ) {
-        let (mut progress, state) = (pace.0.lock().unwrap(), &mut *self.0.lock().unwrap());
+        let (mut progress, state) =
+            (pace.progress.lock().unwrap(), &mut *self.state.lock().unwrap());
         let (now, is_new) = (Instant::now(), progress.is_none());
         let newest = (millis, now);
         let progress = progress.get_or_insert_with(|| {
@@ -115,9 +167,10 @@ impl SenderQueues {
                 && now - progress.due_at() >= GROWTH_MIN
                 && state.backlogs.len() < REMEMBERED_MAX
             {
-                state.backlogs.insert(progress.id, (progress.due_at(), now));
+                state.backlogs.insert(progress.id, *progress);
             }
         }
+        state.backlogs.entry(progress.id).and_modify(|it| it.busy = progress.busy);
         let has_room =
             |it: &_| state.by_resource.len() < REMEMBERED_MAX || state.by_resource.contains_key(it);
         if let Some(resource) = resource.filter(has_room) {
@@ -127,25 +180,35 @@ impl SenderQueues {
 
     /// A request on the connection has been answered.
     pub fn on_answer(pace: &Pace) {
-        pace.0.lock().unwrap().iter_mut().for_each(|it| it.busy.1 = Instant::now());
+        pace.progress.lock().unwrap().iter_mut().for_each(|it| it.busy.1 = Instant::now());
     }
 
     /// The receiver has just held a request up for this `time`, and may do so for as long again.
     pub fn on_delay(&self, time: Duration) {
-        let until = &mut self.0.lock().unwrap().saturated_until;
-        *until = Some(Instant::now() + time).max(*until);
+        let (mut state, now) = (self.state.lock().unwrap(), Instant::now());
+        state.saturated_until = Some(now + time).max(state.saturated_until);
+        state.troubled_at = (time >= TROUBLE_MIN).then_some(now).or(state.troubled_at);
+    }
+
+    /// The receiver has just told a sender to come back after this `time`.
+    pub fn on_refusal(&self, time: Duration) {
+        self.on_delay(time);
+        self.state.lock().unwrap().troubled_at = Some(Instant::now());
     }
 
     /// Returns since when spans may be waiting in some sender's queue. Call it a few times a second, with the time for which the thread has
     /// `worked` so far, and whether a request `is_overdue` at the log.
     pub fn look(&self, worked: Duration, is_overdue: bool) -> Option<Instant> {
-        let (mut state, now) = (self.0.lock().unwrap(), Instant::now());
+        let (mut state, now) = (self.state.lock().unwrap(), Instant::now());
         let (last, worked_before) = state.looked.replace((now, worked))?;
         let period = now - last;
         let is_busy = worked.saturating_sub(worked_before) >= period.mul_f64(BUSY_SHARE_MIN);
         // A look that is late shows a pause, or a thread that is kept from running.
-        let owes =
-            is_busy || is_overdue || state.saturated_until > Some(last) || period > 2 * GAP_MAX;
+        let owes = is_busy
+            || is_overdue
+            || self.full_senders.load(Relaxed) > 0
+            || state.saturated_until > Some(last)
+            || period > 2 * GAP_MAX;
         if owes && (is_busy || period < PAUSE_MIN) {
             state.saturated_at = Some(now);
         }
@@ -153,10 +216,20 @@ impl SenderQueues {
             true => state.debt + period,
             false => state.debt.saturating_sub(period / REPAYING_DIVISOR),
         };
-        state.backlogs.retain(|_, (_, came_at)| now - *came_at < QUIET_MAX);
+        state.overdue_since = state.overdue_since.or(Some(last)).filter(|_| is_overdue);
+        let hangs = state.overdue_since.is_some_and(|it| now - it >= TROUBLE_MIN / 2);
+        if is_busy || hangs || period > 2 * GAP_MAX {
+            state.troubled_at = Some(now);
+        }
+        let is_troubled = state.troubled_at.is_some_and(|it| now - it < QUIET_MAX);
+        state.backlogs.retain(|_, it| {
+            now - it.newest.1 < QUIET_MAX && (is_troubled || now - it.busy.1 < TROUBLE_MIN)
+        });
         state.by_resource.retain(|_, it| now - it.busy.1 < 4 * QUIET_MAX);
-        let due_at = state.backlogs.values().map(|it| it.0).min()?;
-        Some(now - (now - due_at).min(state.debt))
+        let due_at = state.backlogs.values().map(Progress::due_at).min();
+        let limit = if owes || is_troubled { state.debt } else { state.debt.min(state.held_back) };
+        state.held_back = due_at.map_or(Duration::ZERO, |it| limit.min(now - it));
+        due_at.map(|_| now - state.held_back)
     }
 }
 
@@ -182,6 +255,40 @@ mod tests {
             queues.on_request(&old, Instant::now(), resource, 2_000 + 500 * step);
         }
         assert_eq!(look().map(|it| it.elapsed().as_secs()), Some(17));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_sender_with_all_its_requests_in_flight_holds_time_back_though_none_is_slow() {
+        for (in_flight, held_seconds) in [(IN_FLIGHT_MAX - 1, None), (IN_FLIGHT_MAX, Some(9))] {
+            let (queues, pace) = (SenderQueues::default(), Pace::default());
+            let _requests = Vec::from_iter((0..in_flight).map(|_| queues.begin(&pace, false)));
+            let mut since = None;
+            for step in 0..100 {
+                tokio::time::advance(Duration::from_millis(STEP_MILLIS)).await;
+                queues.on_request(&pace, Instant::now(), None, step * STEP_MILLIS / 2);
+                since = queues.look(Duration::ZERO, false);
+            }
+            assert_eq!(since.map(|it| it.elapsed().as_secs()), held_seconds);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_sender_that_falls_silent_is_awaited_only_if_its_request_may_have_failed() {
+        for (is_refused, held_seconds) in [(false, None), (true, Some(8))] {
+            let (queues, pace, mut since) = (SenderQueues::default(), Pace::default(), None);
+            for step in 0..70 {
+                tokio::time::advance(Duration::from_millis(STEP_MILLIS)).await;
+                let count = if step < 50 { IN_FLIGHT_MAX } else { 0 };
+                let _requests = Vec::from_iter((0..count).map(|_| queues.begin(&pace, false)));
+                if step < 50 {
+                    queues.on_request(&pace, Instant::now(), None, step * STEP_MILLIS / 2);
+                } else if step == 50 && is_refused {
+                    queues.on_refusal(Duration::ZERO);
+                }
+                since = queues.look(Duration::ZERO, false);
+            }
+            assert_eq!(since.map(|it| it.elapsed().as_secs()), held_seconds);
+        }
     }
 
     /// By how many seconds time is held back at 69, 99 and 159 s. The receiver is saturated from 10 s until this many `seconds`. A request comes

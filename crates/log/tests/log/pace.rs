@@ -45,6 +45,25 @@ async fn a_sender_that_waits_for_each_acknowledgement_gets_the_short_interval() 
     assert_eq!(began.elapsed().as_secs(), 2);
 }
 
+/// It has ten batches of 8,192 spans in flight, and a write takes 120 ms.
+#[tokio::test(start_paused = true)]
+async fn a_collector_with_a_backlog_delivers_half_a_million_spans_a_second() {
+    for connections in [1, 10] {
+        let log = Log::new(Bucket::over(&in_memory().await.1, |verb, _| {
+            Fate::after(Duration::from_millis(if verb == Verb::Put { 120 } else { 0 }))
+        }));
+        let (appender, began) = (log.appender(0, AppendLimits::default()), Instant::now());
+        let send = async |consumer: u32| {
+            let connection = ConnectionId(consumer % connections);
+            for _ in 0..60 {
+                appender.append(Request { spans: 8192, connection, ..plain("a") }).await.unwrap();
+            }
+        };
+        join_all((0..10).map(send)).await;
+        assert!(600 * 8192 / began.elapsed().as_secs() >= 500_000, "{:?}", began.elapsed());
+    }
+}
+
 /// Appends the numbers up to `count`, one every 250 ms. A segment takes 300 ms, the first upload `slow_millis`, and others
 /// no time. Returns after how many milliseconds each was acknowledged.
 async fn append_beside_a_slow_upload(
