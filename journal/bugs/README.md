@@ -251,3 +251,5 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md).
 | 871 | [With `--shares`, other records lie between the pieces of a trace in Kafka](871-shares-interleave-pieces.md) | open |
 | 872 | [On a bucket with a long tail, a surge or a slow request passes the 10 s](872-waits-on-a-long-tail.md) | open |
 | 780 | [Seeds that fail with policies](780-seeds-that-fail-with-policies.md) | open |
+| 920 | [Acknowledgements that are never slow enough to be a fault throttle a Collector, and its spans come late](920-slow-acknowledgements-throttle-a-collector.md) | fixed |
+| 921 | [A write that has failed but landed is neither read nor trimmed](921-failed-write-stays-in-the-log.md) | fixed |

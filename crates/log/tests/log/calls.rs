@@ -53,8 +53,13 @@ impl Receivers {
 
     /// Starts a receiver. It takes any earlier one with this `id` for dead, and so takes that one's slot.
     async fn start(&self, log: &Log, id: u32) -> Appender {
+        self.start_limited(log, id, u64::MAX).await
+    }
+
+    async fn start_limited(&self, log: &Log, id: u32, log_bytes_max: u64) -> Appender {
         sleep(Duration::from_millis(10)).await;
         let limits = AppendLimits {
+            log_bytes_max,
             write_interval: Some(Duration::ZERO),
             upload_bytes_min: 1,
             ..AppendLimits::default()
@@ -147,6 +152,26 @@ async fn a_receiver_whose_answers_are_lost_reports_through_the_log_before_it_see
         }
         assert!(newest.1.elapsed() < Duration::from_secs(2));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_failed_write_that_has_landed_is_found_although_a_full_log_has_had_room_again() {
+    let ((log, objects), receivers) = (in_memory().await, Receivers::new());
+    let recovers_at = Instant::now() + Duration::from_millis(500);
+    let failing = Log::new(Bucket::over(&objects, move |_, name| match name {
+        "segments/000/000000000001" if Instant::now() < recovers_at => {
+            Fate { answer: Answer::Failure, ..Fate::PASS }
+        }
+        _ => Fate::PASS,
+    }));
+    let (receiver, large) = (receivers.start_limited(&failing, 0, 20_000).await, "a".repeat(9_000));
+    receiver.append(plain(&large)).await.unwrap();
+    receiver.append(plain("lands all the same")).await.unwrap_err();
+    tokio::time::sleep_until(recovers_at).await;
+    assert_eq!(receiver.append(plain(&large)).await, Err(etg_log::AppendError::Full));
+    log.trim(&[1]).await.unwrap();
+    sleep(Duration::from_secs(5)).await;
+    assert_eq!(offsets(&cut(&receivers.source(&log), 1).await), [2]);
 }
 
 #[tokio::test(start_paused = true)]
