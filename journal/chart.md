@@ -28,7 +28,12 @@ A name that the user has typed is never replaced, since cert-manager may be abou
 
 ## Presets
 
-The numbers of nodes for 2M spans/s are those of a run on a bucket with 30 ms a request. Those for 12M are 1.5 times those of a run at 8M, whose burst waited 13.7 s. None was run on Kubernetes.
+The nodes for 2M spans/s are those that `etg-lab bench target-sale` starts. For 12M that would be 180 nodes of 512 MB. The preset has the same memory in a third as many, since each receiver costs requests. None was run on Kubernetes.
+
+## Policies
+
+The configuration names its policies by a path. If the hook found the coming ones at the present path, a return to earlier policies would look like no change, and their removal would fail.
+So pods find theirs in `/etc/etg/policies`, the hook mounts the present ones there, and its own configuration names another folder.
 
 ## On a real Kubernetes
 
@@ -46,3 +51,15 @@ The receiver's new pod has another address, so every trace stayed late and marke
 The first run failed, rightly: the upgrade from c4ec0c4 was stopped because it added `balanced` to a store with a rule that was added by hand. That led to leaving declarations to `etg init`.
 
 The page was tried apart from Kubernetes, in Chromium: nginx removed the prefix `/etg/` and passed requests to oauth2-proxy with a password file. The list of failures and a link to a trace both loaded, and no request left the prefix.
+
+### Again, at 1089c6f6
+
+The check now also adds, replaces, restores and removes policies, and runs two pods of the exporter. All 16,019 failing traces came out whole and once, on a busy machine.
+
+| Step | Longest wait at the backend (s) | Traces marked |
+|---|---|---|
+| Scaling, upgrades, changes of policies, a restart of every pod, a killed collector | 13.7 | 0 of 8,486 |
+| The upgrade from c4ec0c4 | 83.8 | 4,365 of 4,944 |
+| A killed assembler, and then a killed receiver | 27.1 | 1,520 of 1,978 |
+
+The second row was [bug 1040](bugs/1040-older-leader-drops-new-settings.md). The check had passed, as it only prints waits and marks. The waits of over 10 s in the first row were not traced.
