@@ -85,6 +85,8 @@ was doing other work too. Every answer was right.
 - [A status that sees both ends](status-of-both-ends.md): readers report through the store, a bad trace is set aside, and bounds count blocks.
 - [The oldest error](oldest-error.md): one number that rises whatever is wrong.
 - [Reading a Collector's policies](policies.md): evidence that adds up, triggers, limits without a clock, and how the engine uses them.
+- [Retention by class](retention-by-class.md): pages of their own for sampled traces, under a second low watermark.
+- [When policies ask for too much](shedding.md): triggers as load, shedding, and what policies cost.
 - [Span metrics](span-metrics.md): one sum from each collector, request IDs against copies, and checkpoints by the leader.
 - [One way of testing a span](testing-a-span.md): rules and policies compare what an attribute means, and JSON in other forms is rewritten before the walk.
 

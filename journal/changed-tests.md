@@ -777,3 +777,10 @@ The reference for span metrics took two requests for copies if only one had a fu
 | Test | What changed | Why |
 |---|---|---|
 | `each_preset_is_valid` | It expects 12 collectors and 9 assemblers for 2M spans/s, and 24 and 18 for 12M | Those are the new presets. It checks the same things |
+
+## "Keep policies from costing error traces, and read any recent trace"
+
+| Checker | What changed | Why |
+|---|---|---|
+| `low_watermark_before_deletion` | A page of the class sampled may also be deleted below that class's own low watermark | That class has its own retention. No earlier scenario has such a watermark |
+| `output_is_counted` | It passes over four new counts: the bytes of the class sampled, the traces shed, and the matches of rules and of policies | Its reader cannot see them. All earlier counts are compared as before |

@@ -688,7 +688,7 @@ plant short-log-keeps-the-lookback 'a_short_log_marks too_small_for_the_lookback
 plant nothing-is-forgotten is_delivered_after_the_lookback_is_marked \
     'forgotten.fold(last.forgotten_until_millis, Ord::max)' '0'
 plant errors-are-admitted-at-once a_few_at_a_time \
-    'it.errors <= self.admitted_errors_max()' 'true'
+    'self.rows_in(it) <= self.admitted_errors_max()' 'true'
 plant rows-need-only-their-own-window a_few_at_a_time \
     'needs.window.min(window)' 'window'
 
@@ -942,6 +942,16 @@ plant 701-replacement-is-the-same-receiver replacement_with_the_same_slot \
 
 file=assembler/src/table/recovery.rs
 plant triggers-are-not-restored a_slow_trace_of_short_spans 'self.restore_triggers(plan).await?' '()'
+file=assembler/src/table/held.rs plant 780-error-gets-a-sampled-row saved_spans_of_the_sampled_row \
+    'saved.class == Class::Error' 'true'
+file=assembler/src/table/triggering.rs plant 780-row-gets-a-dropped-trigger trigger_of_one_that_was_dropped \
+    '.filter(|it| it.since <= trigger.since)' ''
+file=planner/src/planning.rs plant 982-nothing-is-shed ask_for_too_much 'self.shedding(now)' 'Default::default()'
+file=planner/src/shedding.rs plant a-backlog-is-shed a_backlog_sheds_nothing \
+    'let (spans, errors) = self.rates(LOAD_MILLIS);' \
+    'let (spans, errors) = self.rates(LOAD_MILLIS); if self.unplanned.spans > 200 { return Shedding::keeping(0.5); }'
+file=store/src/sweep.rs plant sampled-records-go-too-early sampled_traces_expire_alone \
+    'records_from.min(low_watermark.records_from)' 'records_from.max(low_watermark.window)'
 file=leader/src/counting/batch.rs
 plant copies-are-counted stored_twice_counts_once 'originals.len() < requests.len()' 'false'
 file=log/src/pipeline.rs plant 622-hung-write-fails has_hung_in_a_pause_does_not \

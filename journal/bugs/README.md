@@ -254,3 +254,6 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md).
 | 780 | [Seeds that fail with policies](780-seeds-that-fail-with-policies.md) | open |
 | 920 | [Acknowledgements that are never slow enough to be a fault throttle a Collector, and its spans come late](920-slow-acknowledgements-throttle-a-collector.md) | fixed |
 | 921 | [A write that has failed but landed is neither read nor trimmed](921-failed-write-stays-in-the-log.md) | fixed |
+| 980 | [With policies, a held trace is not restored after its plan is lost](980-saved-row-ignored-with-policies.md) | fixed |
+| 981 | [Sampled traces cost error traces their place in the store](981-sampled-traces-cost-error-traces.md) | fixed |
+| 982 | [`always_sample` delays error traces without bound](982-always-sample-delays-errors.md) | fixed |

@@ -1,8 +1,8 @@
 //! The verdict of the sampling policies on a trace that is assembled.
 
-use etg_core::{Plan, TraceNotes};
+use etg_core::{OutputCounts, Plan, Shedding, TraceNotes};
 use etg_lsm::Arena;
-use etg_policy::{Demand, Evidence, Policies};
+use etg_policy::{Demand, Evidence, Policies, Threshold};
 use etg_span::{Format, TraceId};
 use etg_synopsis::SpanScanner;
 
@@ -18,6 +18,10 @@ pub struct Judge<'a> {
     /// What the shard's traces have lately asked of the rate limits.
     pub demand: Demand,
     shards: u32,
+    /// The matches of each policy.
+    counts: OutputCounts,
+    /// About how many more traces the policies would have kept without shedding.
+    shed_traces: f64,
 }
 
 impl<'a> Judge<'a> {
@@ -29,6 +33,8 @@ impl<'a> Judge<'a> {
             context: None,
             demand: Demand::default(),
             shards: plan.shards,
+            counts: OutputCounts::default(),
+            shed_traces: 0.0,
         }
     }
 
@@ -53,12 +59,34 @@ impl<'a> Judge<'a> {
             .and_then(|(id, evidence)| Some((TraceId::of_otlp(id)?, evidence))))
     }
 
+    /// The `notes` of a sampled trace, given that it was not left out by `shedding`.
+    pub fn allow_for(&mut self, shedding: Shedding, notes: TraceNotes) -> TraceNotes {
+        if shedding.is_none() || notes.kept_by.is_empty() {
+            return notes;
+        }
+        self.shed_traces += 1.0 / shedding.kept_share() - 1.0;
+        TraceNotes {
+            threshold: Threshold(notes.threshold).and_drawn(shedding.kept_share()).0,
+            ..notes
+        }
+    }
+
+    /// What its verdicts add to the counts of a part.
+    pub fn counts(&self) -> OutputCounts {
+        OutputCounts { shed_traces: self.shed_traces.ceil() as u64, ..self.counts }
+    }
+
     /// What the policies say of the trace `id`, whose spans add up to `evidence`.
     pub fn verdict(&mut self, id: TraceId, evidence: &Evidence) -> TraceNotes {
         // Keys spread the traces evenly, so each shard gets an equal part of every limit.
         let shares = self.policies.shares(&self.demand, Demand::HORIZON / self.shards);
         let verdict = self.policies.verdict(id.to_otlp(), evidence, &shares);
         self.policies.add_demand(id.to_otlp(), evidence, &mut self.demand);
+        verdict
+            .kept_by
+            .iter()
+            .chain(&verdict.dropped_by)
+            .for_each(|&it| self.counts.by_policy.count(it));
         let name = |number: usize| self.policies.list()[number].name.clone();
         TraceNotes {
             kept_by: verdict.kept_by.into_iter().filter(|_| evidence.spans > 0).map(name).collect(),

@@ -7,7 +7,7 @@
 
 use std::collections::VecDeque;
 
-use etg_core::Settings;
+use etg_core::{Settings, Shedding};
 use etg_lsm::{Arena, Extent};
 use etg_rpc::protocol::{Answer, Call, CallError, ListTriggers, Synopses, Triggers};
 use etg_span::TraceId;
@@ -53,6 +53,7 @@ pub struct TriggerSearch<'a, T> {
     pub settings: &'a Settings,
     /// The number of the shard whose traces are wanted, and the number of shards.
     pub shard: (u32, u32),
+    pub shedding: Shedding,
     pub targets: Vec<Target<T>>,
 }
 
@@ -122,8 +123,12 @@ impl<T: Clone + Send + Sync> TriggerSearch<'_, T> {
                 error_rules: self.settings.error_rules.clone(),
                 bytes_max: job.reply_bytes / 4,
             };
-            let call =
-                Call::ListTriggers(ListTriggers { synopses, shard: self.shard, slow: slow.into() });
+            let call = Call::ListTriggers(ListTriggers {
+                synopses,
+                shard: self.shard,
+                slow: slow.into(),
+                shedding: self.shedding,
+            });
             let (node, Answer::Triggers(Triggers { traces, times, resume })) =
                 self.fetcher.ask(&job.targets[0], call).await?
             else {

@@ -220,6 +220,7 @@ impl Collector {
             indexed_at_millis,
             ended_millis: ended_millis.unwrap_or(0),
             notices,
+            triggered: Self::triggered_in(&cached.index),
         };
         if cached.block.counts.positions > 0 {
             let (totals, index_bytes) = &mut *self.indexed.lock().unwrap();

@@ -6,7 +6,7 @@ use etg_span::{MalformedLine, TraceId};
 use etg_stream::{Cursor, Interval, LogicalTime, Position, Positions, StreamId};
 use serde::{Deserialize, Serialize};
 
-use crate::{ErrorSpan, ErrorSpans, Notice};
+use crate::{ErrorSpan, ErrorSpans, Notice, Triggered};
 
 /// What a range of a stream holds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -128,6 +128,9 @@ pub struct IndexedBlock {
     /// What a receiver has noted in it about its senders.
     #[serde(default)]
     pub notices: Vec<Notice>,
+    /// What the sampling policies will have assembled because of it.
+    #[serde(default)]
+    pub triggered: Triggered,
 }
 crate::growable!(IndexedBlock);
 

@@ -12,8 +12,8 @@ use etg_stream::{Cursor, Cut, LogicalTime, Offset, Position, Positions, StreamEn
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Counts, Doubt, Doubts, KnownReceivers, Revision, Settings, TablePlan, TableSummary, Version,
-    WindowId,
+    Counts, Doubt, Doubts, KnownReceivers, Matches, Revision, Settings, TablePlan, TableSummary,
+    Version, WindowId,
 };
 
 /// The plan of one window. That it exists is the evidence that the window's traces are whole. The
@@ -194,6 +194,11 @@ impl Plan {
         self.table.as_ref().map_or(self.window, |it| it.records_from)
     }
 
+    /// The same for the records of sampled traces.
+    pub fn sampled_records_from(&self) -> WindowId {
+        self.table.as_ref().map_or(self.window, TablePlan::sampled_records_from)
+    }
+
     /// The window's shards, one for each part.
     pub fn shards(&self) -> impl Iterator<Item = Shard> + use<> {
         let count = self.shards;
@@ -247,6 +252,7 @@ impl Plan {
         shardings.all(|it| (1..=u16::MAX.into()).contains(&it.count) && it.since <= self.window)
             && (self.shards == 0 || self.shards == sharding.count)
             && follows <= self.window
+            && table.sampled_expired_below <= self.first_plan_needed
             && table
                 .verdicts_in
                 .is_none_or(|it| (self.first_plan_needed..=self.window).contains(&it))
@@ -299,7 +305,7 @@ crate::growable!(PartSummary);
 impl PartSummary {
     /// Whether the part has no trace and no late record, and holds no trace of which it could have a snapshot.
     pub fn is_empty(&self) -> bool {
-        self.output == OutputCounts::default() && self.table.is_none_or(|it| it.held == 0)
+        self.output.is_empty() && self.table.is_none_or(|it| it.held == 0)
     }
 }
 
@@ -325,6 +331,14 @@ pub struct OutputCounts {
     pub sampled_traces: u64,
     /// See [`Self::sampled_traces`].
     pub sampled_late_records: u64,
+    /// The size in the store of all that is there only for the class sampled.
+    pub sampled_bytes: u64,
+    /// About how many sampled traces were left out by [shedding](crate::Shedding).
+    pub shed_traces: u64,
+    /// For each error rule of the settings, the error traces that have a span which it matches.
+    pub by_rule: Matches<16>,
+    /// For each sampling policy, the traces of either class that it has kept, or the assembled traces that it has dropped.
+    pub by_policy: Matches<32>,
 }
 crate::growable!(OutputCounts);
 
@@ -342,7 +356,29 @@ impl OutputCounts {
             sampled_late_records: self
                 .sampled_late_records
                 .saturating_add(more.sampled_late_records),
+            sampled_bytes: self.sampled_bytes.saturating_add(more.sampled_bytes),
+            shed_traces: self.shed_traces.saturating_add(more.shed_traces),
+            by_rule: self.by_rule.and(more.by_rule),
+            by_policy: self.by_policy.and(more.by_policy),
         }
+    }
+
+    /// Whether no trace and no late record of either class is counted.
+    pub fn is_empty(&self) -> bool {
+        [self.traces, self.late_records, self.sampled_traces, self.sampled_late_records] == [0; 4]
+    }
+
+    /// These counts, which were made under the `old` settings, as they stand under the `new` ones. The matches of rules and of
+    /// policies begin at zero if their list has changed.
+    #[must_use]
+    pub fn carried_over(mut self, old: &Settings, new: &Settings) -> Self {
+        if old.error_rules != new.error_rules {
+            self.by_rule = Matches::default();
+        }
+        if old.analysis.policies != new.analysis.policies {
+            self.by_policy = Matches::default();
+        }
+        self
     }
 
     /// Counts one more trace.

@@ -6,7 +6,7 @@ use etg_stream::LogicalTime;
 use serde::{Deserialize, Serialize};
 
 use super::learned::{Answers, Verdicts};
-use crate::{Exposures, WindowId};
+use crate::{Exposures, Shedding, WindowId};
 
 /// The share of a [`Plan`](crate::Plan) that only the table of traces needs.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,6 +28,12 @@ pub struct TablePlan {
     pub unowned_from: WindowId,
     /// The records of earlier windows than this no longer count.
     pub records_from: WindowId,
+    /// The same for the records of sampled traces, if it is later. See [`Self::sampled_records_from`].
+    #[serde(default)]
+    pub sampled_expired_below: WindowId,
+    /// Which sampled traces the window leaves out.
+    #[serde(default, skip_serializing_if = "Shedding::is_none")]
+    pub shedding: Shedding,
     /// No span that this window or a later one owns was due to enter before this time.
     pub owed_from: LogicalTime,
     /// The lookback of a trace whose first error this window admits starts at this time.
@@ -77,6 +83,13 @@ pub struct TablePlan {
     /// The senders for which only their own traces wait.
     #[serde(default, skip_serializing_if = "Exposures::is_empty")]
     pub exposures: Exposures,
+}
+
+impl TablePlan {
+    /// The records that earlier windows than this have made of sampled traces no longer count.
+    pub fn sampled_records_from(&self) -> WindowId {
+        self.records_from.max(self.sampled_expired_below)
+    }
 }
 
 /// Postings outlive the lookback, so that a trace which has lost spans to it can be marked even if the spans that it has

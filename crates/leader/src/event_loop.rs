@@ -105,6 +105,7 @@ impl Driver<'_> {
             if let Ok(window) = oldest_remembered(&self.assembler.store, newest).await {
                 self.handle(Event::Expired(window));
             }
+            self.handle(Event::SampledExpired(self.retainer.sampled_deleted_below()));
         }
     }
 

@@ -37,6 +37,7 @@ pub fn pass(gaps: &Gaps, request: &IndexRequest) -> Option<IndexOutcome> {
         indexed_at_millis,
         ended_millis,
         notices: Vec::new(),
+        triggered: Default::default(),
     };
     Some(IndexOutcome::Block(indexed, stop))
 }

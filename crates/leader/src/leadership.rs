@@ -294,7 +294,10 @@ impl Coordinator {
         let records_from = || {
             let leadership = self.assembler.leadership.lock().unwrap();
             let planner = leadership.as_ref().and_then(Option::as_ref);
-            planner.and_then(|it| it.oldest_plan()).map(|it| it.records_from()).unwrap_or_default()
+            planner
+                .and_then(|it| it.oldest_plan())
+                .map(super::retention::RecordsFrom::of)
+                .unwrap_or_default()
         };
         let result = tokio::select! {
             biased;

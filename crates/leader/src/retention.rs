@@ -3,17 +3,20 @@
 //! Each plan carries the store's clock and a running total of bytes. Both only rise, so the windows
 //! to give up are found by bisection, with no listing. No wall clock has a say.
 //!
+//! Each class has its own limits and its own low watermark, so no sampled trace pushes an error trace out. The plans count with
+//! the error traces, and a window takes its sampled traces along when it goes. On a disk that is short, the sampled traces go first.
+//!
 //! The limits give way to the exporters: the store is *overdrawn* while it keeps more for one of them.
 
 use std::convert::Infallible;
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use etg_core::{Plan, WindowId};
 use etg_planner::LogProgress;
 use etg_rpc::Throttle;
-use etg_store::{Disk, LowWatermark, Pin, Store, StoreError, StoredPlan};
+use etg_store::{Disk, LowWatermark, Pin, Store, StoreError, StoredPlan, SweptBelow};
 use etg_stream::LogicalTime;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
@@ -38,10 +41,47 @@ const PIN_LAG_MAX: Duration = Duration::from_secs(3);
 pub struct Retention {
     /// A window may go once it has been finished for this long.
     pub age: Option<Duration>,
-    /// The oldest windows go when all together are larger than this.
+    /// The oldest windows go when all together are larger than this, without the class sampled.
     pub bytes: Option<u64>,
+    /// The same two limits for the class sampled.
+    #[serde(default)]
+    pub sampled_age: Option<Duration>,
+    /// See [`Self::sampled_age`].
+    #[serde(default)]
+    pub sampled_bytes: Option<u64>,
     /// How often to look.
     pub interval: Duration,
+}
+
+/// The first windows whose records still count in some window, for each class.
+#[derive(Clone, Copy, Default)]
+pub struct RecordsFrom {
+    pub errors: WindowId,
+    pub sampled: WindowId,
+}
+
+impl RecordsFrom {
+    pub fn of(plan: &Plan) -> Self {
+        Self { errors: plan.records_from(), sampled: plan.sampled_records_from() }
+    }
+}
+
+/// What the store has of one class.
+struct Kept<'a> {
+    oldest: Arc<Plan>,
+    latest: &'a Plan,
+    /// The class's running total of bytes in a plan.
+    total_bytes: fn(&Plan) -> u64,
+}
+
+impl Kept<'_> {
+    fn bytes_since(&self, plan: &Plan) -> u64 {
+        (self.total_bytes)(self.latest).saturating_sub((self.total_bytes)(plan))
+    }
+
+    fn bytes(&self) -> u64 {
+        self.bytes_since(&self.oldest)
+    }
 }
 
 pub struct Retainer {
@@ -49,6 +89,7 @@ pub struct Retainer {
     /// The newest window, and when it was first seen. An idle store's clock is in no plan.
     newest: Mutex<Option<(WindowId, Instant)>>,
     swept: Mutex<LowWatermark>,
+    sampled_swept: Mutex<SweptBelow>,
     /// The largest size that the output was seen to have, up to its limit.
     peak_bytes: AtomicU64,
     /// How the log of requests is doing, if that is on the store's disk.
@@ -72,6 +113,7 @@ impl Retainer {
             retention,
             newest,
             swept,
+            sampled_swept: Mutex::default(),
             peak_bytes,
             log,
             log_is_tight,
@@ -85,6 +127,11 @@ impl Retainer {
     /// The exporters for which the store is overdrawn, the one that is furthest behind first.
     pub fn holders(&self) -> Vec<Pin> {
         self.holders.lock().unwrap().clone()
+    }
+
+    /// It has seen the sampled traces of all earlier windows than this deleted.
+    pub fn sampled_deleted_below(&self) -> WindowId {
+        self.sampled_swept.lock().unwrap().traces
     }
 
     /// The `log` of requests shares the store's disk.
@@ -107,17 +154,20 @@ impl Retainer {
     }
 
     fn is_off(&self) -> bool {
-        self.retention.age.is_none() && self.retention.bytes.is_none()
+        let Retention { age, bytes, sampled_age, sampled_bytes, .. } = self.retention;
+        age.or(sampled_age).is_none() && bytes.or(sampled_bytes).is_none()
     }
 
-    /// `records_from` gives the [`Plan::records_from`] of the oldest window that is not finished.
-    pub async fn run(&self, store: &Store, records_from: impl Fn() -> WindowId) -> Infallible {
+    /// `records_from` gives those of the oldest window that is not finished.
+    pub async fn run(&self, store: &Store, records_from: impl Fn() -> RecordsFrom) -> Infallible {
         if self.is_off() {
             return std::future::pending().await;
         }
         let mut room_due = Instant::now();
         loop {
-            if self.retention.bytes.is_some() && Instant::now() >= room_due {
+            if self.retention.bytes.or(self.retention.sampled_bytes).is_some()
+                && Instant::now() >= room_due
+            {
                 // This records the room, by which a later shortage is judged.
                 _ = store.own_shortage_bytes(0).await;
                 room_due = Instant::now() + ROOM_INTERVAL;
@@ -132,13 +182,21 @@ impl Retainer {
     }
 
     /// One pass. It also finishes the deletions of a node that died in the middle of one.
-    pub async fn enforce(&self, store: &Store, records_from: WindowId) -> Result<(), StoreError> {
+    pub async fn enforce(
+        &self,
+        store: &Store,
+        records_from: RecordsFrom,
+    ) -> Result<(), StoreError> {
         if self.is_off() {
             return Ok(());
         }
         let mut low_watermark = store.low_watermark().await?;
-        let mut holders = Vec::new();
-        if let Some((witness, is_early)) = self.find_witness(store, low_watermark.window).await?
+        // Its blocks are not kept, as they may take megabytes.
+        let Some(latest) = store.latest_plan().await?.map(|it| it.shared()) else { return Ok(()) };
+        let mut held_up =
+            self.enforce_on_sampled(store, (low_watermark, &latest), records_from.sampled).await?;
+        if let Some((witness, is_early)) =
+            self.find_witness(store, low_watermark.window, &latest).await?
             && witness.finished_below > low_watermark.window
         {
             let before = low_watermark;
@@ -149,11 +207,14 @@ impl Retainer {
                      --retain-size; free some space, or lower that limit"
                 );
             }
-            if low_watermark.window < witness.finished_below {
-                let overdue_below = self.overdue_below(witness.finished_below);
-                holders = store.pins().await?;
-                holders.retain(|pin| pin.window < overdue_below);
-            }
+            held_up =
+                held_up.max(Some(witness.finished_below).filter(|&it| it > low_watermark.window));
+        }
+        let mut holders = Vec::new();
+        if let Some(due_below) = held_up {
+            let overdue_below = self.overdue_below(due_below);
+            holders = store.pins().await?;
+            holders.retain(|pin| pin.window < overdue_below);
         }
         if let Some(Pin { exporter, .. }) =
             holders.first().filter(|_| self.overdraft_warnings.allows())
@@ -165,7 +226,7 @@ impl Retainer {
         }
         *self.holders.lock().unwrap() = holders;
         if *self.swept.lock().unwrap() != low_watermark {
-            let deleted = store.sweep_keeping(records_from).await?;
+            let deleted = store.sweep_keeping(records_from.errors).await?;
             info!(
                 "retention deleted {deleted} objects; output starts at window {}",
                 low_watermark.window
@@ -173,6 +234,41 @@ impl Retainer {
             *self.swept.lock().unwrap() = low_watermark;
         }
         Ok(())
+    }
+
+    /// The same for the class sampled. If not all that is due can go yet, it returns the end of the windows that are due.
+    async fn enforce_on_sampled(
+        &self,
+        store: &Store,
+        (of_store, latest): (LowWatermark, &Plan),
+        records_from: WindowId,
+    ) -> Result<Option<WindowId>, StoreError> {
+        let Retention { sampled_age, sampled_bytes, .. } = self.retention;
+        if latest.output.sampled_bytes == 0 || sampled_age.is_none() && sampled_bytes.is_none() {
+            return Ok(None);
+        }
+        let (mut low_watermark, mut due_below) = (store.sampled_low_watermark().await?, None);
+        let (known, swept) = (*self.sampled_swept.lock().unwrap(), &mut low_watermark.swept);
+        swept.traces = swept.traces.max(known.traces).max(of_store.window);
+        swept.records = swept.records.max(known.records).max(of_store.plans_from);
+        let first = low_watermark.window.max(of_store.window).min(latest.window);
+        let oldest = store.existing_outline(first).await?.shared();
+        let kept = Kept { oldest, latest, total_bytes: |plan| plan.output.sampled_bytes };
+        let size_limit = match sampled_bytes {
+            Some(limit) => {
+                Some(limit.min(kept.bytes().saturating_sub(self.shortage_bytes(store).await?)))
+            }
+            None => None,
+        };
+        let [by_age, by_size] = self.witnesses(store, &kept, sampled_age, size_limit).await?;
+        if let Some(witness) = by_age.max(by_size) {
+            let witness = store.existing_outline(witness).await?;
+            low_watermark = store.raise_sampled_low_watermark(&witness, low_watermark).await?;
+            due_below = Some(witness.finished_below);
+        }
+        *self.sampled_swept.lock().unwrap() =
+            store.sweep_sampled(low_watermark, records_from).await?;
+        Ok(due_below.filter(|&it| it > low_watermark.window))
     }
 
     /// Of the windows that should go now, which are those below `due_below`, those that should have gone a while ago.
@@ -190,38 +286,61 @@ impl Retainer {
         &self,
         store: &Store,
         low_watermark: WindowId,
+        latest: &Plan,
     ) -> Result<Option<(StoredPlan, bool)>, StoreError> {
-        // Their blocks are not kept, as they may take megabytes.
-        let Some(latest) = store.latest_plan().await?.map(|it| it.shared()) else {
-            return Ok(None);
+        let total_bytes = |plan: &Plan| plan.stored_bytes.saturating_sub(plan.output.sampled_bytes);
+        let kept = Kept {
+            oldest: store.existing_plan(low_watermark).await?.shared(),
+            latest,
+            total_bytes,
         };
+        let limit = self.size_limit(store, kept.bytes()).await?;
+        let [by_age, by_size] = self.witnesses(store, &kept, self.retention.age, limit).await?;
+        let is_early = by_size > by_age && limit < self.retention.bytes;
+        match by_age.max(by_size) {
+            Some(witness) => Ok(Some((store.existing_plan(witness).await?, is_early))),
+            None => Ok(None),
+        }
+    }
+
+    /// For each of these limits on what is `kept`, if a step is due: a window in whose plan those are finished that should go.
+    async fn witnesses(
+        &self,
+        store: &Store,
+        kept: &Kept<'_>,
+        age_limit: Option<Duration>,
+        size_limit: Option<u64>,
+    ) -> Result<[Option<WindowId>; 2], StoreError> {
+        let Kept { oldest, latest, .. } = kept;
         let idle = self.idle_since(latest.window).elapsed();
         let age =
             |plan: &Plan| Duration::from_millis(latest.time.since(plan.time)).saturating_add(idle);
-        let bytes_since = |plan: &Plan| latest.stored_bytes.saturating_sub(plan.stored_bytes);
-        let oldest = store.existing_plan(low_watermark).await?.shared();
-        let (mut witness, mut is_early) = (None, false);
+        let (mut by_age, mut by_size) = (None, None);
         // Nothing goes before its age, and a size is not exceeded for long: so the step is taken
         // late for the one, and in advance for the other.
-        if let Some(limit) = self.retention.age
-            && age(&oldest) >= limit.saturating_add(limit / STEP_DIVISOR)
+        if let Some(limit) = age_limit
+            && age(oldest) >= limit.saturating_add(limit / STEP_DIVISOR)
         {
-            witness =
-                Some(last(store, low_watermark, latest.window, |plan| age(plan) >= limit).await?);
+            by_age =
+                Some(last(store, oldest.window, latest.window, |plan| age(plan) >= limit).await?);
         }
-        if let Some(limit) = self.size_limit(store, bytes_since(&oldest)).await?
-            && bytes_since(&oldest) > limit
-        {
+        if let Some(limit) = size_limit.filter(|&it| kept.bytes() > it) {
             let aim = limit - limit / u64::from(STEP_DIVISOR);
             let too_much =
-                last(store, low_watermark, latest.window, |plan| bytes_since(plan) > aim).await?;
-            let by_size = Some(too_much.next().min(latest.window));
-            is_early = by_size > witness && Some(limit) < self.retention.bytes;
-            witness = witness.max(by_size);
+                last(store, oldest.window, latest.window, |plan| kept.bytes_since(plan) > aim)
+                    .await?;
+            by_size = Some(too_much.next().min(latest.window));
         }
-        match witness {
-            Some(witness) => Ok(Some((store.existing_plan(witness).await?, is_early))),
-            None => Ok(None),
+        Ok([by_age, by_size])
+    }
+
+    /// How much the store must give up so that receivers have room on its disk.
+    async fn shortage_bytes(&self, store: &Store) -> Result<u64, StoreError> {
+        match store.disk().await?.map(|disk| (disk, self.set_aside_bytes(disk))) {
+            Some((disk, set_aside_bytes)) if disk.less(set_aside_bytes).shortage_bytes() > 0 => {
+                store.own_shortage_bytes(set_aside_bytes).await
+            }
+            _ => Ok(0),
         }
     }
 
@@ -240,13 +359,7 @@ impl Retainer {
         let Some(limit) = self.retention.bytes else { return Ok(None) };
         let within_limit = stored_bytes.min(limit);
         let peak_bytes = self.peak_bytes.fetch_max(within_limit, Relaxed).max(within_limit);
-        let disk = store.disk().await?.map(|disk| (disk, self.set_aside_bytes(disk)));
-        let shortage_bytes = match disk {
-            Some((disk, set_aside_bytes)) if disk.less(set_aside_bytes).shortage_bytes() > 0 => {
-                store.own_shortage_bytes(set_aside_bytes).await?
-            }
-            _ => 0,
-        };
+        let shortage_bytes = self.shortage_bytes(store).await?;
         let is_log_full = self.log.lock().unwrap().is_pinned;
         let gives_way = shortage_bytes > 0 && is_log_full && !store.pins().await?.is_empty();
         let kept_bytes = if gives_way { 0 } else { peak_bytes / 2 };

@@ -336,10 +336,12 @@ impl Driver<'_> {
                 _ = timeout(TIDYING_TIME_MAX, store.delete_tables_before(last.next())).await;
             }
         };
+        let records_from =
+            super::retention::RecordsFrom { errors: last.next(), sampled: last.next() };
         let hurried = store.clone().deleting_at_once(LAST_DELETIONS_AT_ONCE);
         tokio::select! {
             biased;
-            _ = join(self.retainer.enforce(&hurried, last.next()), delete_tables) => {}
+            _ = join(self.retainer.enforce(&hurried, records_from), delete_tables) => {}
             () = watch_store => {}
         }
         self.with_store(Task::CreatePlan, || store.end(last, &part_summaries)).await?;

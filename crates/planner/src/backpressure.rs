@@ -14,7 +14,7 @@ use super::state::Planner;
 const LIVE_WINDOW_MILLIS_MAX: u64 = 1_500;
 /// Memory allows at most this many times [`Pace::unfinished_max`](super::Pace::unfinished_max) windows.
 const AHEAD_FACTOR: usize = 4;
-/// With fewer error spans than this in a second for each shard, traffic is calm.
+/// With fewer error spans and triggers than this in a second for each shard, traffic is calm.
 const CALM_ERRORS_MAX: u64 = 1_000;
 /// A calm window is put off for a little longer than the time between two cuts. A takeover needs the rest of the time that
 /// traces can spare.
@@ -67,11 +67,12 @@ impl Planner {
     }
 
     fn is_calm(&self) -> bool {
+        let (spans, errors) = self.rates(super::sharding::LOAD_MILLIS);
         self.setup.pace.saves_requests
             && self.reach_millis() >= CALM_REACH_MILLIS_MIN
             && self.window_time.is_some_and(|it| it < CALM_WINDOW_TIME_MAX)
             && !self.has_left_ripe_blocks
-            && self.rates(super::sharding::LOAD_MILLIS).1 < CALM_ERRORS_MAX * self.shard_count()
+            && errors + self.sampled_of(spans).traces < CALM_ERRORS_MAX * self.shard_count()
             && !self.log_progress().is_tight()
     }
 

@@ -269,6 +269,7 @@ mod tests {
                 indexed_at_millis: 0,
                 ended_millis: 0,
                 notices: Vec::new(),
+                triggered: Default::default(),
             };
             let entered = LogicalTime(number)..LogicalTime(number + 1);
             let entry = BlockEntry { indexed, first: Position(number), entered };

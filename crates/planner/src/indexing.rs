@@ -196,6 +196,7 @@ impl Planner {
             self.unplanned.spans += spans;
             self.unplanned.error_bytes += entry.indexed.errors.bytes();
             self.deliveries.add(&entry);
+            self.trigger_ratio.add(&entry.indexed);
             self.unplanned.entries.push(entry);
         }
         history.cursor = block.end;

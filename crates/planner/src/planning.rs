@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use etg_core::{Counts, PartSummary, Plan, StreamPlan, WindowId};
+use etg_core::{Counts, OutputCounts, PartSummary, Plan, Settings, StreamPlan, WindowId};
 use etg_senders::Backoff;
 use etg_stream::{LogicalTime, Position, Positions};
 
@@ -14,8 +14,6 @@ use super::windows::{Windows, ranges};
 
 /// A guess at how many spans are output for each error span. Only speed depends on it.
 const SPANS_PER_ERROR: u64 = 5;
-/// Another such guess: one span in so many triggers a sampling policy.
-const SPANS_PER_TRIGGER: u64 = 50;
 /// With a reach in time, ripe blocks that would fill more windows than this are a backlog.
 const HICCUP_WINDOWS_MAX: u64 = 4;
 /// With more spans than this for each error span, few records are wanted by several shards.
@@ -218,9 +216,9 @@ impl Planner {
         );
         plan.errors_max = windows.estimate(&read_start, &read_end).errors;
         if plan.settings.analysis.policies.is_some() && start != end {
-            // Plans know nothing of triggers, so any span may be one.
+            // Their number is only estimated, so any span may be a trigger.
             let owned = windows.estimate(&start, end);
-            let errors = owned.errors + owned.spans.div_ceil(SPANS_PER_TRIGGER);
+            let errors = owned.errors + self.sampled_of(owned.spans).spans / SPANS_PER_ERROR;
             plan.shards = plan.shards.max(self.shards_for(Counts { errors, ..owned })).max(1);
             plan.errors_max = plan.errors_max.max(plan.shards.into());
         }
@@ -237,12 +235,14 @@ impl Planner {
         // as small windows that each wait for a slow bucket would never catch up.
         let ripe = windows.estimate(&windows.start(), &ripe_end);
         let is_hiccup = ripe.spans <= HICCUP_WINDOWS_MAX * self.window_spans();
-        let spans_max = match is_hiccup && ripe.errors < ripe.spans / SPARSE_SPANS_PER_ERROR {
+        let spans_max = match is_hiccup && self.rows_in(ripe) < ripe.spans / SPARSE_SPANS_PER_ERROR
+        {
             true => ripe.spans,
             false => self.window_spans().min(self.capacity.pullable_spans / 6).max(1),
         };
-        let is_small =
-            |it: Counts| it.spans <= spans_max && it.errors <= self.admitted_errors_max() / 2;
+        let is_small = |it: Counts| {
+            it.spans <= spans_max && self.rows_in(it) <= self.admitted_errors_max() / 2
+        };
         let end = windows.piece(&ripe_end, self.next_window(), is_small);
         let has_parts = !self.unplanned.entries.is_empty()
             || end != windows.start()
@@ -256,6 +256,9 @@ impl Planner {
         table.unowned_from = table.unowned_from.max(self.first_plan_for(&windows.start()));
         let first_plan_needed = first_plan_needed.min(table.pending_from).min(table.unowned_from);
         table.records_from = table.records_from.max(self.expired_below.min(first_plan_needed));
+        table.sampled_expired_below =
+            table.sampled_expired_below.max(self.sampled_expired_below.min(first_plan_needed));
+        table.shedding = self.shedding(now);
         let lookback = plan.settings.bounds.behind().millis.unwrap_or(0);
         table.expired_postings =
             table.expired_postings.next((table.remembers_from, first_plan_needed), lookback);
@@ -320,8 +323,21 @@ impl Planner {
             part_summaries: self.finished_parts.clone(),
             quiet_windows: self.quiet_windows,
             stored_bytes: part_bytes.fold(self.stored_bytes, u64::saturating_add),
-            output: self.output.plus(&self.finished_parts),
+            output: self.output(),
         }
+    }
+
+    /// The settings of the newest plan. The output of finished windows is counted under those.
+    fn planned_settings(&self) -> &Settings {
+        let newest = self.storing.as_ref().map(|it| &it.0).or(self.stored.as_ref());
+        newest.map_or(&self.setup.settings, |it| &it.settings)
+    }
+
+    /// What all finished windows have output.
+    pub(super) fn output(&self) -> OutputCounts {
+        self.output
+            .plus(&self.finished_parts)
+            .carried_over(self.planned_settings(), &self.setup.settings)
     }
 
     /// How many shards to make of the traces whose error spans lie in a range with these counts.
@@ -370,6 +386,12 @@ impl Planner {
             // A damaged part has no summary, and readers must run into it.
             let is_quiet = parts.iter().filter(|it| it.is_empty()).count() == plan.shards as usize;
             self.quiet_windows = if is_quiet { self.quiet_windows.saturating_add(1) } else { 0 };
+            let settings = self.planned_settings();
+            let carry_over = |it: PartSummary| PartSummary {
+                output: it.output.carried_over(&plan.settings, settings),
+                ..it
+            };
+            let parts = Vec::from_iter(parts.into_iter().map(carry_over));
             self.finished_parts.extend(parts);
             for (history, stream) in self.histories.iter_mut().zip(&plan.streams) {
                 let remembered = plan.table.as_ref().map(|it| it.remembers_from);

@@ -36,6 +36,8 @@ pub struct Progress {
     pub log: LogProgress,
     /// What all finished windows have output.
     pub output: OutputCounts,
+    /// Which sampled traces the newest plan leaves out.
+    pub shedding: etg_core::Shedding,
     /// The receivers that have a report in the log of requests.
     pub receivers: Vec<ReceiverProgress>,
     /// How much longer an outage holds traces back, once some receiver is accepting.
@@ -101,7 +103,8 @@ impl Planner {
                 .map(Duration::from_millis),
             log: self.log_progress(),
             windows_open: self.open_windows.len() as u64,
-            output: self.output.plus(&self.finished_parts),
+            output: self.output(),
+            shedding: self.last_table_plan().map(|it| it.shedding).unwrap_or_default(),
             receivers: self.cuts.receivers.progress(self.setup.settings.senders),
             outage_left: self.cuts.outage_left(self.setup.settings.bounds.reach.millis),
             is_source_outage: self.cuts.is_source_outage(),

@@ -61,7 +61,7 @@ impl Planner {
     /// The load over the last `period_millis`, in spans a second.
     fn load(&self, period_millis: u64) -> u64 {
         let (spans, errors) = self.rates(period_millis);
-        spans.max(errors * SPANS_PER_ERROR)
+        spans.max(errors * SPANS_PER_ERROR).max(self.load_of_policies(spans))
     }
 
     /// The number of shards that the present load calls for.
@@ -88,7 +88,7 @@ impl Planner {
         for_cpu.max(for_memory).min(self.shards_max()).max(self.shards_min())
     }
 
-    fn shards_max(&self) -> u64 {
+    pub(super) fn shards_max(&self) -> u64 {
         self.setup.assemblers as u64 * u64::from(self.setup.pace.threads)
     }
 

@@ -138,6 +138,9 @@ pub struct Planner {
     pub(super) parts_planned_at: LogicalTime,
     /// See [`Event::Expired`](super::Event::Expired).
     pub(super) expired_below: WindowId,
+    /// The same for the records of sampled traces.
+    pub(super) sampled_expired_below: WindowId,
+    pub(super) trigger_ratio: super::trigger_ratio::TriggerRatio,
     /// The size and the output of all that earlier plans have accounted for.
     pub(super) stored_bytes: u64,
     pub(super) deliveries: SenderEvidence,
@@ -196,6 +199,8 @@ impl Planner {
             learner: Learner::default(),
             parts_planned_at: stored.as_ref().map(|it| it.time).unwrap_or_default(),
             expired_below: WindowId(0),
+            sampled_expired_below: WindowId(0),
+            trigger_ratio: Default::default(),
             stored_bytes: stored_bytes.saturating_add(bytes.unwrap_or(0)),
             output,
             ready: VecDeque::new(),
@@ -216,6 +221,7 @@ impl Planner {
             let history = &mut self.histories[entry.indexed.block.stream.index()];
             history.add(entry, window, None, summaries_max);
             self.deliveries.replay(entry);
+            self.trigger_ratio.add(&entry.indexed);
         }
     }
 

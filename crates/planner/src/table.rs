@@ -92,7 +92,7 @@ impl Planner {
     }
 
     /// The share for the table of the next window, which owns up to `end`, and the time before which it reads nothing. The caller sets
-    /// [`TablePlan::records_from`].
+    /// which records count, and the shedding.
     pub(super) fn table_plan(
         &self,
         windows: &Windows,
@@ -137,6 +137,8 @@ impl Planner {
             pending_from: needs.window.min(window),
             unowned_from: windows.first_plan_listing(&start).unwrap_or(window),
             records_from: last.records_from,
+            sampled_expired_below: last.sampled_expired_below,
+            shedding: Default::default(),
             owed_from,
             looks_back_from,
             searches_from,
@@ -158,10 +160,10 @@ impl Planner {
         (table, reads_from.max(self.stored.as_ref().map(|it| it.reads_from).unwrap_or_default()))
     }
 
-    /// About how many error spans belong to traces that are not output yet.
+    /// About how many error spans and triggers belong to traces that are not output yet.
     pub(super) fn pending_errors(&self) -> u64 {
         let indexed = Vec::from_iter(self.histories.iter().map(History::end));
-        self.table.held + self.windows().estimate(&self.windows().start(), &indexed).errors
+        self.table.held + self.rows_in(self.windows().estimate(&self.windows().start(), &indexed))
     }
 
     /// About how many rows each shard has.
@@ -198,8 +200,9 @@ impl Planner {
             return next..next;
         }
         let indexed = Vec::from_iter(self.histories.iter().map(History::end));
-        let fitting = windows
-            .last_plan_within(&indexed, window, |it| it.errors <= self.admitted_errors_max());
+        let fitting = windows.last_plan_within(&indexed, window, |it| {
+            self.rows_in(it) <= self.admitted_errors_max()
+        });
         from..from.max(fitting.max(windows.last_plan_listing(end)).next())
     }
 

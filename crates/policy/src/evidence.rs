@@ -39,11 +39,20 @@ pub struct Evidence {
     pub spans: u64,
     /// Their size in protobuf, without resources and scopes.
     pub bytes: u64,
+    /// Whether one of them has no parent.
+    pub has_root: bool,
 }
 
 impl Default for Evidence {
     fn default() -> Self {
-        Self { met: Bits::default(), start_nanos: u64::MAX, end_nanos: 0, spans: 0, bytes: 0 }
+        Self {
+            met: Bits::default(),
+            start_nanos: u64::MAX,
+            end_nanos: 0,
+            spans: 0,
+            bytes: 0,
+            has_root: false,
+        }
     }
 }
 
@@ -66,5 +75,6 @@ impl AddAssign for Evidence {
         self.end_nanos = self.end_nanos.max(other.end_nanos);
         self.spans += other.spans;
         self.bytes += other.bytes;
+        self.has_root |= other.has_root;
     }
 }

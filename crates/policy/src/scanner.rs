@@ -103,6 +103,7 @@ impl<'a> Scanner<'a> {
                 end_nanos: span.end_nanos,
                 spans: 1,
                 bytes: bytes.len() as u64,
+                has_root: span.parent.is_empty(),
             },
         ))
     }

@@ -35,6 +35,13 @@ pub struct Threshold(pub u64);
 impl Threshold {
     const ALL: u64 = 1 << 56;
 
+    /// The threshold for a trace that must also pass an independent draw with this `probability`.
+    #[must_use]
+    pub fn and_drawn(self, probability: f64) -> Self {
+        let left_out = Self::ALL.saturating_sub(self.0) as f64 * (1.0 - probability);
+        Self((self.0 + left_out as u64).min(Self::ALL - 1))
+    }
+
     fn of(probability: f64) -> Self {
         Self(Self::ALL - ((probability * Self::ALL as f64).round() as u64).clamp(1, Self::ALL))
     }

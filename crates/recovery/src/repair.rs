@@ -256,7 +256,14 @@ impl<'a> Repair<'a> {
     where
         'a: 'b,
     {
-        let (error, confirming) = match self.assembler.prepare(plan.clone(), shard, gaps).await {
+        let mut made = self.assembler.prepare(plan.clone(), shard, gaps).await;
+        if let (Ok(part), Some(digest)) = (&mut made, digest)
+            && plan.may_sample()
+            && self.assembler.store.has_sampled_expired(plan.window).await?
+        {
+            part.confirm_without_sampled(digest).await?;
+        }
+        let (error, confirming) = match made {
             Ok(part) if digest.map_or(!part.is_degraded(), |it| it == part.digest()) => {
                 return Ok(part);
             }

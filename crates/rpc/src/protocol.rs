@@ -275,6 +275,9 @@ pub struct ListTriggers {
     /// If there are any, only these traces are wanted, and no times. Each has its short key, by which they are sorted, and
     /// how many milliseconds it is known to last.
     pub slow: Vec<(u64, u64)>,
+    /// The triggers that are not wanted. The times of their traces are sent all the same.
+    #[serde(default)]
+    pub shedding: etg_core::Shedding,
 }
 
 etg_core::growable!(ListTriggers);
@@ -295,6 +298,7 @@ etg_core::growable!(Triggers);
 
 /// A reply from a node.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "an answer is taken apart at once, and never stored")]
 pub enum Answer {
     /// How a node is.
     Health(Health),

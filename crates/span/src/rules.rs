@@ -23,6 +23,8 @@ pub struct Rules {
     filter: KeyFilter,
     /// See [`Self::literal`].
     is_literal: bool,
+    /// See [`Self::only`].
+    has_built_in: bool,
     synopsis_maker: Option<Arc<dyn SynopsisMaker>>,
 }
 
@@ -58,8 +60,20 @@ impl Rules {
             hash,
             filter,
             is_literal: false,
+            has_built_in: true,
             synopsis_maker: None,
         }
+    }
+
+    /// Rules by which just those spans are errors that `rule` matches, whatever their status is.
+    pub fn only(rule: &Rule) -> Self {
+        Self { has_built_in: false, ..Self::new(std::slice::from_ref(rule)) }
+    }
+
+    /// Whether the status of an OTLP span can make it an error under these `rules`.
+    #[inline(always)]
+    pub(crate) fn count_status(rules: Option<&Self>) -> bool {
+        rules.is_none_or(|it| it.has_built_in)
     }
 
     /// The same rules, under which each OTLP record that is indexed also gets a synopsis from `maker`.
@@ -118,7 +132,13 @@ impl Rules {
             return is_built_in(key, value)
                 || self.added.iter().any(|rule| rule.matches_literally(key, value));
         }
-        self.keys.iter().any(|rules| rules.key() == key && rules.passes(value))
+        self.keys.iter().any(|rules| rules.key() == key && self.passes(rules, value))
+    }
+
+    #[inline]
+    fn passes(&self, rules: &KeyRules, value: Attribute<'_>) -> bool {
+        self.has_built_in && is_built_in(rules.key(), value)
+            || rules.tests.iter().any(|test| test.passes(value))
     }
 
     /// Whether a span with these tags is an error.
@@ -132,7 +152,7 @@ impl Rules {
         }
         self.keys.iter().any(|rules| {
             let mut values = rules.values(tags, rules.key_and_equals.find_iter(tags), b"&");
-            values.any(|(_, value)| rules.passes(Attribute::Text(value)))
+            values.any(|(_, value)| self.passes(rules, Attribute::Text(value)))
         })
     }
 
@@ -143,7 +163,7 @@ impl Rules {
         let mut suspects = Vec::new();
         for rules in &self.keys {
             let keys = skim::occurrences(simd, lines, rules.key_and_equals.needle());
-            let passes = |value: &[u8]| rules.passes(Attribute::Text(value));
+            let passes = |value: &[u8]| self.passes(rules, Attribute::Text(value));
             let values = rules.values(lines, keys.into_iter(), b"&|").filter(|(_, value)| {
                 value.len() > SKIMMED_VALUE_BYTES_MAX
                     || value.ends_with(b"\r") && passes(&value[..value.len() - 1])
@@ -160,11 +180,6 @@ impl KeyRules {
     fn key(&self) -> &[u8] {
         let key_and_equals = self.key_and_equals.needle();
         &key_and_equals[..key_and_equals.len() - 1]
-    }
-
-    #[inline]
-    fn passes(&self, value: Attribute<'_>) -> bool {
-        is_built_in(self.key(), value) || self.tests.iter().any(|test| test.passes(value))
     }
 
     /// Takes `keys`, the offsets at which `text` contains the key, and yields those where a tag starts, with its

@@ -23,6 +23,7 @@
 mod followers;
 mod http;
 mod input;
+mod matches;
 mod metrics;
 mod monitor;
 mod nodes;
@@ -41,6 +42,7 @@ pub mod words;
 pub use followers::Followers;
 pub use http::{Probed, REPORT_PATH, serve_http};
 pub use input::input_warnings;
+pub use matches::{Matched, Matches};
 pub use metrics::as_prometheus_text;
 pub use monitor::Monitor;
 pub use observer::{Observer, STORE_TIMEOUT};

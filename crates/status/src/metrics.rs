@@ -172,11 +172,31 @@ fn add_leader(scrape: &mut Scrape, overview: &Overview) {
     scrape.gauge("etg_traces_arriving", "Traces held as still arriving", counts.arriving as f64);
     let late_spans = counts.late_spans as f64;
     scrape.counter("etg_late_spans", "Spans that came after their trace was output", late_spans);
+    add_sampling(scrape, overview);
     scrape.counter("etg_windows", "Windows with a plan", counts.windows as f64);
     scrape.gauge("etg_windows_open", "Windows not yet output", counts.windows_open as f64);
     let avoided = [("collector", suspected_collectors), ("assembler", suspected_assemblers)];
     let avoided = avoided.map(|(role, nodes)| (label("kind", role), nodes.len() as f64));
     scrape.gauges("etg_nodes_avoided", "Nodes that the leader has found slow or silent", avoided);
+}
+
+fn add_sampling(scrape: &mut Scrape, Overview { counts, detail, .. }: &Overview) {
+    scrape.counter(
+        "etg_sampled_traces",
+        "Traces output that only a policy keeps",
+        counts.sampled_traces as f64,
+    );
+    scrape.counter(
+        "etg_shed_traces",
+        "Sampled traces left out for lack of capacity",
+        counts.shed_traces as f64,
+    );
+    let rules =
+        detail.matches.error_rules.iter().map(|it| (label("rule", &it.name), it.traces as f64));
+    scrape.counters("etg_error_rule_traces", "Error traces that the rule matches", rules);
+    let policies =
+        detail.matches.policies.iter().map(|it| (label("policy", &it.name), it.traces as f64));
+    scrape.counters("etg_policy_traces", "Traces that the policy has kept or dropped", policies);
 }
 
 /// The receivers and the readers. These series exist even where there are none, with the value 0.

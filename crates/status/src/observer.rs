@@ -143,8 +143,10 @@ impl Observer {
             .chain(of_disk)
             .chain(detail.input_warnings.clone())
             .chain(detail.overdraft.clone())
+            .chain(detail.shedding_warning.clone())
             .chain(detail.readers.iter().filter_map(ReaderStatus::warning));
         let mut status = ClusterStatus {
+            matches: detail.matches.clone(),
             warnings: Vec::from_iter(BTreeSet::from_iter(warnings)),
             receivers: detail.receivers.clone(),
             readers: detail.readers.clone(),
@@ -221,6 +223,7 @@ impl Observer {
             status.streams = stored.stream_statuses(&self.manifest);
             let totals = stored.streams.iter().map(|it| it.totals);
             status.warnings.extend(input_warnings(&self.manifest, totals));
+            status.matches = crate::matches::Matches::of(&stored.output, &stored.settings);
             status.counts = Counts::new(
                 &status.streams,
                 stored.output,

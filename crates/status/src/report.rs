@@ -65,6 +65,10 @@ pub struct Detail {
     pub overdraft: Option<String>,
     /// Warnings about input that could not be used.
     pub input_warnings: Vec<String>,
+    /// A warning, while sampled traces are left out for lack of capacity.
+    pub shedding_warning: Option<String>,
+    /// What the rules and the policies have matched.
+    pub matches: crate::matches::Matches,
     /// Sentences about receivers that are away, and about traffic that contradicts what is declared about the senders.
     pub absence_warning: Option<String>,
     pub declaration_warning: Option<String>,

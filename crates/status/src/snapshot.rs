@@ -22,6 +22,9 @@ pub struct ClusterStatus {
     pub oldest_error_seconds: Option<f64>,
     /// The totals since the store was created.
     pub counts: Counts,
+    /// What each error rule and each sampling policy has matched.
+    #[serde(default)]
+    pub matches: crate::matches::Matches,
     /// The store's reach, in words.
     pub reach: String,
     /// What [`StreamStatus::unread`] counts: `bytes`, or `offsets` of a topic.
@@ -161,6 +164,10 @@ pub struct Counts {
     pub arriving: u64,
     /// Spans that came after their trace was output.
     pub late_spans: u64,
+    /// Traces without an error that a sampling policy has kept. No count above includes them.
+    pub sampled_traces: u64,
+    /// About how many more the policies would have kept if the assemblers had had the capacity.
+    pub shed_traces: u64,
     /// Windows with a plan.
     pub windows: u64,
     /// Those that are not yet output.
@@ -195,6 +202,8 @@ impl Counts {
             open_ended,
             arriving,
             late_spans,
+            sampled_traces: output.sampled_traces,
+            shed_traces: output.shed_traces,
             windows,
             windows_open,
         }

@@ -72,6 +72,8 @@ impl Tracker {
             reasons: Reasons(std::array::from_fn(|n| own.reasons.0[n].max(other.reasons.0[n]))),
             open_ended: own.open_ended.max(other.open_ended),
             late_spans: own.late_spans.max(other.late_spans),
+            sampled_traces: own.sampled_traces.max(other.sampled_traces),
+            shed_traces: own.shed_traces.max(other.shed_traces),
             ..if other.windows >= own.windows { other } else { own }
         };
         if other.spans > own.spans {

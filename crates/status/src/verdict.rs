@@ -315,6 +315,7 @@ mod tests {
             windows: 0,
             windows_open: 0,
             output: Default::default(),
+            shedding: Default::default(),
             receivers: Vec::new(),
             outage_left: Default::default(),
             is_source_outage: false,

@@ -16,6 +16,7 @@ use tracing::{debug, warn};
 
 use crate::followers::{self, HEARTBEAT_INTERVAL};
 use crate::input::input_warnings;
+use crate::matches::{Matches, shedding_warning};
 use crate::readers::Readers;
 use crate::report::{self, Addresses, ClusterInfo, Detail, Overview, now_millis};
 use crate::snapshot::{Condition, Counts, Verdict};
@@ -337,6 +338,11 @@ impl Watch {
                 .and_then(|it| it.shortened_lookback)
                 .map(|it| it.as_secs_f64()),
             overdraft: overdraft::warning(&state.holders).filter(|_| progress.is_some()),
+            shedding_warning: progress.as_ref().and_then(shedding_warning),
+            matches: progress
+                .as_ref()
+                .map(|it| Matches::of(&it.output, &it.settings))
+                .unwrap_or_default(),
             input_warnings: input_warnings(
                 manifest,
                 progress.iter().flat_map(|it| &it.streams).map(|it| it.totals),

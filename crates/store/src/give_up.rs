@@ -21,7 +21,8 @@ use etg_table::{IndexKind, LateSpan, Record, Trigger};
 use crate::envelope::{Content, Envelope};
 use crate::names::part_name;
 use crate::part::{
-    HELD, Header, Loss, PageHeader, RECORDS, SAMPLED, SHARED, get_page, page_name, table_page,
+    FOR_TABLE, HELD, Header, Loss, PageHeader, RECORDS, SAMPLED, SAMPLED_RECORDS, SHARED, get_page,
+    page_name, table_page,
 };
 use crate::records::encode;
 use crate::{Manifest, Section, Store, StoreError, StoredPlan};
@@ -94,20 +95,25 @@ impl Store {
         let with_notes = |it: Envelope| Some((it.content()?, it.frames().0.to_vec()));
         let mut content = Envelope::open(bytes).filter(|_| has_header).and_then(with_notes);
         let has_shared = has_pages(SHARED..RECORDS).await?;
-        if !has_shared
-            || !has_pages(0..Section::Arriving as usize).await?
-            || !has_pages(SAMPLED).await?
-        {
+        if !has_shared || !has_pages(0..Section::Arriving as usize).await? {
             content = None;
         }
+        let has_sampled_expired = self.has_sampled_expired(window).await?;
+        let has_sampled = has_sampled_expired || has_pages(SAMPLED.start..SAMPLED_RECORDS).await?;
         let has_snapshots = has_pages(Section::Arriving as usize..RECORDS).await?;
-        let has_records = has_header && has_pages(RECORDS..HELD + 1).await?;
+        let has_records = has_header
+            && has_pages(RECORDS..HELD + 1).await?
+            && (has_sampled_expired || has_pages(SAMPLED_RECORDS..SAMPLED.end).await?);
         let mut loss = header.loss;
         if content.is_none() {
-            loss.traces = summary.is_none_or(|it| it.output != OutputCounts::default());
+            loss.traces = summary.is_none_or(|it| !it.output.is_empty());
             header = Header { counts: OutputCounts::default(), doubts: Vec::new(), ..header };
             header.pages[..Section::Arriving as usize].fill(Vec::new());
-            header.pages[SAMPLED].fill(Vec::new());
+        }
+        if content.is_none() || !has_sampled {
+            loss.sampled_traces |= content.is_some();
+            (header.counts.sampled_traces, header.counts.sampled_late_records) = (0, 0);
+            header.pages[SAMPLED.start..SAMPLED_RECORDS].fill(Vec::new());
         }
         if !has_shared {
             header.pages[SHARED].clear();
@@ -157,7 +163,7 @@ impl Store {
         header: &mut Header,
         records: &mut Records,
     ) -> Result<bool, StoreError> {
-        header.pages[RECORDS..=HELD].fill(Vec::new());
+        FOR_TABLE.into_iter().for_each(|section| header.pages[section].clear());
         let (mut late_spans, mut is_intact) = (0, true);
         for (name, checksum) in
             self.list_records(window..window.next(), window).await?.names(window, shard)
@@ -178,8 +184,12 @@ impl Store {
                 }
             }
         }
+        let has_sampled =
+            !header.pages[SAMPLED_RECORDS].is_empty() || self.has_sampled_expired(window).await?;
         let is_all = |it: OutputCounts| {
-            it.traces == records.released.len() as u64 && (it.late_spans == 0 || late_spans > 0)
+            it.traces == records.released.len() as u64
+                && (it.late_spans == 0 || late_spans > 0)
+                && (it.sampled_bytes == 0 || has_sampled)
         };
         Ok(is_intact && output.is_some_and(is_all))
     }
@@ -202,7 +212,6 @@ impl Store {
                 IndexKind::Triggers => IndexKind::decode::<Trigger>(value)
                     .filter(|it| it.as_ref().map_or(true, |it| it.window == window))
                     .try_for_each(|it| it.map(|it| records.push(file.kind, key, &it))),
-                IndexKind::Demand => Ok(()),
                 IndexKind::Records | IndexKind::SampledRecords => {
                     IndexKind::decode::<Record>(value)
                         .filter(|it| it.as_ref().map_or(true, |it| it.window() == window))
@@ -212,7 +221,7 @@ impl Store {
                     .filter(|it| it.map_or(true, |it| it.window() == window))
                     .try_for_each(|it| it.map(|it| records.push(file.kind, key, &it))),
             };
-            if matches!(file.kind, IndexKind::Records | IndexKind::LateSpans)
+            if !matches!(file.kind, IndexKind::Postings | IndexKind::Rows | IndexKind::Demand)
                 && intact(folder.scan(file, take).await)?.is_none()
             {
                 return Ok(false);

@@ -94,6 +94,7 @@ impl Stretch {
                 indexed_at_millis,
                 ended_millis,
                 notices: Vec::new(),
+                triggered: Default::default(),
             };
             BlockEntry { indexed, first, entered: self.entered..self.entered }
         })
@@ -444,6 +445,7 @@ impl LostRun {
             table.pending_from = table.pending_from.min(from);
             plan.first_plan_needed = plan.first_plan_needed.min(from);
             table.records_from = table.records_from.min(plan.first_plan_needed);
+            table.sampled_expired_below = table.sampled_expired_below.min(plan.first_plan_needed);
         }
         plan
     }

@@ -15,11 +15,13 @@ pub(crate) const SET_ASIDE: &str = "set-aside";
 pub(crate) const NOTIFICATIONS: &str = "notifications";
 pub(crate) const METRICS: &str = "metrics";
 pub(crate) const LOW_WATERMARKS: &str = "low-watermarks";
+pub(crate) const SAMPLED_LOW_WATERMARKS: &str = "sampled-low-watermarks";
 /// Everything at the top of a store, apart from its log of requests. The crate's introduction describes each.
-pub(crate) const OWN_NAMES: [&str; 18] = [
+pub(crate) const OWN_NAMES: [&str; 19] = [
     MANIFEST,
     INDEX,
     LOW_WATERMARKS,
+    SAMPLED_LOW_WATERMARKS,
     "windows",
     "settings",
     GAPS,
@@ -74,7 +76,7 @@ pub(crate) fn number_of(name: &Path) -> Option<u64> {
 pub(crate) fn bytes_left_by(name: &Path) -> u64 {
     match Vec::from_iter(name.as_ref().split('/'))[..] {
         [EXPORTS, _, SET_ASIDE, _] | [METRICS, _] => Disk::LAST_BYTES / 2,
-        [LOW_WATERMARKS | EXPORTS, ..] => 0,
+        [LOW_WATERMARKS | SAMPLED_LOW_WATERMARKS | EXPORTS, ..] => 0,
         _ => Disk::LAST_BYTES,
     }
 }

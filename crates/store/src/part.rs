@@ -5,8 +5,8 @@
 //! trace. For span lines, that is exactly what is stored, and what `etg cat --format lines` prints. OTLP items are
 //! stored in a [compact](crate::compact) form, whose shared contexts are a fourth section. Two further sections
 //! are for the table of traces: its records, and a second copy of the held traces while the log of requests is short.
-//! Their pages have names of their own, since retention keeps them for longer than the part. The last two sections are
-//! like the first two, for the traces that only a sampling policy keeps.
+//! Their pages have names of their own, since retention keeps them for longer than the part. The last three sections have
+//! the late records, the traces and the table's records of the class sampled, which has [its own retention](crate::sampled_retention).
 //!
 //! Sections are split into pages at item boundaries. The last page of traces is in the part's own
 //! object. Every other page is a separate object, which the part's header lists and which is written
@@ -21,7 +21,7 @@ use std::sync::Arc;
 
 use etg_core::{Answers, Doubts, OutputCounts, PartSummary, TableSummary, TraceNotes, WindowId};
 use etg_span::{Format, Shard, TraceId};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use object_store::GetRange;
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
@@ -108,6 +108,9 @@ pub struct Loss {
     pub traces: bool,
     /// The traces that were held at its end.
     pub held_traces: bool,
+    /// Its sampled traces and their late records, and no others.
+    #[serde(default)]
+    pub sampled_traces: bool,
 }
 
 impl Loss {
@@ -123,6 +126,10 @@ impl std::fmt::Display for Loss {
         f.write_str(match (self.traces, self.held_traces) {
             (true, true) => "its traces and late records, and the traces that it held",
             (true, false) => "its traces and late records",
+            (false, true) if self.sampled_traces => {
+                "its sampled traces, and the traces that it held"
+            }
+            (false, false) if self.sampled_traces => "its sampled traces",
             (false, true) => "the traces that it held",
             (false, false) => "no trace",
         })
@@ -133,11 +140,15 @@ impl std::fmt::Display for Loss {
 pub(crate) const SHARED: usize = 3;
 pub(crate) const RECORDS: usize = 4;
 pub(crate) const HELD: usize = 5;
+/// That of the records and the triggers of sampled traces.
+pub(crate) const SAMPLED_RECORDS: usize = 8;
+/// The sections that are for the table of traces.
+pub(crate) const FOR_TABLE: [usize; 3] = [RECORDS, HELD, SAMPLED_RECORDS];
 /// What comes before the checksum in the names of each section's pages.
-const PREFIXES: [&str; SECTIONS] = ["", "", "", "", "r", "h", "", ""];
-/// The places of the sections of sampled traces, which are the last.
+const PREFIXES: [&str; SECTIONS] = ["", "", "", "", "r", "h", "s", "s", "t"];
+/// The places of the sections of the class sampled, which are the last.
 pub(crate) const SAMPLED: std::ops::Range<usize> = Section::SampledLate as usize..SECTIONS;
-pub(crate) const SECTIONS: usize = 8;
+pub(crate) const SECTIONS: usize = 9;
 
 // A header lists the sections of sampled traces only if it has any.
 serde_with::serde_conv!(
@@ -149,7 +160,7 @@ serde_with::serde_conv!(
     },
     |mut lists: Vec<Vec<u64>>| {
         lists.resize(if lists.len() == SAMPLED.start { SECTIONS } else { lists.len() }, Vec::new());
-        <[Vec<u64>; SECTIONS]>::try_from(lists).map_err(|_| "a part has six or eight sections")
+        <[Vec<u64>; SECTIONS]>::try_from(lists).map_err(|_| "a part has six or nine sections")
     }
 );
 
@@ -182,11 +193,11 @@ impl Header {
     /// The names and the checksums of the pages of these `sections`.
     pub fn pages_in(
         &self,
-        sections: std::ops::Range<usize>,
+        sections: impl IntoIterator<Item = usize>,
         window: WindowId,
         shard: Shard,
     ) -> Vec<(Path, u64)> {
-        let sections = self.pages.iter().enumerate().take(sections.end).skip(sections.start);
+        let sections = sections.into_iter().map(|section| (section, &self.pages[section]));
         let pages =
             sections.flat_map(|(section, sums)| sums.iter().map(move |&sum| (section, sum)));
         pages.map(|(section, sum)| (page_name(window, shard, section, sum), sum)).collect()
@@ -209,8 +220,15 @@ pub(crate) fn page_name(window: WindowId, shard: Shard, section: usize, checksum
 pub(crate) fn table_page(name: &Path) -> Option<(u32, usize, u64)> {
     let (part, page) = name.filename()?.strip_suffix(".page")?.split_once('.')?;
     let found = |section: usize| Some((section, page.strip_prefix(PREFIXES[section])?));
-    let (section, checksum) = found(RECORDS).or(found(HELD))?;
+    let (section, checksum) = FOR_TABLE.into_iter().find_map(found)?;
     Some((part.split_once('-')?.1.parse().ok()?, section, u64::from_str_radix(checksum, 16).ok()?))
+}
+
+/// Whether `name` is that of a page of sampled traces, or of their late records.
+pub(crate) fn is_of_sampled_traces(name: &Path) -> bool {
+    let page = name.filename().and_then(|it| it.strip_suffix(".page")?.split_once('.'));
+    page.is_some_and(|it| it.1.starts_with(PREFIXES[Section::Sampled as usize]))
+        && !is_of_later_section(name)
 }
 
 /// Whether the page called `name` is of a section that only a later release knows.
@@ -273,6 +291,8 @@ pub(crate) struct PartReader {
     pub part_doubts: Doubts,
     pub counts: OutputCounts,
     pub loss: Loss,
+    /// Its sampled traces were wanted, and retention has deleted them.
+    pub has_sampled_expired: bool,
 }
 
 impl PartReader {
@@ -298,7 +318,8 @@ impl PartReader {
         let (mut spool, mut pages) = (SpooledTempFile::new(SPOOL_BYTES), Vec::new());
         let page_count = header.pages.iter().flatten().count() as u64;
         let at_once = FETCHED_BYTES * page_count / header.pages_bytes.max(1);
-        for &section in sections.list() {
+        let mut has_sampled_expired = false;
+        'sections: for &section in sections.list() {
             let fetch = |checksum| async move {
                 get_page(
                     store,
@@ -310,7 +331,16 @@ impl PartReader {
             let mut fetched = stream::iter(header.pages[section as usize].clone())
                 .map(fetch)
                 .buffered(at_once.clamp(PAGES_AT_ONCE_MIN, PAGES_AT_ONCE_MAX) as usize);
-            while let Some(page) = fetched.try_next().await? {
+            while let Some(page) = fetched.next().await {
+                let page = match SAMPLED.contains(&(section as usize)) {
+                    true => store.unless_sampled_expired(plan.window, page).await?,
+                    false => Some(page?),
+                };
+                let Some(page) = page else {
+                    pages.retain(|&(section, _)| !SAMPLED.contains(&(section as usize)));
+                    has_sampled_expired = true;
+                    break 'sections;
+                };
                 let start = spool.stream_position()?;
                 spool.write_all(&page.bytes())?;
                 let name = page_name(plan.window, shard, section as usize, page.checksum());
@@ -337,6 +367,7 @@ impl PartReader {
             part_doubts,
             counts,
             loss,
+            has_sampled_expired,
         }))
     }
 
@@ -348,10 +379,14 @@ impl PartReader {
     ) -> Result<Option<Self>, StoreError> {
         let part = Self::open(store, plan, shard, Sections::Everything).await?;
         let header = part.as_ref().and_then(|part| part.own_object.header::<Header>());
-        for (name, checksum) in
-            header.unwrap_or_default().pages_in(RECORDS..HELD + 1, plan.window, shard)
-        {
+        let header = header.unwrap_or_default();
+        for (name, checksum) in header.pages_in([RECORDS, HELD], plan.window, shard) {
             get_page(store, &name, checksum).await?;
+        }
+        for (name, checksum) in header.pages_in([SAMPLED_RECORDS], plan.window, shard) {
+            store
+                .unless_sampled_expired(plan.window, get_page(store, &name, checksum).await)
+                .await?;
         }
         Ok(part)
     }

@@ -14,7 +14,7 @@ use object_store::path::Path;
 
 use crate::envelope::Envelope;
 use crate::names::{WINDOWS_PER_FOLDER, part_name, window_of};
-use crate::part::{HELD, PageHeader, RECORDS, table_page};
+use crate::part::{FOR_TABLE, HELD, PageHeader, SAMPLED_RECORDS, table_page};
 use crate::{Store, StoreError, StoredPlan};
 
 /// The records of one part, a page at a time.
@@ -109,8 +109,7 @@ impl Store {
         let damaged = |defect| StoreError::damaged(&part_name(window, shard), defect);
         let (header, _) =
             self.part_header(window, shard).await?.ok_or_else(|| damaged("missing"))?;
-        let pages =
-            header.ok_or_else(|| damaged("damaged"))?.pages_in(RECORDS..HELD + 1, window, shard);
+        let pages = header.ok_or_else(|| damaged("damaged"))?.pages_in(FOR_TABLE, window, shard);
         Ok(RecordPages { store: self, unread: pages.into_iter() })
     }
 
@@ -167,7 +166,16 @@ impl RecordPages<'_> {
 
     /// The next page.
     pub async fn next(&mut self) -> Result<Option<RecordPage>, StoreError> {
-        let Some((name, checksum)) = self.unread.next() else { return Ok(None) };
-        self.store.record_page(&name, checksum).await.map(Some)
+        for (name, checksum) in self.unread.by_ref() {
+            let page = self.store.record_page(&name, checksum).await;
+            let is_sampled = table_page(&name).is_some_and(|it| it.1 == SAMPLED_RECORDS);
+            let Some(window) = name.filename().and_then(window_of).filter(|_| is_sampled) else {
+                return page.map(Some);
+            };
+            if let Some(page) = self.store.unless_sampled_expired(window, page).await? {
+                return Ok(Some(page));
+            }
+        }
+        Ok(None)
     }
 }

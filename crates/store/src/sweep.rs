@@ -12,8 +12,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 
 use crate::names::{OWN_NAMES, WINDOWS, WINDOWS_PER_FOLDER, plan_name, window_object, window_of};
-use crate::part::{HELD, is_of_later_section, table_page};
-use crate::{LogOrigin, Store, StoreError};
+use crate::part::{HELD, SAMPLED_RECORDS, is_of_later_section, is_of_sampled_traces, table_page};
+use crate::{LogOrigin, SampledLowWatermark, Store, StoreError, SweptBelow};
 
 /// A sweep holds no more names than this. A bucket deletes them in four requests.
 const BATCH_MAX: usize = 4_000;
@@ -44,18 +44,58 @@ impl Store {
         let mut deleted = 0;
         for (first, windows) in self.folders().await?.range(..low_watermark.window) {
             let names = self.names_in(windows, WindowId(0)..low_watermark.window);
-            let mut batches = names.try_filter(|it| ready(is_expired(it))).try_chunks(BATCH_MAX);
-            while let Some(expired) = batches.try_next().await.map_err(|error| error.1)? {
-                let length = expired.len().div_ceil(self.deletions_at_once);
-                let shares =
-                    Vec::from_iter(expired.chunks(length).map(|it| self.delete_all(it.into())));
-                deleted += try_join_all(shares).await?.into_iter().sum::<usize>();
-            }
+            deleted += self.delete_those(names, is_expired).await?;
             if let Some(folder) = &self.folder
                 && first.0 + WINDOWS_PER_FOLDER <= records_from.0
             {
                 folder.remove(windows).await?;
             }
+        }
+        Ok(deleted)
+    }
+
+    /// Deletes the pages of the class sampled that lie below their `low_watermark`, but for the records from `records_from` on.
+    /// Returns how far they are deleted then.
+    pub async fn sweep_sampled(
+        &self,
+        low_watermark: SampledLowWatermark,
+        records_from: WindowId,
+    ) -> Result<SweptBelow, StoreError> {
+        let SweptBelow { traces, records } = low_watermark.swept;
+        let records_from = records_from.min(low_watermark.records_from);
+        let has_records = |name: &Path| table_page(name).is_some_and(|it| it.1 == SAMPLED_RECORDS);
+        Ok(SweptBelow {
+            traces: self.delete_in(traces..low_watermark.window, is_of_sampled_traces).await?,
+            records: self.delete_in(records..records_from, has_records).await?,
+        })
+    }
+
+    /// Deletes each object of `windows` that `is_expired`, and returns the later of the two ends of that range.
+    async fn delete_in(
+        &self,
+        Range { mut start, end }: Range<WindowId>,
+        is_expired: fn(&Path) -> bool,
+    ) -> Result<WindowId, StoreError> {
+        while start < end {
+            self.delete_those(self.names_from(start..end), is_expired).await?;
+            start = WindowId((start.0 + 1).next_multiple_of(WINDOWS_PER_FOLDER)).min(end);
+        }
+        Ok(start)
+    }
+
+    /// Deletes each of `names` that `is_expired`, and returns their number.
+    async fn delete_those(
+        &self,
+        names: BoxStream<'static, Result<Path, StoreError>>,
+        is_expired: impl Fn(&Path) -> bool,
+    ) -> Result<usize, StoreError> {
+        let mut batches = names.try_filter(|it| ready(is_expired(it))).try_chunks(BATCH_MAX);
+        let mut deleted = 0;
+        while let Some(expired) = batches.try_next().await.map_err(|error| error.1)? {
+            let length = expired.len().div_ceil(self.deletions_at_once);
+            let shares =
+                Vec::from_iter(expired.chunks(length).map(|it| self.delete_all(it.into())));
+            deleted += try_join_all(shares).await?.into_iter().sum::<usize>();
         }
         Ok(deleted)
     }

@@ -23,6 +23,9 @@ pub struct TableCheckpoint {
     pub postings_from: WindowId,
     /// The same for records and late spans.
     pub records_from: WindowId,
+    /// The same for the records of sampled traces.
+    #[serde(default)]
+    pub sampled_records_from: WindowId,
     /// The same for saved rows.
     pub rows_from: WindowId,
     /// The saved rows have all that any row needs of the blocks that entered before this time.

@@ -52,6 +52,7 @@ pub(crate) fn table_checkpoint(content: &[u8]) -> Option<crate::TableCheckpoint>
         saved_until: old.saved_until,
         postings_from: old.postings_from,
         records_from: old.records_from,
+        sampled_records_from: old.records_from,
         rows_from: old.rows_from,
         pulls_from: old.pulls_from,
         unknown_before: old.unknown_before,

@@ -31,6 +31,7 @@ fn block(number: u64) -> BlockEntry {
         indexed_at_millis: 0,
         ended_millis: 0,
         notices: Vec::new(),
+        triggered: Default::default(),
     };
     BlockEntry { indexed, first: Position(first), entered: Default::default() }
 }

@@ -13,6 +13,8 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::synopsis::Synopsis;
 use crate::traces;
 
+/// The number of the [encoding](crate::synopsis) of synopses.
+const ENCODING: u8 = 2;
 /// Around a change of the settings, calls with the old and the new ones alternate.
 const CACHED_MAX: usize = 4;
 
@@ -43,7 +45,10 @@ impl Analyser {
         let policies = analysis.policies.as_deref().map(Policies::from_stored).transpose();
         let new = Arc::new(Self {
             analysis: analysis.clone(),
-            hash: xxh3_64(&postcard::to_stdvec(analysis).expect("it is plain data")),
+            hash: xxh3_64(
+                &postcard::to_stdvec(&(ENCODING, &analysis.policies, &analysis.span_metrics))
+                    .expect("it is plain data"),
+            ),
             counter: analysis.span_metrics.as_ref().map(Counter::new),
             policies: policies.map_err(|_| DecodeError("list of policies"))?,
         });
@@ -69,8 +74,8 @@ impl SynopsisMaker for Analyser {
             _ => record.into(),
         };
         let tally = self.counter.as_ref().map(|it| it.count(&request).encode()).unwrap_or_default();
-        let traces =
+        let (traces, triggered) =
             self.policies().map(|it| traces::of_request(&request, it, secret)).unwrap_or_default();
-        Synopsis { request: id, tally: &tally, traces: traces.as_flattened() }.encode()
+        Synopsis { request: id, triggered, tally: &tally, traces: traces.as_flattened() }.encode()
     }
 }

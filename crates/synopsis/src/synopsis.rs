@@ -3,7 +3,7 @@
 //! A release that changes the encoding, or what goes into it, must change the hash of the settings too. Stored synopses
 //! are then passed over, and made again from their records.
 
-use etg_core::DecodeError;
+use etg_core::{DecodeError, Triggered};
 use etg_span::{RequestId, Secret};
 
 use crate::traces::TraceSynopsis;
@@ -13,6 +13,8 @@ use crate::traces::TraceSynopsis;
 pub struct Synopsis<'a> {
     /// The record's request.
     pub request: RequestId,
+    /// What the sampling policies will have assembled because of it.
+    pub triggered: Triggered,
     /// An encoded [`etg_metrics::Tally`] of its spans.
     pub tally: &'a [u8],
     /// Encoded [`TraceSynopsis`]es, sorted by shard.
@@ -28,7 +30,8 @@ impl<'a> Synopsis<'a> {
 
     pub(crate) fn encode(&self) -> Vec<u8> {
         let encoded = Vec::with_capacity(32 + self.tally.len() + self.traces.len());
-        let mut encoded = postcard::to_extend(&self.request, encoded).expect("it is plain data");
+        let mut encoded = postcard::to_extend(&(self.request, self.triggered), encoded)
+            .expect("it is plain data");
         for bytes in [self.tally, self.traces] {
             encoded = postcard::to_extend(&bytes.len(), encoded).expect("it is plain data");
             encoded.extend_from_slice(bytes);

@@ -1,7 +1,11 @@
 //! What a synopsis says of each trace in its record.
 
+use etg_core::Triggered;
 use etg_policy::{Evidence, Policies, Scanner};
 use etg_span::{Secret, TraceId, TraceKey};
+
+/// A guess at the size of a trace, for estimating what is [`Triggered`].
+const USUAL_TRACE_SPANS: u64 = 16;
 
 /// From the earliest start of some spans to their latest end, rounded outwards to milliseconds.
 ///
@@ -102,8 +106,12 @@ impl TraceSynopsis {
     }
 }
 
-/// The encoded traces of a `request` in protobuf, for [`Synopsis::traces`](crate::Synopsis::traces).
-pub(crate) fn of_request(request: &[u8], policies: &Policies, secret: Secret) -> Vec<Encoded> {
+/// The encoded traces of a `request` in protobuf, for [`Synopsis::traces`](crate::Synopsis::traces), and what they trigger.
+pub(crate) fn of_request(
+    request: &[u8],
+    policies: &Policies,
+    secret: Secret,
+) -> (Vec<Encoded>, Triggered) {
     let (mut traces, needs_times) = (Vec::<Encoded>::new(), policies.slow_from_millis().is_some());
     // Adds `more` to `trace`, if they are of one trace.
     let merge = |more: &mut Encoded, trace: &mut Encoded| {
@@ -114,8 +122,10 @@ pub(crate) fn of_request(request: &[u8], policies: &Policies, secret: Secret) ->
         }
         is_same
     };
+    let mut estimate = Estimate::default();
     Scanner::new(policies).request(request, |id, span, _| {
         let is_triggered = policies.is_triggered(id, &span);
+        estimate.add(&span, is_triggered.then(|| policies.is_triggered(id, &Evidence::default())));
         if is_triggered || needs_times {
             let mut new = encode(id, is_triggered, TimeRange::of(&span));
             if !traces.last_mut().is_some_and(|last| merge(&mut new, last)) {
@@ -128,5 +138,40 @@ pub(crate) fn of_request(request: &[u8], policies: &Policies, secret: Secret) ->
         TraceSynopsis::decode(it, secret).map_or(0, |it| it.key.0 as u32)
     });
     traces.dedup_by(merge);
-    traces
+    (traces, estimate.finish())
+}
+
+/// Estimates what one record adds to the traces that are assembled.
+///
+/// A trace that its ID triggers, as in a percentage, does so in every record that has a span of it. It is therefore counted by its
+/// root. Any other trigger is taken for the only one of a usual trace.
+#[derive(Default)]
+struct Estimate {
+    /// These count traces by their roots.
+    all: Triggered,
+    by_id: Triggered,
+    other_triggers: u64,
+}
+
+impl Estimate {
+    /// Takes in a `span`. If that is a trigger, `is_by_id` says whether every span of its trace is one.
+    #[inline]
+    fn add(&mut self, span: &Evidence, is_by_id: Option<bool>) {
+        let own = Triggered { traces: span.has_root.into(), spans: 1 };
+        self.all += own;
+        match is_by_id {
+            Some(true) => self.by_id += own,
+            Some(false) => self.other_triggers += 1,
+            None => {}
+        }
+    }
+
+    fn finish(self) -> Triggered {
+        let Self { all, by_id, other_triggers } = self;
+        let traces_max = all.traces.max(all.spans.div_ceil(USUAL_TRACE_SPANS));
+        Triggered {
+            traces: traces_max.min(by_id.traces + other_triggers),
+            spans: all.spans.min(by_id.spans + other_triggers * USUAL_TRACE_SPANS),
+        }
+    }
 }

@@ -159,6 +159,8 @@ pub struct Origin {
     pub forgotten_until_millis: u64,
     /// That plan's [`TablePlan::indexed_at_millis`].
     pub indexed_at_millis: u64,
+    /// That plan's [`TablePlan::shedding`].
+    pub shedding: etg_core::Shedding,
 }
 
 impl Origin {

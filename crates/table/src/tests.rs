@@ -302,7 +302,12 @@ fn no_span_began_before_a_lookback_that_goes_back_to_the_start_of_the_store() {
     let is_early = |from| {
         let table = TablePlan { looks_back_from: LogicalTime(from), ..TablePlan::default() };
         let needs = Needs::of(&table);
-        let origin = Origin { needs, forgotten_until_millis: 0, indexed_at_millis: 0 };
+        let origin = Origin {
+            shedding: Default::default(),
+            needs,
+            forgotten_until_millis: 0,
+            indexed_at_millis: 0,
+        };
         scene.row(&[]).began_before_lookback(&scene.window(), &origin, entered(2).end, 100)
     };
     assert_eq!([0, 1].map(is_early), [false, true]);
@@ -349,7 +354,12 @@ fn a_held_trace_is_shown_again_only_if_it_has_grown() {
 #[test]
 fn a_start_just_after_its_indexing_is_plausible() {
     let needs = Needs::of(&TablePlan::default());
-    let origin = Origin { needs, forgotten_until_millis: 0, indexed_at_millis: 100_000 };
+    let origin = Origin {
+        shedding: Default::default(),
+        needs,
+        forgotten_until_millis: 0,
+        indexed_at_millis: 100_000,
+    };
     assert!(origin.is_plausible_start(100_002) && !origin.is_plausible_start(110_000));
 }
 

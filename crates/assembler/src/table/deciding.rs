@@ -76,6 +76,7 @@ impl<'a> Table<'a> {
                 yield_now_and_then(&mut steps).await;
             }
         }
+        let counts = examiner.judge.as_ref().map(|it| it.counts()).unwrap_or_default();
         let demand = examiner
             .judge
             .take()
@@ -83,6 +84,7 @@ impl<'a> Table<'a> {
             .filter(|it| Some(it) != demand_before.as_ref());
         let changed_demand = examiner.last_judged.zip(demand);
         examiner.finish()?;
+        part.add_counts(counts);
         if let Some(demand) = changed_demand {
             self.record_demand(plan, demand, part).await?;
         }
@@ -232,7 +234,9 @@ impl<'a> Table<'a> {
             }
             Ok(ControlFlow::Continue(()))
         };
-        let index = (class.records(), table_of(plan).records_from..plan.window);
+        let from =
+            if class == Class::Error { plan.records_from() } else { plan.sampled_records_from() };
+        let index = (class.records(), from..plan.window);
         _ = self.indexes.find(self.assembler, index, &keys, take).await?;
         Ok(copies)
     }

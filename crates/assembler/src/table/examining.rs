@@ -166,7 +166,7 @@ impl<'p, 'a> Examiner<'p, 'a> {
                     doubts = expired;
                 }
                 let is_large = findings.is_large;
-                let verdict = self.verdict(spans, key, kept, is_large).await?;
+                let verdict = self.verdict(spans, key, (kept, origin), is_large).await?;
                 // A trace that may have lost spans in some other way does not show that they never come.
                 // Nor does a sampled one, or a policy could cut the holds of error traces short.
                 let is_telling = kept.row.class() == Class::Error
@@ -229,10 +229,14 @@ impl<'p, 'a> Examiner<'p, 'a> {
         &mut self,
         spans: &Spans,
         key: TraceKey,
-        kept: &Kept,
+        (kept, origin): (&Kept, &Origin),
         are_large: bool,
     ) -> Result<TraceNotes, SpillError> {
         let Some(judge) = &mut self.judge else { return Ok(TraceNotes::default()) };
+        let shedding = origin.shedding.max(self.window.table.shedding);
+        if kept.row.class() == Class::Sampled && !shedding.keeps(key) {
+            return Ok(TraceNotes::default());
+        }
         let mut sum = Evidence::default();
         let mut add = |span: Span| {
             let found = judge.evidence(span.context, span.bytes, &spans.arena)?;
@@ -249,7 +253,12 @@ impl<'p, 'a> Examiner<'p, 'a> {
             yield_now_and_then(&mut steps).await;
         }
         self.last_judged = Some(key);
-        Ok(judge.verdict(kept.row.id, &sum))
+        let notes = judge.verdict(kept.row.id, &sum);
+        Ok(if kept.row.class() == Class::Sampled {
+            judge.allow_for(shedding, notes)
+        } else {
+            notes
+        })
     }
 
     /// Writes the trace of `kept` and the record of that, or only a record if it is sampled and no policy keeps it.

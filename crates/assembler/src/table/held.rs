@@ -20,7 +20,7 @@ use etg_span::otlp::Facts;
 use etg_span::{Format, Rules, TraceId, TraceKey};
 use etg_store::{PartWriter, Store, StoreError};
 use etg_stream::{LogicalTime, Position, StreamId};
-use etg_table::{IndexKind, Pulled};
+use etg_table::{Class, IndexKind, Pulled};
 use serde::{Deserialize, Serialize};
 
 use super::indexes::{Additions, RowsSaved};
@@ -214,7 +214,13 @@ impl Table<'_> {
                     return Ok(());
                 }
                 let (pulled, spans) = (kept.row.pulled.clone(), encode_spans(spans, kept)?);
-                let row = SavedRow { identity, window: plan.window, gaps: gaps.0.len(), pulled };
+                let row = SavedRow {
+                    identity,
+                    window: plan.window,
+                    gaps: gaps.0.len(),
+                    pulled,
+                    class: kept.row.class(),
+                };
                 let element = additions.push(key, |value| row.encode(&spans, value));
                 is_page_full =
                     rows_saved.is_in_parts && part.push_record(IndexKind::Rows, key, element);
@@ -260,12 +266,13 @@ impl Table<'_> {
                 }
                 restored.insert(saved.identity.0, saved.window);
                 let fill = |rows: &mut Vec<Kept>| {
-                    // The stand-in for a lost plan admits an error later than that plan did. But with policies, an older copy
-                    // may be that of a sampled row, which was dropped or replaced.
+                    // The stand-in for a lost plan admits an error later than that plan did. But an older copy of a sampled row
+                    // is that of one which was dropped or replaced.
                     let (id, since) = saved.identity;
                     let is_it = |it: &&mut Kept| {
                         identity(it).is_some_and(|it| {
-                            it.0 == id && (it.1 == since || it.1 > since && !plan.may_sample())
+                            it.0 == id
+                                && (it.1 == since || it.1 > since && saved.class == Class::Error)
                         })
                     };
                     let Some(kept) = rows.iter_mut().find(is_it) else { return Ok(()) };

@@ -82,6 +82,13 @@ impl Holds {
         self.groups[&first_error].runs.clone()
     }
 
+    /// The same for all groups whose first error is in one of the sorted `blocks`.
+    pub fn runs_in(&self, blocks: &[BlockId]) -> Vec<Extent> {
+        let groups =
+            self.groups.iter().filter(|((_, block), _)| blocks.binary_search(block).is_ok());
+        groups.flat_map(|(_, group)| &group.runs).copied().collect()
+    }
+
     pub fn ids(&self, run: Extent) -> io::Result<Vec<TraceId>> {
         let mut bytes = Vec::new();
         self.ids.read(run, &mut bytes)?;

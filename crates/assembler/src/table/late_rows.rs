@@ -125,7 +125,7 @@ impl Table<'_> {
                 batch.push((block, list));
             }
             let mut lookup =
-                PastLookup::new(keys, windows.clone(), self.batch_length()).of_both_classes();
+                PastLookup::new(keys, windows.clone(), self.batch_length()).of_both_classes(plan);
             while let Some(pasts) = lookup.next(self.assembler, &self.indexes).await? {
                 self.add_late_rows(plan, pasts, &batch, is_old)?;
                 self.yield_if_busy().await;

@@ -172,6 +172,7 @@ impl<'a> Table<'a> {
 
             forgotten_until_millis: table.forgotten_until_millis,
             indexed_at_millis: table.indexed_at_millis,
+            shedding: table.shedding,
         };
         self.origins.entry(admitted_by.window).or_insert((origin, 0)).1 += 1;
         if size_of::<TraceId>() * self.unsearched.len() < self.assembler.limits.set_bytes {

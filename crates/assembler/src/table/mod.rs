@@ -213,7 +213,7 @@ impl<'a> Table<'a> {
         self.add_blocks(&listing);
         let owned = self.pass_owned(plan);
         stages.time("step_errors", self.add_errors(plan, &[listing])).await?;
-        stages.time("step_triggers", self.add_triggers(plan, &mut part)).await?;
+        stages.time("step_triggers", self.add_triggers(plan, &owned, &mut part)).await?;
         let hashes = stages.time("step_keys", self.add_keys(keys, plan.window)).await?;
         stages.time("step_late", self.make_late_rows(plan, &owned, screening)).await?;
         stages.time("step_pull", self.pull_owned(plan, &owned, spans)).await?;

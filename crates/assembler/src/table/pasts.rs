@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::ops::{ControlFlow, Range};
 
-use etg_core::WindowId;
+use etg_core::{Plan, WindowId};
 use etg_rpc::protocol::CallError;
 use etg_span::{TraceId, TraceKey};
 use etg_table::{Class, IndexKind, Past, Record};
@@ -27,18 +27,32 @@ pub struct PastLookup {
     is_dense: bool,
     /// The records of the first of these count, unless those have not released the trace and those of a later one exist.
     classes: &'static [Class],
+    /// The records of sampled traces count only from this window on.
+    sampled_from: WindowId,
 }
 
 impl PastLookup {
     pub fn new(mut keys: Vec<TraceKey>, windows: Range<WindowId>, batch_length: usize) -> Self {
         keys.sort();
         keys.dedup();
-        Self { keys, windows, batch_length, done: 0, is_dense: false, classes: &[Class::Error] }
+        Self {
+            keys,
+            windows,
+            batch_length,
+            done: 0,
+            is_dense: false,
+            classes: &[Class::Error],
+            sampled_from: WindowId(0),
+        }
     }
 
     /// Also finds the pasts of sampled traces, unless they have been released as error traces since.
-    pub fn of_both_classes(self) -> Self {
-        Self { classes: &[Class::Error, Class::Sampled], ..self }
+    pub fn of_both_classes(self, plan: &Plan) -> Self {
+        Self {
+            classes: &[Class::Error, Class::Sampled],
+            sampled_from: plan.sampled_records_from(),
+            ..self
+        }
     }
 
     /// Finds only those.
@@ -73,7 +87,8 @@ impl PastLookup {
                         false => Ok(ControlFlow::Continue(())),
                     }
                 };
-                let index = (class.records(), self.windows.clone());
+                let from = if class == Class::Sampled { self.sampled_from } else { WindowId(0) };
+                let index = (class.records(), self.windows.start.max(from)..self.windows.end);
                 if indexes.find(assembler, index, keys, take).await?.is_break() {
                     self.is_dense = true;
                     continue 'batches;

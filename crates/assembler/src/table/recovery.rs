@@ -409,6 +409,11 @@ impl Indexes {
             plan.may_sample() && checkpoints().any(|it| it.rows_from > pending_from);
         let records_from = from(has_records, table_of(plan).records_from);
         let records_from =
+            match checkpoints().any(|it| it.sampled_records_from > plan.sampled_records_from()) {
+                true => records_from.min(plan.sampled_records_from()),
+                false => records_from,
+            };
+        let records_from =
             if lacks_triggers { records_from.min(pending_from) } else { records_from };
         (from(has_postings, plan.first_plan_needed), records_from)
     }

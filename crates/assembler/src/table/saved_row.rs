@@ -7,7 +7,7 @@
 //! An element of version 10 begins with the number of its trace ID's digits instead, which is never 0.
 
 use etg_core::{DecodeError, WindowId, growable};
-use etg_table::{IndexKind, Pulled, v10};
+use etg_table::{Class, IndexKind, Pulled, v10};
 use serde::{Deserialize, Serialize};
 
 /// The digits and the value of a trace's ID, and the window that made its row.
@@ -24,6 +24,9 @@ pub struct SavedRow {
     pub gaps: usize,
     #[serde(with = "growable")]
     pub pulled: Pulled,
+    /// A trace can have a sampled row first, and then one for an error.
+    #[serde(default)]
+    pub class: Class,
 }
 growable!(SavedRow);
 
@@ -51,6 +54,6 @@ impl SavedRow {
     fn take_v10(value: &[u8]) -> Option<(Self, &[u8])> {
         let ((identity, window, gaps), rest) = postcard::take_from_bytes(value).ok()?;
         let (pulled, rest) = v10::take_pulled(rest)?;
-        Some((Self { identity, window, gaps, pulled }, rest))
+        Some((Self { identity, window, gaps, pulled, class: Class::Error }, rest))
     }
 }

@@ -84,6 +84,10 @@ impl Saver<'_> {
                 .unwrap_or(self.earlier.first_plan_needed)
                 .max(postings_from),
             records_from: table_of(self.earlier).records_from.max(previous.records_from),
+            sampled_records_from: self
+                .earlier
+                .sampled_records_from()
+                .max(previous.sampled_records_from),
             rows_from: table_of(self.earlier).pending_from.max(previous.rows_from),
             pulls_from: pulls_from.unwrap_or_default().max(previous.pulls_from),
             unknown_before,
@@ -279,9 +283,8 @@ fn is_stored(file: &File) -> bool {
 fn kept_from(checkpoint: &TableCheckpoint, kind: IndexKind) -> WindowId {
     match kind {
         IndexKind::Postings => checkpoint.postings_from,
-        IndexKind::Records | IndexKind::LateSpans | IndexKind::SampledRecords => {
-            checkpoint.records_from
-        }
+        IndexKind::Records | IndexKind::LateSpans => checkpoint.records_from,
+        IndexKind::SampledRecords => checkpoint.sampled_records_from,
         IndexKind::Rows | IndexKind::Triggers | IndexKind::Demand => checkpoint.rows_from,
     }
 }

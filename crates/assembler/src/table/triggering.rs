@@ -17,7 +17,7 @@ use etg_span::TraceId;
 use etg_store::PartWriter;
 use etg_stream::LogicalTime;
 use etg_synopsis::Analyser;
-use etg_table::{BlockId, Class, IndexKind, Row, Trigger};
+use etg_table::{BlockId, Class, IndexKind, Record, Row, Trigger};
 use futures::TryStreamExt;
 
 use super::indexes::Additions;
@@ -55,10 +55,11 @@ impl TriggerSink<Entered> for RowMaker<'_, '_> {
 }
 
 impl<'a> Table<'a> {
-    /// Makes rows for the triggers that the window of `plan` admits.
+    /// Makes rows for the triggers that the window of `plan` admits, and sheds rows whose first trigger is in the `owned` blocks.
     pub(super) async fn add_triggers(
         &mut self,
         plan: &Plan,
+        owned: &[BlockId],
         part: &mut PartWriter<'a>,
     ) -> Result<(), CallError> {
         if !plan.may_sample() {
@@ -74,7 +75,7 @@ impl<'a> Table<'a> {
         times.arena.set_memory(self.times_bytes());
         let mut maker = RowMaker { table: self, plan, waiting: Vec::new() };
         while let Some(listing) = listings.try_next().await? {
-            let Some(search) = maker.table.search_of(&fetcher, &listing) else { continue };
+            let Some(search) = maker.table.search_of(plan, &fetcher, &listing) else { continue };
             let own = search.list(&mut times.arena, &mut maker).await?;
             // They are noted first, or forgetting older times could take them along.
             times.insert(&listing, own.clone());
@@ -95,7 +96,24 @@ impl<'a> Table<'a> {
         times.forget_before(plan.first_plan_needed);
         self.recent_times = Some(times);
         self.make_sampled_rows(plan, waiting).await?;
+        self.find_shed_rows(plan, owned).await?;
         self.record_triggers(plan, part).await
+    }
+
+    /// Notes each row that the window of `plan` may shed, among those whose first trigger is in the `owned` blocks.
+    async fn find_shed_rows(&mut self, plan: &Plan, owned: &[BlockId]) -> Result<(), SpillError> {
+        let shedding = table_of(plan).shedding;
+        if shedding.is_none() {
+            return Ok(());
+        }
+        for run in self.holds.runs_in(owned) {
+            for id in self.holds.ids(run)? {
+                if !shedding.keeps(id.key(self.secret)) {
+                    self.triggered.push(SortKey::of_evidence(id, Default::default()), &[]).await?;
+                }
+            }
+        }
+        Ok(())
     }
 
     /// The memory for the recent times. It is taken from that for spans.
@@ -103,9 +121,10 @@ impl<'a> Table<'a> {
         self.share(self.assembler.limits.table_bytes) / 8
     }
 
-    /// The search of the blocks of `listing`, unless it has no blocks or no policies.
+    /// The search of the blocks of `listing` in the window of `plan`, unless it has no blocks or no policies.
     fn search_of<'s>(
         &self,
+        plan: &Plan,
         fetcher: &'s Fetcher<'s>,
         listing: &'s Listing,
     ) -> Option<TriggerSearch<'s, Entered>> {
@@ -120,6 +139,7 @@ impl<'a> Table<'a> {
             fetcher,
             settings,
             shard,
+            shedding: table_of(plan).shedding,
             targets,
         })
     }
@@ -146,7 +166,7 @@ impl<'a> Table<'a> {
         for window in (plan.first_plan_needed.0..listing.plan.window.0).rev().map(WindowId) {
             if !times.listed.contains_key(&window) {
                 let listing = self.assembler.plans.outline(window).await?;
-                let search = self.search_of(fetcher, &listing);
+                let search = self.search_of(plan, fetcher, &listing);
                 let extents = match search {
                     _ if !ListedTimes::new(&listing, Vec::new()).counts(from, plan) => break,
                     Some(search) => search.list(&mut times.arena, &mut Ignored).await?,
@@ -201,7 +221,7 @@ impl<'a> Table<'a> {
             }
         }
         let (keys, from) = (Vec::from_iter(new.iter().map(|it| it.0)), table_of(plan).records_from);
-        let mut lookup = PastLookup::new(keys, from..plan.window, usize::MAX).of_both_classes();
+        let mut lookup = PastLookup::new(keys, from..plan.window, usize::MAX).of_both_classes(plan);
         let (pasts, mut restored) =
             (lookup.next(self.assembler, &self.indexes).await?.unwrap_or_default(), Vec::new());
         for (key, id, trigger) in new {
@@ -261,8 +281,8 @@ impl<'a> Table<'a> {
         Ok(change.is_some())
     }
 
-    /// Records the first trigger of each row for which the window of `plan` has found that. They are in the order of the
-    /// IDs, as the digest of `part` covers them.
+    /// Records the first trigger of each row for which the window of `plan` has found that, and drops the rows that it sheds.
+    /// They are in the order of the IDs, as the digest of `part` covers them.
     async fn record_triggers(
         &mut self,
         plan: &Plan,
@@ -272,25 +292,37 @@ impl<'a> Table<'a> {
             &mut self.triggered,
             Sorter::new(self.assembler.limits.sort_bytes / 2),
         );
-        let (mut sorted, mut additions, mut last) =
-            (triggered.sorted().await?, Additions::default(), None);
+        let (mut sorted, mut last) = (triggered.sorted().await?, None);
+        let mut recorded =
+            [IndexKind::Triggers, IndexKind::SampledRecords].map(|it| (it, Additions::default()));
         while let Some(id) = sorted.next()?.map(|(key, _)| key.trace_id()) {
+            self.yield_if_busy().await;
             let key = id.key(self.secret);
             let trigger = self
                 .rows
                 .with(key, id, |it| it.row.trigger(plan.window))
                 .map_err(SpillError::from)?;
-            if let Some(trigger) = trigger.flatten().filter(|_| last.replace(id) != Some(id)) {
-                let encoded = additions.push(key, |value| IndexKind::encode(&trigger, value));
-                if part.push_record(IndexKind::Triggers, key, encoded) {
-                    self.assembler.watchdog.during(part.flush_pages()).await?;
-                }
+            let Some(trigger) = trigger.flatten().filter(|_| last.replace(id) != Some(id)) else {
+                continue;
+            };
+            let is_shed = !table_of(plan).shedding.keeps(key);
+            let (kind, additions) = &mut recorded[usize::from(is_shed)];
+            let encoded = additions.push(key, |value| match is_shed {
+                true => IndexKind::encode(&Record::dropped(id, plan.window), value),
+                false => IndexKind::encode(&trigger, value),
+            });
+            if part.push_record(*kind, key, encoded) {
+                self.assembler.watchdog.during(part.flush_pages()).await?;
             }
             if additions.bytes() > self.assembler.limits.set_bytes / 2 {
-                self.indexes.add(IndexKind::Triggers, plan.window, &mut additions)?;
+                self.indexes.add(*kind, plan.window, additions)?;
             }
-            self.yield_if_busy().await;
+            if is_shed && let Some(kept) = self.rows.remove(key, id).map_err(SpillError::from)? {
+                self.forget_pending(kept.row.as_pending().expect("it has a trigger"));
+            }
         }
-        Ok(self.indexes.add(IndexKind::Triggers, plan.window, &mut additions)?)
+        Ok(recorded
+            .iter_mut()
+            .try_for_each(|(kind, it)| self.indexes.add(*kind, plan.window, it))?)
     }
 }

@@ -189,6 +189,7 @@ impl PartMaker<'_, '_> {
         if is_open {
             self.part.end_trace();
         }
+        self.part.add_counts(judge.counts());
         drop((spans, facts));
         self.sorters.spans.clear();
         self.sorters.errors.clear();
@@ -209,6 +210,7 @@ impl PartMaker<'_, '_> {
             fetcher: &puller.fetcher,
             settings: &plan.settings,
             shard: (0, 1),
+            shedding: Default::default(),
             targets,
         };
         let times = search.list(&mut arena, &mut sink).await?;

@@ -1,6 +1,7 @@
 //! Answers the calls of span metrics and sampling policies, from the synopses of records.
 
-use etg_core::DecodeError;
+use etg_core::{DecodeError, Triggered};
+use etg_index::BlockIndex;
 use etg_metrics::Tally;
 use etg_policy::Evidence;
 use etg_rpc::protocol::{Answer, CallError, Counted, ListTriggers, Place, Synopses, Triggers};
@@ -10,6 +11,14 @@ use tokio::time::Instant;
 use super::Collector;
 
 impl Collector {
+    /// What the sampling policies will have assembled because of the block with this `index`.
+    pub(super) fn triggered_in(index: &BlockIndex) -> Triggered {
+        let mut sum = Triggered::default();
+        let synopses = index.synopses(&(0..u32::MAX)).flat_map(|it| Synopsis::decode(it.1));
+        synopses.for_each(|it| sum += it.triggered);
+        sum
+    }
+
     /// Shows `take` each of the `wanted` synopses, for as long as the size that it returns fits a reply. Returns where to
     /// go on, unless that was all.
     async fn visit_synopses(
@@ -53,7 +62,8 @@ impl Collector {
     }
 
     pub(super) async fn list_triggers(&self, list: ListTriggers) -> Result<Answer, CallError> {
-        let (ListTriggers { synopses, shard, slow }, secret) = (list, self.reader.secret());
+        let (ListTriggers { synopses, shard, slow, shedding }, secret) =
+            (list, self.reader.secret());
         let analyser = Analyser::of(&synopses.analysis)?;
         let policies = analyser.policies().ok_or(DecodeError("request"))?;
         let wants_times = slow.is_empty() && policies.slow_from_millis().is_some();
@@ -65,7 +75,7 @@ impl Collector {
                     Ok(at) => policies.is_triggered(id, &Evidence::lasting(slow[at].1)),
                     Err(_) => trace.is_triggered && slow.is_empty(),
                 };
-                if is_triggered {
+                if is_triggered && shedding.keeps(trace.key) {
                     traces.push((place.slice, id));
                     keys.push(trace.key.fingerprint());
                 }

@@ -52,6 +52,7 @@ impl From<BlockEntry> for crate::BlockEntry {
             indexed_at_millis: old.indexed_at_millis,
             ended_millis: old.ended_millis,
             notices: Vec::new(),
+            triggered: Default::default(),
         };
         Self { indexed, first: old.first, entered: old.entered }
     }

@@ -14,10 +14,17 @@ pub struct RetentionFlags {
     /// [default: keep all]
     #[arg(long, value_name = "TIME", value_parser = age)]
     retain: Option<Duration>,
-    /// Delete the oldest traces when the store is larger than this, as in 100GB [default: keep all, but
-    /// 500MB for `etg up` without --store]
+    /// Delete the oldest traces when the store is larger than this without its sampled traces, as in 100GB
+    /// [default: keep all, but 500MB for `etg up` without --store]
     #[arg(long, value_name = "SIZE", value_parser = bytes)]
     retain_size: Option<u64>,
+    /// Delete sampled traces after this long. They never outlast the error traces of their time [default: as --retain]
+    #[arg(long, value_name = "TIME", value_parser = age)]
+    retain_sampled: Option<Duration>,
+    /// Delete the oldest sampled traces when they take more than this, which comes on top of --retain-size
+    /// [default: as --retain-size]
+    #[arg(long, value_name = "SIZE", value_parser = bytes)]
+    retain_sampled_size: Option<u64>,
 }
 
 /// Parses an age. Zero is rejected, because a user might mean "no limit" by it.
@@ -36,10 +43,16 @@ impl RetentionFlags {
     pub fn resolve(&self) -> Retention {
         // Checking once per second for each 100 MB lets a busy store overshoot by only a few
         // percent.
-        let by_size = self.retain_size.map(|bytes| Duration::from_secs(bytes / 100_000_000));
-        let intervals = [self.retain.map(|age| age / 32), by_size].into_iter().flatten();
-        let interval = intervals.fold(INTERVAL_MAX, Duration::min).max(INTERVAL_MIN);
-        Retention { age: self.retain, bytes: self.retain_size, interval }
+        let sizes = [self.retain_size, self.retain_sampled_size].into_iter().flatten();
+        let by_size = sizes.map(|bytes| Duration::from_secs(bytes / 100_000_000));
+        let by_age = [self.retain, self.retain_sampled].into_iter().flatten().map(|age| age / 32);
+        Retention {
+            age: self.retain,
+            bytes: self.retain_size,
+            sampled_age: self.retain_sampled,
+            sampled_bytes: self.retain_sampled_size.or(self.retain_size),
+            interval: by_age.chain(by_size).fold(INTERVAL_MAX, Duration::min).max(INTERVAL_MIN),
+        }
     }
 
     /// Sets `--retain-size`, unless it was given.
@@ -49,9 +62,16 @@ impl RetentionFlags {
 
     /// The same flags, for an assembler's command line.
     pub fn words(&self) -> Vec<String> {
-        let age = self.retain.map(|age| format!("--retain={}ms", age.as_millis()));
-        age.into_iter()
-            .chain(self.retain_size.map(|size| format!("--retain-size={size}")))
-            .collect()
+        let classes = [
+            ("retain", self.retain, self.retain_size),
+            ("retain-sampled", self.retain_sampled, self.retain_sampled_size),
+        ];
+        let words = classes.into_iter().flat_map(|(flag, age, size)| {
+            [
+                age.map(|age| format!("--{flag}={}ms", age.as_millis())),
+                size.map(|size| format!("--{flag}-size={size}")),
+            ]
+        });
+        words.flatten().collect()
     }
 }

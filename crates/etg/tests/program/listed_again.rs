@@ -286,7 +286,17 @@ fn lines_that_are_listed_again_are_not_output_twice_and_a_late_one_is() {
 
 #[test]
 fn a_held_trace_whose_error_a_short_log_has_dropped_is_not_lost_with_its_plan() {
-    let (world, sender, flags) = (World::new(0), Sender::new(), format!("{LONG} --log-size 6MB"));
+    lose_the_plan_of_a_saved_row("");
+}
+
+#[test]
+fn nor_is_that_held_trace_lost_in_a_store_with_policies() {
+    lose_the_plan_of_a_saved_row("--keep-percent 1");
+}
+
+fn lose_the_plan_of_a_saved_row(policies: &str) {
+    let (world, sender, flags) =
+        (World::new(0), Sender::new(), format!("{LONG} --log-size 6MB {policies}"));
     let mut up = world.up_receiving(&sender, &flags);
     sender.send(&timeout(9, "seats"));
     let mut markers = 1000..;

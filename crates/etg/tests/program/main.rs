@@ -25,6 +25,7 @@ mod large_resources;
 mod lines;
 mod listed_again;
 mod live;
+mod lookback;
 mod machines;
 mod memory;
 mod memory_receiving;

@@ -6,6 +6,7 @@ use std::fs;
 use etg_reference::Traffic;
 use etg_span::Format::OtlpProto;
 use rustix::process::Signal;
+use serde_json::json;
 
 use crate::capture::Capture;
 use crate::harness::{Sender, World};
@@ -93,6 +94,85 @@ fn policies_from_a_file_apply_after_a_reconfiguration_and_through_kills() {
     });
     assert!(!output(&world, "sampled").is_empty());
     world.etg("reconfigure --store store --policies none").succeeds();
+}
+
+/// A request in JSON with one span of 20 kB, which do not compress.
+fn bulky(trace: u64, status: u8) -> String {
+    let name = String::from_iter(std::iter::repeat_with(fastrand::alphanumeric).take(20_000));
+    let span = json!({"traceId": format!("{trace:032x}"), "spanId": format!("{trace:016x}"), "name": name, "status": {"code": status}});
+    format!("{}\n", json!({"resourceSpans": [{"scopeSpans": [{"spans": [span]}]}]}))
+}
+
+#[test]
+fn sampled_traces_push_no_error_trace_out_and_that_stays_repairable() {
+    let world = World::new(1);
+    let flags = "--input otlp-json --reach-time 300ms --lookback 1s --hold 0s --keep-percent 100";
+    let mut up = world
+        .up_live(&format!("{flags} --collectors 1 --retain-size 8MB --retain-sampled-size 1MB"));
+    world.append(0, bulky(1, 2));
+    let (mut sent, mut first_pages) = (0, Vec::new());
+    while sent < 800 || first_pages.iter().any(|it: &std::path::PathBuf| it.exists()) {
+        (sent..sent + 100).for_each(|trace| world.append(0, bulky(2 + trace, 0)));
+        sent += 100;
+        world.await_status("the traces", |it| it["counts"]["sampled_traces"] == sent);
+        if first_pages.is_empty() {
+            first_pages = world.stored("page");
+            first_pages.retain(|it| !it.file_name().unwrap().to_str().unwrap().contains(".r"));
+        }
+    }
+    world.end_streams();
+    up.succeeds();
+    let sampled = output(&world, "sampled");
+    assert!(!sampled.contains_key(&2) && output(&world, "error") == [(1, 1)].into());
+
+    world.stored("part").iter().for_each(|part| fs::remove_file(part).unwrap());
+    world.etg("repair --streams streams --store store").succeeds();
+    assert!(output(&world, "sampled") == sampled && output(&world, "error") == [(1, 1)].into());
+}
+
+#[test]
+fn a_lost_page_of_sampled_traces_costs_no_error_trace() {
+    let world = World::new(1);
+    world.append(0, bulky(1, 2) + &bulky(2, 0));
+    world.up("--input otlp-json --reach-time 1s --keep-percent 100 --assemblers 1").succeeds();
+    let is_sampled =
+        |it: &std::path::PathBuf| it.file_name().unwrap().to_str().unwrap().contains(".s");
+    fs::remove_file(world.stored("page").into_iter().find(is_sampled).unwrap()).unwrap();
+    world.etg("cat --store store --class sampled").fails();
+    world.truncate(0, 0);
+    world.etg("accept-gap --streams streams --store store --yes").succeeds();
+    assert_eq!(output(&world, "all"), [(1, 1)].into());
+}
+
+#[test]
+fn the_status_counts_what_each_rule_and_each_policy_matches() {
+    let request = |trace: u32, code: u32, status: u8| {
+        let attributes = json!([{"key": "code", "value": {"intValue": code}}]);
+        let span = json!({"traceId": format!("{trace:032x}"), "spanId": format!("{code:016x}"), "attributes": attributes, "status": {"code": status}});
+        format!("{}\n", json!({"resourceSpans": [{"scopeSpans": [{"spans": [span]}]}]}))
+    };
+    let (world, flags) = (World::new(1), "--input otlp-json --reach-time 300ms --hold 0s");
+    let rules = "--error-rule code=7 --error-rule code>=500";
+    let mut up =
+        world.up_live(&format!("{flags} {rules} --keep-slower-than 1h --keep-percent 100"));
+    world.append(
+        0,
+        [request(1, 500, 0), request(1, 503, 0), request(2, 200, 2), request(3, 200, 0)].concat(),
+    );
+    let counted = |name, traces| json!({"name": name, "traces": traces});
+    let mut expected = json!({
+        "error_rules": [counted("code=7", 0), counted("code>=500", 1)],
+        "policies": [counted("keep-slower-than", 0), counted("keep-percent", 3)],
+    });
+    world.await_status("the matches", |it| it["matches"] == expected);
+    assert!(world.status_text().contains("keep-percent (3 traces)"));
+
+    world.etg("reconfigure --store store --keep-slower-than off").succeeds();
+    world.append(0, request(4, 200, 0));
+    world.end_streams();
+    up.succeeds();
+    expected["policies"] = json!([counted("keep-percent", 1)]);
+    assert_eq!(world.json("status")["matches"], expected);
 }
 
 #[test]

@@ -48,6 +48,7 @@ fn block_with((second, slot, notice): (u64, u32, Notice)) -> BlockEntry {
     let (errors, malformed, indexed_by, indexed_at_millis, ended_millis) = Default::default();
     let notices = vec![notice];
     let indexed = IndexedBlock {
+        triggered: Default::default(),
         block,
         errors,
         malformed,

@@ -231,6 +231,7 @@ impl World {
             indexed_at_millis,
             ended_millis,
             notices: Vec::new(),
+            triggered: Default::default(),
         };
         IndexOutcome::Block(block, if end == until.offset { Stop::IntervalEnd } else { Stop::Full })
     }

@@ -1,5 +1,7 @@
 //! Turns span metrics or sampling on in a scenario of any kind and twist. Each trillion seeds stand for one way of doing so.
 
+use std::time::Duration;
+
 use etg_core::SpanMetrics;
 use etg_span::Format;
 
@@ -10,6 +12,9 @@ pub const COUNTING: u64 = 1_000_000_000_000;
 
 /// This turns sampling policies on too. The checker knows those that are called `slow` and `share`.
 pub const SAMPLING: u64 = 2 * COUNTING;
+
+/// With this, sampled traces are also deleted as soon as they can be.
+const EXPIRING: u64 = 3 * COUNTING;
 
 /// The stored form of a `list` of policies in YAML.
 pub fn stored_policies(list: &[&str]) -> String {
@@ -34,5 +39,10 @@ pub fn apply(seed: u64, scenario: &mut Scenario) {
         let has_limit = seed.is_multiple_of(5) && scenario.world.bounds.reach.millis.is_some();
         scenario.layout.analysis.policies =
             Some(stored_policies(&[&slow[..], &share, limited][..2 + usize::from(has_limit)]));
+    }
+    if seed >= EXPIRING {
+        let retention = &mut scenario.layout.retention;
+        retention.sampled_age = Some(Duration::from_millis(1));
+        retention.interval = retention.interval.max(Duration::from_millis(400));
     }
 }

@@ -1,6 +1,6 @@
 //! Sampling policies, with a reach of 5 s.
 
-use etg_sim::{Fault, Host, Record, Role, Script, SdkSpan, stored_policies};
+use etg_sim::{Fault, Host, Record, Role, Script, SdkSpan, seconds, stored_policies};
 
 const SLOW: &str = "{name: slow, type: latency, latency: {threshold_ms: 2000}}";
 const ALL: &str = "{name: all, type: always_sample}";
@@ -89,4 +89,75 @@ fn a_rate_limit_holds_through_a_restart() {
     let kept =
         with_all_restarted(script.sdk_trace(&[at(60.0)]).true_clocks(), 15.0).check().sampled.len();
     assert!((200..400).contains(&kept), "{kept} in 30 s");
+}
+
+/// The first span is within the lookback of the trigger, and not within that of the error.
+#[test]
+fn an_error_does_not_get_the_saved_spans_of_the_sampled_row_that_it_has_replaced() {
+    let mut spans = vec![at(1.0), at(19.0).child_of(0).lasts(3.0)];
+    spans.extend([22.0, 25.0, 28.0, 31.0, 34.0].map(|it| at(it).child_of(0)));
+    spans.push(at(35.0).child_of(0).failed());
+    let script =
+        sampling(&[SLOW]).lookback_seconds(20.0).hold_seconds(10.0).sdk_trace(&spans).true_clocks();
+    // A row that stays pending keeps the saved rows of its time from being deleted.
+    let other = [18.0, 21.0, 24.0, 27.0, 30.0, 33.0, 36.0].map(|it| at(it).lasts(3.0));
+    let script = script.sdk_trace(&other);
+    assert_eq!(with_all_restarted(script.clone(), 36.0).check().output, script.check().output);
+}
+
+/// The second row of the trace may be held for a lookback from its own trigger, and so gets all spans.
+#[test]
+fn a_takeover_does_not_give_a_row_the_trigger_of_one_that_was_dropped() {
+    let several = "{name: several, type: span_count, span_count: {min_spans: 2}}";
+    let growing = |from: u32| Vec::from_iter((0..5).map(|n| at(f64::from(from + 3 * n))));
+    let script =
+        sampling(&[several]).lookback_seconds(20.0).hold_seconds(10.0).sdk_trace(&growing(1));
+    let script = (0..8).fold(script, |it, _| it.sdk_trace(&[vec![at(2.0)], growing(12)].concat()));
+    // Batches of three rows make the takeover meet some later triggers first.
+    let script = script.layout(|it| it.assemblers.iter_mut().for_each(|it| it.set_bytes = 800));
+    let record = with_all_restarted(script.sdk_trace(&[at(60.0)]).true_clocks(), 14.0).check();
+    assert_eq!(sampled(&record), [vec![(false, 5)], vec![(false, 6); 8]].concat());
+}
+
+#[test]
+fn sampled_traces_expire_alone_and_still_come_once() {
+    let script = sampling(&[ALL]).lookback_seconds(10.0).hold_seconds(5.0);
+    let script = (1..60).map(f64::from).fold(script, |script, time| {
+        script.sdk_trace(&[at(time), at(time + 3.0).child_of(0)]).sdk_trace(&[at(time).failed()])
+    });
+    let script = script.true_clocks().layout(|it| {
+        (it.retention.sampled_age, it.retention.interval) = (Some(seconds(1.0)), seconds(0.5));
+    });
+    let record = with_all_restarted(script, 45.0).check();
+    assert_eq!(sampled(&record), [(false, 2); 59]);
+    assert!(record.deletions.sampled_objects > 100 && record.deletions.objects == 0);
+}
+
+/// So many healthy traces a second for 30 s, on a cluster that is assured of doing 40.
+fn beside_errors(healthy_per_second: u32) -> Script {
+    let script = sampling(&[ALL]).layout(|it| {
+        (it.pace.shard_spans_per_second, it.pace.shed_min) = (150, Default::default());
+    });
+    let times =
+        (0..30 * healthy_per_second).map(|n| 1.0 + f64::from(n * 5 / healthy_per_second) / 5.0);
+    let script = times.fold(script, |it, time| it.sdk_trace(&[at(time)]));
+    (1..40).fold(script, |it, time| it.sdk_trace(&[at(time.into()).failed()])).true_clocks()
+}
+
+#[test]
+fn policies_that_ask_for_too_much_are_shed_and_that_is_counted() {
+    let Record { counts, .. } = with_all_restarted(beside_errors(150), 20.0).check();
+    assert_eq!(counts.traces, 39);
+    assert!((1_000..2_200).contains(&counts.sampled_traces), "{counts:?}");
+    assert!((4_000..5_000).contains(&(counts.sampled_traces + counts.shed_traces)), "{counts:?}");
+}
+
+#[test]
+fn a_backlog_sheds_nothing() {
+    let hosts = [Host::Assembler(0), Host::Assembler(1)];
+    let script = hosts
+        .into_iter()
+        .fold(beside_errors(30), |it, host| it.fault(3.0..25.0, Fault::Crash(host)));
+    let Record { counts, .. } = script.check();
+    assert_eq!((counts.sampled_traces, counts.shed_traces, counts.by_policy.0[0]), (900, 0, 939));
 }

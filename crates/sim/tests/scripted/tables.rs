@@ -213,7 +213,12 @@ fn a_takeover_comes_before_the_new_shards_have_a_checkpoint() {
 /// With retention, the files of the shards before are all that is left of the released traces.
 #[test]
 fn the_number_of_assemblers_changes_again_before_the_new_shards_are_saved() {
-    let retention = Retention { age: Some(seconds(0.001)), bytes: None, interval: seconds(0.05) };
+    let retention = Retention {
+        age: Some(seconds(0.001)),
+        bytes: None,
+        interval: seconds(0.05),
+        ..Default::default()
+    };
     let script = with_traces(store(4).lookback_seconds(30.0), 1..20);
     let script = script.layout(|layout| layout.retention = retention);
     let slow = StoreSlow((0..4).map(Assembler).collect(), seconds(0.15));
@@ -236,7 +241,12 @@ fn new_shards_do_without_the_damaged_files_of_the_old() {
 
 #[test]
 fn retention_keeps_the_parts_whose_records_are_not_saved() {
-    let retention = Retention { age: Some(seconds(0.001)), bytes: None, interval: seconds(0.05) };
+    let retention = Retention {
+        age: Some(seconds(0.001)),
+        bytes: None,
+        interval: seconds(0.05),
+        ..Default::default()
+    };
     let script = with_traces(store(2).lookback_seconds(30.0), 1..20);
     for at in [13.0, 14.5, 16.0] {
         let script = script.clone().layout(|layout| layout.retention = retention);
@@ -248,7 +258,12 @@ fn retention_keeps_the_parts_whose_records_are_not_saved() {
 /// then, just after the saved tables are lost.
 #[test]
 fn retention_keeps_the_records_that_still_count() {
-    let retention = Retention { age: Some(seconds(3.0)), bytes: None, interval: seconds(20.0) };
+    let retention = Retention {
+        age: Some(seconds(3.0)),
+        bytes: None,
+        interval: seconds(20.0),
+        ..Default::default()
+    };
     let again = SdkSpan::new(Internal).child_of(0).failed().enters(1, 24.0);
     let script = store(1).lookback_seconds(4.0).sdk_trace(&[failed_root(2.0), again]).true_clocks();
     let script = (1..30).fold(script, |it, at| it.sdk_trace(&[failed_root(at.into())]));

@@ -180,7 +180,12 @@ fn retention_keeps_a_window_whose_part_is_slow_to_come() {
 }
 
 fn with_short_retention(script: Script) -> Script {
-    let retention = Retention { age: Some(seconds(0.001)), bytes: None, interval: seconds(0.05) };
+    let retention = Retention {
+        age: Some(seconds(0.001)),
+        bytes: None,
+        interval: seconds(0.05),
+        ..Default::default()
+    };
     script.layout(|layout| layout.retention = retention)
 }
 

@@ -92,7 +92,8 @@ pub(super) fn span(
         }
         Some(())
     })?;
-    is_error |= code.integer() == Some(STATUS_CODE_ERROR) || names_error(&text(code), rules);
+    let has_failed = code.integer() == Some(STATUS_CODE_ERROR) || names_error(&text(code), rules);
+    is_error |= has_failed && Rules::count_status(rules);
     let [start_nanos, end_nanos] = [start, end].map(|time| time.integer().unwrap_or(0));
     let facts = id.hex().and_then(TraceId::of_otlp).map(|trace_id| Facts {
         has_bad_id: false,

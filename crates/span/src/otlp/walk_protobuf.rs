@@ -106,7 +106,7 @@ pub(super) fn span(bytes: &[u8], rules: Option<&Rules>) -> Result<Facts, BadSpan
             _ => {}
         }
     }
-    is_error |= code == STATUS_CODE_ERROR;
+    is_error |= code == STATUS_CODE_ERROR && Rules::count_status(rules);
     match trace_id(id) {
         Some(trace_id) if !has_bad_status => {
             let operation = Operation::of(kind, name, !parent.is_empty(), has_links);

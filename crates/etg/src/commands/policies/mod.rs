@@ -1,19 +1,22 @@
-//! `etg policies`: checks and explains a Collector's sampling policies, and tries them on captured traffic.
+//! `etg policies`: checks and explains a Collector's sampling policies, and tries them on captured or recent traffic.
 
 mod outcome;
+mod recent;
 mod traffic;
 
 use std::fmt::Write;
 use std::path::PathBuf;
+use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use etg_policy::{Parsed, Policies};
-use etg_status::words::{count, several};
+use etg_status::words::{count, seconds, several};
 use serde_json::json;
 
 use self::outcome::{Amount, Outcome};
 use self::traffic::Traffic;
 use crate::flags::policies::{read, shown};
+use crate::flags::{StoreFlag, StreamsFlags};
 use crate::terminal;
 
 #[derive(clap::Args)]
@@ -26,6 +29,14 @@ pub struct Args {
     file: PathBuf,
     /// Files of OTLP traffic in JSON or protobuf, as the Collector's `file` exporter writes them, or folders of such files
     traffic: Vec<PathBuf>,
+    /// Without such files, try the policies on the recent traffic of this store
+    #[arg(long, value_name = "DIR|URL")]
+    store: Option<etg_store::Location>,
+    #[command(flatten)]
+    streams: StreamsFlags,
+    /// How much of that traffic to read. Of very busy streams, less is read
+    #[arg(long, value_name = "TIME", default_value = "2m", value_parser = humantime::parse_duration)]
+    last: Duration,
     /// The processor to read, if there are several, as in tail_sampling/prod
     #[arg(long, value_name = "NAME")]
     processor: Option<String>,
@@ -33,15 +44,21 @@ pub struct Args {
     #[arg(long)]
     json: bool,
     /// Print each trace that is kept as a JSON object on a line, with its policies and its threshold for `tracestate`
-    #[arg(long, requires = "traffic")]
+    #[arg(long)]
     kept: bool,
 }
 
-pub fn run(args: &Args) -> Result<()> {
+pub async fn run(args: &Args) -> Result<()> {
     let parsed = read(&args.file, args.processor.as_deref())?;
     let policies = &parsed.policies;
-    let traffic =
-        (!args.traffic.is_empty()).then(|| Traffic::read(&args.traffic, policies)).transpose()?;
+    let traffic = match args.store.clone() {
+        _ if !args.traffic.is_empty() => Some(Traffic::read(&args.traffic, policies)?),
+        Some(location) => {
+            Some(recent::read(&StoreFlag { location }, &args.streams, args.last, policies).await?)
+        }
+        None => None,
+    };
+    ensure!(traffic.is_some() || !args.kept, "--kept needs files of traffic, or --store");
     let outcome = traffic.map(|traffic| Outcome::of(policies, traffic));
     match &outcome {
         Some(outcome) if args.kept => terminal::print(&kept(policies, outcome)),
@@ -98,6 +115,14 @@ fn as_text(parsed: &Parsed, outcome: Option<&Outcome>) -> Result<String> {
             several(all.traces, "trace"),
             several(all.spans, "span")
         )?;
+        if let Some(recent) = outcome.recent {
+            let percent = (1e4 * recent.judged_share).round() / 100.0;
+            writeln!(
+                text,
+                "Those are {percent}% of the traces that began within {}.",
+                seconds(recent.seconds)
+            )?;
+        }
         writeln!(text, "The policies keep {}.", share(kept, all))?;
         writeln!(
             text,

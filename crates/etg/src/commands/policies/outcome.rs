@@ -5,7 +5,7 @@ use std::time::Duration;
 use etg_policy::{Demand, Policies, Verdict};
 use serde::Serialize;
 
-use super::traffic::{Trace, Traffic};
+use super::traffic::{Recent, Trace, Traffic};
 
 /// Files have no times of arrival, so rate limits take the traces that ended in the same second for a window.
 const WINDOW: Duration = Duration::from_secs(1);
@@ -40,6 +40,8 @@ pub struct Outcome {
     pub failing_kept: u64,
     /// The kept traces of which no single span shows that they may be kept.
     pub kept_without_trigger: u64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub recent: Option<Recent>,
     #[serde(skip)]
     pub by_policy: Vec<Effect>,
     #[serde(skip)]
@@ -50,6 +52,8 @@ impl Outcome {
     pub fn of(policies: &Policies, traffic: Traffic) -> Self {
         let mut outcome =
             Self { by_policy: vec![Effect::default(); policies.list().len()], ..Self::default() };
+        outcome.recent = traffic.recent;
+        let share = traffic.recent.map_or(1.0, |it| it.judged_share);
         let window = |trace: &Trace| u128::from(trace.evidence.end_nanos) / WINDOW.as_nanos();
         let mut traces = Vec::from_iter(traffic.traces);
         traces.sort_unstable_by_key(|(id, trace)| (trace.evidence.end_nanos, *id));
@@ -58,7 +62,7 @@ impl Outcome {
             traces
                 .iter()
                 .for_each(|(id, trace)| policies.add_demand(*id, &trace.evidence, &mut demand));
-            let shares = policies.shares(&demand, WINDOW);
+            let shares = policies.shares(&demand, WINDOW.mul_f64(share));
             for (id, trace) in traces {
                 outcome.add(*id, trace, policies.verdict(*id, &trace.evidence, &shares));
             }

@@ -18,11 +18,24 @@ pub struct Trace {
     pub evidence: Evidence,
     pub fails: bool,
     pub is_triggered: bool,
+    /// By when its first span had entered the streams, if it was read from those.
+    pub entered: Option<etg_stream::LogicalTime>,
+}
+
+/// How much of a store's recent traffic was judged.
+#[derive(Clone, Copy, serde::Serialize)]
+pub struct Recent {
+    /// The time in which the traces began.
+    pub seconds: f64,
+    /// Their share of all traces in that time.
+    pub judged_share: f64,
 }
 
 #[derive(Default)]
 pub struct Traffic {
     pub traces: HashMap<[u8; 16], Trace>,
+    /// Set if it was read from the streams.
+    pub recent: Option<Recent>,
     /// The spans that cannot be decoded.
     skipped: usize,
 }
@@ -69,13 +82,26 @@ impl Traffic {
     fn add(&mut self, request: &[u8], policies: &Policies, rules: &Rules) -> Result<()> {
         self.skipped += SpanCounts::of(Format::OtlpProto, request)?.invalid;
         Scanner::new(policies).request(request, |id, evidence, span| {
-            let trace = self.traces.entry(id).or_default();
-            trace.evidence += evidence;
-            trace.is_triggered |= policies.is_triggered(id, &evidence);
-            trace.fails |=
+            let fails =
                 Facts::of(Format::OtlpProto, span, Some(rules)).is_some_and(|it| it.is_error);
+            self.add_span(policies, id, evidence, fails);
         });
         Ok(())
+    }
+
+    /// Adds a span to the trace `id`, and returns that.
+    pub fn add_span(
+        &mut self,
+        policies: &Policies,
+        id: [u8; 16],
+        evidence: Evidence,
+        fails: bool,
+    ) -> &mut Trace {
+        let trace = self.traces.entry(id).or_default();
+        trace.evidence += evidence;
+        trace.is_triggered |= policies.is_triggered(id, &evidence);
+        trace.fails |= fails;
+        trace
     }
 }
 

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use etg_core::WindowId;
+use etg_lookback::RecentTrace;
 use etg_span::{Rule, TraceId};
 use etg_status::words::{count, sanitize, several};
 use etg_status::{ClusterStatus, StoredProgress, Verdict};
@@ -31,6 +32,9 @@ pub struct Absence {
     cluster: Verdict,
     /// Each stream, with the position before which every error is output.
     output_positions: Vec<StreamPosition>,
+    /// What the streams still have of it.
+    #[serde(skip)]
+    pub trace: Option<RecentTrace>,
 }
 
 #[derive(Serialize)]
@@ -74,13 +78,17 @@ pub async fn explain(
     let config = KafkaConfigFlag { kafka_config: args.kafka.kafka_config.clone() };
     let streams =
         StreamsFlags { source: args.streams.clone().or(own_folder.map(Source::Folder)), config };
-    let search = async |rules: &[Rule]| {
-        let place = (&args.cluster.store.location, store, manifest);
-        in_streams::find(&streams, place, ids, progress, rules).await
-    };
+    let stored_at = (&args.cluster.store.location, store, manifest);
+    let search =
+        async |rules: &[Rule]| in_streams::find(&streams, stored_at, ids, progress, rules).await;
+    let search_recent_first =
+        async || match in_streams::find_recent(&streams, stored_at, args.id, progress).await {
+            Ok(Some(found)) if found.spans > 0 || status.verdict.condition.is_well() => Ok(found),
+            _ => search(&progress.settings.error_rules).await,
+        };
     let can_search = streams.source.is_some() || manifest.log.is_some_and(|log| log.is_with_store);
-    let found = match pending.is_none() && can_search {
-        true => match search(&progress.settings.error_rules).await {
+    let mut found = match pending.is_none() && can_search {
+        true => match search_recent_first().await {
             Err(error) if args.streams.is_some() => {
                 return Err(error.context("cannot search the streams"));
             }
@@ -89,6 +97,7 @@ pub async fn explain(
         },
         false => None,
     };
+    let trace = found.as_mut().and_then(|it| it.trace.take());
     let low_watermark = store.low_watermark().await?.window;
     let (state, sentence) = match (pending, found) {
         (Some(PendingError::Held), _) => held(&status),
@@ -125,6 +134,7 @@ pub async fn explain(
         sentence,
         cluster: status.verdict,
         output_positions,
+        trace,
     })
 }
 
@@ -243,6 +253,10 @@ fn without_error(
         });
     let spans = format!("The streams have {spans} of it, and no error");
     match is_over {
+        true if progress.settings.analysis.policies.is_some() => (
+            State::Healthy,
+            format!("{spans}. No policy has kept it, or retention has deleted it."),
+        ),
         true => (State::Healthy, format!("{spans}. Only error traces are kept.")),
         false => (State::HealthySoFar, format!("{spans}. It is output if a later span fails.")),
     }
@@ -278,9 +292,19 @@ impl Absence {
             State::Missing => (RED, '✗', "is missing"),
         };
         let (style, paragraph) =
-            (style.bold(), |text| wrap(&format!("  {text}"), width, "  ") + "\n");
+            (style.bold(), |text: &str| wrap(&format!("  {text}"), width, "  ") + "\n");
         let mut text = format!("{style}{mark} Trace {} {headline}.{style:#}\n", self.id);
         text += &paragraph(&self.sentence);
+        let RecentTrace { is_too_large, has_lost_start, .. } =
+            *self.trace.as_ref().unwrap_or(&RecentTrace::default());
+        text.extend(
+            has_lost_start
+                .then(|| paragraph("It had earlier spans, which the streams no longer have.")),
+        );
+        text.extend(
+            is_too_large
+                .then(|| paragraph("It is so large that only some of its spans are shown.")),
+        );
         if self.state == State::NoErrorSeen {
             let listed = if verbose { usize::MAX } else { STREAMS_LISTED_MAX };
             for StreamPosition { stream, position } in self.output_positions.iter().take(listed) {

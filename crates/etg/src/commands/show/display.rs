@@ -2,6 +2,8 @@
 
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 
+/// Of a giant trace, about this much is held.
+pub const HELD_BYTES_MAX: usize = 32 << 20;
 /// Stream names are truncated to this length.
 pub const NAME_CHARS_MAX: usize = 80;
 

@@ -12,10 +12,9 @@ use etg_store::{
 use etg_trace::Completeness;
 use futures::{FutureExt, StreamExt, stream};
 
+use super::display::HELD_BYTES_MAX;
 use crate::abridging::abridger;
 
-/// Of a giant trace, about this much is held.
-const HELD_BYTES_MAX: usize = 32 << 20;
 /// So many plans of a bucket are fetched at once, and so many windows searched.
 const WINDOWS_AT_ONCE: usize = 48;
 

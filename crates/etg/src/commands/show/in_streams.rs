@@ -6,19 +6,22 @@ use std::ops::ControlFlow;
 use anyhow::{Context, Result};
 use etg_collector::CollectorLimits;
 use etg_core::{Block, IndexRequest};
-use etg_index::{Filter, Frame, PendingFrame};
 use etg_kafka::Edge;
-use etg_source::{BlockReader, CachedBlock, NewBlock, Stop, check_cursor};
-use etg_span::otlp::Facts;
+use etg_lookback::{Gathering, RecentTrace};
+use etg_source::{BlockReader, NewBlock, Stop, check_cursor};
 use etg_span::{Format, Rule, Rules, TraceId};
 use etg_status::StoredProgress;
 use etg_store::{Location, Manifest, Store};
 use etg_stream::{Cursor, Interval, Offset, StreamId};
+use etg_trace::Decoder;
 use indicatif::ProgressBar;
 
+use super::display::HELD_BYTES_MAX;
 use crate::flags::{EndFlags, Source, StreamsFlags};
 
 const MEMORY_BYTES: u64 = 128 << 20;
+/// A log of requests that has had more spans than this is not read whole, as the postings cover all that it keeps.
+const READ_SPANS_MAX: u64 = 32 << 20;
 
 /// What the streams hold of a trace.
 #[derive(Default)]
@@ -26,6 +29,8 @@ pub struct TraceInStreams {
     /// Whether the start of a stream was deleted or given up, and so was not searched.
     pub is_trimmed: bool,
     pub spans: u64,
+    /// Those spans.
+    pub trace: Option<RecentTrace>,
     /// The lowest position of any of its spans.
     pub lowest: Option<u64>,
     /// Whether one of its spans lies before the output position of its stream.
@@ -39,19 +44,55 @@ pub struct TraceInStreams {
 /// What one stream holds of the trace, with positions counted from where the search began.
 #[derive(Default)]
 struct Matches {
-    spans: u64,
     first_span: Option<u64>,
     first_error: Option<u64>,
     searched: u64,
 }
 
 struct Search<'a> {
-    reader: BlockReader,
-    format: Format,
+    reader: &'a BlockReader,
+    gathering: Gathering<'a>,
     rules: Rules,
     ids: &'a BTreeSet<TraceId>,
-    filter: Filter,
     bar: ProgressBar,
+}
+
+/// Looks in the lookback alone, which is quick. Returns `None` if it takes a reading of all streams to tell more.
+pub async fn find_recent(
+    flags: &StreamsFlags,
+    (location, store, manifest): (&Location, &Store, &Manifest),
+    id: TraceId,
+    progress: &StoredProgress,
+) -> Result<Option<TraceInStreams>> {
+    if progress.has_ended {
+        return Ok(None);
+    }
+    let id = if manifest.input == Format::Lines { id } else { TraceId::new(id.value(), 32) };
+    let Some(trace) =
+        flags.open_lookback(location, store, manifest).await?.trace(id, HELD_BYTES_MAX).await?
+    else {
+        let spans = progress.streams.iter().map(|it| it.totals.spans).sum::<u64>();
+        let is_conclusive = manifest.log.is_some() && spans > READ_SPANS_MAX;
+        return Ok(is_conclusive.then(|| TraceInStreams { is_trimmed: true, ..Default::default() }));
+    };
+    let decoder = Decoder::new(manifest.input, Rules::new(&progress.settings.error_rules));
+    let items = manifest.input.items(&trace.framed);
+    let spans = items.clone().count() as u64;
+    let is_healthy = decoder.trace(items).is_some_and(|it| it.errors() == 0);
+    // An error from before the lookback would be in the store, unless that has lost some of its output.
+    let is_trimmed =
+        manifest.log.is_some() && progress.streams.iter().any(|it| it.needed_from.offset > 0);
+    let has_all_output = store.low_watermark().await?.window.0 == 0 && !progress.has_given_up;
+    let ends = progress.streams.iter().map(|it| it.totals.positions).collect();
+    let found = TraceInStreams {
+        is_trimmed,
+        spans,
+        trace: Some(trace),
+        lowest: Some(0),
+        ends,
+        ..Default::default()
+    };
+    Ok((is_healthy && (is_trimmed || has_all_output)).then_some(found))
 }
 
 /// Reads all streams from their present start to their present end. `rules` say which spans are errors.
@@ -65,20 +106,14 @@ pub async fn find(
     // A last line without its newline counts only if the cluster has counted it.
     let end = EndFlags { follow: !progress.has_ended, ..EndFlags::default() };
     let source = flags.open(location, manifest, &end, MEMORY_BYTES).await?;
-    let secret = manifest.secret();
-    let filter = Filter::encode(u32::BITS, ids.iter().map(|id| id.key(secret).fingerprint()));
+    let limits = CollectorLimits::for_store(MEMORY_BYTES, manifest).reading;
+    let reader = &BlockReader::new(source, manifest.input, manifest.secret(), limits);
     let positions = progress.streams.iter().map(|stream| stream.totals.positions).sum();
-    let search = Search {
-        reader: BlockReader::new(
-            source,
-            manifest.input,
-            secret,
-            CollectorLimits::for_store(MEMORY_BYTES, manifest).reading,
-        ),
-        format: manifest.input,
+    let mut search = Search {
+        reader,
+        gathering: Gathering::new(reader, ids, HELD_BYTES_MAX),
         rules: Rules::new(rules),
         ids,
-        filter: Filter::decode(&filter)?,
         bar: super::display::progress_bar("Looking in the streams", positions),
     };
     let (gaps, mut found) = (store.gaps(manifest).await?, TraceInStreams::default());
@@ -95,13 +130,16 @@ pub async fn find(
         // its cursor, from which we count back.
         let base = planned.totals.positions.saturating_sub(up_to_indexed);
         let first_span = matches.first_span.map(|position| base + position);
-        found.spans += matches.spans;
         found.lowest = found.lowest.into_iter().chain(first_span).min();
         found.is_passed |= first_span.is_some_and(|at| at < progress.output_until[id.index()].0);
         found.errors.extend(matches.first_error.map(|position| (id, base + position)));
         found.ends.push(base + matches.searched);
     }
-    Ok(found)
+    Ok(TraceInStreams {
+        spans: search.gathering.spans(),
+        trace: search.gathering.finish(),
+        ..found
+    })
 }
 
 /// The oldest offset that each stream still has. Files have all of theirs.
@@ -123,7 +161,7 @@ async fn starts(
 impl Search<'_> {
     /// Searches `stream` from `start`. Also returns how many positions it found before `indexed`.
     async fn read_stream(
-        &self,
+        &mut self,
         stream: StreamId,
         start: Offset,
         indexed: Cursor,
@@ -143,7 +181,7 @@ impl Search<'_> {
     }
 
     /// Searches `interval` block by block, and returns the cursor at which it stopped.
-    async fn read(&self, mut interval: Interval, matches: &mut Matches) -> Result<Cursor> {
+    async fn read(&mut self, mut interval: Interval, matches: &mut Matches) -> Result<Cursor> {
         loop {
             let (bytes_max, error_bytes_max) = (Block::BYTES_MAX, Block::BYTES_MAX);
             let request = IndexRequest { interval, bytes_max, error_bytes_max, turn: 0 };
@@ -162,45 +200,15 @@ impl Search<'_> {
         }
     }
 
-    async fn search_block(&self, block: &NewBlock, matches: &mut Matches) -> Result<()> {
-        let (index, lines) = (&block.cached.index, block.cached.block.counts.positions);
-        let (candidates, start): (Vec<_>, _) =
-            (index.find(&(0..lines as u32), &self.filter).collect(), matches.searched);
+    async fn search_block(&mut self, block: &NewBlock, matches: &mut Matches) -> Result<()> {
+        let (lines, start) = (block.cached.block.counts.positions, matches.searched);
         let position = |line: u32| start + u64::from(line);
-        // The index knows only fingerprints, so each candidate is read to compare its whole ID.
-        for candidates in candidates.chunk_by(|a, b| a.0 == b.0) {
-            let line = candidates[0].0;
-            let spans = self.count_spans(&block.cached, candidates).await?;
-            matches.spans += spans;
-            matches.first_span = matches.first_span.or((spans > 0).then(|| position(line)));
-        }
+        let first_span = self.gathering.add(&block.cached).await?.map(position);
+        matches.first_span = matches.first_span.or(first_span);
         let error = block.errors.iter().find(|error| self.ids.contains(&error.trace_id()));
         matches.first_error = matches.first_error.or(error.map(|error| position(error.line)));
         matches.searched += lines;
         self.bar.inc(lines);
         Ok(())
-    }
-
-    /// How many of `candidates`, which are entries of one line or record, are spans of the trace.
-    async fn count_spans(&self, block: &CachedBlock, candidates: &[(u32, usize)]) -> Result<u64> {
-        let line = candidates[0].0;
-        if self.format == Format::Lines {
-            let mut text = Vec::new();
-            self.reader.copy_lines(block, &[line], &mut text).await?;
-            let ids = self.format.items(&text).filter_map(|item| self.format.sort_key(item));
-            return Ok(ids.filter(|(id, _)| self.ids.contains(id)).count() as u64);
-        }
-        let (records, _) =
-            self.reader.open_records(block, &[line], &[], &mut std::iter::empty()).await?;
-        let first = block.index.entries_in(&(line..line + 1)).start;
-        let wanted =
-            candidates.iter().map(|&(_, number)| (number - first, block.index.entry(number)));
-        let is_match = |frame: &PendingFrame| match frame.frame() {
-            Frame::Entry(_, span) => {
-                Facts::of(self.format, span, None).is_some_and(|it| self.ids.contains(&it.trace_id))
-            }
-            Frame::Context(..) | Frame::Connection(_) => false,
-        };
-        Ok(records[0].frames(wanted).flatten().filter(is_match).count() as u64)
     }
 }

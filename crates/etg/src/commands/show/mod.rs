@@ -1,4 +1,4 @@
-//! `etg show`: one trace as a waterfall, or why it is not there.
+//! `etg show`: one trace as a waterfall, from the store or else from the streams, with the reason why it was not kept.
 
 mod absence;
 mod args;
@@ -14,7 +14,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use etg_core::{Doubt, Plan};
-use etg_span::{Format, TraceId};
+use etg_span::{Format, Rules, TraceId};
 use etg_status::StoredProgress;
 use etg_status::words::{count, sanitize, several};
 use etg_store::{Manifest, Store};
@@ -22,6 +22,7 @@ use etg_stream::StreamId;
 use etg_trace::{Completeness, Decoder, Span, State, Trace};
 use serde_json::{Value, json};
 
+use self::absence::Absence;
 pub use self::args::Args;
 use self::display::NAME_CHARS_MAX;
 use self::in_store::Stored;
@@ -59,10 +60,12 @@ async fn show(args: Args, store: Store, manifest: Manifest) -> Result<ExitCode> 
         // The trace may have been output in the meantime.
         stored = in_store::find(&store, &manifest, &ids, first_open).await?;
         if stored.is_none() {
-            match args.json {
-                true => terminal::print_json(&absence)?,
-                false => terminal::print(&absence.describe(terminal::columns(), args.verbose))?,
-            }
+            print_absent(
+                &args,
+                &absence,
+                manifest.input,
+                Rules::new(&progress.settings.error_rules),
+            )?;
         }
     }
     let Some(stored) = stored else { return Ok(ExitCode::from(EXIT_NOT_THERE)) };
@@ -82,6 +85,26 @@ async fn show(args: Args, store: Store, manifest: Manifest) -> Result<ExitCode> 
         terminal::print(&(waterfall.draw()? + &state + &details))?;
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// Prints why a trace is not in the store, after what the streams still have of it.
+fn print_absent(args: &Args, absence: &Absence, input: Format, rules: Rules) -> Result<()> {
+    let decoder = Decoder::new(input, rules);
+    let trace = absence.trace.as_ref().and_then(|it| decoder.trace(input.items(&it.framed)));
+    if args.json {
+        let mut json = serde_json::to_value(absence)?;
+        trace.inspect(|trace| json["spans"] = spans_to_json(trace, usize::MAX));
+        return terminal::print_json(&json);
+    }
+    let width = terminal::columns();
+    let waterfall = trace.as_ref().map(|trace| Waterfall {
+        trace,
+        on_time: usize::MAX,
+        shows_tags: args.verbose,
+        width,
+    });
+    let drawing = waterfall.map(|it| it.draw()).transpose()?.map_or(String::new(), |it| it + "\n");
+    terminal::print(&(drawing + &absence.describe(width, args.verbose)))
 }
 
 /// The spellings of `id` to search for. In the line format an ID is text, and must match exactly.
@@ -151,13 +174,8 @@ fn details(stored: &Stored, manifest: &Manifest, verbose: bool) -> Result<String
     Ok(text)
 }
 
-fn to_json(
-    trace: &Trace,
-    on_time: usize,
-    stored: &Stored,
-    completeness: &Completeness,
-    manifest: &Manifest,
-) -> Value {
+/// The spans from the index `on_time` on are late.
+fn spans_to_json(trace: &Trace, on_time: usize) -> Value {
     let tags = |span: &Span| -> Value {
         span.all_tags().map(|tag| json!({"key": tag.key, "value": tag.value.text()})).collect()
     };
@@ -178,6 +196,16 @@ fn to_json(
             "tags": tags(span),
         })
     });
+    spans.collect()
+}
+
+fn to_json(
+    trace: &Trace,
+    on_time: usize,
+    stored: &Stored,
+    completeness: &Completeness,
+    manifest: &Manifest,
+) -> Value {
     let streams = (0..).map(StreamId).zip(&stored.plan.streams).map(|(id, stream)| {
         let (name, has_ended) = (manifest.stream_name(id), stream.indexed.has_ended());
         json!({"name": name, "gather": [stream.read.start, stream.read.end], "has_ended": has_ended})
@@ -194,7 +222,7 @@ fn to_json(
             "unanswered_peers": completeness.unanswered_peers(),
             "sentences": completeness.sentences(),
         },
-        "spans": spans.collect::<Value>(),
+        "spans": spans_to_json(trace, on_time),
         "spans_left_out": stored.spans_left_out,
         "evidence": {
             "window": stored.plan.window,

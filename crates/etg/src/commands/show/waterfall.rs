@@ -82,11 +82,14 @@ impl Waterfall<'_> {
         let (spans, errors) = (trace.spans().len() as u64, trace.errors() as u64);
         let (spans, errors) = (several(spans, "span"), several(errors, "error"));
         let summary = format!("{}: {spans}, {errors}", name(trace.entry()));
-        writeln!(text, "{}\n", self.paragraph(&summary, ""))?;
+        writeln!(text, "{}", self.paragraph(&summary, ""))?;
+        if trace.errors() == 0 {
+            return Ok(text);
+        }
         let colon = if origin.message.is_empty() { "" } else { ": " };
         let message = sanitize(&origin.message, TEXT_CHARS_MAX);
         let began = format!("✗ Began in {}{colon}{message}", name(origin));
-        writeln!(text, "{0}{1}{0:#}", RED.bold(), wrap(&began, self.width, "  "))?;
+        writeln!(text, "\n{0}{1}{0:#}", RED.bold(), wrap(&began, self.width, "  "))?;
         writeln!(text, "{DIM}{}{DIM:#}", self.paragraph(&tags(origin), "  "))?;
         Ok(text)
     }

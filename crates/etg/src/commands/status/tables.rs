@@ -1,7 +1,7 @@
 //! Formats a status snapshot as text for `etg status` and `etg top`. Problems are listed first.
 
 use anstyle::Style;
-use etg_status::words::{amount, bytes, count, seconds, several};
+use etg_status::words::{amount, bytes, count, sanitize, seconds, several};
 use etg_status::{
     ClusterStatus, Condition, Counts, NodeState, NodeStatus, ReaderState, ReaderStatus,
     ReceiverState, ReceiverStatus, Role, StreamState, StreamStatus,
@@ -13,6 +13,8 @@ use crate::terminal::{DIM, GREEN, RED, YELLOW, fit};
 pub const FIGURE_NAME_COLUMNS: usize = 14;
 /// Rates are averaged over so many samples, as windows come out in steps.
 const RATE_SAMPLES: usize = 5;
+/// The name of a rule or a policy is cut off after this many characters.
+const MATCHED_CHARS_MAX: usize = 80;
 const CELL_COLUMNS_MAX: usize = 32;
 const GAP: &str = "  ";
 
@@ -120,6 +122,22 @@ pub fn figures(status: &ClusterStatus) -> Vec<(&'static str, String)> {
     );
     let mut figures = vec![("Oldest error", oldest), ("Read", read), ("Output", output)];
     figures.extend(trace_states(counts).map(|states| ("Traces", states)));
+    if counts.sampled_traces > 0 || !status.matches.policies.is_empty() {
+        let shed =
+            format!(", and about {} left out for lack of capacity", count(counts.shed_traces));
+        figures.push((
+            "Sampled",
+            several(counts.sampled_traces, "trace") + &unless_none(counts.shed_traces, shed),
+        ));
+    }
+    for (title, list) in
+        [("Error rules", &status.matches.error_rules), ("Policies", &status.matches.policies)]
+    {
+        let words = list.iter().map(|it| {
+            format!("{} ({})", sanitize(&it.name, MATCHED_CHARS_MAX), several(it.traces, "trace"))
+        });
+        figures.extend((!list.is_empty()).then(|| (title, Vec::from_iter(words).join(", "))));
+    }
     figures
 }
 

@@ -1,0 +1,15 @@
+//! Why the lookback could not be read.
+
+use etg_source::SourceError;
+use etg_store::StoreError;
+
+/// Why the lookback could not be read.
+#[derive(Debug, thiserror::Error)]
+pub enum LookbackError {
+    /// The plans or the saved postings could not be read.
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    /// A stream could not be read.
+    #[error("cannot read a stream: {0}")]
+    Source(SourceError),
+}

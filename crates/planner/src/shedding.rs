@@ -1,0 +1,137 @@
+//! Keeps the traces that sampling policies ask for from delaying error traces.
+//!
+//! Both classes share the table of traces. So the planner counts triggers as it counts errors when it chooses the number of shards,
+//! the size of windows and how far ahead rows are admitted. That suffices until the policies ask for more than all assemblers can
+//! do, as `always_sample` does on a cluster that is sized for errors. All traces would then fall behind without bound, until the
+//! log is full and refuses error spans too. Instead, plans [shed](Shedding) sampled traces.
+//!
+//! The *assured* load is what the assemblers have threads and memory for, beside the errors. Say that is 400,000 spans a second:
+//!
+//! | The policies ask for | What is kept |
+//! |---|---|
+//! | Up to 400,000 | All, whatever else happens |
+//! | Up to 800,000 | All while windows finish in time. Otherwise 400,000, and from there slowly more |
+//! | More | 400,000 at once, and from there slowly more |
+//!
+//! While windows stay late, less is kept still. A trace is shed when its trigger is admitted, or a reach later when that is owned.
+//! So a load that is noticed within a reach costs no pulling.
+//!
+//! # Invariants
+//!
+//! 1. **Only a lasting rate begins shedding.** A backlog does not, nor do senders that catch up after a fault.
+//! 2. **The share is in the plan,** so a window that is made twice keeps the same traces.
+
+use std::time::{Duration, Instant};
+
+use etg_core::{Counts, Shedding, Triggered};
+
+use super::sharding::LOAD_MILLIS;
+use super::state::Planner;
+
+/// Assemblers can do at most about so many times the assured load.
+const HEADROOM: f64 = 2.0;
+/// A shard is sized for outputting one in so many of its spans in a burst, and half of that for good.
+const SPANS_PER_OUTPUT: u64 = 5;
+/// About so many spans are output for each error span.
+const OUTPUT_PER_ERROR: u64 = 5;
+/// A window that has been open for longer than this uses up the time that error traces can spare.
+const OPEN_MAX: Duration = Duration::from_millis(1_500);
+/// While windows finish in time, the share that is kept grows by this much of itself in a millisecond.
+const GROWTH_PER_MILLI: f64 = 0.02 / 1_000.0;
+/// Each plan that is made while they are late keeps this much of the share before, down to [`LOWEST`] of the assured one.
+const DECREASE: f64 = 0.9;
+const LOWEST: f64 = 0.125;
+/// The memory that an assembler has for so many rows also holds the spans of a load of one span a second.
+const ROWS_PER_SPAN_RATE: u64 = 2;
+
+impl Planner {
+    fn kept_share(&self) -> f64 {
+        self.last_table_plan().map_or(1.0, |it| it.shedding.kept_share())
+    }
+
+    /// About how much is assembled for the policies, of so many `spans`.
+    pub(super) fn sampled_of(&self, spans: u64) -> Triggered {
+        self.trigger_ratio.of((spans as f64 * self.kept_share()) as u64)
+    }
+
+    /// About how many rows the errors and the triggers make in a range with these `counts`.
+    pub(super) fn rows_in(&self, counts: Counts) -> u64 {
+        counts.errors + self.sampled_of(counts.spans).traces
+    }
+
+    /// The rate of spans that would load the shards as much in a burst of errors as the policies do at a rate of `spans`.
+    pub(super) fn load_of_policies(&self, spans: u64) -> u64 {
+        self.sampled_of(spans).spans * SPANS_PER_OUTPUT
+    }
+
+    /// The [`TablePlan::shedding`](etg_core::TablePlan::shedding) of the next window.
+    pub(super) fn shedding(&self, now: Instant) -> Shedding {
+        let Some(last) = self.stored.as_ref().filter(|it| it.settings.analysis.policies.is_some())
+        else {
+            return Shedding::default();
+        };
+        let (spans, errors) = self.rates(LOAD_MILLIS);
+        let Triggered { traces, spans: wanted_spans } = self.trigger_ratio.of(spans);
+        let (on_average, least) = (self.assured_share(spans, errors), self.setup.pace.shed_min);
+        if on_average >= 1.0 || traces < least.traces && wanted_spans < least.spans {
+            return Shedding::default();
+        }
+        let assured = self.assured_share(self.lasting_rate(), errors);
+        // A gap in the cuts makes the last seconds look quiet, which must not end the shedding.
+        let assured = if self.kept_share() < 1.0 { assured.min(on_average) } else { assured };
+        let planned_at = self.open_windows.front().and_then(|it| it.planned_at);
+        let is_late = planned_at.is_some_and(|at| now > at + OPEN_MAX);
+        let share = match self.kept_share() {
+            1.0 if self.may_senders_be_catching_up() => 1.0,
+            1.0 if on_average * HEADROOM < 1.0 => assured,
+            1.0 if is_late => assured,
+            share if is_late => (share * DECREASE).clamp(assured * LOWEST, assured),
+            1.0 => 1.0,
+            share => {
+                let millis = self.cuts.indexed_until.logical.since(last.indexed_until);
+                (share * (1.0 + GROWTH_PER_MILLI * millis as f64))
+                    .clamp(assured * LOWEST, assured * HEADROOM * HEADROOM)
+            }
+        };
+        Shedding::keeping(share)
+    }
+
+    /// The share of what the policies ask for that is assured, at these rates of `spans` and `errors`. It may be above 1.
+    fn assured_share(&self, spans: u64, errors: u64) -> f64 {
+        let (pace, wanted) = (&self.setup.pace, self.trigger_ratio.of(spans));
+        // A row lasts about two reaches.
+        let rows = pace.rows_max.saturating_mul(self.setup.assemblers as u64 * 1_000)
+            / (2 * self.reach_millis()).max(1);
+        let output =
+            self.shards_max().saturating_mul(pace.shard_spans_per_second) / (2 * SPANS_PER_OUTPUT);
+        let output = output
+            .min(pace.rows_max.saturating_mul(self.setup.assemblers as u64) / ROWS_PER_SPAN_RATE);
+        // However many traces fail, some healthy ones are kept to compare them with.
+        let share = |room: u64, taken: u64, wanted: u64| {
+            room.saturating_sub(taken).max(room / 4) as f64 / wanted.max(1) as f64
+        };
+        share(rows, errors, wanted.traces).min(share(
+            output,
+            errors * OUTPUT_PER_ERROR,
+            wanted.spans,
+        ))
+    }
+
+    /// The spans that have entered in the last second that is indexed, or in the one before if those are fewer.
+    fn lasting_rate(&self) -> u64 {
+        let (windows, now) = (self.windows(), self.cuts.indexed_until.logical);
+        let [first, middle, last] =
+            [2_000, 1_000, 0].map(|millis| windows.entered_before(now.minus(millis)));
+        let rate = |start: &[_], end: &[_]| {
+            let millis = windows.earliest_entry(end).since(windows.earliest_entry(start));
+            windows.estimate(start, end).spans.saturating_mul(1_000) / millis.max(500)
+        };
+        rate(&first, &middle).min(rate(&middle, &last))
+    }
+
+    fn may_senders_be_catching_up(&self) -> bool {
+        let outages = &self.cuts.outages;
+        outages.open_since.is_some()
+            || outages.over_at(self.reach_millis()) > Some(self.cuts.indexed_until.logical)
+    }
+}
