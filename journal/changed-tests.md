@@ -688,7 +688,7 @@ It ran no test. No frozen scenario was changed, and no planted bug was removed.
 | The diagnosis benchmark's judge ignored `callee.` before any key. All services share their versions, so blaming the wrong one passed | It does so only for `host.name`, whose values name the service |
 | The guarantee for a slot's lost end went from half a second to 4 s | Restored |
 | `the_pasts_of_very_many_traces_…` was removed with the sampled class | Mended by "Put back the test of very many pasts" |
-| Two tests of SQLite's log went with it. One showed that the index keeps to its size beside a search that goes on | Open: no test shows that of the segments |
+| Two tests of SQLite's log went with it. One showed that the index keeps to its size beside a search that goes on | Restored as `the_index_keeps_to_its_size_beside_a_search_that_goes_on` |
 | `light_traffic_has_one_shard_…` allows 26 windows in place of 20 | It is weaker on cost and stricter on the wait, as the design has changed |
 
 The other changes are as strict as before, or stricter. These have no account below:

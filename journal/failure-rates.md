@@ -22,4 +22,4 @@ Incidents are still found from counts alone, so tripled traffic still looks like
 `diagnosis/src/timing.rs` has the rule. Children are placed within their parents first, since clocks disagree: to clip them instead would blame a call for all of a callee whose clock is off.
 Of two calls that overlap, the earlier is not on the path, and the time before the later one's start goes to the parent.
 
-`UsualTimes` and `Pairing` are for the views of slow and of healthy traces, which wait for sampled traces in the index. They have only met made-up traces.
+`UsualTimes` and `Pairing` serve the [views of slow and of healthy traces](classes-on-the-page.md).

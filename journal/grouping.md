@@ -44,7 +44,7 @@ Without counts of all requests, tripled traffic looks like an incident, and so d
 
 ## What is different
 
-There are no healthy traces to compare with yet. Comparing with other groups' *origins* would find nothing for a service that has no other failures. So the baseline is the same service's spans in
+Without a policy that keeps [a baseline](classes-on-the-page.md#the-baseline), there are no healthy traces to compare with. Comparing with other groups' *origins* would find nothing for a service that has no other failures. So the baseline is the same service's spans in
 traces that failed elsewhere, which are mostly healthy there. Groups in an incident are left out, or a bad version's 150 traces would make the good version look guilty of a second fault. The
 baseline can still be biased, by a usual failure that only some tenants have. Features are read from the traces when they are asked for, so the index stores nothing for this.
 

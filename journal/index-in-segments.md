@@ -14,8 +14,8 @@ query API after 100 s. It took twice the store's room, and a new server read the
 | Summary rows written into the parts by the assemblers | No. It would put the tree, the origin and the group on every reader's critical path, and a part's digest would then fix the grouping for ever. The page must decompress each page for its terms anyway, and has a trace 0.2 s after `etg cat` (below), so that is all there is to gain |
 | Rows at once, and terms later | No. Both need the same decompression and walk, and one pass keeps up |
 
-A trace is no longer copied. A page is made of independent frames of 256 KiB, so the index keeps their places, and a lookup fetches those of the trace and of its resources. The price: no trace can be opened
-while the store is down, and in a bucket each costs a request or two. A repair may page a part differently, so frames have hashes, and the checkpoint is the fallback.
+A trace is no longer copied. A page is made of independent frames of 256 KiB, so the index keeps their places, and a lookup fetches those of the trace and of its resources. The price: [only the newest traces](bugs/1020-no-trace-opens-without-the-store.md) can be opened
+while the store is down, and in a bucket any other costs a request or two. A repair may page a part differently, so frames have hashes, and the checkpoint is the fallback.
 
 Two servers do not make the same segments, since late spans are merged at moments of their own. Making them agree was dropped on paper: the memory budget and the limit on groups change rows too, and a count would then
 have been subtracted from the wrong group. Each boundary has a random token instead, and an index is a path through the segments (`query/src/index/storage/chain.rs`).
@@ -62,7 +62,4 @@ The bucket took 26 ms a request at the median and 100 ms at p99, and a new serve
 
 ## Not done
 
-- **Processes do not divide the indexing.** They only take over each other's segments. At 12M spans/s one server needs about 20 of these cores in a burst.
 - A part of an ID is found by reading every row. With 50M traces, one that is absent took 7 to 10 s, of which 5 s were the search for text that follows.
-- A trace whose part is given up after it was indexed stays in lists and counts until retention passes it, now also for a new server.
-- Sampled traces are not indexed. Their sections come last in a part, so checkpoints hold. They need a kind of row that is left out of the counts, and a removal when an error trace supersedes one, as for a snapshot.

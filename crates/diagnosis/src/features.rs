@@ -6,7 +6,7 @@ use etg_conventions::Key;
 use etg_trace::{CALLEE_PREFIX, Trace, without_ids};
 
 use crate::cause::is_call;
-use crate::group::peer_at;
+use crate::group::{Class, Group, peer_at};
 use crate::text::truncated;
 
 const FEATURES_MAX: usize = 64;
@@ -58,12 +58,24 @@ impl Site {
         Self::at(trace, trace.origin_index())
     }
 
-    pub(crate) fn at(trace: &Trace, index: usize) -> Self {
+    /// That of the span with this index.
+    pub fn at(trace: &Trace, index: usize) -> Self {
         let span = &trace.spans()[index];
         Self {
             service: span.service.to_string(),
             operation: without_ids(truncated(&span.operation)),
             peer: peer_at(trace, index),
+        }
+    }
+
+    /// The group of slow traces, named after this site.
+    pub fn as_slow_group(&self) -> Group {
+        let Self { service, operation, peer } = self.clone();
+        Group {
+            service: truncated(&service).into(),
+            operation,
+            peer,
+            ..Group::of_class(Class::Slow)
         }
     }
 
@@ -76,7 +88,12 @@ impl Site {
 impl Features {
     /// Those of the origin of `trace`.
     pub fn of_origin(trace: &Trace) -> Self {
-        Self::at(trace, trace.origin_index(), true)
+        Self::of_span(trace, trace.origin_index())
+    }
+
+    /// Those of the span with this index.
+    pub fn of_span(trace: &Trace, index: usize) -> Self {
+        Self::at(trace, index, true)
     }
 
     /// Those of the span in `trace` that is most like `site`, if the trace has passed through its service. That span

@@ -14,6 +14,28 @@ use crate::text::truncated;
 /// new services do.
 const GROUPS_MAX: usize = 10_000;
 
+/// Why a trace is in the store.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Class {
+    /// It has an error.
+    #[default]
+    Error,
+    /// It has an error, but a policy drops it.
+    Dropped,
+    /// It has no error, and a policy keeps it for being slow.
+    Slow,
+    /// It has no error, and a policy keeps it for another reason.
+    Sampled,
+}
+
+impl Class {
+    /// Whether its traces have an error.
+    pub fn has_failed(self) -> bool {
+        matches!(self, Self::Error | Self::Dropped)
+    }
+}
+
 /// Where and how a failure began. A field that does not apply is empty.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Group {
@@ -26,6 +48,12 @@ pub struct Group {
     pub peer: String,
     /// The type of its exception, its status, or why it could not reach its peer.
     pub cause: String,
+    /// That of its traces. Each class without errors is a single group.
+    #[serde(default)]
+    pub class: Class,
+    /// The policy that drops its traces.
+    #[serde(default)]
+    pub dropped_by: String,
 }
 
 impl Group {
@@ -39,7 +67,25 @@ impl Group {
         let has_operation = peer.is_empty() || !(cause.is_of_peer || is_method);
         let operation =
             if has_operation { without_ids(truncated(&origin.operation)) } else { String::new() };
-        Self { service: truncated(&origin.service).into(), operation, peer, cause: cause.words }
+        Self {
+            service: truncated(&origin.service).into(),
+            operation,
+            peer,
+            cause: cause.words,
+            ..Self::default()
+        }
+    }
+
+    /// The one group of all traces of a `class` without errors.
+    pub fn of_class(class: Class) -> Self {
+        let cause = if class == Class::Slow { "slow" } else { "sampled" };
+        Self { service: "(all services)".into(), cause: cause.into(), class, ..Self::default() }
+    }
+
+    /// The group of the same failures if `policy` drops them.
+    #[must_use]
+    pub fn dropped_by(self, policy: &str) -> Self {
+        Self { class: Class::Dropped, dropped_by: truncated(policy).into(), ..self }
     }
 
     /// It depends only on the names, so links survive a rebuild of the index. It has 52 bits, so JavaScript represents
@@ -48,24 +94,31 @@ impl Group {
         let hash = |seed, text: &str| xxh3_64_with_seed(text.as_bytes(), seed);
         let of_place = hash(hash(0, &self.service), &self.operation);
         let is_plain = self.peer.is_empty() && self.cause.is_empty();
-        (if is_plain { of_place } else { hash(hash(of_place, &self.peer), &self.cause) } >> 12)
-            as i64
+        let of_names =
+            if is_plain { of_place } else { hash(hash(of_place, &self.peer), &self.cause) };
+        let hash = match self.class {
+            Class::Error => of_names,
+            Class::Dropped => hash(of_names, &self.dropped_by),
+            Class::Slow | Class::Sampled => hash(self.class as u64, ""),
+        };
+        (hash >> 12) as i64
     }
 
     /// The group itself, or a wider one if there are too many `groups` to add another.
     pub fn within_limit(self, groups: usize, mut is_known: impl FnMut(i64) -> bool) -> Self {
-        if groups < GROUPS_MAX || is_known(self.id()) {
+        if groups < GROUPS_MAX || !self.class.has_failed() || is_known(self.id()) {
             return self;
         }
         let rest = Self {
             service: self.service,
             operation: "(other operations)".into(),
+            class: self.class,
             ..Self::default()
         };
         if groups < 2 * GROUPS_MAX || is_known(rest.id()) {
             return rest;
         }
-        Self { service: "(other services)".into(), ..Self::default() }
+        Self { service: "(other services)".into(), class: self.class, ..Self::default() }
     }
 
     /// Whether so many `groups` leave no room for another.

@@ -38,7 +38,7 @@ mod traffic;
 pub use cause::is_about_errors;
 pub use difference::{Difference, differences};
 pub use features::{Features, Site};
-pub use group::Group;
+pub use group::{Class, Group};
 pub use incident::{Bin, Incident, incidents};
 pub use ledger::{Ledger, Notice};
 pub use pairing::Pairing;

@@ -30,10 +30,10 @@ pub fn return_free_pages() {
     glibc::return_free_pages();
 }
 
-/// For a process whose threads need several heaps. It allows one for each 64 MB of `budget_bytes`, and returns their
+/// For a process whose threads need several heaps. It allows one for each 32 MB of `budget_bytes`, and returns their
 /// free pages whenever the process has grown beyond a third of that.
 pub fn keep_heaps_within(budget_bytes: u64) {
-    glibc::limit_heaps((budget_bytes / 64_000_000).clamp(1, 64) as i32);
+    glibc::limit_heaps((budget_bytes / 32_000_000).clamp(1, 64) as i32);
     tokio::spawn(async move {
         let mut least_bytes = 0;
         while let Some(bytes) = resident_bytes() {

@@ -26,6 +26,7 @@ mod limit;
 mod model;
 mod parse;
 mod policies;
+mod purpose;
 mod scanner;
 mod trigger;
 mod verdict;

@@ -9,6 +9,7 @@ import { createPlot, sparkline } from './plot.js';
 import { createTrace } from './trace.js';
 
 const EXAMPLES = 50;
+const SPARE_EXAMPLES = 8;
 const sum = (numbers) => numbers.reduce((all, one) => all + one, 0);
 /** A comparison reads some hundred traces, so it is repeated less often than the rest. */
 const COMPARISON_INTERVAL_MS = 5000;
@@ -28,6 +29,7 @@ export function createCountPlot() {
   });
   function show(...shown) {
     [overview, chosen] = shown;
+    const what = shown[2] ?? 'Error';
     const { counts, start_second: startSecond, slot_seconds: slotSeconds } = overview;
     const legend = chosen && [
       h(`i.key.${chosen.surge ? 'bad' : 'part'}`),
@@ -35,7 +37,7 @@ export function createCountPlot() {
       h('i.key'),
       'all others',
     ];
-    const title = `Error traces ${slotSeconds === 1 ? 'a second' : `in each ${age(slotSeconds)}`}`;
+    const title = `${what} traces ${slotSeconds === 1 ? 'a second' : `in each ${age(slotSeconds)}`}`;
     plot.show({
       title,
       legend,
@@ -65,7 +67,7 @@ function headline(overview) {
     const surged = groups.filter((group) => group.surge && !group.is_muted).length;
     const largest = groups.reduce((a, b) => (b.traces > a.traces ? b : a));
     return [
-      h('p.verdict', h('i.dot'), 'No group is surging', h('span', surged > 0 && ` · ${count(surged)} surged earlier`)),
+      h('p.verdict', h('i.dot'), 'No group is surging', h('span', surged > 0 && ` · ${count(surged)} surged earlier`), slowSurge(overview.slow)),
       h('h1', plural(sum(counts), 'error trace'), h('span', ` in ${plural(overview.group_count, 'group')}`)),
       !top.is_muted && h('p.because', 'The most: ', name(top), top.message && ` · latest: ${gist(top.message, 70)}`),
       h(
@@ -86,6 +88,7 @@ function headline(overview) {
       h('i.dot'),
       isOngoing ? `Failing${when}, since ${time(since)}` : `Failed from ${time(since)} to ${moment(1000 * until, 1000 * since)}`,
       h('span', ` · for ${age(until - since)}`, others > 0 && ` · ${plural(others, 'more group')} surging`),
+      slowSurge(overview.slow),
     ),
     h('h1', name(top)),
     h('p.because', { title: top.message }, top.message ? `Latest: ${gist(top.message, 110)}` : 'The latest gives no reason.'),
@@ -101,7 +104,7 @@ function headline(overview) {
 
 function groupRow(group, nowMs) {
   const badges = group.is_muted
-    ? h('span.badge', 'muted')
+    ? h('span.badge.policy', group.dropped_by ? `dropped by ${group.dropped_by}` : 'muted')
     : [
         group.surge && (group.surge.is_ongoing ? h('span.badge.bad', 'surging') : h('span.badge.warn', 'surged')),
         group.is_new && h('span.badge.info', 'new'),
@@ -125,7 +128,28 @@ function groupRow(group, nowMs) {
   );
 }
 
-function createServicesBox() {
+const without = (dropped, overview) => ({
+  ...overview,
+  groups: overview.groups.filter((it) => !dropped.includes(it)),
+  group_count: overview.group_count - dropped.length,
+});
+
+const withCountsOf = (dropped, overview) => ({
+  ...overview,
+  counts: overview.counts.map((traces, slot) => traces + sum(dropped.map((it) => it.counts[slot]))),
+});
+
+/** The groups that a policy drops are behind this line. */
+function foldOf(dropped, isUnfolded) {
+  const words = `${isUnfolded ? 'Hide' : 'Show'} ${plural(sum(dropped.map((it) => it.traces)), 'error trace')} that policies drop`;
+  return dropped.length > 0 && h('p.more.fold', h('a', { href: link('/', { dropped: isUnfolded ? null : 1 }) }, words));
+}
+
+/** Someone who finds no failure should not miss that requests are slow. */
+const slowSurge = (slow) =>
+  slow?.surge?.is_ongoing && !slow.is_muted && h('span', ' · ', h('a.warn', { href: link('/slow') }, 'Slow traces are surging'));
+
+export function createServicesBox() {
   const box = h('input', {
     placeholder: 'Only these services: pay*, cart',
     'aria-label': 'Only these services',
@@ -167,13 +191,15 @@ export function createFailures() {
     const { services } = parameters();
     const fresh = await getOverview('/etg/groups', { ...period(), services, mute: muted().join() });
     if (!fresh || !element.isConnected) return;
-    overview = fresh;
-    if (!overview.groups.length) return refill(element, nothing(status));
+    const dropped = fresh.groups.filter((it) => it.class === 'dropped');
+    const isUnfolded = Boolean(parameters().dropped) || dropped.some((it) => String(it.id) === parameters().group);
+    overview = isUnfolded ? withCountsOf(dropped, fresh) : without(dropped, fresh);
+    if (!overview.groups.length) return refill(element, nothing(status, fresh.slow), foldOf(dropped, isUnfolded));
     if (!list.isConnected) fill(element, body);
     refill(words, headline(overview));
     fill(total, ` · ${count(overview.group_count)}`);
     // Do not reorder the rows while the pointer is over them.
-    if (!list.matches(':hover') || !list.firstChild) fill(list, overview.groups.map((it) => groupRow(it, overview.newest_ms)));
+    if (!list.matches(':hover') || !list.firstChild) fill(list, overview.groups.map((it) => groupRow(it, overview.newest_ms)), foldOf(dropped, isUnfolded));
     await choose(false);
     await trace.update();
   }
@@ -222,7 +248,9 @@ export function createFailures() {
     // the screen.
     const telling = examples.find((it) => it.errors > 2 && it.spans >= 8 && it.spans <= 16 && it.duration_us <= 10 * usual);
     example = parameters().trace ?? (telling ?? examples[0])?.id;
-    if (example) await trace.show(example, parameters().span);
+    // While the store is down, only some traces can be opened.
+    const spares = parameters().trace ? [] : examples.slice(0, SPARE_EXAMPLES).map((it) => it.id);
+    while (example && !(await trace.show(example, parameters().span)) && spares.length && examples === found.traces) example = spares.shift();
   }
 
   function stepExample(step) {
@@ -276,7 +304,7 @@ export function createFailures() {
   return { title: 'Failures', element, refresh, keys };
 }
 
-function nothing(status) {
+function nothing(status, slow) {
   if (!status.has_caught_up) return empty('Catching up with the store', 'This page fills by itself.');
   if (!status.has_store)
     return empty(
@@ -285,7 +313,8 @@ function nothing(status) {
       h('code', 'etg up'),
       ' has made it.',
     );
-  if (!status.traces && status.otlp_endpoint) return howToConnect(status.otlp_endpoint, status.cluster?.counts);
+  if (slow) return empty('No error traces in this period', h('a', { href: link('/slow') }, `See ${plural(slow.traces, 'slow trace')}`));
+  if (!status.traces && !status.sampled_traces && status.otlp_endpoint) return howToConnect(status.otlp_endpoint, status.cluster?.counts);
   if (!status.traces)
     return empty(
       'No error traces yet',

@@ -12,7 +12,7 @@ const LINES = 3;
  * @typedef {Share & {of: string, usual: Share | null}} FailureRate
  * @typedef {{traces: number, entry_count: number, entries: [[string, string], number][], messages: [string, number][]}} Detail
  * @typedef {{key: string, value: string, these: [number, number], others: [number, number]}} Difference
- * @typedef {{differences: Difference[], is_with_earlier: boolean, others: number}} Comparison
+ * @typedef {{differences: Difference[], is_with_earlier: boolean, is_with_baseline: boolean, others: number}} Comparison
  */
 
 /** @param {{service: string, operation: string, peer?: string, cause?: string}} group */
@@ -67,18 +67,22 @@ export function facets(detail, group) {
 
 /**
  * @param {Comparison | undefined} comparison It is missing until it has been fetched.
- * @param {Group} group
+ * @param {{id?: number, service: string}} group It has no ID if it is a site of slow traces.
  */
 export function differences(comparison, group) {
   const title = h('h3', 'What is different');
   if (!comparison) return [title, h('span.quiet', 'Comparing…')];
-  const others = comparison.is_with_earlier ? 'earlier ones' : 'the others';
-  const whom = `${comparison.is_with_earlier ? 'earlier' : 'other'} error trace`;
+  const { is_with_earlier: isEarlier, is_with_baseline: isHealthy } = comparison;
+  const others = isEarlier ? 'earlier ones' : isHealthy ? 'healthy ones' : 'the others';
+  const whom = isHealthy ? `${isEarlier ? 'earlier ' : ''}healthy trace` : `${isEarlier ? 'earlier' : 'other'} error trace`;
+  /** @type {(key: string, value: string) => object} */
+  const search = (key, value) =>
+    group.id == null ? { class: 'slow', q: tagWord(key.replace(/^callee\./, ''), value) } : { group: group.id, q: `origin:${tagWord(key, value)}` };
   const chips = comparison.differences.map(({ key, value, these, others: [some, all] }) =>
     h(
       'a.difference',
       {
-        href: link('/traces', { group: group.id, q: `origin:${tagWord(key, value)}` }),
+        href: link('/traces', search(key, value)),
         title: `${these[0]} of ${these[1]}, against ${some} of ${plural(all, whom)} that passed through ${group.service}`,
       },
       h('code', `${key}=${value}`),

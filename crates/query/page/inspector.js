@@ -36,7 +36,8 @@ function some(items, describe) {
   ];
 }
 
-export function describeSpan(span, trace) {
+/** `differences` come before its tags. */
+export function describeSpan(span, trace, differences) {
   const isOrigin = span === trace.spans[trace.origin];
   const service = h(
     'a',
@@ -77,6 +78,7 @@ export function describeSpan(span, trace) {
     span.has_impossible_time &&
       h('p.callout.warn', 'Its start or end is years from the other spans. That time is left out here, and is in the download.'),
     span.is_late && h('p.callout.warn', 'This span came after its trace was output.'),
+    differences,
     tagTable([...span.tags, ...span.context]),
     span.events.length > 0 && [
       h('h3', plural(span.events.length, 'event')),

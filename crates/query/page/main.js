@@ -9,6 +9,7 @@ import { empty, fill, h, refill } from './dom.js';
 import { createFailures } from './failures.js';
 import { age, moment, plural } from './format.js';
 import { addressOfSearch, suggest } from './search.js';
+import { createSlow } from './slow.js';
 import { createTraceView } from './trace.js';
 import { createTraces } from './traces.js';
 
@@ -50,7 +51,7 @@ let view,
 function viewOfEntry() {
   if (!history.state?.key) history.replaceState({ key: Math.random() }, '');
   const [{ key }, [, first, id]] = [history.state, path().split('/')];
-  const create = { trace: () => createTraceView(id), traces: createTraces, cluster: createCluster }[first];
+  const create = { trace: () => createTraceView(id), slow: createSlow, traces: createTraces, cluster: createCluster }[first];
   const shown = views.get(key) ?? (create ?? createFailures)();
   views.delete(key);
   views.set(key, shown);
@@ -216,7 +217,7 @@ const KEYS = {
   '?': () => help.showModal(),
   ' ': togglePause,
   t: toggleTheme,
-  ...Object.fromEntries(tabs.map(([, path], at) => [at + 1, () => go(link(path))])),
+  ...Object.fromEntries(tabs.map(([tab, path]) => [tab.dataset.key, () => go(link(path))])),
 };
 
 addEventListener('keydown', (event) => {

@@ -21,14 +21,14 @@ function withOffset(time) {
 }
 
 /**
- * A search from a group's list stays within that group.
+ * A search from the list of a group or a class stays within that.
  * @param {string} words
  */
 export function addressOfSearch(words) {
   const id = WHOLE_ID.exec(words);
   if (id) return link(`/trace/${(id[1] ?? id[2]).toLowerCase()}`);
-  const { group, any } = path() === '/traces' ? parameters() : {};
-  return link('/traces', { q: words.replace(LOCAL_TIME, withOffset), group, any });
+  const { group, any, class: kind } = path() === '/traces' ? parameters() : {};
+  return link('/traces', { q: words.replace(LOCAL_TIME, withOffset), group, any, class: kind });
 }
 
 /**

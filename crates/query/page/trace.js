@@ -1,6 +1,7 @@
 // One trace: a heading, the waterfall, and beside it one span or the evidence for its state.
 
 import { back, get, link, newestOnly, parameters, path, remember, ROOT } from './api.js';
+import { caption, contrast, fetchHealthy } from './beside.js';
 import { empty, fill, h } from './dom.js';
 import { count, date, duration, plural } from './format.js';
 import { describeEvidence, describeSpan } from './inspector.js';
@@ -8,6 +9,12 @@ import { createWaterfall } from './waterfall.js';
 
 const toneOf = ({ state, is_noteworthy: isNoteworthy }) =>
   state === 'still_arriving' ? 'info' : isNoteworthy ? 'warn' : 'good';
+
+/** What the sampling policies have made of a trace. */
+export function policyBadge({ kept_by: keptBy, dropped_by: droppedBy, class: kind }) {
+  const words = droppedBy ? `dropped by ${droppedBy}` : kind !== 'error' && keptBy.length > 0 && `kept by ${keptBy.join(', ')}`;
+  return words && h('span.badge.policy', { title: words }, words);
+}
 
 function badges(trace, onclick) {
   const { completeness } = trace;
@@ -21,6 +28,7 @@ function badges(trace, onclick) {
         : ['good', `✓ ${completeness.headline}`];
   return [
     h(`button.badge.${tone}`, { onclick, title: 'Show the evidence (w)' }, words),
+    policyBadge(trace),
     orphans > 0 && h('span.badge.warn', plural(orphans, 'missing parent')),
     trace.spans_left_out > 0 &&
       h('span.badge.warn', `${count(trace.spans_left_out)} more spans in the download`),
@@ -44,22 +52,37 @@ export function createTrace({ extras, onSpan } = {}) {
       if (event.key === 'Enter') finder.classList.toggle('bad', !waterfall.find(finder.value));
     },
   });
-  let trace, waterfall, download, showsEvidence, isDrawing;
-  let loading = 0;
+  // `healthy` is the trace beside this one, or why there is none. `slowest` is the ID of the span that has made it slow.
+  let trace, waterfall, download, showsEvidence, isDrawing, healthy, healthyWaterfall, slowest, isFollowing;
+  let [loading, shows] = [0, 0];
 
   function inspect(span) {
     showsEvidence = !span;
-    fill(inspector, span ? describeSpan(span, trace) : describeEvidence(trace));
+    const counterpart = healthy?.counterparts?.[trace.spans.indexOf(span)];
+    const differences = counterpart != null && contrast(span, healthy.trace.spans[counterpart]);
+    isFollowing = true;
+    if (differences) healthyWaterfall.jumpTo(counterpart);
+    isFollowing = false;
+    fill(inspector, span ? describeSpan(span, trace, differences) : describeEvidence(trace));
     inspector.scrollTop = 0;
     if (span && !isDrawing) onSpan?.(trace.id, span.id);
   }
   const toggleEvidence = () => inspect(showsEvidence ? waterfall.chosen() : null);
+
+  async function toggleHealthy() {
+    remember({ beside: healthy ? null : 1 });
+    await show(trace.id, waterfall.chosen().id, slowest);
+  }
 
   function heading() {
     const { id, spans } = trace;
     const file = (format, words) =>
       h('a.button', { href: `${ROOT}/api/etg/traces/${id}/download?format=${format}`, download: '' }, words);
     download = file('otlp-json', '↓ OTLP');
+    const beside =
+      trace.class !== 'sampled' &&
+      h('button.beside', { onclick: toggleHealthy, title: 'Show a healthy trace of this kind (b)', 'aria-pressed': Boolean(healthy) }, 'Compare');
+    const errors = spans.filter((span) => span.is_error).length;
     const origin = spans[trace.origin];
     const services = new Set(spans.map((span) => span.service)).size;
     return h(
@@ -68,7 +91,7 @@ export function createTrace({ extras, onSpan } = {}) {
         '.line',
         h('h2.cut', h('b', spans[0].service), ' ', spans[0].operation),
         badges(trace, toggleEvidence),
-        h('.tools', extras ?? finder, download, trace.format === 'lines' && file('lines', '↓ Lines')),
+        h('.tools', extras ?? finder, beside, download, trace.format === 'lines' && file('lines', '↓ Lines')),
       ),
       h(
         '.facts',
@@ -79,10 +102,11 @@ export function createTrace({ extras, onSpan } = {}) {
           plural(spans.length, 'span'),
           plural(services, 'service'),
         ].map((fact) => h('span', fact)),
-        h('span.bad', plural(spans.filter((span) => span.is_error).length, 'error')),
+        errors > 0 && h('span.bad', plural(errors, 'error')),
       ),
       origin.is_error &&
         h('p.callout.state.began.bad', h('b', origin.service), ' ', origin.operation, origin.message && `: ${origin.message}`),
+      typeof healthy === 'string' && h('p.callout.state.info', withCode(healthy)),
       trace.isGone && h('p.callout.state.warn', 'This trace has expired, and is no longer in the store.'),
       trace.completeness.is_noteworthy &&
         h(`p.callout.state.${toneOf(trace.completeness)}`, withCode(trace.completeness.sentences.join(' '))),
@@ -90,12 +114,14 @@ export function createTrace({ extras, onSpan } = {}) {
   }
 
   /** Loads and shows a trace. Returns whether it was found. */
-  async function show(id, spanId) {
+  async function show(id, spanId, slowestId) {
     loading++;
     try {
+      const number = ++shows;
       const fresh = await getTrace(`/etg/traces/${encodeURIComponent(id)}`);
-      if (!fresh) return true;
-      trace = fresh;
+      const other = fresh && parameters().beside && fresh.class !== 'sampled' && (await fetchHealthy(fresh.id));
+      if (number !== shows) return true;
+      [trace, healthy, slowest] = [fresh, other || undefined, slowestId];
     } catch (error) {
       waterfall = undefined;
       const explain = { 404: notFound, 503: notIndexed }[error.status];
@@ -122,6 +148,7 @@ export function createTrace({ extras, onSpan } = {}) {
       fresh = { ...shown, isGone: true };
     }
     if (!fresh || trace !== shown || loading > 0 || !waterfall) return;
+    if (healthy && !fresh.isGone) return void (await show(fresh.id, waterfall.chosen().id, slowest));
     const [chosen, showedEvidence] = [waterfall.chosen(), showsEvidence];
     const followsOrigin = chosen === shown.spans[shown.origin];
     trace = fresh;
@@ -129,12 +156,32 @@ export function createTrace({ extras, onSpan } = {}) {
     if (showedEvidence) inspect(null);
   }
 
+  function drawHealthy(leastUs) {
+    const { trace: other, counterparts, missing } = healthy;
+    const onChoose = (span) => {
+      const counterpart = counterparts.indexOf(other.spans.indexOf(span));
+      if (isFollowing || isDrawing) return;
+      if (counterpart < 0) fill(inspector, describeSpan(span, other));
+      else waterfall.jumpTo(counterpart);
+    };
+    const badge = (index) => missing.includes(index) && h('span.badge.info', 'only here');
+    healthyWaterfall = createWaterfall(other, onChoose, { leastUs, badge });
+    return healthyWaterfall.element;
+  }
+
   function draw(spanId) {
     const wasFinding = document.activeElement === finder;
     isDrawing = true;
-    waterfall = createWaterfall(trace, inspect);
-    fill(element, heading(), h('.body', waterfall.element, inspector));
-    const asked = trace.spans.findIndex((span) => span.id === spanId);
+    const leastUs = healthy?.trace && Math.max(trace.duration_us, healthy.trace.duration_us);
+    const badge = (index) => [
+      trace.spans[index].id === slowest && h('span.badge.warn', 'slow'),
+      healthy?.counterparts?.[index] === null && h('span.badge.info', 'only here'),
+    ];
+    waterfall = createWaterfall(trace, inspect, { leastUs, badge });
+    const both = healthy?.trace && h('.pair', waterfall.element, caption(healthy), drawHealthy(leastUs));
+    fill(element, heading(), h('.body', both ?? waterfall.element, inspector));
+    if (both) healthyWaterfall.jumpTo(0);
+    const asked = trace.spans.findIndex((span) => span.id === (spanId ?? slowest));
     waterfall.jumpTo(asked < 0 ? trace.origin : asked);
     isDrawing = false;
     if (wasFinding) finder.focus();
@@ -154,6 +201,7 @@ export function createTrace({ extras, onSpan } = {}) {
     z: () => waterfall.zoom(),
     c: () => waterfall.lineUp(),
     f: () => finder.focus(),
+    b: toggleHealthy,
     w: toggleEvidence,
     d: () => download.click(),
   };
@@ -165,9 +213,9 @@ export function createTrace({ extras, onSpan } = {}) {
 
 function notFound(id) {
   return empty(
-    'No such error trace',
+    'No such trace',
     h('code', id),
-    ' is not in the store. It had no error, has expired, or is still on its way, and then it appears here by itself. ',
+    ' is not in the store. It was not kept, has expired, or is still on its way, and then it appears here by itself. ',
     h('code', 'etg show'),
     ' can tell which. ',
     id.length < 32 && h('a', { href: link('/traces', { q: id, any: 1 }) }, 'Search for it as a part of an ID or a span’s ID.'),

@@ -4,7 +4,17 @@ import { get, go, link, newestOnly, parameters, period, remember } from './api.j
 import { empty, fill, h, markRow, onRowPicked, refill, row, stepRow } from './dom.js';
 import { createCountPlot, timeOf } from './failures.js';
 import { count, date, duration, moment, plural } from './format.js';
-import { createTrace } from './trace.js';
+import { createTrace, policyBadge } from './trace.js';
+
+/** The values of the parameter `class`, with their names. */
+const CLASSES = { kept: 'All', error: 'Error', slow: 'Slow', sampled: 'Sampled', dropped: 'Dropped' };
+
+/** The traces of a class in each slot of an overview. */
+function countsOf(kind, { counts, sampled_counts: others, slow, groups }) {
+  const dropped = groups.filter((it) => it.class === 'dropped').map((it) => it.counts);
+  const parts = { error: [counts], slow: [slow?.counts], sampled: [slow?.counts, others], dropped }[kind] ?? [counts, slow?.counts, others];
+  return counts.map((_, slot) => parts.reduce((all, part) => all + (part?.[slot] ?? 0), 0));
+}
 
 function stateBadge({ state, late_spans: lateSpans }) {
   if (state === 'still_arriving') return h('span.badge.info', 'still arriving');
@@ -24,19 +34,21 @@ function traceRow(trace) {
     h(
       '.what',
       h('.line', h('span.cut', h('b', trace.entry_service), ' ', trace.entry_operation), stateBadge(trace)),
-      h('.cut.quiet', h('span.bad', trace.origin_service, trace.origin_peer && ` → ${trace.origin_peer}`), ' ', trace.message || trace.origin_operation),
+      ['slow', 'sampled'].includes(trace.class)
+        ? h('.line', policyBadge(trace))
+        : h('.cut.quiet', h('span.bad', trace.origin_service, trace.origin_peer && ` → ${trace.origin_peer}`), ' ', trace.message || trace.origin_operation),
     ),
     h('.number', h('div', duration(trace.duration_us)), h('.quiet', plural(trace.spans, 'span'))),
   );
 }
 
 export function createTraces() {
-  const { q, group, any, trace: linked, span: linkedSpan } = parameters();
-  const [heads, list, more] = ['.heads', '.list.traces', '.more'].map((it) => h(it));
+  const { q, group, any, trace: linked, span: linkedSpan, class: kind } = parameters();
+  const [classes, heads, list, more] = ['.classes', '.heads', '.list.traces', '.more'].map((it) => h(it));
   const [plot, trace] = [createCountPlot(), createTrace({ onSpan: (trace, span) => remember({ trace, span }) })];
   const element = h(
     '.view',
-    h('.split.narrow', h('.pane', plot.element, heads, list), h('.pane', trace.element)),
+    h('.split.narrow', h('.pane', plot.element, classes, heads, list), h('.pane', trace.element)),
   );
   const getList = newestOnly();
   // The list pauses once the user interacts with it, because 500 new traces a second would scroll
@@ -59,10 +71,16 @@ export function createTraces() {
     if (chosen && !isChosenShown) isChosenShown = await trace.show(chosen, linkedSpan);
     const ofGroup = overview.groups.find((it) => String(it.id) === group);
     plot.element.hidden = !overview.counts.length;
-    if (overview.counts.length) plot.show(overview, ofGroup);
+    const totals = { slow: status.slow_traces, sampled: status.sampled_traces, dropped: status.dropped_traces };
+    const shown = group ? (ofGroup?.class ?? 'error') : (kind ?? 'kept');
+    const what = shown === 'kept' ? (totals.sampled ? 'Kept' : 'Error') : CLASSES[shown];
+    if (overview.counts.length) plot.show({ ...overview, counts: countsOf(shown, overview) }, ofGroup, what);
+    const tab = ([key, words]) =>
+      totals[key] !== 0 && h('a.button', { href: link('/traces', { q, any, class: key }), 'aria-current': key === shown }, words);
+    refill(classes, !group && totals.sampled + totals.dropped > 0 && Object.entries(CLASSES).map(tab));
     const isStill = asked && (isHeld || list.scrollTop > 0 || (traces.length > 0 && list.matches(':hover')));
     if (!isStill) {
-      asked = { q, group, ...(any || !overview.counts.length ? {} : timeOf(overview)) };
+      asked = { q, group, class: kind ?? 'kept', ...(any || !overview.counts.length ? {} : timeOf(overview)) };
       await load(null);
     }
     await trace.update();
@@ -75,7 +93,7 @@ export function createTraces() {
         group && ` · ${ofGroup?.title.replace(' -> ', ' → ') ?? 'one group'}`,
       ),
       group && h('a', { href: link('/traces', { q, any }) }, 'All groups'),
-      isStill && h('a', { href: link('/traces', { q, group, any }) }, 'Paused. Show the newest'),
+      isStill && h('a', { href: link('/traces', { q, group, any, class: kind }) }, 'Paused. Show the newest'),
     );
   }
 
@@ -98,7 +116,7 @@ export function createTraces() {
         empty(
           hasCaughtUp ? 'No trace matches' : 'No match so far: the index is catching up',
           found.readings.length > 0 && [`Looked for ${found.readings.join(', and ')}.`, h('br')],
-          found.is_in_period && h('a', { href: link('/traces', { q, group, any: 1 }) }, 'Search all that is stored'),
+          found.is_in_period && h('a', { href: link('/traces', { q, group, any: 1, class: kind }) }, 'Search all that is stored'),
         ),
       );
     }

@@ -45,7 +45,8 @@ function textOf(span) {
     .toLowerCase();
 }
 
-export function createWaterfall(trace, onChoose) {
+/** The ruler covers at least `leastUs`, and `badge` may give a span's row one more badge. */
+export function createWaterfall(trace, onChoose, { leastUs = 1, badge } = {}) {
   const { spans } = trace;
   const [ends, folded] = [subtreeEnds(spans), new Set()];
   const shifts = clockShifts(spans);
@@ -101,6 +102,7 @@ export function createWaterfall(trace, onChoose) {
 
   function spanRow(index, line) {
     const [span, calls] = [spans[index], ends[index] - index - 1];
+    const isOrigin = index === trace.origin && span.is_error;
     const style = {
       top: `${line * ROW_PX}px`,
       '--depth': Math.min(span.depth, INDENT_MAX),
@@ -112,7 +114,7 @@ export function createWaterfall(trace, onChoose) {
       'aria-expanded': calls ? !folded.has(index) : null,
     };
     return h(
-      `.span.${span.is_error ? 'failed' : ''}.${index === trace.origin ? 'origin' : ''}`,
+      `.span.${span.is_error ? 'failed' : ''}.${isOrigin ? 'origin' : ''}`,
       { role: 'treeitem', 'data-index': index, style, ...state },
       h(
         '.name',
@@ -123,7 +125,8 @@ export function createWaterfall(trace, onChoose) {
         span.missing_parent && h('span.badge.warn', 'no parent'),
         span.has_impossible_time && h('span.badge.warn', 'wrong time'),
         span.is_late && h('span.badge.warn', 'late'),
-        index === trace.origin && h('span.badge.bad', 'origin'),
+        isOrigin && h('span.badge.bad', 'origin'),
+        badge?.(index),
       ),
       bar(span, startOf(index)),
     );
@@ -144,7 +147,7 @@ export function createWaterfall(trace, onChoose) {
       shown.push(index);
     rows.style.height = `${shown.length * ROW_PX}px`;
     const whole = extent(0, spans.length);
-    scale = zoomed == null ? whole : extent(zoomed, zoomed + 1);
+    scale = zoomed == null ? { ...whole, length: Math.max(whole.length, leastUs) } : extent(zoomed, zoomed + 1);
     const switches = [
       zoomed != null &&
         h('button.badge.info', { onclick: () => zoom(zoomed), title: 'Zoom out (z)' }, 'Zoomed in'),

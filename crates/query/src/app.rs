@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -12,7 +12,7 @@ use etg_status::Observer;
 use etg_store::{History, Location, Manifest, Store};
 use etg_trace::Pattern;
 use tokio::runtime::Handle;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 
 use crate::freshness::{CatchUp, Freshness};
 use crate::index::{Index, Limits, Loading, Period, Quiet, Reader, View};
@@ -35,6 +35,10 @@ pub struct Options {
     pub shares_index: bool,
     /// Whether all of an index that is found in a bucket is copied in the background, which makes later lookups faster.
     pub copies_index: bool,
+    /// Whether this process divides the indexing of bursts with others. With four, each needs less than half of the CPU. It is off by
+    /// default, since for a process alone it only adds requests and a delay. Turn it on wherever several serve one store
+    /// (`journal/dividing-the-indexing.md`).
+    pub divides_indexing: bool,
     /// The budget of the process.
     pub memory_bytes: u64,
     /// For asking the nodes how they are doing, if they use TLS.
@@ -51,8 +55,14 @@ pub struct App {
     pub limits: Limits,
     /// How often a bucket is asked for its manifest, low watermark and newest plan.
     pub bucket_check_interval: Duration,
+    /// The indexing is divided from a window of this size on, which is about 80,000 spans of OTLP.
+    pub burst_window_bytes: u64,
+    /// How many parts other processes have indexed for this one.
+    pub parts_from_others: AtomicU64,
     pub runtime: Handle,
     pub workers: Arc<Semaphore>,
+    /// In KiB, for the compressed pages that are being indexed.
+    page_room: Arc<Semaphore>,
     replies: Arc<Replies>,
     pub source: Mutex<Option<Arc<Source>>>,
     pub freshness: Mutex<Freshness>,
@@ -97,13 +107,20 @@ impl Source {
     }
 }
 
+fn page_room_kib(options: &Options) -> u32 {
+    (options.memory_bytes / 8 / 1024).min(1 << 20) as u32
+}
+
 impl App {
     pub fn new(options: Options) -> Self {
         Self {
             limits: Limits::within(options.memory_bytes, options.index_bytes_max),
             replies: Arc::new(Replies::new(options.memory_bytes as usize / 8)),
+            page_room: Arc::new(Semaphore::new(page_room_kib(&options) as usize)),
             options,
             bucket_check_interval: Duration::from_secs(10),
+            burst_window_bytes: 12_000_000,
+            parts_from_others: AtomicU64::new(0),
             runtime: Handle::current(),
             workers: Arc::new(Semaphore::new(WORKERS)),
             source: Mutex::default(),
@@ -113,6 +130,14 @@ impl App {
             notification_troubles: Mutex::default(),
             catch_up: watch::Sender::new(CatchUp::begin()),
         }
+    }
+
+    /// Waits until a page of so many `bytes` may be indexed. One alone may be of any size.
+    pub fn room_for_page(&self, bytes: usize) -> OwnedSemaphorePermit {
+        let kib = page_room_kib(&self.options).min((bytes / 1024) as u32);
+        self.runtime
+            .block_on(self.page_room.clone().acquire_many_owned(kib))
+            .expect("it is never closed")
     }
 
     pub fn source(&self) -> Option<Arc<Source>> {

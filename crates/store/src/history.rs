@@ -25,7 +25,8 @@ impl History {
         Self { store: manifest.id, plan: None }
     }
 
-    pub(crate) fn extend(&mut self, plan: &StoredPlan) {
+    /// Notes that the reader has come to the window of `plan`.
+    pub fn extend(&mut self, plan: &StoredPlan) {
         self.plan = Some((plan.window, plan.checksum()));
     }
 }

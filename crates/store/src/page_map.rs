@@ -54,7 +54,7 @@ pub(crate) struct Frames {
 pub(crate) struct Frame {
     pub stored: Range<u64>,
     pub content: Range<u64>,
-    hash: u64,
+    pub hash: u64,
 }
 
 impl Frames {

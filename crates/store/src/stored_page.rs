@@ -16,6 +16,18 @@ use crate::page_notes::PageNotes;
 use crate::part::{PageHeader, PartReader};
 use crate::{PageMap, Section, StoreError, StoredPlan};
 
+impl Section {
+    /// The least number that a [`Checkpoint`](crate::Checkpoint) gives its first span. The spans of sampled traces are
+    /// numbered from fixed places beyond all others, so that their reader need not count those.
+    pub fn first_span(self) -> u64 {
+        match self {
+            Self::Late | Self::Traces | Self::Arriving => 0,
+            Self::SampledLate => 1_000_000_000_000,
+            Self::Sampled => 2_000_000_000_000,
+        }
+    }
+}
+
 /// A part whose pages are fetched and verified.
 #[derive(Debug)]
 pub struct OpenPart {
@@ -46,6 +58,21 @@ impl OpenPart {
             shared_frames: std::mem::take(&mut reader.shared_frames),
         };
         Self { reader, common: common.into(), pages_taken: 0 }
+    }
+
+    /// Passes each frame of its shared contexts to `visit`, as [`StoredPage::frames`] gives those of a page.
+    pub fn for_each_shared_frame(
+        &self,
+        mut visit: impl FnMut(u64, &[u8]),
+    ) -> Result<(), StoreError> {
+        let mut shared = self.common.shared.lock().unwrap();
+        shared.rewind()?;
+        for frame in self.common.shared_frames.iter().flat_map(Frames::iter) {
+            let mut content = vec![0; (frame.content.end - frame.content.start) as usize];
+            shared.read_exact(&mut content)?;
+            visit(frame.hash, &zstd::bulk::compress(&content, 1)?);
+        }
+        Ok(())
     }
 
     /// The next page that is not empty.
@@ -185,6 +212,14 @@ impl StoredPage {
     /// Its size when it is decompressed.
     pub fn content_bytes(&self) -> u64 {
         self.frames.content().end
+    }
+
+    /// Its compressed frames, each with the hash by which a [`FrameCache`](crate::FrameCache) is asked for it.
+    pub fn frames(&self) -> impl Iterator<Item = (u64, bytes::Bytes)> {
+        let bytes = self.object.bytes();
+        self.frames
+            .iter()
+            .map(move |it| (it.hash, bytes.slice(it.stored.start as usize..it.stored.end as usize)))
     }
 
     /// Why one of its traces is possibly incomplete, if it is.

@@ -27,6 +27,7 @@
 {{- $own = merge $own (empty .set.secret | ternary (dict "no-tls" true) $secured) }}
 {{- else if eq .role "query" }}
 {{- $own = merge $own (dict "listen" "0.0.0.0:16686" "index" "/tmp/index") }}
+{{- if gt (int .set.replicas) 1 }}{{ $own = merge $own (dict "divide-indexing" true) }}{{ end }}
 {{- $secured := dict "tls-cert" "/etc/etg/own/tls.crt" "tls-key" "/etc/etg/own/tls.key" "token-file" "/etc/etg/own/token" }}
 {{- $own = merge $own (empty .set.secret | ternary (dict "no-tls" true) $secured) }}
 {{- else }}

@@ -53,6 +53,7 @@ pub async fn run(args: Args) -> Result<()> {
         index_bytes_max: u64::MAX,
         shares_index: false,
         copies_index: false,
+        divides_indexing: false,
         memory_bytes: args.memory,
         cluster_tls: args.tls.as_deref().map(TlsFlags::read).transpose()?,
         otlp_endpoint: None,
@@ -90,6 +91,9 @@ fn describe(
     let [title, message] = [&group.title, &group.message].map(|it| sanitize(it, TEXT_CHARS_MAX));
     let at = |second: i64| time(second as u64 * 1_000_000);
     let state = match group.surge.as_ref().map(|it| it.incident) {
+        _ if !group.group.dropped_by.is_empty() => {
+            format!("  dropped by {}", sanitize(&group.group.dropped_by, TEXT_CHARS_MAX))
+        }
         _ if group.is_muted => "  muted".into(),
         Some(it) if it.is_ongoing => format!("  {RED}surging since {}{RED:#}", at(it.start_second)),
         Some(it) => format!("  surged from {} to {}", at(it.start_second), at(it.end_second)),

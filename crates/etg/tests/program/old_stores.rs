@@ -8,7 +8,7 @@ use etg_otlp::proto::trace::v1::span::SpanKind;
 use etg_store::Store;
 
 use crate::export::receiver::{Answer, Receiver};
-use crate::harness::{Sender, World};
+use crate::harness::{Sender, World, wait_for};
 use crate::hold::{callee, cat, exception, failed, span};
 use crate::query::Query;
 
@@ -348,4 +348,22 @@ fn a_store_that_a_newer_release_has_upgraded_is_left_alone_by_running_nodes_and_
     assert!(is_newer(world.up("--reach 10").fails()));
     assert!(parts.iter().all(|part| fs::read(part).unwrap() == b"a later format"));
     assert_eq!(version_of(&world), 1000);
+}
+#[test]
+fn a_webhook_that_was_told_of_an_incident_is_told_only_of_its_end() {
+    let world = unpack(11, "told");
+    // A ledger's name covers the webhook's port, so the test takes that port on a loopback address of its own.
+    let host = format!("127.{}.{}.1", fastrand::u8(1..), fastrand::u8(..));
+    let ledger = fs::read_dir(world.path("store/notifications")).unwrap().next().unwrap();
+    let ledger = ledger.unwrap().path();
+    fs::rename(&ledger, ledger.to_str().unwrap().replace("127.0.0.1", &host)).unwrap();
+    let webhook = tiny_http::Server::http(format!("{host}:19093")).unwrap();
+
+    let mut up = world.up_live("--collectors 1 --reach 0");
+    world.await_traces(&mut up, 450);
+    let _query = Query::start(&world, &format!("--notify-webhook http://{host}:19093/"));
+    let mut post = wait_for("a notification", || webhook.try_recv().unwrap());
+    let post: serde_json::Value = serde_json::from_reader(post.as_reader()).unwrap();
+    let [alert] = &post["alerts"].as_array().unwrap()[..] else { panic!("{post}") };
+    assert!(alert["status"] == "resolved" && alert["labels"]["cause"] == "First", "{alert}");
 }

@@ -5,8 +5,11 @@
 //! provides backpressure. Status changes such as "caught up" travel with the pages, so they take effect only after every page
 //! before them. Each segment has its checkpoint, so after a crash the index resumes without missing or repeating a trace.
 //!
-//! Further threads merge segments, merge late records into their traces, and share segments through the store.
+//! Further threads merge segments, merge late records into their traces, and share segments through the store. In a
+//! `burst`, several processes can divide the parts among them (`dividing`).
 
+mod burst;
+mod dividing;
 mod reading;
 #[cfg(test)]
 mod tests;
@@ -22,6 +25,7 @@ use anyhow::{Result, ensure};
 use etg_store::{Manifest, Store, StoreError};
 use tracing::{info, warn};
 
+use self::dividing::Division;
 use self::reading::{POLL_INTERVAL, Reading, STORE_CHECK_INTERVAL};
 use self::work::{Job, Stop};
 use self::writing::Writing;
@@ -38,6 +42,7 @@ pub fn run(app: &App) {
             continue;
         };
         if let Some(source) = app.source() {
+            *source.index.backend().answered_at.lock().unwrap() = None;
             source.index.discard_if_damaged(&error);
             if matches!(error.downcast_ref(), Some(StoreError::Diverged(_))) {
                 source.index.discard();
@@ -91,8 +96,15 @@ fn open(
     let old = app.source.lock().unwrap().take();
     unusable.extend(old.and_then(|it| it.index.damaged()));
     let (root, runtime, limits) = (&*app.options.index_folder, &app.runtime, app.limits);
-    let index =
-        Opening { root, store: &store, manifest: &manifest, runtime, limits }.open(unusable)?;
+    let index = Opening {
+        root,
+        location: &app.options.store,
+        store: &store,
+        manifest: &manifest,
+        runtime,
+        limits,
+    }
+    .open(unusable)?;
     info!("the index is in {}", index.folder.path().display());
     let source = Arc::new(Source::new(store, manifest, index, app.options.cluster_tls.as_ref()));
     *app.freshness.lock().unwrap() =
@@ -113,8 +125,9 @@ fn follow(app: &App, source: &Source, unusable: &[Link]) -> Result<()> {
     let ((jobs, open_jobs), (sender, work)) =
         (mpsc::sync_channel(1), mpsc::sync_channel(threads + 1));
     let open_jobs = Mutex::new(open_jobs);
+    let division = app.options.divides_indexing.then(|| Division::new(app, source, &stop));
     thread::scope(|scope| {
-        let stop = &stop;
+        let (stop, division) = (&stop, division.as_ref());
         let spawn = |name: &str, run: Box<dyn FnOnce() -> Result<()> + Send>| {
             let thread = thread::Builder::new().name(name.into());
             thread
@@ -124,11 +137,11 @@ fn follow(app: &App, source: &Source, unusable: &[Link]) -> Result<()> {
         for _ in 0..threads {
             spawn("index", Box::new(|| index_pages(index, &open_jobs)));
         }
-        for _ in 0..threads / 4 + 2 {
+        for _ in 0..(threads / 2).max(2) {
             spawn("compact", Box::new(|| compact(index, stop)));
         }
         spawn("late", Box::new(|| merge_late(app, index, writer, stop)));
-        spawn("share", Box::new(|| share(app, index, unusable, stop)));
+        spawn("share", Box::new(move || share(app, index, unusable, division, stop)));
         let write = move || {
             let mut writing = Writing::new(app, source, writer, stop);
             // The error must be known before the channel closes, as that makes the reader look for it.
@@ -139,18 +152,21 @@ fn follow(app: &App, source: &Source, unusable: &[Link]) -> Result<()> {
         };
         let writing = spawn("write", Box::new(write));
         let read =
-            Reading { app, source, writer, stop, jobs, sender, state: <_>::default() }.read();
+            Reading { app, source, writer, stop, division, jobs, sender, state: <_>::default() }
+                .read();
         writing.join().expect("a panic ends the process");
         stop.with(read);
     });
+    drop(division);
     stop.into_result()
 }
 
 /// An error goes to the writer, which meets it in the order of the output.
 fn index_pages(index: &Index, jobs: &Mutex<Receiver<Job>>) -> Result<()> {
-    let mut indexer = Indexer::new(&index.common);
+    let (mut indexer, backend) = (Indexer::new(&index.common), index.backend());
     let next = || jobs.lock().unwrap().recv();
-    while let Ok(Job { page, skipped, yields }) = next() {
+    while let Ok(Job { page, skipped, yields, room: _room }) = next() {
+        page.frames().for_each(|(hash, frame)| backend.recent.keep(hash, &frame));
         let emit = |next| {
             yields.send(Ok(Some(next))).map_err(|_| anyhow::anyhow!("the writer has stopped"))
         };
@@ -213,10 +229,17 @@ fn merge_late(app: &App, index: &Index, writer: &Mutex<Writer>, stop: &Stop) -> 
     })
 }
 
-fn share(app: &App, index: &Index, unusable: &[Link], stop: &Stop) -> Result<()> {
+fn share(
+    app: &App,
+    index: &Index,
+    unusable: &[Link],
+    division: Option<&Division>,
+    stop: &Stop,
+) -> Result<()> {
     let mut sharing = Sharing::new(index, unusable.into());
     keep_trying("share the index through the store", index, stop, STORE_CHECK_INTERVAL, || {
         index.drop_copies();
+        division.map_or(Ok(()), Division::tidy)?;
         if app.options.shares_index {
             sharing.share()?;
         }

@@ -7,9 +7,13 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use etg_core::{Plan, WindowId};
 use etg_store::{
-    Checkpoint, Element, Next, OpenPart, Output, Sections, Store, StoreError, StoredPage,
+    Checkpoint, Element, LossNotice, Next, OpenPart, Output, Sections, Store, StoreError,
+    StoredPage,
 };
+use futures::future::{OptionFuture, join4};
 
+use super::burst::Burst;
+use super::dividing::Division;
 use super::work::{Job, Stop, Work};
 use crate::app::{App, Source};
 use crate::index::Writer;
@@ -17,12 +21,15 @@ use crate::index::Writer;
 pub const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// How often the follower rereads the store's manifest, low watermark and newest plan.
 pub const STORE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// Far more than the parts of a burst for which there is memory.
+const BURST_QUEUE_MAX: usize = 4_096;
 
 pub struct Reading<'a, 'b> {
     pub app: &'a App,
     pub source: &'a Source,
     pub writer: &'b Mutex<Writer<'a>>,
     pub stop: &'b Stop,
+    pub division: Option<&'b Division<'b>>,
     pub jobs: SyncSender<Job>,
     pub sender: SyncSender<Work>,
     pub state: ReadingState,
@@ -31,6 +38,7 @@ pub struct Reading<'a, 'b> {
 #[derive(Default)]
 pub struct ReadingState {
     low_watermark: WindowId,
+    checked_at: Option<Instant>,
     /// The newest window at the start, until the follower has passed it. Catching up is measured
     /// against this fixed goal, because during a burst the end of the output keeps moving away.
     goal: Option<WindowId>,
@@ -38,6 +46,8 @@ pub struct ReadingState {
     snapshots_checked: Option<WindowId>,
     /// Whether the index has ever had a page.
     has_begun: bool,
+    /// Those that the writer has been told of.
+    loss_notices: Vec<LossNotice>,
 }
 
 /// For how long the store's windows had had spans by that of `plan`. If it has the first error trace, that is how long
@@ -75,23 +85,15 @@ impl Reading<'_, '_> {
     /// Returns when the store was replaced or the index was discarded.
     pub fn read(&mut self) -> Result<()> {
         let (store, from) = (&self.source.store, self.writer.lock().unwrap().progress.checkpoint);
-        let mut output = Output::from_part(store.clone(), from.window, from.shard)
-            .with_sections(Sections::WithArriving)
-            .with_history(*self.source.history.lock().unwrap());
-        let (mut checked, mut is_idle, mut has_ended) = (None::<Instant>, false, false);
+        let (mut output, mut is_idle, mut has_ended) =
+            (self.output_from((from.window, from.shard)), false, false);
         self.state.has_begun = from != Checkpoint::default();
         self.state.goal = self.app.runtime.block_on(store.latest_plan())?.map(|plan| plan.window);
-        let check_interval =
-            if store.is_billed() { self.app.bucket_check_interval } else { STORE_CHECK_INTERVAL };
+        let check_interval = self.check_interval();
         loop {
             let polled_at = Instant::now();
-            if checked.is_none_or(|at| polled_at - at > check_interval) {
-                checked = Some(polled_at);
-                let awaited = output.awaited().0;
-                if !self.check_store(awaited, is_idle)? {
-                    return Ok(());
-                }
-                self.drop_given_up(if has_ended { awaited.next() } else { awaited })?;
+            if !self.check_if_due(output.awaited().0, is_idle, has_ended)? {
+                return Ok(());
             }
             let next = self.app.runtime.block_on(async {
                 let next = output.next_part().await?;
@@ -107,7 +109,15 @@ impl Reading<'_, '_> {
             *self.source.history.lock().unwrap() = output.history();
             is_idle = matches!(next, Ok(Next::Pending | Next::End));
             match next {
-                Ok(Next::Page(part)) => self.hand_out(part, from)?,
+                Ok(Next::Page(part)) => {
+                    let is_large = self.hand_out(part, from)? >= self.app.burst_window_bytes;
+                    if let Some(division) = self.division.filter(|_| is_large) {
+                        let Some(end) = self.follow_burst(division, output.awaited())? else {
+                            return Ok(());
+                        };
+                        output = self.output_from(end);
+                    }
+                }
                 Err(StoreError::Expired { low_watermark, .. }) => output.skip_to(low_watermark),
                 next => {
                     has_ended = matches!(next?, Next::End);
@@ -118,38 +128,119 @@ impl Reading<'_, '_> {
         }
     }
 
+    fn output_from(&self, (window, shard): (WindowId, u32)) -> Output {
+        Output::from_part(self.source.store.clone(), window, shard)
+            .with_sections(Sections::Everything)
+            .with_history(*self.source.history.lock().unwrap())
+    }
+
+    /// Has the parts from the `awaited` one on indexed by whichever process is free, until the burst is over. Returns the
+    /// part that comes next, unless the store was replaced or the index was discarded.
+    fn follow_burst(
+        &mut self,
+        division: &Division,
+        awaited: (WindowId, u32),
+    ) -> Result<Option<(WindowId, u32)>> {
+        let mut burst = Burst::new(&self.source.store, awaited, self.app.burst_window_bytes / 2);
+        let ((sender, queue), jobs) = (mpsc::sync_channel(BURST_QUEUE_MAX), &self.jobs.clone());
+        self.send(Work::Burst(queue))?;
+        let usual_sender = std::mem::replace(&mut self.sender, sender);
+        let end = std::thread::scope(|scope| {
+            while self.check_if_due(burst.awaited.0, false, false)? {
+                let polled_at = Instant::now();
+                let (plan, part) = match self.app.runtime.block_on(burst.peek()) {
+                    Next::Page(next) => next,
+                    Next::Pending => {
+                        self.send(Work::Complete { at: polled_at, has_ended: false })?;
+                        self.stop.sleep(POLL_INTERVAL / 2)?;
+                        continue;
+                    }
+                    Next::End => return Ok(Some(burst.awaited)),
+                };
+                let Some(room) = division.room_for(&part) else { return Ok(Some(burst.awaited)) };
+                burst.pass();
+                self.source.history.lock().unwrap().extend(&plan);
+                self.note_window(&plan)?;
+                let (result, stretches) = mpsc::channel();
+                self.send(Work::Part { plan: plan.clone(), shard: part.shard, stretches, room })?;
+                std::thread::Builder::new().name("part".into()).spawn_scoped(scope, move || {
+                    let obtained =
+                        division.obtain(&plan, &part, jobs, |it| _ = result.send(Ok(it)));
+                    obtained.unwrap_or_else(|error| _ = result.send(Err(error)));
+                })?;
+            }
+            Ok(None)
+        });
+        self.sender = usual_sender;
+        end
+    }
+
+    /// Tells the writer what it must know before it gets anything of the window of `plan`.
+    fn note_window(&mut self, plan: &Plan) -> Result<()> {
+        if self.state.goal.take_if(|goal| plan.window > *goal).is_some() {
+            self.send(Work::CaughtUp)?;
+        }
+        if !std::mem::replace(&mut self.state.has_begun, true) {
+            let seconds = self.app.runtime.block_on(seconds_of_spans(&self.source.store, plan))?;
+            self.send(Work::Lead(seconds))?;
+        }
+        Ok(())
+    }
+
     fn send(&self, work: Work) -> Result<()> {
         self.sender.send(work).or_else(|_| self.stop.check())
     }
 
-    /// Has the pages of `part` indexed, but for what lies before the checkpoint `from`.
-    fn hand_out(&mut self, mut part: OpenPart, from: Checkpoint) -> Result<()> {
-        let mut spans_left = Some(from.spans).filter(|&it| it > 0);
+    /// Has the pages of `part` indexed, but for what lies before the checkpoint `from`. Returns the size that its window has
+    /// if the other parts are like this.
+    fn hand_out(&mut self, mut part: OpenPart, from: Checkpoint) -> Result<u64> {
+        let (backend, mut position, mut window_bytes) = (self.source.index.backend(), 0, 0);
+        part.for_each_shared_frame(|hash, frame| backend.recent.keep(hash, frame))?;
         while let Some(page) = part.next_page()? {
             let (plan, shard, section) = (page.plan().clone(), page.shard(), page.section);
             let mut skipped = page.begins_section.then_some(0);
-            if let Some(spans) =
-                spans_left.filter(|_| (plan.window, shard) == (from.window, from.shard))
+            let start = position.max(section.first_span());
+            if (plan.window, shard) == (from.window, from.shard)
+                && from.spans > 0
+                && start <= from.spans
             {
-                (skipped, spans_left) = (Some(spans), spans.checked_sub(span_count(&page)?));
-                if spans_left.is_some() {
+                (skipped, position) = (Some(from.spans - start), start + span_count(&page)?);
+                if position <= from.spans {
                     continue;
                 }
             }
-            if self.state.goal.take_if(|goal| plan.window > *goal).is_some() {
-                self.send(Work::CaughtUp)?;
-            }
-            if !std::mem::replace(&mut self.state.has_begun, true) {
-                let seconds =
-                    self.app.runtime.block_on(seconds_of_spans(&self.source.store, &plan))?;
-                self.send(Work::Lead(seconds))?;
-            }
+            self.note_window(&plan)?;
+            window_bytes +=
+                page.frames().map(|it| it.1.len() as u64).sum::<u64>() * u64::from(plan.shards);
             // There is room for all that a usual page yields, so that its thread can go on to the next.
             let (sender, yields) = mpsc::sync_channel(6);
             self.send(Work::Page { plan, shard, section, yields })?;
-            self.jobs.send(Job { page, skipped, yields: sender }).or_else(|_| self.stop.check())?;
+            self.jobs
+                .send(Job::new(self.app, page, skipped, sender))
+                .or_else(|_| self.stop.check())?;
         }
-        Ok(())
+        Ok(window_bytes)
+    }
+
+    fn check_interval(&self) -> Duration {
+        if self.source.store.is_billed() {
+            self.app.bucket_check_interval
+        } else {
+            STORE_CHECK_INTERVAL
+        }
+    }
+
+    /// Returns `false` if the store was replaced or the index was discarded.
+    fn check_if_due(&mut self, awaited: WindowId, is_idle: bool, has_ended: bool) -> Result<bool> {
+        if self.state.checked_at.is_none_or(|at| at.elapsed() > self.check_interval()) {
+            self.state.checked_at = Some(Instant::now());
+            if !self.check_store(awaited, is_idle)? {
+                return Ok(false);
+            }
+            self.drop_stale_snapshots(if has_ended { awaited.next() } else { awaited })?;
+        }
+        *self.source.index.backend().answered_at.lock().unwrap() = Some(Instant::now());
+        Ok(true)
     }
 
     /// Removes the snapshots of traces that are no longer held, and yet were never released. That
@@ -157,7 +248,7 @@ impl Reading<'_, '_> {
     ///
     /// The store does not list such traces. But every window before `reading` has been read, so a
     /// snapshot in the index is left over if it is older than the first error of every pending trace.
-    fn drop_given_up(&mut self, reading: WindowId) -> Result<()> {
+    fn drop_stale_snapshots(&mut self, reading: WindowId) -> Result<()> {
         let store = &self.source.store;
         let Some(window) = reading.0.checked_sub(1).map(WindowId) else { return Ok(()) };
         if self.state.snapshots_checked == Some(window)
@@ -175,12 +266,19 @@ impl Reading<'_, '_> {
     /// Applies the store's retention to the index, and updates the lag. Returns `false` if the
     /// store was replaced or the index was discarded.
     fn check_store(&mut self, reading: WindowId, is_idle: bool) -> Result<bool> {
-        let manifest = self.app.runtime.block_on(self.source.store.manifest())?;
-        let is_same = manifest.is_some_and(|manifest| manifest.id == self.source.manifest.id);
+        let store = &self.source.store;
+        let latest = OptionFuture::from((!is_idle).then(|| store.latest_window()));
+        let (manifest, low_watermark, notices, latest) = self.app.runtime.block_on(join4(
+            store.manifest(),
+            store.low_watermark(),
+            store.loss_notices(),
+            latest,
+        ));
+        let is_same = manifest?.is_some_and(|manifest| manifest.id == self.source.manifest.id);
         if !is_same || self.source.index.is_discarded() {
             return Ok(false);
         }
-        let low_watermark = self.app.runtime.block_on(self.source.store.low_watermark())?.window;
+        let low_watermark = low_watermark?.window;
         // While reading below the low watermark, the follower still adds expired rows, so it has to
         // drop them again next time.
         if low_watermark
@@ -188,9 +286,14 @@ impl Reading<'_, '_> {
         {
             self.send(Work::DropBelow(low_watermark))?;
         }
-        if !is_idle {
-            let latest = self.app.runtime.block_on(self.source.store.latest_plan())?;
-            let windows_behind = latest.map_or(0, |plan| plan.window.0.saturating_sub(reading.0));
+        for notice in notices? {
+            if !self.state.loss_notices.contains(&notice) && notice.windows.end > low_watermark {
+                self.send(Work::DropGivenUp(notice.windows.clone()))?;
+                self.state.loss_notices.push(notice);
+            }
+        }
+        if let Some(latest) = latest.transpose()? {
+            let windows_behind = latest.map_or(0, |window| window.0.saturating_sub(reading.0));
             self.app.freshness.lock().unwrap().windows_behind = windows_behind;
         }
         Ok(true)

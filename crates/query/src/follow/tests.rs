@@ -2,10 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
+use std::sync::atomic::Ordering::Relaxed;
 
 use etg_core::{Bounds, Plan, Settings, WindowId};
 use etg_span::{Format, Shard, TraceId};
 use etg_store::{PartWriter, Section};
+use futures::TryStreamExt;
+use object_store::ObjectStoreExt;
 use tokio::runtime::Runtime;
 
 use super::*;
@@ -29,6 +32,9 @@ struct Model {
     manifest: Manifest,
     random: fastrand::Rng,
     windows: u64,
+    /// Whether its servers divide the indexing of every window.
+    divides: bool,
+    index_bytes_max: u64,
     /// Each with its window, and with whether it is still held.
     traces: BTreeMap<u32, (u64, bool, Vec<Span>)>,
 }
@@ -39,7 +45,16 @@ impl Model {
             Manifest::new(1, vec!["s".into()], Settings::new(Bounds::lines(0), Vec::new()));
         let (runtime, random) = (Runtime::new().unwrap(), fastrand::Rng::with_seed(1));
         runtime.block_on(store.initialise(&manifest)).unwrap();
-        Self { runtime, store, manifest, random, windows: 0, traces: BTreeMap::new() }
+        Self {
+            runtime,
+            store,
+            manifest,
+            random,
+            windows: 0,
+            divides: false,
+            index_bytes_max: u64::MAX,
+            traces: BTreeMap::new(),
+        }
     }
 
     fn write_windows(&mut self, count: u64) {
@@ -120,15 +135,16 @@ impl Model {
         let mut app = App::new(Options {
             store: "unused".parse().unwrap(),
             index_folder: folder.into(),
-            index_bytes_max: u64::MAX,
+            index_bytes_max: self.index_bytes_max,
             shares_index: false,
             copies_index: false,
+            divides_indexing: self.divides,
             memory_bytes: 256 << 20,
             cluster_tls: None,
             otlp_endpoint: None,
             muted: Vec::new(),
         });
-        app.bucket_check_interval = STORE_CHECK_INTERVAL;
+        (app.bucket_check_interval, app.burst_window_bytes) = (STORE_CHECK_INTERVAL, 0);
         (app.limits.chunk_bytes, app.limits.segment_rows) = (3_000, 300);
         let source =
             open(&app, self.store.clone(), self.manifest.clone(), &mut Vec::new()).unwrap();
@@ -138,7 +154,10 @@ impl Model {
             let outcome = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| {
                 self.check(&app);
                 meanwhile(self, &app);
-                self.check(&app);
+                // The model knows nothing of a limit on the size.
+                if self.index_bytes_max == u64::MAX {
+                    self.check(&app);
+                }
             }));
             source.index.discard();
             outcome.unwrap();
@@ -257,4 +276,81 @@ fn it_answers_as_the_model_does_through_restarts_retention_and_a_takeover() {
 #[test]
 fn so_it_does_in_a_bucket() {
     follows_through_restarts_retention_and_a_takeover(Store::in_memory().billed());
+}
+
+#[test]
+fn so_it_does_if_the_indexing_is_divided_and_a_process_is_lost_with_its_claims() {
+    let mut model = Model { divides: true, ..Model::new(Store::in_memory()) };
+    let [first, second, third] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+    let from_others = |app: &App| app.parts_from_others.load(Relaxed);
+    model.write_windows(20);
+    model.serve(first.path(), |model, one| {
+        model.serve(second.path(), |model, other| {
+            model.write_windows(20);
+            model.check(one);
+            assert!(from_others(other) >= 100, "{}", from_others(other));
+        });
+    });
+    // As if a process had died with these parts claimed, or had written rubbish.
+    let objects = model.store.objects();
+    model.runtime.block_on(async {
+        let all: Vec<_> = objects.list(None).map_ok(|it| it.location).try_collect().await.unwrap();
+        let results = Vec::from_iter(all.iter().filter(|it| it.extension() == Some("rows")));
+        for name in &results[100..108] {
+            objects.delete(name).await.unwrap();
+        }
+        objects.put(results[200], "no index at all".into()).await.unwrap();
+    });
+    model.serve(third.path(), |_, app| assert!(from_others(app) > 0));
+}
+
+/// The size of the files in `folder` that this process has open, whether or not they are deleted.
+#[cfg(target_os = "linux")]
+fn open_bytes(folder: &std::path::Path) -> u64 {
+    let descriptors = std::fs::read_dir("/proc/self/fd").unwrap().flatten().map(|it| it.path());
+    let within = descriptors.filter(|it| it.read_link().is_ok_and(|file| file.starts_with(folder)));
+    within.filter_map(|it| it.metadata().ok()).map(|it| it.len()).sum()
+}
+
+/// A search keeps the files of its snapshot, also after they were merged or dropped.
+#[cfg(target_os = "linux")]
+#[test]
+fn the_index_keeps_to_its_size_beside_a_search_that_goes_on() {
+    const LIMIT_BYTES: u64 = 600_000;
+    let mut model = Model { index_bytes_max: LIMIT_BYTES, ..Model::new(Store::in_memory()) };
+    let folder = tempfile::tempdir().unwrap();
+    model.write_windows(20);
+    model.serve(folder.path(), |model, app| {
+        let index = &app.source().unwrap().index;
+        let mut grow = || {
+            model.write_windows(20);
+            while index.snapshot().progress.checkpoint.window.0 + 1 < model.windows {
+                assert_eq!(app.freshness.lock().unwrap().trouble, None);
+                thread::sleep(POLL_INTERVAL / 10);
+            }
+            index.save().unwrap();
+            assert!(
+                open_bytes(folder.path()) <= LIMIT_BYTES,
+                "{} at {}",
+                open_bytes(folder.path()),
+                model.windows
+            );
+        };
+        let mut rounds_to_fill = 0;
+        while !app.is_index_full.load(Relaxed) {
+            grow();
+            rounds_to_fill += 1;
+        }
+        let (reader, mut search, mut found) = (index.reader(), Search::default(), 0);
+        let mut visit = |_| {
+            // While the search stands at its first trace, the whole index is replaced three times.
+            (0..std::mem::take(&mut rounds_to_fill) * 3).for_each(|_| grow());
+            found += 1;
+            Ok(ControlFlow::Continue(()))
+        };
+        while let Some(rest) = reader.search(&search, &mut visit).unwrap() {
+            search.before = Some(rest);
+        }
+        assert_eq!(found, reader.trace_count());
+    });
 }

@@ -1,5 +1,6 @@
 //! What the threads that follow a store pass to each other.
 
+use std::ops::Range;
 use std::sync::mpsc::{Receiver, SyncSender};
 use std::sync::{Arc, Condvar, Mutex};
 use std::time::{Duration, Instant};
@@ -7,8 +8,10 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use etg_core::WindowId;
 use etg_store::{Section, StoredPage, StoredPlan};
+use tokio::sync::OwnedSemaphorePermit;
 
-use crate::index::Yield;
+use crate::app::App;
+use crate::index::{Stretch, Yield};
 
 /// For any thread that indexes.
 pub struct Job {
@@ -17,6 +20,24 @@ pub struct Job {
     pub skipped: Option<u64>,
     /// The last message is `None`, or an error.
     pub yields: SyncSender<Result<Option<Yield>>>,
+    pub room: OwnedSemaphorePermit,
+}
+
+impl Job {
+    /// Waits until there is memory for it.
+    pub fn new(
+        app: &App,
+        page: StoredPage,
+        skipped: Option<u64>,
+        yields: SyncSender<Result<Option<Yield>>>,
+    ) -> Self {
+        Self {
+            room: app.room_for_page(page.frames().map(|it| it.1.len()).sum()),
+            page,
+            skipped,
+            yields,
+        }
+    }
 }
 
 /// For the thread that writes, in the order of the output.
@@ -27,9 +48,21 @@ pub enum Work {
         section: Section,
         yields: Receiver<Result<Option<Yield>>>,
     },
+    /// A whole part, which this process or another is indexing.
+    Part {
+        plan: Arc<StoredPlan>,
+        shard: u32,
+        stretches: Receiver<Result<Vec<Stretch>>>,
+        /// The memory that is set aside for its rows.
+        room: OwnedSemaphorePermit,
+    },
+    /// The work comes through this queue until it is closed. It is bounded by its parts' `room`, and not by its length.
+    Burst(Receiver<Work>),
     /// For how many seconds spans had come without an error before the first trace.
     Lead(u64),
     DropBelow(WindowId),
+    /// Some parts of these windows were given up.
+    DropGivenUp(Range<WindowId>),
     /// See [`Writer::drop_snapshots`](crate::index::Writer::drop_snapshots).
     DropSnapshots(WindowId),
     /// Everything that the store held at the start was sent before this message.

@@ -1,16 +1,16 @@
 //! Takes the results of the pages in order, joins the traces that lie across pages, and appends them to the index.
 
+use std::sync::Mutex;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::mpsc::Receiver;
-use std::sync::{Arc, Mutex};
 
 use anyhow::Result;
-use etg_store::{Checkpoint, Section, StoredPlan};
+use etg_store::{Checkpoint, StoredPlan};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::work::{Stop, Work};
 use crate::app::{App, Source};
 use crate::freshness::Freshness;
-use crate::index::{Fragment, Indexer, RowSource, Stretch, Writer, Yield};
+use crate::index::{Indexer, RowSource, Stretch, Writer, drop_given_up_parts};
 
 /// To fetch a part costs about as much time as to index so many spans.
 const PART_EFFORT: u64 = 1_000;
@@ -23,8 +23,6 @@ pub struct Writing<'a, 'b> {
     indexer: Indexer<'a>,
     /// Where the next stretch starts.
     at: Checkpoint,
-    /// The trace that goes on in the next page.
-    unfinished: Option<Fragment>,
     /// The index has caught up once the late records before this row are merged.
     goal: Option<u64>,
 }
@@ -38,19 +36,30 @@ impl<'a, 'b> Writing<'a, 'b> {
     ) -> Self {
         let (indexer, at) =
             (Indexer::new(&source.index.common), writer.lock().unwrap().progress.checkpoint);
-        Self { app, source, writer, stop, indexer, at, unfinished: None, goal: None }
+        Self { app, source, writer, stop, indexer, at, goal: None }
     }
 
     pub fn take(&mut self, work: Work) -> Result<()> {
         match work {
             Work::Page { plan, shard, section, yields } => {
-                self.take_page(&plan, shard, section, &yields)?
+                while let Some(next) = yields.recv()?? {
+                    if let Some(stretch) = self.indexer.stretch_of(&plan, section, next) {
+                        self.add(&plan, shard, stretch)?;
+                    }
+                }
             }
+            Work::Part { plan, shard, stretches, room: _room } => {
+                stretches.recv()??.into_iter().try_for_each(|it| self.add(&plan, shard, it))?
+            }
+            Work::Burst(queue) => queue.iter().try_for_each(|work| self.take(work))?,
             Work::Lead(seconds) => {
                 self.writer.lock().unwrap().progress.lead_seconds = seconds as i64
             }
             Work::DropBelow(low_watermark) => {
                 self.writer.lock().unwrap().drop_below(low_watermark)?
+            }
+            Work::DropGivenUp(windows) => {
+                drop_given_up_parts(&self.source.index, self.writer, &windows)?
             }
             Work::DropSnapshots(below) => self.writer.lock().unwrap().drop_snapshots(below)?,
             Work::CaughtUp => self.set_goal(),
@@ -84,47 +93,15 @@ impl<'a, 'b> Writing<'a, 'b> {
         }
     }
 
-    fn take_page(
-        &mut self,
-        plan: &Arc<StoredPlan>,
-        shard: u32,
-        section: Section,
-        yields: &Receiver<Result<Option<Yield>>>,
-    ) -> Result<()> {
-        if (plan.window, shard) != (self.at.window, self.at.shard) {
-            self.at = Checkpoint { window: plan.window, shard, spans: 0 };
-        }
-        while let Some(next) = yields.recv()?? {
-            let fragment = match (next, self.unfinished.take()) {
-                (Yield::Stretch(stretch), _) => {
-                    self.add(plan, *stretch)?;
-                    continue;
-                }
-                (Yield::Fragment(later), Some(earlier)) => self.indexer.join(plan, earlier, later),
-                (Yield::Fragment(first), None) => first,
-            };
-            if fragment.ends_trace {
-                let stretch = self.indexer.index_joined(plan, section, fragment);
-                self.add(plan, stretch)?;
-            } else {
-                self.unfinished = Some(fragment);
-            }
-        }
-        Ok(())
-    }
-
-    fn add(
-        &mut self,
-        plan: &StoredPlan,
-        Stretch { chunk, spans, pages, ends_part }: Stretch,
-    ) -> Result<()> {
+    fn add(&mut self, plan: &StoredPlan, shard: u32, stretch: Stretch) -> Result<()> {
+        let Stretch { chunk, section_start, spans, pages, ends_part } = stretch;
         if spans == 0 {
             return Ok(());
         }
         while !self.source.index.has_room_for_segment() {
             self.stop.check()?;
         }
-        let start = self.at;
+        let start = self.at.max(Checkpoint { window: plan.window, shard, spans: section_start });
         self.at = match ends_part {
             true => Checkpoint { shard: start.shard + 1, spans: 0, ..start },
             false => Checkpoint { spans: start.spans + spans, ..start },
@@ -141,6 +118,13 @@ impl<'a, 'b> Writing<'a, 'b> {
         let mut writer = self.writer.lock().unwrap();
         if writer.progress.checkpoint.window != plan.window || writer.progress.plan_hash == 0 {
             writer.progress.plan_hash = plan.text_hash();
+        }
+        if let Some(failed) = chunk.head.last_failed {
+            let hash =
+                xxh3_64(plan.settings.analysis.policies.as_deref().unwrap_or_default().as_bytes());
+            if writer.progress.policies_hash.replace(hash).is_some_and(|old| old != hash) {
+                writer.progress.policies_changed = Some(failed);
+            }
         }
         writer.progress.checkpoint = self.at;
         let effort = spans + if start.spans == 0 { PART_EFFORT } else { 0 };

@@ -11,7 +11,7 @@ use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use etg_otlp::{Encoder, JsonWriter};
 use etg_span::Format;
-use etg_store::{Checkpoint, NextTrace, Sections, Traces};
+use etg_store::{Checkpoint, NextTrace, Traces};
 use etg_trace::State as TraceState;
 use futures::SinkExt;
 use futures::channel::mpsc;
@@ -74,7 +74,16 @@ async fn send(
     sender: &mut mpsc::Sender<Result<Vec<u8>>>,
 ) -> Result<()> {
     let mut json = JsonWriter::default();
-    let mut encoder = Encoder::new(source.manifest.input, source.manifest.rules());
+    let (format, backend) = (source.manifest.input, source.index.backend());
+    let mut encoder = loaded.encoder(format);
+    let mut encode = |encoder: &Encoder, framed: Vec<u8>| {
+        if as_lines {
+            return framed;
+        }
+        let mut bytes = Vec::new();
+        format.items(&framed).for_each(|item| json.push(encoder, item, &mut bytes));
+        bytes
+    };
     let (id, last_row) = (loaded.id, loaded.version());
     let mut records = VecDeque::from(loaded.records);
     // A record that follows on from the last needs no new reader.
@@ -84,9 +93,15 @@ async fn send(
             records = app.read(move |_, reader| reader.records(id, record.row)).await?.into();
             ensure!(!records.is_empty(), "the index no longer has this trace");
         }
+        if record.is_small()
+            && let Some(framed) = record.read_in_place(&backend).await
+        {
+            sender.send(Ok(encode(&encoder, framed))).await?;
+            continue;
+        }
         let from_here = || {
             Traces::of_part(source.store.clone(), source.manifest.input, record.checkpoint)
-                .with_sections(Sections::WithArriving)
+                .with_sections(record.sections())
         };
         open.take_if(|_| reached != record.checkpoint);
         let traces = open.get_or_insert_with(from_here);
@@ -97,14 +112,8 @@ async fn send(
                 _ => bail!("the store no longer has this trace"),
             };
             (is_last, reached) = (piece.is_last, piece.end);
-            let mut bytes = Vec::new();
-            if as_lines {
-                bytes = piece.framed;
-            } else {
-                encoder.follow(&piece.plan);
-                piece.items().for_each(|item| json.push(&encoder, item, &mut bytes));
-            }
-            sender.send(Ok(bytes)).await?;
+            encoder.follow(&piece.plan);
+            sender.send(Ok(encode(&encoder, piece.framed))).await?;
         }
     }
     let mut end = Vec::new();

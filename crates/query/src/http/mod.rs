@@ -49,6 +49,8 @@ fn router(app: Arc<App>, guard: Guard) -> Router {
         "failures.js": SCRIPT,
         "group.js": SCRIPT,
         "search.js": SCRIPT,
+        "slow.js": SCRIPT,
+        "beside.js": SCRIPT,
         "traces.js": SCRIPT,
         "trace.js": SCRIPT,
         "waterfall.js": SCRIPT,
@@ -61,8 +63,13 @@ fn router(app: Arc<App>, guard: Guard) -> Router {
             router.route(path, get(async move || ([(header::CONTENT_TYPE, content_type)], text)));
     }
     // The page names its files relative to itself, so that a proxy can serve it under any prefix.
-    for (path, root) in [("/", "./"), ("/traces", "./"), ("/cluster", "./"), ("/trace/{id}", "../")]
-    {
+    for (path, root) in [
+        ("/", "./"),
+        ("/traces", "./"),
+        ("/slow", "./"),
+        ("/cluster", "./"),
+        ("/trace/{id}", "../"),
+    ] {
         let html = include_str!("../../page/index.html").replace("\"./", &format!("\"{root}"));
         router = router.route(path, get(Html(html)));
     }
@@ -70,6 +77,8 @@ fn router(app: Arc<App>, guard: Guard) -> Router {
         .route("/api/etg/groups", get(page::groups))
         .route("/api/etg/groups/{id}", get(page::group))
         .route("/api/etg/groups/{id}/differences", get(page::differences))
+        .route("/api/etg/slow", get(page::slow))
+        .route("/api/etg/traces/{id}/healthy", get(trace::healthy))
         .route("/api/etg/unanswered-peers", get(page::unanswered_peers))
         .route("/api/etg/traces", get(page::traces))
         .route("/api/etg/traces/{id}", get(trace::trace))

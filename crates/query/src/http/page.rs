@@ -3,10 +3,12 @@
 use std::cell::Cell;
 use std::ops::ControlFlow;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use axum::Json;
 use axum::extract::{Path, State};
 use axum::response::IntoResponse;
+use etg_diagnosis::Class;
 use etg_status::{ClusterStatus, Condition};
 use etg_trace::{Criteria, Meaning, Pattern};
 use serde_json::{Value, json};
@@ -23,11 +25,23 @@ pub async fn status(State(app): State<Arc<App>>) -> Result<Json<Value>, ApiError
     // Read the freshness first, so that the count includes every trace that it covers.
     let freshness = app.freshness.lock().unwrap().now();
     let has_caught_up = app.has_caught_up();
-    let traces = app.read(|_, reader| Ok(Some(reader.trace_count()))).await?;
+    let counts = app
+        .read(|_, reader| {
+            Ok(Some((
+                reader.trace_count(),
+                [Class::Dropped, Class::Slow, Class::Sampled].map(|it| reader.count_of(it)),
+            )))
+        })
+        .await?;
+    let (traces, [dropped, slow, others]) = counts.unwrap_or_default();
     Ok(Json(json!({
-        "has_store": traces.is_some(),
+        "has_store": counts.is_some(),
         "has_caught_up": has_caught_up,
-        "traces": traces.unwrap_or(0),
+        "traces": traces,
+        "dropped_traces": dropped,
+        "sampled_traces": slow + others,
+        "slow_traces": slow,
+        "parts_from_others": app.parts_from_others.load(Relaxed),
         "index": freshness,
         "otlp_endpoint": app.options.otlp_endpoint,
     })))
@@ -91,6 +105,32 @@ pub async fn differences(
     Ok(Json(comparison.await?))
 }
 
+pub async fn slow(
+    State(app): State<Arc<App>>,
+    params: Parameters,
+) -> Result<impl IntoResponse, ApiError> {
+    let (mut view, limits) = (view(&app, &params).await?, app.limits);
+    let services = std::mem::take(&mut view.services);
+    let slowness = app.read(move |source, reader| {
+        let Some(survey) = reader.survey(&view)? else { return Ok(Default::default()) };
+        let incident = survey.slow.as_ref().and_then(|it| it.surge(&survey.frame));
+        reader.slowness(&survey, incident, &services, source.loading(limits))
+    });
+    Ok(Json(slowness.await?))
+}
+
+fn classes(name: &str) -> Result<&'static [Class], &'static str> {
+    Ok(match name {
+        "error" => &[Class::Error],
+        "dropped" => &[Class::Dropped],
+        "slow" => &[Class::Slow],
+        "sampled" => &[Class::Slow, Class::Sampled],
+        "kept" => &[Class::Error, Class::Slow, Class::Sampled],
+        "all" => &[],
+        _ => return Err("give error, dropped, slow, sampled, kept or all"),
+    })
+}
+
 async fn view(app: &App, params: &Pairs) -> Result<View, ApiError> {
     let seconds = params.parsed("seconds")?.unwrap_or(PERIOD_SECONDS_DEFAULT);
     let patterns = |name| {
@@ -115,7 +155,12 @@ pub async fn traces(
 ) -> Result<Json<Value>, ApiError> {
     let (group, before, limits) = (params.parsed("group")?, params.parsed("before")?, app.limits);
     let limit = params.parsed("limit")?.unwrap_or(LIST_DEFAULT).clamp(1, LIST_MAX);
-    let search = Search { group, before, ..search(&app, &params).await? };
+    let mut search = Search { group, before, ..search(&app, &params).await? };
+    let is_named =
+        group.is_some() || search.criteria.id.is_some() || search.criteria.id_part.is_some();
+    if !is_named {
+        search.classes = params.parsed_by("class", classes)?.unwrap_or(&[Class::Error]);
+    }
     let (readings, is_in_period) = (search.criteria.readings(), search.seconds.is_some());
     let found = app.read(move |source, reader| {
         let mut traces = Vec::new();

@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use axum::Json;
 use axum::extract::{Path, State};
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use etg_core::{Doubt, WindowId};
 use etg_diagnosis::{TimeSpent, time_spent};
 use etg_stream::StreamId;
@@ -51,6 +52,25 @@ pub async fn trace(
     Ok(reply.followed_by(format!(r#","evidence":{evidence}}}"#)))
 }
 
+/// The healthy trace that is most like this one, or `null`.
+pub async fn healthy(
+    State(app): State<Arc<App>>,
+    Path(id): Path<String>,
+) -> Result<impl IntoResponse, ApiError> {
+    let (id, limits) = (trace_id(&id)?, app.limits);
+    let found = app.read(move |source, reader| {
+        // Two traces are in memory at once.
+        let (format, bytes_max) = (source.manifest.input, limits.trace_bytes / 8);
+        let Some(loaded) = reader.load(format, id, bytes_max)? else { return Ok(None) };
+        let trace = loaded
+            .decoder(format)
+            .trace(loaded.items(format))
+            .filter(|_| loaded.spans_left_out(format) == 0);
+        Ok(Some(trace.map_or(Ok(None), |it| reader.counterpart(&it, source.loading(limits)))?))
+    });
+    Ok(Json(found.await?.ok_or_else(|| ApiError::not_found("trace not found"))?))
+}
+
 /// The trace as a JSON object without its closing brace, so that the caller can append to it. It is
 /// written one span at a time, because a tree of JSON values would take far more memory.
 fn open_json_object(source: &Source, loaded: &Loaded) -> Result<Vec<u8>> {
@@ -63,6 +83,7 @@ fn open_json_object(source: &Source, loaded: &Loaded) -> Result<Vec<u8>> {
         .flat_map(|record| format.items(&record.framed).map(|_| record.is_late()))
         .collect();
     let (start_nanos, completeness) = (trace.start_nanos(), loaded.completeness(format));
+    let keeping = loaded.keeping();
     let mut json = serde_json::to_vec(&json!({
         "id": trace.id.to_string(),
         "format": format,
@@ -71,6 +92,9 @@ fn open_json_object(source: &Source, loaded: &Loaded) -> Result<Vec<u8>> {
         "duration_us": trace.duration_nanos() as f64 / 1e3,
         "origin": trace.call_order().iter().position(|place| place.span == trace.origin_index()),
         "version": loaded.version(),
+        "class": keeping.class,
+        "kept_by": keeping.kept_by,
+        "dropped_by": keeping.dropped_by,
         "completeness": {
             "state": completeness.state().name(),
             "reasons": completeness.doubts.iter().map(Doubt::name).collect::<Value>(),

@@ -137,10 +137,7 @@ impl Index {
         };
         drop(state);
         self.changed.notify_all();
-        unneeded
-            .iter()
-            .filter(|it| !it.is_in_memory())
-            .for_each(|it| self.folder.remove(it.head.link));
+        self.retire(&unneeded);
         Ok(true)
     }
 

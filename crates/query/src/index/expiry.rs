@@ -53,7 +53,11 @@ impl Writer<'_> {
 
     /// Forgets the oldest traces if the index is near its limit, and returns whether it did.
     pub fn make_room(&mut self) -> Result<bool> {
-        let bytes_max = self.index.common.limits.disk_bytes / 2;
+        // The last quarter is for the copy of the newest output, and for the results of merges.
+        let disk_bytes = self.index.common.limits.disk_bytes;
+        let bytes_max = (disk_bytes / 4 * 3)
+            .saturating_sub(self.index.retired_bytes())
+            .clamp(disk_bytes / 4, disk_bytes / 2);
         if own_bytes(&self.index.snapshot().segments) <= bytes_max {
             return Ok(false);
         }
@@ -77,7 +81,7 @@ impl Writer<'_> {
             }
             dropped
         });
-        dropped.iter().for_each(|it| self.index.folder.remove(it.head.link));
+        self.index.retire(&dropped);
         if !dropped.is_empty() {
             // Retention may have deleted the dropped ones from the store, so their groups cannot be subtracted.
             let groups =

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::ops::{ControlFlow, Range};
 
 use anyhow::Result;
-use etg_diagnosis::{Group, Incident};
+use etg_diagnosis::{Class, Group, Incident};
 use serde::Serialize;
 
 use super::rates::FailureRate;
@@ -22,8 +22,12 @@ pub struct Overview {
     slot_seconds: i64,
     /// When the newest trace failed, ignoring traces with wrong clocks.
     newest_ms: Option<i64>,
-    /// The traces in each slot.
+    /// The error traces in each slot, but for those that a policy drops.
     counts: Vec<u32>,
+    /// The same for the traces that have neither failed nor been slow. It is empty if there are none.
+    sampled_counts: Vec<u32>,
+    /// All slow traces, as one group.
+    pub slow: Option<Listed>,
     /// How many groups there are, including those that are not listed.
     pub group_count: usize,
     /// Most urgent first.
@@ -66,7 +70,7 @@ impl Snapshot {
     pub fn overview(&self, survey: &Survey) -> Result<Overview> {
         let Survey { frame, groups, .. } = survey;
         let mut counts = vec![0u32; frame.slot_count()];
-        for group in groups {
+        for group in groups.iter().filter(|it| it.group.class == Class::Error) {
             counts
                 .iter_mut()
                 .zip(&group.counts)
@@ -84,6 +88,8 @@ impl Snapshot {
             slot_seconds: frame.width,
             newest_ms: Some(frame.newest_second * 1000),
             counts,
+            sampled_counts: survey.sampled.as_ref().map(|it| it.counts.clone()).unwrap_or_default(),
+            slow: survey.slow.as_ref().map(|it| self.listed(survey, it)).transpose()?,
             group_count: groups.len(),
             groups: self.read_each(&shown, |(_, it)| self.listed(survey, it))?,
         })

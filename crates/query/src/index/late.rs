@@ -4,6 +4,8 @@
 //! row. So the trace is *merged*: it is loaded again with its late records, and gets a new row that is listed in the place of
 //! the old one. Its group and its times may change by that, and the counts with them.
 //!
+//! An error trace that supersedes a sampled one is dealt with in the same rounds: the sampled trace is taken off the lists.
+//!
 //! Merging goes through the late records in rounds, and the index's progress says how far it has come. A round that a
 //! crash has cut short is done again, and passes over the traces that are up to date.
 //!
@@ -41,6 +43,37 @@ struct Outdated {
 }
 
 impl Snapshot {
+    /// What removes the trace `id` whose own row is `own`, if that or a merged row is listed.
+    pub(super) fn removal_of_trace(&self, id: TraceId, own: u64) -> Result<Option<Removal>> {
+        let listed = |row| {
+            anyhow::Ok(
+                self.brief_if_listed(row)?.filter(|it| row == own || it.kind == Kind::Merged(own)),
+            )
+        };
+        for row in [Ok(own)].into_iter().chain(self.rows_from(own + 1, Fact::Id(id))) {
+            let row = row?;
+            if let Some(brief) = listed(row)? {
+                return Ok(Some(brief.removal(row)));
+            }
+        }
+        Ok(None)
+    }
+
+    /// The own row of the sampled trace that the error trace `id` in `row` supersedes.
+    fn superseded_by(&self, id: TraceId, row: u64) -> Result<Option<u64>> {
+        for segment in self.segments.iter().rev().filter(|it| it.head.first_row < row) {
+            for earlier in
+                self.rows_with(segment, Fact::Id(id))?.into_iter().rev().filter(|&it| it < row)
+            {
+                let whole = self.row(earlier)?;
+                if whole.id == id && whole.kind == Kind::Trace {
+                    return Ok((!whole.keeping.class.has_failed()).then_some(earlier));
+                }
+            }
+        }
+        Ok(None)
+    }
+
     fn outdated(&self, id: TraceId) -> Result<Option<Outdated>> {
         let (mut newest, mut late_spans) = (None, 0);
         for segment in self.segments.iter().rev() {
@@ -78,7 +111,17 @@ pub fn merge_late_records(
     let snapshot = index.snapshot();
     let rows = snapshot.rows_from(snapshot.progress.merged_below, Fact::Kind(Kind::Late));
     let rows = rows.take(ROUND_RECORDS_MAX).collect::<Result<Vec<_>>>()?;
-    let ids = rows.iter().map(|&row| Ok(snapshot.row(row)?.id)).collect::<Result<BTreeSet<_>>>()?;
+    let (mut ids, mut superseding) = (BTreeSet::new(), Vec::new());
+    for &row in &rows {
+        match snapshot.row(row)? {
+            Row { id, kind: Kind::Late, .. } => _ = ids.insert(id),
+            Row { id, .. } => superseding.push((id, row)),
+        }
+    }
+    let superseded = snapshot.read_each(&superseding, |&(id, row)| {
+        snapshot.superseded_by(id, row)?.map_or(Ok(None), |own| snapshot.removal_of_trace(id, own))
+    })?;
+    writer.lock().unwrap().remove_if_listed(superseded.into_iter().flatten())?;
     let traces = snapshot.read_each(&Vec::from_iter(ids), |&id| snapshot.outdated(id))?;
     let mut traces = Vec::from_iter(traces.into_iter().flatten());
     traces.sort_by_key(|it| ((it.listed.2.spans + it.late_spans).ilog2().max(8), it.first_row));
@@ -136,6 +179,7 @@ fn add_merged_row(
         window: reader.progress.checkpoint.window,
         output_millis: reader.groups.get(&brief.group).map_or(0, |it| it.last_output_millis),
         marks: Marks { is_open_ended: completeness.is_open_ended, ..row.marks },
+        keeping: row.keeping.clone(),
         spans: row.spans,
         late_spans: *late_spans,
         errors: row.errors.max(trace.errors() as u64),
@@ -148,13 +192,25 @@ fn add_merged_row(
 }
 
 impl Writer<'_> {
-    /// Lists the merged rows in `builder` instead of the `replaced` ones, unless their traces have expired meanwhile.
-    fn replace(&mut self, builder: &mut ChunkBuilder, mut replaced: Vec<Removal>) -> Result<()> {
-        let (chunk, first_row) = (builder.take(), self.index.snapshot().first_row);
-        let rows = (self.progress.rows..).zip(&chunk.briefs);
-        let stale =
-            rows.filter(|(_, it)| matches!(it.1.kind, Kind::Merged(own) if own < first_row));
-        replaced.extend(stale.map(|(row, it)| it.1.removal(row)));
-        self.append(chunk, replaced, 0)
+    fn remove_if_listed(&mut self, rows: impl Iterator<Item = Removal>) -> Result<()> {
+        let mut removals = Vec::new();
+        for removal in rows {
+            removals.extend(self.index.snapshot().brief_if_listed(removal.row)?.map(|_| removal));
+        }
+        self.remove(removals)
+    }
+
+    /// Lists the merged rows in `builder` instead of the `replaced` ones, unless their traces have expired or were given
+    /// up meanwhile.
+    fn replace(&mut self, builder: &mut ChunkBuilder, replaced: Vec<Removal>) -> Result<()> {
+        let (chunk, snapshot, mut removals) = (builder.take(), self.index.snapshot(), Vec::new());
+        for ((row, (_, brief)), old) in (self.progress.rows..).zip(&chunk.briefs).zip(replaced) {
+            let is_listed = snapshot.brief_if_listed(old.row)?.is_some();
+            let has_expired = matches!(brief.kind, Kind::Merged(own) if own < snapshot.first_row);
+            removals.extend(is_listed.then_some(old));
+            removals.extend((has_expired || !is_listed).then(|| brief.removal(row)));
+        }
+        drop(snapshot);
+        self.append(chunk, removals, 0)
     }
 }

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
-use anyhow::{Result, bail};
-use etg_core::Doubts;
+use anyhow::{Context, Result, bail};
+use etg_core::{Doubt, Doubts};
 use etg_otlp::{Encoder, weighted_bytes};
 use etg_span::{Format, Rule, Rules, TraceId};
 use etg_store::{Checkpoint, NextTrace, Sections, StoreError, Traces};
@@ -15,7 +15,7 @@ use futures::{StreamExt, stream};
 use super::allowance::{Allowance, Size};
 use super::reader::Reader;
 use super::snapshot::Snapshot;
-use super::storage::rows::{Kind, Marks, Pointer, Source};
+use super::storage::rows::{Keeping, Kind, Marks, Pointer, Source};
 use super::storage::segment::{Backend, Segment};
 use super::terms::Fact;
 
@@ -53,6 +53,7 @@ pub struct Stored {
     pub checkpoint: Checkpoint,
     kind: Kind,
     marks: Marks,
+    keeping: Keeping,
     source: Arc<Source>,
     pointer: Pointer,
     /// The number of spans in the store. For a very large trace, `framed` holds fewer.
@@ -65,8 +66,18 @@ impl Stored {
         self.kind == Kind::Late
     }
 
+    /// Whether it may be held in memory without being accounted for.
+    pub fn is_small(&self) -> bool {
+        self.pointer.weight_kib <= PREFETCHED_KIB_MAX * PREFETCHED_MAX
+    }
+
+    /// The sections that a reader must read to find it at its checkpoint.
+    pub fn sections(&self) -> Sections {
+        if self.keeping.class.has_failed() { Sections::WithArriving } else { Sections::Everything }
+    }
+
     /// Its framed items, if they are where its row points.
-    async fn read_in_place(&self, backend: &Backend) -> Option<Vec<u8>> {
+    pub async fn read_in_place(&self, backend: &Backend) -> Option<Vec<u8>> {
         let mut pieces = Vec::new();
         for (map, range) in self.source.pages.iter().zip(&self.pointer.ranges) {
             pieces
@@ -79,6 +90,14 @@ impl Stored {
 impl Loaded {
     pub fn items(&self, format: Format) -> impl Iterator<Item = &[u8]> {
         self.records.iter().flat_map(move |record| format.items(&record.framed))
+    }
+
+    pub fn keeping(&self) -> Keeping {
+        self.records
+            .iter()
+            .rfind(|it| !it.is_late())
+            .map(|it| it.keeping.clone())
+            .unwrap_or_default()
     }
 
     /// A number that changes whenever the trace gains spans or is released.
@@ -133,8 +152,18 @@ pub struct Loading {
 }
 
 impl Snapshot {
-    /// The rows that may be of `id`, in the segments that have some of `rows` and in the unfinished ones.
+    /// The rows that may be of `id`, in the segments that have some of `rows` and in the unfinished ones. While the
+    /// store is down, the local segments will do if they have the trace.
     fn rows_of(&self, id: TraceId, rows: Range<u64>) -> Result<Vec<u64>> {
+        if rows == ALL_ROWS && self.backend.seems_down() {
+            let remote = self.segments.iter().rfind(|it| it.is_only_in_store());
+            if let Some(first_local @ 1..) = remote.map(|it| it.head.rows().end) {
+                let found = self.rows_of(id, first_local..u64::MAX)?;
+                if self.records_in(id, &found).flatten().any(|it| !it.is_late()) {
+                    return Ok(found);
+                }
+            }
+        }
         let is_wanted = |it: &&Arc<Segment>| {
             !it.head.link.is_finished
                 || it.head.first_row < rows.end && it.head.rows().end > rows.start
@@ -219,6 +248,7 @@ impl Snapshot {
                 checkpoint,
                 kind,
                 marks,
+                keeping: whole.keeping,
                 source,
                 pointer,
                 spans,
@@ -290,6 +320,16 @@ impl Reader {
                 last_row: row,
             };
         }
+        if records.iter().any(|it| it.keeping.supersedes || it.kind == Kind::Arriving) {
+            records.retain(|it| it.keeping.class.has_failed());
+        }
+        let is_given_up = |it: &mut Stored| {
+            it.kind != Kind::Arriving
+                && self.given_up.contains(&(it.checkpoint.window, it.checkpoint.shard))
+        };
+        if records.extract_if(.., is_given_up).count() > 0 {
+            further.doubts = further.doubts.with(Doubt::NearGap, true);
+        }
         let rules = BTreeSet::from_iter(records.iter().flat_map(|it| &it.source.error_rules));
         let error_rules =
             rules.into_iter().map(|it| it.parse()).collect::<Result<Vec<Rule>, _>>()?;
@@ -347,7 +387,7 @@ impl Reader {
         // This holds a whole page.
         self.memory.add(bytes_max, bytes_max);
         let traces = Traces::of_part(store.clone(), *format, record.checkpoint);
-        let mut traces = traces.with_sections(Sections::WithArriving).with_piece_bytes(1 << 20);
+        let mut traces = traces.with_sections(record.sections()).with_piece_bytes(1 << 20);
         loop {
             match backend.wait_for(traces.next())? {
                 Ok(NextTrace::Trace(piece)) => {
@@ -366,7 +406,11 @@ impl Reader {
                 }
                 // Its part was given up, or has expired.
                 Ok(_) | Err(StoreError::Expired { .. }) => return Ok(false),
-                Err(error) => return Err(error.into()),
+                Err(error @ StoreError::Damaged { .. }) => return Err(error.into()),
+                Err(error) => {
+                    return Err(error)
+                        .context("only the newest traces can be opened without the store");
+                }
             }
         }
     }

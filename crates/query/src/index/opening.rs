@@ -1,13 +1,14 @@
 //! Opens an index from the segments in its folder and in the store, whichever get further.
 
 use std::collections::BTreeMap;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Result, ensure};
 use etg_core::WindowId;
-use etg_store::{Manifest, Store};
+use etg_store::{Location, Manifest, Store};
 use tokio::runtime::Handle;
 use tracing::warn;
 
@@ -19,6 +20,7 @@ use super::snapshot::{Snapshot, side_by_side};
 use super::state::Index;
 use super::storage::cache::Cache;
 use super::storage::chain::{Link, best_chain, chain_to};
+use super::storage::recent::RecentFrames;
 use super::storage::segment::{Backend, Body, Damaged, Segment};
 use super::terms::Terms;
 
@@ -30,6 +32,7 @@ const HEADS_AT_ONCE: usize = 32;
 pub struct Opening<'a> {
     /// Holds the folders of any number of indexes.
     pub root: &'a Path,
+    pub location: &'a Location,
     pub store: &'a Store,
     pub manifest: &'a Manifest,
     pub runtime: &'a Handle,
@@ -41,7 +44,13 @@ impl Opening<'_> {
     pub fn open(&self, unusable: &mut Vec<Link>) -> Result<Index> {
         let folder = Folder::lock_first_free(self.root, self.manifest.id)?;
         let (store, runtime) = (self.store.clone(), self.runtime.clone());
+        let device = |path: &Path| path.metadata().map(|it| it.dev()).ok();
+        let is_mounted_apart = matches!(self.location, Location::Folder(root)
+            if device(root).is_some_and(|it| Some(it) != device(folder.path())));
         let backend = Arc::new(Backend {
+            is_apart: store.is_billed() || is_mounted_apart,
+            answered_at: Default::default(),
+            recent: RecentFrames::new(folder.path().into(), self.limits.recent_bytes),
             store,
             format: self.manifest.input,
             runtime,

@@ -45,8 +45,11 @@ pub struct Limits {
     pub chunk_bytes: usize,
     /// For blocks of the index and frames of pages. Resources have half as much, and so do segments that are not saved yet.
     pub cache_bytes: usize,
-    /// The segments in the index's folder are kept to half of this. The rest is for those that are being merged.
+    /// The segments in the index's folder are kept to half of this. The rest is for those that are being merged or
+    /// are still being read, and for the next.
     pub disk_bytes: u64,
+    /// For the copy of the newest output, on the disk.
+    pub recent_bytes: u64,
     /// A segment is finished at this size, or with so many rows. A lookup by ID reads a block of each segment, so they
     /// must be few. But a new server copies those that are unfinished, and the expired rows of one are kept in memory.
     pub segment_bytes: u64,
@@ -61,10 +64,11 @@ impl Limits {
             // A span that is decoded and written as JSON takes up to nine times its weight. At any
             // time, one trace of the maximum weight may be being indexed, and one may be being served.
             trace_bytes: bytes / 25,
-            threads: (bytes / 64_000_000).clamp(1, cores),
+            threads: (bytes / 32_000_000).clamp(1, cores),
             chunk_bytes: (bytes as u64 / 32).min(disk_bytes / 16).min(4 << 20) as usize,
             cache_bytes: bytes / 10,
             disk_bytes,
+            recent_bytes: (memory_bytes / 2).min(disk_bytes / 8),
             segment_bytes: (disk_bytes / 16).min(256 << 20),
             segment_rows: 1 << 19,
         }

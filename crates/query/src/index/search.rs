@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use etg_conventions::synonyms;
+use etg_diagnosis::Class;
 use etg_span::{Format, TraceId};
 use etg_trace::{Criteria, Meaning, State, Trace};
 use serde::Serialize;
@@ -31,6 +32,10 @@ pub struct Search {
     pub scope: Scope,
     pub group: Option<i64>,
     pub except_groups: Vec<i64>,
+    /// Only traces of these classes, unless there are none.
+    pub classes: &'static [Class],
+    /// Only the healthy traces that were kept at random.
+    pub is_of_baseline: bool,
     /// Only traces that failed within these seconds.
     pub seconds: Option<Range<i64>>,
     /// Only traces that come after this one in the list.
@@ -75,6 +80,9 @@ pub struct Summary {
     pub state: &'static str,
     /// How many of its spans came late.
     pub late_spans: u64,
+    pub class: Class,
+    pub kept_by: Vec<String>,
+    pub dropped_by: Option<String>,
 }
 
 impl Reader {
@@ -147,6 +155,13 @@ impl Snapshot {
         search: &Search,
         mut visit: impl FnMut(Summary) -> Result<ControlFlow<()>>,
     ) -> Result<Option<Place>> {
+        let is_wanted = |class: Class| {
+            (search.classes.is_empty() || search.classes.contains(&class))
+                && !(search.is_of_baseline && class.has_failed())
+        };
+        if !self.groups.values().any(|it| is_wanted(it.group.class)) {
+            return Ok(None);
+        }
         let deadline = Instant::now() + SEARCH_TIME_MAX;
         let times = in_nanos(&search.seconds.clone().unwrap_or(0..i64::MAX));
         let end = Place { failed: times.end, row: 0 };
@@ -189,7 +204,8 @@ impl Snapshot {
 
     fn summary(&self, place: Place, brief: Brief) -> Result<Summary> {
         let row = self.row(place.row)?;
-        let group = self.groups.get(&brief.group).map(|it| it.group.clone()).unwrap_or_default();
+        let group = self.groups.get(&brief.group).map(|it| it.group.clone());
+        let group = group.filter(|it| it.class.has_failed()).unwrap_or_default();
         let is_open_ended = row.marks.is_open_ended == Some(true);
         Ok(Summary {
             place,
@@ -210,6 +226,9 @@ impl Snapshot {
             message: row.message,
             state: State::new(row.kind == Kind::Arriving, row.marks.doubts, is_open_ended).name(),
             late_spans: row.late_spans,
+            class: row.keeping.class,
+            kept_by: row.keeping.kept_by,
+            dropped_by: row.keeping.dropped_by,
         })
     }
 
@@ -230,6 +249,12 @@ impl Snapshot {
         }
     }
 
+    /// The facts of which a trace of these `classes` has one. There are none if that goes without saying.
+    fn facts_of(&self, classes: &[Class]) -> Vec<Fact<'static>> {
+        let has_others = self.groups.values().any(|it| !classes.contains(&it.group.class));
+        classes.iter().filter(|_| has_others).copied().map(Fact::Class).collect()
+    }
+
     /// Those that are likely to be met by few rows come first.
     fn clauses(&self, search: &Search) -> Vec<Clause> {
         let Search { criteria, scope, group, .. } = search;
@@ -242,8 +267,7 @@ impl Snapshot {
             vec![Clause { tab: Tab::Ids, ..any_of(Vec::from_iter(criteria.id.map(Fact::Id))) }];
         clauses.extend(criteria.tags.iter().map(|(key, value)| {
             any_of(match (&**key, &**value, scope) {
-                // Every trace has an error.
-                ("error", "true", Scope::Trace) => Vec::new(),
+                ("error", "true", Scope::Trace) => self.facts_of(&[Class::Error, Class::Dropped]),
                 ("error", "true", Scope::Span) => Vec::from_iter(service.map(Fact::FailingService)),
                 (key, value, Scope::Trace) => {
                     Vec::from_iter(synonyms(key).map(|key| Fact::Tag(key, value)))
@@ -255,7 +279,12 @@ impl Snapshot {
             (Some(service), Some(operation)) => Some(Fact::ServiceOperation(service, operation)),
             _ => service.map(Fact::Service).or(operation.map(Fact::Operation)),
         };
-        let facts = [group.map(Fact::Group), criteria.origin.as_deref().map(Fact::Origin), names];
+        let facts = [
+            group.map(Fact::Group),
+            criteria.origin.as_deref().map(Fact::Origin),
+            names,
+            search.is_of_baseline.then_some(Fact::Baseline),
+        ];
         clauses.extend(facts.map(|it| any_of(Vec::from_iter(it))));
         let service = service.filter(|_| *scope == Scope::Span);
         // A short span may be in a trace of any length.
@@ -268,6 +297,7 @@ impl Snapshot {
             clauses
                 .push(Clause { terms: vec![lowest..=highest.max(lowest)], ..any_of(Vec::new()) });
         }
+        clauses.push(any_of(self.facts_of(search.classes)));
         let others = search.except_groups.iter().copied().map(Fact::Group).collect();
         clauses.push(Clause { is_negated: true, ..any_of(others) });
         clauses.retain(|it| !it.terms.is_empty());

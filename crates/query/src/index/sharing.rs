@@ -4,7 +4,7 @@
 //! [best chain](best_chain) ends where it has left it. If another has moved that end, it waits until the end has stood
 //! still for a while, and then shares its own chain. Two that share at once only waste some room until retention frees it.
 //!
-//! A finished segment is read from the store if that is a folder. From a bucket it is copied while there is room.
+//! A finished segment is read from the store if that is on the index's own file system. From any other it is copied while there is room.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -131,18 +131,13 @@ impl<'a> Sharing<'a> {
         *turns >= STALLED_TURNS_MIN && since.elapsed() >= STALL_MIN
     }
 
-    /// Copies the newest segment that is only in a bucket, if there is room. Returns whether it did.
+    /// Copies the newest segment that is remote, if there is room. Returns whether it did.
     pub fn copy_one(&self) -> Result<bool> {
         let Index { folder, common, .. } = self.index;
         let snapshot = self.index.snapshot();
         let (backend, own_bytes) = (snapshot.backend.clone(), own_bytes(&snapshot.segments));
-        let wanted = snapshot
-            .segments
-            .iter()
-            .rev()
-            .take(COPIES_MAX / 2)
-            .find(|it| it.is_only_in_bucket())
-            .cloned();
+        let wanted =
+            snapshot.segments.iter().rev().take(COPIES_MAX / 2).find(|it| it.is_remote()).cloned();
         drop(snapshot);
         let fits = |it: &Arc<Segment>| {
             own_bytes + it.bytes <= common.limits.disk_bytes / 8 * 3
@@ -159,9 +154,9 @@ impl<'a> Sharing<'a> {
     }
 }
 
-/// The room that they take on a disk. That of a store in a folder counts too, as it is often the same one.
+/// The room that they take on a disk. That in a store on the same file system counts too.
 pub(super) fn own_bytes(segments: &[Arc<Segment>]) -> u64 {
-    segments.iter().filter(|it| !it.is_only_in_bucket()).map(|it| it.bytes).sum()
+    segments.iter().filter(|it| !it.is_remote()).map(|it| it.bytes).sum()
 }
 
 impl Index {
@@ -175,7 +170,7 @@ impl Index {
                 && !segment.is_only_in_store();
             if !is_copy {
                 continue;
-            } else if snapshot.backend.store.is_billed()
+            } else if snapshot.backend.is_apart
                 && later.len() <= COPIES_MAX
                 && own_bytes(later) <= limits.disk_bytes / 2
                 && self.folder.has_room(2 * limits.segment_bytes)

@@ -1,11 +1,13 @@
 //! The index at one moment. The modules beside this one add its queries.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use anyhow::{Context, Result};
 use etg_core::WindowId;
+use etg_diagnosis::Class;
 use foldhash::HashMap;
 
 use super::storage::chain::Boundary;
@@ -29,6 +31,8 @@ pub struct Snapshot {
     pub(super) expired: Vec<Arc<[(i64, i64)]>>,
     /// The groups that have traces.
     pub(super) groups: HashMap<i64, GroupTally>,
+    /// The windows and shards of the parts whose traces were given up after they were indexed.
+    pub(super) given_up: BTreeSet<(WindowId, u32)>,
 }
 
 impl Snapshot {
@@ -36,12 +40,28 @@ impl Snapshot {
         let (progress, end) =
             segments.last().map(|it| (it.head.progress, it.head.link.to)).unwrap_or_default();
         let first_row = segments.first().map_or(0, |it| it.head.first_row);
-        let (low_watermark, expired, groups) = Default::default();
-        Self { backend, terms, segments, progress, end, low_watermark, first_row, expired, groups }
+        let (low_watermark, expired, groups, given_up) = Default::default();
+        Self {
+            backend,
+            terms,
+            segments,
+            progress,
+            end,
+            low_watermark,
+            first_row,
+            expired,
+            groups,
+            given_up,
+        }
     }
 
+    /// The number of error traces.
     pub fn trace_count(&self) -> u64 {
-        self.groups.values().map(|it| it.traces as u64).sum()
+        self.count_of(Class::Error) + self.count_of(Class::Dropped)
+    }
+
+    pub fn count_of(&self, class: Class) -> u64 {
+        self.groups.values().filter(|it| it.group.class == class).map(|it| it.traces as u64).sum()
     }
 
     /// Takes one trace out of the tally of `group`.
@@ -106,11 +126,8 @@ impl Snapshot {
     }
 
     pub(super) fn brief_if_listed(&self, row: u64) -> Result<Option<Brief>> {
-        Ok(self
-            .listed_in(self.segment_of(row), row..row + 1, |_| true)
-            .next()
-            .transpose()?
-            .map(|it| it.1))
+        let Some(segment) = self.segments_from(row).first() else { return Ok(None) };
+        Ok(self.listed_in(segment, row..row + 1, |_| true).next().transpose()?.map(|it| it.1))
     }
 
     /// The unexpired rows of `segment` that have an ID or a kind.
@@ -139,7 +156,7 @@ impl Snapshot {
 
     /// Whether reading it can mean to wait for a bucket.
     pub(super) fn is_remote(&self) -> bool {
-        self.segments.iter().any(|it| it.is_only_in_bucket())
+        self.segments.iter().any(|it| it.is_remote())
     }
 
     /// Applies `read` to all `items`. If that may wait for a bucket, it is done side by side.

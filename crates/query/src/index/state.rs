@@ -1,7 +1,7 @@
 //! The [`Index`]: its current snapshot, which requests clone and all other threads change.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, Condvar, Mutex};
+use std::sync::{Arc, Condvar, Mutex, Weak};
 
 use foldhash::HashMap;
 
@@ -10,7 +10,7 @@ use super::folder::Folder;
 use super::reader::Reader;
 use super::snapshot::Snapshot;
 use super::storage::chain::{Boundary, Link};
-use super::storage::segment::Damaged;
+use super::storage::segment::{Backend, Body, Damaged, Segment};
 
 /// An index that this process alone uses.
 pub struct Index {
@@ -29,6 +29,8 @@ pub(super) struct State {
     pub snapshot: Arc<Snapshot>,
     /// The numbers of the segments that are being merged, each with whether the result is to be finished.
     pub merging: HashMap<u64, bool>,
+    /// The segments that have left the index. Their files take room for as long as a request reads them.
+    pub retired: Vec<Weak<Segment>>,
 }
 
 impl Index {
@@ -37,12 +39,16 @@ impl Index {
         let (merging, changed, is_discarded, damaged) = Default::default();
         let shared = snapshot.segments.iter().take_while(|it| it.is_shared.load(Relaxed));
         let shared_end = shared.last().map(|it| it.head.link.to).into();
-        let state = State { snapshot: snapshot.into(), merging }.into();
+        let state = State { snapshot: snapshot.into(), merging, retired: Vec::new() }.into();
         Self { folder, common, state, changed, shared_end, is_discarded, damaged }
     }
 
     pub fn snapshot(&self) -> Arc<Snapshot> {
         self.state.lock().unwrap().snapshot.clone()
+    }
+
+    pub fn backend(&self) -> Arc<Backend> {
+        self.state.lock().unwrap().snapshot.backend.clone()
     }
 
     pub fn reader(&self) -> Reader {
@@ -54,6 +60,21 @@ impl Index {
         let result = change(Arc::make_mut(&mut self.state.lock().unwrap().snapshot));
         self.changed.notify_all();
         result
+    }
+
+    /// Deletes the files of `segments`, which have left the index.
+    pub(super) fn retire(&self, segments: &[Arc<Segment>]) {
+        for segment in segments.iter().filter(|it| matches!(it.body(), Body::File(_))) {
+            self.folder.remove(segment.head.link);
+            let retired = &mut self.state.lock().unwrap().retired;
+            retired.retain(|it| it.strong_count() > 0);
+            retired.push(Arc::downgrade(segment));
+        }
+    }
+
+    /// The room that those still take.
+    pub(super) fn retired_bytes(&self) -> u64 {
+        self.state.lock().unwrap().retired.iter().filter_map(Weak::upgrade).map(|it| it.bytes).sum()
     }
 
     /// Discards the index if `error` shows that one of its segments is damaged.

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use anyhow::Result;
-use etg_diagnosis::{Bin, Group, Incident, Standing, Traffic, incidents};
+use etg_diagnosis::{Bin, Class, Group, Incident, Standing, Traffic, incidents};
 use etg_trace::Pattern;
 use foldhash::{HashMap, HashSet};
 
@@ -51,7 +51,17 @@ pub struct Survey {
     /// The second up to which the index has every failure, or the period's end if that is earlier.
     pub now: i64,
     pub groups: Vec<Surveyed>,
+    /// The traces without an error: the slow ones, and the others.
+    pub slow: Option<Surveyed>,
+    pub sampled: Option<Surveyed>,
     pub traffic: Arc<Traffic>,
+}
+
+impl Survey {
+    /// The seconds of an `incident`, or else of the period.
+    pub fn seconds_of(&self, incident: Option<Incident>) -> Range<i64> {
+        incident.map_or(self.frame.seconds(), |it| it.start_second..it.end_second)
+    }
 }
 
 pub struct Surveyed {
@@ -106,11 +116,19 @@ impl Snapshot {
             let bins = bins.remove(&group.id).unwrap_or_default();
             // A group's hosts may have a clock that is behind, or its traces may be held for longer than others.
             let own_now = quiet_seconds.map_or(now, |seconds| now.min(group.own_now + seconds));
+            // Other policies keep and drop other traces, which is no incident.
+            let changed =
+                self.progress.policies_changed.filter(|_| group.group.class != Class::Error);
+            let from = from.max(changed.unwrap_or(0) / NANOS_PER_SECOND);
             group.incidents = incidents(&bins, frame.watched_from.max(from)..own_now);
             group.standing = Standing::new(group.traces, &period, &bins, &group.incidents);
         }
-        groups.sort_by_key(|it| (it.is_muted, Reverse(it.standing), it.id));
-        Ok(Some(Survey { frame, now, groups, traffic: view.traffic.clone() }))
+        groups.sort_by_key(|it| {
+            (it.group.class == Class::Dropped, it.is_muted, Reverse(it.standing), it.id)
+        });
+        let [slow, sampled] = [Class::Slow, Class::Sampled]
+            .map(|class| groups.extract_if(.., |it| it.group.class == class).next());
+        Ok(Some(Survey { frame, now, groups, slow, sampled, traffic: view.traffic.clone() }))
     }
 
     fn groups_in(&self, frame: &Frame, view: &View) -> Result<Vec<Surveyed>> {
@@ -124,13 +142,17 @@ impl Snapshot {
         let mut groups = Vec::new();
         for (id, counts) in by_group {
             let tally = self.groups.get(&id);
-            let is_wanted =
-                |it: &&GroupTally| view.services.is_empty() || it.group.involves(&view.services);
+            let is_wanted = |it: &&GroupTally| {
+                view.services.is_empty()
+                    || !it.group.class.has_failed()
+                    || it.group.involves(&view.services)
+            };
             let Some(tally) = tally.filter(is_wanted) else { continue };
             let age_seconds = (newest_output - tally.last_output_millis) / 1000;
             groups.push(Surveyed {
                 id,
-                is_muted: tally.group.is_named_by(&view.muted),
+                is_muted: tally.group.class == Class::Dropped
+                    || tally.group.is_named_by(&view.muted),
                 group: Group::clone(&tally.group),
                 traces: counts.iter().copied().map(u64::from).sum(),
                 counts,

@@ -3,6 +3,7 @@
 
 use std::ops::RangeInclusive;
 
+use etg_diagnosis::Class;
 use etg_otlp::{KEPT_TEXT_BYTES, abbreviate};
 use etg_span::TraceId;
 use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128_with_seed};
@@ -21,9 +22,12 @@ const DURATION_MICROS: RangeInclusive<u64> = 1 << 7..=1 << 26;
 #[derive(Clone, Copy, Debug)]
 pub enum Fact<'a> {
     Id(TraceId),
-    /// The row is of this kind, whatever that refers to.
+    /// The row is of this kind, whatever that refers to. One that supersedes another counts as a late record too.
     Kind(Kind),
     Group(i64),
+    Class(Class),
+    /// It [is of the baseline](super::storage::rows::Keeping::is_baseline).
+    Baseline,
     Origin(&'a str),
     Service(&'a str),
     /// A span of this service is an error. Jaeger's clients ask that more than anything else.
@@ -63,6 +67,8 @@ impl Terms {
             Fact::Kind(Kind::Late) => return 3 << ID_BITS,
             Fact::Kind(Kind::Merged(_)) => return 4 << ID_BITS,
             Fact::Group(group) => one(1, &group.to_le_bytes()),
+            Fact::Class(class) => one(11, &[class as u8]),
+            Fact::Baseline => one(12, &[]),
             Fact::Origin(service) => name(2, service),
             Fact::Service(service) => name(3, service),
             Fact::FailingService(service) => name(4, service),

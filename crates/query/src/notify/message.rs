@@ -4,7 +4,7 @@
 //! whatever comes from a span is quoted there as code.
 
 use chrono::{DateTime, SecondsFormat};
-use etg_diagnosis::{Group, Incident, Notice};
+use etg_diagnosis::{Class, Group, Incident, Notice};
 use serde_json::{Map, Value, json};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -37,19 +37,30 @@ fn link(notice: &Notice, page: &str) -> String {
     let Incident { start_second, end_second, is_ongoing, .. } = notice.incident;
     let period = format!("&seconds={}&end={}", end_second - start_second + 360, end_second + 60);
     let example = notice.example.as_ref().map(|id| format!("&trace={id}")).unwrap_or_default();
-    format!("{page}/?group={}{example}{}", notice.group.id(), if is_ongoing { "" } else { &period })
+    let view = if is_slow(notice) { "slow" } else { "" };
+    format!(
+        "{page}/{view}?group={}{example}{}",
+        notice.group.id(),
+        if is_ongoing { "" } else { &period }
+    )
 }
 
-fn figures(Incident { start_second, end_second, traces, usual_rate, .. }: Incident) -> String {
+fn is_slow(notice: &Notice) -> bool {
+    notice.group.class == Class::Slow
+}
+
+fn figures(notice: &Notice) -> String {
+    let Incident { start_second, end_second, traces, usual_rate, .. } = notice.incident;
+    let (failed, fail) = if is_slow(notice) { ("were slow", "are") } else { ("failed", "fail") };
     format!(
-        "{traces} traces failed in {} s. Usually {:.1} fail in a minute.",
+        "{traces} traces {failed} in {} s. Usually {:.1} {fail} in a minute.",
         end_second - start_second,
         60.0 * usual_rate
     )
 }
 
 fn alert(notice: &Notice, page: &str, now: i64) -> Value {
-    let Group { service, operation, peer, cause } = &notice.group;
+    let Group { service, operation, peer, cause, .. } = &notice.group;
     let present = |pairs: &[(&str, &str)]| -> Map<_, _> {
         pairs
             .iter()
@@ -57,7 +68,11 @@ fn alert(notice: &Notice, page: &str, now: i64) -> Value {
             .map(|(name, text)| ((*name).into(), json!(text)))
             .collect()
     };
-    let name = if notice.is_new { "EtgNewFailure" } else { "EtgFailureSurge" };
+    let name = match notice.is_new {
+        _ if is_slow(notice) => "EtgSlowSurge",
+        true => "EtgNewFailure",
+        false => "EtgFailureSurge",
+    };
     let group = notice.group.id().to_string();
     let labels = [
         ("alertname", name),
@@ -72,7 +87,7 @@ fn alert(notice: &Notice, page: &str, now: i64) -> Value {
         notice.example.as_ref().map(|id| format!("{page}/trace/{id}")).unwrap_or_default();
     let annotations = [
         ("summary", &*notice.group.to_string()),
-        ("description", &figures(notice.incident)),
+        ("description", &figures(notice)),
         ("reason", &notice.reason),
         ("differences", &differences),
         ("example", &example),
@@ -122,9 +137,13 @@ pub fn for_webhook(notices: &[Notice], page: &str, now: i64) -> Value {
 }
 
 fn text(notice: &Notice, page: &str) -> String {
-    let state = if notice.incident.is_ongoing { "Failing" } else { "Resolved" };
+    let state = match notice.incident.is_ongoing {
+        true if is_slow(notice) => "Slow",
+        true => "Failing",
+        false => "Resolved",
+    };
     let mut lines =
-        vec![format!("{state}: {}", as_code(&notice.group.to_string())), figures(notice.incident)];
+        vec![format!("{state}: {}", as_code(&notice.group.to_string())), figures(notice)];
     if notice.incident.is_ongoing {
         lines.extend((!notice.reason.is_empty()).then(|| as_code(&notice.reason)));
         lines.extend(notice.differences.iter().map(|it| as_code(&it.to_string())));

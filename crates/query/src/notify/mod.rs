@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Result, ensure};
-use etg_diagnosis::{Group, Incident, Ledger, Notice};
+use etg_diagnosis::{Class, Group, Incident, Ledger, Notice};
 use reqwest::{Client, Url, redirect};
 use tracing::{info, warn};
 use xxhash_rust::xxh3::xxh3_64;
@@ -180,7 +180,8 @@ impl Notifier {
                 view.period.seconds = unseen_seconds.try_into().unwrap_or(u32::MAX);
                 survey = reader.survey(&view)?.unwrap_or(survey);
             }
-            let (groups, mut described) = (survey.groups.iter().filter(|it| !it.is_muted), 0);
+            let (groups, mut described) =
+                (survey.groups.iter().chain(&survey.slow).filter(|it| !it.is_muted), 0);
             updated.update(
                 survey.now,
                 groups.map(|it| (&it.group, &it.incidents[..])),
@@ -226,6 +227,9 @@ fn describe(
     incident: Incident,
     (loading, compares): (Loading, bool),
 ) -> Result<Notice> {
+    if group.class == Class::Slow {
+        return Ok(describe_slowness(reader, survey, group, incident, loading));
+    }
     let (id, seconds) = (group.id(), Some(incident.start_second..incident.end_second));
     let detail =
         reader.detail(&Search { group: Some(id), seconds, ..Search::default() }, loading)?;
@@ -243,6 +247,26 @@ fn describe(
         differences: comparison.unwrap_or_default().differences,
         example: detail.example,
     })
+}
+
+/// The notice is named after the site at which the most time is lost, unless the traces cannot be read.
+fn describe_slowness(
+    reader: &Reader,
+    survey: &Survey,
+    group: &Group,
+    incident: Incident,
+    loading: Loading,
+) -> Notice {
+    let sites = reader.slowness(survey, Some(incident), &[], loading).unwrap_or_default().sites;
+    let site = sites.first();
+    Notice {
+        group: site.map_or(group, |it| &it.group).clone(),
+        incident,
+        is_new: false,
+        reason: site.map(|it| it.reason()).unwrap_or_default(),
+        differences: site.and_then(|it| it.comparison.clone()).unwrap_or_default().differences,
+        example: site.map(|it| it.examples[0].id.clone()),
+    }
 }
 
 fn now_second() -> i64 {

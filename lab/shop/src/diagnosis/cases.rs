@@ -37,6 +37,10 @@ impl Fault {
         Self { share, ..self }
     }
 
+    pub fn is_slowness(&self) -> bool {
+        self.words.contains(&SLOW)
+    }
+
     pub fn json(&self) -> Value {
         let only =
             serde_json::Map::from_iter(self.only.map(|(key, value)| (key.into(), value.into())));
@@ -68,11 +72,13 @@ const fn case(name: &'static str, faults: &'static [Fault]) -> Case {
     Case { name, faults, seconds: 30, period_seconds: 900, is_repeat: false }
 }
 
+/// The title of a site in the view of slow traces ends so. Such a fault makes no request fail.
+const SLOW: &str = ": slow";
 const VERSION: &str = "service.version";
 const HOST: &str = "host.name";
 const TENANT: &str = "tenant.id";
 
-pub const CASES: [Case; 24] = [
+pub const CASES: [Case; 30] = [
     case("dead peer", &[fault("payments>fraud", "refuse", "", &["fraud", "refused"])]),
     case(
         "bad version",
@@ -184,6 +190,28 @@ pub const CASES: [Case; 24] = [
         "a usual failure, for all of one tenant",
         &[fault("inventory", "throw", "OutOfStock", &["inventory", "OutOfStock"])
             .only(TENANT, "t08")],
+    ),
+    case("slow peer, without a timeout", &[fault("fraud", "sleep", "0.7", &["fraud", SLOW])]),
+    case(
+        "one slow host, without a timeout",
+        &[fault("inventory", "sleep", "1.5", &["inventory", SLOW]).only(HOST, "inventory-0")],
+    ),
+    case(
+        "a slow version",
+        &[fault("payments", "sleep", "1", &["payments", SLOW]).only(VERSION, "2.3.0")],
+    ),
+    case(
+        "slow third party, without a timeout",
+        &[fault("checkout>coupons", "sleep", "1", &["coupons", SLOW]).share(0.3)],
+    ),
+    case(
+        "slow for one tenant",
+        &[fault("checkout", "sleep", "2", &["checkout", SLOW]).only(TENANT, "t02")],
+    ),
+    case(
+        "slow for one plan",
+        &[fault("inventory", "sleep", "0.8", &["inventory", SLOW])
+            .only("customer.plan", "enterprise")],
     ),
 ];
 

@@ -25,6 +25,7 @@ const REPLICAS: [(&str, usize); 5] =
     [("frontend", 1), ("checkout", 2), ("inventory", 3), ("payments", 3), ("fraud", 1)];
 const ORDERS_PER_SECOND: f64 = 20.0;
 const TENANTS: u8 = 12;
+const POLICIES: [&str; 2] = ["--keep-slower-than=600ms", "--keep-percent=25"];
 
 /// Each alert that the webhook has got, with when.
 type Alerts = Arc<Mutex<Vec<(Instant, Value)>>>;
@@ -37,7 +38,7 @@ pub struct Fleet {
 }
 
 impl Fleet {
-    pub fn start(etg: &Path, folder: &Path) -> Result<Self> {
+    pub fn start(etg: &Path, folder: &Path, has_policies: bool) -> Result<Self> {
         let (programs, alerts) = (Programs::install(&folder.join("services"))?, Alerts::default());
         let (otlp_port, page_port, outside_port) =
             (free_port()?, free_port()?, serve_outside(alerts.clone())?);
@@ -50,6 +51,7 @@ impl Fleet {
             format!("--listen-otlp=127.0.0.1:{otlp_port}"),
             format!("--page=127.0.0.1:{page_port}"),
         ]);
+        up.args(if has_policies { &POLICIES[..] } else { &[] });
         up.arg(format!("--notify-webhook=http://127.0.0.1:{outside_port}/hook"))
             .env("no_proxy", "*");
         let mut daemons = vec![Daemon::start(&up, &folder.join("etg.log"))?];

@@ -8,7 +8,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use self::cases::{CASES, Case, Fault, is_held_out};
 use self::fleet::Fleet;
@@ -26,6 +26,9 @@ pub struct Args {
     /// Inject no fault for this long, and count what is said all the same
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration, conflicts_with = "held_out")]
     calm: Option<Duration>,
+    /// Keep no slow and no healthy traces, and leave out the cases that need them
+    #[arg(long)]
+    errors_only: bool,
     /// How many shops run side by side. Each takes about one core
     #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u8).range(1..))]
     shops: u8,
@@ -33,12 +36,13 @@ pub struct Args {
 
 /// Prints a line for each case, or for each shop if it is calm.
 pub fn run(args: &Args, etg: &Path) -> Result<()> {
-    let cases = Vec::from_iter(
+    let mut cases = Vec::from_iter(
         (0..CASES.len()).filter(|&it| is_held_out(it) == args.held_out).map(|it| CASES[it]),
     );
+    cases.retain(|it| !(args.errors_only && it.faults[0].is_slowness()));
     let shop = |number: usize| {
         let folder = tempfile::tempdir()?;
-        let fleet = Fleet::start(etg, folder.path())?;
+        let fleet = Fleet::start(etg, folder.path(), !args.errors_only)?;
         if let Some(length) = args.calm {
             return stay_calm(&fleet, length);
         }
@@ -68,10 +72,24 @@ fn names(fault: &Fault, title: &Value) -> bool {
 fn differences(fleet: &Fleet, group: &Value, period_seconds: u64) -> Result<Vec<String>> {
     let found =
         fleet.get(&format!("groups/{}/differences?seconds={period_seconds}", group["id"]))?;
-    Ok(list(&found["differences"])
-        .iter()
-        .map(|it| format!("{}={}", it["key"], it["value"]).replace('"', ""))
-        .collect())
+    Ok(pairs(&found))
+}
+
+fn pairs(comparison: &Value) -> Vec<String> {
+    let pair = |it: &Value| format!("{}={}", it["key"], it["value"]).replace('"', "");
+    list(&comparison["differences"]).iter().map(pair).collect()
+}
+
+/// The first rows of the view that `case` is about, each with its differences.
+fn first_rows(fleet: &Fleet, case: &Case) -> Result<Vec<(Value, Vec<String>)>> {
+    let mut overview = fleet.get(&format!("groups?seconds={}", case.period_seconds))?;
+    if case.faults[0].is_slowness() {
+        let site = &fleet.get(&format!("slow?seconds={}", case.period_seconds))?["sites"][0];
+        let row = json!({"title": site["title"], "surge": overview["slow"]["surge"].take()});
+        return Ok(vec![(row, pairs(&site["comparison"]))]);
+    }
+    let groups = list(&overview["groups"]).iter().take(case.faults.len());
+    groups.map(|it| Ok((it.clone(), differences(fleet, it, case.period_seconds)?))).collect()
 }
 
 fn judge(fleet: &Fleet, case: &Case) -> Result<()> {
@@ -81,11 +99,7 @@ fn judge(fleet: &Fleet, case: &Case) -> Result<()> {
     }
     let began = Instant::now();
     fleet.trade(case.faults, case.seconds)?;
-    let groups = fleet.get(&format!("groups?seconds={}", case.period_seconds))?["groups"].take();
-    let mut rows = Vec::new();
-    for group in list(&groups).iter().take(case.faults.len()) {
-        rows.push((group, differences(fleet, group, case.period_seconds)?));
-    }
+    let rows = first_rows(fleet, case)?;
     fleet.trade(&[], CALM_SECONDS)?;
 
     let is_named = |fault: &Fault| {
@@ -134,10 +148,17 @@ fn judge(fleet: &Fleet, case: &Case) -> Result<()> {
 }
 
 fn stay_calm(fleet: &Fleet, length: Duration) -> Result<()> {
-    let (began, mut looks, mut surges, mut called_different) = (Instant::now(), 0, 0, 0);
+    let (began, mut looks, mut surges, mut slow_surges, mut called_different) =
+        (Instant::now(), 0, 0, 0, 0);
     while began.elapsed() < length {
         let look = || {
-            for group in list(&fleet.get("groups")?["groups"]) {
+            let (overview, slowness) = (fleet.get("groups")?, fleet.get("slow")?);
+            slow_surges += usize::from(!overview["slow"]["surge"].is_null());
+            called_different += list(&slowness["sites"])
+                .iter()
+                .map(|it| pairs(&it["comparison"]).len())
+                .sum::<usize>();
+            for group in list(&overview["groups"]) {
                 looks += 1;
                 surges += usize::from(!group["surge"].is_null());
                 called_different += differences(fleet, group, 900)?.len();
@@ -150,9 +171,12 @@ fn stay_calm(fleet: &Fleet, length: Duration) -> Result<()> {
             looking.join().expect("looking does not panic")
         })?;
     }
+    for (at, alert) in fleet.alerts.lock().unwrap().iter() {
+        println!("after {:?} | {} | {}", *at - began, alert["status"], alert["annotations"]);
+    }
     let alerts = fleet.alerts.lock().unwrap().len();
     println!(
-        "calm for {length:?} | {alerts} alerts | in {looks} looks at a group, {surges} surges and {called_different} differences"
+        "calm for {length:?} | {alerts} alerts | in {looks} looks at a group, {surges} surges and {called_different} differences | {slow_surges} looks with a surge of slow traces"
     );
     Ok(())
 }

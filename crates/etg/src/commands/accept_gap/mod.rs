@@ -396,12 +396,20 @@ impl Search {
                 if !self.store.give_up(plan, placeholder).await? {
                     say!("{} was written meanwhile, and is kept", id(plan, *shard));
                 } else if is_loss {
-                    self.store.note_given_up().await?;
+                    self.tell_the_page(plan.window..plan.window.next()).await?;
                 }
             }
             say!("accepted: the cluster can go on, and readers pass the place with a warning");
         }
         Ok(!parts.is_empty())
+    }
+
+    /// Records that these `windows` have lost traces.
+    async fn tell_the_page(&self, windows: std::ops::Range<WindowId>) -> Result<()> {
+        Ok(self
+            .store
+            .add_loss_notice(etg_store::LossNotice { windows, nonce: fastrand::u64(..) })
+            .await?)
     }
 
     /// Whether to give up what was just described. It fails if the operator declines.

@@ -348,6 +348,9 @@ impl Search {
             None => {}
         }
         self.store.give_up_plans(run, &blocks, needed_by).await?;
+        if run.traces_lost > 0 {
+            self.tell_the_page(run.windows.clone()).await?;
+        }
         say!("accepted: the cluster and readers can go on");
         Ok(())
     }

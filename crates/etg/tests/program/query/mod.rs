@@ -14,8 +14,10 @@ mod odd_spans;
 mod on_call;
 mod rates;
 mod rules;
+mod sampled;
 mod sharing;
 mod size;
+mod store_faults;
 mod told;
 
 use std::fs;

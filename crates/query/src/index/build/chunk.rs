@@ -8,22 +8,25 @@ use etg_diagnosis::{Group, reason, truncated};
 use etg_span::TraceId;
 use etg_trace::{Span, Trace};
 use foldhash::HashMap;
+use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::common::{Common, Context};
 use super::postings::Postings;
 use crate::index::schema::{CALLS_SLOT_NANOS, NANOS_PER_SECOND, count_keys, signed};
 use crate::index::storage::extent::Extent;
-use crate::index::storage::rows::{Brief, GroupTally, Kind, Marks, Names, Pointer, Row};
+use crate::index::storage::rows::{Brief, GroupTally, Keeping, Kind, Marks, Names, Pointer, Row};
 use crate::index::storage::segment::{Head, Tab, Zone};
 use crate::index::storage::table::{Key, TableWriter};
 use crate::index::terms::{Fact, duration_class};
 
+/// A search for this tag finds the traces that a policy has kept or dropped.
+const POLICY_KEY: &str = "etg.policy";
 /// The approximate memory overhead of a row or a map entry, excluding its text.
 const ENTRY_BYTES: usize = 256;
 
 /// A segment that lacks only its source, its removals, and its place in the index.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Chunk {
     pub writer: TableWriter<Vec<u8>>,
     pub head: Head,
@@ -38,6 +41,7 @@ pub struct About {
     /// The logical time of that window.
     pub output_millis: i64,
     pub marks: Marks,
+    pub keeping: Keeping,
     pub spans: u64,
     pub late_spans: u64,
     pub errors: u64,
@@ -117,15 +121,25 @@ impl<'a> ChunkBuilder<'a> {
     }
 
     pub fn add_row(&mut self, trace: &Trace, about: About) {
-        let About { kind, window, output_millis, marks, spans, late_spans, errors, .. } = about;
+        let About {
+            kind, window, output_millis, marks, keeping, spans, late_spans, errors, ..
+        } = about;
         let [start, duration, failed] =
             [trace.start_nanos(), trace.duration_nanos(), trace.failed_nanos()].map(signed);
         // A search for what failed before the greatest time must find every trace.
         let (failed, row, mut group) = (failed.min(i64::MAX - 1), self.rows(), 0);
         if kind != Kind::Late {
-            group = self.count_group(trace, failed, output_millis);
+            group = self.count_group(trace, &keeping, failed, output_millis);
             self.add_term(Fact::Group(group));
-            self.add_term(Fact::Origin(&trace.origin().service));
+            self.add_term(Fact::Class(keeping.class));
+            if keeping.class.has_failed() {
+                self.add_term(Fact::Origin(&trace.origin().service));
+            } else if keeping.is_baseline {
+                self.add_term(Fact::Baseline);
+            }
+            for policy in keeping.kept_by.iter().chain(&keeping.dropped_by) {
+                self.add_term(Fact::Tag(POLICY_KEY, policy));
+            }
             self.add_term(Fact::Duration(None, duration_class(trace.duration_nanos())));
             for span in trace.spans() {
                 self.add_term(Fact::Duration(
@@ -137,10 +151,12 @@ impl<'a> ChunkBuilder<'a> {
         self.ids.add(self.common.terms.hash(Fact::Id(trace.id)), row);
         if kind != Kind::Trace {
             self.ids.add(self.common.terms.hash(Fact::Kind(kind)), row);
+        } else if keeping.supersedes {
+            self.ids.add(self.common.terms.hash(Fact::Kind(Kind::Late)), row);
         }
         if !matches!(kind, Kind::Merged(_)) {
             // A snapshot's calls are counted when its trace is output, or they would count twice.
-            self.add_names(trace, window, kind == Kind::Trace);
+            self.add_names(trace, window, kind == Kind::Trace && !keeping.supersedes);
         }
         self.other_bytes += ENTRY_BYTES * (1 + about.unanswered_peers.len());
         if !about.unanswered_peers.is_empty() {
@@ -149,14 +165,25 @@ impl<'a> ChunkBuilder<'a> {
         let (id, entry, message) = (trace.id, trace.entry(), reason(trace.origin()));
         let entry = (truncated(&entry.service).into(), truncated(&entry.operation).into());
         let pointer = Pointer { rows_before: row.into(), ..about.pointer };
-        let whole = Row { id, kind, marks, spans, late_spans, errors, entry, message, pointer };
+        let whole =
+            Row { id, kind, marks, keeping, spans, late_spans, errors, entry, message, pointer };
         self.chunk.writer.add_encoded((row.into(), 0), &whole).expect("it writes to memory");
         let brief = Brief { kind, window, group, failed, run: failed - start, duration };
         self.chunk.briefs.push((id, brief));
     }
 
-    fn count_group(&mut self, trace: &Trace, failed: i64, last_output_millis: i64) -> i64 {
-        let group = Group::of(trace);
+    fn count_group(
+        &mut self,
+        trace: &Trace,
+        keeping: &Keeping,
+        failed: i64,
+        last_output_millis: i64,
+    ) -> i64 {
+        let group = match &keeping.dropped_by {
+            _ if !keeping.class.has_failed() => Group::of_class(keeping.class),
+            Some(policy) => Group::of(trace).dropped_by(policy),
+            None => Group::of(trace),
+        };
         let known = self.chunk.groups.get(&group.id()).map(|it| it.group.clone());
         let group = known.unwrap_or_else(|| self.common.admit(group).into());
         let (id, first_failed, last_failed) = (group.id(), failed, failed);

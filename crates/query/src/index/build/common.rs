@@ -122,6 +122,11 @@ impl Common {
         group
     }
 
+    /// Counts these `groups`, which another process has admitted, towards that limit.
+    pub fn add_groups(&self, groups: impl Iterator<Item = i64>) {
+        self.groups.lock().unwrap().extend(groups);
+    }
+
     /// Replaces the groups that count towards that limit.
     pub fn set_groups(&self, groups: impl Iterator<Item = i64>) {
         *self.groups.lock().unwrap() = groups.collect();

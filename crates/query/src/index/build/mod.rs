@@ -3,5 +3,6 @@
 pub mod chunk;
 pub mod common;
 pub mod gathered;
+mod keeping;
 pub mod page;
 mod postings;

@@ -7,15 +7,17 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use anyhow::Result;
-use etg_core::{Plan, Version};
+use etg_core::{Plan, TraceNotes, Version};
 use etg_span::otlp::{Facts, Item, Level, write_item};
 use etg_span::{Format, Rules};
 use etg_store::{Element, PageContexts, PageMap, Section, StoredPage};
 use etg_trace::{Completeness, Decoder, Span, Trace};
+use serde::{Deserialize, Serialize};
 
 use super::chunk::{About, Chunk, ChunkBuilder};
 use super::common::{Common, Context};
 use super::gathered::Gathered;
+use super::keeping::Classifier;
 use crate::index::schema::signed;
 use crate::index::storage::rows::{Kind, Marks, Pointer};
 
@@ -29,8 +31,11 @@ pub enum Yield {
 }
 
 /// The rows of consecutive whole traces.
+#[derive(Serialize, Deserialize)]
 pub struct Stretch {
     pub chunk: Chunk,
+    /// The [first span](Section::first_span) of their section.
+    pub section_start: u64,
     pub spans: u64,
     pub pages: Vec<PageMap>,
     pub ends_part: bool,
@@ -39,9 +44,9 @@ pub struct Stretch {
 /// Some consecutive spans of a trace.
 pub struct Fragment {
     gathered: Gathered,
-    marks: Marks,
+    remarks: Remarks,
     pages: Vec<(PageMap, Range<u64>)>,
-    pub ends_trace: bool,
+    ends_trace: bool,
 }
 
 impl Fragment {
@@ -53,36 +58,47 @@ impl Fragment {
         ends_trace: bool,
     ) -> Self {
         let pages = Vec::from_iter((!range.is_empty()).then_some((map, range)));
-        Self { marks: marks(page, &gathered), gathered, pages, ends_trace }
+        Self { remarks: remarks(page, &gathered), gathered, pages, ends_trace }
     }
 }
 
-fn marks(page: &StoredPage, gathered: &Gathered) -> Marks {
-    let Some(id) = gathered.id else { return Marks::default() };
+/// What a page says about one of its traces.
+type Remarks = (Marks, Option<Arc<TraceNotes>>);
+
+fn remarks(page: &StoredPage, gathered: &Gathered) -> Remarks {
+    let Some(id) = gathered.id else { return Remarks::default() };
     // Only the spans can tell this for a part of version 10.
-    let is_noted = page.plan().version >= Version::V11;
-    let is_open_ended = is_noted.then(|| page.notes(id).is_some_and(|it| it.is_open_ended));
-    Marks { doubts: page.doubts(id), is_open_ended }
+    let (is_noted, notes) = (page.plan().version >= Version::V11, page.notes(id));
+    let is_open_ended = is_noted.then(|| notes.as_ref().is_some_and(|it| it.is_open_ended));
+    (Marks { doubts: page.doubts(id), is_open_ended }, notes)
 }
 
 /// One thread's means to make rows.
 pub struct Indexer<'a> {
     common: &'a Common,
     decoder: Decoder,
+    classifier: Classifier,
     builder: ChunkBuilder<'a>,
     /// The spans of the traces that `builder` has been given.
     spans: u64,
     /// The resources and the scopes of the current page, by their numbers.
     numbered: [Vec<Option<Arc<Context>>>; 2],
     no_context: Arc<Context>,
+    /// For [`Self::stretch_of`]: the trace that goes on in the next page.
+    unfinished: Option<Fragment>,
 }
 
 impl<'a> Indexer<'a> {
     pub fn new(common: &'a Common) -> Self {
         let (decoder, builder) =
             (Decoder::new(common.format, Rules::new(&[])), ChunkBuilder::new(common));
-        let (spans, numbered, no_context) = Default::default();
-        Self { common, decoder, builder, spans, numbered, no_context }
+        let (classifier, spans, numbered, no_context, unfinished) = Default::default();
+        Self { common, decoder, classifier, builder, spans, numbered, no_context, unfinished }
+    }
+
+    fn follow(&mut self, plan: &Plan) {
+        self.decoder.follow(plan);
+        self.classifier.follow(plan);
     }
 
     /// Indexes `page` from a trace's start after so many `skipped` spans. That is `None` if it is not known to begin with a trace.
@@ -92,7 +108,7 @@ impl<'a> Indexer<'a> {
         skipped: Option<u64>,
         mut emit: impl FnMut(Yield) -> Result<()>,
     ) -> Result<()> {
-        self.decoder.follow(page.plan());
+        self.follow(page.plan());
         let (mut is_fragment, mut skipped) = (skipped.is_none(), skipped.unwrap_or(0));
         let (mut gathered, mut range) = (Gathered::new(self.common), 0..0);
         let map = page.walk(|element, bytes, contexts| {
@@ -115,16 +131,18 @@ impl<'a> Indexer<'a> {
                     true,
                 )));
             }
-            self.add(page.plan(), page.section, &gathered, marks(page, &gathered), vec![range]);
+            self.add(page.plan(), page.section, &gathered, remarks(page, &gathered), vec![range]);
             gathered.clear(self.common);
             if self.builder.is_full() {
-                emit(Yield::Stretch(self.take(vec![contexts.map()], false).into()))?;
+                emit(Yield::Stretch(self.take(page.section, vec![contexts.map()], false).into()))?;
             }
             Ok(())
         })?;
         self.numbered.iter_mut().for_each(Vec::clear);
         if self.spans > 0 {
-            emit(Yield::Stretch(self.take(vec![map.clone()], page.ends_part).into()))?;
+            emit(Yield::Stretch(
+                self.take(page.section, vec![map.clone()], page.ends_part).into(),
+            ))?;
         }
         if !range.is_empty() {
             emit(Yield::Fragment(Fragment::new(page, gathered, map, range, false)))?;
@@ -132,9 +150,23 @@ impl<'a> Indexer<'a> {
         Ok(())
     }
 
+    /// Takes what the pages of a part yield, in order, and joins the traces that lie across pages.
+    pub fn stretch_of(&mut self, plan: &Plan, section: Section, next: Yield) -> Option<Stretch> {
+        let fragment = match (next, self.unfinished.take()) {
+            (Yield::Stretch(stretch), _) => return Some(*stretch),
+            (Yield::Fragment(later), Some(earlier)) => self.join(plan, earlier, later),
+            (Yield::Fragment(first), None) => first,
+        };
+        if fragment.ends_trace {
+            return Some(self.index_joined(plan, section, fragment));
+        }
+        self.unfinished = Some(fragment);
+        None
+    }
+
     /// Joins two fragments of a trace in the window of `plan`.
-    pub fn join(&mut self, plan: &Plan, mut earlier: Fragment, later: Fragment) -> Fragment {
-        self.decoder.follow(plan);
+    fn join(&mut self, plan: &Plan, mut earlier: Fragment, later: Fragment) -> Fragment {
+        self.follow(plan);
         earlier.gathered.append(self.common, &self.decoder, &later.gathered);
         earlier.pages.extend(later.pages);
         earlier.pages.truncate(MAPPED_PAGES_MAX + 1);
@@ -142,17 +174,18 @@ impl<'a> Indexer<'a> {
     }
 
     /// Indexes a fragment that is a whole trace.
-    pub fn index_joined(&mut self, plan: &Plan, section: Section, whole: Fragment) -> Stretch {
-        self.decoder.follow(plan);
+    fn index_joined(&mut self, plan: &Plan, section: Section, whole: Fragment) -> Stretch {
+        self.follow(plan);
         let is_mapped = whole.pages.len() <= MAPPED_PAGES_MAX;
         let (maps, ranges) = whole.pages.into_iter().filter(|_| is_mapped).unzip();
-        self.add(plan, section, &whole.gathered, whole.marks, ranges);
-        self.take(maps, false)
+        self.add(plan, section, &whole.gathered, whole.remarks, ranges);
+        self.take(section, maps, false)
     }
 
-    fn take(&mut self, pages: Vec<PageMap>, ends_part: bool) -> Stretch {
+    fn take(&mut self, section: Section, pages: Vec<PageMap>, ends_part: bool) -> Stretch {
         Stretch {
             chunk: self.builder.take(),
+            section_start: section.first_span(),
             spans: std::mem::take(&mut self.spans),
             pages,
             ends_part,
@@ -208,15 +241,15 @@ impl<'a> Indexer<'a> {
         plan: &Plan,
         section: Section,
         gathered: &Gathered,
-        marks: Marks,
+        (marks, notes): Remarks,
         ranges: Vec<Range<u64>>,
     ) {
         let Some(id) = gathered.id else { return };
         let _turn = self.common.turn_for(gathered.own_weight());
         let kind = match section {
-            Section::Late => Kind::Late,
+            Section::Late | Section::SampledLate => Kind::Late,
             Section::Arriving => Kind::Arriving,
-            _ => Kind::Trace,
+            Section::Traces | Section::Sampled => Kind::Trace,
         };
         let (marks, unanswered_peers) = self.examine(plan, kind, gathered, marks);
         let (mut span, mut outlines) =
@@ -243,6 +276,7 @@ impl<'a> Indexer<'a> {
             window: plan.window,
             output_millis: signed(plan.time.since(Default::default())),
             marks,
+            keeping: self.classifier.keeping(section, notes.as_deref(), &trace),
             spans: gathered.span_count(),
             late_spans: 0,
             errors: trace.errors() as u64 + gathered.left_out.1,

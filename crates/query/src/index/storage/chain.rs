@@ -10,7 +10,7 @@ use etg_store::IndexPiece;
 use serde::{Deserialize, Serialize};
 
 /// Increment this on any change to the format, the search terms or the grouping. Segments of another version are passed over.
-const VERSION: u64 = 15;
+pub const VERSION: u64 = 16;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Boundary {

@@ -4,6 +4,7 @@ pub mod cache;
 pub mod chain;
 pub mod extent;
 pub mod merge;
+pub mod recent;
 pub mod rows;
 pub mod segment;
 pub mod table;

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use etg_core::{Doubts, WindowId};
-use etg_diagnosis::Group;
+use etg_diagnosis::{Class, Group};
 use etg_span::TraceId;
 use etg_store::{Checkpoint, PageMap};
 use serde::{Deserialize, Deserializer, Serialize};
@@ -56,6 +56,7 @@ pub struct Row {
     pub id: TraceId,
     pub kind: Kind,
     pub marks: Marks,
+    pub keeping: Keeping,
     /// Without `late_spans`.
     pub spans: u64,
     pub late_spans: u64,
@@ -70,6 +71,18 @@ pub struct Row {
 pub struct Marks {
     pub doubts: Doubts,
     pub is_open_ended: Option<bool>,
+}
+
+/// What the sampling policies have made of a trace.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Keeping {
+    pub class: Class,
+    pub kept_by: Vec<String>,
+    pub dropped_by: Option<String>,
+    /// It has no error, and would have been kept whatever its spans are.
+    pub is_baseline: bool,
+    /// It has failed after it was output as a sampled trace, and has all spans of that.
+    pub supersedes: bool,
 }
 
 /// Where a row's spans are, within its [`Source`].
@@ -159,8 +172,11 @@ pub struct Progress {
     pub is_cut: bool,
     /// No snapshot before this row is still listed.
     pub arriving_from: u64,
-    /// All late records before this row are merged into their traces.
+    /// All late records before this row are merged into their traces, and the traces that those rows supersede are removed.
     pub merged_below: u64,
+    /// A hash of the sampling policies, and about when the first traces ended after they last changed.
+    pub policies_hash: Option<u64>,
+    pub policies_changed: Option<i64>,
 }
 
 #[cfg(test)]

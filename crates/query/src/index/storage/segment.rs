@@ -24,6 +24,7 @@ use tokio::sync::Semaphore;
 use super::cache::Cache;
 use super::chain::Link;
 use super::extent::Extent;
+use super::recent::RecentFrames;
 use super::rows::{Progress, Removal};
 use super::table::{
     ALL_KEYS, Block, Blocks, Cursor, Key, Table, TableWriter, decompress, encode, keys, take_varint,
@@ -31,6 +32,7 @@ use super::table::{
 
 /// One request to the store fetches up to so many blocks.
 const FETCHED_BLOCKS_MAX: usize = 12;
+const SILENCE_MAX: Duration = Duration::from_secs(3);
 const STORE_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// The tables of a segment, each with its key and its value. A half of a key that is not named is 0.
@@ -112,9 +114,19 @@ pub struct Backend {
     pub spare_threads: Semaphore,
     /// By the number of a segment and an offset, or by 0 and the hash of a page's frame.
     pub cache: Cache<(u64, u64), Arc<Vec<u8>>>,
+    pub recent: RecentFrames,
+    /// Whether the store can fail while the index's folder works, as a bucket or another file system can.
+    pub is_apart: bool,
+    /// When the store last answered the follower, unless it has failed since.
+    pub answered_at: Mutex<Option<Instant>>,
 }
 
 impl Backend {
+    /// Whether a request should do without the store if it can.
+    pub fn seems_down(&self) -> bool {
+        self.answered_at.lock().unwrap().is_none_or(|at| at.elapsed() > SILENCE_MAX)
+    }
+
     /// Waits for a request to the store on behalf of somebody who waits too.
     pub fn wait_for<T>(&self, request: impl Future<Output = T>) -> Result<T> {
         let timed = async { tokio::time::timeout(STORE_TIMEOUT, request).await };
@@ -124,7 +136,9 @@ impl Backend {
 
 impl FrameCache for Backend {
     fn frame(&self, hash: u64) -> Option<Arc<Vec<u8>>> {
-        self.cache.get(&(0, hash))
+        self.cache.get(&(0, hash)).or_else(|| {
+            self.recent.content(hash).map(Arc::new).inspect(|it| self.keep_frame(hash, it.clone()))
+        })
     }
 
     fn keep_frame(&self, hash: u64, content: Arc<Vec<u8>>) {
@@ -213,8 +227,8 @@ impl Segment {
         matches!(*self.body.lock().unwrap(), Body::Store)
     }
 
-    pub fn is_only_in_bucket(&self) -> bool {
-        self.backend.store.is_billed() && self.is_only_in_store()
+    pub fn is_remote(&self) -> bool {
+        self.backend.is_apart && self.is_only_in_store()
     }
 
     pub fn piece(&self) -> IndexPiece {

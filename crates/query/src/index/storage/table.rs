@@ -86,7 +86,7 @@ pub fn encode(value: &impl Serialize, out: &mut Vec<u8>) {
 }
 
 /// Writes tables, one after another.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct TableWriter<W> {
     pub out: W,
     pub written_bytes: u64,

@@ -1,0 +1,204 @@
+//! The traces that policies keep or drop: their classes, the view of slow traces, and the baseline.
+
+use std::fs;
+
+use serde_json::{Value, json};
+
+use super::browser::{after, keep, open};
+use super::{Query, get_bytes, list, text};
+use crate::harness::{World, noise, wait_for};
+
+const POLICIES: &str = "
+processors:
+  tail_sampling:
+    policies:
+      - {name: slow, type: latency, latency: {threshold_ms: 900}}
+      - {name: some, type: probabilistic, probabilistic: {sampling_percentage: 30}}
+      - {name: vip, type: string_attribute, string_attribute: {key: tenant, values: [t0, t1]}}
+      - name: probes
+        type: drop
+        drop: {drop_sub_policy: [{name: probe, type: string_attribute, string_attribute: {key: probe, values: ['yes']}}]}
+";
+
+fn world() -> World {
+    let world = World::new(1);
+    fs::write(world.path("policies.yaml"), POLICIES).unwrap();
+    world
+}
+
+/// A request with one span, which has its own number and its parent's, and its start and duration in milliseconds. `rest` is
+/// `SERVICE|NAME|HOST|KEY=VALUE&...`.
+fn request(id: u64, [span, parent]: [u64; 2], [start, millis]: [u64; 2], rest: &str) -> String {
+    let [service, name, host, tags] = Vec::from_iter(rest.split('|'))[..] else { panic!("{rest}") };
+    let pair = |(key, value): (&str, &str)| json!({"key": key, "value": {"stringValue": value}});
+    let resource = [("service.name", service), ("host.name", host)].map(pair);
+    let span = json!({
+        "traceId": format!("{id:032x}"), "spanId": format!("{span:016x}"), "name": name,
+        "parentSpanId": if parent == 0 { String::new() } else { format!("{parent:016x}") },
+        "startTimeUnixNano": format!("{start}000000"), "endTimeUnixNano": format!("{}000000", start + millis),
+        "attributes": Value::from_iter(tags.split('&').filter_map(|it| it.split_once('=')).map(pair)),
+    });
+    json!({"resourceSpans": [{"resource": {"attributes": resource}, "scopeSpans": [{"spans": [span]}]}]}).to_string() + "\n"
+}
+
+/// Two minutes of 20 orders a second, each of which renders for half a second. In the last half minute, one host of the
+/// database takes 450 ms in place of 10, and one version of the payments fails. A probe fails once a second.
+fn shop() -> World {
+    let world = world();
+    let order = |number: u64| {
+        let (id, start, is_bad) =
+            (noise(number, 0), 1_780_000_000_000 + 50 * number, number >= 1_800);
+        let (host, version, tenant) =
+            (noise(number, 1) % 4, noise(number, 2) % 5, noise(number, 3) % 4);
+        let (waited, fails) = (if is_bad && host == 3 { 450 } else { 10 }, is_bad && version == 4);
+        let line = |span: u64, parent: u64, from: u64, millis: u64, rest: &str| {
+            request(id, [span, parent], [start + from, millis], rest)
+        };
+        let error = if fails { "&error=1&exception.type=KeyError" } else { "" };
+        let mut lines =
+            line(1, 0, 0, 560 + waited, &format!("web|POST /order|web-0|tenant=t{tenant}"))
+                + &line(2, 1, 5, 500, "pdf|render|pdf-0|")
+                + &line(3, 1, 510, waited, &format!("db|select|db-{host}|"))
+                + &line(
+                    4,
+                    1,
+                    515 + waited,
+                    20,
+                    &format!("pay|charge|pay-0|version={version}{error}"),
+                );
+        if !fails {
+            lines += &line(5, 1, 540 + waited, 15, "mail|send|mail-0|");
+        }
+        if number.is_multiple_of(20) {
+            lines += &request(
+                noise(number, 4),
+                [1, 0],
+                [start, 5],
+                "web|GET /health|web-0|probe=yes&error=1",
+            );
+        }
+        lines
+    };
+    world.append(0, (1..=2_400).map(order).collect::<String>());
+    world
+        .up("--input otlp-json --collectors 1 --reach-time 5s --policies policies.yaml")
+        .succeeds();
+    world
+}
+
+#[test]
+fn each_class_has_its_own_list_and_the_baseline_names_the_version_and_the_slow_host() {
+    let world = shop();
+    let query = Query::of_ended(&world, "");
+    let (status, overview) = (query.get("/api/etg/status"), query.get("/api/etg/groups"));
+    let output = |class| {
+        let json = world
+            .etg(&format!("cat --store store --format otlp-json --class {class}"))
+            .succeeds()
+            .stdout();
+        String::from_utf8(json).unwrap().lines().count() as u64
+    };
+    assert_eq!(
+        ["traces", "sampled_traces", "dropped_traces"].map(|it| status[it].as_u64().unwrap()),
+        [output("error"), output("sampled"), 120]
+    );
+    let titles = Value::from_iter(
+        list(&overview["groups"]).iter().map(|it| json!([it["title"], it["dropped_by"]])),
+    );
+    assert_eq!(titles, json!([["pay charge: KeyError", ""], ["web GET /health", "probes"]]));
+    let listed = |parameters: &str| {
+        list(&query.get(&format!("/api/etg/traces?limit=1000&{parameters}"))["traces"]).to_vec()
+    };
+    assert_eq!(overview["groups"][0]["traces"], listed("").len());
+    assert_eq!(overview["slow"]["traces"], listed("class=slow").len());
+    assert_eq!(listed("class=slow"), listed("class=sampled&q=etg.policy=slow"));
+    assert_eq!(
+        (listed("class=dropped").len(), listed("class=kept&q=error=true")),
+        (120, listed(""))
+    );
+    assert_eq!(list(&query.get("/api/traces?service=mail&limit=7")["data"]).len(), 7);
+
+    let found = |comparison: &Value| {
+        assert_eq!(comparison["is_with_baseline"], true);
+        Vec::from_iter(
+            list(&comparison["differences"])
+                .iter()
+                .map(|it| text(&it["key"]) + "=" + &text(&it["value"])),
+        )
+    };
+    // Among all sampled traces, two tenants are far more common than among the failures.
+    assert_eq!(
+        found(&query.get(&format!("/api/etg/groups/{}/differences", overview["groups"][0]["id"]))),
+        ["version=4"]
+    );
+    let slowness = query.get("/api/etg/slow");
+    let [site] = list(&slowness["sites"]) else { panic!("{slowness}") };
+    assert_eq!(
+        json!([site["title"], site["own_us"], site["usual_us"]]),
+        json!(["db select: slow", 450e3, 10e3])
+    );
+    assert_eq!(found(&site["comparison"]), ["host.name=db-3"]);
+}
+
+#[test]
+fn a_sampled_trace_gets_its_late_spans_and_is_superseded_when_it_fails() {
+    let world = world();
+    let _up =
+        world.up_live("--input otlp-json --collectors 1 --reach-time 200ms --lookback 10m --policies policies.yaml");
+    let query = Query::start(&world, "");
+    for (number, (tags, class)) in (1..).zip([
+        ("tenant=t0", "sampled"),
+        ("step=2", "sampled"),
+        ("error=1", "error"),
+        ("step=4", "error"),
+    ]) {
+        world.append(0, request(10, [number as u64, 0], [1_000, 5], &format!("web|step|h|{tags}")));
+        wait_for(&format!("one row with {number} spans"), || {
+            let found = super::get(&query.url, "/api/etg/traces?class=all").1;
+            matches!(list(&found["traces"]), [it] if it["spans"] == number && it["class"] == class)
+                .then_some(())
+        });
+        let shown = query.get("/api/etg/traces/a");
+        assert_eq!((list(&shown["spans"]).len(), &shown["class"]), (number, &class.into()));
+        assert!(list(&shown["kept_by"]).contains(&"vip".into()), "{shown}");
+        let file =
+            String::from_utf8(get_bytes(&query.url, "/api/etg/traces/a/download").1).unwrap();
+        assert_eq!(file.matches("\"spanId\"").count(), number);
+    }
+    let status = query.get("/api/etg/status");
+    assert_eq!(json!([status["traces"], status["sampled_traces"]]), json!([1, 0]));
+}
+
+#[test]
+fn the_page_shows_the_slow_span_and_a_healthy_trace_and_folds_dropped_errors_away() {
+    let world = shop();
+    let query = Query::of_ended(&world, "");
+    let browser = open(&world, &query.url);
+    after(&browser, "", ".difference", "0% of healthy ones");
+    after(&browser, "", ".headline", "Slow traces are surging");
+    after(&browser, "", ".fold", "Show 120 error traces");
+    assert!(!browser.text(".list.groups").unwrap().contains("/health"));
+    after(&browser, "", ".span[aria-selected=true]", "pay");
+    after(&browser, "b", ".pair .waterfall:last-child .span:last-child", "only here");
+    after(&browser, "", ".contrast", "version");
+    keep(&browser, "beside-a-healthy-one");
+    browser.open(browser.eval("location.href").unwrap().as_str().unwrap()).unwrap();
+    after(&browser, "", ".caption", "A healthy one");
+    browser.eval("document.querySelector('.fold a').click()").unwrap();
+    after(&browser, "", ".list.groups", "dropped by probes");
+
+    after(&browser, "s", ".headline h1", "db select");
+    after(&browser, "", ".because", "450 ms of its own, and usually 10 ms");
+    after(&browser, "", ".span[aria-selected=true]:has(.critical)", "db select");
+    after(&browser, "t", ".difference", "host.name=db-3");
+    keep(&browser, "slow");
+    browser.resize(390, 1_500).unwrap();
+    after(&browser, "b", ".contrast", "Own time");
+    assert_eq!(browser.eval("document.documentElement.scrollWidth <= innerWidth").unwrap(), true);
+    keep(&browser, "slow-on-a-phone");
+    browser.resize(1_280, 800).unwrap();
+    browser.click(".difference").unwrap();
+    after(&browser, "", ".traces .row", "kept by slow");
+    after(&browser, "", ".classes [aria-current=true]", "Slow");
+    keep(&browser, "slow-traces");
+}

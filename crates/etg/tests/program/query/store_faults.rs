@@ -1,0 +1,80 @@
+//! What the page still shows while the store is down, and no longer shows once a part is given up.
+
+use std::fs;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+use etg_harness::Fate;
+
+use super::{Query, get, get_bytes, list};
+use crate::gaps::accept_gap;
+use crate::harness::{World, wait_for};
+use crate::hold::{FLAGS, callee, exception, send, timeout};
+
+/// Sends traces, and reads them for the first time once `take_down` has run.
+fn traces_open_without_the_store(world: &World, take_down: impl FnOnce()) {
+    let query = Query::start(world, "");
+    let mut up = world.up_live(FLAGS);
+    send(world, 0, &[&timeout(1, "seats")[..], &[callee(1), exception(2)]].concat());
+    world.end_streams();
+    up.succeeds();
+    query.await_end();
+    take_down();
+    assert_eq!(list(&query.get("/api/traces/1")["data"][0]["spans"]).len(), 3);
+    assert_eq!(list(&query.get("/api/traces?service=unknown_service")["data"]).len(), 2);
+    let shown = query.get("/api/etg/traces/1");
+    assert!(
+        list(&shown["spans"]).len() == 3 && shown["evidence"]["trouble"].is_string(),
+        "{shown}"
+    );
+    let file = String::from_utf8(get_bytes(&query.url, "/api/etg/traces/1/download").1).unwrap();
+    assert_eq!(file.matches("\"spanId\"").count(), 3);
+    assert_eq!(query.search("text:seats").len(), 1);
+}
+
+#[test]
+fn traces_open_while_the_bucket_is_down() {
+    let (mut world, is_down) = (World::new(1), Arc::new(AtomicBool::new(false)));
+    let seen = is_down.clone();
+    let _bucket = crate::bucket::serve(&mut world, move |_, _| {
+        if seen.load(SeqCst) { Fate::Refuse(503) } else { Fate::Pass }
+    });
+    traces_open_without_the_store(&world, || is_down.store(true, SeqCst));
+}
+
+#[test]
+fn traces_open_while_the_folder_is_gone() {
+    let world = World::new(1);
+    traces_open_without_the_store(&world, || {
+        fs::rename(world.path("store"), world.path("away")).unwrap()
+    });
+}
+
+#[test]
+fn a_trace_whose_part_is_given_up_leaves_the_lists_and_the_counts() {
+    let (world, sender) = (World::new(0), crate::harness::Sender::new());
+    let (mut up, query) =
+        (world.up_receiving(&sender, crate::gaps::SHORT), Query::start(&world, ""));
+    for trace in [1, 2] {
+        sender.send(&[exception(trace)]);
+        query.await_traces(trace as u64);
+    }
+    assert_eq!(get(&query.url, "/api/traces/1").0, 200);
+    // This leaves an index that learns of the loss only at its next start.
+    let counted = || world.json("groups --index other")["groups"][0]["traces"].take();
+    assert_eq!(counted(), 2);
+    up.runs_until("the log to be trimmed", || !crate::gaps::segment(&world, 0).exists());
+    let has_trace = |part: &std::path::PathBuf| {
+        !zstd::decode_all(fs::File::open(part).unwrap()).unwrap().is_empty()
+    };
+    crate::gaps::flip_a_bit(
+        &world.stored("part").into_iter().filter(has_trace).min().unwrap(),
+        |_| 12,
+    );
+    assert!(accept_gap(&world, "").contains("loses 1 trace"));
+
+    wait_for("the trace to go", || (query.search("").len() == 1).then_some(()));
+    assert_eq!(query.get("/api/etg/groups")["groups"][0]["traces"], 1);
+    assert_eq!(["1", "2"].map(|id| get(&query.url, &format!("/api/traces/{id}")).0), [404, 200]);
+    assert_eq!([counted(), counted()], [1, 1]);
+}
