@@ -784,3 +784,7 @@ The reference for span metrics took two requests for copies if only one had a fu
 |---|---|---|
 | `low_watermark_before_deletion` | A page of the class sampled may also be deleted below that class's own low watermark | That class has its own retention. No earlier scenario has such a watermark |
 | `output_is_counted` | It passes over four new counts: the bytes of the class sampled, the traces shed, and the matches of rules and of policies | Its reader cannot see them. All earlier counts are compared as before |
+## `client.rack` is no longer ignored
+
+`settings_without_an_effect_are_named`, and the test of indented JSON in `kafka::reading`, took `client.rack` as their example of an ignored setting. They now take `group.id` and `client.id`, and the first also demands that `client.rack` is not named.
+"Fetch from Kafka replicas in the client's rack, and await elections at the start".

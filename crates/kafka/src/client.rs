@@ -26,13 +26,14 @@ use crate::broker::{BACKOFF_MIN, Broker, Wait};
 use crate::connection::check;
 use crate::hung_writes::HungWrites;
 use crate::metadata::{BrokerAddress, Metadata, host_and_port};
+use crate::nearest::Nearest;
 use crate::offsets::{Answer, Answers};
 use crate::other_topics::OtherTopics;
 use crate::security::Security;
 use crate::{Address, ELECTION, Properties, failure, in_touch};
 
 /// Longer than Kafka takes by default to replace a leader that has died.
-const ELECTION_MAX: Duration = Duration::from_secs(30);
+pub const ELECTION_MAX: Duration = Duration::from_secs(30);
 /// A question that any broker can answer goes to so many at once: a quorum, and two that may hang.
 const BROKERS_AT_ONCE: usize = 5;
 pub(crate) const READ_COMMITTED: i8 = 1;
@@ -71,6 +72,7 @@ pub struct Client {
     rotation: AtomicUsize,
     /// Where each node ID was listed last. A broker that is taken for dead is listed no more.
     addresses: Mutex<HashMap<i32, BrokerAddress>>,
+    pub(crate) nearest: Nearest,
     pub(crate) hung_writes: Mutex<HungWrites>,
     /// The brokers that were last found to claim a partition of which they were deposed, by their node IDs.
     pub(crate) claimants: Mutex<HashMap<i32, Arc<OtherTopics>>>,
@@ -88,6 +90,7 @@ impl Client {
             metadata,
             rotation,
             addresses,
+            nearest: Nearest::new(properties.get("client.rack")),
             hung_writes,
             claimants,
         })

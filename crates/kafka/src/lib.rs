@@ -7,7 +7,7 @@
 //!
 //! From the outside in:
 //!
-//! - [`Topic`] is the [`Source`](etg_source::Source). It groups intervals by their leaders, and
+//! - [`Topic`] is the [`Source`](etg_source::Source). It groups intervals by their `nearest` replicas, and
 //!   decides what a broker's answer proves. `fetch_size` says how much to ask for.
 //! - `records` turns fetched batches into the bytes that a file would hold, leaving out aborted
 //!   transactions. `batch` and `unzstd` decode one batch, and `dwindling` frees a large one as it is read.
@@ -29,6 +29,7 @@ mod fetch_size;
 mod hung_writes;
 mod in_touch;
 mod metadata;
+mod nearest;
 mod oauth;
 mod offsets;
 mod other_topics;
@@ -41,7 +42,7 @@ mod unzstd;
 mod window;
 mod writable;
 
-pub use client::{Client, Edge, TopicInfo};
+pub use client::{Client, ELECTION_MAX, Edge, TopicInfo};
 pub use etg_source::Ending;
 pub use records::Delimiter;
 pub use settings::{Address, Properties};

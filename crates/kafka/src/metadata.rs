@@ -24,6 +24,8 @@ pub struct Metadata {
     pub topic_id: Uuid,
     /// The brokers that are alive.
     pub brokers: Vec<BrokerAddress>,
+    /// The `broker.rack` of those that have one.
+    pub racks: BTreeMap<BrokerAddress, String>,
     pub partitions: Vec<Partition>,
     /// Whether a quorum of brokers has contributed, and agrees on the topic's ID.
     pub has_quorum: bool,
@@ -71,7 +73,11 @@ impl Metadata {
                 replica_count: partition.replica_nodes.len(),
             }
         });
+        let racks = reply.brokers.iter().filter_map(|it| {
+            Some((host_and_port(&it.host, it.port), it.rack.as_ref()?.to_string()))
+        });
         Ok(Self {
+            racks: racks.collect(),
             received_at: Instant::now(),
             topic_id: listed.topic_id,
             partitions: partitions.collect(),

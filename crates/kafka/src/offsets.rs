@@ -98,6 +98,7 @@ mod tests {
             received_at,
             topic_id,
             brokers,
+            racks: Default::default(),
             partitions: vec![partition],
             has_quorum: true,
         };

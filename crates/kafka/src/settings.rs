@@ -85,14 +85,12 @@ impl Properties {
 
     /// A sentence about the settings that have no effect on this crate's client, if there are any.
     pub fn ignored(&self) -> Option<String> {
-        let is_ignored = |name: &&str| !is_security(name) && *name != "security.protocol";
+        let is_ignored = |name: &&str| {
+            !is_security(name) && !matches!(*name, "security.protocol" | "client.rack")
+        };
         let names = Vec::from_iter(self.0.keys().map(String::as_str).filter(is_ignored));
-        let rack = self
-            .get("client.rack")
-            .map_or("", |_| "; each partition is read from its leader, in whichever zone that is");
-        (!names.is_empty()).then(|| {
-            format!("reading the topic ignores the Kafka settings {}{rack}", names.join(", "))
-        })
+        (!names.is_empty())
+            .then(|| format!("reading the topic ignores the Kafka settings {}", names.join(", ")))
     }
 
     /// All that librdkafka needs to reach `address`.
@@ -150,11 +148,11 @@ mod tests {
     #[test]
     fn settings_without_an_effect_are_named() {
         let mut properties = Properties::default();
-        properties.add_lines("security.protocol=ssl\nssl.ca.location=a").unwrap();
+        properties.add_lines("security.protocol=ssl\nssl.ca.location=a\nclient.rack=a").unwrap();
         assert_eq!(properties.ignored(), None);
-        properties.add_lines("client.rack=secret\nclient.id=secret").unwrap();
+        properties.add_lines("group.id=secret\nclient.id=secret").unwrap();
         let warning = properties.ignored().unwrap();
-        assert!(warning.contains("client.id, client.rack; each") && !warning.contains("secret"));
+        assert!(warning.contains("client.id, group.id") && !warning.contains("secret"));
     }
 
     #[test]

@@ -1,5 +1,5 @@
 //! Publishes a cluster's progress in a topic as the offsets of two consumer groups, for lag tools and
-//! for whoever deletes old records. Also warns if the topic is compacted.
+//! for whoever deletes old records. Also warns if the topic is compacted, and waits for elections at the start.
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -7,14 +7,17 @@ use std::time::Duration;
 use etg_assembler::Assembler;
 use etg_kafka::Client;
 use etg_planner::StreamProgress;
+use etg_source::{Source, SourceError, check_cursor};
 use etg_status::Monitor;
-use tokio::time::sleep;
+use etg_stream::{Cursor, StreamId};
+use tokio::time::{Instant, sleep};
 use tracing::{debug, info, warn};
 
 const PUBLISH_INTERVAL: Duration = Duration::from_secs(2);
 /// How often the leader looks at the topic's `cleanup.policy`, which may be changed at any time.
 const POLICY_INTERVAL: Duration = Duration::from_secs(60);
 const LEADERSHIP_INTERVAL: Duration = Duration::from_millis(500);
+const ELECTION_POLL_INTERVAL: Duration = Duration::from_millis(250);
 const COMPACTED: &str = "The topic is compacted: Kafka deletes every record but the last with each key, \
     and spans that are deleted before they are output are lost without a report. Set the topic's \
     cleanup.policy to delete.";
@@ -76,5 +79,66 @@ pub async fn watch_compaction(
             Err(error) => debug!("cannot tell whether the topic is compacted: {error}"),
         }
         sleep(POLICY_INTERVAL).await;
+    }
+}
+
+/// As [`check_cursor`], but tries a stream that is unavailable again until `deadline`.
+pub async fn check_cursor_until(
+    source: &dyn Source,
+    stream: StreamId,
+    cursor: Cursor,
+    deadline: Instant,
+) -> Result<(), SourceError> {
+    loop {
+        match check_cursor(source, stream, cursor).await {
+            Err(SourceError::Unavailable(_) | SourceError::Election(_))
+                if Instant::now() < deadline => {}
+            outcome => return outcome,
+        }
+        sleep(ELECTION_POLL_INTERVAL).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use etg_source::{Change, Ends, Readers};
+    use futures::StreamExt;
+
+    use super::*;
+
+    /// A partition that has a leader from this time on, which then finds it shrunk.
+    struct Electing(Instant);
+
+    #[async_trait::async_trait]
+    impl Source for Electing {
+        fn is_remote(&self) -> bool {
+            true
+        }
+
+        async fn ends(&self, _: &[StreamId]) -> Result<Ends, SourceError> {
+            unreachable!("a cursor is checked without them")
+        }
+
+        async fn ping(&self) -> Result<(), SourceError> {
+            Ok(())
+        }
+
+        fn open<'a>(&'a self, _: &'a [etg_stream::Interval], _: usize) -> Readers<'a> {
+            let error = match Instant::now() < self.0 {
+                true => SourceError::Unavailable("NotLeaderOrFollower".into()),
+                false => Change::Shrunk.into(),
+            };
+            futures::stream::iter([(0, Err(error))]).boxed()
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_check_at_the_start_waits_for_an_election_but_not_for_ever() {
+        for (seconds, is_answered) in [(3, true), (60, false)] {
+            let source = Electing(Instant::now() + Duration::from_secs(seconds));
+            let deadline = Instant::now() + etg_kafka::ELECTION_MAX;
+            let outcome = check_cursor_until(&source, StreamId(0), Cursor::at(1), deadline).await;
+            assert_eq!(matches!(outcome, Err(SourceError::Changed(_))), is_answered);
+        }
     }
 }

@@ -4,6 +4,7 @@
 mod deposed;
 mod faults;
 mod oauth;
+mod racks;
 mod reading;
 mod unwritable;
 

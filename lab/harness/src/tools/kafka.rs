@@ -263,6 +263,7 @@ impl Kafka {
         format!(
             "process.roles=broker{role}
              node.id={id}
+             broker.rack=zone-{id}
              controller.quorum.voters={voters}
              listeners=PLAINTEXT://127.0.0.1:{port}{controller}{secure}
              listener.security.protocol.map=PLAINTEXT:PLAINTEXT,CONTROLLER:PLAINTEXT,SECURE:{protocol}

@@ -378,11 +378,11 @@ fn a_record_of_indented_json_is_one_request_and_an_ignored_setting_is_named() {
     put(&producer, 0, format!("{:#}", request(1)).as_bytes());
     put(&producer, 0, format!("{}\n{}", request(2), request(3)).as_bytes());
     producer.flush(PATIENCE).unwrap();
-    fs::write(site.world.path("kafka.properties"), "client.rack=a").unwrap();
+    fs::write(site.world.path("kafka.properties"), "client.id=a").unwrap();
     let flags = "--input otlp-json --stop-at-end --collectors 1 --kafka-config kafka.properties";
     let log = site.etg(&format!("up --run-dir run {flags}")).succeeds().stderr();
     assert!(
-        log.contains("ignores the Kafka settings client.rack") && !log.contains("malformed"),
+        log.contains("ignores the Kafka settings client.id") && !log.contains("malformed"),
         "{log}"
     );
     let verdict = String::from_utf8(site.etg("verify").succeeds().stdout()).unwrap();
