@@ -7,7 +7,7 @@ use std::fmt;
 
 use base64::prelude::{BASE64_STANDARD_NO_PAD, BASE64_URL_SAFE_NO_PAD, Engine};
 use etg_span::otlp::json::{Reader, Value};
-use etg_span::otlp::protobuf::put_header;
+use etg_span::otlp::protobuf::{put_header, write_header};
 use prost::encoding::{bool, bytes, double, fixed32, fixed64, int32, int64, uint32};
 
 use crate::schema::{Kind, Message, REQUEST, SPAN};
@@ -124,10 +124,7 @@ struct Converter {
 impl Converter {
     fn put_fields(&mut self, schema: &Message, reader: &mut Reader<'_>) -> Option<()> {
         reader.object(|reader, key, _| {
-            let key = key.unescaped();
-            let renamed = OLD_NAMES.iter().find(|(old, _)| is_spelling_of(&key, old));
-            let key = renamed.map_or(&*key, |(_, new)| new.as_bytes());
-            match schema.fields.iter().find(|(_, name, _)| is_spelling_of(key, name)) {
+            match field_named(schema, &key.unescaped()) {
                 // Any field may be `null`, which means that it is absent.
                 Some(&(number, name, kind)) if reader.peek()? != b'n' => {
                     if !self.put_field(number, kind, reader)? {
@@ -167,22 +164,29 @@ impl Converter {
         }
     }
 
-    /// The message is written in place, and its header is inserted once its length is known. A buffer
+    /// The message is written in place, behind room for the header of a short one. A buffer
     /// for each level would double the memory that a large request takes.
     fn put_message(
         &mut self,
         number: u32,
         put: impl FnOnce(&mut Self) -> Option<()>,
     ) -> Option<bool> {
+        const SHORT_HEADER_BYTES: usize = 2;
         let start = self.out.len();
+        self.out.extend_from_slice(&[0; SHORT_HEADER_BYTES]);
         if put(self).is_none() {
             self.out.truncate(start);
             return None;
         }
-        let length = self.out.len() - start;
-        put_header(number, length, &mut self.out);
-        let header_bytes = self.out.len() - start - length;
-        self.out[start..].rotate_right(header_bytes);
+        let content = start + SHORT_HEADER_BYTES..self.out.len();
+        write_header(number, content.len(), |header| match *header {
+            [tag, length] => (self.out[start], self.out[start + 1]) = (tag, length),
+            _ => {
+                self.out.resize(start + header.len() + content.len(), 0);
+                self.out.copy_within(content, start + header.len());
+                self.out[start..][..header.len()].copy_from_slice(header);
+            }
+        });
         Some(true)
     }
 
@@ -202,6 +206,18 @@ impl Converter {
         }
         Some(())
     }
+}
+
+/// The field of `schema` that `key` names. Nearly all keys are spelled as in the schema, so that is tried first.
+#[inline]
+fn field_named(schema: &Message, key: &[u8]) -> Option<&'static (u32, &'static str, Kind)> {
+    let is_exact = |name: &[u8]| name.len() == key.len() && name[0] == key[0] && name == key;
+    let exact = schema.fields.iter().find(|(_, name, _)| is_exact(name.as_bytes()));
+    exact.or_else(|| {
+        let renamed = OLD_NAMES.iter().find(|(old, _)| is_spelling_of(key, old));
+        let key = renamed.map_or(key, |(_, new)| new.as_bytes());
+        schema.fields.iter().find(|(_, name, _)| is_spelling_of(key, name))
+    })
 }
 
 /// Whether `key` is the camel-case `name`, or that in snake case.
@@ -227,6 +243,11 @@ fn put_scalar(number: u32, kind: Kind, value: Value<'_>, out: &mut Vec<u8>) -> O
     match (kind, value) {
         (Kind::Text, Value::Text(text)) => {
             let text = text.unescaped();
+            if text.is_ascii() {
+                put_header(number, text.len(), out);
+                out.extend_from_slice(&text);
+                return Some(());
+            }
             let pieces = text.utf8_chunks().flat_map(|chunk| {
                 [chunk.valid(), if chunk.invalid().is_empty() { "" } else { "\u{fffd}" }]
             });
@@ -256,7 +277,9 @@ fn put_scalar(number: u32, kind: Kind, value: Value<'_>, out: &mut Vec<u8>) -> O
         (Kind::Uint32, _) => uint32::encode(number, &value.integer()?, out),
         (Kind::Int64, _) => int64::encode(number, &value.integer()?, out),
         (Kind::Double, _) => double::encode(number, &value.number()?, out),
-        (Kind::Time, _) => fixed64::encode(number, &value.integer()?, out),
+        (Kind::Time, _) => {
+            fixed64::encode(number, &value.number().or_else(|| value.integer())?, out)
+        }
         (Kind::Flags, _) => fixed32::encode(number, &value.integer()?, out),
         _ => return None,
     }
