@@ -179,8 +179,10 @@ impl Gatherer {
         if request.spans >= LARGE_REQUEST_SPANS_MIN {
             *batch.large_requests.entry(request.connection.0).or_default() += 1;
         }
-        batch.tells_of_fault |=
-            request.notices.iter().any(|it| !matches!(it, Notice::LastDelivered(..)));
+        batch.tells_of_fault |= request
+            .notices
+            .iter()
+            .any(|it| matches!(it, Notice::Failed { .. } | Notice::Answered(_)));
         batch.holds_up_sender |= (self.answered.0..self.answered.0 + FOLLOWS_WITHIN)
             .contains(since)
             && (self.answered.1.contains(&request.connection.0)

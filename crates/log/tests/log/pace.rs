@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
-use etg_core::ConnectionId;
+use etg_core::{ConnectionId, Notice, ResourceId};
 use etg_log::{AppendLimits, Log, Request, Rescue, SlotDamage};
 use futures::TryStreamExt;
 use futures::future::join_all;
@@ -21,10 +21,9 @@ async fn segments_in_a_minute(spans: usize) -> u64 {
     let appender = log.appender(0, AppendLimits::default());
     let send = async |number| {
         sleep(Duration::from_millis(50) * number).await;
-        appender
-            .append(Request { spans, connection: ConnectionId(number), ..plain("a") })
-            .await
-            .unwrap();
+        let connection = ConnectionId(number);
+        let notices = vec![Notice::Opened(connection, ResourceId(1))];
+        appender.append(Request { spans, connection, notices, ..plain("a") }).await.unwrap();
     };
     join_all((0..1200).map(send)).await;
     log.extents().await.unwrap()[0].end
