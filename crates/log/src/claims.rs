@@ -37,6 +37,7 @@ use crate::floors::{Floors, RECEIVERS_MAX};
 use crate::log::Log;
 use crate::objects::Objects;
 use crate::revocations::{is_revoked, revoke};
+use crate::view::View;
 
 /// If all slots are held, one is taken from a receiver whose last report is this much older than the taker's.
 const ABANDONED_AFTER_MILLIS: u64 = 60_000;
@@ -109,15 +110,15 @@ pub enum Outcome {
     Contested,
 }
 
-/// Tries to make the claim of `slot` that follows the newest in `floors`.
+/// Tries to make the claim of `slot` that follows the newest in `floors`, which were read in this `view`.
 pub async fn try_claim(
     log: &Log,
     announcer: &Announcer,
     slot: u32,
-    floors: &Floors,
+    (view, floors): (View, &Floors),
 ) -> Result<Outcome, StoreError> {
     let claim = SlotClaim { slot, epoch: floors.newest_claim(slot).epoch + 1 };
-    let (own, reports) = join(announcer.announce(claim), log.reports()).await;
+    let (own, reports) = join(announcer.announce(claim), view.reports(log, floors)).await;
     let free = first_free(slot, &own, floors, &reports?).ok_or_else(|| {
         StoreError::Unavailable(format!(
             "all its {RECEIVERS_MAX} slots are held by running receivers; run fewer and larger ones"

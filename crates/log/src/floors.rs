@@ -67,6 +67,21 @@ impl Floors {
         Ok(Self::highest(&objects.list(DIRECTORY, ALL).await?))
     }
 
+    /// As [`Self::read`], but only the seal and what concerns `slot` are sure to be listed.
+    pub async fn read_slot(objects: &Objects, slot: u32) -> Result<Self, StoreError> {
+        let prefixes = [format!("{slot:03}-"), format!("{CLAIM}{slot:03}-"), SEAL.into()];
+        let listings = prefixes.iter().map(|prefix| objects.list_prefixed(DIRECTORY, prefix));
+        let mut names = futures::future::try_join_all(listings).await?;
+        if names[0].is_empty() {
+            // The first slot shows that the log is still there.
+            names[0] = objects.list_prefixed(DIRECTORY, "000-").await?;
+        }
+        match names[0].is_empty() {
+            true => Self::read(objects).await,
+            false => Ok(Self::highest(&names.concat())),
+        }
+    }
+
     fn highest(names: &[String]) -> Self {
         let (mut floors, mut recorded) = (Vec::new(), BTreeSet::new());
         for (slot, floor) in names.iter().filter_map(|name| parse(name)) {

@@ -10,6 +10,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::floors::{Floors, Mark};
 use crate::log::{Log, SLOTS_AT_ONCE};
+use crate::view::View;
 
 /// The end of a slot, with what the header before it says.
 type End = (Offset, Result<Option<Mark>, StoreError>);
@@ -40,14 +41,15 @@ pub async fn measure(
     marks(own, (0..).zip(ends), floors?)
 }
 
-/// Reads all floors, but only the end of the writer's `own` slot, which has reached `known`. The others count as empty.
+/// Reads the floors in `view`, but only the end of the writer's `own` slot, which has reached `known`. The others count as empty.
 pub async fn measure_slot(
     log: Log,
     own: u32,
     known: Offset,
+    view: View,
 ) -> Result<(Floors, Vec<Mark>), StoreError> {
     let (_, end) = log.pass_holes(own, known).await?;
-    let (mark, floors) = join(log.mark(own, end), Floors::read(&log.objects)).await;
+    let (mark, floors) = join(log.mark(own, end), view.floors(&log)).await;
     marks(own, [(own, (end, mark))], floors?)
 }
 

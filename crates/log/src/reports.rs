@@ -40,6 +40,12 @@ impl Log {
         Ok(newest_in(&names).into_values().collect())
     }
 
+    /// The same, of the processes with this `id`.
+    pub(crate) async fn reports_of_id(&self, id: u32) -> Result<Vec<ReceiverReport>, StoreError> {
+        let names = self.objects.list_prefixed(DIRECTORY, &format!("{id:03}-")).await?;
+        Ok(newest_in(&names).into_values().collect())
+    }
+
     /// For the first slots, how far receivers say that they have been written.
     pub async fn reported_ends(&self) -> Result<Vec<Offset>, StoreError> {
         let id = match self.id().await {

@@ -13,7 +13,7 @@ use etg_stream::{Cursor, Interval, Offset, StreamEnd, StreamId};
 use futures::future::{OptionFuture, join_all, try_join_all};
 use futures::{StreamExt, stream};
 use tokio::sync::OnceCell;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep_until};
 
 use crate::bell;
 use crate::cache::{SegmentCache, unavailable};
@@ -136,10 +136,12 @@ impl LogSource {
     ) -> Result<(), StoreError> {
         let known = Vec::from_iter(searches.into_iter().map(|slot| self.known(slot)));
         let call = |(address, question, patience): (_, Question, _)| async move {
-            (
-                question.process,
-                timeout(patience, caller.ask(address, question)).await.ok().flatten(),
-            )
+            let answer = tokio::select! {
+                biased;
+                answer = caller.ask(address, question) => answer,
+                () = run_for(patience) => None,
+            };
+            (question.process, answer)
         };
         let (answers, rings, reports, searched) = futures::join!(
             join_all(calls.into_iter().map(call)),
@@ -215,6 +217,18 @@ impl LogSource {
         let ends = BTreeMap::from_iter(searched.iter().map(|it| it.0).zip(ends).chain(listed));
         let end = |(slot, _): &(u32, Offset)| ends[slot].max(floors.of(*slot).segment);
         Ok((known.iter().map(end).collect(), floors))
+    }
+}
+
+/// Returns after `time`, not counting most of that in which this thread was busy. A collector that has had no turn to read the
+/// receivers' answers would otherwise take them all for silent, and add a listing of every slot to its work.
+async fn run_for(time: Duration) {
+    const STEPS: u32 = 10;
+    const TIMER_RESOLUTION: Duration = Duration::from_millis(2);
+    let mut until = Instant::now();
+    for _ in 0..STEPS {
+        until = until.max(Instant::now() - TIMER_RESOLUTION) + time / STEPS;
+        sleep_until(until).await;
     }
 }
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use etg_store::{PrefixListing, StoreError};
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use object_store::memory::InMemory;
@@ -153,6 +154,18 @@ impl ObjectStore for Bucket {
 
     async fn copy_opts(&self, from: &Path, to: &Path, how: CopyOptions) -> Result<()> {
         self.objects.copy_opts(from, to, how).await
+    }
+}
+
+#[async_trait]
+impl PrefixListing for Bucket {
+    async fn names(&self, folder: &str, prefix: &str) -> Result<Vec<String>, StoreError> {
+        let (objects, path) = (self.objects.clone(), Path::from(folder));
+        let name = path.clone().join(prefix);
+        let effect = async move { objects.list(Some(&path)).try_collect::<Vec<_>>().await };
+        let all = self.request(Verb::List, &name, effect).await?;
+        let names = all.iter().filter_map(|it| it.location.filename());
+        Ok(names.filter(|it| it.starts_with(prefix)).map(str::to_owned).collect())
     }
 }
 

@@ -230,6 +230,48 @@ async fn receivers_that_start_together_each_make_as_many_requests_as_one_alone()
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_receiver_among_many_lists_only_its_own_slot_when_it_starts_or_restarts() {
+    let ((whole, objects), receivers) = (in_memory().await, Receivers::new());
+    let bucket = Bucket::over(&objects, |_, name| match name {
+        "floors" | "receivers" => Fate { applied_after: None, answer: Answer::Failure },
+        _ => Fate::PASS,
+    });
+    let log = Log::new(bucket.clone()).listing_by(bucket);
+    for text in ["started", "restarted"] {
+        receivers.start(&log, 100).await.append(plain(text)).await.unwrap();
+        sleep(Duration::from_millis(1100)).await;
+    }
+    assert_eq!(contents(&whole).await[100], ["started", "restarted"]);
+    cut(&whole.source(Ending::Now), 1).await;
+    receivers.start(&log, 101).await.append(plain("after the seal")).await.unwrap_err();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_collector_that_was_busy_does_not_take_the_receivers_for_silent() {
+    /// An answer takes two turns of the collector's thread.
+    #[derive(Debug)]
+    struct Connecting(Arc<Receivers>);
+
+    #[async_trait]
+    impl Caller for Connecting {
+        async fn ask(&self, address: SocketAddr, question: Question) -> Option<etg_log::Answer> {
+            for _ in 0..2 {
+                sleep(Duration::from_millis(1)).await;
+            }
+            self.0.ask(address, question).await
+        }
+    }
+
+    let ((log, _), receivers) = (in_memory().await, Receivers::new());
+    receivers.start(&log, 0).await.append(plain("a")).await.unwrap();
+    let source = log.source(Ending::Never).asking(Arc::new(Connecting(receivers)));
+    keep_cutting(&source, 1, 2).await;
+    let (ends, ()) =
+        futures::join!(cut(&source, 1), tokio::time::advance(Duration::from_millis(250)));
+    assert!(ends.receivers[0].is_answer);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_cut_lists_no_slot_for_receivers_that_are_making_their_first_write() {
     let ((_, objects), receivers) = (in_memory().await, Receivers::new());
     let slow = Log::new(Bucket::over(&objects, |verb, name| {
@@ -247,7 +289,7 @@ async fn a_cut_lists_no_slot_for_receivers_that_are_making_their_first_write() {
 
 /// The log on a bucket whose requests take seconds now and then, fail with any outcome, or are hedged by a copy that lands late.
 fn erratic(objects: &InMemory) -> Log {
-    Log::new(Bucket::over(objects, |verb, _| {
+    let bucket = Bucket::over(objects, |verb, _| {
         let [soon, late] =
             [40, 12_000].map(|millis| Duration::from_millis(fastrand::u64(..millis)));
         match fastrand::u8(..100) {
@@ -259,13 +301,14 @@ fn erratic(objects: &InMemory) -> Log {
             }
             _ => Fate::after(soon),
         }
-    }))
+    });
+    Log::new(bucket.clone()).listing_by(bucket)
 }
 
 /// Receivers keep taking each other's slots, and rest for random times. Two collectors cut in turn. What a cut has found is
 /// read, and then trimmed at once, so that numbers are free again as early as they can be.
-async fn simulate(seed: u64) {
-    const SLOTS: u32 = 12;
+async fn simulate(seed: u64, first_slot: u32) {
+    let slots = first_slot + 12;
     fastrand::seed(seed);
     let ((log, objects), receivers, mut rng) =
         (in_memory().await, Receivers::new(), Rng::with_seed(seed));
@@ -277,7 +320,7 @@ async fn simulate(seed: u64) {
             (receivers.clone(), erratic(&objects), acknowledged.clone());
         tokio::spawn(async move {
             sleep(Duration::from_millis(fastrand::u64(..60_000))).await;
-            let receiver = receivers.start(&log, number % 2).await;
+            let receiver = receivers.start(&log, first_slot + number % 2).await;
             let send = async |sender| {
                 for text in (0..).map(|it| format!("{number} {sender} {it}")) {
                     if receiver.append(plain(&text)).await.is_ok() {
@@ -289,12 +332,12 @@ async fn simulate(seed: u64) {
             futures::join!(send(0), send(1), send(2));
         });
     }
-    let (mut read_until, mut found, mut turn) = (vec![0; SLOTS as usize], BTreeSet::new(), 0);
+    let (mut read_until, mut found, mut turn) = (vec![0; slots as usize], BTreeSet::new(), 0);
     while receivers.began.elapsed() < Duration::from_secs(100) {
         sleep(CUT_INTERVAL).await;
         turn ^= usize::from(rng.u8(..40) == 0);
         let owed = acknowledged.lock().unwrap().clone();
-        let Ok(ends) = sources[turn].ends(&Vec::from_iter((0..SLOTS).map(StreamId))).await else {
+        let Ok(ends) = sources[turn].ends(&Vec::from_iter((0..slots).map(StreamId))).await else {
             continue;
         };
         for ((slot, from), end) in (0..).zip(&mut read_until).zip(offsets(&ends)) {
@@ -311,11 +354,14 @@ async fn simulate(seed: u64) {
     assert!(found.len() > 20, "seed {seed} has had little traffic");
 }
 
-/// `ETG_LOG_SEEDS` gives another number of seeds.
+/// `ETG_LOG_SEEDS` gives another number of seeds. Receivers of high slots list only their own.
 #[test]
 fn every_cut_has_all_that_was_acknowledged_before_it() {
     for seed in 0..std::env::var("ETG_LOG_SEEDS").map_or(24, |it| it.parse().unwrap()) {
-        let mut runtime = tokio::runtime::Builder::new_current_thread();
-        runtime.enable_time().start_paused(true).build().unwrap().block_on(simulate(seed));
+        for first_slot in [0, 16] {
+            let mut runtime = tokio::runtime::Builder::new_current_thread();
+            let runtime = runtime.enable_time().start_paused(true).build().unwrap();
+            runtime.block_on(simulate(seed, first_slot));
+        }
     }
 }

@@ -5,12 +5,14 @@
 //! | `client` | The object store that hedges reads and creates, and settles a refused create |
 //! | `hedging` | When a slow request is sent again |
 //! | `meter`, `counts` | Counts the HTTP requests, and notices when the bucket throttles them |
+//! | `prefixes` | Lists a part of a folder |
 //! | `probe` | The test of a bucket at the start |
 
 mod client;
 mod counts;
 mod hedging;
 mod meter;
+mod prefixes;
 mod probe;
 
 use std::sync::Arc;
@@ -19,6 +21,7 @@ use std::time::Duration;
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::azure::MicrosoftAzureBuilder;
 use object_store::gcp::GoogleCloudStorageBuilder;
+use object_store::list::PaginatedListStore;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{BackoffConfig, ClientConfigKey, ObjectStore, RetryConfig};
@@ -27,7 +30,8 @@ use self::client::Client;
 pub use self::counts::{RequestCounts, RequestKind};
 use self::hedging::Hedging;
 use self::meter::Meter;
-use crate::{Provider, Store, StoreError};
+use self::prefixes::Prefixes;
+use crate::{PrefixListing, Provider, Store, StoreError};
 
 impl Store {
     /// A store under `prefix` in `bucket`, with server and credentials from the provider's variables.
@@ -46,23 +50,36 @@ impl Store {
         let retry = RetryConfig { backoff, max_retries: 4, retry_timeout: Duration::from_secs(5) };
         let hedging = Arc::new(Hedging::default());
         let meter = Meter::new(hedging.clone());
-        let objects: Arc<dyn ObjectStore> = match provider {
+        let (objects, pages) = match provider {
             Provider::S3 => {
                 let builder = s3_from_env()?.with_bucket_name(bucket);
-                Arc::new(builder.with_retry(retry).with_http_connector(meter).build()?)
+                shared(builder.with_retry(retry).with_http_connector(meter).build()?)
             }
             Provider::Google => {
                 let builder = GoogleCloudStorageBuilder::from_env().with_bucket_name(bucket);
-                Arc::new(builder.with_retry(retry).with_http_connector(meter).build()?)
+                shared(builder.with_retry(retry).with_http_connector(meter).build()?)
             }
             Provider::Azure => {
                 let builder = MicrosoftAzureBuilder::from_env().with_container_name(bucket);
-                Arc::new(builder.with_retry(retry).with_http_connector(meter).build()?)
+                shared(builder.with_retry(retry).with_http_connector(meter).build()?)
             }
         };
+        let prefixes = Prefixes { pages, hedging: hedging.clone(), root: prefix.clone() };
         let objects = PrefixStore::new(Client::new(objects, hedging, provider), prefix.clone());
-        Ok(Self::new(Arc::new(objects)).billed())
+        Ok(Self { prefixes: Some(Arc::new(prefixes)), ..Self::new(Arc::new(objects)).billed() })
     }
+
+    /// How to list a part of one of its folders, if it is in a bucket.
+    pub fn prefix_listing(&self) -> Option<Arc<dyn PrefixListing>> {
+        self.prefixes.clone()
+    }
+}
+
+fn shared(
+    bucket: impl ObjectStore + PaginatedListStore,
+) -> (Arc<dyn ObjectStore>, Arc<dyn PaginatedListStore>) {
+    let bucket = Arc::new(bucket);
+    (bucket.clone(), bucket)
 }
 
 fn s3_from_env() -> Result<AmazonS3Builder, StoreError> {
