@@ -70,6 +70,7 @@ was doing other work too. Every answer was right.
 - [Memory budgets](memory-budgets.md): one heap for all threads, and freed memory is returned near the budget.
 - [A slow bucket](slow-bucket.md): the waits came from requests that were made one after another, in every step.
 - [Calls are for news](calls-for-news.md): a cut asks the receivers and reads one object, and a write is followed by two reads.
+- [The wait until a plan](the-wait-until-a-plan.md): six causes of long waits on a bucket, traced cut by cut.
 - [Few, large receivers](few-large-receivers.md): uploads beside the writer, an interval that follows the load, workers, and full batches in one step.
 - [Hedged requests](hedged-requests.md): a slow request to a bucket is sent again after the p95, and a create is told from its own copy by metadata.
 - [A bucket](bucket.md): its conditional write is tested at the start, and receipts keep a repair from changing a trace.
