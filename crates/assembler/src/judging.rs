@@ -1,6 +1,6 @@
 //! The verdict of the sampling policies on a trace that is assembled.
 
-use etg_core::{OutputCounts, Plan, Shedding, TraceNotes};
+use etg_core::{Export, OutputCounts, Plan, Shedding, TraceNotes};
 use etg_lsm::Arena;
 use etg_policy::{Demand, Evidence, Policies, Threshold};
 use etg_span::{Format, TraceId};
@@ -65,10 +65,8 @@ impl<'a> Judge<'a> {
             return notes;
         }
         self.shed_traces += 1.0 / shedding.kept_share() - 1.0;
-        TraceNotes {
-            threshold: Threshold(notes.threshold).and_drawn(shedding.kept_share()).0,
-            ..notes
-        }
+        let threshold = Threshold(notes.threshold).and(Threshold::of(shedding.kept_share())).0;
+        TraceNotes { threshold, export: Export::Sent(threshold), ..notes }
     }
 
     /// What its verdicts add to the counts of a part.
@@ -92,6 +90,9 @@ impl<'a> Judge<'a> {
             kept_by: verdict.kept_by.into_iter().filter(|_| evidence.spans > 0).map(name).collect(),
             dropped_by: verdict.dropped_by.map(name),
             threshold: verdict.threshold.0,
+            export: verdict
+                .dropped_by
+                .map_or(Export::Sent(verdict.threshold.0), |_| Export::Dropped),
             ..TraceNotes::default()
         }
     }

@@ -5,6 +5,7 @@
 //! under its trace ID, where it comes out just ahead of that trace's spans. One pass over the sorted
 //! records then applies the window rule to each trace in turn.
 
+mod facts;
 mod sampling;
 
 use std::borrow::Cow;
@@ -19,9 +20,12 @@ use etg_span::otlp::{Facts, write_item};
 use etg_span::{Fingerprint, Format, TraceId};
 use etg_store::{Context, PartWriter};
 use etg_stream::Positions;
+use etg_synopsis::Analyser;
 use xxhash_rust::xxh3::xxh3_128;
 
+use self::facts::SortedFacts;
 use super::fetch::{Pulled, Reply, Sink};
+use super::judging::Judge;
 use super::large_contexts::{self, GIANT_SPAN_BYTES_MIN, Shortener};
 use super::pull::Puller;
 use super::sorter::{Record, SortKey, Sorter, SpillError};
@@ -77,15 +81,16 @@ impl<'store> PartMaker<'_, 'store> {
         self.sort_errors(Errors::Earlier, |fingerprint| wanted.may_contain(fingerprint)).await?;
         wanted.clear();
         self.choose_traces(&mut wanted).await?;
-        let (format, sorter) = (self.format, &mut self.sorters.spans);
-        let (arena, shortener) = (Arena::new(limits.set_bytes), Shortener::new(format));
-        let undecodable = BTreeSet::new();
-        let mut sink = SpanSink { plan, format, sorter, arena, shortener, undecodable };
-        self.puller.pull(&wanted, &mut sink).await?;
-        let SpanSink { arena, undecodable, .. } = sink;
-        self.write_sorted(&arena, &undecodable).await?;
+        let analysis = &plan.settings.analysis;
+        let analyser = analysis.policies.as_ref().map(|_| Analyser::of(analysis)).transpose()?;
+        let policies = analyser.as_ref().and_then(|it| it.policies());
+        let mut judge = policies.map(|it| Judge::new(it, plan, self.format));
+        let (arena, undecodable) = self.pull(&wanted, judge.as_mut()).await?;
+        self.write_sorted(&arena, &undecodable, judge.as_mut()).await?;
         drop((wanted, arena));
-        self.add_sampled().await?;
+        if let Some(policies) = policies {
+            self.add_sampled(Judge::new(policies, plan, self.format)).await?;
+        }
         Ok(self.part)
     }
 
@@ -172,6 +177,7 @@ impl<'store> PartMaker<'_, 'store> {
         &mut self,
         arena: &Arena,
         undecodable: &BTreeSet<Fingerprint>,
+        mut judge: Option<&mut Judge<'_>>,
     ) -> Result<(), CallError> {
         if self.sorters.spans.has_spilled() {
             self.part.write_in_background();
@@ -179,6 +185,7 @@ impl<'store> PartMaker<'_, 'store> {
         let (mut sorted, mut steps) = (self.sorters.spans.sorted().await?, 0);
         let (mut trace, mut evidence, mut is_open) = (None, Evidence::NONE, false);
         let mut copies = Copies::default();
+        let mut facts = SortedFacts::new(self.sorters.errors.sorted().await?);
         while let Some((key, item)) = sorted.next_owning_giants()? {
             if trace != Some(key.trace_id()) {
                 if is_open {
@@ -197,6 +204,12 @@ impl<'store> PartMaker<'_, 'store> {
                     key.trace_id(),
                     Doubts::default().with(Doubt::UndecodableSpan, is_marked),
                 );
+                if let Some(judge) = &mut judge {
+                    let id = key.trace_id();
+                    let mut notes = judge.verdict(id, &facts.of(id)?.evidence);
+                    notes.export = notes.export.of_error();
+                    self.part.set_trace_notes(id, &notes);
+                }
                 is_open = true;
                 copies = Copies::default();
             }
@@ -209,7 +222,8 @@ impl<'store> PartMaker<'_, 'store> {
         if is_open {
             self.part.end_trace();
         }
-        drop(sorted);
+        drop((sorted, facts));
+        self.sorters.errors.clear();
         self.sorters.spans.clear();
         Ok(())
     }

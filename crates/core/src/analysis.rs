@@ -13,6 +13,9 @@ pub struct Analysis {
     pub policies: Option<String>,
     /// Set if all spans are counted.
     pub span_metrics: Option<SpanMetrics>,
+    /// Exporters send at most about so many spans a second.
+    #[serde(default)]
+    pub export_limit: Option<u64>,
 }
 
 crate::growable!(Analysis);

@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::WindowId;
+
 /// Plain facts about a trace that its spans do not show. Unlike a [`Doubt`](crate::Doubt), none is a warning.
 ///
 /// They are stored as JSON, and a part's digest covers that text. So each field is left out while it is empty, which
@@ -25,6 +27,43 @@ pub struct TraceNotes {
     /// It is an error trace that was output as a sampled trace before it failed, with some of these spans.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub supersedes: bool,
+    /// If that sampled trace was exported: its window, or an earlier one. The part marks the spans that it had.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub exported_in: Option<WindowId>,
+    /// What exporters do with it. This is the only note that a late record has.
+    #[serde(skip_serializing_if = "Export::is_plain")]
+    pub export: Export,
+}
+
+/// What exporters do with a trace and its late records.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Export {
+    /// They send it, with this rejection threshold for the policies and the limit on exports together.
+    Sent(u64),
+    /// They leave it out, because a `drop` policy matches it.
+    Dropped,
+    /// They leave it out, because of the limit on exports.
+    OverLimit,
+}
+
+impl Default for Export {
+    fn default() -> Self {
+        Self::Sent(0)
+    }
+}
+
+impl Export {
+    /// Whether all such traces are sent.
+    pub fn is_plain(&self) -> bool {
+        *self == Self::default()
+    }
+
+    /// The same verdict of the policies for an error trace, which is kept whatever chance they give it.
+    #[must_use]
+    pub fn of_error(self) -> Self {
+        if self == Self::Dropped { self } else { Self::default() }
+    }
 }
 
 fn is_zero(number: &u64) -> bool {

@@ -339,6 +339,14 @@ pub struct OutputCounts {
     pub by_rule: Matches<16>,
     /// For each sampling policy, the traces of either class that it has kept, or the assembled traces that it has dropped.
     pub by_policy: Matches<32>,
+    /// The error traces that are not exported because of a `drop` policy.
+    pub dropped_traces: u64,
+    /// The error traces that are not exported because of the limit on exports.
+    pub traces_over_limit: u64,
+    /// The same of the sampled traces.
+    pub sampled_over_limit: u64,
+    /// The late records of all those.
+    pub unexported_late_records: u64,
 }
 crate::growable!(OutputCounts);
 
@@ -356,6 +364,12 @@ impl OutputCounts {
             sampled_late_records: self
                 .sampled_late_records
                 .saturating_add(more.sampled_late_records),
+            dropped_traces: self.dropped_traces.saturating_add(more.dropped_traces),
+            traces_over_limit: self.traces_over_limit.saturating_add(more.traces_over_limit),
+            sampled_over_limit: self.sampled_over_limit.saturating_add(more.sampled_over_limit),
+            unexported_late_records: self
+                .unexported_late_records
+                .saturating_add(more.unexported_late_records),
             sampled_bytes: self.sampled_bytes.saturating_add(more.sampled_bytes),
             shed_traces: self.shed_traces.saturating_add(more.shed_traces),
             by_rule: self.by_rule.and(more.by_rule),
@@ -379,6 +393,16 @@ impl OutputCounts {
             self.by_policy = Matches::default();
         }
         self
+    }
+
+    /// How many traces and how many late records, of both classes, are for exporters.
+    pub fn exported(&self) -> (u64, u64) {
+        let left_out = self.dropped_traces + self.traces_over_limit + self.sampled_over_limit;
+        let late_records = self.late_records + self.sampled_late_records;
+        (
+            (self.traces + self.sampled_traces).saturating_sub(left_out),
+            late_records.saturating_sub(self.unexported_late_records),
+        )
     }
 
     /// Counts one more trace.

@@ -8,6 +8,9 @@
 //! - [`otlp::run`] saves it in the store after the receiver has responded, so delivery is at least
 //!   once.
 //!
+//! They send error traces and sampled traces, as each one's notes say (`etg_core::Export`): not at all, or with a
+//! threshold in its spans (`trace_state`). Of a sampled trace that fails later, only the new spans are sent then.
+//!
 //! Both retry for as long as the store or the target is unavailable, and return once the streams
 //! have ended and everything is sent. Their memory is bounded, however large a trace is.
 //! Several processes can divide one export (`sharing`). Both exporters need a runtime with several threads.
@@ -21,6 +24,7 @@ mod reading;
 mod registration;
 mod sharing;
 mod trace;
+mod trace_state;
 mod unavailable;
 
 use etg_store::StoreError;

@@ -3,15 +3,14 @@
 use std::fmt;
 
 use etg_core::WindowId;
-use etg_store::{
-    Checkpoint, History, Manifest, NextTrace, Sections, Share, Store, StoreError, Traces,
-};
+use etg_store::{Checkpoint, History, Manifest, Next, Output, Share, Store, StoreError};
 use serde::{Deserialize, Serialize};
 
-use crate::reading::Source;
+use crate::reading::{BATCH_BYTES, Reader, Source};
+use crate::trace::ExportedTrace;
 use crate::unavailable::retry_while_unavailable;
 
-/// A number of traces and of late records.
+/// A number of traces and of late records that are for exporters, of both classes.
 ///
 /// The plans have the total before each window, and an exporter counts what it reads. So if retention passes the
 /// exporter, the difference at the low watermark is exactly what it has missed.
@@ -33,10 +32,10 @@ impl Count {
         whole.filter(|_| share == Share::WHOLE)
     }
 
-    /// Counts a piece of a trace, or of a late record, if it `is_last`.
-    pub fn add(&mut self, is_late: bool, is_last: bool) {
-        let count = if is_late { &mut self.late_records } else { &mut self.traces };
-        *count += u64::from(is_last);
+    /// Counts a piece of a trace, or of a late record, if it is the last.
+    pub fn add(&mut self, piece: &ExportedTrace) {
+        let count = if piece.section.is_late() { &mut self.late_records } else { &mut self.traces };
+        *count += u64::from(piece.is_last);
     }
 
     /// Applies `combine` to the numbers of each kind.
@@ -70,6 +69,9 @@ pub struct Position {
     /// The output before the checkpoint, if that is known.
     #[serde(default)]
     pub passed: Option<Count>,
+    /// The export has had all sampled traces from this window on. If an earlier one fails, it is sent whole.
+    #[serde(default)]
+    pub sampled_from: WindowId,
 }
 
 impl Position {
@@ -77,23 +79,24 @@ impl Position {
     pub async fn oldest(store: &Store, manifest: &Manifest) -> Result<Self, StoreError> {
         let (window, passed) = count_expired(store).await?;
         let checkpoint = Checkpoint { window, ..Checkpoint::default() };
-        Ok(Self { checkpoint, history: History::new(manifest), passed })
+        Ok(Self { checkpoint, history: History::new(manifest), passed, sampled_from: window })
     }
 
     /// The same position with the output before it counted, as far as the store can still tell. Fails with
     /// [`StoreError::Diverged`] if it was not reached in that store.
     pub async fn checked(self, source: &Source) -> Result<Self, StoreError> {
-        let Source { store, manifest, share, .. } = source;
+        let Source { store, share, .. } = source;
         retry_while_unavailable(async || store.check_history(&self.history).await).await?;
         if self.passed.is_some() || *share != Share::WHOLE {
             return Ok(Self { passed: Count::of_share(self.passed, *share), ..self });
         }
-        let counted = retry_while_unavailable(async || self.count(store, manifest).await).await;
+        let counted = retry_while_unavailable(async || self.count(source).await).await;
         Ok(Self { passed: counted.ok(), ..self })
     }
 
     /// Takes the total from the plan before the checkpoint, and reads the few windows that this had yet to count.
-    async fn count(&self, store: &Store, manifest: &Manifest) -> Result<Count, StoreError> {
+    async fn count(&self, source: &Source) -> Result<Count, StoreError> {
+        let store = &source.store;
         let low_watermark = store.low_watermark().await?.window;
         let mut window = self.checkpoint.window;
         if window > low_watermark {
@@ -103,12 +106,12 @@ impl Position {
         store.check_retained(window).await?;
         let mut count = Count::before(store, window).await?;
         let from = Checkpoint { window, ..Checkpoint::default() };
-        let mut traces =
-            Traces::new(store.clone(), manifest.input, from).with_sections(Sections::All);
-        while let NextTrace::Trace(piece) = traces.next().await?
-            && piece.end <= self.checkpoint
+        let output = Output::from_part(store.clone(), window, 0);
+        let mut reader = Reader::new(source, output, (from, self.history, window), BATCH_BYTES);
+        while let Next::Page(piece) = reader.next().await?
+            && piece.end() <= self.checkpoint
         {
-            count.add(piece.is_late, piece.is_last);
+            count.add(&piece);
         }
         Ok(count)
     }

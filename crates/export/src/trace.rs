@@ -6,7 +6,7 @@ use std::sync::Arc;
 use etg_core::Doubts;
 use etg_otlp::{Encoder, StoredSpan};
 use etg_span::Format;
-use etg_store::Checkpoint;
+use etg_store::{Checkpoint, Section};
 
 /// The resource attribute that lists the reasons for which a trace is possibly incomplete.
 const DOUBTS_ATTRIBUTE: &str = "etg.possibly_incomplete";
@@ -17,7 +17,9 @@ pub type Context = [Arc<[u8]>; 3];
 /// A trace, a late record, or a piece of a large one.
 pub struct ExportedTrace {
     pub id: String,
-    pub is_late: bool,
+    pub section: Section,
+    /// Whether it is an error trace whose other spans were sent as a sampled trace.
+    pub is_continuation: bool,
     pub doubts: Doubts,
     /// Where the output has its first span.
     pub start: Checkpoint,
@@ -27,13 +29,23 @@ pub struct ExportedTrace {
     pub content: Content,
 }
 
-/// Consecutive spans of a trace.
+/// Consecutive spans of a trace, without those that were sent before.
 #[derive(Default)]
 pub struct Content {
     bytes: Vec<u8>,
-    /// Where each span is in `bytes`. One without a context is a whole item.
-    spans: Vec<(Range<usize>, Option<Arc<Context>>)>,
+    spans: Vec<Span>,
+    /// How many spans the output has here, with those that are left out.
+    stored: u64,
     whole_bytes: usize,
+}
+
+struct Span {
+    /// Where it is in [`Content::bytes`].
+    range: Range<usize>,
+    /// Without one, it is a whole item.
+    context: Option<Arc<Context>>,
+    /// How many of the [stored](Content::stored) spans precede it.
+    place: u64,
 }
 
 /// About the size of a span as an item of its own.
@@ -46,24 +58,44 @@ impl Content {
         let start = self.bytes.len();
         self.bytes.extend_from_slice(span);
         self.whole_bytes += whole_bytes(span, context.as_deref());
-        self.spans.push((start..self.bytes.len(), context));
+        self.spans.push(Span { range: start..self.bytes.len(), context, place: self.stored });
+        self.stored += 1;
     }
 
-    /// Adds the spans of `next`, but for the first so many.
-    pub fn append(&mut self, next: Self, skipped: usize) {
-        for (range, context) in next.spans.into_iter().skip(skipped) {
+    /// Passes over a span that is not to be sent.
+    pub fn leave_out(&mut self) {
+        self.stored += 1;
+    }
+
+    /// Adds `next`, but for the first so many of its stored spans.
+    pub fn append(&mut self, next: Self, skipped: u64) {
+        let before = self.stored;
+        for Span { range, context, place } in
+            next.spans.into_iter().filter(|it| it.place >= skipped)
+        {
+            self.stored = before + place - skipped;
             self.push(&next.bytes[range], context);
         }
+        self.stored = before + next.stored - skipped;
     }
 
     /// Moves the spans into buffers of just their size, and keeps its own for the next.
     pub fn take(&mut self) -> Self {
         let (bytes, spans) = (self.bytes.split_off(0), self.spans.split_off(0));
-        Self { bytes, spans, whole_bytes: std::mem::take(&mut self.whole_bytes) }
+        Self {
+            bytes,
+            spans,
+            stored: std::mem::take(&mut self.stored),
+            whole_bytes: std::mem::take(&mut self.whole_bytes),
+        }
     }
 
-    pub fn len(&self) -> usize {
-        self.spans.len()
+    pub fn is_empty(&self) -> bool {
+        self.spans.is_empty()
+    }
+
+    pub fn stored(&self) -> u64 {
+        self.stored
     }
 
     /// About the size of its spans if each had its own copy of its resource and scope.
@@ -72,7 +104,7 @@ impl Content {
     }
 
     fn get(&self, spans: Range<usize>) -> impl Iterator<Item = StoredSpan<'_>> {
-        self.spans[spans].iter().map(|(range, context)| StoredSpan {
+        self.spans[spans].iter().map(|Span { range, context, .. }| StoredSpan {
             context: context.as_ref().map(|it| it.each_ref().map(|fields| &**fields)),
             bytes: &self.bytes[range.clone()],
         })
@@ -81,21 +113,24 @@ impl Content {
 
 impl ExportedTrace {
     pub fn spans(&self) -> Range<usize> {
-        0..self.content.len()
+        0..self.content.spans.len()
     }
 
     /// The place in the output after so many of its `spans`.
     pub fn after(&self, spans: usize) -> Checkpoint {
-        Checkpoint { spans: self.start.spans + spans as u64, ..self.start }
+        let stored = self.content.spans.get(spans).map_or(self.content.stored, |next| next.place);
+        Checkpoint { spans: self.start.spans + stored, ..self.start }
     }
 
     pub fn end(&self) -> Checkpoint {
-        self.after(self.content.len())
+        self.after(self.spans().end)
     }
 
     /// Drops the spans from `end` on.
     pub fn truncate(&mut self, end: Checkpoint) {
-        self.content.spans.truncate((self.end().min(end).spans - self.start.spans) as usize);
+        let stored = self.end().min(end).spans - self.start.spans;
+        self.content.spans.retain(|it| it.place < stored);
+        self.content.stored = stored;
     }
 
     /// Encodes a range of the spans as one OTLP request, or as lines if the store holds lines.
@@ -110,7 +145,7 @@ impl ExportedTrace {
     }
 
     /// Appends a range of the spans to a request for an OTLP endpoint. That has no headers for single traces,
-    /// so a possibly incomplete trace is marked by a resource attribute. No other trace is altered.
+    /// so a possibly incomplete trace is marked by a resource attribute.
     pub fn encode_with_doubts(&self, spans: Range<usize>, request: &mut Vec<u8>) {
         let reasons = (!self.doubts.is_empty()).then(|| self.doubts.names());
         let attribute = reasons.as_deref().map(|reasons| (DOUBTS_ATTRIBUTE, reasons));

@@ -7,7 +7,9 @@
 //! 4. [`Policies::verdict`] says from a trace's evidence which policies keep it, and with which [`Threshold`].
 //!    Rate limits need the [`Shares`] that follow from the [`Demand`] of the trace's window.
 //!
-//! Nothing here reads a clock or keeps state between traces, so a window that is made twice has the same verdicts.
+//! An [`ExportLimit`] then chooses among the kept traces, for a backend that cannot take them all.
+//!
+//! Nothing here reads a clock, so a window that is made twice has the same verdicts.
 //!
 //! ```
 //! use etg_policy::{Evidence, Scanner, Shares};
@@ -22,6 +24,7 @@
 
 mod condition;
 mod evidence;
+mod export_limit;
 mod limit;
 mod model;
 mod parse;
@@ -32,6 +35,7 @@ mod trigger;
 mod verdict;
 
 pub use self::evidence::Evidence;
+pub use self::export_limit::{ExportLimit, FailureKind};
 pub use self::limit::{Demand, Shares};
 pub use self::parse::{Note, Parsed, Refusal, parse};
 pub use self::policies::{Policies, Policy};

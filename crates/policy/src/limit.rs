@@ -24,11 +24,14 @@ impl Demand {
 
     /// Lets so many milliseconds pass. If a steady demand is added between such calls, it stays that of one [horizon](Self::HORIZON).
     pub fn fade(&mut self, millis: u64) {
+        let (kept, all) = Self::left_after(millis);
+        self.0.iter_mut().for_each(|amount| *amount = (u128::from(*amount) * kept / all) as u64);
+    }
+
+    /// The fraction of a demand that is left after so many milliseconds.
+    pub(crate) fn left_after(millis: u64) -> (u128, u128) {
         let (twice, millis) = (2 * Self::HORIZON.as_millis(), u128::from(millis));
-        for amount in &mut self.0 {
-            *amount =
-                (u128::from(*amount) * twice.saturating_sub(millis) / (twice + millis)) as u64;
-        }
+        (twice.saturating_sub(millis), twice + millis)
     }
 
     fn add(&mut self, limit: usize, amount: u64) {

@@ -35,15 +35,28 @@ pub struct Threshold(pub u64);
 impl Threshold {
     const ALL: u64 = 1 << 56;
 
-    /// The threshold for a trace that must also pass an independent draw with this `probability`.
-    #[must_use]
-    pub fn and_drawn(self, probability: f64) -> Self {
-        let left_out = Self::ALL.saturating_sub(self.0) as f64 * (1.0 - probability);
-        Self((self.0 + left_out as u64).min(Self::ALL - 1))
+    /// The threshold that keeps traces with this `probability`.
+    pub fn of(probability: f64) -> Self {
+        Self(Self::ALL - ((probability * Self::ALL as f64).round() as u64).clamp(1, Self::ALL))
     }
 
-    fn of(probability: f64) -> Self {
-        Self(Self::ALL - ((probability * Self::ALL as f64).round() as u64).clamp(1, Self::ALL))
+    /// Reads the value of `th`.
+    pub fn parse(digits: &str) -> Option<Self> {
+        let is_valid = digits.len() <= 14 && digits.bytes().all(|it| it.is_ascii_hexdigit());
+        let number = u64::from_str_radix(digits, 16).ok().filter(|_| is_valid)?;
+        Some(Self(number << (4 * (14 - digits.len()))))
+    }
+
+    /// The share of traces that are kept.
+    pub fn probability(self) -> f64 {
+        Self::ALL.saturating_sub(self.0) as f64 / Self::ALL as f64
+    }
+
+    /// The threshold of the traces that pass this sampler and an independent `other`. It is no lower than either.
+    #[must_use]
+    pub fn and(self, other: Self) -> Self {
+        let [a, b] = [self, other].map(|it| u128::from(Self::ALL.saturating_sub(it.0)));
+        Self(Self::ALL - ((a * b / u128::from(Self::ALL)) as u64).max(1))
     }
 }
 

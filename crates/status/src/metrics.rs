@@ -173,6 +173,13 @@ fn add_leader(scrape: &mut Scrape, overview: &Overview) {
     let late_spans = counts.late_spans as f64;
     scrape.counter("etg_late_spans", "Spans that came after their trace was output", late_spans);
     add_sampling(scrape, overview);
+    let not_exported = [
+        ("dropped", counts.dropped_traces),
+        ("error_over_limit", counts.traces_over_limit),
+        ("sampled_over_limit", counts.sampled_over_limit),
+    ];
+    let not_exported = not_exported.map(|(reason, n)| (label("reason", reason), n as f64));
+    scrape.counters("etg_traces_not_exported", "Traces that stay in the store only", not_exported);
     scrape.counter("etg_windows", "Windows with a plan", counts.windows as f64);
     scrape.gauge("etg_windows_open", "Windows not yet output", counts.windows_open as f64);
     let avoided = [("collector", suspected_collectors), ("assembler", suspected_assemblers)];

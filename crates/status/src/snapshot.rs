@@ -168,6 +168,15 @@ pub struct Counts {
     pub sampled_traces: u64,
     /// About how many more the policies would have kept if the assemblers had had the capacity.
     pub shed_traces: u64,
+    /// Error traces that are in the store, but not exported because of a `drop` policy.
+    #[serde(default)]
+    pub dropped_traces: u64,
+    /// The same because of the limit on exports.
+    #[serde(default)]
+    pub traces_over_limit: u64,
+    /// Sampled traces that are not exported because of that limit.
+    #[serde(default)]
+    pub sampled_over_limit: u64,
     /// Windows with a plan.
     pub windows: u64,
     /// Those that are not yet output.
@@ -204,6 +213,9 @@ impl Counts {
             late_spans,
             sampled_traces: output.sampled_traces,
             shed_traces: output.shed_traces,
+            dropped_traces: output.dropped_traces,
+            traces_over_limit: output.traces_over_limit,
+            sampled_over_limit: output.sampled_over_limit,
             windows,
             windows_open,
         }

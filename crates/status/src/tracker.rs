@@ -74,6 +74,9 @@ impl Tracker {
             late_spans: own.late_spans.max(other.late_spans),
             sampled_traces: own.sampled_traces.max(other.sampled_traces),
             shed_traces: own.shed_traces.max(other.shed_traces),
+            dropped_traces: own.dropped_traces.max(other.dropped_traces),
+            traces_over_limit: own.traces_over_limit.max(other.traces_over_limit),
+            sampled_over_limit: own.sampled_over_limit.max(other.sampled_over_limit),
             ..if other.windows >= own.windows { other } else { own }
         };
         if other.spans > own.spans {

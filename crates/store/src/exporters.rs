@@ -182,7 +182,7 @@ impl Store {
         if self.is_visible(name).await? { self.delete(name).await } else { Ok(()) }
     }
 
-    /// How many traces and late records the windows before `window` have had, also those that retention has deleted.
+    /// How many traces and late records the windows before `window` have had for exporters, also those that retention has deleted.
     /// Some plan must record those windows as finished, as one does for the low watermark.
     pub async fn output_before(&self, window: WindowId) -> Result<(u64, u64), StoreError> {
         if window == WindowId(0) {
@@ -195,10 +195,7 @@ impl Store {
         // No earlier plan knew of these parts, so this one lists all that its total has too many.
         let later = plan.part_summaries.iter().filter(|part| part.window >= window);
         let later = later.fold(OutputCounts::default(), |sum, part| sum.and(part.output));
-        let all = plan.output;
-        Ok((
-            all.traces.saturating_sub(later.traces),
-            all.late_records.saturating_sub(later.late_records),
-        ))
+        let (all, later) = (plan.output.exported(), later.exported());
+        Ok((all.0.saturating_sub(later.0), all.1.saturating_sub(later.1)))
     }
 }

@@ -109,11 +109,13 @@ impl Store {
             loss.traces = summary.is_none_or(|it| !it.output.is_empty());
             header = Header { counts: OutputCounts::default(), doubts: Vec::new(), ..header };
             header.pages[..Section::Arriving as usize].fill(Vec::new());
+            header.repeated.clear();
         }
         if content.is_none() || !has_sampled {
             loss.sampled_traces |= content.is_some();
             (header.counts.sampled_traces, header.counts.sampled_late_records) = (0, 0);
             header.pages[SAMPLED.start..SAMPLED_RECORDS].fill(Vec::new());
+            header.counts.sampled_over_limit = 0;
         }
         if !has_shared {
             header.pages[SHARED].clear();

@@ -17,6 +17,7 @@
 
 use std::collections::VecDeque;
 use std::io::{Read, Seek, SeekFrom, Write};
+use std::ops::Range;
 use std::sync::Arc;
 
 use etg_core::{Answers, Doubts, OutputCounts, PartSummary, TableSummary, TraceNotes, WindowId};
@@ -61,6 +62,18 @@ pub enum Section {
     Sampled,
 }
 
+impl Section {
+    /// Whether it has late records.
+    pub fn is_late(self) -> bool {
+        matches!(self, Self::Late | Self::SampledLate)
+    }
+
+    /// Whether it has sampled traces, or late records of those.
+    pub fn is_sampled(self) -> bool {
+        matches!(self, Self::Sampled | Self::SampledLate)
+    }
+}
+
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Header {
     /// The checksum of the plan that the part was made from.
@@ -77,6 +90,9 @@ pub(crate) struct Header {
     /// As [`PageHeader::doubts`], for the page in the part's own object.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub doubts: Vec<(u128, Doubts)>,
+    /// As [`PageHeader::repeated`], for that page.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub repeated: Vec<Range<u64>>,
     pub counts: OutputCounts,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub table: Option<TableSummary>,
@@ -147,7 +163,7 @@ pub(crate) const FOR_TABLE: [usize; 3] = [RECORDS, HELD, SAMPLED_RECORDS];
 /// What comes before the checksum in the names of each section's pages.
 const PREFIXES: [&str; SECTIONS] = ["", "", "", "", "r", "h", "s", "s", "t"];
 /// The places of the sections of the class sampled, which are the last.
-pub(crate) const SAMPLED: std::ops::Range<usize> = Section::SampledLate as usize..SECTIONS;
+pub(crate) const SAMPLED: Range<usize> = Section::SampledLate as usize..SECTIONS;
 pub(crate) const SECTIONS: usize = 9;
 
 // A header lists the sections of sampled traces only if it has any.
@@ -169,6 +185,9 @@ pub(crate) struct PageHeader {
     /// The traces with spans in the page about which there are doubts of their own, sorted by ID.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub doubts: Vec<(u128, Doubts)>,
+    /// The spans that a [superseded](TraceNotes::exported_in) trace had too, by their numbers in the page, in order.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub repeated: Vec<Range<u64>>,
     /// Set in the pages that are written last.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub part: Option<SpareDigest>,
@@ -261,6 +280,8 @@ pub enum Sections {
     BothClasses,
     /// The late records of both.
     LateOfBothClasses,
+    /// The traces of both classes and their late records, with the error traces of a part first.
+    Output,
     /// All sections.
     Everything,
 }
@@ -495,6 +516,9 @@ impl Sections {
             Self::SampledLate => &[Section::SampledLate],
             Self::BothClasses => &[Section::Traces, Section::Sampled],
             Self::LateOfBothClasses => &[Section::Late, Section::SampledLate],
+            Self::Output => {
+                &[Section::Late, Section::Traces, Section::SampledLate, Section::Sampled]
+            }
             Self::Everything => &[
                 Section::Late,
                 Section::Traces,

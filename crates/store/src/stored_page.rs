@@ -232,6 +232,14 @@ impl StoredPage {
         self.notes.of_trace(id)
     }
 
+    /// Whether its span with this `number` was also in a sampled trace [that was exported](TraceNotes::exported_in).
+    pub fn is_repeated(&self, number: u64) -> bool {
+        let ranges = &self.header.repeated;
+        ranges
+            .get(ranges.partition_point(|it| it.end <= number))
+            .is_some_and(|it| it.start <= number)
+    }
+
     /// Passes each element to `visit`, with its range in the page's content. One frame is decompressed at a time, so
     /// this takes little memory, and the spans are still in the processor's cache.
     pub fn walk<E: From<StoreError>>(

@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use etg_core::{DecodeError, Lack, Plan, Version, WindowId};
+use etg_core::{DecodeError, Export, Lack, Plan, Version, WindowId};
 use etg_index::EntryHash;
 use etg_span::{Shard, TraceId, TraceKey};
 use serde::de::DeserializeOwned;
@@ -30,17 +30,20 @@ pub enum IndexKind {
     Triggers,
     /// What a shard's traces have lately asked of the policies' rate limits, under the key of any of them.
     Demand,
+    /// The same for the limit on exports.
+    ExportLimit,
 }
 
 impl IndexKind {
     /// Those whose files are merged. Saved rows are large and short-lived, so theirs are not.
-    pub const MERGED: [Self; 6] = [
+    pub const MERGED: [Self; 7] = [
         Self::Postings,
         Self::Records,
         Self::LateSpans,
         Self::SampledRecords,
         Self::Triggers,
         Self::Demand,
+        Self::ExportLimit,
     ];
 
     /// Appends `element` to a value.
@@ -165,6 +168,8 @@ enum Event {
     Answered { lacks: Vec<Lack> },
     /// It was assembled for a trigger, and no policy has kept it. A later trigger makes a row again.
     Dropped,
+    /// What exporters do with it, unless that [is plain](Export::is_plain). This goes with each release and renewal.
+    Exported(Export),
 }
 
 impl Record {
@@ -220,6 +225,11 @@ impl Record {
         Self::new(id, window, Event::Dropped)
     }
 
+    /// Exporters do this with the trace, and so with its late records. The usual case needs no record.
+    pub fn exported(id: TraceId, window: WindowId, export: Export) -> Option<Self> {
+        (!export.is_plain()).then(|| Self::new(id, window, Event::Exported(export)))
+    }
+
     /// A snapshot of the trace with so many `spans` was stored.
     pub fn shown(id: TraceId, window: WindowId, spans: u32) -> Self {
         Self::new(id, window, Event::Shown { spans })
@@ -266,6 +276,8 @@ pub struct Past {
     pub shown: Option<(WindowId, u32)>,
     /// The last window that has [dropped](Record::dropped) it.
     pub dropped_in: Option<WindowId>,
+    /// What exporters do with it.
+    pub export: Export,
     /// Whose records these are.
     pub class: Class,
 }
@@ -308,6 +320,7 @@ impl Past {
                 (self.lacks, self.lacks_in) = (lacks, window);
             }
             Event::Answered { .. } => {}
+            Event::Exported(export) => self.export = export,
             Event::Dropped => self.dropped_in = self.dropped_in.max(window),
             Event::Shown { spans } => self.shown = self.shown.max(Some((record.window, spans))),
         }

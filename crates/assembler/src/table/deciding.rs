@@ -46,6 +46,7 @@ impl<'a> Table<'a> {
         if let Some(policies) = analyser.as_ref().and_then(|it| it.policies()) {
             examiner.judge = Some(self.judge(plan, policies).await?);
         }
+        examiner.limiter = self.limiter(plan).await?;
         let demand_before = examiner.judge.as_ref().map(|it| it.demand.clone());
         loop {
             let mut batch = Vec::new();
@@ -83,11 +84,14 @@ impl<'a> Table<'a> {
             .map(|it| it.demand)
             .filter(|it| Some(it) != demand_before.as_ref());
         let changed_demand = examiner.last_judged.zip(demand);
+        let limiter = examiner.limiter.take();
         examiner.finish()?;
         part.add_counts(counts);
-        if let Some(demand) = changed_demand {
-            self.record_demand(plan, demand, part).await?;
+        if let Some((key, demand)) = changed_demand {
+            self.demand =
+                Some(self.record_state(plan, (IndexKind::Demand, key), demand, part).await?);
         }
+        self.record_limit(plan, limiter, part).await?;
         drop(sorted);
         sorter.clear();
         self.sorter = sorter;
@@ -122,6 +126,7 @@ impl<'a> Table<'a> {
             is_error_new,
             is_chosen: false,
             was_sampled: false,
+            exported_in: None,
             expired: None,
             draw,
         }))
@@ -170,8 +175,8 @@ impl<'a> Table<'a> {
         self.pull(wanted).await
     }
 
-    /// The [`late_span_key`]s of those spans of the released rows in `batch` that were output already. A row that
-    /// has overflowed does not know its spans, so the examiner looks those up.
+    /// The [`late_span_key`]s of those spans in `batch` that were output already, by a released row or as a sampled
+    /// trace that was exported. A row that has overflowed does not know its spans, so the examiner looks those up.
     async fn late_copies(
         &mut self,
         plan: &Plan,
@@ -186,9 +191,9 @@ impl<'a> Table<'a> {
                 continue;
             }
             let (mut keys, mut rest) = (Vec::new(), batch.iter());
-            while let Some(&Due { key, id, .. }) = rest.next() {
+            while let Some(&due @ Due { key, id, .. }) = rest.next() {
                 let gather = |Kept { row, .. }: &mut Kept| {
-                    if row.copies_from(plan) == Some(from) {
+                    if due.copies_from(row, plan) == Some(from) {
                         keys.extend(row.pulled.spans().map(|hash| late_span_key(key, hash)));
                     }
                 };
@@ -212,12 +217,13 @@ impl<'a> Table<'a> {
         class: Class,
     ) -> Result<BTreeSet<TraceKey>, CallError> {
         let (mut keys, mut copies) = (Vec::new(), BTreeSet::new());
-        for &Due { key, id, .. } in batch {
-            let is_late = |it: &mut Kept| {
-                it.row.as_pending().is_none() && it.spans.bytes > 0 && it.row.class() == class
+        for &Due { key, id, exported_in, .. } in batch {
+            let may_repeat = |it: &mut Kept| match it.row.as_pending() {
+                Some(_) => class == Class::Sampled && exported_in.is_some(),
+                None => it.spans.bytes > 0 && it.row.class() == class,
             };
-            let is_late = self.rows.with(key, id, is_late).map_err(SpillError::from)?;
-            keys.extend((is_late == Some(true)).then_some(key));
+            let may_repeat = self.rows.with(key, id, may_repeat).map_err(SpillError::from)?;
+            keys.extend((may_repeat == Some(true)).then_some(key));
         }
         keys.sort_unstable();
         keys.dedup();
@@ -263,7 +269,9 @@ impl<'a> Table<'a> {
         let origin = self.origins[&pending.since].0;
         examiner.near_gap =
             self.nearness.doubts(&self.gaps, window.plan, window.table, origin.needs);
-        let fate = examiner.decide(&self.spans, &origin, due, &mut kept, &mut self.tallies).await?;
+        let fate = examiner
+            .decide(&self.spans, &origin, (due, copies), &mut kept, &mut self.tallies)
+            .await?;
         if fate == Fate::Written {
             self.forget_pending(&pending);
             return Ok(fate);

@@ -6,7 +6,9 @@
 use std::borrow::Cow;
 use std::collections::BTreeSet;
 
-use etg_core::{Doubt, Doubts, Draw, Lack, Tallies, TraceNotes, Verdicts, Version};
+use etg_core::{
+    Doubt, Doubts, Draw, Export, Lack, Plan, Tallies, TraceNotes, Verdicts, Version, WindowId,
+};
 use etg_hold::{Examined, LateAnswers, SpanFacts};
 use etg_index::EntryHash;
 use etg_lsm::Extent;
@@ -17,11 +19,12 @@ use etg_span::{Format, TraceId, TraceKey};
 use etg_store::{PartWriter, Section};
 use etg_stream::{Position, StreamId};
 use etg_table::{
-    Class, Decision, Findings, IndexKind, LateSpan, NextStep, Origin, Record, State,
+    Class, Decision, Findings, IndexKind, LateSpan, NextStep, Origin, Record, Row, State,
     TRACE_BYTES_MAX, Window, held_bytes, late_span_key,
 };
 
 use super::copies::SeenHashes;
+use super::exporting::Limiter;
 use super::indexes::{Additions, Indexes};
 use super::reader::{SpanReader, Stored};
 use super::rows::{Kept, KeyMap};
@@ -45,8 +48,18 @@ pub struct Due {
     pub draw: Draw,
     /// It was output as a sampled trace within the lookback.
     pub was_sampled: bool,
+    /// As [`TraceNotes::exported_in`].
+    pub exported_in: Option<WindowId>,
     /// Its marks for spans that have [expired](super::expired), once that was looked up.
     pub expired: Option<Doubts>,
+}
+
+impl Due {
+    /// The first window that can have output a span of its `row`, if that matters.
+    pub fn copies_from(&self, row: &Row, plan: &Plan) -> Option<WindowId> {
+        let table = plan.table.as_ref().filter(|_| self.exported_in.is_some());
+        row.copies_from(plan).or(table.map(|it| it.records_from))
+    }
 }
 
 /// What has become of a row that was [due](Due).
@@ -76,6 +89,8 @@ mod form {
     pub const ITEM: u8 = 2;
     /// As its hash alone, since an earlier window has output it.
     pub const KNOWN: u8 = 3;
+    /// Added to one of the first three forms, if an exported sampled trace has had the span.
+    pub const REPEATED: u8 = 4;
 }
 
 /// Writes the part of one window.
@@ -92,6 +107,8 @@ pub struct Examiner<'p, 'a> {
     pub judge: Option<Judge<'p>>,
     /// The key of the last trace that they have judged.
     pub last_judged: Option<TraceKey>,
+    /// Set if the window has a limit on exports.
+    pub limiter: Option<Limiter>,
     /// What was written for each of [`RECORDED`].
     additions: [Additions; 3],
     snapshots_bytes: usize,
@@ -130,6 +147,7 @@ impl<'p, 'a> Examiner<'p, 'a> {
             near_gap: Doubts::default(),
             judge: None,
             last_judged: None,
+            limiter: None,
             additions,
             snapshots_bytes,
             buffer,
@@ -148,10 +166,11 @@ impl<'p, 'a> Examiner<'p, 'a> {
         &mut self,
         spans: &Spans,
         origin: &Origin,
-        Due { key, id, is_chosen, draw, was_sampled, expired, .. }: Due,
+        (due, copies): (Due, &BTreeSet<TraceKey>),
         kept: &mut Kept,
         tallies: &mut Tallies,
     ) -> Result<Fate, CallError> {
+        let Due { key, id, is_chosen, draw, was_sampled, exported_in, expired, .. } = due;
         let (window, number) = (self.window, self.window.plan.window);
         if !is_chosen && kept.row.next_step(window) == NextStep::Wait {
             return Ok(Fate::Held);
@@ -179,8 +198,16 @@ impl<'p, 'a> Examiner<'p, 'a> {
                 for (signature, sighting) in sightings.into_iter().filter(|_| is_telling) {
                     tallies.add_sighting(signature, sighting);
                 }
-                let notes = TraceNotes { is_open_ended, supersedes: was_sampled, ..verdict };
-                self.release(spans, (key, kept, is_large), (doubts, notes), &lacks).await?;
+                let export = self.export(spans, (due, kept), &findings, &verdict).await?;
+                let notes = TraceNotes {
+                    is_open_ended,
+                    supersedes: was_sampled,
+                    exported_in,
+                    export,
+                    ..verdict
+                };
+                self.release(spans, (due, kept, is_large), (doubts, notes), (&lacks, copies))
+                    .await?;
                 return Ok(Fate::Written);
             }
             Decision::Show if kept.row.class() == Class::Sampled => {}
@@ -189,7 +216,7 @@ impl<'p, 'a> Examiner<'p, 'a> {
                     || self.snapshots_bytes < SNAPSHOTS_BYTES_MAX =>
             {
                 self.begin(Section::Arriving, id, Doubts::default());
-                self.snapshots_bytes += self.write_small(spans).await?;
+                self.snapshots_bytes += self.write_small(spans, |_| false).await?;
                 self.record(IndexKind::Records, key, &Record::shown(id, number, findings.spans))
                     .await?;
                 if let State::Pending(pending) = &mut kept.row.state {
@@ -261,13 +288,43 @@ impl<'p, 'a> Examiner<'p, 'a> {
         })
     }
 
+    /// What exporters do with the trace of `kept`, after this `verdict` of the policies.
+    async fn export(
+        &mut self,
+        spans: &Spans,
+        (Due { key, id, exported_in, .. }, kept): (Due, &Kept),
+        findings: &Findings,
+        verdict: &TraceNotes,
+    ) -> Result<Export, SpillError> {
+        let is_error = kept.row.class() == Class::Error;
+        let export = if is_error { verdict.export.of_error() } else { verdict.export };
+        let limiter = self.limiter.as_mut().filter(|_| is_error || !verdict.kept_by.is_empty());
+        let (Some(limiter), Export::Sent(threshold)) = (limiter, export) else { return Ok(export) };
+        if exported_in.is_some() {
+            limiter.spend(key, findings.spans.into());
+            return Ok(export);
+        }
+        let buffered = self.buffered.iter().map(|it| spans.parse(&self.buffer[it.at..]).0);
+        let mut failure = buffered.filter(|_| is_error).filter_map(|it| limiter.failure(it)).max();
+        let (mut reader, mut steps) = (SpanReader::new(spans, kept), 0);
+        while is_error
+            && findings.is_large
+            && let Some(Stored { span, .. }) = reader.next()?
+        {
+            failure = failure.max(limiter.failure(span));
+            yield_now_and_then(&mut steps).await;
+        }
+        let kind = is_error.then(|| failure.unwrap_or_default().1);
+        Ok(limiter.admit((key, id), kind, findings.spans.into(), threshold))
+    }
+
     /// Writes the trace of `kept` and the record of that, or only a record if it is sampled and no policy keeps it.
     async fn release(
         &mut self,
         spans: &Spans,
-        (key, kept, is_large): (TraceKey, &Kept, bool),
+        (due @ Due { key, .. }, kept, is_large): (Due, &Kept, bool),
         (doubts, notes): (Doubts, TraceNotes),
-        lacks: &[Lack],
+        (lacks, copies): (&[Lack], &BTreeSet<TraceKey>),
     ) -> Result<(), CallError> {
         let (window, number, id, class) =
             (self.window, self.window.plan.window, kept.row.id, kept.row.class());
@@ -285,10 +342,12 @@ impl<'p, 'a> Examiner<'p, 'a> {
             self.part.set_trace_notes(id, &notes);
         }
         if is_large {
-            let sorter = self.sort_large(spans, key, kept, &BTreeSet::new()).await?;
+            let sorter = self.sort_large(spans, due, kept, copies).await?;
             self.write_large(spans, sorter, key).await?;
         } else {
-            self.write_small(spans).await?;
+            let is_repeated =
+                |hash| due.exported_in.is_some() && copies.contains(&late_span_key(key, hash));
+            self.write_small(spans, is_repeated).await?;
             let buffered = self.buffered.iter();
             hashes.extend(buffered.map(|it| spans.parse(&self.buffer[it.at..]).0.hash));
         }
@@ -298,7 +357,21 @@ impl<'p, 'a> Examiner<'p, 'a> {
         let lacks_from = kept.row.leaves_ahead(window).then_some(window.table.unowned_from);
         let record =
             Record::released(id, number, &hashes).with_lacks(lacks).lacking_from(lacks_from);
-        self.record(class.records(), key, &record).await
+        self.record_active((class, key), &record, notes.export).await
+    }
+
+    /// Writes the `record` of a release or a renewal, and with it what exporters do with later spans.
+    async fn record_active(
+        &mut self,
+        (class, key): (Class, TraceKey),
+        record: &Record,
+        export: Export,
+    ) -> Result<(), CallError> {
+        self.record(class.records(), key, record).await?;
+        match Record::exported(record.id(), record.window(), export) {
+            Some(record) => self.record(class.records(), key, &record).await,
+            None => Ok(()),
+        }
     }
 
     /// Writes the late record of a released row, if any of its spans is not among the `copies`. All are remembered
@@ -306,7 +379,7 @@ impl<'p, 'a> Examiner<'p, 'a> {
     pub async fn write_late(
         &mut self,
         spans: &Spans,
-        Due { key, id, .. }: Due,
+        due @ Due { key, id, .. }: Due,
         kept: &Kept,
         copies: &BTreeSet<TraceKey>,
         tallies: &mut Tallies,
@@ -320,19 +393,27 @@ impl<'p, 'a> Examiner<'p, 'a> {
             id,
             kept.row.late_doubts(),
         );
-        let has_new_span = if self.read_small(spans, kept, is_new)? {
+        let export = match &kept.row.state {
+            State::Released(released) => released.past.export,
+            State::Pending(_) => Export::default(),
+        };
+        self.part.set_trace_notes(id, &TraceNotes { export, ..TraceNotes::default() });
+        let new_spans = if self.read_small(spans, kept, is_new)? {
             self.sort_small(spans, |span| start_time(format, id, span.bytes));
             self.tally_late_answers(spans, (key, kept), false, tallies).await?;
-            self.write_small(spans).await?;
+            self.write_small(spans, |_| false).await?;
             self.remember(key, kept.row.pulled.spans().collect()).await?;
-            !self.buffered.is_empty()
+            self.buffered.len() as u64
         } else {
             self.tally_late_answers(spans, (key, kept), true, tallies).await?;
-            let sorter = self.sort_large(spans, key, kept, copies).await?;
+            let sorter = self.sort_large(spans, due, kept, copies).await?;
             self.write_large(spans, sorter, key).await?
         };
-        match kept.row.renewal(self.window.plan, has_new_span) {
-            Some(record) => self.record(class.records(), key, &record).await,
+        if let (Some(limiter), Export::Sent(_), 1..) = (&mut self.limiter, export, new_spans) {
+            limiter.spend(key, new_spans);
+        }
+        match kept.row.renewal(self.window.plan, new_spans > 0) {
+            Some(record) => self.record_active((class, key), &record, export).await,
             None => Ok(()),
         }
     }
@@ -441,7 +522,7 @@ impl<'p, 'a> Examiner<'p, 'a> {
     async fn sort_large(
         &mut self,
         spans: &Spans,
-        key: TraceKey,
+        due @ Due { key, .. }: Due,
         kept: &Kept,
         copies: &BTreeSet<TraceKey>,
     ) -> Result<Sorter, CallError> {
@@ -449,7 +530,7 @@ impl<'p, 'a> Examiner<'p, 'a> {
         if row.pulled.has_overflowed {
             self.write_in_background();
         }
-        let copies_from = row.copies_from(plan).filter(|_| row.pulled.has_overflowed);
+        let copies_from = due.copies_from(row, plan).filter(|_| row.pulled.has_overflowed);
         let batch_length = (self.assembler.limits.set_bytes / 16).max(LOOKED_UP_MIN);
         let mut sorter = Sorter::new(self.assembler.limits.sort_bytes);
         let (mut scout, mut reader, mut steps) =
@@ -470,8 +551,10 @@ impl<'p, 'a> Examiner<'p, 'a> {
             looked_up = looked_up.saturating_sub(1);
             let Some(start_time) = start_time(format, row.id, span.bytes) else { continue };
             let span_key = late_span_key(key, span.hash);
+            let is_copy = copies.contains(&span_key) || found.contains(&span_key);
+            let is_repeated = is_copy && row.as_pending().is_some();
             let form = match spans.arena.is_in_memory(pushed_at) {
-                _ if copies.contains(&span_key) || found.contains(&span_key) => form::KNOWN,
+                _ if is_copy && !is_repeated => form::KNOWN,
                 _ if span.bytes.len() > GIANT_SPAN_BYTES_MIN => form::ITEM,
                 true => form::EXTENT,
                 false => form::COPY,
@@ -488,7 +571,7 @@ impl<'p, 'a> Examiner<'p, 'a> {
                     _ => {}
                 }
                 write(&span.hash.0.to_le_bytes());
-                write(&[form]);
+                write(&[form | if is_repeated { form::REPEATED } else { 0 }]);
             };
             let (stream, position) = span.place;
             sorter
@@ -501,15 +584,24 @@ impl<'p, 'a> Examiner<'p, 'a> {
 
     fn begin(&mut self, section: Section, id: TraceId, doubts: Doubts) {
         self.part.select(section);
+        // A late record that turned out to be empty has left its notes.
+        self.part.set_trace_notes(id, &TraceNotes::default());
         self.part.set_trace_doubts(id, doubts.and(self.near_gap));
     }
 
     /// Writes the spans that were buffered, if there are any, and returns their size.
-    async fn write_small(&mut self, spans: &Spans) -> Result<usize, CallError> {
+    async fn write_small(
+        &mut self,
+        spans: &Spans,
+        is_repeated: impl Fn(EntryHash) -> bool,
+    ) -> Result<usize, CallError> {
         let mut bytes = 0;
         for buffered in &self.buffered {
             let (span, _) = spans.parse(&self.buffer[buffered.at..]);
             bytes += span.bytes.len();
+            if is_repeated(span.hash) {
+                self.part.mark_repeated();
+            }
             write_span(self.part, &self.assembler.watchdog, &spans.arena, span.for_part()).await?;
         }
         if !self.buffered.is_empty() {
@@ -518,14 +610,14 @@ impl<'p, 'a> Examiner<'p, 'a> {
         Ok(bytes)
     }
 
-    /// Writes the spans in `sorter`, and returns whether there were any. It remembers each under the key of its `trace`.
+    /// Writes the spans in `sorter`, and returns how many they were. It remembers each under the key of its `trace`.
     async fn write_large(
         &mut self,
         spans: &Spans,
         mut sorter: Sorter,
         trace: TraceKey,
-    ) -> Result<bool, CallError> {
-        let (mut sorted, mut has_written, mut steps) = (sorter.sorted().await?, false, 0);
+    ) -> Result<u64, CallError> {
+        let (mut sorted, mut written, mut steps) = (sorter.sorted().await?, 0, 0);
         // Copies have the same start time, so only the spans with one start time are compared.
         let (mut start_time, mut seen) = (0, SeenHashes::default());
         while let Some((key, item)) = sorted.next_owning_giants()? {
@@ -537,7 +629,10 @@ impl<'p, 'a> Examiner<'p, 'a> {
             if self.format != Format::Lines && !seen.insert(hash).map_err(SpillError::from)? {
                 continue;
             }
-            let watchdog = &self.assembler.watchdog;
+            if form & form::REPEATED != 0 {
+                self.part.mark_repeated();
+            }
+            let (watchdog, form) = (&self.assembler.watchdog, form & !form::REPEATED);
             if form == form::EXTENT {
                 let [start, length] = [0, 1].map(|it| u64::from_le_bytes(item.as_chunks().0[it]));
                 self.buffer.clear();
@@ -559,15 +654,15 @@ impl<'p, 'a> Examiner<'p, 'a> {
                     watchdog.during(self.part.flush_pages()).await?;
                 }
             }
-            has_written |= form != form::KNOWN;
+            written += u64::from(form != form::KNOWN);
             let output = LateSpan::new(self.window.plan, trace);
             self.record(IndexKind::LateSpans, late_span_key(trace, hash), &output).await?;
             yield_now_and_then(&mut steps).await;
         }
-        if has_written {
+        if written > 0 {
             self.part.end_trace();
         }
-        Ok(has_written)
+        Ok(written)
     }
 
     /// Remembers that the spans with these `hashes` are output, of the trace with this `key`.

@@ -19,6 +19,7 @@ mod copies;
 mod deciding;
 mod examining;
 mod expired;
+mod exporting;
 mod held;
 mod holds;
 mod indexes;
@@ -42,6 +43,7 @@ mod saved_row;
 mod saving;
 mod search;
 mod spans;
+mod states;
 mod survey;
 mod triggering;
 mod under_way;
@@ -146,7 +148,9 @@ pub struct Table<'a> {
     /// Set while there are sampling policies.
     recent_times: Option<RecentTimes>,
     /// The newest demand on the rate limits, once the indexes were searched for it.
-    demand: Option<RecordedDemand>,
+    demand: Option<Recorded<etg_policy::Demand>>,
+    /// The same for the limit on exports.
+    export_limit: Option<Recorded<etg_policy::ExportLimit>>,
     /// The [moves](Rows::moves) of its rows when it last let other tasks run.
     yielded_at: u64,
 }
@@ -160,8 +164,8 @@ struct Compaction {
     pass: Option<(WindowId, TraceKey)>,
 }
 
-/// An element of [`etg_table::IndexKind::Demand`]: a window, the time of its plan, and the demand after it.
-type RecordedDemand = (WindowId, LogicalTime, etg_policy::Demand);
+/// A window, the time of its plan, and one of the shard's [`states`] after it.
+type Recorded<T> = (WindowId, LogicalTime, T);
 
 /// A block that waits to be owned.
 struct Listed {

@@ -136,6 +136,7 @@ impl<'a> Table<'a> {
             triggered: Sorter::new(limits.sort_bytes / 2),
             recent_times: None,
             demand: None,
+            export_limit: None,
         })
     }
 

@@ -6,33 +6,22 @@
 
 use std::collections::BTreeSet;
 
-use etg_core::{DecodeError, Doubt, Doubts, Plan, TraceNotes};
+use etg_core::{Doubt, Doubts, Plan, TraceNotes};
 use etg_index::{EntryKind, FingerprintSet};
 use etg_lsm::Arena;
-use etg_policy::Evidence;
 use etg_rpc::protocol::CallError;
-use etg_span::{Shard, TraceId};
+use etg_span::{Fingerprint, Shard, TraceId};
 use etg_store::Section;
 use etg_stream::{Position, StreamId};
-use etg_synopsis::Analyser;
-use serde::{Deserialize, Serialize};
 
+use super::facts::{Facts, SortedFacts};
 use super::{Copies, Errors, PartMaker, SpanSink, write_sorted_item};
 use crate::fetch::{Reply, Sink};
 use crate::judging::Judge;
 use crate::large_contexts::Shortener;
-use crate::sorter::{Record, SortKey, Sorted, Sorter};
+use crate::sorter::{Record, SortKey, Sorter};
 use crate::triggers::{TriggerSearch, TriggerSink};
 use crate::yield_now_and_then;
-
-/// What one span, or all of a trace, says about whether the window outputs that trace.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-struct Facts {
-    evidence: Evidence,
-    is_owned: bool,
-    /// An earlier window has owned a span of it, or it has an error.
-    is_ruled_out: bool,
-}
 
 /// The traces of one shard that have a trigger.
 struct Triggered<'a>(FingerprintSet, &'a Plan, Shard);
@@ -47,13 +36,13 @@ impl TriggerSink<()> for Triggered<'_> {
     }
 }
 
-struct JudgingSink<'a> {
+struct JudgingSink<'a, 'p> {
     spans: SpanSink<'a>,
     facts: &'a mut Sorter,
-    judge: Judge<'a>,
+    judge: &'a mut Judge<'p>,
 }
 
-impl Sink<()> for JudgingSink<'_> {
+impl Sink<()> for JudgingSink<'_, '_> {
     async fn make_room_for(&mut self, bytes: usize) -> Result<(), CallError> {
         self.spans.make_room_for(bytes).await
     }
@@ -87,74 +76,36 @@ impl Sink<()> for JudgingSink<'_> {
     }
 }
 
-/// Goes through the sorted facts, a trace at a time.
-struct SortedFacts<'a> {
-    sorted: Sorted<'a>,
-    next: Option<(SortKey, Facts)>,
-}
-
-impl SortedFacts<'_> {
-    /// The facts of the trace `id`, which must not come before the last one that was asked for.
-    fn of(&mut self, id: TraceId) -> Result<Facts, CallError> {
-        let (mut sum, mut last) = (Facts::default(), None);
-        loop {
-            if self.next.is_none() {
-                self.next = match self.sorted.next()? {
-                    Some((key, _)) if key.record == Record::Evidence => {
-                        Some((key, Facts { is_ruled_out: true, ..Facts::default() }))
-                    }
-                    Some((key, facts)) => {
-                        Some((key, postcard::from_bytes(facts).map_err(|_| DecodeError("span"))?))
-                    }
-                    None => None,
-                };
-            }
-            let Some((key, facts)) = self.next.take_if(|it| it.0.trace_id().value() <= id.value())
-            else {
-                return Ok(sum);
-            };
-            if key.trace_id() == id {
-                (sum.is_owned, sum.is_ruled_out) =
-                    (sum.is_owned | facts.is_owned, sum.is_ruled_out | facts.is_ruled_out);
-                if last.replace(key) != Some(key) {
-                    sum.evidence += facts.evidence;
-                }
-            }
-        }
-    }
-}
-
 impl PartMaker<'_, '_> {
-    /// Adds the traces that the window's policies keep, if it has any. Both sorters must be empty, and are so afterwards.
-    pub(super) async fn add_sampled(&mut self) -> Result<(), CallError> {
-        let (plan, limits, shard, format) =
-            (self.puller.plan, self.puller.limits, self.puller.shard, self.format);
-        let analysis = &plan.settings.analysis;
-        let analyser = analysis.policies.as_ref().map(|_| Analyser::of(analysis)).transpose()?;
-        let Some(policies) = analyser.as_ref().and_then(|it| it.policies()) else { return Ok(()) };
+    /// Sorts the `wanted` spans, and their facts if there is a `judge`. Returns their large contexts, and the traces with an
+    /// undecodable span.
+    pub(super) async fn pull(
+        &mut self,
+        wanted: &FingerprintSet,
+        judge: Option<&mut Judge<'_>>,
+    ) -> Result<(Arena, BTreeSet<Fingerprint>), CallError> {
+        let (plan, format, sorter) = (self.puller.plan, self.format, &mut self.sorters.spans);
+        let (arena, shortener) = (Arena::new(self.puller.limits.set_bytes), Shortener::new(format));
+        let undecodable = BTreeSet::new();
+        let mut spans = SpanSink { plan, format, sorter, arena, shortener, undecodable };
+        if let Some(judge) = judge {
+            let mut sink = JudgingSink { spans, facts: &mut self.sorters.errors, judge };
+            self.puller.pull(wanted, &mut sink).await?;
+            spans = sink.spans;
+        } else {
+            self.puller.pull(wanted, &mut spans).await?;
+        }
+        Ok((spans.arena, spans.undecodable))
+    }
+
+    /// Adds the traces that the `judge` keeps. Both sorters must be empty, and are so afterwards.
+    pub(super) async fn add_sampled(&mut self, mut judge: Judge<'_>) -> Result<(), CallError> {
+        let (plan, shard, format) = (self.puller.plan, self.puller.shard, self.format);
         let wanted = self.find_triggered().await?;
         self.sort_errors(Errors::All, |fingerprint| wanted.may_contain(fingerprint)).await?;
-        let (arena, shortener, undecodable) =
-            (Arena::new(limits.set_bytes), Shortener::new(format), BTreeSet::new());
-        let spans = SpanSink {
-            plan,
-            format,
-            sorter: &mut self.sorters.spans,
-            arena,
-            shortener,
-            undecodable,
-        };
-        let mut sink = JudgingSink {
-            spans,
-            facts: &mut self.sorters.errors,
-            judge: Judge::new(policies, plan, format),
-        };
-        self.puller.pull(&wanted, &mut sink).await?;
-
-        let JudgingSink { spans: SpanSink { sorter, arena, undecodable, .. }, facts, mut judge } =
-            sink;
-        let (mut spans, mut facts) =
-            (sorter.sorted().await?, SortedFacts { sorted: facts.sorted().await?, next: None });
+        let (arena, undecodable) = self.pull(&wanted, Some(&mut judge)).await?;
+        let mut spans = self.sorters.spans.sorted().await?;
+        let mut facts = SortedFacts::new(self.sorters.errors.sorted().await?);
         let (mut trace, mut is_open, mut copies, mut steps) = (None, false, Copies::default(), 0);
         self.part.select(Section::Sampled);
         while let Some((key, item)) = spans.next_owning_giants()? {

@@ -54,6 +54,10 @@ pub struct BoundsFlags {
     policies: PolicyFlags,
     #[command(flatten)]
     span_metrics: SpanMetricsFlags,
+    /// Export at most so many spans a second, shared evenly among the kinds of failure, and sampled traces last. What
+    /// is left out stays in the store. 0 is no limit [default: 0]
+    #[arg(long, value_name = "SPANS")]
+    export_limit: Option<u64>,
 }
 
 impl BoundsFlags {
@@ -78,6 +82,11 @@ impl BoundsFlags {
 
     fn analysis(&self, current: Analysis, input: Format, bounds: Bounds) -> Result<Analysis> {
         let span_metrics = self.span_metrics.apply(current.span_metrics, input)?;
+        let export_limit = self.export_limit.or(current.export_limit).filter(|&it| it > 0);
+        anyhow::ensure!(
+            export_limit.is_none() || bounds.reach.millis.is_some(),
+            "--export-limit needs a reach in time; give --reach-time"
+        );
         Ok(Analysis {
             policies: self.policies.apply(
                 current.policies,
@@ -85,6 +94,7 @@ impl BoundsFlags {
                 bounds.reach.millis.is_some(),
             )?,
             span_metrics,
+            export_limit,
         })
     }
 
@@ -158,7 +168,11 @@ pub fn all_flags(settings: &Settings) -> String {
 /// The flags that would produce `analysis`.
 pub fn analysis_flags(analysis: &Analysis) -> Vec<String> {
     let policies = analysis.policies.iter().flat_map(|it| policies::flags(it));
-    policies.chain(analysis.span_metrics.iter().flat_map(span_metrics::flags)).collect()
+    let limit = analysis.export_limit.map(|it| format!("--export-limit {it}"));
+    policies
+        .chain(analysis.span_metrics.iter().flat_map(span_metrics::flags))
+        .chain(limit)
+        .collect()
 }
 
 /// Formats the bounds, the hold and the senders of `settings` as the flags that would produce them.

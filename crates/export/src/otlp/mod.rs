@@ -349,7 +349,7 @@ impl Exporter<'_> {
 
     /// Sends the first batch of a stretch again, and puts what remains of it back into the backlog.
     async fn retry(&mut self, stretch: Stretch) -> Result<Tally, ExportError> {
-        let range = (stretch.start..stretch.end, self.progress.position.history);
+        let range = (stretch.start..stretch.end, self.progress.position);
         let (traces, goes_on_at) = read_again(&self.job.source, range, self.sizes).await?;
         let request = Request::of(&traces, stretch.spans_before);
         let read = request.as_ref().map_or(0, Request::span_count);

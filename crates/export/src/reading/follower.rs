@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use etg_store::{Checkpoint, History, Next, Output, StoreError};
+use etg_store::{Checkpoint, Next, Output, StoreError};
 use tokio::time::sleep;
 
 use super::reader::Reader;
@@ -50,9 +50,10 @@ pub struct Follower {
 impl Follower {
     pub fn new(source: Source, from: Position, sizes: Sizes, health: ShareHealth) -> Self {
         health.set_position(&from);
-        let Position { checkpoint, history, passed } = from;
+        let Position { checkpoint, history, passed, sampled_from } = from;
         let output = Output::from_part(source.store.clone(), checkpoint.window, checkpoint.shard);
-        let reader = Reader::new(&source, output, (checkpoint, history), sizes.piece_bytes);
+        let reader =
+            Reader::new(&source, output, (checkpoint, history, sampled_from), sizes.piece_bytes);
         Self { source, batch_bytes: sizes.batch_bytes, passed, reader, health, is_caught_up: false }
     }
 
@@ -73,13 +74,14 @@ impl Follower {
             };
             let end = trace.end();
             bytes += trace.content.whole_bytes();
-            self.passed.iter_mut().for_each(|it| it.add(trace.is_late, trace.is_last));
-            traces.push(trace);
+            self.passed.iter_mut().for_each(|it| it.add(&trace));
+            traces.extend(Some(trace).filter(|it| !it.content.is_empty()));
             if bytes >= self.batch_bytes || started.elapsed() > BATCH_TIME {
                 break (end, false);
             }
         };
-        let position = Position { checkpoint, history: self.reader.history, passed: self.passed };
+        let Reader { history, sampled_from, .. } = self.reader;
+        let position = Position { checkpoint, history, passed: self.passed, sampled_from };
         self.health.set_position(&position);
         Ok(Batch { traces, position, caught_up_at: self.is_caught_up.then_some(started), is_last })
     }
@@ -94,6 +96,9 @@ impl Follower {
         let (low_watermark, expired) =
             retry_while_unavailable(async || count_expired(store).await).await?;
         self.health.count_skipped(self.passed.zip(expired), low_watermark);
+        if self.passed.is_none() || self.passed != expired {
+            self.reader.sampled_from = self.reader.sampled_from.max(low_watermark);
+        }
         self.passed = Count::of_share(expired, *share);
         self.reader.output.skip_to(low_watermark);
         Ok(None)
@@ -111,14 +116,15 @@ impl Follower {
 /// since. Returns the traces, and where the range goes on if it does.
 pub async fn read_again(
     source: &Source,
-    (range, history): (Range<Checkpoint>, History),
+    (range, Position { history, sampled_from, .. }): (Range<Checkpoint>, Position),
     sizes: Sizes,
 ) -> Result<(Vec<ExportedTrace>, Option<Checkpoint>), StoreError> {
     let Checkpoint { window, shard, .. } = range.start;
     let is_one_part = (window, shard) == (range.end.window, range.end.shard);
     let open = if is_one_part { Output::of_part } else { Output::from_part };
     let output = open(source.store.clone(), window, shard);
-    let mut reader = Reader::new(source, output, (range.start, history), sizes.piece_bytes);
+    let mut reader =
+        Reader::new(source, output, (range.start, history, sampled_from), sizes.piece_bytes);
     let (mut traces, mut bytes) = (Vec::new(), 0);
     loop {
         let next = retry_while_unavailable(async || match reader.next().await? {
@@ -137,7 +143,7 @@ pub async fn read_again(
                 bytes += trace.content.whole_bytes();
                 trace.truncate(range.end);
                 let end = trace.end();
-                traces.push(trace);
+                traces.extend(Some(trace).filter(|it| !it.content.is_empty()));
                 if end == range.end {
                     return Ok((traces, None));
                 }

@@ -21,6 +21,7 @@ use tokio::sync::Semaphore;
 
 pub use self::batches::{Batches, Ready};
 pub use self::follower::{Batch, read_again};
+pub use self::reader::Reader;
 
 /// The usual [`Sizes::batch_bytes`].
 pub const BATCH_BYTES: usize = 2 << 20;

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use etg_core::WindowId;
 use etg_store::{Checkpoint, History, Next, OpenPart, Output, Sections, StoreError, StoredPage};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::sync::mpsc::Receiver;
@@ -15,8 +16,8 @@ const PAGES_AHEAD_MAX: usize = 6;
 
 struct PageAhead {
     chunks: Receiver<Result<Vec<Cut>, StoreError>>,
-    /// The start of its part.
-    part: Checkpoint,
+    /// The start of its part, or of its section if that has sampled traces.
+    after: Checkpoint,
     history: History,
     _memory: Option<OwnedSemaphorePermit>,
 }
@@ -26,6 +27,7 @@ pub struct Reader {
     piece_bytes: usize,
     /// Spans before this are skipped.
     from: Checkpoint,
+    pub sampled_from: WindowId,
     /// Its next part comes after all pages below. So it may be used only once the reader has returned no trace.
     pub output: Output,
     part: Option<OpenPart>,
@@ -44,21 +46,22 @@ pub struct Reader {
 }
 
 impl Reader {
-    /// `output` must begin at the part of `from`.
+    /// `output` must begin at the part of `from`. The other two are as in a [`Position`](crate::position::Position).
     pub fn new(
         source: &Source,
         output: Output,
-        (from, history): (Checkpoint, History),
+        (from, history, sampled_from): (Checkpoint, History, WindowId),
         piece_bytes: usize,
     ) -> Self {
         let output =
-            output.with_history(history).with_sections(Sections::All).with_share(source.share);
+            output.with_history(history).with_sections(Sections::Output).with_share(source.share);
         let (part, waiting, pages, stop, page_start, unfinished, ready) = Default::default();
         let source = source.clone();
         Self {
             source,
             piece_bytes,
             from,
+            sampled_from,
             output,
             part,
             waiting,
@@ -71,7 +74,8 @@ impl Reader {
         }
     }
 
-    /// Returns the next trace or piece. It may be called again if the store was unavailable, or after a skip.
+    /// Returns the next trace or piece. That is empty only if all spans of its trace were sent before.
+    /// It may be called again if the store was unavailable, or after a skip.
     pub async fn next(&mut self) -> Result<Next<ExportedTrace>, StoreError> {
         loop {
             if let Some(trace) = self.ready.pop_front() {
@@ -82,7 +86,7 @@ impl Reader {
                 self.history = self.output.history();
                 return self.stop.take().expect("only a stop leaves no page");
             };
-            (self.page_start, self.history) = (self.page_start.max(page.part), page.history);
+            (self.page_start, self.history) = (self.page_start.max(page.after), page.history);
             for cut in page.chunks.recv().await.expect("the end of a page is its last cut")? {
                 self.take(cut);
             }
@@ -112,9 +116,10 @@ impl Reader {
             if memory.is_none() && !self.pages.is_empty() {
                 return self.waiting = Some(page);
             }
+            let spans = page.section.first_span();
             self.pages.push_back(PageAhead {
-                part: Checkpoint { window: page.plan().window, shard: page.shard(), spans: 0 },
-                chunks: cutting::start(&self.source, page, self.piece_bytes),
+                after: Checkpoint { window: page.plan().window, shard: page.shard(), spans },
+                chunks: cutting::start(&self.source, page, self.sampled_from, self.piece_bytes),
                 history: self.output.history(),
                 _memory: memory,
             });
@@ -161,11 +166,12 @@ impl Reader {
             return;
         } else if piece.start < self.from {
             let all = std::mem::take(&mut piece.content);
-            piece.content.append(all, (self.from.spans - piece.start.spans) as usize);
+            piece.content.append(all, self.from.spans - piece.start.spans);
             piece.start = self.from;
         }
         if let Some(mut before) = self.unfinished.take() {
-            if before.content.whole_bytes() + piece.content.whole_bytes() <= self.piece_bytes {
+            let sizes = [&before, &piece].map(|it| it.content.whole_bytes());
+            if sizes.contains(&0) || sizes[0] + sizes[1] <= self.piece_bytes {
                 before.content.append(piece.content, 0);
                 piece = ExportedTrace { is_last: piece.is_last, ..before };
             } else {

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use etg_core::{Export, OutputCounts};
 use etg_reference::{PlainSpan, Traffic};
 use serde_json::Value;
 
@@ -45,6 +46,10 @@ pub fn check(scenario: &Scenario, record: &Record) -> Result<(), Violation> {
             ("sampled_spans_were_sent_and_come_once", spans_were_sent_and_come_once),
             ("a_sampled_trace_names_its_policies", a_trace_names_its_policies),
             ("a_sampled_late_record_follows_its_trace", a_late_record_follows_its_trace),
+            (
+                "a_late_record_is_exported_as_its_trace_is",
+                a_late_record_is_exported_as_its_trace_is,
+            ),
             ("all_that_a_policy_keeps_is_output", all_that_is_kept_is_output),
         ],
         &Evidence {
@@ -109,6 +114,30 @@ fn a_late_record_follows_its_trace(evidence: &Evidence) -> Result<(), String> {
     evidence.sampled.iter().try_for_each(|(read, id, _)| {
         ensure(!(seen.insert(id) && read.is_late), || format!("{id:x}"))
     })
+}
+
+fn a_late_record_is_exported_as_its_trace_is(evidence: &Evidence) -> Result<(), String> {
+    let mut traces = BTreeMap::new();
+    evidence.record.exports.iter().try_for_each(|read| {
+        let before = traces.insert((read.id, read.is_sampled), read.export);
+        let is_alike = !read.is_late || before.is_none_or(|it| it == read.export);
+        ensure(is_alike, || format!("{read:?} follows {before:?}"))
+    })
+}
+
+/// The counts of what the reader has found to be left out of exports.
+pub fn not_exported(record: &Record) -> OutputCounts {
+    let left_out = || record.exports.iter().filter(|it| !matches!(it.export, Export::Sent(_)));
+    let traces = |kind| {
+        left_out().filter(|it| !it.is_late && (it.is_sampled, it.export) == kind).count() as u64
+    };
+    OutputCounts {
+        dropped_traces: traces((false, Export::Dropped)),
+        traces_over_limit: traces((false, Export::OverLimit)),
+        sampled_over_limit: traces((true, Export::OverLimit)),
+        unexported_late_records: left_out().filter(|it| it.is_late).count() as u64,
+        ..OutputCounts::default()
+    }
 }
 
 /// A trace that is drawn loses no span, unless it breaks a reach in lines. Of a slow one, that is so for each slow span.

@@ -4,11 +4,12 @@ use etg_span::TraceId;
 use etg_store::Output;
 
 use super::sim::Sim;
-use crate::record::Sampled;
+use crate::record::{Exported, Sampled};
 
 /// Takes note of the `page` that was just read from `output`. Returns whether it is of sampled traces.
 pub fn note(sim: &Sim, output: &Output, page: &[u8]) -> bool {
-    if sim.scenario.layout.analysis.policies.is_none() {
+    let analysis = &sim.scenario.layout.analysis;
+    if analysis.policies.is_none() && analysis.export_limit.is_none() {
         return false;
     }
     let (read_at, record) = (sim.now(), &mut sim.state().record);
@@ -20,6 +21,11 @@ pub fn note(sim: &Sim, output: &Output, page: &[u8]) -> bool {
             continue;
         };
         let notes = output.notes(id);
+        let export = notes.as_ref().map(|it| it.export).unwrap_or_default();
+        let exported = Exported { id, window, is_sampled: output.is_sampled(), is_late, export };
+        if !output.is_arriving() && record.exports.last() != Some(&exported) {
+            record.exports.push(exported);
+        }
         if !output.is_sampled() {
             if notes.is_some_and(|it| it.supersedes) && !record.superseding.contains(&id) {
                 record.superseding.push(id);

@@ -161,3 +161,20 @@ fn a_backlog_sheds_nothing() {
     let Record { counts, .. } = script.check();
     assert_eq!((counts.sampled_traces, counts.shed_traces, counts.by_policy.0[0]), (900, 0, 939));
 }
+
+#[test]
+fn the_limit_on_exports_holds_through_restarts_and_late_records_follow_their_traces() {
+    let script = sampling(&[ALL]).layout(|it| it.analysis.export_limit = Some(10));
+    let script = (0..1_500).fold(script, |script, n| {
+        let seconds = 1.0 + f64::from(n / 10) / 5.0;
+        let root = if n % 5 == 0 { at(seconds) } else { at(seconds).failed() };
+        script.sdk_trace(&[root, at(seconds + 60.0).child_of(0)][..1 + usize::from(n % 49 == 0)])
+    });
+    let restarted =
+        [12.0, 20.0, 28.0, 70.0].into_iter().fold(script.true_clocks(), with_all_restarted);
+    let counts = restarted.check().counts;
+    assert_eq!((counts.traces, counts.sampled_traces), (1_200, 300));
+    // The credit of 200, and 10 for each of the 30 s.
+    assert!((300..520).contains(&counts.exported().0), "{counts:?}");
+    assert!(counts.sampled_over_limit > 270 && counts.unexported_late_records > 10, "{counts:?}");
+}

@@ -138,6 +138,15 @@ pub fn figures(status: &ClusterStatus) -> Vec<(&'static str, String)> {
         });
         figures.extend((!list.is_empty()).then(|| (title, Vec::from_iter(words).join(", "))));
     }
+    let not_exported = [
+        (counts.traces_over_limit, "error trace", "over --export-limit"),
+        (counts.sampled_over_limit, "sampled trace", "over --export-limit"),
+        (counts.dropped_traces, "error trace", "by a drop policy"),
+    ];
+    let not_exported = not_exported.into_iter().filter(|it| it.0 > 0);
+    let clauses =
+        Vec::from_iter(not_exported.map(|(n, what, why)| format!("{} {why}", several(n, what))));
+    figures.extend((!clauses.is_empty()).then(|| ("Not exported", clauses.join(", "))));
     figures
 }
 

@@ -7,6 +7,7 @@ mod pipeline;
 mod proxy;
 pub mod receiver;
 mod retention;
+mod sampled;
 mod shares;
 mod topic;
 

@@ -1,0 +1,104 @@
+//! Applies the store's [limit on exports](ExportLimit) to the traces that a window releases.
+//!
+//! The table decides this, and no exporter, because a trace's late records must share its fate. Each window that uses the
+//! limit records its state, so a table that is rebuilt goes on with the same.
+
+use etg_core::{Export, Plan, WindowId};
+use etg_policy::{ExportLimit, FailureKind, Threshold};
+use etg_rpc::protocol::CallError;
+use etg_span::otlp::json::{Reader, Value};
+use etg_span::otlp::{Facts, SpanFields};
+use etg_span::{Format, Rules, TraceId, TraceKey};
+use etg_store::PartWriter;
+use etg_table::IndexKind;
+
+use super::spans::Span;
+use super::{Table, table_of};
+use crate::large_contexts;
+
+/// The limit during one window.
+pub struct Limiter {
+    limit: ExportLimit,
+    format: Format,
+    rules: Rules,
+    /// The key of the last trace that has changed the limit.
+    last_key: Option<TraceKey>,
+}
+
+impl Limiter {
+    /// The start and the kind of `span`, if it is an error. Callers fail after their callees, so the kind of a trace is that of
+    /// the error which starts last.
+    pub fn failure(&self, Span { bytes, context, .. }: Span) -> Option<(u64, FailureKind)> {
+        if self.format == Format::Lines {
+            let line = self.rules.span_of(bytes).ok().filter(|it| self.rules.is_error(it.tags))?;
+            return Some((line.start_micros, FailureKind::new(line.service, line.name)));
+        }
+        let facts = Facts::of(self.format, bytes, Some(&self.rules)).filter(|it| it.is_error)?;
+        let service = large_contexts::service(self.format, context[1], &[]).hash.to_le_bytes();
+        let mut kind = FailureKind::new(&service, b"");
+        if self.format == Format::OtlpProto {
+            kind = FailureKind::new(&service, SpanFields::read(bytes, |_| ())?.name);
+        } else {
+            Reader::new(bytes).members(|reader, key| {
+                if let (b"name", Value::Text(name)) = (key, reader.value()?) {
+                    kind = FailureKind::new(&service, &name.unescaped());
+                }
+                Some(())
+            });
+        }
+        Some((facts.start_nanos, kind))
+    }
+
+    /// Decides on a trace that the policies have kept with this `threshold`.
+    pub fn admit(
+        &mut self,
+        (key, id): (TraceKey, TraceId),
+        failure: Option<FailureKind>,
+        spans: u64,
+        threshold: u64,
+    ) -> Export {
+        self.last_key = Some(key);
+        let admitted = self.limit.admit(id.to_otlp(), failure, spans);
+        admitted.map_or(Export::OverLimit, |it| Export::Sent(it.and(Threshold(threshold)).0))
+    }
+
+    /// Charges further `spans` of an exported trace with this `key`.
+    pub fn spend(&mut self, key: TraceKey, spans: u64) {
+        self.last_key = Some(key);
+        self.limit.spend(spans);
+    }
+}
+
+impl<'a> Table<'a> {
+    /// The limiter for the window of `plan`, if that has a limit.
+    pub(super) async fn limiter(&mut self, plan: &Plan) -> Result<Option<Limiter>, CallError> {
+        let Some(per_second) = plan.settings.analysis.export_limit else { return Ok(None) };
+        let table = table_of(plan);
+        let from: WindowId =
+            plan.first_plan_needed.max(table.records_from).max(table.sharding.since);
+        if self.export_limit.is_none() {
+            let recorded = self.newest_state(IndexKind::ExportLimit, from..plan.window).await?;
+            self.export_limit = Some(recorded);
+        }
+        let recorded = self.export_limit.clone().filter(|it| it.0 >= from);
+        let (_, time, mut limit) = recorded.unwrap_or_default();
+        // Keys spread the traces evenly, so each shard gets an equal part.
+        limit.advance(plan.time.since(time), per_second as f64 / f64::from(plan.shards));
+        let (format, rules) = (self.assembler.manifest.input, plan.rules_as_planned());
+        Ok(Some(Limiter { limit, format, rules, last_key: None }))
+    }
+
+    /// Records what the window of `plan` has left of the limit, if it has used any.
+    pub(super) async fn record_limit(
+        &mut self,
+        plan: &Plan,
+        limiter: Option<Limiter>,
+        part: &mut PartWriter<'a>,
+    ) -> Result<(), CallError> {
+        if let Some(Limiter { limit, last_key: Some(key), .. }) = limiter {
+            let index = (IndexKind::ExportLimit, key);
+            self.export_limit = Some(self.record_state(plan, index, limit, part).await?);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,210 @@
+//! Sampled traces, `drop` and `--export-limit`, as a backend sees them.
+
+use std::ops::Range;
+
+use etg_otlp::proto::trace::v1::Span;
+use serde_json::{Value, json};
+
+use super::receiver::{Answer, Receiver};
+use super::*;
+
+const IN_TIME: &str =
+    "--input otlp-json --collectors 1 --assemblers 1 --reach-time 300ms --hold 0s";
+const POLICIES: &str = "policies:
+  - {name: wanted, type: ottl_condition, ottl_condition: {span: ['name == \"wanted\"']}}
+  - name: lucky
+    type: and
+    and:
+      and_sub_policy:
+        - {name: a, type: ottl_condition, ottl_condition: {span: ['name == \"lucky\"']}}
+        - {name: b, type: probabilistic, probabilistic: {sampling_percentage: 50}}
+  - name: health
+    type: drop
+    drop: {drop_sub_policy: [{name: a, type: ottl_condition, ottl_condition: {span: ['name == \"ping\"']}}]}
+";
+const OK: u8 = 0;
+const ERROR: u8 = 2;
+
+fn world_with_policies() -> World {
+    let world = World::new(1);
+    fs::write(world.path("policies.yaml"), POLICIES).unwrap();
+    world
+}
+
+/// Spans of each of `traces`, which start in the order of their `ids`.
+fn spans(
+    traces: Range<u64>,
+    ids: impl IntoIterator<Item = u64> + Clone,
+    name: &str,
+    code: u8,
+) -> Vec<Value> {
+    let span = |trace: u64, id: u64| {
+        json!({
+            "traceId": format!("{trace:032x}"), "spanId": format!("{id:016x}"), "traceState": "shop=1",
+            "name": name, "startTimeUnixNano": id, "endTimeUnixNano": id, "status": {"code": code},
+        })
+    };
+    traces.flat_map(|trace| ids.clone().into_iter().map(move |id| span(trace, id))).collect()
+}
+
+fn send(world: &World, spans: &[Vec<Value>]) {
+    world.append(
+        0,
+        format!("{}\n", json!({"resourceSpans": [{"scopeSpans": [{"spans": spans.concat()}]}]})),
+    );
+}
+
+/// What `etg cat` prints with these `flags`.
+fn stored(world: &World, flags: &str) -> SpanIds {
+    let lines =
+        world.etg(&format!("cat --store store --format otlp-json {flags}")).succeeds().stdout();
+    let mut traces = SpanIds::new();
+    for request in serde_json::Deserializer::from_slice(&lines).into_iter::<Value>() {
+        for span in
+            request.unwrap()["resourceSpans"][0]["scopeSpans"][0]["spans"].as_array().unwrap()
+        {
+            let [trace, id] = ["traceId", "spanId"].map(|it| span[it].as_str().unwrap().to_owned());
+            traces.entry(trace).or_default().push(id);
+        }
+    }
+    traces
+}
+
+/// Each span in the store once, but for the `dropped` traces.
+fn all_stored(world: &World, dropped: Range<u64>) -> SpanIds {
+    let mut traces = stored(world, "--class all");
+    stored(world, "--class all --late")
+        .into_iter()
+        .for_each(|(id, late)| traces.entry(id).or_default().extend(late));
+    dropped.for_each(|id| _ = traces.remove(&format!("{id:032x}")).unwrap());
+    traces = sorted(traces);
+    traces.values_mut().for_each(Vec::dedup);
+    traces
+}
+
+fn sorted(mut traces: SpanIds) -> SpanIds {
+    traces.values_mut().for_each(|spans| spans.sort());
+    traces
+}
+
+fn received(receiver: &Receiver) -> Vec<Span> {
+    let resources = receiver.calls().into_iter().flat_map(|it| it.request.resource_spans);
+    resources.flat_map(|it| it.scope_spans).flat_map(|it| it.spans).collect()
+}
+
+/// Traces 1 to 3 are sampled, get late spans, and fail after that. Each has old and new spans in turn, and so many that its
+/// copies are found in another way. Trace 4 fails and is dropped, and about half of the traces from 100 on are sampled.
+fn world_of_all_cases(flags: &str) -> World {
+    let world = world_with_policies();
+    let mut up = world.up_live(&format!("{IN_TIME} --policies policies.yaml {flags}"));
+    let round = |number: u64, code| {
+        for (trace, count) in (1..).zip([2, 300, 20_000]) {
+            send(
+                &world,
+                &[spans(trace..trace + 1, (0..count).map(|it| 3 * it + number), "wanted", code)],
+            );
+        }
+    };
+    round(2, OK);
+    send(&world, &[spans(4..5, [1], "ping", ERROR), spans(100..140, [1], "lucky", OK)]);
+    up.runs_until("the traces", || {
+        stored(&world, "--class sampled").len() > 3 && !stored(&world, "").is_empty()
+    });
+    round(3, OK);
+    send(&world, &[spans(4..5, [2], "late", OK), spans(100..140, [2], "late", OK)]);
+    up.runs_until("the late records", || stored(&world, "--class sampled --late").len() > 3);
+    round(1, ERROR);
+    world.end_streams();
+    up.succeeds();
+    world
+}
+
+#[test]
+fn each_span_of_both_classes_is_sent_once_with_its_threshold_unless_its_trace_is_dropped() {
+    let forwarded = Receiver::start(|_, _| Answer::Accept);
+    let world = world_of_all_cases(&format!("--forward-to http://127.0.0.1:{}", forwarded.port));
+    let expected = all_stored(&world, 4..5);
+    assert_eq!(Vec::from_iter(stored(&world, "").values().map(Vec::len)), [6, 900, 60_000, 1]);
+    assert_same(&sorted(forwarded.taken()), &expected);
+    for span in received(&forwarded) {
+        assert_eq!(
+            span.trace_state,
+            if span.name == "wanted" { "shop=1" } else { "ot=th:8,shop=1" }
+        );
+    }
+
+    // Everything goes through the backlog, which counts only the spans that are to be sent.
+    let (down, back) =
+        (Receiver::start(|_, _| Answer::Unavailable), Receiver::start(|_, _| Answer::Accept));
+    let message = otlp::export(&world, &down, "grpc", "--timeout 1s").fails();
+    let count: usize = expected.values().map(Vec::len).sum();
+    assert!(message.contains(&format!("{count} spans were not accepted")), "{message}");
+    otlp::export(&world, &back, "grpc", "--request-size 20kB").succeeds();
+    assert_same(&sorted(back.taken()), &expected);
+
+    let kafka = kafka::kafka_with(&["traces"], &[]);
+    kafka::export(&world, &kafka.bootstrap(), "traces", "--shares 2").succeeds();
+    let records = topic::read_committed(&kafka.bootstrap(), "traces");
+    assert_same(&sorted(span_ids(records.iter().map(|it| from_protobuf(&it.value)))), &expected);
+    let first = records.iter().filter(|it| it.key == format!("{:032x}", 1));
+    let headers =
+        Vec::from_iter(first.map(|it| Vec::from_iter(it.headers.keys().cloned()).join(" ")));
+    assert_eq!(headers, ["etg-sampled", "etg-late etg-sampled", "etg-continued"]);
+}
+
+#[test]
+fn drop_keeps_an_error_trace_from_the_backend_with_a_reach_in_lines_too() {
+    let (world, receiver) = (world_with_policies(), Receiver::start(|_, _| Answer::Accept));
+    send(
+        &world,
+        &[
+            spans(1..3, [1], "ping", OK),
+            spans(2..9, [2], "lucky", ERROR),
+            spans(9..10, [1], "wanted", OK),
+        ],
+    );
+    world.up("--input otlp-json --collectors 1 --reach 5 --policies policies.yaml").succeeds();
+    otlp::export(&world, &receiver, "http", "").succeeds();
+    assert_same(&receiver.taken(), &all_stored(&world, 2..3));
+    let states = Vec::from_iter(received(&receiver).into_iter().map(|it| it.trace_state));
+    assert_eq!(states, ["shop=1"; 7]);
+}
+
+#[test]
+fn the_limit_lets_a_rare_failure_through_and_no_trace_is_exported_in_part() {
+    let (world, receiver) = (world_with_policies(), Receiver::start(|_, _| Answer::Accept));
+    let mut up = world.up_live(&format!("{IN_TIME} --policies policies.yaml --export-limit 200"));
+    let flood = |traces: Range<u64>| {
+        Vec::from_iter(
+            traces.flat_map(|it| spans(it..it + 1, [1, 2], &format!("GET /cart/{it}"), ERROR)),
+        )
+    };
+    let rare = spans(3_000..3_002, [1, 2], "refund", ERROR);
+    send(&world, &[flood(1_000..3_000), rare, spans(4_000..4_100, [1, 2], "wanted", OK)]);
+    up.runs_until("the traces", || stored(&world, "--class all").len() == 2_102);
+    let counts =
+        world.await_status("the counts", |it| it["counts"]["traces"] == 2_002)["counts"].clone();
+    let text = String::from_utf8(world.etg("status --store store").succeeds().stdout()).unwrap();
+    assert!(text.contains("error traces over --export-limit"), "{text}");
+
+    // Late spans follow their traces, whatever the limit is by then. A sampled trace that was left out goes whole when it fails.
+    world.etg("reconfigure --store store --export-limit 0").succeeds();
+    send(&world, &[spans(1_000..3_002, [3], "late", OK), spans(4_000..4_001, [3], "late", ERROR)]);
+    world.end_streams();
+    up.succeeds();
+    otlp::export(&world, &receiver, "grpc", "").succeeds();
+    let taken = receiver.taken();
+    assert!(taken.values().all(|spans| spans.len() == 3));
+    assert!([3_000, 3_001, 4_000].iter().all(|id| taken.contains_key(&format!("{id:032x}"))));
+    assert!((100..=200).contains(&taken.len()), "{}", taken.len());
+    assert_eq!(
+        [&counts["traces_over_limit"], &counts["sampled_over_limit"]],
+        [2_003 - taken.len(), 100]
+    );
+    assert!(
+        received(&receiver)
+            .iter()
+            .any(|it| it.name == "late" && it.trace_state.starts_with("ot=th:"))
+    );
+    assert!(World::new(1).up("--export-limit 5").fails().contains("give --reach-time"));
+}

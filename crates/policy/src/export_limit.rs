@@ -1,0 +1,243 @@
+//! The limit on exported spans, without a clock.
+//!
+//! A shard has a *credit* of spans, which the time of its windows refills and exported traces use up. Each kind of failure
+//! has a *demand*: its spans in about the last [`Demand::HORIZON`]. The credit sets a *level*, and a kind whose demand
+//! is above that is thinned out to it, by a hash of the trace IDs. So the credit settles where the kinds together take just
+//! what is refilled: the rare ones all that they have, and the others equal parts of the rest.
+//!
+//! Say the limit is 1,000 spans a second, and three kinds have 50,000, 5,000 and 100. The credit falls until the level is
+//! 450 a second. Then 0.9% of the first kind are exported, 9% of the second, and all of the third.
+//!
+//! Sampled traces get only what the errors' demand leaves of the limit, and only from the upper half of the credit.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_64_with_seed};
+
+use crate::{Demand, Threshold};
+
+/// However low a shard's part of the limit is, its credit can reach a few usual traces.
+const CREDIT_MIN: f64 = 200.0;
+/// Kinds of failure are hashed to so many values.
+const KINDS: u64 = 4_096;
+/// Makes the limit's choice independent of every policy's.
+const SEED: u64 = 0x65_7870_6f72_74;
+/// A probability keeps so many bits after its first, so that many traces have the same, short threshold.
+const PROBABILITY_BITS: u32 = 3;
+
+/// What alike failures share: the service and the name of the span in which they began.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct FailureKind(u16);
+
+impl FailureKind {
+    /// Words with a digit are left out of the `span_name`, so that IDs in a URL do not make one failure look like many.
+    pub fn new(service: &[u8], span_name: &[u8]) -> Self {
+        let mut hasher = Xxh3Default::new();
+        let words = span_name.split(|byte| b" /?&=:.".contains(byte));
+        hasher.update(service);
+        words.filter(|it| !it.iter().any(u8::is_ascii_digit)).for_each(|it| hasher.update(it));
+        Self((hasher.digest() % KINDS) as u16)
+    }
+}
+
+/// One shard's part of the limit. All amounts are in spans.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ExportLimit {
+    per_second: f64,
+    /// How far the credit is below its maximum.
+    spent: f64,
+    /// No trace takes more than half of the credit at once. The rest is owed, and paid with half of each refill, so
+    /// that small traces still pass after a giant.
+    debt: f64,
+    demand_by_kind: BTreeMap<FailureKind, f32>,
+    error_demand: f64,
+    sampled_demand: f64,
+}
+
+impl ExportLimit {
+    /// Lets so many milliseconds pass, under a limit of so many spans `per_second`.
+    pub fn advance(&mut self, millis: u64, per_second: f64) {
+        self.per_second = per_second;
+        let refill = per_second * millis as f64 / 1_000.0;
+        let for_credit = self.spent.min(refill - self.debt.min(refill / 2.0));
+        self.spent = (self.spent - for_credit).min(self.credit_max());
+        self.debt = (self.debt - (refill - for_credit)).max(0.0);
+
+        let (kept, all) = Demand::left_after(millis);
+        let left = kept as f64 / all as f64;
+        self.error_demand *= left;
+        self.sampled_demand *= left;
+        self.demand_by_kind.retain(|_, demand| {
+            *demand *= left as f32;
+            *demand >= 0.5
+        });
+    }
+
+    /// Decides on the trace `id`, which is sampled if it has no `failure`. Returns the threshold by which it was chosen,
+    /// or `None` if it is left out.
+    pub fn admit(
+        &mut self,
+        id: [u8; 16],
+        failure: Option<FailureKind>,
+        spans: u64,
+    ) -> Option<Threshold> {
+        let (max, size) = (self.credit_max(), spans as f64);
+        let fill = 2.0 * self.credit() / max;
+        let (level, demand) = match failure {
+            Some(kind) => {
+                let demand = self.demand_by_kind.entry(kind).or_default();
+                self.error_demand += size;
+                (max * fill * fill * fill, std::mem::replace(demand, *demand + size as f32).into())
+            }
+            None => {
+                let demand = &mut self.sampled_demand;
+                let room = (max - self.error_demand).max(0.0);
+                (room * 2.0 * (fill - 1.0), std::mem::replace(demand, *demand + size))
+            }
+        };
+        let probability = if level > demand { 1.0 } else { shortened(level / demand.max(1.0)) };
+        let draw = xxh3_64_with_seed(&id, SEED) as u32;
+        let is_chosen = f64::from(draw) < probability * (1u64 << 32) as f64;
+        let is_affordable = size <= self.credit() / 2.0 || self.debt < max;
+        (is_chosen && is_affordable).then(|| {
+            self.spend(spans);
+            Threshold::of(probability)
+        })
+    }
+
+    /// Charges spans that are exported in any case, because they belong to a trace that was.
+    pub fn spend(&mut self, spans: u64) {
+        let paid = (spans as f64).min(self.credit() / 2.0);
+        self.spent += paid;
+        self.debt += spans as f64 - paid;
+    }
+
+    fn credit_max(&self) -> f64 {
+        CREDIT_MIN.max(self.per_second * Demand::HORIZON.as_secs_f64())
+    }
+
+    fn credit(&self) -> f64 {
+        self.credit_max() - self.spent
+    }
+}
+
+fn shortened(probability: f64) -> f64 {
+    let dropped_bits = f64::MANTISSA_DIGITS - 1 - PROBABILITY_BITS;
+    f64::from_bits(probability.to_bits() >> dropped_bits << dropped_bits)
+}
+
+#[cfg(test)]
+mod tests {
+    use xxhash_rust::xxh3::xxh3_128;
+
+    use super::*;
+
+    const SECONDS: u64 = 120;
+    const WINDOW_MILLIS: u64 = 400;
+
+    /// What was exported of one source of traces, in spans a second.
+    #[derive(Clone, Copy, Debug, Default)]
+    struct Outcome {
+        offered: f64,
+        sent: f64,
+        /// What a backend makes of the thresholds.
+        estimated: f64,
+    }
+
+    /// Each source has its kind, and so many spans a second in traces of 5 to 35. Also returns the most spans of one window.
+    fn run(per_second: f64, sources: &[(Option<u16>, u64)]) -> (Vec<Outcome>, u64) {
+        let (mut limit, mut outcomes) =
+            (ExportLimit::default(), vec![Outcome::default(); sources.len()]);
+        let mut peak = 0;
+        for window in 0..SECONDS * 1_000 / WINDOW_MILLIS {
+            limit.advance(WINDOW_MILLIS, per_second);
+            let mut traces = Vec::new();
+            for (source, &(_, rate)) in sources.iter().enumerate() {
+                let [start, end] =
+                    [window, window + 1].map(|it| it * WINDOW_MILLIS * rate / 20_000);
+                let id = |number| xxh3_128(format!("{source} {number}").as_bytes());
+                traces.extend((start..end).map(|number| (id(number), source)));
+            }
+            traces.sort_unstable();
+            let mut sent = 0;
+            for (id, source) in traces {
+                let (spans, outcome) = (5 + id as u64 % 31, &mut outcomes[source]);
+                let rate = spans as f64 / SECONDS as f64;
+                outcome.offered += rate;
+                let kind = sources[source].0.map(FailureKind);
+                if let Some(threshold) = limit.admit(id.to_be_bytes(), kind, spans) {
+                    sent += spans;
+                    outcome.sent += rate;
+                    outcome.estimated += rate / threshold.probability();
+                }
+            }
+            peak = peak.max(sent);
+        }
+        println!("{per_second}: peak {peak}, {:.0?}", &outcomes[..outcomes.len().min(4)]);
+        (outcomes, peak)
+    }
+
+    #[track_caller]
+    fn assert_near(value: f64, expected: f64, tolerance: f64) {
+        assert!((value / expected - 1.0).abs() <= tolerance, "{value} is not near {expected}");
+    }
+
+    #[test]
+    fn floods_get_equal_parts_of_what_a_rare_kind_leaves_and_sampled_traces_get_nothing() {
+        let sources = [(Some(0), 500_000), (Some(1), 50_000), (Some(2), 100), (None, 20_000)];
+        let (outcomes, peak) = run(10_000.0, &sources);
+        assert!(peak <= 20_000, "{peak}");
+        assert_near(outcomes.iter().map(|it| it.sent).sum(), 10_000.0, 0.02);
+        for flood in &outcomes[..2] {
+            assert_near(flood.sent, 4_950.0, 0.1);
+            assert_near(flood.estimated, flood.offered, 0.05);
+        }
+        assert_eq!(outcomes[2].sent, outcomes[2].offered);
+        assert!(outcomes[3].sent < 10.0);
+    }
+
+    #[test]
+    fn sampled_traces_fill_what_errors_leave() {
+        let (outcomes, _) = run(10_000.0, &[(Some(0), 8_000), (None, 300_000)]);
+        assert_eq!(outcomes[0].sent, outcomes[0].offered);
+        assert_near(outcomes[1].sent, 2_000.0, 0.1);
+        assert_near(outcomes[1].estimated, outcomes[1].offered, 0.05);
+    }
+
+    #[test]
+    fn nothing_is_left_out_well_below_the_limit() {
+        let (outcomes, _) = run(1_000.0, &[(Some(0), 300), (Some(1), 10), (None, 300)]);
+        assert!(outcomes.iter().all(|it| it.sent == it.offered && it.estimated == it.offered));
+    }
+
+    #[test]
+    fn a_rare_kind_passes_among_a_hundred_floods_and_under_a_limit_of_one_trace_a_second() {
+        let floods = |count| (1..=count).map(|kind| (Some(kind), 2_000));
+        for (per_second, count) in [(10_000.0, 100), (20.0, 1)] {
+            let sources = Vec::from_iter([(Some(0), 2)].into_iter().chain(floods(count)));
+            let (outcomes, _) = run(per_second, &sources);
+            assert_eq!(outcomes[0].sent, outcomes[0].offered);
+            assert_near(outcomes.iter().map(|it| it.sent).sum(), per_second, 0.1);
+        }
+    }
+
+    #[test]
+    fn a_giant_is_paid_for_and_does_not_keep_small_traces_out() {
+        let mut limit = ExportLimit::default();
+        limit.advance(0, 1_000.0);
+        let mut admits = |millis, kind, spans| {
+            limit.advance(millis, 1_000.0);
+            limit.admit([7; 16], Some(FailureKind(kind)), spans).is_some()
+        };
+        assert!(admits(0, 0, 100_000) && admits(0, 1, 20));
+        assert!(!admits(90_000, 2, 100_000) && admits(10_000, 3, 100_000));
+    }
+
+    #[test]
+    fn ids_in_a_name_make_no_further_kind() {
+        let kind = |name: &str| FailureKind::new(b"shop", name.as_bytes());
+        assert_eq!(kind("GET /orders/17/items"), kind("GET /orders/9f3c-11ab/items"));
+        assert_ne!(kind("GET /orders/17/items"), kind("GET /orders/17/bill"));
+    }
+}
