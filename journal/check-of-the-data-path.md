@@ -31,7 +31,7 @@ No output trace was lost, healthy, doubled, changed or unsorted, and none lacked
 
 | Case | What showed | Since |
 |---|---|---|
-| `exporters-shared` | Other records between a trace's fragments in Kafka | Open: [871](bugs/871-shares-interleave-pieces.md) |
+| `exporters-shared` | Other records between a trace's fragments in Kafka | Fixed since: [871](bugs/871-shares-interleave-pieces.md) |
 | `upgrade-*` from 8895fbfb, node by node | All old nodes exit, or halt and advise giving data up. Assemblers of c4ec0c4 halt too | Open: [870](bugs/870-upgrade-from-11-stops-all-nodes.md) |
 | `shards-follow-load`, `overlapping-writes` | Waits of up to 13.6 s | Open: [872](bugs/872-waits-on-a-long-tail.md) |
 | `declared-failover-pause` | A receiver that woke with a write in flight made traces wait 26 s, and 52 s at f06f837b | Changed by 76cbce4b, and held at c5662ae2 with another seed. [702](bugs/702-wake-on-a-slow-bucket.md) is left |

@@ -250,6 +250,7 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md).
 | 870 | [An upgrade from version 11 stops all old nodes at once](870-upgrade-from-11-stops-all-nodes.md) | open |
 | 1040 | [Settings that came with an upgrade were never applied](1040-older-leader-drops-new-settings.md) | open |
 | 871 | [With `--shares`, other records lie between the pieces of a trace in Kafka](871-shares-interleave-pieces.md) | open |
+| 871 | [With `--shares`, other records lie between the pieces of a trace in Kafka](871-shares-interleave-pieces.md) | fixed |
 | 872 | [On a bucket with a long tail, a surge or a slow request passes the 10 s](872-waits-on-a-long-tail.md) | open |
 | 780 | [Seeds that fail with policies](780-seeds-that-fail-with-policies.md) | open |
 | 920 | [Acknowledgements that are never slow enough to be a fault throttle a Collector, and its spans come late](920-slow-acknowledgements-throttle-a-collector.md) | fixed |

@@ -84,6 +84,7 @@ pub async fn run(
                     store: store.clone(),
                     manifest: manifest.clone(),
                     share,
+                    partitions: None,
                     budget: budget.clone(),
                 };
                 let job = Job { source, health: health.begin(share), is_given_up: Arc::default() };

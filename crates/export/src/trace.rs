@@ -158,3 +158,8 @@ pub fn halve(range: &Range<usize>) -> Option<[Range<usize>; 2]> {
     let middle = usize::midpoint(range.start, range.end);
     (range.len() > 1).then_some([range.start..middle, middle..range.end])
 }
+
+/// The one of so many `partitions` that Kafka's Java client chooses for a trace's `id`.
+pub fn kafka_partition(id: &str, partitions: u32) -> u32 {
+    (murmur2::murmur2(id.as_bytes(), murmur2::KAFKA_SEED) & 0x7fff_ffff) % partitions
+}

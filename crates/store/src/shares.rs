@@ -52,6 +52,11 @@ impl Share {
         self.lineage().any(|it| it.number() == number && is_first(it))
     }
 
+    /// Whether it has this `place`, if the shares divide so many `places` instead of the keys.
+    pub fn has_place(self, place: u32, places: u32) -> bool {
+        place * self.count / places == self.index
+    }
+
     /// Whether a part may have traces of this share.
     pub(crate) fn has_part(self, plan: &Plan, shard: Shard) -> bool {
         if plan.table.is_some() {

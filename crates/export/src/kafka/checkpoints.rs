@@ -40,9 +40,18 @@ pub fn identity(store_id: u64, share: Share) -> String {
 #[serde(untagged)]
 pub enum Committed {
     /// Everything before this was sent.
-    At(Position),
+    At(Progress),
     /// The share was halved here, and sends nothing more. Only its halves go on.
-    Divided { divided_at: Position },
+    Divided { divided_at: Progress },
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Progress {
+    #[serde(flatten)]
+    pub position: Position,
+    /// How many [partitions](super::partitions) the shares divide, once the export is divided.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub partitions: Option<u32>,
 }
 
 pub struct Checkpoints {
@@ -67,13 +76,17 @@ impl Checkpoints {
 
     /// Checks that `traces_topic` exists, creates the checkpoint topic if necessary, and checks
     /// that it is compacted. With time-based retention, Kafka would eventually delete the
-    /// checkpoint.
-    pub async fn prepare(&self, traces_topic: &str) -> Result<(), Failure> {
+    /// checkpoint. Returns how many partitions `traces_topic` has.
+    pub async fn prepare(&self, traces_topic: &str) -> Result<u32, Failure> {
         let admin: AdminClient<DefaultClientContext> = self.client.create()?;
         let metadata = admin.inner().fetch_metadata(Some(traces_topic), self.timeout)?;
         if let Some(code) = metadata.topics().iter().find_map(|topic| topic.error()) {
             let code = RDKafkaErrorCode::from(code);
             return Err(Failure::NotReady(format!("cannot write to {traces_topic}: {code}")));
+        }
+        let partitions = metadata.topics().iter().flat_map(|it| it.partitions()).count();
+        if partitions == 0 {
+            return Err(Failure::NotReady(format!("{traces_topic} has no partitions yet")));
         }
         let options = AdminOptions::new().request_timeout(Some(self.timeout));
         let new = NewTopic::new(&self.topic, 1, TopicReplication::Fixed(-1))
@@ -86,7 +99,7 @@ impl Checkpoints {
         let policy =
             described.iter().flatten().find_map(|topic| topic.get("cleanup.policy")?.value.clone());
         match policy.as_deref() {
-            Some("compact") => Ok(()),
+            Some("compact") => Ok(partitions as u32),
             Some(policy) => Err(Failure::Fatal(ExportError::Refused(format!(
                 "{} has cleanup.policy={policy} and would lose the checkpoint; set it to compact",
                 self.topic

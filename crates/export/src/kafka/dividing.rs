@@ -7,11 +7,10 @@
 use etg_store::Share;
 use tokio::sync::Mutex;
 
-use super::checkpoints::{Checkpoints, Committed, identity};
+use super::checkpoints::{Checkpoints, Committed, Progress, identity};
 use super::failure::Failure;
 use super::session::Session;
 use super::settings::Settings;
-use crate::position::Position;
 
 /// Two halves would fence each other's sessions of their parent, so those in one process take turns.
 static TURN: Mutex<()> = Mutex::const_new(());
@@ -20,8 +19,8 @@ static TURN: Mutex<()> = Mutex::const_new(());
 pub async fn beginning(
     (settings, store_id): (&Settings, u64),
     (share, session): (Share, &Session),
-    first: Position,
-) -> Result<Position, Failure> {
+    first: Progress,
+) -> Result<Progress, Failure> {
     let (_turn, mut position) = (TURN.lock().await, first);
     for ancestor in Vec::from_iter(share.lineage().skip(1)).into_iter().rev() {
         let identity = identity(store_id, ancestor);
@@ -35,7 +34,7 @@ pub async fn beginning(
         if let Some(Committed::At(end) | Committed::Divided { divided_at: end }) =
             checkpoints.recover(&session)?
         {
-            position = end;
+            position = Progress { partitions: end.partitions.or(position.partitions), ..end };
         }
         session.open()?;
         checkpoints.send(&session, &Committed::Divided { divided_at: position })?;

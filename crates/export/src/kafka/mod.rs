@@ -14,6 +14,7 @@
 mod checkpoints;
 mod dividing;
 mod failure;
+mod partitions;
 mod pin;
 mod records;
 mod session;
@@ -28,8 +29,9 @@ use rdkafka::types::RDKafkaConfRes;
 use tokio::time::timeout_at;
 use tracing::{info, warn};
 
-use self::checkpoints::{Checkpoints, Committed};
+use self::checkpoints::{Checkpoints, Committed, Progress};
 use self::failure::Failure;
+use self::partitions::Partitions;
 use self::pin::Pin;
 use self::records::{Encoding, Piece, RecordWriter};
 use self::session::Session;
@@ -152,11 +154,15 @@ fn is_too_large(error: &KafkaError) -> bool {
 
 impl Exporter<'_> {
     async fn run_session(&mut self) -> Result<Ended, Failure> {
-        self.checkpoints.prepare(&self.settings.topic).await?;
+        let partitions_now = self.checkpoints.prepare(&self.settings.topic).await?;
         let session = Session::begin(&self.settings, &self.identity)?;
         self.standby_backoff =
             (2 * self.standby_backoff).min(STANDBY_BACKOFF_MAX.max(self.settings.takeover));
-        let Some(position) = self.recover(&session).await? else { return Ok(Ended::Divided) };
+        let Some(Progress { position, partitions }) =
+            self.recover(&session, partitions_now).await?
+        else {
+            return Ok(Ended::Divided);
+        };
         self.pin.move_to(position, false).await;
         let Settings { ref topic, format, record_bytes_max, takeover, .. } = self.settings;
         info!("exporting to {topic}, from {}", position.checkpoint);
@@ -167,9 +173,11 @@ impl Exporter<'_> {
         };
         let (Job { source, health, .. }, encoding) =
             (self.job, Encoding::new(format, record_bytes_max));
+        let used = partitions.map(|it| Partitions::new(topic, partitions_now, it)).transpose()?;
+        let source = Source { partitions, ..source.clone() };
         let mut batches =
-            Batches::start(source, (position, sizes), health, move |it| encoding.pieces(it));
-        let mut writer = RecordWriter::new(&session, topic, encoding);
+            Batches::start(&source, (position, sizes), health, move |it| encoding.pieces(it));
+        let mut writer = RecordWriter::new(&session, topic, encoding, used);
         let mut last_commit = Instant::now();
         while !self.job.is_given_up() {
             // This blocks while the store is unavailable. Heartbeats then stop, so that a standby
@@ -183,7 +191,7 @@ impl Exporter<'_> {
             session.open()?;
             let Batch { position, caught_up_at, is_last, .. } =
                 fill_transaction(&mut writer, first, &mut batches).await?;
-            self.checkpoints.send(&session, &Committed::At(position))?;
+            self.checkpoints.send(&session, &Committed::At(Progress { position, partitions }))?;
             session.commit()?;
             health.set_trouble(None);
             caught_up_at.inspect(|&time| health.set_caught_up(time));
@@ -200,24 +208,30 @@ impl Exporter<'_> {
 
     /// Where the share goes on, unless it was divided. If that place is not in the store's history, starting again
     /// would repeat traces, so that is left to the operator.
-    async fn recover(&self, session: &Session) -> Result<Option<Position>, Failure> {
+    async fn recover(
+        &self,
+        session: &Session,
+        partitions_now: u32,
+    ) -> Result<Option<Progress>, Failure> {
         let Source { store, manifest, share, .. } = &self.job.source;
-        let position = match self.checkpoints.recover(session)? {
-            Some(Committed::At(position)) => position,
+        let progress = match self.checkpoints.recover(session)? {
+            Some(Committed::At(progress)) => progress,
             Some(Committed::Divided { .. }) => return Ok(None),
             None => {
-                let first = self.pin.first_position(store, manifest).await?;
+                let position = self.pin.first_position(store, manifest).await?;
+                let first =
+                    Progress { position, partitions: share.parent().map(|_| partitions_now) };
                 dividing::beginning((&self.settings, manifest.id), (*share, session), first).await?
             }
         };
-        match position.checked(&self.job.source).await {
+        match progress.position.checked(&self.job.source).await {
             Err(error @ StoreError::Diverged(_)) => Err(ExportError::Refused(format!(
                 "{error}; to send all that it has now, of which {} may have some already, give \
                  another --checkpoints-topic",
                 self.settings.topic
             ))
             .into()),
-            checked => Ok(Some(checked?)),
+            checked => Ok(Some(Progress { position: checked?, ..progress })),
         }
     }
 

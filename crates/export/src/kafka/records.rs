@@ -11,6 +11,7 @@ use rdkafka::error::KafkaResult;
 use rdkafka::message::{Header, OwnedHeaders};
 use rdkafka::producer::BaseRecord;
 
+use super::partitions::Partitions;
 use super::session::Session;
 use crate::reading::Batch;
 use crate::trace::{ExportedTrace, halve};
@@ -70,13 +71,20 @@ pub struct RecordWriter<'a> {
     session: &'a Session,
     topic: &'a str,
     encoding: Encoding,
+    /// Without these, the client chooses the partition.
+    partitions: Option<Partitions>,
     /// How many pieces of the current trace were sent.
     pieces_sent: u64,
 }
 
 impl<'a> RecordWriter<'a> {
-    pub fn new(session: &'a Session, topic: &'a str, encoding: Encoding) -> Self {
-        Self { session, topic, encoding, pieces_sent: 0 }
+    pub fn new(
+        session: &'a Session,
+        topic: &'a str,
+        encoding: Encoding,
+        partitions: Option<Partitions>,
+    ) -> Self {
+        Self { session, topic, encoding, partitions, pieces_sent: 0 }
     }
 
     pub fn send(&mut self, batch: &Batch, piece: &Piece) -> KafkaResult<()> {
@@ -104,7 +112,9 @@ impl<'a> RecordWriter<'a> {
                 headers.iter().flatten().fold(OwnedHeaders::new(), |all, (key, value)| {
                     all.insert(Header { key, value: Some(value) })
                 });
-            let record = BaseRecord::to(self.topic).key(trace.id.as_str());
+            let partition = self.partitions.map(|it| it.of_trace(&trace.id));
+            let record =
+                BaseRecord { partition, ..BaseRecord::to(self.topic).key(trace.id.as_str()) };
             self.session.send(record.payload(value).headers(headers))?;
         }
         Ok(())

@@ -173,7 +173,7 @@ impl Cutter<'_> {
 
     /// The trace that begins with `span`.
     fn identify(&self, span: &[u8], is_item: bool) -> Result<Trace, StoreError> {
-        let (Source { manifest, share, .. }, mut item) = (self.source, Vec::new());
+        let (manifest, mut item) = (&self.source.manifest, Vec::new());
         if !is_item {
             write_item(manifest.input, [&[]; 3], span, |it| item.extend_from_slice(it));
         }
@@ -182,7 +182,7 @@ impl Cutter<'_> {
         let notes = self.page.notes(id);
         let (export, exported_in) = notes.map(|it| (it.export, it.exported_in)).unwrap_or_default();
         let threshold = match export {
-            Export::Sent(threshold) if share.has_trace(self.page.plan(), id, manifest.secret()) => {
+            Export::Sent(threshold) if self.source.has_trace(self.page.plan(), id) => {
                 Some(Threshold(threshold))
             }
             _ => None,

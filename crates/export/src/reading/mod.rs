@@ -16,12 +16,15 @@ mod reader;
 
 use std::sync::Arc;
 
+use etg_core::Plan;
+use etg_span::TraceId;
 use etg_store::{Manifest, Share, Store};
 use tokio::sync::Semaphore;
 
 pub use self::batches::{Batches, Ready};
 pub use self::follower::{Batch, read_again};
 pub use self::reader::Reader;
+use crate::trace::kafka_partition;
 
 /// The usual [`Sizes::batch_bytes`].
 pub const BATCH_BYTES: usize = 2 << 20;
@@ -50,7 +53,24 @@ pub struct Source {
     pub store: Store,
     pub manifest: Arc<Manifest>,
     pub share: Share,
+    /// Set if the shares divide so many partitions of a topic, and not the store's keys.
+    pub partitions: Option<u32>,
     pub budget: Budget,
+}
+
+impl Source {
+    /// The share of the store's keys whose parts must be read.
+    fn keys(&self) -> Share {
+        if self.partitions.is_some() { Share::WHOLE } else { self.share }
+    }
+
+    /// Whether a trace belongs to it, in one of those parts.
+    fn has_trace(&self, plan: &Plan, id: TraceId) -> bool {
+        match self.partitions {
+            Some(count) => self.share.has_place(kafka_partition(&id.to_string(), count), count),
+            None => self.share.has_trace(plan, id, self.manifest.secret()),
+        }
+    }
 }
 
 /// How traces are portioned. Both sizes count each span with its resource and scope.

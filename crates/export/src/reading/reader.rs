@@ -54,7 +54,7 @@ impl Reader {
         piece_bytes: usize,
     ) -> Self {
         let output =
-            output.with_history(history).with_sections(Sections::Output).with_share(source.share);
+            output.with_history(history).with_sections(Sections::Output).with_share(source.keys());
         let (part, waiting, pages, stop, page_start, unfinished, ready) = Default::default();
         let source = source.clone();
         Self {

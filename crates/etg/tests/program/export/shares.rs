@@ -163,3 +163,19 @@ fn no_batch_is_sent_ahead_while_the_backend_has_asked_for_a_pause() {
     assert!(calls[2].at - calls[1].at >= receiver::THROTTLE);
     assert_same(&receiver.taken(), &stored_span_ids(&world));
 }
+
+#[test]
+fn the_records_of_a_trace_are_consecutive_in_the_partition_of_an_undivided_export() {
+    let (world, kafka) = (World::new(1), kafka::kafka_with(&["whole", "shared"], &[]));
+    (0x1000..0x1100).for_each(|id| append_trace(&world, &format!("{id:x}"), 3, 40_000));
+    world.up(IN_TIME).succeeds();
+    let keys = [("whole", 1), ("shared", 8)].map(|(topic, shares)| {
+        let flags = format!("--format lines --record-size 2kB --shares {shares}");
+        kafka::export(&world, &kafka.bootstrap(), topic, &flags).succeeds();
+        kafka::assert_lines_once(&world, &kafka, topic);
+        Vec::from_iter(
+            topic::read_committed(&kafka.bootstrap(), topic).into_iter().map(|it| it.key),
+        )
+    });
+    assert!(keys[0] == keys[1]);
+}

@@ -1,0 +1,37 @@
+//! Gives each partition of the topic to one share.
+//!
+//! Each share is a producer of its own. If two wrote to one partition, the records of one would lie between the pieces of the
+//! other's large trace. So the shares divide the partitions that the topic had when the export was first divided. That number
+//! never changes, as shares are at different checkpoints, and a trace that changed its share would be sent twice or never.
+//!
+//! The topic may grow all the same. With a multiple of that number, each partition still has the traces of one share.
+
+use tracing::warn;
+
+use crate::ExportError;
+use crate::trace::kafka_partition;
+
+/// How many partitions a share writes to.
+#[derive(Clone, Copy)]
+pub struct Partitions(u32);
+
+impl Partitions {
+    /// For a `topic` that has so many partitions `now`, of an export that was divided when it had `divided`.
+    pub fn new(topic: &str, now: u32, divided: u32) -> Result<Self, ExportError> {
+        let used = now - now % divided;
+        if used == 0 {
+            return Err(ExportError::Refused(format!(
+                "{topic} has {now} partitions, but this export's shares were made for {divided}; add partitions"
+            )));
+        } else if used < now {
+            warn!(
+                "only {used} of the {now} partitions of {topic} are used, as this export's shares need a multiple of {divided}"
+            );
+        }
+        Ok(Self(used))
+    }
+
+    pub fn of_trace(self, id: &str) -> i32 {
+        kafka_partition(id, self.0) as i32
+    }
+}
