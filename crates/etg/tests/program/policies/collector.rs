@@ -1,23 +1,30 @@
-//! The stock Collector and `etg policies`, on the same files and the same capture.
+//! The stock Collector and `etg`, on the same files and the same capture: what `etg policies` predicts, what reaches a backend,
+//! and the span metrics.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 
 use etg_harness::{free_port, start_otelcol_with};
 use etg_otlp::ExportTraceServiceRequest;
 use etg_otlp::proto::common::v1::{AnyValue, KeyValue, any_value};
+use etg_otlp::proto::metrics::v1::{MetricsData, metric, number_data_point};
 use etg_otlp::proto::trace::v1::Span;
+use etg_reference::{Samples, parse_samples};
 use etg_span::Format::OtlpProto;
 use prost::Message;
 use serde_json::{Value, json};
 
 use crate::capture::Capture;
+use crate::export::receiver::{Answer, Receiver};
 use crate::harness::World;
 
 const FILES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/program/policies/files");
 
 /// The threshold of each trace that is kept, by its ID.
 type Kept = BTreeMap<String, String>;
+
+/// The spans at a backend, by their trace and in the order of their IDs.
+type Delivered = BTreeMap<String, Vec<Span>>;
 
 fn policy(kind: &str, settings: Value) -> Value {
     json!({"name": kind, "type": kind, kind: settings})
@@ -127,6 +134,13 @@ fn run_collector(world: &World, files: &BTreeMap<String, String>, request: &[u8]
         config["service"]["pipelines"][format!("traces/{name}")] =
             json!({"receivers": ["otlp"], "processors": [processor], "exporters": [exporter]});
     }
+    config["connectors"]["spanmetrics"] = json!({"metrics_flush_interval": "500ms", "resource_metrics_key_attributes": ["service.name"]});
+    config["exporters"]["file/metrics"] =
+        json!({"path": world.path("metrics.out"), "format": "proto"});
+    config["service"]["pipelines"]["traces"] =
+        json!({"receivers": ["otlp"], "exporters": ["spanmetrics"]});
+    config["service"]["pipelines"]["metrics"] =
+        json!({"receivers": ["spanmetrics"], "exporters": ["file/metrics"]});
     let collector = start_otelcol_with(&config.to_string(), &world.path("otelcol"), |command| {
         command.arg("--feature-gates=processor.tailsamplingprocessor.usetracestate");
         command.args(files.values().flat_map(|file| ["--config", file]));
@@ -138,13 +152,111 @@ fn run_collector(world: &World, files: &BTreeMap<String, String>, request: &[u8]
         .content_type("application/x-protobuf")
         .send(request)
         .unwrap();
+    crate::harness::wait_for("span metrics", || counted_by_collector(world));
     collector.finish().unwrap();
 }
 
+fn sent_by_collector(world: &World, name: &str) -> Vec<ExportTraceServiceRequest> {
+    let records = fs::read(world.path(format!("{name}.out"))).unwrap();
+    OtlpProto.items(&records).map(|it| Message::decode(it).unwrap()).collect()
+}
+
+/// The connector's calls and buckets as Prometheus has them, once it has written any. They are of the one request.
+fn counted_by_collector(world: &World) -> Option<Samples> {
+    let (records, mut samples) = (fs::read(world.path("metrics.out")).ok()?, Samples::new());
+    let resources = MetricsData::decode(OtlpProto.items(&records).last()?).ok()?.resource_metrics;
+    let labels = |attributes: &[KeyValue]| {
+        let label = |key: &str| match &attributes.iter().find(|it| it.key == key).unwrap().value {
+            Some(AnyValue { value: Some(any_value::Value::StringValue(text)) }) => {
+                format!("{}={text:?}", key.replace('.', "_"))
+            }
+            other => panic!("{other:?}"),
+        };
+        ["service.name", "span.name", "span.kind", "status.code"].map(label).join(",")
+    };
+    for metric in resources.into_iter().flat_map(|it| it.scope_metrics).flat_map(|it| it.metrics) {
+        match metric.data? {
+            metric::Data::Sum(sum) => {
+                for point in sum.data_points {
+                    let number_data_point::Value::AsInt(calls) = point.value? else {
+                        panic!("{point:?}")
+                    };
+                    samples.insert(
+                        format!("traces_span_metrics_calls_total{{{}}}", labels(&point.attributes)),
+                        calls as f64,
+                    );
+                }
+            }
+            metric::Data::Histogram(histogram) => {
+                for point in histogram.data_points {
+                    let (labels, mut below) = (labels(&point.attributes), 0);
+                    let bounds =
+                        point.explicit_bounds.iter().map(f64::to_string).chain(["+Inf".into()]);
+                    for (bound, count) in bounds.zip(point.bucket_counts) {
+                        below += count;
+                        let name = "traces_span_metrics_duration_milliseconds_bucket";
+                        samples.insert(format!("{name}{{{labels},le={bound:?}}}"), below as f64);
+                    }
+                }
+            }
+            other => panic!("{other:?}"),
+        }
+    }
+    Some(samples).filter(|it| !it.is_empty())
+}
+
+fn record(request: &[u8]) -> Vec<u8> {
+    [&(request.len() as u32).to_be_bytes(), request].concat()
+}
+
+fn delivered(requests: impl IntoIterator<Item = ExportTraceServiceRequest>) -> Delivered {
+    let resources = requests.into_iter().flat_map(|it| it.resource_spans);
+    let mut traces = Delivered::new();
+    for span in resources.flat_map(|it| it.scope_spans).flat_map(|it| it.spans) {
+        traces.entry(const_hex::encode(&span.trace_id)).or_default().push(span);
+    }
+    traces.values_mut().for_each(|spans| spans.sort_by_cached_key(Message::encode_to_vec));
+    traces
+}
+
+fn error_traces(request: &[u8]) -> Delivered {
+    let mut traces = delivered([Message::decode(request).unwrap()]);
+    traces.retain(|_, spans| {
+        spans.iter().any(|it| it.status.as_ref().is_some_and(|it| it.code == 2))
+    });
+    traces
+}
+
+/// What the Collector has sent for a `file`, with the two differences that are meant: `etg` writes no threshold of 0,
+/// and keeps all `errors` for certain. Each file that drops some also has a policy that keeps the rest.
+fn as_etg_sends(mut traces: Delivered, errors: &Delivered, file: &str) -> Delivered {
+    for state in traces.values_mut().flatten().map(|it| &mut it.trace_state) {
+        *state = Vec::from_iter(state.split(',').filter(|&it| it != "ot=th:0")).join(",");
+    }
+    if !file.contains("type: drop") {
+        traces.extend(errors.clone());
+    }
+    traces
+}
+
+/// What a backend gets of `request` under the policies in `file`, and the calls and buckets of its span metrics.
+fn run_etg(file: &str, request: &[u8]) -> (Delivered, Samples) {
+    let (world, backend) = (World::new(1), Receiver::start(|_, _| Answer::Accept));
+    world.append(0, record(request));
+    let flags = "--input otlp-proto --collectors 1 --assemblers 1 --reach-time 1s --span-metrics";
+    world
+        .up(&format!("{flags} --policies {file} --forward-to http://127.0.0.1:{}", backend.port))
+        .succeeds();
+    let mut samples = parse_samples(
+        str::from_utf8(&world.etg("metrics --store store").succeeds().stdout()).unwrap(),
+    );
+    samples.retain(|name, _| name.contains("_total{") || name.contains("_bucket{"));
+    (delivered(backend.calls().into_iter().map(|it| it.request)), samples)
+}
+
 fn kept_by_collector(world: &World, name: &str) -> Kept {
-    let (records, mut kept) = (fs::read(world.path(format!("{name}.out"))).unwrap(), Kept::new());
-    for record in OtlpProto.items(&records) {
-        let request = ExportTraceServiceRequest::decode(record).unwrap();
+    let mut kept = Kept::new();
+    for request in sent_by_collector(world, name) {
         let span = &request.resource_spans[0].scope_spans[0].spans[0];
         let threshold =
             span.trace_state.split([',', ';', '=']).find_map(|it| it.strip_prefix("th:"));
@@ -167,11 +279,7 @@ fn kept_by_etg(world: &World, file: &str) -> Kept {
 #[test]
 fn both_keep_the_same_traces_with_the_same_thresholds() {
     let (world, request, mut files) = (World::new(0), traffic(), BTreeMap::new());
-    fs::write(
-        world.path("traffic"),
-        [&(request.len() as u32).to_be_bytes(), &request[..]].concat(),
-    )
-    .unwrap();
+    fs::write(world.path("traffic"), record(&request)).unwrap();
     let mut add = |name: String, text: String| {
         let file = world.path(format!("{name}.yaml")).display().to_string();
         fs::write(&file, text).unwrap();
@@ -198,7 +306,33 @@ fn both_keep_the_same_traces_with_the_same_thresholds() {
     }
     run_collector(&world, &files, &request);
 
-    let mut wrong = Vec::new();
+    let (errors, counts) = (error_traces(&request), counted_by_collector(&world).unwrap());
+    let cases = Vec::from_iter(files.iter().filter(|it| it.0 != "bounded0").map(|(name, file)| {
+        let theirs = delivered(sent_by_collector(&world, &name.replace("meant", "spelt")));
+        (file, as_etg_sends(theirs, &errors, &fs::read_to_string(file).unwrap()))
+    }));
+    let differences = |cases: &[(&String, Delivered)]| {
+        Vec::from_iter(cases.iter().filter_map(|(file, expected)| {
+            let (sent, counted) = run_etg(file, &request);
+            let other =
+                expected.keys().chain(sent.keys()).filter(|&id| sent.get(id) != expected.get(id));
+            let (traces, samples) = (
+                BTreeSet::from_iter(other),
+                counts.iter().filter(|it| counted.get(it.0) != Some(it.1)).count(),
+            );
+            (!traces.is_empty() || counted != counts).then(|| {
+                format!(
+                    "{file}: {samples} samples and {} traces differ, such as {:?}",
+                    traces.len(),
+                    traces.first()
+                )
+            })
+        }))
+    };
+    let mut wrong = std::thread::scope(|scope| {
+        let runs = Vec::from_iter(cases.chunks(9).map(|it| scope.spawn(|| differences(it))));
+        Vec::from_iter(runs.into_iter().flat_map(|it| it.join().unwrap()))
+    });
     for name in files.keys() {
         let (ours, theirs) =
             (kept_by_etg(&world, &format!("{name}.yaml")), kept_by_collector(&world, name));
