@@ -956,3 +956,5 @@ file=leader/src/counting/batch.rs
 plant copies-are-counted stored_twice_counts_once 'originals.len() < requests.len()' 'false'
 file=log/src/pipeline.rs plant 622-hung-write-fails has_hung_in_a_pause_does_not \
     'health.resumed_at() <= Some(began + PAUSE_MIN)' 'true'
+file=assembler/src/table/exporting.rs
+plant the-limit-on-exports-is-forgotten the_limit_on_exports_holds 'it.0 >= from' 'false'

@@ -1,0 +1,49 @@
+# Exporting sampled traces, and the limit on exports
+
+**Problem.** The sampled class was in the store, but exporters sent only error traces, so nobody could switch `tail_sampling` off. A backend that cannot take a burst also needs a limit, which must not drown a rare failure.
+
+## Who decides
+
+A trace can leave the store three times: as a sampled trace, as late records, and as an error trace that supersedes both. A backend should have all of its spans once, or none.
+
+| Option | Judgement, on paper |
+|---|---|
+| Each exporter has its own limit | It is what a user would expect of a flag. But a late record needs the verdict on a part that is minutes old, which may be deleted. A list of verdicts would go into every checkpoint, and the limit's state into each of the backlog's 10,000 places |
+| A limit for each part, without state | At 100 spans a second and 16 shards a part may have 2.5 spans, so most traces would be left out far below the limit |
+| **The assembler decides, and the part notes it** | Chosen. The table already has a record of each release. Plans count what is left out, so an exporter's losses stay exact. The price is one limit for all exporters of a store, and none with a reach in lines |
+
+The spans that a superseding trace repeats are found as copies of late spans are. Each page lists their numbers. A list in the trace's notes was the first idea, but notes are written before a large trace is sorted.
+An exporter that began after the sampled trace was deleted has not sent it, so its checkpoint says from which window on it has had them all.
+
+**A gap that this showed.** With a reach in lines, no policy had ever judged an error trace, so `drop` would have done nothing there.
+
+## The limit
+
+The assembler writes each trace as it decides on it, so the limit cannot see a whole window first.
+
+| Option | Judgement |
+|---|---|
+| The share `budget / demand`, as for `rate_limiting` | On paper, the start of a hundredfold burst sends 1 + ln 100 times the budget, which is 11 s of the limit at once |
+| A token bucket | It is a hard bound, but the flood takes every token, and traces with low IDs come first |
+| Dividing the budget among the kinds for each trace | A sort for each trace, and still no hard bound |
+| **A credit that sets one level for all kinds** | Chosen. The credit bounds the output, and its feedback finds the fair level |
+
+The crate's tests run 120 s in windows of 0.4 s, with a limit of 10,000 spans a second:
+
+| Offered, in spans a second | Exported | Estimated from `th` |
+|---|---|---|
+| 499,929 of one kind | 5,035 | 496,611 |
+| 49,964 of another | 4,943 | 49,648 |
+| 100 of a third | 100 | 100 |
+| 20,047 sampled | 4 | 4 |
+
+The largest window had 17,626 spans. Beside 8,002 of errors, which all passed, 300,220 sampled spans became 2,025, with an estimate of 287,903. While errors take the whole limit, no sampled trace passes, and nothing can stand for those.
+
+A kind is the service and the span name of the error that starts last. The page's groups are finer, but they need the decoded tree.
+
+## The threshold
+
+The Collector, with its alpha gate, draws by the randomness in `tracestate` and keeps the higher of two thresholds. `etg` draws by FNV, as the Collector does by default. That is independent of an SDK's draw, so the probabilities multiply.
+As with the Collector's FNV, a kept span's randomness may lie below its threshold, so no consistent sampler should follow.
+
+`th:0` is not written. It would change every span of every error trace, and claim a count of one where an older sampler in the SDK has left none.
