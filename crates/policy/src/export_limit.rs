@@ -17,12 +17,13 @@ use xxhash_rust::xxh3::{Xxh3Default, xxh3_64_with_seed};
 
 use crate::{Demand, Threshold};
 
-/// However low a shard's part of the limit is, its credit can reach a few usual traces.
+/// However low the limit is, the credit can reach a few usual traces: so many spans in all, and so many in each shard.
 const CREDIT_MIN: f64 = 200.0;
+const SHARD_CREDIT_MIN: f64 = 50.0;
 /// Kinds of failure are hashed to so many values.
 const KINDS: u64 = 4_096;
 /// Makes the limit's choice independent of every policy's.
-const SEED: u64 = 0x65_7870_6f72_74;
+const SEED: u64 = 0x6578_706f_7274;
 /// A probability keeps so many bits after its first, so that many traces have the same, short threshold.
 const PROBABILITY_BITS: u32 = 3;
 
@@ -44,7 +45,7 @@ impl FailureKind {
 /// One shard's part of the limit. All amounts are in spans.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ExportLimit {
-    per_second: f64,
+    credit_max: f64,
     /// How far the credit is below its maximum.
     spent: f64,
     /// No trace takes more than half of the credit at once. The rest is owed, and paid with half of each refill, so
@@ -56,12 +57,14 @@ pub struct ExportLimit {
 }
 
 impl ExportLimit {
-    /// Lets so many milliseconds pass, under a limit of so many spans `per_second`.
-    pub fn advance(&mut self, millis: u64, per_second: f64) {
-        self.per_second = per_second;
-        let refill = per_second * millis as f64 / 1_000.0;
+    /// Lets so many milliseconds pass, under a limit of so many spans `per_second`. Keys spread the traces evenly, so
+    /// each of the `shards` gets an equal part.
+    pub fn advance(&mut self, millis: u64, per_second: f64, shards: u32) {
+        let all_credit = CREDIT_MIN.max(per_second * Demand::HORIZON.as_secs_f64());
+        self.credit_max = SHARD_CREDIT_MIN.max(all_credit / f64::from(shards));
+        let refill = per_second / f64::from(shards) * millis as f64 / 1_000.0;
         let for_credit = self.spent.min(refill - self.debt.min(refill / 2.0));
-        self.spent = (self.spent - for_credit).min(self.credit_max());
+        self.spent = (self.spent - for_credit).min(self.credit_max);
         self.debt = (self.debt - (refill - for_credit)).max(0.0);
 
         let (kept, all) = Demand::left_after(millis);
@@ -82,7 +85,7 @@ impl ExportLimit {
         failure: Option<FailureKind>,
         spans: u64,
     ) -> Option<Threshold> {
-        let (max, size) = (self.credit_max(), spans as f64);
+        let (max, size) = (self.credit_max, spans as f64);
         let fill = 2.0 * self.credit() / max;
         let (level, demand) = match failure {
             Some(kind) => {
@@ -113,12 +116,8 @@ impl ExportLimit {
         self.debt += spans as f64 - paid;
     }
 
-    fn credit_max(&self) -> f64 {
-        CREDIT_MIN.max(self.per_second * Demand::HORIZON.as_secs_f64())
-    }
-
     fn credit(&self) -> f64 {
-        self.credit_max() - self.spent
+        self.credit_max - self.spent
     }
 }
 
@@ -151,7 +150,7 @@ mod tests {
             (ExportLimit::default(), vec![Outcome::default(); sources.len()]);
         let mut peak = 0;
         for window in 0..SECONDS * 1_000 / WINDOW_MILLIS {
-            limit.advance(WINDOW_MILLIS, per_second);
+            limit.advance(WINDOW_MILLIS, per_second, 1);
             let mut traces = Vec::new();
             for (source, &(_, rate)) in sources.iter().enumerate() {
                 let [start, end] =
@@ -225,9 +224,9 @@ mod tests {
     #[test]
     fn a_giant_is_paid_for_and_does_not_keep_small_traces_out() {
         let mut limit = ExportLimit::default();
-        limit.advance(0, 1_000.0);
+        limit.advance(0, 1_000.0, 1);
         let mut admits = |millis, kind, spans| {
-            limit.advance(millis, 1_000.0);
+            limit.advance(millis, 1_000.0, 1);
             limit.admit([7; 16], Some(FailureKind(kind)), spans).is_some()
         };
         assert!(admits(0, 0, 100_000) && admits(0, 1, 20));

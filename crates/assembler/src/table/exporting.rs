@@ -3,7 +3,7 @@
 //! The table decides this, and no exporter, because a trace's late records must share its fate. Each window that uses the
 //! limit records its state, so a table that is rebuilt goes on with the same.
 
-use etg_core::{Export, Plan, WindowId};
+use etg_core::{Export, Plan};
 use etg_policy::{ExportLimit, FailureKind, Threshold};
 use etg_rpc::protocol::CallError;
 use etg_span::otlp::json::{Reader, Value};
@@ -74,16 +74,14 @@ impl<'a> Table<'a> {
     pub(super) async fn limiter(&mut self, plan: &Plan) -> Result<Option<Limiter>, CallError> {
         let Some(per_second) = plan.settings.analysis.export_limit else { return Ok(None) };
         let table = table_of(plan);
-        let from: WindowId =
-            plan.first_plan_needed.max(table.records_from).max(table.sharding.since);
+        let from = plan.first_plan_needed.max(table.records_from).max(table.sharding.since);
         if self.export_limit.is_none() {
             let recorded = self.newest_state(IndexKind::ExportLimit, from..plan.window).await?;
             self.export_limit = Some(recorded);
         }
         let recorded = self.export_limit.clone().filter(|it| it.0 >= from);
         let (_, time, mut limit) = recorded.unwrap_or_default();
-        // Keys spread the traces evenly, so each shard gets an equal part.
-        limit.advance(plan.time.since(time), per_second as f64 / f64::from(plan.shards));
+        limit.advance(plan.time.since(time), per_second as f64, plan.shards);
         let (format, rules) = (self.assembler.manifest.input, plan.rules_as_planned());
         Ok(Some(Limiter { limit, format, rules, last_key: None }))
     }

@@ -31,6 +31,11 @@ fn world_with_policies() -> World {
     world
 }
 
+/// The Collector's hash would draw all or none of the IDs that differ only in their last byte.
+fn trace_id(number: u64) -> String {
+    format!("{number:08x}{:024}", 0)
+}
+
 /// Spans of each of `traces`, which start in the order of their `ids`.
 fn spans(
     traces: Range<u64>,
@@ -40,7 +45,7 @@ fn spans(
 ) -> Vec<Value> {
     let span = |trace: u64, id: u64| {
         json!({
-            "traceId": format!("{trace:032x}"), "spanId": format!("{id:016x}"), "traceState": "shop=1",
+            "traceId": trace_id(trace), "spanId": format!("{id:016x}"), "traceState": "shop=1",
             "name": name, "startTimeUnixNano": id, "endTimeUnixNano": id, "status": {"code": code},
         })
     };
@@ -76,7 +81,7 @@ fn all_stored(world: &World, dropped: Range<u64>) -> SpanIds {
     stored(world, "--class all --late")
         .into_iter()
         .for_each(|(id, late)| traces.entry(id).or_default().extend(late));
-    dropped.for_each(|id| _ = traces.remove(&format!("{id:032x}")).unwrap());
+    dropped.for_each(|id| _ = traces.remove(&trace_id(id)).unwrap());
     traces = sorted(traces);
     traces.values_mut().for_each(Vec::dedup);
     traces
@@ -146,7 +151,7 @@ fn each_span_of_both_classes_is_sent_once_with_its_threshold_unless_its_trace_is
     kafka::export(&world, &kafka.bootstrap(), "traces", "--shares 2").succeeds();
     let records = topic::read_committed(&kafka.bootstrap(), "traces");
     assert_same(&sorted(span_ids(records.iter().map(|it| from_protobuf(&it.value)))), &expected);
-    let first = records.iter().filter(|it| it.key == format!("{:032x}", 1));
+    let first = records.iter().filter(|it| it.key == trace_id(1));
     let headers =
         Vec::from_iter(first.map(|it| Vec::from_iter(it.headers.keys().cloned()).join(" ")));
     assert_eq!(headers, ["etg-sampled", "etg-late etg-sampled", "etg-continued"]);
@@ -195,7 +200,7 @@ fn the_limit_lets_a_rare_failure_through_and_no_trace_is_exported_in_part() {
     otlp::export(&world, &receiver, "grpc", "").succeeds();
     let taken = receiver.taken();
     assert!(taken.values().all(|spans| spans.len() == 3));
-    assert!([3_000, 3_001, 4_000].iter().all(|id| taken.contains_key(&format!("{id:032x}"))));
+    assert!([3_000, 3_001, 4_000].iter().all(|id| taken.contains_key(&trace_id(*id))));
     assert!((100..=200).contains(&taken.len()), "{}", taken.len());
     assert_eq!(
         [&counts["traces_over_limit"], &counts["sampled_over_limit"]],
