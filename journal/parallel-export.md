@@ -24,10 +24,18 @@ A failure of a request that was sent before an earlier one failed is not counted
 | How does the number change? | A half begins where its parent stopped. In Kafka, the parent's last transaction says so, which fences whoever still runs it | A mark in the store alone repeats traces once the store is put back from a backup |
 | Who runs which? | Each process works that out from heartbeats in the store | Leases would need a clock, and nothing but effort depends on the answer |
 
-An independent check found that shares put records between the fragments of another share's trace, which broke a consumer that joined consecutive ones. Giving each partition to one share would cure that, but partitions go by Kafka's hash of the ID
-and parts by the store's, so every share would decompress all output. The manual now tells users of `--shares` to join by key. Without that flag nothing has changed.
-
 A share that retention was told to pass cannot count its loss, as plans count only the whole output.
+
+## Shares of a Kafka topic
+
+An independent check found that shares put records between the fragments of another share's trace ([bug 871](bugs/871-shares-interleave-pieces.md)).
+
+| Option | Judgement |
+|---|---|
+| Tell consumers to join by key | Tried first. It breaks a released promise |
+| Partition by the store's key | Consumers could no longer compute a trace's partition |
+| A lock for large traces, or a retry if their offsets have gaps | A lock does not hold while a process is paused, and a retry may never succeed under load |
+| **Each partition belongs to one share** | Chosen. Every share decompresses all output, but encodes and compresses only its own |
 
 ## Measured
 

@@ -66,7 +66,7 @@ The price is that the planner cannot size a window by its triggers. So in a back
 
 ## Not done
 
-- Exporters send only error traces, so nothing writes `th` or caps the output. Both classes have one retention. The page does not read the sampled class.
+- Both classes have one retention. The page does not read the sampled class.
 - The cost under load has not been measured. That of the times is the first to look at, since they cross zones.
 - After a part is given up, a sampled trace may be released again. In a backlog, a sampled trace may hold an error that is not admitted yet. Its error trace follows.
 - Sampled traces teach that spans come, and never that they do not. So with policies an error trace may be held for longer.
