@@ -788,3 +788,8 @@ The reference for span metrics took two requests for copies if only one had a fu
 
 `settings_without_an_effect_are_named`, and the test of indented JSON in `kafka::reading`, took `client.rack` as their example of an ignored setting. They now take `group.id` and `client.id`, and the first also demands that `client.rack` is not named.
 "Fetch from Kafka replicas in the client's rack, and await elections at the start".
+## "Export sampled traces, with their thresholds and within a limit"
+
+| Test | What changed | Why |
+|---|---|---|
+| R68 in `lab/checks/receivers` | The backend must also have the sampled traces and their late records, where it had to have none | Exporters now send both classes |

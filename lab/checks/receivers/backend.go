@@ -100,7 +100,7 @@ func (r *Record) unexported() (lacking, extra int) {
 		exported[sum] = true
 	}
 	output := map[uint64]bool{}
-	for _, o := range slices.Concat(r.Followed, r.FollowedLate) {
+	for _, o := range slices.Concat(r.Followed, r.FollowedLate, r.Sampled, r.SampledLate) {
 		for _, sum := range o.Sums {
 			output[sum] = true
 		}

@@ -28,6 +28,7 @@ type Record struct {
 	Exported               []uint64  // the spans that the backend has accepted
 	ExportedAt             []float64 // when it got each
 	Sampled                []Output  // what the follower of `--class sampled` got
+	SampledLate            []Output  // and that of its late records
 	SampledRead            []uint64  // and a read of them at the end
 	Scrapes                []Scrape
 	Answers                []Answer

@@ -525,6 +525,7 @@ func play(program string, s Scenario, seed uint64, folder string) int {
 	}
 	if w.Samples {
 		go w.follow("sampled-follower", &r.Sampled, "--class", "sampled")
+		go w.follow("sampled-late-follower", &r.SampledLate, "--class", "sampled", "--late")
 	}
 	go w.follow("follower", &r.Followed)
 	go w.follow("late-follower", &r.FollowedLate, "--late")
