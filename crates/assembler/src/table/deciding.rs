@@ -88,7 +88,7 @@ impl<'a> Table<'a> {
         examiner.finish()?;
         part.add_counts(counts);
         if let Some((key, demand)) = changed_demand {
-            self.demand =
+            self.states.demand =
                 Some(self.record_state(plan, (IndexKind::Demand, key), demand, part).await?);
         }
         self.record_limit(plan, limiter, part).await?;

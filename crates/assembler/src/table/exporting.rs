@@ -75,11 +75,11 @@ impl<'a> Table<'a> {
         let Some(per_second) = plan.settings.analysis.export_limit else { return Ok(None) };
         let table = table_of(plan);
         let from = plan.first_plan_needed.max(table.records_from).max(table.sharding.since);
-        if self.export_limit.is_none() {
+        if self.states.export_limit.is_none() {
             let recorded = self.newest_state(IndexKind::ExportLimit, from..plan.window).await?;
-            self.export_limit = Some(recorded);
+            self.states.export_limit = Some(recorded);
         }
-        let recorded = self.export_limit.clone().filter(|it| it.0 >= from);
+        let recorded = self.states.export_limit.clone().filter(|it| it.0 >= from);
         let (_, time, mut limit) = recorded.unwrap_or_default();
         limit.advance(plan.time.since(time), per_second as f64, plan.shards);
         let (format, rules) = (self.assembler.manifest.input, plan.rules_as_planned());
@@ -95,7 +95,7 @@ impl<'a> Table<'a> {
     ) -> Result<(), CallError> {
         if let Some(Limiter { limit, last_key: Some(key), .. }) = limiter {
             let index = (IndexKind::ExportLimit, key);
-            self.export_limit = Some(self.record_state(plan, index, limit, part).await?);
+            self.states.export_limit = Some(self.record_state(plan, index, limit, part).await?);
         }
         Ok(())
     }

@@ -147,10 +147,7 @@ pub struct Table<'a> {
     triggered: Sorter,
     /// Set while there are sampling policies.
     recent_times: Option<RecentTimes>,
-    /// The newest demand on the rate limits, once the indexes were searched for it.
-    demand: Option<Recorded<etg_policy::Demand>>,
-    /// The same for the limit on exports.
-    export_limit: Option<Recorded<etg_policy::ExportLimit>>,
+    states: States,
     /// The [moves](Rows::moves) of its rows when it last let other tasks run.
     yielded_at: u64,
 }
@@ -162,6 +159,13 @@ struct Compaction {
     moved_below: WindowId,
     /// The same once the pass under way has ended, and the key with which that goes on.
     pass: Option<(WindowId, TraceKey)>,
+}
+
+/// The newest of each of the shard's [`states`], once the indexes were searched for it.
+#[derive(Default)]
+struct States {
+    demand: Option<Recorded<etg_policy::Demand>>,
+    export_limit: Option<Recorded<etg_policy::ExportLimit>>,
 }
 
 /// A window, the time of its plan, and one of the shard's [`states`] after it.

@@ -20,10 +20,11 @@ impl<'a> Table<'a> {
         let (mut judge, table) =
             (Judge::new(policies, plan, self.assembler.manifest.input), table_of(plan));
         let from = table.pending_from.max(table.sharding.since).max(plan.revision.first_window);
-        if self.demand.is_none() {
-            self.demand = Some(self.newest_state(IndexKind::Demand, from..plan.window).await?);
+        if self.states.demand.is_none() {
+            self.states.demand =
+                Some(self.newest_state(IndexKind::Demand, from..plan.window).await?);
         }
-        if let Some((_, time, demand)) = self.demand.as_ref().filter(|it| it.0 >= from) {
+        if let Some((_, time, demand)) = self.states.demand.as_ref().filter(|it| it.0 >= from) {
             judge.demand = demand.clone();
             judge.demand.fade(plan.time.since(*time));
         }

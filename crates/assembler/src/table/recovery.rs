@@ -135,8 +135,7 @@ impl<'a> Table<'a> {
             sorter: Sorter::new(limits.sort_bytes / 2),
             triggered: Sorter::new(limits.sort_bytes / 2),
             recent_times: None,
-            demand: None,
-            export_limit: None,
+            states: Default::default(),
         })
     }
 
