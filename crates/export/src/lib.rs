@@ -16,6 +16,7 @@
 //! Several processes can divide one export (`sharing`). Both exporters need a runtime with several threads.
 //! Each keeps its [`Health`] up to date, which is what `etg status` shows of it.
 
+mod content;
 mod health;
 pub mod kafka;
 pub mod otlp;

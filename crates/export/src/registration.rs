@@ -8,6 +8,8 @@ use serde::de::DeserializeOwned;
 
 /// How often the checkpoint is saved. After a crash, about this much of an export to OTLP is repeated.
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
+/// In a bucket, a checkpoint that only lets retention go on is saved this seldom, as each write costs money.
+const LAZY_SAVE_INTERVAL: Duration = Duration::from_secs(10);
 /// How often an exporter that has caught up looks whether an operator had let retention pass it.
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -40,8 +42,10 @@ impl<T: Clone + PartialEq + Serialize + DeserializeOwned> Registration<T> {
         self.store.note_started(&self.name).await
     }
 
-    pub fn is_due(&self) -> bool {
-        self.saved_at.elapsed() > SAVE_INTERVAL
+    /// Whether to save now. `would_repeat` says that spans would be sent again after a crash.
+    pub fn is_due(&self, would_repeat: bool) -> bool {
+        let is_lazy = self.store.is_billed() && !would_repeat;
+        self.saved_at.elapsed() > if is_lazy { LAZY_SAVE_INTERVAL } else { SAVE_INTERVAL }
     }
 
     /// Saves `checkpoint` if it is new. An exporter that `is_caught_up` has sent all that the store had.

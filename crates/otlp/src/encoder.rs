@@ -63,18 +63,19 @@ impl Encoder {
         attribute: Option<(&str, &str)>,
         out: &mut Vec<u8>,
     ) {
-        let spans = spans.flat_map(|span| self.as_protobuf(span));
-        let spans = match attribute {
+        let mut all = Vec::with_capacity(spans.size_hint().0);
+        let spans = spans.filter_map(|span| self.as_protobuf(span));
+        match attribute {
             Some((key, text)) => {
                 let value =
                     Some(AnyValue { value: Some(any_value::Value::StringValue(text.into())) });
                 let attributes = vec![KeyValue { key: key.into(), value, ..KeyValue::default() }];
                 let addition = Resource { attributes, ..Resource::default() }.encode_to_vec();
-                Vec::from_iter(spans.map(|it| it.with_resource_fields(&addition)))
+                all.extend(spans.map(|it| it.with_resource_fields(&addition)));
             }
-            None => Vec::from_iter(spans),
-        };
-        put_protobuf(Level::Request, &spans, out);
+            None => all.extend(spans),
+        }
+        put_protobuf(Level::Request, &all, out);
     }
 
     /// A request in OTLP JSON, on one line and without a newline. It is always UTF-8.

@@ -27,7 +27,7 @@ use crate::{Checkpoint, CheckpointLog, History, Share, Store, StoreError};
 /// The name of an OTLP exporter has no underscore, so its folder never begins like this.
 const KAFKA_PREFIX: &str = "kafka_";
 /// The checkpoints of shares that have all caught up are fewer windows apart than this.
-const SHARES_APART_MAX: u64 = 30;
+const SHARES_APART_MAX: u64 = 60;
 const RELEASED: &str = "released";
 const RETIRED: &str = "retired";
 

@@ -33,7 +33,7 @@ use self::checkpoints::{Checkpoints, Committed, Progress};
 use self::failure::Failure;
 use self::partitions::Partitions;
 use self::pin::Pin;
-use self::records::{Encoding, Piece, RecordWriter};
+use self::records::{Encoding, Pieces, RecordWriter};
 use self::session::Session;
 pub use self::settings::Settings;
 use crate::position::{Count, Position};
@@ -125,12 +125,12 @@ async fn export(job: &Job, settings: Settings) -> Result<Ended, ExportError> {
 /// trace go into one transaction. Returns the last batch.
 async fn fill_transaction(
     writer: &mut RecordWriter<'_>,
-    mut ready: Ready<Vec<Piece>>,
-    batches: &mut Batches<Vec<Piece>>,
+    mut ready: Ready<Pieces>,
+    batches: &mut Batches<Pieces>,
 ) -> Result<Batch, Failure> {
     let deadline = Instant::now() + TRANSACTION_TIME;
     loop {
-        ready.encoded.iter().try_for_each(|piece| writer.send(&ready.batch, piece))?;
+        writer.send(&ready.batch, &ready.encoded)?;
         let is_within_a_trace = ready.batch.ends_within_a_trace();
         let sent = Batch { traces: Vec::new(), ..ready.batch };
         drop(ready);

@@ -59,7 +59,7 @@ impl Pin {
     }
 
     pub fn is_due(&self) -> bool {
-        self.registration.is_due()
+        self.registration.is_due(false)
     }
 
     /// Everything before `position` is committed.

@@ -19,11 +19,18 @@ use crate::trace::{ExportedTrace, halve};
 /// An upper bound on the size of a record's key, headers and Kafka framing.
 const OVERHEAD_BYTES: usize = 512;
 
+/// The traces of a batch, encoded.
+pub struct Pieces {
+    values: Vec<u8>,
+    list: Vec<Piece>,
+}
+
 /// Some spans of a trace, encoded. They fit into a record, or are a single span.
-pub struct Piece {
+struct Piece {
     /// The trace's place in its batch.
     trace: usize,
-    value: Vec<u8>,
+    /// Where it is in [`Pieces::values`].
+    value: Range<usize>,
     is_last: bool,
 }
 
@@ -39,8 +46,9 @@ impl Encoding {
         Self { format, value_bytes_max: record_bytes_max - OVERHEAD_BYTES }
     }
 
-    pub fn pieces(self, batch: &Batch) -> Vec<Piece> {
-        let mut pieces = Vec::with_capacity(batch.traces.len());
+    pub fn pieces(self, batch: &Batch) -> Pieces {
+        let values = Vec::with_capacity(batch.whole_bytes() + batch.whole_bytes() / 16);
+        let mut pieces = Pieces { values, list: Vec::with_capacity(batch.traces.len()) };
         for (place, trace) in batch.traces.iter().enumerate() {
             self.cut((place, trace), trace.spans(), &mut pieces);
         }
@@ -51,18 +59,17 @@ impl Encoding {
         self,
         (place, trace): (usize, &ExportedTrace),
         spans: Range<usize>,
-        pieces: &mut Vec<Piece>,
+        pieces: &mut Pieces,
     ) {
-        let value = trace.encode(spans.clone(), self.format);
+        let start = pieces.values.len();
+        trace.encode(spans.clone(), self.format, &mut pieces.values);
+        let value = start..pieces.values.len();
         if let Some(halves) = halve(&spans).filter(|_| value.len() > self.value_bytes_max) {
-            drop(value);
+            pieces.values.truncate(start);
             return halves.into_iter().for_each(|half| self.cut((place, trace), half, pieces));
         }
-        pieces.push(Piece {
-            trace: place,
-            value,
-            is_last: trace.is_last && spans.end == trace.spans().end,
-        });
+        let is_last = trace.is_last && spans.end == trace.spans().end;
+        pieces.list.push(Piece { trace: place, value, is_last });
     }
 }
 
@@ -87,14 +94,24 @@ impl<'a> RecordWriter<'a> {
         Self { session, topic, encoding, partitions, pieces_sent: 0 }
     }
 
-    pub fn send(&mut self, batch: &Batch, piece: &Piece) -> KafkaResult<()> {
-        let (trace, is_last) = (&batch.traces[piece.trace], piece.is_last);
-        let number = self.pieces_sent + 1;
+    pub fn send(&mut self, batch: &Batch, Pieces { values, list }: &Pieces) -> KafkaResult<()> {
+        list.iter().try_for_each(|it| {
+            self.send_piece(&batch.traces[it.trace], &values[it.value.clone()], it.is_last)
+        })
+    }
+
+    fn send_piece(
+        &mut self,
+        trace: &ExportedTrace,
+        value: &[u8],
+        is_last: bool,
+    ) -> KafkaResult<()> {
+        let (id, number) = (trace.id.to_string(), self.pieces_sent + 1);
         self.pieces_sent = if is_last { 0 } else { number };
 
         let has_doubts = !trace.doubts.is_empty();
         let is_split = number > 1 || !is_last;
-        let fragments = piece.value.chunks(self.encoding.value_bytes_max);
+        let fragments = value.chunks(self.encoding.value_bytes_max);
         let fragment_count = fragments.len();
         for (fragment, value) in (1..).zip(fragments) {
             let headers = [
@@ -112,9 +129,8 @@ impl<'a> RecordWriter<'a> {
                 headers.iter().flatten().fold(OwnedHeaders::new(), |all, (key, value)| {
                     all.insert(Header { key, value: Some(value) })
                 });
-            let partition = self.partitions.map(|it| it.of_trace(&trace.id));
-            let record =
-                BaseRecord { partition, ..BaseRecord::to(self.topic).key(trace.id.as_str()) };
+            let partition = self.partitions.map(|it| it.of_trace(&id));
+            let record = BaseRecord { partition, ..BaseRecord::to(self.topic).key(id.as_str()) };
             self.session.send(record.payload(value).headers(headers))?;
         }
         Ok(())

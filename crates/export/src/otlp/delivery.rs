@@ -110,7 +110,7 @@ impl Delivery {
             && let Some(request) = unsent.pop()
         {
             let body = LazyCell::new(|| Bytes::from(request.encode()));
-            let (ids, mut halves) = (request.trace_ids(), request.halve());
+            let mut halves = request.halve();
             if answer.is_some() || body.len() <= self.request_bytes_max || halves.is_none() {
                 let is_first = origin == Origin::New && tally.accepted + tally.refused == 0;
                 match self.send(|| Bytes::clone(&body), answer.take(), is_first).await {
@@ -128,7 +128,7 @@ impl Delivery {
                     }
                     outcome @ (Outcome::Accepted | Outcome::Partial { .. }) => {
                         if let Outcome::Partial { rejected_spans, reason } = outcome {
-                            self.note_rejection(rejected_spans, &ids, &reason)?;
+                            self.note_rejection(rejected_spans, &request.trace_ids(), &reason)?;
                             self.health.count_rejected(rejected_spans);
                         }
                         (tally.accepted, refusals_in_a_row, halves) = (tally.accepted + 1, 0, None);
@@ -139,7 +139,7 @@ impl Delivery {
                             (tally.refused + 1, tally.is_retry_asked || is_retry);
                         refusals_in_a_row += if is_retry { REFUSALS_PER_RETRY } else { 1 };
                         // Several traces are halved, so that a bad one does not take the others with it.
-                        if ids.len() == 1
+                        if request.parts.len() == 1
                             && !(halves.is_some() && self.splits_trace(&failure, origin))
                         {
                             self.note_failure(&request, &failure, origin)?;
@@ -215,7 +215,7 @@ impl Delivery {
     fn note_rejection(
         &mut self,
         spans: u64,
-        ids: &[&str],
+        ids: &[String],
         reason: &str,
     ) -> Result<(), ExportError> {
         if self.stops_on_rejection {

@@ -3,16 +3,22 @@
 use std::error::Error;
 use std::time::Duration;
 
-use bytes::{Buf, BufMut, Bytes};
+use bytes::{Buf, Bytes};
+use futures::stream;
 use http::uri::PathAndQuery;
+use http_body::Frame;
+use http_body_util::StreamBody;
+use tonic::body::Body;
 use tonic::client::Grpc;
 use tonic::codec::{Codec, CompressionEncoding, DecodeBuf, Decoder, EncodeBuf, Encoder};
 use tonic::metadata::MetadataMap;
 use tonic::transport::{self, Certificate, Channel, ClientTlsConfig, Endpoint, Identity};
 use tonic::{Code, Extensions, Request, Status};
 use tonic_types::StatusExt;
+use tower::ServiceExt;
 
 use super::Target;
+use super::http::gzip;
 use super::outcome::{Outcome, mentions_size_limit};
 use super::target::USER_AGENT;
 
@@ -56,13 +62,22 @@ impl Client {
 
     pub async fn send(&mut self, body: Bytes) -> Outcome {
         let channel = self.channel.get_or_insert_with(|| self.endpoint.connect_lazy());
-        let mut grpc = Grpc::new(channel.clone());
+        // The client is given an empty message, whose body is then replaced. It would copy a real one, and compress it slowly.
+        let message = if self.is_gzipped { gzip(&body).into() } else { body };
+        let prefix =
+            [&[u8::from(self.is_gzipped)][..], &(message.len() as u32).to_be_bytes()[..]].concat();
+        let frames = [prefix.into(), message];
+        let mut grpc =
+            Grpc::new(channel.clone().map_request(move |request: http::Request<Body>| {
+                let frames = frames.clone().map(|it| Ok::<_, Status>(Frame::data(it)));
+                request.map(|_| Body::new(StreamBody::new(stream::iter(frames))))
+            }));
         if self.is_gzipped {
             grpc = grpc
                 .send_compressed(CompressionEncoding::Gzip)
                 .accept_compressed(CompressionEncoding::Gzip);
         }
-        let request = Request::from_parts(self.metadata.clone(), Extensions::new(), body);
+        let request = Request::from_parts(self.metadata.clone(), Extensions::new(), ());
         let call = async {
             grpc.ready().await.map_err(|error| Status::from_error(error.into()))?;
             grpc.unary(request, PathAndQuery::from_static(self.method), AsBytes).await
@@ -107,7 +122,7 @@ fn outcome_of(status: &Status) -> Outcome {
 struct AsBytes;
 
 impl Codec for AsBytes {
-    type Encode = Bytes;
+    type Encode = ();
     type Decode = Bytes;
     type Encoder = Self;
     type Decoder = Self;
@@ -122,11 +137,10 @@ impl Codec for AsBytes {
 }
 
 impl Encoder for AsBytes {
-    type Item = Bytes;
+    type Item = ();
     type Error = Status;
 
-    fn encode(&mut self, message: Bytes, buffer: &mut EncodeBuf<'_>) -> Result<(), Status> {
-        buffer.put(message);
+    fn encode(&mut self, (): (), _: &mut EncodeBuf<'_>) -> Result<(), Status> {
         Ok(())
     }
 }

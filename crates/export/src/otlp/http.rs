@@ -71,7 +71,7 @@ impl Client {
     }
 }
 
-fn gzip(body: &[u8]) -> Vec<u8> {
+pub fn gzip(body: &[u8]) -> Vec<u8> {
     let mut compressed = Vec::new();
     let read = GzEncoder::new(body, Compression::fast()).read_to_end(&mut compressed);
     read.expect("compressing into memory cannot fail");

@@ -193,9 +193,9 @@ async fn export(
 
 /// A batch as one request, unless it is empty or far over `bytes_max`.
 fn encode(batch: &Batch, bytes_max: usize) -> Body {
-    let bytes: usize = batch.traces.iter().map(|it| it.content.whole_bytes()).sum();
+    let bytes = batch.whole_bytes();
     (1..2 * bytes_max).contains(&bytes).then(|| {
-        let mut body = Vec::with_capacity(bytes);
+        let mut body = Vec::with_capacity(bytes + bytes / 16);
         batch.traces.iter().for_each(|it| it.encode_with_doubts(it.spans(), &mut body));
         body.into()
     })
@@ -368,7 +368,12 @@ impl Exporter<'_> {
 
     async fn save_if_due(&mut self) -> Result<(), ExportError> {
         self.job.health.set_waiting(self.waiting_spans());
-        if self.registration.is_due() { self.save().await } else { Ok(()) }
+        let has_sent = self
+            .registration
+            .saved
+            .as_ref()
+            .is_none_or(|it| it.spans_read != self.progress.spans_read);
+        if self.registration.is_due(has_sent) { self.save().await } else { Ok(()) }
     }
 
     async fn save(&mut self) -> Result<(), ExportError> {

@@ -29,8 +29,8 @@ pub fn describe(spans: u64, traces: &[impl AsRef<str>], reason: &str) -> String 
 }
 
 impl Rejections {
-    pub fn add(&mut self, mut spans: u64, traces: &[&str], reason: &str) {
-        for &id in traces {
+    pub fn add(&mut self, mut spans: u64, traces: &[String], reason: &str) {
+        for id in traces {
             let fits = |it: &Report| it.reason == reason && it.traces.len() < TRACES_PER_REPORT_MAX;
             if !self.0.last().is_some_and(fits) {
                 self.0.push(Report {
@@ -41,7 +41,7 @@ impl Rejections {
             }
             let report = self.0.last_mut().expect("there is a report");
             report.rejected_spans += std::mem::take(&mut spans);
-            report.traces.push(id.into());
+            report.traces.push(id.clone());
         }
     }
 

@@ -24,8 +24,8 @@ use crate::unavailable::retry_while_unavailable;
 const OBJECT_BYTES: usize = 4 << 20;
 
 impl Spans for CopiedTrace {
-    fn trace_id(&self) -> &str {
-        &self.0
+    fn trace_id(&self) -> String {
+        self.0.clone()
     }
 
     fn count(&self) -> usize {
@@ -123,7 +123,7 @@ impl Queue {
                 bytes += span.len();
                 match traces.last_mut().filter(|last| last.0 == trace.trace_id()) {
                     Some(last) => last.1.push(span),
-                    None => traces.push((trace.trace_id().into(), vec![span])),
+                    None => traces.push((trace.trace_id(), vec![span])),
                 }
             }
         }

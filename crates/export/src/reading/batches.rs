@@ -79,8 +79,8 @@ async fn fill<T: Send + 'static>(
                 return None;
             }
         };
-        let bytes: usize = batch.traces.iter().map(|it| it.content.whole_bytes()).sum();
-        let weight = bytes * if batch.ends_within_a_trace() { PIECE_WEIGHT } else { 1 };
+        let weight =
+            batch.whole_bytes() * if batch.ends_within_a_trace() { PIECE_WEIGHT } else { 1 };
         let permits = weight.min(BATCHES_BYTES) as u32;
         let _memory = budget.batches.clone().acquire_many_owned(permits).await.ok()?;
         let is_last = batch.is_last;

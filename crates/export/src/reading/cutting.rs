@@ -1,18 +1,18 @@
 //! Cuts one page into traces, on a thread of its own.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use etg_core::{Export, WindowId};
 use etg_otlp::Encoder;
 use etg_policy::Threshold;
 use etg_span::TraceId;
-use etg_span::otlp::write_item;
+use etg_span::otlp::Facts;
 use etg_store::{Checkpoint, Element, PageContexts, StoreError, StoredPage};
 use tokio::sync::mpsc::{self, Receiver, Sender};
 
 use super::Source;
-use crate::trace::{Content, Context, ExportedTrace, whole_bytes};
+use crate::content::{ContentWriter, Context};
+use crate::trace::ExportedTrace;
 use crate::trace_state;
 
 /// Traces are passed on once they take this much memory.
@@ -95,13 +95,21 @@ struct State {
     trace: Option<Trace>,
     /// The last span that has got a threshold.
     rewritten: Vec<u8>,
-    content: Content,
+    writer: ContentWriter,
     chunk: Vec<Cut>,
     chunk_bytes: usize,
-    /// The contexts by their numbers, singly and as spans have combined them.
-    fields: BTreeMap<u32, Arc<[u8]>>,
-    contexts: BTreeMap<[u32; 3], Arc<Context>>,
+    chunks_passed: u32,
+    /// The contexts that were read, by their numbers in the page.
+    fields: Vec<Option<Fields>>,
     fields_bytes: usize,
+}
+
+/// The fields of a request, a resource or a scope.
+struct Fields {
+    bytes: Arc<[u8]>,
+    /// The last chunk that has them, and their place in that.
+    chunk: u32,
+    place: u32,
 }
 
 impl Cutter<'_> {
@@ -134,12 +142,9 @@ impl Cutter<'_> {
         match trace.threshold {
             None => {}
             Some(_) if trace.is_continuation && self.page.is_repeated(self.state.spans) => {
-                self.state.content.leave_out();
+                self.state.writer.leave_out();
             }
-            Some(_) => {
-                let context = numbers.map(|it| self.state.context(it, contexts)).transpose()?;
-                self.push(trace, span, context)?;
-            }
+            Some(_) => self.push(trace, span, numbers, contexts)?,
         }
         self.state.spans += 1;
         Ok(())
@@ -149,13 +154,18 @@ impl Cutter<'_> {
         &mut self,
         trace: Trace,
         span: &[u8],
-        context: Option<Arc<Context>>,
+        numbers: Option<[u32; 3]>,
+        contexts: &PageContexts,
     ) -> Result<(), Stop> {
-        let bytes = self.state.content.whole_bytes();
-        if bytes > 0 && bytes + whole_bytes(span, context.as_deref()) > self.piece_bytes {
+        let resolve = |state: &mut State| numbers.map(|it| state.context(it, contexts)).transpose();
+        let mut context = resolve(&mut self.state)?;
+        let bytes = self.state.writer.content.whole_bytes();
+        if bytes > 0 && bytes + self.state.writer.whole_bytes(span, context) > self.piece_bytes {
             self.end_piece(trace, false)?;
+            // That may have begun a new buffer.
+            context = resolve(&mut self.state)?;
         }
-        let (State { rewritten, content, chunk_bytes, .. }, mut span) = (&mut self.state, span);
+        let (State { rewritten, writer, chunk_bytes, .. }, mut span) = (&mut self.state, span);
         if let Some(threshold @ Threshold(1..)) = trace.threshold {
             let write = if context.is_some() {
                 trace_state::write_span
@@ -166,19 +176,21 @@ impl Cutter<'_> {
             write(self.source.manifest.input, span, threshold, rewritten);
             span = rewritten;
         }
-        content.push(span, context);
+        // A chunk ends with the trace that fills it.
+        writer.reserve((CHUNK_BYTES + CHUNK_BYTES / 8).min(self.page.content_bytes() as usize));
+        writer.push(span, context);
         *chunk_bytes += span.len();
         Ok(())
     }
 
     /// The trace that begins with `span`.
     fn identify(&self, span: &[u8], is_item: bool) -> Result<Trace, StoreError> {
-        let (manifest, mut item) = (&self.source.manifest, Vec::new());
-        if !is_item {
-            write_item(manifest.input, [&[]; 3], span, |it| item.extend_from_slice(it));
-        }
-        let key = manifest.input.sort_key(if is_item { span } else { &item });
-        let (id, _) = key.ok_or_else(|| self.page.damaged())?;
+        let format = self.source.manifest.input;
+        let id = match is_item {
+            true => format.sort_key(span).map(|it| it.0),
+            false => Facts::of(format, span, None).map(|it| it.trace_id),
+        };
+        let id = id.ok_or_else(|| self.page.damaged())?;
         let notes = self.page.notes(id);
         let (export, exported_in) = notes.map(|it| (it.export, it.exported_in)).unwrap_or_default();
         let threshold = match export {
@@ -196,46 +208,54 @@ impl Cutter<'_> {
         is_last: bool,
     ) -> Result<(), Stop> {
         let (page, state) = (self.page, &mut self.state);
-        let spans = state.spans - state.content.stored();
+        let spans = state.spans - state.writer.content.stored();
         state.chunk.push(Cut::Piece(ExportedTrace {
-            id: id.to_string(),
+            id,
             section: page.section,
             is_continuation,
             doubts: page.doubts(id),
             start: Checkpoint { window: page.plan().window, shard: page.shard(), spans },
             is_last,
             encoder: self.encoder.clone(),
-            content: state.content.take(),
+            content: state.writer.take(),
         }));
         if state.chunk_bytes < CHUNK_BYTES { Ok(()) } else { self.pass_on() }
     }
 
     fn pass_on(&mut self) -> Result<(), Stop> {
+        std::mem::take(&mut self.state.writer).finish();
+        self.state.chunks_passed += 1;
         self.state.chunk_bytes = 0;
         self.chunks.blocking_send(Ok(std::mem::take(&mut self.state.chunk))).or(Err(Stop::Unwanted))
     }
 }
 
 impl State {
-    fn context(
-        &mut self,
-        numbers: [u32; 3],
-        page: &PageContexts,
-    ) -> Result<Arc<Context>, StoreError> {
-        if let Some(context) = self.contexts.get(&numbers) {
-            return Ok(context.clone());
-        } else if self.fields_bytes > CONTEXTS_BYTES_MAX {
-            (self.fields, self.contexts, self.fields_bytes) = Default::default();
+    fn context(&mut self, numbers: [u32; 3], page: &PageContexts) -> Result<Context, StoreError> {
+        let is_unread =
+            |&number: &u32| self.fields.get(number as usize).is_none_or(Option::is_none);
+        if self.fields_bytes > CONTEXTS_BYTES_MAX && numbers.iter().any(is_unread) {
+            (self.fields, self.fields_bytes) = Default::default();
         }
-        for number in numbers {
-            if let std::collections::btree_map::Entry::Vacant(place) = self.fields.entry(number) {
-                let bytes = place.insert(page.fields(number)?.into()).len();
-                self.fields_bytes += bytes;
-                self.chunk_bytes += bytes;
+        let [request, resource, scope] = numbers;
+        Ok([self.place(request, page)?, self.place(resource, page)?, self.place(scope, page)?])
+    }
+
+    /// Where the writer has the fields that have this `number` in the `page`.
+    fn place(&mut self, number: u32, page: &PageContexts) -> Result<u32, StoreError> {
+        let bytes = match self.fields.get(number as usize).and_then(Option::as_ref) {
+            Some(known) if known.chunk == self.chunks_passed => return Ok(known.place),
+            Some(known) => known.bytes.clone(),
+            None => {
+                let bytes = Arc::<[u8]>::from(page.fields(number)?);
+                self.fields_bytes += bytes.len();
+                self.chunk_bytes += bytes.len();
+                bytes
             }
-        }
-        let context = Arc::new(numbers.map(|number| self.fields[&number].clone()));
-        self.contexts.insert(numbers, context.clone());
-        Ok(context)
+        };
+        let place = self.writer.add_fields(bytes.clone());
+        self.fields.resize_with(self.fields.len().max(number as usize + 1), || None);
+        self.fields[number as usize] = Some(Fields { bytes, chunk: self.chunks_passed, place });
+        Ok(place)
     }
 }

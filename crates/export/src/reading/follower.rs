@@ -31,6 +31,11 @@ pub struct Batch {
 }
 
 impl Batch {
+    /// About the size of its spans, each with its resource and scope.
+    pub fn whole_bytes(&self) -> usize {
+        self.traces.iter().map(|it| it.content.whole_bytes()).sum()
+    }
+
     /// Whether the last trace continues in the next batch. If so, the next batch is not empty.
     pub fn ends_within_a_trace(&self) -> bool {
         self.traces.last().is_some_and(|trace| !trace.is_last)

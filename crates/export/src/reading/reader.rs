@@ -9,6 +9,7 @@ use tokio::sync::mpsc::Receiver;
 
 use super::cutting::{self, Cut};
 use super::{BATCH_BYTES, Source};
+use crate::content::Content;
 use crate::trace::ExportedTrace;
 
 /// So many pages are cut at once, if the budget allows.
@@ -165,15 +166,14 @@ impl Reader {
         if piece.end() <= self.from {
             return;
         } else if piece.start < self.from {
-            let all = std::mem::take(&mut piece.content);
-            piece.content.append(all, self.from.spans - piece.start.spans);
+            piece.content = Content::join(&[&piece.content], self.from.spans - piece.start.spans);
             piece.start = self.from;
         }
-        if let Some(mut before) = self.unfinished.take() {
+        if let Some(before) = self.unfinished.take() {
             let sizes = [&before, &piece].map(|it| it.content.whole_bytes());
             if sizes.contains(&0) || sizes[0] + sizes[1] <= self.piece_bytes {
-                before.content.append(piece.content, 0);
-                piece = ExportedTrace { is_last: piece.is_last, ..before };
+                let content = Content::join(&[&before.content, &piece.content], 0);
+                piece = ExportedTrace { is_last: piece.is_last, content, ..before };
             } else {
                 self.ready.push_back(before);
             }
