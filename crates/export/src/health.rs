@@ -157,6 +157,10 @@ impl ShareHealth {
         self.with(|state| state.has_lost_traces)
     }
 
+    pub(crate) fn is_in_trouble(&self) -> bool {
+        self.with(|state| state.trouble.is_some())
+    }
+
     fn with<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
         change(&mut self.0.lock().unwrap())
     }

@@ -380,7 +380,9 @@ impl Exporter<'_> {
         let Self { delivery, registration, progress, job: Job { health, .. }, .. } = self;
         progress.has_losses |= health.has_lost_traces() || health.rejected_spans() > 0;
         delivery.rejections.save(&registration.log).await?;
-        let is_caught_up = self.is_caught_up && progress.backlog.spans() == 0;
+        // Retention too can empty the backlog, while the backend is still down.
+        let is_caught_up =
+            self.is_caught_up && progress.backlog.spans() == 0 && !health.is_in_trouble();
         Ok(retry_while_unavailable(async || registration.save(progress, is_caught_up).await)
             .await?)
     }
