@@ -43,7 +43,19 @@ One run of `etg-lab bench target-burst --rate 1000000 --seconds 25 --readers sto
 The exporter took 186 MB. The steps were not timed apart, and Kafka was not timed.
 
 In six runs of that burst for 20 s, in release builds on a quiet machine and the long-tailed bucket, the backend's median wait was 0.1 to 0.3 s above the store's, and its longest 0.1 to 1.0 s above.
-Over the whole run, the exporter took about 8 µs for each span that it sent. So it keeps up, but its CPU is far from the aim of 3 µs.
+Over the whole run, the exporter took about 8 µs for each span that it sent.
+
+**CPU.** In a profile, the allocator and the waking and switching of threads took over 40%. The process has one heap, and each trace made about ten allocations, most of which another thread freed. Now traces share a buffer of 1 MB, and gRPC sends a request without copying it.
+These figures are for a finished store of 1.95M spans from `real-burst`, in the tests' builds, alternately, with about seven runnable threads for each core. So only their ratios mean much. The two changes were not timed apart.
+
+| CPU, in µs a span | Before | After |
+|---|---|---|
+| gRPC | 8.6, 9.4, 11.3 | 5.7, 7.0, 7.0 |
+| gRPC with gzip, now at its fastest level | 21.3 | 10.5 |
+| Kafka, one broker with 16 partitions, lz4 | 10.8, 15.6, 15.2 | 7.3, 8.6, 8.5 |
+| The same in four shares, which now each read everything | 21.3 | 23.9 |
+
+What is left for gRPC is flat: zstd 17%, allocations 17%, the socket 15% and copies 12%. A span takes 1,420 bytes in a request, most of them for its resource, so grouping by resource is the next large step.
 
 `etg cat --format otlp-json` took 24 µs of CPU for a generated span, and now takes 9, with the same bytes for a million spans. The converter allocated a list for each message and formatted each key.
 It now keeps one stack of fields, and writes a string attribute directly. A large page is decompressed by four threads, which takes that work off the thread that prints.

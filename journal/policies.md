@@ -25,6 +25,9 @@ keeps nothing if a window's budget is below one trace. So a limit takes the shar
 All agree on the project's capture. By hand, with `ETG_OTLP_CAPTURE`, they also agree on an eighth of two more captures of real SDKs and of the OpenTelemetry demo, though up to four
 policies match nothing there. The demo has one exception: for `http.status_code >= 500`, `etg` keeps 155 traces and the Collector 154. That capture also has the status as the string `"500"`.
 
+The same test runs `etg up --forward-to --span-metrics` with each file, and demands the Collector's very spans at the backend, and its calls and buckets. That holds on the three captures of SDKs. In the demo's, one trace differs:
+it is an error trace for `etg` although no span has the status `ERROR`.
+
 **A wrong guess** was that one long span nearly always gives a slow trace away, as it does in the demo: all 196 of its traces over 2 s have a trigger. But in the test shop, with its queues, 3,377 of 4,440 have none,
 and in the project's capture 1,047 of 2,073 (`kept_without_trigger` in `etg policies --json`). So the times of step 2 below are needed from the start.
 
