@@ -17,6 +17,6 @@ In the order of harm. The [list of bugs](bugs/README.md) has each bug's cause an
    No test shows that the index keeps its size beside a long search. Four of the lab's judges are still apart.
 7. **Policies.** Plans do not count triggers, so `always_sample` can delay error traces. The cost of policies and span metrics is unmeasured, and the status does not count each rule's matches. Exporters do not send sampled traces. There is no cap, no `tracestate`, no retention by class, no dry run on live traffic and no fetching of any trace from the log. The chart takes no file of policies.
 8. **Readers.** The page does not divide its indexing among processes, and does not index sampled traces, so the slow and the healthy view are missing. `etg cat --since` does not seek, and the tree, Parquet and conditions use one thread.
-   The export to Kafka was not timed. The held-out third of the diagnosis benchmark has not been run.
+   Exporters miss the aim of 3 µs a span, and were not timed at 12M. The held-out third of the diagnosis benchmark has not been run.
 9. **Upgrades.** Nodes of version 11 all exit at the first write of a new one (bug 870). No run has had two releases from version 12 on. `etg migrate` has not met Kafka, a bucket or a large store. The own decoders for zstd and snappy are neither replaced nor justified.
 10. **Packages and documents.** `cargo install --git` and a path prefix are untried, and the chart's presets fit the former nodes. The README and `docs/` are not rewritten, and have grown. The screenshot shows the former page.
