@@ -88,6 +88,7 @@ impl<'store> PartMaker<'_, 'store> {
         let (arena, undecodable) = self.pull(&wanted, judge.as_mut()).await?;
         self.write_sorted(&arena, &undecodable, judge.as_mut()).await?;
         drop((wanted, arena));
+        judge.iter().for_each(|it| self.part.add_counts(it.counts()));
         if let Some(policies) = policies {
             self.add_sampled(Judge::new(policies, plan, self.format)).await?;
         }

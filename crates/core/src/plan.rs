@@ -345,8 +345,10 @@ pub struct OutputCounts {
     pub traces_over_limit: u64,
     /// The same of the sampled traces.
     pub sampled_over_limit: u64,
-    /// The late records of all those.
+    /// The late records of those error traces.
     pub unexported_late_records: u64,
+    /// The late records of those sampled traces.
+    pub sampled_late_over_limit: u64,
 }
 crate::growable!(OutputCounts);
 
@@ -370,6 +372,9 @@ impl OutputCounts {
             unexported_late_records: self
                 .unexported_late_records
                 .saturating_add(more.unexported_late_records),
+            sampled_late_over_limit: self
+                .sampled_late_over_limit
+                .saturating_add(more.sampled_late_over_limit),
             sampled_bytes: self.sampled_bytes.saturating_add(more.sampled_bytes),
             shed_traces: self.shed_traces.saturating_add(more.shed_traces),
             by_rule: self.by_rule.and(more.by_rule),
@@ -397,11 +402,18 @@ impl OutputCounts {
 
     /// How many traces and how many late records, of both classes, are for exporters.
     pub fn exported(&self) -> (u64, u64) {
-        let left_out = self.dropped_traces + self.traces_over_limit + self.sampled_over_limit;
-        let late_records = self.late_records + self.sampled_late_records;
+        let (sampled, sampled_late) = self.exported_sampled();
         (
-            (self.traces + self.sampled_traces).saturating_sub(left_out),
-            late_records.saturating_sub(self.unexported_late_records),
+            self.traces.saturating_sub(self.dropped_traces + self.traces_over_limit) + sampled,
+            self.late_records.saturating_sub(self.unexported_late_records) + sampled_late,
+        )
+    }
+
+    /// The same of the class sampled alone.
+    pub fn exported_sampled(&self) -> (u64, u64) {
+        (
+            self.sampled_traces.saturating_sub(self.sampled_over_limit),
+            self.sampled_late_records.saturating_sub(self.sampled_late_over_limit),
         )
     }
 

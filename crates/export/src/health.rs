@@ -8,7 +8,8 @@ use etg_core::WindowId;
 use etg_store::{ReaderHealth, Share, Store};
 use tracing::error;
 
-use crate::position::{Count, Position, count_expired};
+use crate::count::Count;
+use crate::position::{Position, count_expired};
 
 /// An exporter's health. The exporter updates it, and a clone may be read from any thread.
 #[derive(Clone, Debug, Default)]
@@ -198,6 +199,17 @@ impl ShareHealth {
         error!("{spans} spans are lost to this export: the store no longer has them");
         self.with(|state| {
             state.expired_spans += spans;
+            state.has_lost_traces = true;
+        });
+    }
+
+    /// Retention has deleted so many sampled traces unsent, and no error trace.
+    pub(crate) fn count_expired_sampled(&self, lost: Count) {
+        error!(
+            "{lost} are lost to this export: retention has deleted sampled traces before they were sent"
+        );
+        self.with(|state| {
+            state.skipped = state.skipped.with(lost, u64::saturating_add);
             state.has_lost_traces = true;
         });
     }

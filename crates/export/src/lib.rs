@@ -17,6 +17,7 @@
 //! Each keeps its [`Health`] up to date, which is what `etg status` shows of it.
 
 mod content;
+mod count;
 mod health;
 pub mod kafka;
 pub mod otlp;

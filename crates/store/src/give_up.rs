@@ -115,7 +115,7 @@ impl Store {
             loss.sampled_traces |= content.is_some();
             (header.counts.sampled_traces, header.counts.sampled_late_records) = (0, 0);
             header.pages[SAMPLED.start..SAMPLED_RECORDS].fill(Vec::new());
-            header.counts.sampled_over_limit = 0;
+            (header.counts.sampled_over_limit, header.counts.sampled_late_over_limit) = (0, 0);
         }
         if !has_shared {
             header.pages[SHARED].clear();
@@ -223,8 +223,10 @@ impl Store {
                     .filter(|it| it.map_or(true, |it| it.window() == window))
                     .try_for_each(|it| it.map(|it| records.push(file.kind, key, &it))),
             };
-            if !matches!(file.kind, IndexKind::Postings | IndexKind::Rows | IndexKind::Demand)
-                && intact(folder.scan(file, take).await)?.is_none()
+            if !matches!(
+                file.kind,
+                IndexKind::Postings | IndexKind::Rows | IndexKind::Demand | IndexKind::ExportLimit
+            ) && intact(folder.scan(file, take).await)?.is_none()
             {
                 return Ok(false);
             }

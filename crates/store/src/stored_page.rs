@@ -75,6 +75,12 @@ impl OpenPart {
         Ok(())
     }
 
+    /// If retention has deleted its sampled traces: its plan, its shard, and all that it had.
+    pub fn sampled_expired(&self) -> Option<(&StoredPlan, u32, etg_core::OutputCounts)> {
+        let Common { plan, shard, .. } = &*self.common;
+        self.reader.has_sampled_expired.then_some((plan, *shard, self.reader.counts))
+    }
+
     /// The next page that is not empty.
     pub fn next_page(&mut self) -> Result<Option<StoredPage>, StoreError> {
         while let Some((section, name, object)) = self.reader.stored_page(self.pages_taken)? {

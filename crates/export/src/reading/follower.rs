@@ -8,8 +8,9 @@ use tokio::time::sleep;
 
 use super::reader::Reader;
 use super::{Sizes, Source};
+use crate::count::Count;
 use crate::health::ShareHealth;
-use crate::position::{Count, Position, count_expired};
+use crate::position::{Position, count_expired};
 use crate::trace::ExportedTrace;
 use crate::unavailable::retry_while_unavailable;
 
@@ -55,10 +56,10 @@ pub struct Follower {
 impl Follower {
     pub fn new(source: Source, from: Position, sizes: Sizes, health: ShareHealth) -> Self {
         health.set_position(&from);
-        let Position { checkpoint, history, passed, sampled_from } = from;
+        let Position { checkpoint, history, passed, sampled } = from;
         let output = Output::from_part(source.store.clone(), checkpoint.window, checkpoint.shard);
         let reader =
-            Reader::new(&source, output, (checkpoint, history, sampled_from), sizes.piece_bytes);
+            Reader::new(&source, output, (checkpoint, history, sampled), sizes.piece_bytes);
         Self { source, batch_bytes: sizes.batch_bytes, passed, reader, health, is_caught_up: false }
     }
 
@@ -72,6 +73,11 @@ impl Follower {
         let (mut traces, mut bytes, started) = (Vec::new(), 0, Instant::now());
         let (checkpoint, is_last) = loop {
             let next = retry_while_unavailable(async || self.reader.next().await).await;
+            let (expired, lost) = std::mem::take(&mut self.reader.expired);
+            self.passed = self.passed.map(|it| it.with(expired, u64::saturating_add));
+            if !lost.is_zero() {
+                self.health.count_expired_sampled(lost);
+            }
             let Some(next) = self.skip_if_expired(next).await? else { continue };
             let Next::Page(trace) = next else {
                 self.is_caught_up = true;
@@ -85,8 +91,8 @@ impl Follower {
                 break (end, false);
             }
         };
-        let Reader { history, sampled_from, .. } = self.reader;
-        let position = Position { checkpoint, history, passed: self.passed, sampled_from };
+        let Reader { history, sampled, .. } = self.reader;
+        let position = Position { checkpoint, history, passed: self.passed, sampled };
         self.health.set_position(&position);
         Ok(Batch { traces, position, caught_up_at: self.is_caught_up.then_some(started), is_last })
     }
@@ -102,7 +108,7 @@ impl Follower {
             retry_while_unavailable(async || count_expired(store).await).await?;
         self.health.count_skipped(self.passed.zip(expired), low_watermark);
         if self.passed.is_none() || self.passed != expired {
-            self.reader.sampled_from = self.reader.sampled_from.max(low_watermark);
+            self.reader.sampled.sent = self.reader.sampled.sent.max(low_watermark);
         }
         self.passed = Count::of_share(expired, *share);
         self.reader.output.skip_to(low_watermark);
@@ -121,7 +127,7 @@ impl Follower {
 /// since. Returns the traces, and where the range goes on if it does.
 pub async fn read_again(
     source: &Source,
-    (range, Position { history, sampled_from, .. }): (Range<Checkpoint>, Position),
+    (range, Position { history, sampled, .. }): (Range<Checkpoint>, Position),
     sizes: Sizes,
 ) -> Result<(Vec<ExportedTrace>, Option<Checkpoint>), StoreError> {
     let Checkpoint { window, shard, .. } = range.start;
@@ -129,7 +135,7 @@ pub async fn read_again(
     let open = if is_one_part { Output::of_part } else { Output::from_part };
     let output = open(source.store.clone(), window, shard);
     let mut reader =
-        Reader::new(source, output, (range.start, history, sampled_from), sizes.piece_bytes);
+        Reader::new(source, output, (range.start, history, sampled), sizes.piece_bytes);
     let (mut traces, mut bytes) = (Vec::new(), 0);
     loop {
         let next = retry_while_unavailable(async || match reader.next().await? {

@@ -2,14 +2,16 @@
 
 use std::collections::VecDeque;
 
-use etg_core::WindowId;
-use etg_store::{Checkpoint, History, Next, OpenPart, Output, Sections, StoreError, StoredPage};
+use etg_store::{
+    Checkpoint, History, Next, OpenPart, Output, Section, Sections, StoreError, StoredPage,
+};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::sync::mpsc::Receiver;
 
 use super::cutting::{self, Cut};
 use super::{BATCH_BYTES, Source};
 use crate::content::Content;
+use crate::count::{Count, SampledFrom};
 use crate::trace::ExportedTrace;
 
 /// So many pages are cut at once, if the budget allows.
@@ -28,7 +30,9 @@ pub struct Reader {
     piece_bytes: usize,
     /// Spans before this are skipped.
     from: Checkpoint,
-    pub sampled_from: WindowId,
+    pub sampled: SampledFrom,
+    /// The sampled traces that retention has deleted before the last trace that was returned, and those of them that were expected.
+    pub expired: (Count, Count),
     /// Its next part comes after all pages below. So it may be used only once the reader has returned no trace.
     pub output: Output,
     part: Option<OpenPart>,
@@ -51,7 +55,7 @@ impl Reader {
     pub fn new(
         source: &Source,
         output: Output,
-        (from, history, sampled_from): (Checkpoint, History, WindowId),
+        (from, history, sampled): (Checkpoint, History, SampledFrom),
         piece_bytes: usize,
     ) -> Self {
         let output =
@@ -62,7 +66,8 @@ impl Reader {
             source,
             piece_bytes,
             from,
-            sampled_from,
+            sampled,
+            expired: Default::default(),
             output,
             part,
             waiting,
@@ -107,7 +112,8 @@ impl Reader {
         let pages_max = if is_in_large_trace { 1 } else { PAGES_AHEAD_MAX };
         while self.stop.is_none() && self.pages.len() < pages_max {
             let page = match self.next_page().await {
-                Ok(Next::Page(page)) => page,
+                Ok(Next::Page(Some(page))) => page,
+                Ok(Next::Page(None)) => return,
                 Ok(Next::Pending) => return self.stop = Some(Ok(Next::Pending)),
                 Ok(Next::End) => return self.stop = Some(Ok(Next::End)),
                 Err(error) => return self.stop = Some(Err(error)),
@@ -120,22 +126,37 @@ impl Reader {
             let spans = page.section.first_span();
             self.pages.push_back(PageAhead {
                 after: Checkpoint { window: page.plan().window, shard: page.shard(), spans },
-                chunks: cutting::start(&self.source, page, self.sampled_from, self.piece_bytes),
+                chunks: cutting::start(&self.source, page, self.sampled.sent, self.piece_bytes),
                 history: self.output.history(),
                 _memory: memory,
             });
         }
     }
 
-    async fn next_page(&mut self) -> Result<Next<StoredPage>, StoreError> {
+    /// It has no page if the pages ahead must be read first, so that what has expired is counted in its place.
+    async fn next_page(&mut self) -> Result<Next<Option<StoredPage>>, StoreError> {
         if let Some(page) = self.waiting.take() {
-            return Ok(Next::Page(page));
+            return Ok(Next::Page(Some(page)));
         }
         loop {
             if let Some(part) = &mut self.part
                 && let Some(page) = part.next_page()?
             {
-                return Ok(Next::Page(page));
+                return Ok(Next::Page(Some(page)));
+            }
+            if let Some((plan, shard, counts)) =
+                self.part.as_ref().and_then(OpenPart::sampled_expired)
+            {
+                if !self.pages.is_empty() {
+                    return Ok(Next::Page(None));
+                }
+                let start = Checkpoint {
+                    window: plan.window,
+                    shard,
+                    spans: Section::SampledLate.first_span(),
+                };
+                let (traces, late_records) = counts.exported_sampled();
+                self.count_expired(start, Count { traces, late_records });
             }
             self.part = None;
             match self.output.next_part().await? {
@@ -143,6 +164,18 @@ impl Reader {
                 Next::Pending => return Ok(Next::Pending),
                 Next::End => return Ok(Next::End),
             }
+        }
+    }
+
+    /// Retention has deleted so many sampled traces, which began at `start`.
+    fn count_expired(&mut self, start: Checkpoint, count: Count) {
+        if start >= self.from {
+            let (all, expected) = &mut self.expired;
+            *all = all.with(count, u64::saturating_add);
+            if start.window >= self.sampled.expected {
+                *expected = expected.with(count, u64::saturating_add);
+            }
+            self.sampled.sent = self.sampled.sent.max(start.window.next());
         }
     }
 

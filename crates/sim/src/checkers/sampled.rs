@@ -135,7 +135,9 @@ pub fn not_exported(record: &Record) -> OutputCounts {
         dropped_traces: traces((false, Export::Dropped)),
         traces_over_limit: traces((false, Export::OverLimit)),
         sampled_over_limit: traces((true, Export::OverLimit)),
-        unexported_late_records: left_out().filter(|it| it.is_late).count() as u64,
+        unexported_late_records: left_out().filter(|it| it.is_late && !it.is_sampled).count()
+            as u64,
+        sampled_late_over_limit: left_out().filter(|it| it.is_late && it.is_sampled).count() as u64,
         ..OutputCounts::default()
     }
 }

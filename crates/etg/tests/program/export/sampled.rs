@@ -213,3 +213,30 @@ fn the_limit_lets_a_rare_failure_through_and_no_trace_is_exported_in_part() {
     );
     assert!(World::new(1).up("--export-limit 5").fails().contains("give --reach-time"));
 }
+
+#[test]
+fn an_exporter_that_never_had_a_sampled_trace_sends_it_whole_when_it_fails() {
+    let (world, receiver) = (world_with_policies(), Receiver::start(|_, _| Answer::Accept));
+    let mut up = world.up_live(&format!("{IN_TIME} --policies policies.yaml --retain-sampled 1s"));
+    let mut early = otlp::export(&world, &receiver, "grpc", "");
+    early.runs_until("its checkpoint", || {
+        world.path("store/exports/grpc/000000000000.checkpoint").exists()
+    });
+    drop(early);
+    send(&world, &[spans(1..4, [1], "wanted", OK)]);
+    up.runs_until("the traces", || stored(&world, "--class sampled").len() == 3);
+    world.etg("export release --store store otlp-grpc").succeeds();
+    up.runs_until("retention", || {
+        send(&world, &[spans(9..10, [1], "other", OK)]);
+        stored(&world, "--class sampled").is_empty()
+    });
+    send(&world, &[spans(1..2, [2], "late", ERROR)]);
+    world.end_streams();
+    up.succeeds();
+    for (protocol, has_lost) in [("grpc", true), ("http", false)] {
+        let receiver = Receiver::start(|_, _| Answer::Accept);
+        let log = otlp::export(&world, &receiver, protocol, "").succeeds().stderr();
+        assert_eq!(log.contains("3 traces are lost"), has_lost, "{log}");
+        assert_same(&receiver.taken(), &stored(&world, ""));
+    }
+}
