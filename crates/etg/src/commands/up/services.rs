@@ -32,7 +32,7 @@ pub struct ServiceFlags {
     /// Serve the page and Jaeger's API at this loopback address [default without --store: 127.0.0.1:16686]
     #[arg(long, value_name = "HOST:PORT", value_parser = listen_address)]
     page: Option<SocketAddr>,
-    /// Also send the error traces to this OTLP endpoint, such as http://localhost:14317. It takes the
+    /// Also send the kept traces to this OTLP endpoint, such as http://localhost:14317. It takes the
     /// OTEL_EXPORTER_OTLP_* variables of `etg export otlp`, and uses gRPC unless those say otherwise
     #[arg(long, value_name = "URL", value_parser = export::url)]
     forward_to: Option<String>,
