@@ -262,3 +262,4 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md).
 | 1021 | [A trace whose part was given up stayed on the page's lists](1021-given-up-trace-stays-listed.md) | fixed |
 | 1022 | [The index could pass its size beside a long search](1022-search-pins-deleted-segments.md) | fixed |
 | 1000 | [`etg export release` can end while the backend is still down](1000-a-release-ends-while-the-backend-is-down.md) | fixed |
+| 1001 | [`--export-limit` is not stored without policies or span metrics](1001-limit-without-policies.md) | fixed |

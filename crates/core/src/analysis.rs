@@ -21,9 +21,14 @@ pub struct Analysis {
 crate::growable!(Analysis);
 
 impl Analysis {
-    /// Whether records need no synopsis.
+    /// Whether nothing is set.
     pub fn is_off(&self) -> bool {
-        self.policies.is_none() && self.span_metrics.is_none()
+        *self == Self::default()
+    }
+
+    /// Whether each record needs a synopsis.
+    pub fn needs_synopses(&self) -> bool {
+        self.policies.is_some() || self.span_metrics.is_some()
     }
 }
 

@@ -21,7 +21,7 @@ const CACHED_MAX: usize = 4;
 /// The `error_rules`, under which each record also gets the synopsis that `analysis` needs, if any.
 pub fn rules(error_rules: &[Rule], analysis: &Analysis) -> Result<Rules, DecodeError> {
     let rules = Rules::new(error_rules);
-    Ok(if analysis.is_off() { rules } else { rules.with_synopses(Analyser::of(analysis)?) })
+    Ok(if analysis.needs_synopses() { rules.with_synopses(Analyser::of(analysis)?) } else { rules })
 }
 
 /// Makes synopses.

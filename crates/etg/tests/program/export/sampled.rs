@@ -240,3 +240,17 @@ fn an_exporter_that_never_had_a_sampled_trace_sends_it_whole_when_it_fails() {
         assert_same(&receiver.taken(), &stored(&world, ""));
     }
 }
+
+#[test]
+fn the_limit_needs_no_policies_and_holds_for_lines_too() {
+    let (world, receiver) = (World::new(1), Receiver::start(|_, _| Answer::Accept));
+    let line = |id: u32, service| format!("{id:x}|1|1|0|9|{service}|op|h|error=1\n");
+    world
+        .append(0, String::from_iter((1..2_000).map(|id| line(id, "cart"))) + &line(0xfff, "bank"));
+    world.up("--collectors 1 --assemblers 1 --reach-time 300ms --export-limit 200").succeeds();
+    otlp::export(&world, &receiver, "grpc", "").succeeds();
+    let taken = receiver.taken();
+    assert!((200..=400).contains(&taken.len()), "{}", taken.len());
+    assert!(taken.contains_key(&format!("{:032x}", 0xfff)));
+    assert_eq!(stored_traces(&world).len(), 2_000);
+}
