@@ -1,7 +1,6 @@
 # 95. One record with many spans under a huge resource stops all output
 
-**Status:** partly fixed
-**Known issue:** With files or Kafka, one record of thousands of failing traces can delay later traces on the page and in `etg cat` by a minute or more, if it has a name of megabytes that OpenTelemetry does not allow: a service's or a host's name, or an error message in a resource, that is a list, is not UTF-8, or is given thousands of times. Other large resources delay only the exporters and those formats of `etg cat` that must write them with each trace. Nothing is lost. Receivers refuse such a request.
+**Status:** fixed
 
 **How it showed.** An independent check of the fix of [15](15-record-skipped-for-its-expansion.md) wrote a record to a file that had 3,000 failing spans
 under a resource of 4 MB. All output stopped for over 100 s, where 10 s are promised.
@@ -38,8 +37,8 @@ Now a string of over 4,160 bytes is abbreviated there to its first 4 KiB and a h
 The case was 3,000 traces under a service's name of 4 MB, and 3,000 under a host's name, a scope's name and an error message of 2 MB each, in OTLP JSON. On a busy machine, the page, `etg cat` and
 `etg cat --service` now get past it in 0.5 s. Before, each was stopped after 10 s or more. The cost is that the index's version is 11, so an older index is rebuilt, and that the page reads each text of over 4 KiB once more.
 
-**What is left.** Only a value that is one string in UTF-8 is abbreviated, and every attribute with a wanted key is kept. A list, a map or bytes have one text in a line and another in a search, and neither is
-known before the value is decoded, which takes many times its size. The abridger runs before the page has checked that against its budget. An abbreviation that needs no decoding was not built for them.
+**Names that OpenTelemetry does not allow.** At first only one string in UTF-8 was abbreviated, and every attribute with a wanted key was kept. A list or a map takes many times its size once decoded, so
+its text is now made straight from the bytes (`otlp/src/value_text.rs`), and is abbreviated like a string. A key that is repeated keeps its first two values, its last, and those that the reader looks for.
 
 **Tests.** `cargo test -p etg --test program large_resource`. They count the bytes that an assembler and each reader handle, and demand every span and every attribute. Names that differ only at their ends must be told apart.
-`nor_a_long_list_in_the_place_of_a_name` is a known failure.
+So must long lists, and one value among hundreds of a key must be found.

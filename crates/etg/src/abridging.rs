@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
 use etg_conventions::synonyms;
-use etg_otlp::{KEPT_TEXT_BYTES, KEYS_IN_LINES, abridge_keeping};
+use etg_otlp::{KEYS_IN_LINES, Kept, abridge_keeping};
 use etg_span::Format;
 use etg_span::otlp::{Item, Level, write_item};
 use etg_store::{Abridger, SharedContext, TracePiece};
@@ -17,10 +17,11 @@ pub fn abridger(input: Format, criteria: &Criteria) -> Abridger {
     let keys = Vec::from_iter(
         keys.chain(tags.iter().flat_map(|(key, _)| synonyms(key)).map(String::from)),
     );
-    // Only what is longer than each of these is abbreviated, and it equals none of them before or after.
     let sought = service.iter().chain(origin).chain(tags.iter().map(|(_, value)| value));
-    let text_bytes = sought.map(String::len).fold(KEPT_TEXT_BYTES, usize::max);
-    Abridger::new(move |level, fields| abridge_keeping(input, level, fields, &keys, text_bytes))
+    let sought = Vec::from_iter(sought.cloned());
+    Abridger::new(move |level, fields| {
+        abridge_keeping(input, level, fields, &keys, Kept::Matches(&sought))
+    })
 }
 
 /// Keeps all that a line shows.
@@ -30,7 +31,7 @@ pub fn abridger_for_lines(input: Format) -> Abridger {
 
 fn shown_in_lines(input: Format, level: Level, fields: &[u8]) -> Vec<u8> {
     match level {
-        Level::Resource => abridge_keeping(input, level, fields, &KEYS_IN_LINES, usize::MAX),
+        Level::Resource => abridge_keeping(input, level, fields, &KEYS_IN_LINES, Kept::WholeValues),
         _ => Vec::new(),
     }
 }

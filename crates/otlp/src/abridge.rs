@@ -1,12 +1,13 @@
 //! Cuts a resource or a scope down to the attributes that a reader looks at.
 
-use std::borrow::Cow;
+use std::collections::{BTreeMap, BTreeSet};
 
 use etg_span::Format;
 use etg_span::otlp::Level;
 use etg_span::otlp::protobuf::{Fields, Value, put_header};
 
 use crate::parts::with_current_scope_key;
+use crate::value_text::{key_of, value_text};
 use crate::{KEPT_TEXT_BYTES, abbreviate, from_json, schema, to_json};
 
 /// The number of `resource` in `ResourceSpans`, of `scope` in `ScopeSpans`, of `key` in `KeyValue`, and
@@ -17,47 +18,45 @@ const RESOURCE_ATTRIBUTES: u32 = 1;
 const SCOPE_NAME_AND_VERSION: [u32; 2] = [1, 2];
 const SCOPE_ATTRIBUTES: u32 = 3;
 
-/// Of the `fields` of an item's [context](etg_span::otlp::Item::context), the attributes with one of `keys`, and a
-/// scope's name and version. Long strings among them are [abbreviated](abbreviate()). The result is in the same format.
-/// Nothing is decoded, so it takes little memory.
-pub fn abridge(format: Format, level: Level, fields: &[u8], keys: &[impl AsRef<str>]) -> Vec<u8> {
-    abridge_keeping(format, level, fields, keys, KEPT_TEXT_BYTES)
+/// Of the values of one key, readers show the first or the last. A service's first name is no tag, so its second counts too.
+const FIRST_VALUES_KEPT: usize = 2;
+
+/// What a reader needs of the values, beyond what it takes to show them in a list or a call tree.
+#[derive(Clone, Copy)]
+pub enum Kept<'a> {
+    /// Whether any value of a key is one of these texts.
+    Matches(&'a [String]),
+    /// The values that are shown, to their ends.
+    WholeValues,
 }
 
-/// As [`abridge`], but at least `text_bytes` of each string are kept.
+/// Of the `fields` of an item's [context](etg_span::otlp::Item::context), the attributes with one of `keys`, and a
+/// scope's name and version. Long values among them become [abbreviated](abbreviate()) strings, and a key that is repeated
+/// keeps only a few. The result is in the same format. Nothing is decoded, so it takes little memory.
+pub fn abridge(format: Format, level: Level, fields: &[u8], keys: &[impl AsRef<str>]) -> Vec<u8> {
+    abridge_keeping(format, level, fields, keys, Kept::Matches(&[]))
+}
+
+/// As [`abridge`], but more is `kept`.
 pub fn abridge_keeping(
     format: Format,
     level: Level,
     fields: &[u8],
     keys: &[impl AsRef<str>],
-    text_bytes: usize,
+    kept: Kept,
 ) -> Vec<u8> {
-    let is_wanted = |attribute| {
-        let key = String::from_utf8_lossy(key_of(attribute));
-        keys.iter().any(|wanted| wanted.as_ref() == key)
-    };
     let converted = (format == Format::OtlpJson).then(|| {
         let renamed = with_current_scope_key(fields).filter(|_| level == Level::Scope);
         from_json::members(schema::of_level(level), renamed.as_deref().unwrap_or(fields))
     });
     let outer = messages(converted.as_deref().unwrap_or(fields)).filter(|it| it.0 == FIRST);
-    let (mut kept, mut abridged) = (Vec::new(), Vec::new());
-    for (number, bytes) in outer.flat_map(|it| messages(it.1)) {
-        let shorter = match (level, number) {
-            (Level::Resource, RESOURCE_ATTRIBUTES) | (Level::Scope, SCOPE_ATTRIBUTES)
-                if is_wanted(bytes) =>
-            {
-                abbreviated_attribute(bytes, text_bytes)
-            }
-            (Level::Scope, number) if SCOPE_NAME_AND_VERSION.contains(&number) => {
-                abbreviated_string(bytes, text_bytes)
-            }
-            _ => continue,
-        };
-        put_field(number, shorter.as_deref().unwrap_or(bytes), &mut kept);
+    let (mut inner, mut abridged) = (Vec::new(), Vec::new());
+    for (number, bytes) in select(level, outer.flat_map(|it| messages(it.1)), keys, kept) {
+        let shorter = shortened(is_attribute(level, number), bytes, kept);
+        put_field(number, shorter.as_deref().unwrap_or(bytes), &mut inner);
     }
-    if !kept.is_empty() {
-        put_field(FIRST, &kept, &mut abridged);
+    if !inner.is_empty() {
+        put_field(FIRST, &inner, &mut abridged);
     }
     match format {
         Format::OtlpJson => to_json::members(schema::of_level(level), &abridged),
@@ -65,31 +64,57 @@ pub fn abridge_keeping(
     }
 }
 
-/// `None` unless the attribute's value is one long string.
-fn abbreviated_attribute(attribute: &[u8], text_bytes: usize) -> Option<Vec<u8>> {
-    let (_, value) = only(messages(attribute).filter(|it| it.0 == ATTRIBUTE_VALUE))?;
-    let (FIRST, Value::Bytes(text)) = only(Fields(value).intact())? else { return None };
+fn is_attribute(level: Level, number: u32) -> bool {
+    matches!(
+        (level, number),
+        (Level::Resource, RESOURCE_ATTRIBUTES) | (Level::Scope, SCOPE_ATTRIBUTES)
+    )
+}
+
+/// Those `fields` of a resource or a scope that stay, in their order.
+fn select<'a>(
+    level: Level,
+    fields: impl Iterator<Item = (u32, &'a [u8])>,
+    keys: &[impl AsRef<str>],
+    kept: Kept,
+) -> Vec<(u32, &'a [u8])> {
+    let (mut selected, mut by_name, mut matched) =
+        (BTreeMap::new(), BTreeMap::new(), BTreeSet::new());
+    for (place, field @ (number, bytes)) in fields.enumerate() {
+        let key = is_attribute(level, number).then(|| key_of(bytes));
+        let key = key.and_then(|key| keys.iter().position(|it| it.as_ref() == key));
+        if key.is_none() && !(level == Level::Scope && SCOPE_NAME_AND_VERSION.contains(&number)) {
+            continue;
+        }
+        let values: &mut Vec<_> = by_name.entry((number, key)).or_default();
+        values.truncate(FIRST_VALUES_KEPT);
+        values.push((place, field));
+        if let (Some(key), Kept::Matches(sought @ [_, ..])) = (key, kept)
+            && let text = value_text(bytes)
+            && sought.iter().position(|it| *it == text).is_some_and(|it| matched.insert((key, it)))
+        {
+            selected.insert(place, field);
+        }
+    }
+    selected.extend(by_name.into_values().flatten());
+    selected.into_values().collect()
+}
+
+/// What stands for an attribute, or else for a string, if that is long.
+fn shortened(is_attribute: bool, bytes: &[u8], kept: Kept) -> Option<Vec<u8>> {
+    let Kept::Matches(sought) = kept else { return None };
+    // Only what is longer than each of these is abbreviated, and it equals none of them before or after.
+    let text_bytes = sought.iter().map(String::len).fold(KEPT_TEXT_BYTES, usize::max);
+    if bytes.len() <= text_bytes {
+        return None;
+    } else if !is_attribute {
+        return Some(abbreviate(&String::from_utf8_lossy(bytes), text_bytes).as_bytes().into());
+    }
     let (mut value, mut shorter) = (Vec::new(), Vec::new());
-    put_field(FIRST, &abbreviated_string(text, text_bytes)?, &mut value);
-    put_field(FIRST, key_of(attribute), &mut shorter);
+    put_field(FIRST, abbreviate(&value_text(bytes), text_bytes).as_bytes(), &mut value);
+    put_field(FIRST, key_of(bytes).as_bytes(), &mut shorter);
     put_field(ATTRIBUTE_VALUE, &value, &mut shorter);
     Some(shorter)
-}
-
-/// `None` unless `text` is long, and is UTF-8.
-fn abbreviated_string(text: &[u8], text_bytes: usize) -> Option<Vec<u8>> {
-    match abbreviate(str::from_utf8(text).ok()?, text_bytes) {
-        Cow::Borrowed(_) => None,
-        Cow::Owned(shorter) => Some(shorter.into_bytes()),
-    }
-}
-
-fn key_of(attribute: &[u8]) -> &[u8] {
-    messages(attribute).filter(|it| it.0 == FIRST).last().unwrap_or_default().1
-}
-
-fn only<T>(mut all: impl Iterator<Item = T>) -> Option<T> {
-    all.next().filter(|_| all.next().is_none())
 }
 
 fn put_field(number: u32, bytes: &[u8], out: &mut Vec<u8>) {

@@ -27,13 +27,14 @@ mod request;
 mod schema;
 mod to_json;
 mod to_line;
+mod value_text;
 mod weight;
 
 pub use opentelemetry_proto::tonic as proto;
 pub use proto::collector::trace::v1::ExportTraceServiceRequest;
 
 pub use self::abbreviate::{KEPT_TEXT_BYTES, abbreviate, mentions_cancellation};
-pub use self::abridge::{abridge, abridge_keeping};
+pub use self::abridge::{Kept, abridge, abridge_keeping};
 pub use self::encoder::{Encoder, JsonWriter};
 pub use self::from_json::{InvalidValue, JsonError, request_from_json, request_from_record};
 pub use self::parts::StoredSpan;

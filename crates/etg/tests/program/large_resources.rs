@@ -163,6 +163,45 @@ async fn nor_a_long_list_in_the_place_of_a_name() {
     check_copies_of_the_name(&crafted).await;
 }
 
+#[tokio::test]
+async fn nor_a_name_that_is_given_thousands_of_times_or_is_not_utf_8() {
+    let names = (0..30_000).map(|it| attribute("service.name", &format!("name-{it}")));
+    let crafted = record(Format::OtlpProto, "last", 1..=100, [names.collect(), vec![]]);
+    check_copies_of_the_name(&crafted).await;
+    let mut crafted = record(Format::OtlpProto, &"n".repeat(1_000_000), 1..=100, <_>::default());
+    crafted[500_000] = 0xff;
+    check_copies_of_the_name(&crafted).await;
+}
+
+#[test]
+fn long_lists_and_repeated_keys_are_found_as_they_are_in_a_whole_resource() {
+    let values = |end: &str| {
+        let map = [attribute("b", "1"), attribute("a", "\""), attribute("b", end)];
+        json!([{"stringValue": "n".repeat(6_000)}, {"intValue": "-1"}, {"doubleValue": 2.0}, {},
+            {"boolValue": true}, {"bytesValue": "AAE="}, {"arrayValue": {}}, {"kvlistValue": {"values": map}}])
+    };
+    let list = |end| json!({"key": "list", "value": {"arrayValue": {"values": values(end)}}});
+    let text = |end| {
+        format!(r#"["{}",-1,2.0,null,true,"AAE=",[],{{"a":"\"","b":"{end}"}}]"#, "n".repeat(6_000))
+    };
+    let repeated = Vec::from_iter((0..500).map(|it| attribute("key", &it.to_string())));
+    for format in BOTH {
+        let world = World::new(1);
+        for (trace, resource) in (1..).zip([vec![list("x")], vec![list("y")], repeated.clone()]) {
+            world.append(0, record(format, "shop", [trace], [resource, vec![]]));
+        }
+        world.up(&format!("--input {format} --collectors 1 --assemblers 1")).succeeds();
+        let lists = ["x", "y"].map(|end| format!("list={}", text(end)));
+        for (trace, tag) in (1..).zip([&lists[0], &lists[1], "key=250"]) {
+            let lines =
+                String::from_utf8(stdout(&world, &format!("cat --format lines --tag {tag}")))
+                    .unwrap();
+            let found = Vec::from_iter(lines.lines().filter_map(|line| line.get(..32)));
+            assert_eq!(found, [id(trace)], "in {format}");
+        }
+    }
+}
+
 async fn check_copies_of_the_name(crafted: &[u8]) {
     let (world, format) = (World::new(1), Format::OtlpProto);
     world.append(0, crafted);
