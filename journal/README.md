@@ -129,3 +129,5 @@ was doing other work too. Every answer was right.
 - [Redacting attributes](redaction.md): why receivers do it, and on the wire format.
 - [The release build](release-build.md): where its time goes, what was saved, and how the packages are made.
 - [Running the shards](running-the-shards.md): errors grouped by shard, threads, the number of shards, and open windows.
+- [From the plan to the stored part](plan-to-part.md): compression on several threads, publishing in a pipeline, and where a step's time goes at 2M spans/s.
+- [Standbys](standbys.md): what a takeover costs under load, and a second table for each shard.

@@ -768,7 +768,7 @@ file=leader/src/assignment.rs
 plant shard-is-never-handed-back a_stand_in_goes_on_while \
     'owner.node != home' 'false'
 plant shard-is-handed-back-at-once holds_on_to_a_shard \
-    '.clamp(KEPT_MIN, KEPT_MAX)' '.min(Duration::ZERO)'
+    '.clamp(kept_min, KEPT_MAX)' '.min(Duration::ZERO)'
 
 file=senders/src/outages.rs
 file=senders/src/losses.rs plant age-marks-nothing marked_by_its_own_age \

@@ -43,7 +43,7 @@ file=assembler/src/table/worker.rs
 plant 85-a-failed-pull-is-forgotten a_sampled_trace_that_cannot_be_pulled \
     'table.rare.make_up_for(std::mem::take(failed))' 'failed.clear()'
 plant 85-no-part-has-the-samples-answers outlives_the_loss_of_any_reply \
-    'sampling.sample.lock().unwrap().tallies.clone()' 'Tallies::default()'
+    'self.sample.lock().unwrap().tallies.clone()' 'Tallies::default()'
 file=assembler/src/table/sampling.rs
 plant 85-a-new-table-takes-no-example 'survives_a_fault_whenever a_takeover_between_a_healthy_call' \
     'self.picks_max == 0 || self.thinning().recent_level > 0' 'self.is_on && self.level > 0'

@@ -92,7 +92,7 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md).
 | 90 | [Good traces that are output with a burst of refused ones reach the OTLP backend late](90-good-traces-among-refused.md) | fixed |
 | 91 | [Without a lookback, `etg verify` calls traces misordered that were sent again](91-verify-misorders-copies.md) | fixed |
 | 92 | [The page calls itself ready just after a lost part is put back](92-ready-too-early.md) | fixed |
-| 95 | [One record with many spans under a huge resource stops all output](95-huge-resource-stops-output.md) | partly fixed |
+| 95 | [One record with many spans under a huge resource stops all output](95-huge-resource-stops-output.md) | fixed |
 | 100 | [A quiet sender that backs off is not waited for when it runs into a lost receiver](100-backoff-after-a-lost-receiver.md) | fixed |
 | 101 | [While a receiver is absent, the log is trimmed a few seconds late](101-absence-keeps-the-log-longer.md) | fixed |
 | 102 | [A span can be output twice after a part is given up](102-doubled-after-a-given-up-part.md) | fixed |
@@ -255,6 +255,7 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md).
 | 780 | [Seeds that fail with policies](780-seeds-that-fail-with-policies.md) | open |
 | 920 | [Acknowledgements that are never slow enough to be a fault throttle a Collector, and its spans come late](920-slow-acknowledgements-throttle-a-collector.md) | fixed |
 | 921 | [A write that has failed but landed is neither read nor trimmed](921-failed-write-stays-in-the-log.md) | fixed |
+| 960 | [A slow assembler keeps its shard, or keeps getting it back](960-slow-assembler-keeps-its-shard.md) | fixed |
 | 980 | [With policies, a held trace is not restored after its plan is lost](980-saved-row-ignored-with-policies.md) | fixed |
 | 981 | [Sampled traces cost error traces their place in the store](981-sampled-traces-cost-error-traces.md) | fixed |
 | 982 | [`always_sample` delays error traces without bound](982-always-sample-delays-errors.md) | fixed |

@@ -190,7 +190,7 @@ pub async fn write_span(
     (mut written, span): ([Context<'_>; 3], &[u8]),
 ) -> Result<(), CallError> {
     for written in &mut written {
-        let (Context::Fields(fields) | Context::Pooled(_, fields)) = *written else { continue };
+        let (Context::Fields(fields) | Context::Pooled { fields, .. }) = *written else { continue };
         let Some(Reference { extent, hash, .. }) = Reference::parse(fields) else { continue };
         let (shared, is_new) = part.share_context(hash, extent.bytes as usize);
         for piece in pieces(if is_new { extent } else { Extent::default() }) {

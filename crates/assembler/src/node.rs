@@ -10,7 +10,7 @@ use etg_planner::{Event, Planner, Progress};
 use etg_rpc::protocol::{Answer, Call, CallError, Enclosure, Health, Node};
 use etg_rpc::{Collectors, Readable, Watchdog};
 use etg_span::Shard;
-use etg_store::{Manifest, PartStatus, PartWriter, Store, StoredPlan};
+use etg_store::{Compression, Manifest, PartStatus, PartWriter, Store, StoredPlan};
 use futures::future::try_join;
 use tokio::sync::{Notify, RwLock, Semaphore};
 use tokio::time::Instant;
@@ -61,6 +61,8 @@ pub struct Assembler {
     pub limits: AssemblerLimits,
     /// It has no memory for leading with more.
     pub streams_max: usize,
+    /// Other threads help to write its parts. A simulation has none, as it would not be deterministic.
+    has_threads: bool,
     /// One permit for each part that is being made.
     pub(super) parts: Semaphore,
     /// Every call for a part holds this for reading.
@@ -88,6 +90,7 @@ impl Assembler {
             parts: Semaphore::new(limits.parts),
             calls: RwLock::default(),
             streams_max: usize::MAX,
+            has_threads: false,
             tables: Tables::default(),
             place: Mutex::default(),
             stages: Default::default(),
@@ -137,6 +140,11 @@ impl Assembler {
     /// Makes it halt as the leader, should there be more streams than this.
     pub fn with_streams_max(self, streams_max: usize) -> Self {
         Self { streams_max, ..self }
+    }
+
+    /// Says whether other threads may help to write its parts.
+    pub fn with_threads(self, has_threads: bool) -> Self {
+        Self { has_threads, ..self }
     }
 
     /// Tells it that its process has found the store out of reach for so long.
@@ -209,9 +217,10 @@ impl Assembler {
         if self.manifest.settings.bounds.reach.millis.is_none() {
             return self.assemble_by_window_rule(window, shard).await;
         }
+        let published = enclosure.as_ref().and_then(|it| it.published.clone());
         let inputs = self.watchdog.during(self.inputs_of_step(window, shard, enclosure));
         let (plan, shard, gaps) = self.stages.time("read_plan", inputs).await?;
-        self.tables.request(plan, shard, gaps).await
+        self.tables.request(plan, shard, gaps, published).await
     }
 
     /// What a table needs for its step. Only what the leader has not enclosed is read from the store.
@@ -298,6 +307,9 @@ impl Assembler {
         let mut part =
             PartWriter::new(&self.store, plan, shard, self.manifest.input, self.limits.page_bytes);
         part.set_gaps(gaps.0.len());
+        if self.has_threads {
+            part.set_compression(Compression::Parallel);
+        }
         part
     }
 

@@ -18,6 +18,8 @@ pub type Reply = oneshot::Sender<(PartSummary, Tallies)>;
 pub struct Request {
     pub plan: StoredPlan,
     pub gaps: Gaps,
+    /// As [`Enclosure::published`](etg_rpc::protocol::Enclosure::published).
+    pub published: Option<Box<PartSummary>>,
     pub reply: Reply,
 }
 
@@ -66,6 +68,7 @@ impl Tables {
         plan: StoredPlan,
         shard: Shard,
         gaps: Gaps,
+        published: Option<Box<PartSummary>>,
     ) -> Result<(PartSummary, Tallies), CallError> {
         let (reply, answer) = oneshot::channel();
         let failure = {
@@ -86,7 +89,7 @@ impl Tables {
             let since = Some(table.sharding.since).filter(|&it| it <= plan.finished_below);
             let finished_below = plan.finished_below;
             queue.window = queue.window.max(window);
-            _ = queue.requests.send(Request { plan, gaps, reply });
+            _ = queue.requests.send(Request { plan, gaps, published, reply });
             queues.retain(|(sharding, _), queue| {
                 queue.window.0 + IDLE_WINDOWS_MAX >= follows.min(finished_below).0
                     && Some(sharding.since) >= since

@@ -203,7 +203,7 @@ impl Sorter {
     }
 
     /// Whether it was given more than fits its memory.
-    pub fn has_spilled(&self) -> bool {
+    fn has_spilled(&self) -> bool {
         self.runs_added > 0
     }
 

@@ -180,9 +180,6 @@ impl<'store> PartMaker<'_, 'store> {
         undecodable: &BTreeSet<Fingerprint>,
         mut judge: Option<&mut Judge<'_>>,
     ) -> Result<(), CallError> {
-        if self.sorters.spans.has_spilled() {
-            self.part.write_in_background();
-        }
         let (mut sorted, mut steps) = (self.sorters.spans.sorted().await?, 0);
         let (mut trace, mut evidence, mut is_open) = (None, Evidence::NONE, false);
         let mut copies = Copies::default();

@@ -1,11 +1,12 @@
 //! Which assembler works on each shard of the table of traces.
 //!
 //! Each shard has a *home*, which follows from the numbers of shards and assemblers. The assembler that has its table is its
-//! *owner*. Moving a shard is a takeover, which takes up to seconds, so that happens in only two ways:
+//! *owner*. Moving a shard is a takeover, which takes up to seconds, so that happens in only three ways:
 //!
 //! 1. The owner makes no progress. The call for a part is then hedged, and whoever answers it becomes the owner.
 //! 2. The home is healthy again. It is then asked for the shard's parts *as well*, and so builds its table while the owner goes
 //!    on. It becomes the owner once it keeps up, so no trace waits for that takeover.
+//! 3. The owner is [far slower](super::lag) than the others, and one that is asked beside it answers first.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -13,6 +14,8 @@ use std::time::Duration;
 use etg_core::{Sharding, WindowId};
 use etg_span::Shard;
 use tokio::time::Instant;
+
+use super::lag::Lags;
 
 /// An assembler that has just failed may fail again. So a stand-in keeps a shard to itself for this many times as long as its
 /// takeover has taken, within these bounds.
@@ -23,6 +26,9 @@ const KEPT_MAX: Duration = Duration::from_secs(60);
 /// A home that stays further behind than this does not get its shard back.
 const LAG_MAX: Duration = Duration::from_secs(3);
 
+/// One whose parts are still [late](super::lag) after this time is not asked again for a while.
+const CATCH_UP_MAX: Duration = Duration::from_secs(20);
+
 /// The owners of all shards.
 pub struct Assignment {
     assemblers: usize,
@@ -30,6 +36,7 @@ pub struct Assignment {
     owners: BTreeMap<(Sharding, u32), Owner>,
     /// The last two windows that were begun.
     newest: [WindowId; 2],
+    lags: (Sharding, Lags),
 }
 
 struct Owner {
@@ -39,16 +46,26 @@ struct Owner {
     alone_until: Instant,
     /// How long the home has taken for the last part that both were asked for.
     home_took: Duration,
+    /// The shard has moved because its owner was slow, so the calls that wait there follow it.
+    was_outpaced: bool,
 }
 
 impl Assignment {
     pub fn new(assemblers: usize) -> Self {
-        Self { assemblers, owners: BTreeMap::new(), newest: Default::default() }
+        Self {
+            assemblers,
+            owners: BTreeMap::new(),
+            newest: Default::default(),
+            lags: Default::default(),
+        }
     }
 
     /// Notes that the parts of `window` are being asked for.
     pub fn begin(&mut self, window: WindowId, (sharding, earlier): (Sharding, Option<Sharding>)) {
         self.newest = [self.newest[1], window];
+        if self.lags.0 != sharding {
+            self.lags = (sharding, Lags::default());
+        }
         self.owners.retain(|&(it, _), _| it >= earlier.unwrap_or(sharding));
     }
 
@@ -91,13 +108,40 @@ impl Assignment {
         let is_stale =
             self.owners.get(&key).is_some_and(|it| it.node != asked_first && window <= it.since);
         if node != asked_first && !is_stale {
+            let was_outpaced = self.needs_relief((sharding, shard), asked_first, started);
+            let kept_min = if was_outpaced { KEPT_MAX } else { KEPT_MIN };
             let alone_until =
-                Instant::now() + (started.elapsed() * KEPT_FACTOR).clamp(KEPT_MIN, KEPT_MAX);
-            self.owners.insert(
-                key,
-                Owner { node, since: self.newest[1], alone_until, home_took: Duration::MAX },
-            );
+                Instant::now() + (started.elapsed() * KEPT_FACTOR).clamp(kept_min, KEPT_MAX);
+            let (since, home_took) = (self.newest[1], Duration::MAX);
+            self.owners.insert(key, Owner { node, since, alone_until, home_took, was_outpaced });
         }
+        if self.lags.0 == sharding && self.owner(sharding, shard) == node {
+            // A new owner is not to blame for the time that the last has lost.
+            let took = if node == asked_first { started.elapsed() } else { Duration::ZERO };
+            self.lags.1.record(shard.index(), node, took);
+        }
+    }
+
+    fn needs_relief(
+        &self,
+        (sharding, shard): (Sharding, Shard),
+        node: usize,
+        started: Instant,
+    ) -> bool {
+        self.lags.0 == sharding && self.lags.1.needs_relief(shard.index(), node, started.elapsed())
+    }
+
+    /// If `slow` is too slow with a call that began at `started`: those who may be asked beside it, in order.
+    pub fn relief(
+        &self,
+        (sharding, shard): (Sharding, Shard),
+        slow: usize,
+        started: Instant,
+    ) -> Vec<usize> {
+        let owner = self.owners.get(&(sharding, shard.index()));
+        let is_due = owner.is_some_and(|it| it.was_outpaced && it.node != slow)
+            || self.needs_relief((sharding, shard), slow, started);
+        self.order(sharding, shard).into_iter().filter(|&it| is_due && it != slow).collect()
     }
 
     /// The home of `shard`, if that is to be asked beside the owner.
@@ -116,15 +160,17 @@ impl Assignment {
     ) {
         let home = self.home(sharding, shard.index());
         let Some(owner) = self.owners.get_mut(&(sharding, shard.index())) else { return };
-        let Some(took) = took else {
-            return (owner.alone_until, owner.home_took) =
-                (Instant::now() + KEPT_MIN, Duration::MAX);
+        let is_late = took.is_some_and(|it| self.lags.1.is_late(home, it));
+        let stays_late = is_late && Instant::now() >= owner.alone_until + CATCH_UP_MAX;
+        let Some(took) = took.filter(|_| !stays_late) else {
+            let pause = if stays_late { KEPT_MAX } else { KEPT_MIN };
+            return (owner.alone_until, owner.home_took) = (Instant::now() + pause, Duration::MAX);
         };
         // A part that loses its race takes twice the round trips. On a slow bucket, the home never catches up for that reason.
         let is_at_its_best =
-            (std::mem::replace(&mut owner.home_took, took)..LAG_MAX).contains(&took);
+            (std::mem::replace(&mut owner.home_took, took)..LAG_MAX).contains(&took) && !is_late;
         if Instant::now() >= owner.alone_until && (window >= self.newest[0] || is_at_its_best) {
-            (owner.node, owner.since) = (home, self.newest[1]);
+            (owner.node, owner.since, owner.was_outpaced) = (home, self.newest[1], false);
         }
     }
 }

@@ -42,6 +42,8 @@ pub struct Driver<'a> {
     pub assignment: Mutex<Assignment>,
     /// The plan that was just stored, until its window is begun, and the number of gaps by then.
     pub fresh: Mutex<Option<(etg_store::StoredPlan, usize)>>,
+    /// Calls that are yet to go to the standbys of shards, and the news of those.
+    pub for_standbys: (Mutex<Vec<(usize, etg_rpc::protocol::Call)>>, Notify),
     pub queries: AtomicU64,
     /// The number of the last query for the streams' ends that was slow, and when it was answered.
     pub slow_query: Mutex<Option<(u64, Instant)>>,
@@ -73,6 +75,7 @@ impl<'a> Driver<'a> {
             retainer,
             collectors: assembler.collectors(),
             gaps: Mutex::default(),
+            for_standbys: Default::default(),
             changed: Notify::new(),
             assignment: Mutex::new(Assignment::new(assemblers.count())),
             turns: Mutex::default(),

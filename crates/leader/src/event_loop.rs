@@ -72,6 +72,7 @@ impl Driver<'_> {
         tasks.push(self.watch_expiry().boxed());
         tasks.push(self.watch_log().boxed());
         tasks.push(self.count_spans().boxed());
+        tasks.push(self.call_standbys().boxed());
         loop {
             let now = Instant::now().into_std();
             while let Some(action) = self.with_planner(|planner| planner.poll_action(now)) {

@@ -12,10 +12,12 @@ mod driver;
 mod event_loop;
 mod gaps;
 mod halt;
+mod lag;
 mod leadership;
 mod reading;
 mod reconfiguring;
 mod retention;
+mod standbys;
 mod wait_log;
 mod writing;
 

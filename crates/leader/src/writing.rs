@@ -18,6 +18,7 @@ use tracing::{debug, info, warn};
 
 use super::driver::{Driver, Outcome, Performed};
 use super::halt::{Halt, StepError, retry};
+use super::lag::LATE_MIN;
 
 /// While a part is slow to be made, the leader looks this often whether an operator has given it up.
 const PLACEHOLDER_POLL_INTERVAL: Duration = Duration::from_secs(5);
@@ -97,7 +98,11 @@ impl Driver<'_> {
         let excerpt = |shard| plan.excerpt(listing.groups.as_ref(), shard, Enclosure::BYTES_MAX);
         Some(
             plan.shards()
-                .map(|it| Enclosure { plan: excerpt(it).unwrap_or_default(), gaps })
+                .map(|it| Enclosure {
+                    plan: excerpt(it).unwrap_or_default(),
+                    gaps,
+                    published: None,
+                })
                 .collect(),
         )
     }
@@ -281,8 +286,12 @@ impl Driver<'_> {
             }
         };
         let (call, patience) = (self.call_for(window, shard, enclosure), self.patience(plan));
-        match self.assemblers.ask_patiently(order.iter().copied(), &call, patience, on_status).await
-        {
+        let answer = tokio::select! {
+            biased;
+            answer = self.assemblers.ask_patiently(order.iter().copied(), &call, patience, on_status) => answer,
+            Some(answer) = self.relieve(order[0], sharding.zip(Some(shard)), &call, (started, patience)) => Ok(answer),
+        };
+        match answer {
             Ok((node, Answer::Assembled(summary, tallies))) => {
                 self.handle(Event::Tallied(tallies));
                 if let Some(sharding) = sharding {
@@ -292,11 +301,31 @@ impl Driver<'_> {
                         [order[0], node],
                         started,
                     );
+                    self.tell_standby(call, summary, (node, &order));
                 }
                 Ok(summary)
             }
             Ok(_) => Err(StepError::malformed_answer(Cause::Assemblers)),
             Err(error) => Err(with_remedy(error, window).into()),
+        }
+    }
+
+    /// Makes `call` to a second assembler too, once the `owner` of a table's `shard` has proved too slow.
+    async fn relieve(
+        &self,
+        owner: usize,
+        shard: Option<(Sharding, Shard)>,
+        call: &Call,
+        (started, patience): (Instant, Patience),
+    ) -> Option<(usize, Answer)> {
+        let shard = shard.filter(|_| patience.with_silence.is_zero())?;
+        sleep(LATE_MIN.max(patience.while_stuck)).await;
+        loop {
+            let others = self.assignment.lock().unwrap().relief(shard, owner, started);
+            if let Some(other) = others.into_iter().find(|&it| !self.assemblers.is_suspect(it)) {
+                return self.assemblers.ask([other].into_iter(), call, |_| ()).await.ok();
+            }
+            sleep(LATE_MIN / 4).await;
         }
     }
 

@@ -62,6 +62,10 @@ pub struct Pace {
     /// Requests to the store cost money. So assemblers may go without a shard, and calm traffic makes a window only for
     /// every other cut.
     pub saves_requests: bool,
+    /// A second assembler keeps each shard's table ready, so that a takeover costs no rebuilding. It is off by default, as every
+    /// kept span is then pulled and examined twice. Turn it on where an assembler's loss must not delay traces during an incident
+    /// (`journal/standbys.md`).
+    pub has_standbys: bool,
 }
 
 impl Default for Pace {
@@ -82,6 +86,7 @@ impl Default for Pace {
             shards_min: 1,
             threads: 1,
             saves_requests: false,
+            has_standbys: false,
         }
     }
 }

@@ -103,6 +103,9 @@ pub struct Enclosure {
     pub plan: etg_store::PlanExcerpt,
     /// How many gaps the store had when that plan was stored.
     pub gaps: usize,
+    /// Set in a call to the shard's standby. This part is published already, so only the table is to move on.
+    #[serde(default)]
+    pub published: Option<Box<PartSummary>>,
 }
 etg_core::growable!(Enclosure);
 

@@ -245,6 +245,18 @@ fn the_last_fit_assembler_plans() {
     }
 }
 
+#[test]
+fn promises_hold_with_a_standby_for_each_shard() {
+    let kinds = [Kind::Tables, Kind::Receivers, Kind::ReceiversAndTables];
+    let seeds = kinds.into_iter().flat_map(|it| it.first_seed()..it.first_seed() + 8);
+    let failures = Vec::from_iter(seeds).into_par_iter().filter_map(|seed| {
+        let mut scenario = draw(seed);
+        scenario.layout.pace.has_standbys = true;
+        check(&scenario, &run(&scenario)).err().map(|it| format!("the seed {seed} breaks {it}"))
+    });
+    assert_eq!(failures.collect::<Vec<_>>(), [""; 0]);
+}
+
 /// These loads are tiny, so a shard is taken to be far slower than it is.
 #[test]
 fn promises_hold_while_the_number_of_shards_follows_the_load() {

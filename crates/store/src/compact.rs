@@ -40,8 +40,15 @@ pub(crate) enum Head {
 pub enum Context<'a> {
     /// Its bytes.
     Fields(&'a [u8]),
-    /// Its bytes, and a small number that stands for just those bytes throughout the part. That spares comparing them.
-    Pooled(usize, &'a [u8]),
+    /// One that the caller keeps, and so need not be hashed, compared or remembered.
+    Pooled {
+        /// A small number that stands for just these bytes throughout the part.
+        number: usize,
+        /// Their XXH3.
+        hash: u64,
+        /// Its bytes.
+        fields: &'a [u8],
+    },
     /// What [`PartWriter::share_context`](crate::PartWriter::share_context) has returned.
     #[allow(missing_docs, reason = "only this crate reads or writes the fields")]
     #[non_exhaustive]
@@ -86,9 +93,9 @@ impl Contexts {
     pub fn number(&mut self, context: Context, write: impl FnMut(&[u8])) -> (u32, u64) {
         match context {
             Context::Fields(fields) => self.number_fields(fields, write),
-            Context::Pooled(place, fields) => {
+            Context::Pooled { number: place, hash, fields } => {
                 self.pooled.resize(self.pooled.len().max(place + 1), None);
-                let known = self.pooled[place].unwrap_or_else(|| self.number_fields(fields, write));
+                let known = self.pooled[place].unwrap_or_else(|| (self.add(fields, write), hash));
                 *self.pooled[place].insert(known)
             }
             Context::Shared { hash, start, bytes } => {
@@ -102,7 +109,7 @@ impl Contexts {
         }
     }
 
-    fn number_fields(&mut self, context: &[u8], mut write: impl FnMut(&[u8])) -> (u32, u64) {
+    fn number_fields(&mut self, context: &[u8], write: impl FnMut(&[u8])) -> (u32, u64) {
         let find = |hash| Some((self.known.get(&hash).filter(|it| *it.1 == *context)?.0, hash));
         if let Some(found) = self.hashes.get(&context.as_ptr().addr()).copied().and_then(find) {
             return found;
@@ -114,11 +121,17 @@ impl Contexts {
         if let Some(found) = find(hash) {
             return found;
         }
+        let number = self.add(context, write);
+        self.known.insert(hash, (number, context.into()));
+        (number, hash)
+    }
+
+    /// Passes `context` to `write`, and returns its number.
+    fn add(&mut self, context: &[u8], mut write: impl FnMut(&[u8])) -> u32 {
         Head::Context(context.len()).encode(&mut write);
         write(context);
-        self.known.insert(hash, (self.count, context.into()));
         self.count += 1;
-        (self.count - 1, hash)
+        self.count - 1
     }
 }
 

@@ -10,22 +10,17 @@
 //! [ATTACHED | length | attachment] | content frames | SKIPPABLE | length | header | length | checksum
 //! ```
 
-use std::io::{BufRead, BufReader, Cursor, Read};
+use std::io::{BufRead, BufReader, Read};
 
 use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::xxh3_64;
 
-/// The largest decompressed content of an object. It bounds what a damaged object can make a reader
-/// allocate.
-pub const CONTENT_BYTES_MAX: usize = 256 << 20;
+use crate::content::{CONTENT_BYTES_MAX, Content, compress};
+
 const SKIPPABLE: u32 = 0x184d_2a5e;
 const ATTACHED: u32 = 0x184d_2a5d;
-const ZSTD_LEVEL: i32 = 1;
-/// Frames of this size compress a fifth faster than one long frame, and are 5% larger.
-const FRAME_BYTES: usize = 256 << 10;
-const IN_MEMORY: &str = "compressing into memory cannot fail";
 /// The size of the second length and the checksum.
 const FOOTER_BYTES: usize = 4 + 8;
 
@@ -35,89 +30,6 @@ pub struct Envelope {
     bytes: Bytes,
     content_end: usize,
     checksum: u64,
-}
-
-/// An object's content, compressed incrementally while the bytes are still in the CPU cache.
-pub struct Content {
-    compressor: zstd::bulk::Compressor<'static>,
-    frames: Vec<u8>,
-    pending: Vec<u8>,
-    bytes: usize,
-    /// Nothing is compressed until [`Envelope::new`] is called, which may be on another thread.
-    is_lazy: bool,
-}
-
-impl Default for Content {
-    fn default() -> Self {
-        let compressor = zstd::bulk::Compressor::new(ZSTD_LEVEL).expect(IN_MEMORY);
-        Self {
-            compressor,
-            frames: Vec::new(),
-            pending: Vec::with_capacity(FRAME_BYTES),
-            bytes: 0,
-            is_lazy: false,
-        }
-    }
-}
-
-impl Content {
-    /// Content that is compressed only when it is put into an [`Envelope`].
-    pub fn lazy() -> Self {
-        Self { is_lazy: true, ..Self::default() }
-    }
-
-    /// Adds the one `attachment`, unless it is empty. Readers of the content pass over it.
-    pub fn attach(mut self, attachment: &[u8]) -> Self {
-        self.frames.splice(..0, attachment_frame(attachment));
-        self
-    }
-
-    /// All of it, compressed.
-    pub fn into_frames(mut self) -> Vec<u8> {
-        assert!(self.bytes <= CONTENT_BYTES_MAX, "no reader would accept this object");
-        self.compress_pending();
-        self.frames
-    }
-
-    /// Its size before compression.
-    pub fn bytes(&self) -> usize {
-        self.bytes
-    }
-
-    pub fn push(&mut self, bytes: &[u8]) {
-        self.bytes += bytes.len();
-        // Split a very large span across frames. Otherwise both buffers would grow to its size.
-        for piece in bytes.chunks(FRAME_BYTES) {
-            if self.pending.len() + piece.len() > FRAME_BYTES && !self.is_lazy {
-                self.compress_pending();
-            }
-            self.pending.extend_from_slice(piece);
-        }
-    }
-
-    fn compress_pending(&mut self) {
-        // Empty content is one empty frame.
-        let empty = self.pending.is_empty().then_some(&[][..]);
-        for frame in self.pending.chunks(FRAME_BYTES).chain(empty) {
-            let end = self.frames.len() as u64;
-            self.frames.reserve(zstd::zstd_safe::compress_bound(frame.len()));
-            let mut frames = Cursor::new(&mut self.frames);
-            frames.set_position(end);
-            self.compressor.compress_to_buffer(frame, &mut frames).expect(IN_MEMORY);
-        }
-        self.pending.clear();
-    }
-}
-
-impl std::io::Write for Content {
-    fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
-        self.push(bytes);
-        Ok(bytes.len())
-    }
-
-    fn flush(&mut self) -> std::io::Result<()> {
-        Ok(())
-    }
 }
 
 impl Envelope {
@@ -144,7 +56,7 @@ impl Envelope {
 
     /// An object that holds `content`.
     pub fn of_bytes(content: &[u8]) -> Self {
-        Self::wrap(&(), zstd::bulk::compress(content, ZSTD_LEVEL).expect(IN_MEMORY))
+        Self::wrap(&(), compress(content))
     }
 
     /// Verifies the checksum of `bytes`. Returns `None` if the object is damaged.
@@ -252,15 +164,6 @@ pub fn in_blocks(bytes: u64) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn content_of_many_frames_reads_as_one() {
-        let pieces = [vec![1; FRAME_BYTES + 1], vec![2; 9], vec![3; FRAME_BYTES], vec![4; 9]];
-        for mut content in [Content::default(), Content::lazy()] {
-            pieces.iter().for_each(|piece| content.push(piece));
-            assert!(Envelope::new(&(), content).content() == Some(pieces.concat()));
-        }
-    }
 
     #[test]
     fn any_flipped_bit_or_lost_tail_is_noticed() {

@@ -18,7 +18,8 @@ use etg_core::{OutputCounts, PartSummary, Sharding, WindowId};
 use etg_span::{Shard, TraceId, TraceKey};
 use etg_table::{IndexKind, LateSpan, Record, Trigger};
 
-use crate::envelope::{Content, Envelope};
+use crate::content::Content;
+use crate::envelope::{Envelope, attachment_frame};
 use crate::names::part_name;
 use crate::part::{
     FOR_TABLE, HELD, Header, Loss, PageHeader, RECORDS, SAMPLED, SAMPLED_RECORDS, SHARED, get_page,
@@ -144,7 +145,7 @@ impl Store {
         }
         let header = Header { is_placeholder: true, loss, ..header };
         let (content, notes) = content.unwrap_or_default();
-        let mut own_page = Content::default().attach(&notes);
+        let mut own_page = Content::default().preceded_by(attachment_frame(&notes));
         own_page.push(&content);
         Ok(Placeholder {
             loss,

@@ -21,7 +21,8 @@ use zstd::zstd_safe::{find_frame_compressed_size, get_frame_content_size};
 use crate::Store;
 use crate::abridged::write_framed;
 use crate::compact::Head;
-use crate::envelope::{CONTENT_BYTES_MAX, Envelope};
+use crate::content::CONTENT_BYTES_MAX;
+use crate::envelope::Envelope;
 
 /// The shared contexts of a part count as lying at this offset in the content of each of its pages.
 pub(crate) const SHARED_START: u64 = 1 << 40;

@@ -602,8 +602,14 @@ impl Store {
         shard: Shard,
     ) -> Result<Option<(Option<Header>, u64)>, StoreError> {
         let name = part_name(window, shard);
-        let Some(size) = self.size(&name).await? else { return Ok(None) };
+        let tail = self.read(&name, Some(GetRange::Suffix(TAIL_BYTES)));
+        let (size, tail) = futures::join!(self.size(&name), tail);
+        let Some(size) = size? else { return Ok(None) };
         self.make_durable(&name).await?;
+        // That read fails on an empty object, and may have come just before the part.
+        if let Some(header) = tail.ok().flatten().and_then(|it| Envelope::unchecked_header(&it)) {
+            return Ok(Some((Some(header), size)));
+        }
         for start in [size.saturating_sub(TAIL_BYTES), 0].into_iter().filter(|_| size > 0) {
             let Some(tail) = self.read(&name, Some(GetRange::Offset(start))).await? else {
                 return Ok(None);

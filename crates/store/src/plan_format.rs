@@ -17,7 +17,8 @@ use etg_span::Secret;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::envelope::{Content, Envelope, attachment_frame};
+use crate::content::Content;
+use crate::envelope::{Envelope, attachment_frame};
 use crate::error_groups::{self, Group};
 
 /// The tag of the section that lists the plan's new blocks.

@@ -3,7 +3,8 @@
 use etg_span::Format;
 use object_store::path::Path;
 
-use crate::envelope::{Content, Envelope};
+use crate::content::Content;
+use crate::envelope::Envelope;
 use crate::names::SET_ASIDE;
 use crate::{ExporterName, Share, Store, StoreError};
 

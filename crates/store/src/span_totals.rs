@@ -20,7 +20,8 @@ use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 use tracing::warn;
 
-use crate::envelope::{Content, Envelope};
+use crate::content::Content;
+use crate::envelope::Envelope;
 use crate::names::{METRICS, number_of};
 use crate::{Store, StoreError};
 

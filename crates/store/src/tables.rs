@@ -28,7 +28,8 @@ use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::envelope::{Content, Envelope};
+use crate::content::Content;
+use crate::envelope::Envelope;
 use crate::names::number_of;
 use crate::{SortedFile, Store, StoreError, TableCheckpoint, v10};
 

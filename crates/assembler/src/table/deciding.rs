@@ -20,9 +20,6 @@ use super::{Table, table_of, verdicts_of, window_of};
 use crate::sorter::{Sorter, SpillError};
 use crate::yield_now_and_then;
 
-/// A part with so many rows to decide on is compressed on another thread.
-const BACKGROUND_ROWS_MIN: usize = 256;
-
 impl<'a> Table<'a> {
     pub(super) async fn decide_touched(
         &mut self,
@@ -34,6 +31,7 @@ impl<'a> Table<'a> {
         let analyser = analysis.policies.as_ref().map(|_| Analyser::of(analysis)).transpose()?;
         let unowned = self.unowned.clone();
         let window = window_of(plan, &unowned);
+        self.spans.set_silent_peers(plan.settings.hold.as_ref().map_or(&[], |it| &it.silent_peers));
         self.touch_due(&window).await?;
         self.touch_unshown(&window).await?;
 
@@ -59,9 +57,6 @@ impl<'a> Table<'a> {
             }
             if batch.is_empty() {
                 break;
-            }
-            if batch.len() >= BACKGROUND_ROWS_MIN {
-                examiner.write_in_background();
             }
             self.complete(&window, &mut batch).await?;
             self.pull_ahead(&window, &mut batch, &mut allowance).await?;

@@ -157,10 +157,6 @@ impl<'p, 'a> Examiner<'p, 'a> {
         }
     }
 
-    pub fn write_in_background(&mut self) {
-        self.part.write_in_background();
-    }
-
     /// Decides on a pending row, and writes what follows from that.
     pub async fn decide(
         &mut self,
@@ -527,9 +523,6 @@ impl<'p, 'a> Examiner<'p, 'a> {
         copies: &BTreeSet<TraceKey>,
     ) -> Result<Sorter, CallError> {
         let (row, format, plan) = (&kept.row, self.format, self.window.plan);
-        if row.pulled.has_overflowed {
-            self.write_in_background();
-        }
         let copies_from = due.copies_from(row, plan).filter(|_| row.pulled.has_overflowed);
         let batch_length = (self.assembler.limits.set_bytes / 16).max(LOOKED_UP_MIN);
         let mut sorter = Sorter::new(self.assembler.limits.sort_bytes);

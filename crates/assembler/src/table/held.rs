@@ -136,7 +136,7 @@ impl Table<'_> {
             return Ok(());
         }
         let bytes = self.pending_bytes();
-        if !has_room_for_copies(&self.assembler.store, bytes, plan).await {
+        if self.is_standby || !has_room_for_copies(&self.assembler.store, bytes, plan).await {
             self.rows_saved.at = plan.indexed_until;
             return Ok(());
         }

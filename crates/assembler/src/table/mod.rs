@@ -32,6 +32,7 @@ mod page_cache;
 mod pasts;
 mod policies;
 mod prefetch;
+mod publishing;
 mod pulling;
 mod rare;
 mod reader;
@@ -93,6 +94,8 @@ pub struct Table<'a> {
     assembler: &'a Assembler,
     /// Set if a repair has it guess what is lost, together with the store for its parts.
     guesses: Option<(&'a crate::guesses::Guesses, &'a etg_store::Store)>,
+    /// Another assembler has published the part of its current window, so it only works out the digest.
+    is_standby: bool,
     sharding: Sharding,
     shard: Shard,
     secret: Secret,
@@ -207,6 +210,9 @@ impl<'a> Table<'a> {
     pub async fn step(&mut self, stored: StoredPlan) -> Result<PartWriter<'a>, CallError> {
         let mut part = self.assembler.new_part(&stored, self.shard, &self.gaps);
         self.guesses.inspect(|(_, store)| part.redirect(store));
+        if self.is_standby {
+            part.set_compression(etg_store::Compression::Skipped);
+        }
         let Prefetched { listing, keys, spans, screening } = self.prefetched(stored).await?;
         let (plan, has_blocks) = (&*listing.plan.clone(), !listing.blocks.is_empty());
         self.nearness.begin_window(&self.assembler.plans, &self.gaps, plan, table_of(plan)).await?;

@@ -129,6 +129,12 @@ impl RareTraces {
         self.waiting.extend(looks.into_iter().take(WAITING_MAX.saturating_sub(self.waiting.len())));
     }
 
+    /// For a standby, which takes no looks: keeps those that a table would have if it were rebuilt from `checkpoint`.
+    pub fn follow(&mut self, checkpoint: &etg_store::TableCheckpoint) {
+        self.waiting.retain(|it| it.due > checkpoint.saved_until);
+        self.resume(checkpoint.looks.iter().copied());
+    }
+
     /// The looks that have not ended.
     pub fn left(&self) -> Vec<Look> {
         self.waiting.iter().copied().collect()

@@ -12,11 +12,12 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use etg_core::{BlockEntry, Gaps, Plan, TableSummary, WindowId};
+use etg_core::{BlockEntry, Gaps, Plan, Sharding, TableSummary, WindowId};
 use etg_rpc::protocol::CallError;
 use etg_span::{Shard, TraceKey};
 use etg_store::{
-    PartWriter, RecordPages, Store, StoreError, StoredPlan, TableCheckpoint, TableFolder,
+    LowWatermark, PartWriter, RecordPages, Store, StoreError, StoredPlan, TableCheckpoint,
+    TableFolder,
 };
 use etg_table::IndexKind;
 use futures::future::{try_join, try_join_all, try_join3};
@@ -36,7 +37,20 @@ use crate::sorter::Sorter;
 
 const PARTS_AT_ONCE: usize = 16;
 
+/// What the store has for a new table to begin with.
+pub(super) struct Saved(TableCheckpoint, LowWatermark);
+
 impl Assembler {
+    pub(super) async fn saved_table(
+        &self,
+        sharding: Sharding,
+        shard: Shard,
+    ) -> Result<Saved, StoreError> {
+        let folder = self.store.table(sharding, shard.index());
+        let both = self.watchdog.during(try_join(folder.newest(), self.store.low_watermark()));
+        both.await.map(|(checkpoint, low_watermark)| Saved(checkpoint, low_watermark))
+    }
+
     /// Makes a part from a table that is built for the purpose, and saves nothing.
     pub async fn prepare_from_rebuilt_table<'a>(
         &'a self,
@@ -47,7 +61,9 @@ impl Assembler {
     ) -> Result<PartWriter<'a>, CallError> {
         let mut damaged_in = None;
         loop {
-            let mut table = Table::open(self, &plan, shard, gaps.clone(), damaged_in).await?;
+            let saved = self.saved_table(table_of(&plan).sharding, shard).await?;
+            let mut table =
+                Table::open(self, (&plan, shard), gaps.clone(), saved, damaged_in).await?;
             table.guesses = guesses;
             let background = table.background.clone();
             let part = async {
@@ -67,15 +83,13 @@ impl<'a> Table<'a> {
     /// checkpoint that has the number `damaged_in`.
     pub(super) async fn open(
         assembler: &'a Assembler,
-        plan: &Plan,
-        shard: Shard,
+        (plan, shard): (&Plan, Shard),
         gaps: Gaps,
+        Saved(mut checkpoint, low_watermark): Saved,
         damaged_in: Option<u64>,
     ) -> Result<Self, CallError> {
         let (Assembler { store, watchdog, limits, .. }, table) = (assembler, table_of(plan));
         let folder = store.table(table.sharding, shard.index());
-        let (mut checkpoint, low_watermark) =
-            watchdog.during(try_join(folder.newest(), store.low_watermark())).await?;
         let is_damaged = damaged_in == Some(checkpoint.number)
             || checkpoint.below > plan.window
                 && watchdog.during(is_of_lost_windows(store, &checkpoint, shard)).await?;
@@ -99,6 +113,7 @@ impl<'a> Table<'a> {
         Ok(Self {
             assembler,
             guesses: None,
+            is_standby: false,
             sharding: table.sharding,
             shard,
             secret: assembler.manifest.secret(),
@@ -297,7 +312,7 @@ impl<'a> Table<'a> {
 /// The newest checkpoints of those shards of the `earlier` sharding that overlap `shard` of so many `shards`.
 async fn checkpoints_of(
     store: &Store,
-    earlier: Option<etg_core::Sharding>,
+    earlier: Option<Sharding>,
     (shard, shards): (Shard, u32),
 ) -> Result<Vec<(TableFolder, TableCheckpoint)>, StoreError> {
     let Some(earlier) = earlier else { return Ok(Vec::new()) };

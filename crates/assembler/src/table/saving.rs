@@ -120,6 +120,19 @@ impl Saver<'_> {
         Ok(())
     }
 
+    /// What a standby does in place of [`Self::save`]: it adopts the newest checkpoint once it has got as far as that.
+    pub async fn follow(&self) -> Result<(), CallError> {
+        let (newest, known) = (
+            self.indexes.folder.newest().await?,
+            self.indexes.state.lock().unwrap().checkpoint.number,
+        );
+        if newest.number > known && newest.below <= self.plan.window.next() {
+            self.indexes.state.lock().unwrap().epoch += 1;
+            self.adopt(newest, Vec::new());
+        }
+        Ok(())
+    }
+
     /// Makes `checkpoint` answer for its windows, if it is of any use. Some of its files may be among `known`.
     fn adopt(&self, checkpoint: TableCheckpoint, known: Vec<Arc<File>>) {
         let state = &mut *self.indexes.state.lock().unwrap();

@@ -13,8 +13,10 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::sync::OnceLock;
 
 use etg_core::WindowId;
+use etg_hold::Service;
 use etg_index::EntryHash;
 use etg_lsm::{Arena, Extent};
 use etg_store::Context;
@@ -32,7 +34,7 @@ const CHUNK_BYTES_MAX: u32 = 64 << 10;
 const INLINE: u32 = 1 << 31;
 /// The pool's share of the memory, and what each of its contexts takes besides its bytes.
 const POOL_DIVISOR: usize = 4;
-const POOLED_OVERHEAD_BYTES: usize = 80;
+const POOLED_OVERHEAD_BYTES: usize = 104;
 /// The pool is searched for unused contexts once in so many windows.
 const POOL_SWEEP_WINDOWS: u64 = 8;
 
@@ -43,8 +45,20 @@ pub struct Span<'a> {
     pub place: (StreamId, Position),
     pub context: [&'a [u8]; 3],
     pub bytes: &'a [u8],
-    /// As in its header, if it was [parsed](Spans::parse).
-    ids: [u32; 3],
+    /// Those of its contexts that are in the pool, if it was [parsed](Spans::parse).
+    pooled: [Option<&'a Pooled>; 3],
+}
+
+/// A context in the pool.
+#[derive(Clone)]
+struct Pooled {
+    fields: Box<[u8]>,
+    hash: u64,
+    place: u32,
+    /// The last window that has used it.
+    used_in: WindowId,
+    /// The service that it names as a resource.
+    service: OnceLock<Service>,
 }
 
 impl<'a> Span<'a> {
@@ -55,24 +69,24 @@ impl<'a> Span<'a> {
         context: [&'a [u8]; 3],
         bytes: &'a [u8],
     ) -> Self {
-        Self { hash, place, context, bytes, ids: [u32::MAX; 3] }
+        Self { hash, place, context, bytes, pooled: [None; 3] }
     }
 
-    /// A small number that stands for its context at this `level` until the window ends, unless the pool had no room for that.
+    /// Where the service of its resource is kept, if that is in the pool.
     #[inline]
-    pub fn context_number(&self, level: usize) -> Option<usize> {
-        match self.ids[level] {
-            INLINE => Some(0),
-            place => (place < INLINE).then_some(place as usize + 1),
-        }
+    pub fn known_service(&self) -> Option<&'a OnceLock<Service>> {
+        self.pooled[1].map(|it| &it.service)
     }
 
     /// Its context and its bytes, as a part takes them.
     #[inline]
     pub fn for_part(&self) -> ([Context<'a>; 3], &'a [u8]) {
-        let context = |level: usize| match self.context_number(level) {
-            Some(number) => Context::Pooled(number, self.context[level]),
-            None => Context::Fields(self.context[level]),
+        let context = |level: usize| match (self.pooled[level], self.context[level]) {
+            (Some(it), fields) => {
+                Context::Pooled { number: it.place as usize + 1, hash: it.hash, fields }
+            }
+            (None, fields @ []) => Context::Pooled { number: 0, hash: xxh3_64(&[]), fields },
+            (None, fields) => Context::Fields(fields),
         };
         (std::array::from_fn(context), self.bytes)
     }
@@ -91,8 +105,9 @@ pub struct Spans {
     pub arena: Arena,
     /// Where the arena ended when each window began.
     window_starts: VecDeque<(WindowId, u64)>,
-    /// Each with the last window that has used it.
-    pool: Vec<Option<(Box<[u8]>, WindowId)>>,
+    pool: Vec<Option<Pooled>>,
+    /// Those by which the services in the pool were judged.
+    silent_peers: Vec<String>,
     places: KeyMap<u32>,
     free_places: Vec<u32>,
     pool_bytes: usize,
@@ -110,6 +125,7 @@ impl Spans {
             arena,
             window_starts,
             pool,
+            silent_peers: Vec::new(),
             places,
             free_places,
             pool_bytes,
@@ -127,6 +143,14 @@ impl Spans {
     pub fn begin_window(&mut self, window: WindowId) {
         self.window = window;
         self.window_starts.push_back((window, self.arena.end()));
+    }
+
+    /// Forgets the [known services](Span::known_service) if these are other peers than before.
+    pub fn set_silent_peers(&mut self, silent_peers: &[String]) {
+        if self.silent_peers != silent_peers {
+            self.silent_peers = silent_peers.into();
+            self.pool.iter_mut().flatten().for_each(|it| it.service = OnceLock::new());
+        }
     }
 
     /// The size of all that is not forgotten, in memory or not.
@@ -155,10 +179,10 @@ impl Spans {
         if self.window.0 >= self.swept_in.0 + POOL_SWEEP_WINDOWS {
             self.swept_in = self.window;
             for (place, pooled) in (0..).zip(&mut self.pool) {
-                if let Some((context, _)) = pooled.take_if(|(_, used_in)| *used_in < window) {
-                    self.places.remove(&xxh3_64(&context));
+                if let Some(unused) = pooled.take_if(|it| it.used_in < window) {
+                    self.places.remove(&unused.hash);
                     self.free_places.push(place);
-                    self.pool_bytes -= context.len() + POOLED_OVERHEAD_BYTES;
+                    self.pool_bytes -= unused.fields.len() + POOLED_OVERHEAD_BYTES;
                 }
             }
         }
@@ -174,15 +198,16 @@ impl Spans {
     fn place_of(&mut self, fields: &[u8]) -> Option<u32> {
         let hash = (!fields.is_empty()).then(|| xxh3_64(fields))?;
         if let Some(&place) = self.places.get(&hash) {
-            let (pooled, used_in) = self.pool[place as usize].as_mut()?;
-            *used_in = self.window;
-            return (**pooled == *fields).then_some(place);
+            let pooled = self.pool[place as usize].as_mut()?;
+            pooled.used_in = self.window;
+            return (*pooled.fields == *fields).then_some(place);
         }
         let pool_bytes = self.pool_bytes + fields.len() + POOLED_OVERHEAD_BYTES;
         self.pool_bytes = Some(pool_bytes).filter(|&it| it <= self.pool_bytes_max)?;
         let place = self.free_places.pop().unwrap_or(self.pool.len() as u32);
         self.pool.resize(self.pool.len().max(place as usize + 1), None);
-        self.pool[place as usize] = Some((fields.into(), self.window));
+        let (fields, used_in, service) = (fields.into(), self.window, OnceLock::new());
+        self.pool[place as usize] = Some(Pooled { fields, hash, place, used_in, service });
         self.places.insert(hash, place);
         Some(place)
     }
@@ -271,13 +296,16 @@ impl Spans {
         let [stream, length, ids @ ..] =
             [16, 20, 24, 28, 32].map(|at| u32::from_le_bytes(word(&bytes[at..])));
         let mut rest = &bytes[SPAN_HEADER_BYTES..];
-        let context = ids.map(|id| match id & INLINE {
-            0 => &self.pool[id as usize].as_ref().expect("it is kept while any row has it").0[..],
-            _ => rest.split_off(..(id & !INLINE) as usize).expect("it was pushed"),
+        let in_pool =
+            |id| self.pool[id as usize].as_ref().expect("it is kept while any row has it");
+        let pooled = ids.map(|id| (id & INLINE == 0).then(|| in_pool(id)));
+        let context = std::array::from_fn(|level| match pooled[level] {
+            Some(pooled) => &pooled.fields[..],
+            None => rest.split_off(..(ids[level] & !INLINE) as usize).expect("it was pushed"),
         });
         let (place, span) = ((StreamId(stream), Position(position)), &rest[..length as usize]);
         (
-            Span { hash: EntryHash(hash), place, context, bytes: span, ids },
+            Span { hash: EntryHash(hash), place, context, bytes: span, pooled },
             bytes.len() - rest.len() + span.len(),
         )
     }

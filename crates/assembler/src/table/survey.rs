@@ -37,12 +37,10 @@ pub struct Survey<'a> {
     is_open_ended: bool,
 }
 
-/// The services that the resources of one window's spans name. Parsing a resource takes longer than parsing a span.
+/// Finds the services that resources name. Parsing a resource takes longer than parsing a span.
 #[derive(Default)]
 pub struct Services {
-    /// By [`Span::context_number`].
-    numbered: Vec<Option<Service>>,
-    /// The last resource that had no number.
+    /// The last resource that was not in the pool.
     last: (Vec<u8>, Service),
 }
 
@@ -50,9 +48,8 @@ impl Services {
     #[inline]
     fn of(&mut self, format: Format, span: Span, silent_peers: &[String]) -> Service {
         let parse = || large_contexts::service(format, span.context[1], silent_peers);
-        if let Some(number) = span.context_number(1) {
-            self.numbered.resize(self.numbered.len().max(number + 1), None);
-            return *self.numbered[number].get_or_insert_with(parse);
+        if let Some(known) = span.known_service() {
+            return *known.get_or_init(parse);
         } else if self.last.0 != span.context[1] {
             self.last = (span.context[1].into(), parse());
         }
@@ -82,7 +79,8 @@ impl<'a> Survey<'a> {
             searched_from: Some(origin.needs.searches_from),
             ..Findings::default()
         };
-        let (rules, outlines) = Default::default();
+        let (rules, outlines) =
+            (None, Vec::with_capacity(row.pulled.spans().size_hint().1.unwrap_or(0)));
         Self {
             format,
             row,

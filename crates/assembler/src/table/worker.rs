@@ -9,25 +9,29 @@
 //!
 //! Parts are published in order. If one fails, or turns out to differ from the one that another assembler has
 //! published, the table is dropped with all that came after, and the next call builds it again.
+//!
+//! A shard's *standby* takes the same steps once the parts are published. It compares their digests and adopts their checkpoints,
+//! and writes nothing. So its table is ready when it is asked for a part.
 
 use std::convert::Infallible;
 use std::pin::Pin;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use etg_core::{Look, Plan, Tallies, WindowId};
+use etg_core::{Look, PartSummary, Plan, Tallies, WindowId};
 use etg_rpc::Throttle;
 use etg_rpc::protocol::CallError;
-use etg_store::{PartStatus, PartWriter, StoredPlan};
-use futures::future::{BoxFuture, try_join_all};
+use etg_store::{PartWriter, StoredPlan};
+use futures::future::{BoxFuture, OptionFuture, join, try_join_all};
 use futures::stream::{FuturesUnordered, Peekable};
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
-use tokio::sync::{Notify, mpsc};
+use tokio::sync::mpsc;
 use tokio::time::Instant;
 use tracing::{info, warn};
 
 use super::background::Background;
-use super::indexes::{Indexes, RowsSaved};
+use super::indexes::Indexes;
+use super::publishing::{Part, Publish, Publisher, Stepped};
 use super::rare::Outcome;
 use super::sampling::{Picked, Sample, Sampler};
 use super::saving::Saver;
@@ -39,6 +43,9 @@ use crate::queues::{Reply, Request, Worker};
 /// The sampler may fall behind by so many windows. Further ones go without a sample.
 const SAMPLED_WINDOWS_MAX: usize = 4;
 
+/// A standby makes up for so many windows that it has missed. Beyond that, a new table costs less.
+const MISSED_WINDOWS_MAX: u64 = 16;
+
 /// So many plans of unfinished windows are read at once.
 const PLANS_AT_ONCE: usize = 16;
 
@@ -49,21 +56,6 @@ struct Sampling {
     sample: Mutex<Sample>,
 }
 
-/// What the publisher is to do next, and who waits for it.
-enum Publish<'a> {
-    Part {
-        part: Box<PartWriter<'a>>,
-        published: Published,
-        reply: Option<(Reply, Tallies)>,
-    },
-    /// Answer from the store, as the table has passed this window.
-    Existing(WindowId, Reply),
-}
-
-/// A table's indexes, the newest plan whose part it has published, and the last saving of rows and the looks left by then.
-#[derive(Clone)]
-struct Published(Arc<Indexes>, Arc<Plan>, RowsSaved, Vec<Look>);
-
 impl Sampling {
     /// Hands on what `table` has picked in the window of `plan`.
     fn offer(&self, table: &mut Table, plan: &Arc<Plan>) {
@@ -72,10 +64,11 @@ impl Sampling {
         if std::mem::take(has_miss) {
             table.picker.note_miss();
         }
-        if let Err(refused) = self.picked.try_send(table.picker.take(plan))
-            && let picked = refused.into_inner()
-            && !picked.is_empty()
-        {
+        let refused = match table.picker.take(plan) {
+            picked if table.is_standby => Some(picked),
+            picked => self.picked.try_send(picked).err().map(|it| it.into_inner()),
+        };
+        if let Some(picked) = refused.filter(|it| !it.is_empty()) {
             table.picker.note_miss();
             table.rare.make_up_for(picked.into_keys());
         }
@@ -90,6 +83,9 @@ impl Sampling {
 
     /// Hands on the rare traces that are due after the window of `plan`, unless earlier ones are still waiting.
     async fn offer_rare(&self, table: &mut Table<'_>, plan: &Arc<Plan>) {
+        if table.is_standby {
+            return table.rare.follow(&table.indexes.state.lock().unwrap().checkpoint);
+        }
         // After a failure the looks are still due. It will show in a step too, if it matters.
         if let Ok(permit) = self.rare.try_reserve()
             && let looks = table.rare.next_batch()
@@ -102,6 +98,32 @@ impl Sampling {
             table.rare.is_looking = true;
             permit.send((plan.clone(), looks, wanted));
         }
+    }
+
+    /// Hands on what `table` has picked in the window of `plan`, and returns all else of that step for the publisher.
+    fn conclude<'a>(
+        &self,
+        table: &mut Table,
+        plan: &Arc<Plan>,
+        (mut part, published): (PartWriter<'a>, Option<Box<PartSummary>>),
+        reply: Option<Reply>,
+    ) -> Publish<'a> {
+        table.set_answers(&mut part, self.sample.lock().unwrap().tallies.clone());
+        let (part, reply) = if table.is_standby {
+            table.tallies = Tallies::default();
+            (Part::Digest { digest: part.digest(), published }, reply.zip(Some(Tallies::default())))
+        } else {
+            (Part::Whole(Box::new(part)), reply.map(|reply| (reply, self.with_tallies_of(table))))
+        };
+        self.offer(table, plan);
+        let stepped = Stepped {
+            indexes: table.indexes.clone(),
+            plan: plan.clone(),
+            rows: table.rows_saved,
+            looks: table.rare.left(),
+            is_standby: table.is_standby,
+        };
+        Publish::Part { part, stepped, reply }
     }
 
     /// Takes the sample's tallies together with those of `table`.
@@ -160,15 +182,15 @@ impl Worker {
         let damaged_in = Mutex::default();
         let mut requests = stream::poll_fn(|context| requests.poll_recv(context)).peekable();
         loop {
-            let ((to_publish, queued), published) =
-                (mpsc::channel(1), (Mutex::default(), Notify::new()));
+            let ((to_publish, queued), publisher) =
+                (mpsc::channel(1), Publisher::new(assembler, self.shard));
             let work = async {
                 let background = Background::default();
                 let beside = (sampling, &background);
                 let steps =
                     self.step_all(assembler, &mut requests, to_publish, &damaged_in, beside);
                 let steps = background.beside(steps);
-                futures::try_join!(steps, self.publish_all(assembler, queued, &published)).map(drop)
+                futures::try_join!(steps, publisher.run(queued)).map(drop)
             };
             let failure = tokio::select! {
                 biased;
@@ -176,7 +198,7 @@ impl Worker {
                     Ok(()) => return,
                     Err(error) => error,
                 },
-                error = self.save_all(assembler, &published, &damaged_in) => error,
+                error = self.save_all(assembler, &publisher, &damaged_in) => error,
             };
             *self.failure.lock().unwrap() = Some(failure);
         }
@@ -191,62 +213,60 @@ impl Worker {
         (sampling, background): (&Sampling, &Background<'a>),
     ) -> Result<(), CallError> {
         let mut table = None::<Table>;
-        while let Some(Request { plan, gaps, reply }) = requests.next().await {
+        while let Some(Request { plan, gaps, mut published, reply }) = requests.next().await {
             if reply.is_closed() {
                 continue;
             }
             let (window, mut reply) = (plan.window, Some(reply));
             table.take_if(|table| table.gaps != gaps);
-            for plan in self.unwritten(assembler, plan, &mut table).await? {
+            let published_below = published.as_ref().map_or(plan.finished_below, |_| window.next());
+            // A takeover would otherwise wait for these two round trips after those of the plans.
+            let saved = table
+                .is_none()
+                .then(|| assembler.saved_table(table_of(&plan).sharding, self.shard));
+            let plans = self.to_step(assembler, (plan, published_below), &mut table);
+            let (plans, mut saved) = join(plans, OptionFuture::from(saved)).await;
+            for plan in plans? {
                 let permit = assembler.parts.acquire().await;
                 let (is_new, newest, started) = (table.is_none(), plan.shared(), Instant::now());
                 let table = match &mut table {
                     Some(table) => table,
                     None => {
-                        let damaged_in = *damaged_in.lock().unwrap();
+                        let saved = match saved.take() {
+                            Some(saved) => saved?,
+                            None => {
+                                assembler.saved_table(table_of(&plan).sharding, self.shard).await?
+                            }
+                        };
+                        let (at, damaged_in) = ((&*plan, self.shard), *damaged_in.lock().unwrap());
                         table.insert(
-                            Table::open(assembler, &plan, self.shard, gaps.clone(), damaged_in)
-                                .await?,
+                            Table::open(assembler, at, gaps.clone(), saved, damaged_in).await?,
                         )
                     }
                 };
                 if let Some(Some(next)) = Pin::new(&mut *requests).peek().now_or_never() {
                     table.foresee(&next.plan);
                 }
+                let was_standby =
+                    std::mem::replace(&mut table.is_standby, plan.window < published_below);
                 let step = async {
                     if is_new {
                         table.background = background.clone();
                         assembler.stages.time("takeover", table.rebuild(&newest)).await?;
                     }
                     sampling.report_to(table);
-                    assembler.stages.time("step", table.step(plan)).await
+                    let stage = if table.is_standby { "standby" } else { "step" };
+                    assembler.stages.time(stage, table.step(plan)).await
                 };
-                let mut part =
-                    step.await.inspect_err(|_| note_damage(&table.indexes, damaged_in))?;
+                let part = step.await.inspect_err(|_| note_damage(&table.indexes, damaged_in))?;
                 drop(permit);
-                table.set_answers(&mut part, sampling.sample.lock().unwrap().tallies.clone());
-                if is_new && table_of(&newest).follows > WindowId(0) {
-                    let (shard, rows) = (self.shard.index(), table.holds.rows());
-                    info!(
-                        "this assembler has taken shard {shard} over at window {}, with {rows} pending traces, in {:.1?}",
-                        newest.window,
-                        started.elapsed()
-                    );
+                if (is_new || was_standby) && !table.is_standby {
+                    log_takeover(table, &newest, started);
                 }
                 let reply = reply.take_if(|_| newest.window == window);
-                let reply = reply.map(|reply| (reply, sampling.with_tallies_of(table)));
-                sampling.offer(table, &newest);
+                let published = published.take_if(|_| reply.is_some());
                 _ = to_publish
-                    .send(Publish::Part {
-                        part: Box::new(part),
-                        published: Published(
-                            table.indexes.clone(),
-                            newest.clone(),
-                            table.rows_saved,
-                            table.rare.left(),
-                        ),
-                        reply,
-                    })
+                    .send(sampling.conclude(table, &newest, (part, published), reply))
                     .await;
                 sampling.offer_rare(table, &newest).await;
             }
@@ -257,12 +277,12 @@ impl Worker {
         Ok(())
     }
 
-    /// The plans, up to `plan`, whose parts of the shard are yet to be made. `table` is dropped unless the first of
-    /// them is the next that it needs.
-    async fn unwritten(
+    /// The plans, up to `plan`, whose steps are yet to be taken. `table` is dropped unless the first of them is the next that it
+    /// needs. The shard's parts are known to be published below some window.
+    async fn to_step(
         &self,
         assembler: &Assembler,
-        plan: StoredPlan,
+        (plan, published_below): (StoredPlan, WindowId),
         table: &mut Option<Table<'_>>,
     ) -> Result<Vec<StoredPlan>, CallError> {
         let (Assembler { store, watchdog, .. }, next) =
@@ -270,8 +290,12 @@ impl Worker {
         if next > Some(plan.window) {
             return Ok(Vec::new());
         }
-        let oldest =
-            plan.finished_below.max(table_of(&plan).sharding.since).max(next.unwrap_or_default());
+        let is_published = plan.window < published_below;
+        let catches_up = table.as_ref().is_some_and(|it| {
+            (is_published || it.is_standby) && it.next.0 + MISSED_WINDOWS_MAX >= published_below.0
+        });
+        let oldest = if catches_up { WindowId(0) } else { published_below };
+        let oldest = oldest.max(table_of(&plan).sharding.since).max(next.unwrap_or_default());
         let earlier = stream::iter((oldest.0..table_of(&plan).follows.0).rev().map(WindowId));
         let mut earlier =
             earlier.map(|it| store.existing_outline(it)).buffered(PLANS_AT_ONCE).boxed();
@@ -283,7 +307,7 @@ impl Worker {
         }
         plans.reverse();
         table.take_if(|table| table.next < table_of(&plans[0]).follows);
-        if table.is_none() {
+        if table.is_none() && !is_published {
             let exist =
                 try_join_all(plans.iter().map(|plan| store.has_part(plan.window, self.shard)));
             plans.drain(..watchdog.during(exist).await?.into_iter().take_while(|&it| it).count());
@@ -291,66 +315,18 @@ impl Worker {
         Ok(plans)
     }
 
-    async fn publish_all(
-        &self,
-        assembler: &Assembler,
-        mut queued: mpsc::Receiver<Publish<'_>>,
-        (newest, has_changed): &(Mutex<Option<Published>>, Notify),
-    ) -> Result<(), CallError> {
-        let Assembler { store, watchdog, .. } = assembler;
-        while let Some(next) = queued.recv().await {
-            match next {
-                Publish::Part { part, published, reply } => {
-                    let digest = part.digest();
-                    let (summary, is_own) =
-                        assembler.stages.time("publish", watchdog.during(part.publish())).await?;
-                    // The other assembler's part may lack the rows that this one had.
-                    let Published(indexes, _, rows, _) = &published;
-                    indexes.state.lock().unwrap().epoch += u32::from(!is_own && rows.is_in_parts);
-                    if let Some((reply, tallies)) = reply {
-                        // The caller may have hung up, and will then find the part in the store.
-                        let tallies = if is_own { tallies } else { tallies.answers_alone() };
-                        reply.send((summary, tallies)).ok();
-                    }
-                    if summary.digest != digest {
-                        return Err(CallError::Declined(
-                            "its part differs from the one that was published".into(),
-                        ));
-                    }
-                    *newest.lock().unwrap() = Some(published);
-                    has_changed.notify_one();
-                }
-                Publish::Existing(window, reply) => {
-                    match watchdog.during(store.part_with_answers(window, self.shard)).await? {
-                        (PartStatus::Written(summary), answers) => {
-                            _ = reply.send((summary, answers.into()))
-                        }
-                        _ => {
-                            return Err(CallError::Declined(format!(
-                                "the part of window {window} is gone, or is damaged"
-                            )));
-                        }
-                    }
-                }
-            }
-        }
-        Ok(())
-    }
-
     /// Saves checkpoints as parts are published. It returns only if the table's files turn out to be damaged.
     async fn save_all(
         &self,
         assembler: &Assembler,
-        (newest, has_changed): &(Mutex<Option<Published>>, Notify),
+        publisher: &Publisher<'_>,
         damaged_in: &Mutex<Option<u64>>,
     ) -> CallError {
         let (mut earlier, mut has_swept, warnings) =
             (None::<Arc<Plan>>, false, Throttle::new(1, Duration::from_secs(60)));
         loop {
-            has_changed.notified().await;
-            let Some(Published(indexes, plan, rows, looks)) = newest.lock().unwrap().take() else {
-                continue;
-            };
+            let Stepped { indexes, plan, rows, looks, is_standby } =
+                publisher.next_published().await;
             let saver = Saver {
                 assembler,
                 indexes: &indexes,
@@ -363,7 +339,8 @@ impl Worker {
             if !saver.is_due() {
                 continue;
             }
-            match saver.save().await {
+            let saved = if is_standby { saver.follow().await } else { saver.save().await };
+            match saved {
                 Ok(()) => earlier = Some(plan.clone()),
                 Err(error) if indexes.damaged_in.get().is_some() => {
                     note_damage(&indexes, damaged_in);
@@ -381,6 +358,17 @@ impl Worker {
                     assembler.store.delete_tables_before(table.sharding.since).await.is_ok();
             }
         }
+    }
+}
+
+fn log_takeover(table: &Table, plan: &Plan, started: Instant) {
+    if table_of(plan).follows > WindowId(0) {
+        let (shard, rows) = (table.shard.index(), table.holds.rows());
+        info!(
+            "this assembler has taken shard {shard} over at window {}, with {rows} pending traces, in {:.1?}",
+            plan.window,
+            started.elapsed()
+        );
     }
 }
 

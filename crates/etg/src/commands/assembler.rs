@@ -41,6 +41,9 @@ pub struct Args {
     /// Keep at least this many shards, as before a planned peak. Their number follows the load beyond that
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=1024))]
     min_shards: u16,
+    /// Keep each shard ready on a second assembler, which nearly doubles their work. The loss of one then hardly delays traces
+    #[arg(long)]
+    standby: bool,
     #[command(flatten)]
     kafka: KafkaConfigFlag,
     #[command(flatten)]
@@ -62,9 +65,10 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
     let (memory, streams_max) = leave_room_for_partitions(memory, &manifest);
     let limits = AssemblerLimits::for_store(memory, &manifest);
     let threads = ShardThreads::new(limits.parts)?;
-    let pace = pace(memory, &threads, args.min_shards, &store);
+    let pace = pace(memory, &threads, (args.min_shards, args.standby), &store);
     let collectors = membership.collectors(&manifest)?;
-    let assembler = Assembler::new(store.clone(), manifest.clone(), collectors, limits);
+    let assembler = Assembler::new(store.clone(), manifest.clone(), collectors, limits)
+        .with_threads(threads.count > 1);
     let assembler = Arc::new(assembler.with_streams_max(streams_max).after_waiting(away_for));
     let client = match &args.streams {
         Some(Source::Topic(address)) => Some(args.kafka.client(address)?),
@@ -117,10 +121,16 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
     }
 }
 
-fn pace(memory_bytes: u64, threads: &ShardThreads, shards_min: u16, store: &Store) -> Pace {
+fn pace(
+    memory_bytes: u64,
+    threads: &ShardThreads,
+    (shards_min, has_standbys): (u16, bool),
+    store: &Store,
+) -> Pace {
     Pace {
         threads: threads.count as u32,
         shards_min: shards_min.into(),
+        has_standbys,
         saves_requests: store.is_billed(),
         ..Pace::within(memory_bytes)
     }

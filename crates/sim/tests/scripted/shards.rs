@@ -2,7 +2,7 @@
 
 use etg_sim::Fault::{Crash, StoreSlow};
 use etg_sim::Host::Assembler;
-use etg_sim::{CallKind, Record, Script, seconds};
+use etg_sim::{CallKind, Record, Role, Script, SdkSpan, seconds};
 
 use crate::hold::failed_root;
 use crate::tables::{restart_all, shard_counts, shop, store, unmarked};
@@ -88,4 +88,34 @@ fn a_stand_in_goes_on_while_the_assembler_that_is_back_builds_its_table() {
     let back = back.unwrap().at.as_secs_f64();
     assert_eq!(calls_to(&record, 0, back - 0.01..back + 0.01), 2);
     assert_eq!(calls_to(&record, 0, 40.0..45.0), calls_to(&record, 1, 40.0..45.0));
+}
+
+/// The only shard's assembler meets `fault` on a bucket of 100 ms, when traces have been held for long.
+fn lost_during_timeouts(has_standbys: bool, fault: etg_sim::Fault) -> Script {
+    let timeout = |n: u32| SdkSpan::new(Role::Timeout).failed().enters(0, f64::from(n) / 2.0);
+    let script = (2..100).fold(failing(store(3), 1, 60), |it, n| it.sdk_trace(&[timeout(n)]));
+    let script = on_a_bucket(script.reach_seconds(6.0).bucket_takes(0.1), 250_000);
+    script.layout(|it| it.pace.has_standbys = has_standbys).fault(45.0..200.0, fault)
+}
+
+/// Without a fault, traces wait up to 7.7 s here.
+#[test]
+fn a_takeover_costs_traces_no_more_than_eight_round_trips() {
+    lost_during_timeouts(false, Crash(Assembler(1))).waits_at_most(8.5).check();
+}
+
+#[test]
+fn a_standby_takes_over_without_building_a_table() {
+    lost_during_timeouts(true, Crash(Assembler(1))).waits_at_most(7.9).check();
+}
+
+/// With the longer of these delays it counts as stuck now and then. With the shorter one it only falls behind.
+#[test]
+fn the_shard_of_a_slow_assembler_passes_to_another_and_stays_there() {
+    for delay in [0.55, 0.7] {
+        let slow = StoreSlow(vec![Assembler(1)], seconds(delay));
+        let record = unmarked(&failing(store(3), 1, 50).bucket_takes(0.1).fault(5.0..60.0, slow));
+        let [one_shard, stand_in] = [0, 2].map(|id| calls_to(&record, id, 20.0..45.0));
+        assert_eq!(stand_in, 2 * one_shard, "with a delay of {delay} s");
+    }
 }
