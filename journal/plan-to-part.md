@@ -8,6 +8,8 @@ filled half a page's memory, and the step then waited for the bucket. The parts 
 | Each frame of 256 KiB is compressed on another thread. The writer does it itself once four are waiting | The former way handed over whole pages, and so needed pages of a third the size. Assemblers of 512 MB never had room for it |
 | A page is sent as soon as it is full, and three parts store their pages at once | Only a part's own object must come in order |
 | The pool keeps each resource's hash and service | They were worked out again in every window |
+| A table that keeps up pulls and screens the blocks that ripen next, without waiting for their plan | Most of a step is waiting for those. It came after the runs below |
+| A table has the memory for replies of the threads that have no table | A burst took four calls to each collector in a row. It came after those runs too |
 | Silent peers are matched without building their names | |
 
 These were not measured one by one.

@@ -314,7 +314,14 @@ impl Assembler {
     }
 
     pub(super) fn fetcher<'a>(&'a self, collectors: &'a Collectors) -> Fetcher<'a> {
-        Fetcher::new(collectors, &self.watchdog, self.manifest.input, self.limits.replies_bytes)
+        Fetcher::new(collectors, &self.watchdog, self.manifest.input, self.replies_bytes())
+    }
+
+    /// The memory for one step's replies. A table also gets that of the threads which have none.
+    pub(super) fn replies_bytes(&self) -> usize {
+        let shares =
+            self.limits.parts.checked_div(self.tables.count()).filter(|_| self.has_threads);
+        self.limits.replies_bytes * shares.unwrap_or(1).max(1)
     }
 }
 

@@ -73,13 +73,15 @@ impl Table<'_> {
         &mut self,
         plan: &Plan,
         owned: &[BlockId],
-        screening: Option<Screening>,
+        screenings: Vec<Screening>,
     ) -> Result<(), CallError> {
-        let (mut screened, mut found) = Default::default();
-        if let Some(Screening { blocks, below, found: earlier }) = screening {
+        let (mut screened, mut found) = (Vec::new(), KeyMap::default());
+        for Screening { blocks, below, found: earlier } in screenings {
             let all = earlier.await?.look_up(self.assembler, &self.indexes, below..plan.window);
-            (screened, found) = (blocks, all.await?.found);
+            found.extend(all.await?.found);
+            screened.extend(blocks);
         }
+        screened.sort_unstable();
         let may_have_record = |block, key: TraceKey| {
             found.contains_key(&key.0) || screened.binary_search(&block).is_err()
         };

@@ -132,6 +132,7 @@ pub struct Table<'a> {
     /// The plan that was [foreseen](Self::foresee), and then what is under way for it.
     upcoming: Option<StoredPlan>,
     prefetched: Option<Prefetched>,
+    ripening: Option<under_way::Ripening>,
     /// The newest block that its collector no longer held when it was listed.
     read_again: Option<BlockId>,
     rows_saved: RowsSaved,

@@ -9,6 +9,8 @@
 //! window 9:            | keys, records, spans ... | take in | decide and write |
 //! ```
 //!
+//! A table that keeps up does not know the next plan. Under load it then starts on the oldest blocks that are about to be ripe.
+//!
 //! What is prefetched is a guess from the rows that exist at the time. The step still works out what it wants, and pulls
 //! whatever the guess has left out. So no part depends on whether or when anything was prefetched.
 
@@ -16,11 +18,15 @@ use etg_core::Plan;
 use etg_store::StoredPlan;
 use etg_table::BlockId;
 
-use super::under_way::Prefetched;
+use super::under_way::{Prefetched, Ripening};
 use super::{Table, table_of};
 use crate::fetch::{Fetcher, Job, Target};
 use etg_rpc::Collectors;
 use etg_rpc::protocol::{Call, CallError};
+
+/// Blocks are pulled without a plan if they are ripe within this time, and have so many spans. Collectors inflate fewer in 10 ms.
+const RIPENING_MILLIS: u64 = 1_000;
+const RIPENING_SPANS_MIN: u64 = 16 << 10;
 
 impl<'a> Table<'a> {
     /// Tells it of the plan that follows that of its next step.
@@ -50,13 +56,43 @@ impl<'a> Table<'a> {
         }
     }
 
-    /// Starts on the window that was foreseen, if that follows that of `plan`.
+    /// Starts on the window that was foreseen, if that follows that of `plan`, and otherwise on the blocks that ripen next.
     pub(super) async fn prefetch_after(&mut self, plan: &Plan) -> Result<(), CallError> {
         let follows = |it: &StoredPlan| table_of(it).follows == plan.window.next();
         if let Some(next) = self.upcoming.take().filter(|it| follows(it) && self.can_prefetch()) {
             self.prefetched = Some(self.prefetch(true, next).await?);
+        } else if let Some(blocks) = self.next_to_ripen(plan).filter(|_| self.ripening.is_none()) {
+            let spans = self.start_pull(self.probably_wanted(&blocks)?);
+            let screening = self.start_screening(plan, blocks.clone())?;
+            self.ripening = Some(Ripening { blocks, spans, screening });
+            tokio::task::yield_now().await;
         }
         Ok(())
+    }
+
+    /// The blocks of the oldest cut that `plan` leaves unowned, if it is worth starting on them now.
+    fn next_to_ripen(&self, plan: &Plan) -> Option<Vec<BlockId>> {
+        let entered = self.unowned.values().map(|it| it.end).min()?;
+        let blocks =
+            Vec::from_iter(self.unowned.iter().filter(|it| it.1.end == entered).map(|it| *it.0));
+        let spans = blocks.iter().map(|it| self.listed[it].entry.indexed.block.counts.spans);
+        let is_worth_it = spans.sum::<u64>() >= RIPENING_SPANS_MIN
+            && entered.plus(plan.settings.bounds.reach.millis?)
+                <= plan.indexed_until.plus(RIPENING_MILLIS)
+            && !table_of(plan).is_catching_up
+            && self.can_prefetch()
+            && !self.are_collectors_short(&blocks);
+        is_worth_it.then_some(blocks)
+    }
+
+    /// What was started on ripening blocks, if all of those are `owned`. They are then taken out of that list.
+    fn take_ripened(&mut self, owned: &mut Vec<BlockId>) -> Ripening {
+        let is_owned = |block| owned.binary_search(&block).is_ok();
+        let ripened = self.ripening.take_if(|it| it.blocks.iter().copied().any(is_owned));
+        let ripened =
+            ripened.filter(|it| it.blocks.iter().copied().all(is_owned)).unwrap_or_default();
+        owned.retain(|block| ripened.blocks.binary_search(block).is_err());
+        ripened
     }
 
     async fn prefetch(
@@ -66,15 +102,18 @@ impl<'a> Table<'a> {
     ) -> Result<Prefetched, CallError> {
         let listing = self.assembler.plans.remember(stored, self.shard)?;
         let keys = self.start_on_keys(&listing);
-        let owned = self.owned_by(&listing.plan);
+        let mut owned = self.owned_by(&listing.plan);
+        let Ripening { mut spans, screening, .. } = self.take_ripened(&mut owned);
         // A collector that is short of memory would drop the blocks of one call to read those of the other.
         let early = if may_pull && self.can_prefetch() && !self.are_collectors_short(&owned) {
             &owned[..]
         } else {
             &[]
         };
-        let spans = self.start_pull(self.probably_wanted(early)?);
-        let screening = self.start_screening(&listing.plan, owned)?;
+        spans.extend(self.start_pull(self.probably_wanted(early)?));
+        let screening = Vec::from_iter(
+            screening.into_iter().chain(self.start_screening(&listing.plan, owned)?),
+        );
         // The calls leave only once this task waits.
         tokio::task::yield_now().await;
         Ok(Prefetched { listing, keys, spans, screening })
@@ -99,7 +138,7 @@ impl<'a> Table<'a> {
         let (assembler, collectors) = (self.assembler, self.assembler.collectors());
         let mut jobs = self.fetcher(&collectors).jobs(targets);
         let fitting = jobs.first().filter(|_| self.can_prefetch());
-        let fitting = fitting.map_or(0, |it| assembler.limits.replies_bytes / it.reply_bytes);
+        let fitting = fitting.map_or(0, |it| assembler.replies_bytes() / it.reply_bytes);
         for job in jobs.iter_mut().take(fitting) {
             let (call, first) =
                 (first_call(job, job.reply_bytes.div_ceil(2)), job.targets[0].with(()));

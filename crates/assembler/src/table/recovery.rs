@@ -138,6 +138,7 @@ impl<'a> Table<'a> {
             background: Default::default(),
             upcoming: None,
             prefetched: None,
+            ripening: None,
             read_again: None,
             rows_saved,
             verdicts_in: None,

@@ -20,6 +20,14 @@ pub struct Prefetched {
     pub listing: Arc<Listing>,
     pub keys: Vec<KeysJob>,
     pub spans: Vec<Job<Want>>,
+    pub screening: Vec<Screening>,
+}
+
+/// What is under way for some blocks that no known plan owns yet.
+#[derive(Default)]
+pub struct Ripening {
+    pub blocks: Vec<BlockId>,
+    pub spans: Vec<Job<Want>>,
     pub screening: Option<Screening>,
 }
 
