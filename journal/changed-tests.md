@@ -793,3 +793,6 @@ The reference for span metrics took two requests for copies if only one had a fu
 | Test | What changed | Why |
 |---|---|---|
 | R68 in `lab/checks/receivers` | The backend must also have the sampled traces and their late records, where it had to have none | Exporters now send both classes |
+
+**`envelope::content_of_many_frames_reads_as_one`** became `content::content_of_many_frames_is_the_same_on_any_number_of_threads`, since lazy content is gone. It pushes more pieces of the same sizes, and also demands equal
+bytes from both ways of compressing. ("Write parts in a pipeline, relieve slow assemblers, and add standbys")
