@@ -7,7 +7,7 @@ use etg_conventions::synonyms;
 use etg_otlp::{KEYS_IN_LINES, Kept, abridge_keeping};
 use etg_span::Format;
 use etg_span::otlp::{Item, Level, write_item};
-use etg_store::{Abridger, SharedContext, TracePiece};
+use etg_store::{Abridger, Originals, SharedContext};
 use etg_trace::{Criteria, DECISIVE_KEYS};
 
 /// Keeps all that a call tree shows, and all that decides whether a trace meets `criteria`.
@@ -24,11 +24,6 @@ pub fn abridger(input: Format, criteria: &Criteria) -> Abridger {
     })
 }
 
-/// Keeps all that a line shows.
-pub fn abridger_for_lines(input: Format) -> Abridger {
-    Abridger::new(move |level, fields| shown_in_lines(input, level, fields))
-}
-
 fn shown_in_lines(input: Format, level: Level, fields: &[u8]) -> Vec<u8> {
     match level {
         Level::Resource => abridge_keeping(input, level, fields, &KEYS_IN_LINES, Kept::WholeValues),
@@ -42,27 +37,27 @@ fn shown_in_lines(input: Format, level: Level, fields: &[u8]) -> Vec<u8> {
 pub struct LineContexts(BTreeMap<usize, (Weak<SharedContext>, Vec<u8>)>);
 
 impl LineContexts {
-    /// Appends the framed items of `piece` to `out`.
-    pub fn restore(&mut self, piece: &TracePiece, out: &mut Vec<u8>) {
-        let (format, address) = (piece.format, |it: &Arc<SharedContext>| Arc::as_ptr(it).addr());
-        for (item, originals) in piece.items_with_originals() {
-            if originals.is_empty() {
-                format.frame(item, |bytes| out.extend_from_slice(bytes));
-                continue;
+    /// As [`Originals::restore`].
+    pub fn restore(
+        &mut self,
+        format: Format,
+        item: &[u8],
+        originals: &Originals,
+        write: impl FnMut(&[u8]),
+    ) {
+        let address = |it: &Arc<SharedContext>| Arc::as_ptr(it).addr();
+        for it in originals.iter() {
+            if !self.0.contains_key(&address(it)) {
+                self.0.retain(|_, (context, _)| context.strong_count() > 0);
+                let shown = shown_in_lines(format, it.level, &it.whole);
+                self.0.insert(address(it), (Arc::downgrade(it), shown));
             }
-            for it in originals.iter() {
-                if !self.0.contains_key(&address(it)) {
-                    self.0.retain(|_, (context, _)| context.strong_count() > 0);
-                    let shown = shown_in_lines(format, it.level, &it.whole);
-                    self.0.insert(address(it), (Arc::downgrade(it), shown));
-                }
-            }
-            let Item { mut context, span, .. } = Item::parse(format, item, None)
-                .expect("only an item that can be parsed is abridged");
-            originals.iter().for_each(|it| context[it.level as usize] = &self.0[&address(it)].1);
-            let mut restored = Vec::new();
-            write_item(format, context, span, |bytes| restored.extend_from_slice(bytes));
-            format.frame(&restored, |bytes| out.extend_from_slice(bytes));
         }
+        let Item { mut context, span, .. } =
+            Item::parse(format, item, None).expect("only an item that can be parsed is abridged");
+        originals.iter().for_each(|it| context[it.level as usize] = &self.0[&address(it)].1);
+        let mut restored = Vec::new();
+        write_item(format, context, span, |bytes| restored.extend_from_slice(bytes));
+        format.frame(&restored, write);
     }
 }

@@ -79,8 +79,8 @@ pub fn ignore_closed(result: Result<()>) -> Result<()> {
 }
 
 /// Standard output for raw bytes. Control characters are escaped only if it is a terminal.
-pub fn raw_stdout() -> Box<dyn Write> {
-    let out = io::stdout().lock();
+pub fn raw_stdout() -> Box<dyn Write + Send> {
+    let out = io::stdout();
     if out.is_terminal() { Box::new(Sanitized(out)) } else { Box::new(out) }
 }
 

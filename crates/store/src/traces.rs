@@ -180,6 +180,11 @@ impl Traces {
         Self { output: self.output.with_history(history), ..self }
     }
 
+    /// See [`Output::with_prefetch`].
+    pub fn with_prefetch(self, parts: usize) -> Self {
+        Self { output: self.output.with_prefetch(parts), ..self }
+    }
+
     /// Gives items with their large resources and scopes abridged. The boundaries of its pieces may differ from
     /// those of other readers.
     pub fn with_abridger(self, abridger: Abridger) -> Self {
@@ -245,7 +250,7 @@ impl Traces {
                 return Ok(Some(piece));
             }
             if self.piece.is_none() && self.at >= self.from {
-                self.piece = Some(self.start_piece(item)?);
+                self.piece = Some(self.start_piece(item, unread)?);
             }
             self.page_offset += framed.len();
             self.at.spans += 1;
@@ -261,7 +266,14 @@ impl Traces {
         Ok(None)
     }
 
-    fn start_piece(&self, item: &[u8]) -> Result<TracePiece, StoreError> {
+    /// `item` is the first of those that are `unread`.
+    fn start_piece(&self, item: &[u8], unread: &[u8]) -> Result<TracePiece, StoreError> {
+        let mut rest = unread;
+        while unread.len() - rest.len() < self.piece_bytes
+            && let Some(([_, ..], after)) = self.format.split_first(rest)
+        {
+            rest = after;
+        }
         let (id, _) = self.format.sort_key(item).ok_or_else(|| self.damaged())?;
         Ok(TracePiece {
             id,
@@ -276,7 +288,7 @@ impl Traces {
             end: self.at,
             spans_before: self.trace_spans,
             is_last: false,
-            framed: Vec::new(),
+            framed: Vec::with_capacity(unread.len() - rest.len()),
             whole_bytes: 0,
             originals: BTreeMap::new(),
         })

@@ -2,8 +2,11 @@
 
 use std::fs;
 use std::process::Command;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use etg_harness::{S3, run};
+use etg_otlp::{Encoder, JsonWriter};
+use etg_span::{Format, Rules};
 use rustix::process::Signal;
 
 use crate::harness::{Traffic, World, count_traces, padding, send, span, wait_for};
@@ -155,6 +158,59 @@ fn cat_keeps_the_traces_that_meet_every_condition() {
         let lines = printed(&world, &format!("cat --format lines {flags}"));
         assert_eq!(lines.trim_end(), expected.trim_end(), "{flags}");
     }
+}
+
+#[test]
+fn cat_prints_what_one_thread_would_however_large_the_traces_are() {
+    let world = World::new(1);
+    for trace in 1..2_000_usize {
+        let spans = if trace % 700 == 0 { 150_000 } else { trace % 40 + 1 };
+        let line = |it| format!("{trace:x}|1|{it:x}|0|5|db|get|host|error={}\n", u8::from(it == 1));
+        world.append(0, String::from_iter((1..=spans).map(line)));
+    }
+    world.run("--collectors 1 --reach 150000");
+    let (encoder, lines) = (Encoder::new(Format::Lines, Rules::new(&[])), world.cat());
+    assert_eq!(count_traces(&lines), 1_999);
+    let (mut writer, mut serial) = (JsonWriter::default(), Vec::new());
+    for item in Format::Lines.items(&lines) {
+        if item.is_empty() {
+            writer.finish(&mut serial);
+            serial.push(b'\n');
+        } else {
+            writer.push(&encoder, item, &mut serial);
+        }
+    }
+    for flags in ["", "--service db"] {
+        let json = printed(&world, &format!("cat --format otlp-json {flags}"));
+        assert!(json.as_bytes() == serial, "{flags}");
+    }
+    assert!(printed(&world, "cat --format lines --service db").as_bytes() == lines);
+}
+
+#[test]
+fn cat_since_a_time_reads_no_window_that_was_planned_long_before() {
+    let (world, now) = (World::new(1), SystemTime::now());
+    let micros = now.duration_since(UNIX_EPOCH).unwrap().as_micros();
+    let mut up = world.up_live("--collectors 1 --reach 100");
+    let mut add = |id: usize, start: u128| {
+        let line = format!("{id:x}|{start}|1|0|5|db|get|h|error=1\n");
+        world.append(0, line.clone() + &padding(200));
+        world.await_traces(&mut up, id as _);
+        line + "\n"
+    };
+    (1..=7).for_each(|id| _ = add(id, 1));
+    let objects = walkdir::WalkDir::new(world.path("store/windows")).into_iter().flatten();
+    let old = Vec::from_iter(objects.map(|it| it.into_path()));
+    let recent = String::from_iter((8..=10).map(|id| add(id, micros)));
+    world.finish(&mut up);
+    let plans = old.iter().filter(|it| it.extension().is_some_and(|it| it == "plan"));
+    for plan in plans {
+        fs::File::open(plan).unwrap().set_modified(now - Duration::from_secs(7_200)).unwrap();
+    }
+    let parts = old.iter().filter(|it| it.extension().is_some_and(|it| it == "part"));
+    parts.for_each(|part| fs::write(part, "damaged").unwrap());
+    assert_eq!(printed(&world, "cat --format lines --since 1h"), recent);
+    world.etg("cat --store store --since 3h").fails_with("damaged");
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! `etg cat`: prints the traces in a store.
 
+mod filter;
 mod late;
 mod parallel;
 mod parquet;
@@ -13,27 +14,28 @@ use std::io::{self, IsTerminal, Write};
 
 use anyhow::{Result, ensure};
 use etg_core::OutputCounts;
-use etg_otlp::{Encoder, JsonWriter};
+use etg_otlp::JsonWriter;
 use etg_status::words::several;
 use etg_store::{History, Manifest, Next, Output, Page, Sections, Store, StoreError};
 use etg_trace::Decoder;
 use tracing::warn;
 
-use self::late::LateRecords;
+use self::late::{LateRecords, LateSpans};
 use self::parallel::ParallelPrinter;
 use self::parquet::Parquet;
-use self::printer::{Lines, Printer, Shown, Sink, Verbatim};
+use self::printer::{Converter, Items, Lines, Style, Text};
 use self::retry::RetryPolicy;
 use self::select::Selection;
 use self::tree::Tree;
-use self::warnings::Warnings;
-use crate::abridging::{abridger, abridger_for_lines};
+use self::warnings::warn_of_doubts_in;
 use crate::flags::StoreFlag;
 use crate::reader_reports::report_damage;
 use crate::{log, terminal};
 
 /// The number of parts to prefetch from a bucket, which is enough for a large cluster's burst.
-const PREFETCH_PARTS: usize = 12;
+const BUCKET_PARTS_AHEAD: usize = 12;
+/// From a folder, they are prefetched only so that other threads decompress them.
+const FOLDER_PARTS_AHEAD: usize = 2;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -106,86 +108,123 @@ pub async fn run(args: Args) -> Result<()> {
     }
     let (store, manifest) =
         if args.follow { args.store.wait().await? } else { args.store.open().await? };
-    report_damage(&store, "cat", print_all(&args, store.clone(), manifest).await).await
+    report_damage(&store, "cat", Cat { args: &args, store: &store, manifest }.print().await).await
 }
 
-async fn print_all(args: &Args, store: Store, manifest: Manifest) -> Result<()> {
-    let is_drawn = matches!(args.format, Format::Tree);
-    let warnings = Warnings::new(manifest.input, is_drawn);
-    let printing = print(args, store.clone(), manifest.clone(), warnings.clone());
-    // Only the tree says whether a trace is complete, and only a reach in time makes late records.
-    if !is_drawn || args.late || manifest.settings.bounds.reach.millis.is_none() {
-        return printing.await;
-    }
-    let from = args.selection.first_checkpoint(&store, &manifest).await?;
-    LateRecords::new(store, args.class.sections(true), &manifest, from, warnings)
-        .around(printing)
-        .await
+struct Cat<'a> {
+    args: &'a Args,
+    store: &'a Store,
+    manifest: Manifest,
 }
 
-async fn print(args: &Args, store: Store, manifest: Manifest, warnings: Warnings) -> Result<()> {
-    let (input, out) = (manifest.input, terminal::raw_stdout());
-    let encoder = Encoder::new(input, manifest.rules());
-    let mut out: Box<dyn Sink> = match (args.format, input) {
-        (Format::Items, _) | (Format::Lines, etg_span::Format::Lines) => Box::new(Verbatim(out)),
-        (Format::Lines, _) => Box::new(ParallelPrinter::<Lines, _>::new(input, encoder, out)),
-        (Format::OtlpJson, _) => {
-            Box::new(ParallelPrinter::<JsonWriter, _>::new(input, encoder, out))
-        }
-        (Format::Parquet, _) => {
-            Box::new(Parquet::new(input, Decoder::new(input, manifest.rules()), io::stdout())?)
-        }
-        (Format::Tree, _) => {
-            let out = anstream::stdout().lock();
-            let style = Tree::new(warnings.clone(), args.late);
-            Box::new(Printer { input, encoder, style, out })
-        }
-    };
-    let sections = args.class.sections(args.late);
-    if !args.selection.is_everything() {
-        let copy =
-            args.selection.copy((store, manifest), sections, args.follow, &mut *out, warnings);
-        let copied = copy.await;
-        // The traces before an error are printed too.
-        return terminal::ignore_closed(copied.and(out.finish().map_err(Into::into)));
+impl Cat<'_> {
+    async fn print(&self) -> Result<()> {
+        let (args, input, out) = (self.args, self.manifest.input, terminal::raw_stdout());
+        let printed = match (args.format, input) {
+            (Format::Items, _) | (Format::Lines, etg_span::Format::Lines) => {
+                match args.selection.is_everything() {
+                    true => self.copy(out).await,
+                    false => self.convert(|| Items(input), out, None).await,
+                }
+            }
+            (Format::Lines, _) => self.convert(|| Lines, out, None).await,
+            (Format::OtlpJson, _) => self.convert(JsonWriter::default, out, None).await,
+            (Format::Parquet, _) => {
+                let style = || Parquet::new(Decoder::new(input, self.manifest.rules()));
+                self.convert(style, parquet::new_file(io::stdout())?, None).await
+            }
+            (Format::Tree, _) => {
+                let late = LateSpans::default();
+                // Only a reach in time makes late records.
+                let has_late = !args.late && self.manifest.settings.bounds.reach.millis.is_some();
+                let style = || Tree::new(input, late.clone(), args.late);
+                self.convert(style, anstream::stdout(), has_late.then(|| late.clone())).await
+            }
+        };
+        terminal::ignore_closed(printed)
     }
-    // Late records are a small share of their parts, so prefetching would mostly be wasted.
-    let parts_ahead = if store.is_billed() && !args.late { PREFETCH_PARTS } else { 0 };
-    let output = Output::new(store.clone()).with_history(History::new(&manifest));
-    let mut output = output.with_sections(sections).with_prefetch(parts_ahead);
-    output = match out.shows() {
-        Shown::All => output,
-        Shown::Names => output.with_abridger(abridger_for_lines(input)),
-        Shown::BeginningsOfNames => output.with_abridger(abridger(input, &<_>::default())),
-    };
-    let printed = copy_with_warnings(&mut output, args.follow, &mut *out, Some(&warnings)).await;
-    if let OutputCounts { late_records: late_records @ 1.., late_spans, .. } = output.counts() {
+
+    /// Prints all pages as they are.
+    async fn copy(&self, mut out: impl Write) -> Result<()> {
+        let output = Output::new(self.store.clone()).with_history(History::new(&self.manifest));
+        let mut output = output.with_sections(self.sections()).with_prefetch(self.parts_ahead());
+        let warned = Some(self.manifest.input);
+        let copied = copy_with_warnings(&mut output, self.args.follow, &mut out, warned).await;
+        self.warn_of_late_records(output.counts()).await;
+        copied.and(out.flush().map_err(Into::into))
+    }
+
+    /// Prints the chosen traces in a `style`. If that shows `late` spans, those are looked for meanwhile.
+    async fn convert<S: Style>(
+        &self,
+        style: impl Fn() -> S,
+        sink: impl printer::Sink<Text<S>>,
+        late: Option<LateSpans>,
+    ) -> Result<()> {
+        let Self { args, store, ref manifest } = *self;
+        let (traces, from) = args.selection.traces(store, manifest).await?;
+        let mut traces = traces.with_sections(self.sections()).with_prefetch(self.parts_ahead());
+        let converter = || Converter::new(args.selection.criteria(), manifest, style());
+        let mut out = ParallelPrinter::start(converter, sink)?;
+        let printing = async {
+            let copied = args.selection.copy(&mut traces, from, args.follow, &mut out).await;
+            // The traces before an error are printed too.
+            copied.and(out.finish().await.map_err(Into::into))
+        };
+        let sections = args.class.sections(true);
+        let printed =
+            match late.map(|it| LateRecords::new(store.clone(), sections, manifest, from, it)) {
+                Some(late_records) => late_records.around(printing).await,
+                None => printing.await,
+            };
+        if args.selection.is_everything() {
+            self.warn_of_late_records(traces.output().counts()).await;
+        }
+        printed
+    }
+
+    fn sections(&self) -> Sections {
+        self.args.class.sections(self.args.late)
+    }
+
+    fn parts_ahead(&self) -> usize {
+        match self.store.is_billed() {
+            // Late records are a small share of their parts, so prefetching would mostly be wasted.
+            _ if self.args.late => 0,
+            true => BUCKET_PARTS_AHEAD,
+            false => FOLDER_PARTS_AHEAD,
+        }
+    }
+
+    async fn warn_of_late_records(&self, counts: OutputCounts) {
+        let OutputCounts { late_records: late_records @ 1.., late_spans, .. } = counts else {
+            return;
+        };
         // The reach may have been changed since the store was made.
-        let latest = store.latest_plan().await.ok().flatten();
+        let latest = self.store.latest_plan().await.ok().flatten();
         warn!(
             "producers broke the reach of {}: `etg cat --late` prints {} with {} that came after \
              their traces were output",
-            latest.as_ref().map_or(&manifest.settings, |plan| &plan.settings).bounds.reach,
+            latest.as_ref().map_or(&self.manifest.settings, |plan| &plan.settings).bounds.reach,
             several(late_records, "late record"),
             several(late_spans, "span"),
         );
     }
-    terminal::ignore_closed(printed.and(out.finish().map_err(Into::into)))
 }
 
 /// Writes the output so far to `out` as items, a page at a time. Returns whether the output has
 /// ended.
 pub async fn copy(output: &mut Output, out: &mut impl Write) -> Result<bool> {
-    copy_with_warnings(output, false, &mut Verbatim(out), None).await
+    copy_with_warnings(output, false, out, None).await
 }
 
-/// Like [`copy`], but waits for further output if `follow` is set. It also reports each trace
-/// that is possibly incomplete to `warnings`.
+/// Like [`copy`], but waits for further output if `follow` is set. If it is given the format
+/// of the input, it warns of each trace that is possibly incomplete.
 async fn copy_with_warnings(
     output: &mut Output,
     follow: bool,
-    out: &mut dyn Sink,
-    warnings: Option<&Warnings>,
+    out: &mut dyn Write,
+    warned: Option<etg_span::Format>,
 ) -> Result<bool> {
     let mut retry = RetryPolicy::new(follow);
     loop {
@@ -198,13 +237,9 @@ async fn copy_with_warnings(
         }
         match next {
             Ok(Next::Page(Page(text))) => {
-                if let Some(warnings) = warnings.filter(|_| output.has_doubts()) {
-                    warnings.report(&text, |id| output.doubts(id));
+                if let Some(input) = warned.filter(|_| output.has_doubts()) {
+                    warn_of_doubts_in(input, &text, |id| output.doubts(id));
                 }
-                if let Some(warnings) = warnings {
-                    warnings.note(&text, |id| output.notes(id).is_some_and(|it| it.is_open_ended));
-                }
-                out.follow(output.current_part().0)?;
                 out.write_all(&text)?;
                 retry.record_progress();
                 continue;

@@ -4,18 +4,22 @@ use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::sync::Arc;
 
-use etg_core::Plan;
-use etg_span::Format;
+use bytes::Bytes;
+use etg_otlp::Encoder;
+use etg_span::TraceId;
+use etg_store::TracePiece;
 use etg_trace::{Decoder, Span, Tag, Trace};
 use parquet::basic::{Compression, ZstdLevel};
+use parquet::column::writer::ColumnCloseResult;
 use parquet::data_type::{BoolType, ByteArray, ByteArrayType, Int64Type};
 use parquet::errors::Result;
+use parquet::file::metadata::RowGroupMetaDataPtr;
 use parquet::file::properties::WriterProperties;
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::parser::parse_message_type;
 use serde_json::{Value, json};
 
-use super::printer::Sink;
+use super::printer::{Draft, Shown, Sink, Style};
 
 /// [`Rows::push`] fills the columns of each type in this order.
 const SCHEMA: &str = "message span {
@@ -67,7 +71,7 @@ impl Texts {
 }
 
 #[derive(Default)]
-struct Rows {
+pub struct Rows {
     texts: [Texts; PLAIN_TEXTS + 4],
     numbers: [Vec<i64>; 2],
     flags: [Vec<bool>; 2],
@@ -125,12 +129,27 @@ impl Rows {
         self.flags[0].push(span.is_error);
         self.flags[1].push(false);
     }
+}
 
-    fn bytes(&self) -> usize {
-        self.texts.iter().map(|it| it.bytes.len() + 12 * it.definitions.len()).sum()
+impl Draft for Rows {
+    type Text = Option<RowGroup>;
+
+    fn is_full(&self) -> bool {
+        let bytes = self.texts.iter().map(|it| it.bytes.len() + 12 * it.definitions.len());
+        bytes.sum::<usize>() >= GROUP_BYTES
     }
 
-    fn write(self, file: &mut SerializedFileWriter<impl Write + Send>) -> Result<()> {
+    fn finish(self) -> io::Result<Option<RowGroup>> {
+        Ok((!self.flags[0].is_empty()).then(|| self.encode()).transpose()?)
+    }
+}
+
+/// Encoded rows, and a file of their own that holds them.
+pub struct RowGroup(RowGroupMetaDataPtr, Bytes);
+
+impl Rows {
+    fn encode(self) -> Result<RowGroup> {
+        let mut file = new_file(Vec::new())?;
         let mut group = file.next_row_group()?;
         let (mut texts, mut numbers, mut flags) =
             (self.texts.into_iter(), self.numbers.iter(), self.flags.iter());
@@ -151,93 +170,92 @@ impl Rows {
             }
             column.close()?;
         }
-        group.close().map(drop)
+        Ok(RowGroup(group.close()?, file.into_inner()?.into()))
     }
 }
 
-/// A sink whose file is complete only after [`Sink::finish`].
-pub struct Parquet<W: Write + Send> {
-    input: Format,
-    decoder: Decoder,
-    /// The framed items of the current trace that have no rows yet.
-    trace: Vec<u8>,
-    has_origin: bool,
-    rows: Rows,
-    file: SerializedFileWriter<W>,
+/// The file is complete only after [`Sink::finish`].
+pub fn new_file<W: Write + Send>(out: W) -> Result<SerializedFileWriter<W>> {
+    let properties =
+        WriterProperties::builder().set_compression(Compression::ZSTD(ZstdLevel::default()));
+    SerializedFileWriter::new(out, Arc::new(parse_message_type(SCHEMA)?), properties.build().into())
 }
 
-impl<W: Write + Send> Parquet<W> {
-    pub fn new(input: Format, decoder: Decoder, out: W) -> Result<Self> {
-        let properties =
-            WriterProperties::builder().set_compression(Compression::ZSTD(ZstdLevel::default()));
-        let file = SerializedFileWriter::new(
-            out,
-            Arc::new(parse_message_type(SCHEMA)?),
-            properties.build().into(),
-        )?;
-        Ok(Self {
-            input,
-            decoder,
-            trace: Vec::new(),
-            has_origin: false,
-            rows: Rows::default(),
-            file,
-        })
-    }
-
-    fn add_rows(&mut self) -> Result<()> {
-        let framed = std::mem::take(&mut self.trace);
-        let Some((id, _)) = self.input.items(&framed).find_map(|item| self.input.sort_key(item))
-        else {
-            return Ok(());
-        };
-        let spans =
-            Vec::from_iter(self.input.items(&framed).filter_map(|item| self.decoder.span(item)));
-        let (first_row, trace_id) = (self.rows.flags[1].len(), id.to_string());
-        spans.iter().for_each(|span| self.rows.push(&trace_id, span));
-        if let Some(trace) =
-            Trace::new(id, spans).filter(|it| !self.has_origin && it.origin().is_error)
-        {
-            (self.rows.flags[1][first_row + trace.origin_index()], self.has_origin) = (true, true);
+impl<W: Write + Send + 'static> Sink<Option<RowGroup>> for SerializedFileWriter<W> {
+    fn print(&mut self, rows: Option<RowGroup>) -> io::Result<()> {
+        let Some(RowGroup(rows, bytes)) = rows else { return Ok(()) };
+        let mut group = self.next_row_group()?;
+        for column in rows.columns() {
+            let closed = ColumnCloseResult {
+                bytes_written: column.compressed_size() as u64,
+                rows_written: rows.num_rows() as u64,
+                metadata: column.clone(),
+                bloom_filter: None,
+                column_index: None,
+                offset_index: None,
+            };
+            group.append_column(&bytes, closed)?;
         }
-        if self.rows.bytes() >= GROUP_BYTES {
-            std::mem::take(&mut self.rows).write(&mut self.file)
-        } else {
-            Ok(())
-        }
-    }
-}
-
-impl<W: Write + Send> Write for Parquet<W> {
-    fn write(&mut self, page: &[u8]) -> io::Result<usize> {
-        for item in self.input.items(page) {
-            if item.is_empty() || self.trace.len() >= TRACE_BYTES_MAX {
-                self.add_rows()?;
-            }
-            match item {
-                [] => self.has_origin = false,
-                item => self.input.frame(item, |bytes| self.trace.extend_from_slice(bytes)),
-            }
-        }
-        Ok(page.len())
+        Ok(group.close().map(drop)?)
     }
 
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
     }
+
+    fn finish(self) -> io::Result<()> {
+        Ok(self.close().map(drop)?)
+    }
 }
 
-impl<W: Write + Send> Sink for Parquet<W> {
-    fn follow(&mut self, plan: &Plan) -> io::Result<()> {
-        self.decoder.follow(plan);
-        Ok(())
+/// Makes rows of each trace once all its spans were given, as only then its origin is known.
+pub struct Parquet {
+    decoder: Decoder,
+    id: Option<TraceId>,
+    /// The spans of the current trace that have no rows yet, and the size of their items.
+    spans: Vec<Span>,
+    spans_bytes: usize,
+    has_origin: bool,
+}
+
+impl Parquet {
+    pub fn new(decoder: Decoder) -> Self {
+        Self { decoder, id: None, spans: Vec::new(), spans_bytes: 0, has_origin: false }
     }
 
-    fn finish(&mut self) -> io::Result<()> {
-        self.add_rows()?;
-        if self.rows.bytes() > 0 {
-            std::mem::take(&mut self.rows).write(&mut self.file)?;
+    fn add_rows(&mut self, rows: &mut Rows) {
+        let Some(id) = self.id else { return };
+        let (first_row, trace_id) = (rows.flags[1].len(), id.to_string());
+        self.spans.iter().for_each(|span| rows.push(&trace_id, span));
+        self.spans_bytes = 0;
+        let trace = Trace::new(id, std::mem::take(&mut self.spans));
+        if let Some(trace) = trace.filter(|it| !self.has_origin && it.origin().is_error) {
+            (rows.flags[1][first_row + trace.origin_index()], self.has_origin) = (true, true);
         }
-        Ok(self.file.finish().map(drop)?)
+    }
+}
+
+impl Style for Parquet {
+    const SHOWS: Shown = Shown::All;
+    /// A batch becomes a row group.
+    const BATCH_BYTES: usize = 8 << 20;
+    type Draft = Rows;
+
+    fn follow(&mut self, piece: &TracePiece) {
+        self.decoder.follow(&piece.plan);
+        self.id = Some(piece.id);
+    }
+
+    fn span(&mut self, _: &Encoder, item: &[u8], rows: &mut Rows) {
+        if self.spans_bytes >= TRACE_BYTES_MAX {
+            self.add_rows(rows);
+        }
+        self.spans.extend(self.decoder.span(item));
+        self.spans_bytes += item.len();
+    }
+
+    fn end_trace(&mut self, rows: &mut Rows) {
+        self.add_rows(rows);
+        self.has_origin = false;
     }
 }

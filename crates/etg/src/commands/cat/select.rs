@@ -6,21 +6,18 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
 use etg_span::TraceId;
-use etg_store::{
-    Checkpoint, History, Manifest, NextTrace, Sections, Store, StoreError, TracePiece, Traces,
-};
-use etg_trace::{Criteria, Decoder, parse_duration_nanos, parse_time_nanos};
+use etg_store::{Checkpoint, History, Manifest, NextTrace, Sections, Store, StoreError, Traces};
+use etg_trace::{Criteria, parse_duration_nanos, parse_time_nanos};
 use serde::{Deserialize, Serialize};
 use tracing::warn;
 
-use super::printer::{Shown, Sink};
+use super::parallel::ParallelPrinter;
+use super::printer::Style;
 use super::retry::RetryPolicy;
-use super::warnings::Warnings;
-use crate::abridging::{LineContexts, abridger};
+use crate::abridging::abridger;
 
-/// A very large trace is matched against the criteria by this much of its beginning, and is then
-/// printed either whole or not at all.
-const MATCHED_BYTES_MAX: usize = 64 << 20;
+/// `--since` begins to read so much earlier, for producers whose clocks are ahead of the store's.
+const CLOCK_ERROR_MAX: Duration = Duration::from_secs(30);
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
@@ -106,7 +103,7 @@ impl CheckpointFile {
 }
 
 impl Selection {
-    fn criteria(&self) -> Criteria {
+    pub fn criteria(&self) -> Criteria {
         Criteria {
             id: self.id,
             service: self.service.clone(),
@@ -129,20 +126,29 @@ impl Selection {
         self.criteria() == Criteria::default() && self.from.is_none() && self.checkpoint.is_none()
     }
 
-    /// Writes the chosen traces to `out` as items. The checkpoint moves only past what was flushed.
+    /// A reader from where the chosen traces begin, and that checkpoint.
+    pub async fn traces(&self, store: &Store, manifest: &Manifest) -> Result<(Traces, Checkpoint)> {
+        let CheckpointFile { history, mut checkpoint } = self.start(store, manifest).await?;
+        let since = self.since.map(|nanos| UNIX_EPOCH + Duration::from_nanos(nanos));
+        // Whoever asks for the future has spans whose times are not those of any clock.
+        if let Some(since) = since.filter(|&it| it < SystemTime::now()) {
+            let window =
+                store.first_window_since(checkpoint.window, since - CLOCK_ERROR_MAX).await?;
+            checkpoint = checkpoint.max(Checkpoint { window, ..Checkpoint::default() });
+        }
+        let traces = Traces::new(store.clone(), manifest.input, checkpoint).with_history(history);
+        Ok((traces.with_abridger(abridger(manifest.input, &self.criteria())), checkpoint))
+    }
+
+    /// Gives `traces` to `out`. They start `at` that checkpoint, which moves only past what was flushed.
     pub async fn copy(
         &self,
-        (store, manifest): (Store, Manifest),
-        sections: Sections,
+        traces: &mut Traces,
+        mut at: Checkpoint,
         follow: bool,
-        out: &mut dyn Sink,
-        warnings: Warnings,
+        out: &mut ParallelPrinter<impl Style>,
     ) -> Result<()> {
-        let CheckpointFile { history, checkpoint: mut at } = self.start(&store, &manifest).await?;
-        let abridger = abridger(manifest.input, &self.criteria());
-        let traces = Traces::new(store, manifest.input, at).with_abridger(abridger);
-        let mut traces = traces.with_sections(sections).with_history(history);
-        let mut filter = TraceFilter::new(self.criteria(), &manifest, warnings);
+        let mut is_within_trace = false;
         let (mut saved, mut retry) = ((None, Instant::now()), RetryPolicy::new(follow));
         loop {
             let mut next = traces.next().await;
@@ -153,7 +159,8 @@ impl Selection {
             let (is_idle, is_over) = match next {
                 Ok(NextTrace::Trace(piece)) => {
                     at = if piece.is_last { piece.end } else { at };
-                    filter.take(piece, out)?;
+                    is_within_trace = !piece.is_last;
+                    out.print(piece).await?;
                     retry.record_progress();
                     (false, false)
                 }
@@ -171,8 +178,10 @@ impl Selection {
                     (true, false)
                 }
             };
-            if is_idle || saved.1.elapsed() >= SAVE_INTERVAL {
-                out.flush()?;
+            // A flush leaves the converting threads without work for a moment.
+            let is_due = (follow || self.keeps_checkpoint()) && saved.1.elapsed() >= SAVE_INTERVAL;
+            if (is_idle || is_due) && !is_within_trace {
+                out.flush().await?;
                 if let Some(path) = self.checkpoint.as_ref().filter(|_| saved.0 != Some(at)) {
                     let history = traces.output().history();
                     let save = CheckpointFile { history, checkpoint: at }.save(path);
@@ -186,11 +195,6 @@ impl Selection {
                 tokio::time::sleep(traces.output().poll_interval()).await;
             }
         }
-    }
-
-    /// Where the reading begins.
-    pub async fn first_checkpoint(&self, store: &Store, manifest: &Manifest) -> Result<Checkpoint> {
-        Ok(self.start(store, manifest).await?.checkpoint)
     }
 
     async fn start(&self, store: &Store, manifest: &Manifest) -> Result<CheckpointFile> {
@@ -207,69 +211,5 @@ impl Selection {
             None => Checkpoint { window: store.low_watermark().await?.window, ..<_>::default() },
         };
         Ok(CheckpointFile { history: History::new(manifest), checkpoint })
-    }
-}
-
-/// Writes the pieces of the traces that meet the criteria, and drops the others.
-struct TraceFilter {
-    criteria: Criteria,
-    decoder: Decoder,
-    warnings: Warnings,
-    /// The pieces of the current trace, buffered until it is known whether the trace matches.
-    buffered: Vec<TracePiece>,
-    passes: Option<bool>,
-    line_contexts: LineContexts,
-}
-
-impl TraceFilter {
-    fn new(criteria: Criteria, manifest: &Manifest, warnings: Warnings) -> Self {
-        let decoder = Decoder::new(manifest.input, manifest.rules());
-        let (buffered, passes, line_contexts) = Default::default();
-        Self { criteria, decoder, warnings, buffered, passes, line_contexts }
-    }
-
-    fn take(&mut self, piece: TracePiece, out: &mut dyn Sink) -> std::io::Result<()> {
-        self.decoder.follow(&piece.plan);
-        out.follow(&piece.plan)?;
-        let is_last = piece.is_last;
-        self.buffered.push(piece);
-        if self.passes.is_none() {
-            self.passes = self.evaluate();
-            let newest = self.buffered.last().filter(|it| !it.doubts.is_empty());
-            if let (Some(true), Some(piece)) = (self.passes, newest) {
-                self.warnings.report(&piece.framed, |_| piece.doubts);
-            }
-        }
-        let Some(passes) = self.passes else { return Ok(()) };
-        for piece in self.buffered.drain(..).filter(|_| passes) {
-            self.warnings.note(&piece.framed, |_| piece.is_open_ended() == Some(true));
-            let (format, is_last, mut framed) = (piece.format, piece.is_last, Vec::new());
-            match out.shows() {
-                Shown::All => piece.restore(&mut framed),
-                Shown::Names => self.line_contexts.restore(&piece, &mut framed),
-                Shown::BeginningsOfNames => framed = piece.framed,
-            }
-            if is_last {
-                format.frame(&[], |bytes| framed.extend(bytes));
-            }
-            out.write_all(&framed)?;
-        }
-        self.passes.take_if(|_| is_last);
-        Ok(())
-    }
-
-    /// Whether the current trace matches, or `None` until enough of it is buffered.
-    fn evaluate(&self) -> Option<bool> {
-        let piece = self.buffered.last()?;
-        if self.criteria.id.is_some_and(|id| !id.equals_padded(piece.id)) {
-            return Some(false);
-        }
-        if self.criteria == (Criteria { id: self.criteria.id, ..Criteria::default() }) {
-            return Some(true);
-        }
-        let bytes: usize = self.buffered.iter().map(|it| it.whole_bytes).sum();
-        let trace = || self.decoder.trace(self.buffered.iter().flat_map(TracePiece::items));
-        (piece.is_last || bytes >= MATCHED_BYTES_MAX)
-            .then(|| trace().is_some_and(|trace| self.criteria.matches(&trace)))
     }
 }

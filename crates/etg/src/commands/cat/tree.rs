@@ -3,17 +3,18 @@
 use std::collections::HashMap;
 use std::fmt::{self, Write as _};
 
-use etg_core::{Plan, Version};
+use etg_core::Doubts;
 use etg_otlp::Encoder;
-use etg_span::TraceId;
 use etg_span::line::{self, LINE_BYTES_MAX, Span};
+use etg_span::{Format, TraceId};
 use etg_status::words::{sanitize, several};
+use etg_store::TracePiece;
 use etg_trace::{
     Completeness, Identity, PossibleTimes, State, Timing, TreeNode, call_order, separate_shared_ids,
 };
 
+use super::late::LateSpans;
 use super::printer::{self, Shown};
-use super::warnings::Warnings;
 use crate::terminal::{BOLD, DIM, RED, YELLOW, time};
 
 /// At most this much of a trace is drawn. Error spans are drawn up to twice this limit.
@@ -24,11 +25,10 @@ const FIELD_CHARS_MAX: usize = 240;
 
 /// Draws each trace as a tree once all its spans were given.
 pub struct Tree {
-    warnings: Warnings,
+    input: Format,
+    late: LateSpans,
     /// See [`Completeness::is_end_inferred`].
     is_end_inferred: bool,
-    /// Whether the store says which traces are open-ended.
-    has_notes: bool,
     /// Whether it is given late records instead of traces.
     is_late: bool,
     trace: Undrawn,
@@ -38,6 +38,9 @@ pub struct Tree {
 #[derive(Default)]
 struct Undrawn {
     id: Option<TraceId>,
+    doubts: Doubts,
+    /// See [`TracePiece::is_open_ended`].
+    is_open_ended: Option<bool>,
     /// The lines to draw, and whether each is an error.
     held: Vec<(Vec<u8>, bool)>,
     held_bytes: usize,
@@ -49,28 +52,24 @@ struct Undrawn {
 }
 
 impl Tree {
-    pub fn new(warnings: Warnings, is_late: bool) -> Self {
-        Self {
-            warnings,
-            is_end_inferred: false,
-            has_notes: false,
-            is_late,
-            trace: Undrawn::default(),
-        }
+    pub fn new(input: Format, late: LateSpans, is_late: bool) -> Self {
+        Self { input, late, is_end_inferred: false, is_late, trace: Undrawn::default() }
     }
 }
 
 impl printer::Style for Tree {
     const SHOWS: Shown = Shown::BeginningsOfNames;
+    type Draft = Vec<u8>;
 
-    fn follow(&mut self, plan: &Plan) {
-        self.is_end_inferred = plan.settings.reach_and_hold().is_some();
-        self.has_notes = plan.version >= Version::V11;
+    fn follow(&mut self, piece: &TracePiece) {
+        self.is_end_inferred = piece.plan.settings.reach_and_hold().is_some();
+        self.trace.id.get_or_insert(piece.id);
+        self.trace.doubts = self.trace.doubts.and(piece.doubts);
+        self.trace.is_open_ended = self.trace.is_open_ended.max(piece.is_open_ended());
     }
 
     fn span(&mut self, encoder: &Encoder, item: &[u8], _: &mut Vec<u8>) {
         let (trace, is_error) = (&mut self.trace, encoder.is_error(item));
-        trace.id = trace.id.or_else(|| self.warnings.id_of(item));
         trace.spans += 1;
         trace.errors += usize::from(is_error);
         if self.is_end_inferred && trace.items_bytes < EXAMINED_BYTES_MAX {
@@ -87,19 +86,18 @@ impl printer::Style for Tree {
 
     fn end_trace(&mut self, out: &mut Vec<u8>) {
         let trace = std::mem::take(&mut self.trace);
-        let (doubts, late_spans) = trace.id.map(|id| self.warnings.take(id)).unwrap_or_default();
-        let is_noted = trace.id.is_some_and(|id| self.warnings.take_note(id));
+        let (doubts, late_spans) = trace.id.map(|id| self.late.take(id)).unwrap_or_default();
         let mut completeness = Completeness {
-            doubts,
+            doubts: doubts.and(trace.doubts),
             is_end_inferred: self.is_end_inferred,
             late_spans: if self.is_late { trace.spans as u64 } else { late_spans },
             ..Completeness::default()
         };
         // The items are not the whole trace if it has late spans, and those may have come from anyone.
         if completeness.late_spans == 0 && !completeness.may_have_open_ends() {
-            completeness.is_open_ended = self.has_notes.then_some(is_noted);
+            completeness.is_open_ended = trace.is_open_ended;
             let items = trace.items.iter().map(Vec::as_slice);
-            completeness = completeness.with_open_ends(self.warnings.input, items, &[]);
+            completeness = completeness.with_open_ends(self.input, items, &[]);
         }
         out.extend(trace.draw(&completeness).expect("a string can grow").into_bytes());
     }
@@ -198,22 +196,19 @@ impl fmt::Display for Printable<'_> {
 
 #[cfg(test)]
 mod tests {
-    use std::io::Write;
+    use etg_span::Rules;
 
-    use etg_span::{Format, Rules};
-
-    use super::printer::Printer;
+    use super::printer::Style;
     use super::*;
 
     #[test]
     fn draws_callers_first_and_escapes_control_characters() {
-        let (input, out) = (Format::Lines, anstream::StripStream::new(Vec::new()));
-        let encoder = Encoder::new(input, Rules::new(&[]));
-        let style = Tree::new(Warnings::new(input, true), false);
-        let mut printer = Printer { input, encoder, style, out };
+        let (encoder, mut out) = (Encoder::new(Format::Lines, Rules::new(&[])), Vec::new());
+        let mut tree = Tree::new(Format::Lines, LateSpans::default(), false);
         let trace = "a|1000|2|1|500|db|get\x1b[2J|h|error=1&error.message=no\na|1200|1|0|2000|web|GET /|h|\n\
                      a|1300|3|3|x|loop|self|h|\n\n";
-        printer.write_all(trace.as_bytes()).unwrap();
+        trace.trim_end().lines().for_each(|it| tree.span(&encoder, it.as_bytes(), &mut out));
+        tree.end_trace(&mut out);
         let expected = "\
 trace a  1970-01-01T00:00:00.001Z  3 spans, 1 error
     +0.2 ms     2.0 ms  · web GET /
@@ -221,6 +216,9 @@ trace a  1970-01-01T00:00:00.001Z  3 spans, 1 error
     +0.3 ms          ?  · loop self
 
 ";
-        assert_eq!(String::from_utf8(printer.out.into_inner()).unwrap(), expected);
+        assert_eq!(
+            String::from_utf8(anstream::adapter::strip_bytes(&out).into_vec()).unwrap(),
+            expected
+        );
     }
 }
