@@ -210,7 +210,7 @@ fn cat_since_a_time_reads_no_window_that_was_planned_long_before() {
     let parts = old.iter().filter(|it| it.extension().is_some_and(|it| it == "part"));
     parts.for_each(|part| fs::write(part, "damaged").unwrap());
     assert_eq!(printed(&world, "cat --format lines --since 1h"), recent);
-    world.etg("cat --store store --since 3h").fails_with("damaged");
+    assert!(world.etg("cat --store store --since 3h").fails().contains("damaged"));
 }
 
 #[test]
