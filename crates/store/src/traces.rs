@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::str::FromStr;
 use std::sync::Arc;
 
+use bytes::{Bytes, BytesMut};
 use etg_core::{Doubts, TraceNotes, WindowId};
 use etg_span::{Format, Shard, TraceId};
 use serde_with::{DeserializeFromStr, SerializeDisplay};
@@ -83,8 +84,8 @@ pub struct TracePiece {
     pub spans_before: u64,
     /// Whether the trace ends with this piece.
     pub is_last: bool,
-    /// The spans of this piece, as framed items. At least one.
-    pub framed: Vec<u8>,
+    /// The spans of this piece, as framed items. At least one. They may share their memory with a whole [`Page`].
+    pub framed: Bytes,
     /// About the size of `framed` with nothing [abridged](Traces::with_abridger).
     pub whole_bytes: usize,
     /// For the spans that are abridged, by their numbers in the piece.
@@ -144,7 +145,7 @@ pub struct Traces {
     from: Checkpoint,
     /// The position of the next unread span in `page`.
     at: Checkpoint,
-    page: Vec<u8>,
+    page: Bytes,
     page_offset: usize,
     /// The spans of the current trace before `at`.
     trace_spans: u64,
@@ -204,9 +205,9 @@ impl Traces {
             if let Some(trace) = self.next_in_page()? {
                 return Ok(NextTrace::Trace(trace));
             }
-            (self.page, self.page_offset) = (Vec::new(), 0);
+            (self.page, self.page_offset) = (Bytes::new(), 0);
             match self.output.next().await? {
-                Next::Page(Page(page)) => self.page = page,
+                Next::Page(Page(page)) => self.page = page.into(),
                 Next::Pending => return Ok(NextTrace::Pending),
                 Next::End => return Ok(NextTrace::End),
             }
@@ -231,49 +232,46 @@ impl Traces {
     }
 
     fn next_in_page(&mut self) -> Result<Option<TracePiece>, StoreError> {
-        while self.page_offset < self.page.len() {
+        let (mut taken, mut is_over) = (self.page_offset..self.page_offset, false);
+        while self.page_offset < self.page.len() && !is_over {
             let unread = &self.page[self.page_offset..];
             let (item, rest) = self.format.split_first(unread).ok_or_else(|| self.damaged())?;
-            let framed = &unread[..unread.len() - rest.len()];
+            let bytes = unread.len() - rest.len();
             if item.is_empty() {
-                (self.page_offset, self.trace_spans) = (self.page_offset + framed.len(), 0);
-                match self.piece.take() {
-                    Some(piece) => return Ok(Some(TracePiece { is_last: true, ..piece })),
-                    None => continue,
-                }
+                (self.page_offset, self.trace_spans) = (self.page_offset + bytes, 0);
+                self.piece.iter_mut().for_each(|piece| piece.is_last = true);
+                is_over = self.piece.is_some();
+                continue;
             }
             let originals = self.output.originals(self.page_offset).cloned();
-            let whole_bytes = framed.len() + originals.as_ref().map_or(0, Originals::bytes);
-            let is_full =
-                |piece: &mut TracePiece| piece.whole_bytes + whole_bytes > self.piece_bytes;
-            if let Some(piece) = self.piece.take_if(is_full) {
-                return Ok(Some(piece));
+            let whole_bytes = bytes + originals.as_ref().map_or(0, Originals::bytes);
+            is_over = self
+                .piece
+                .as_ref()
+                .is_some_and(|it| it.whole_bytes + whole_bytes > self.piece_bytes);
+            if is_over {
+                break;
+            } else if self.piece.is_none() && self.at >= self.from {
+                (self.piece, taken.start) = (Some(self.start_piece(item)?), self.page_offset);
             }
-            if self.piece.is_none() && self.at >= self.from {
-                self.piece = Some(self.start_piece(item, unread)?);
-            }
-            self.page_offset += framed.len();
+            self.page_offset += bytes;
             self.at.spans += 1;
             self.trace_spans += 1;
             if let Some(piece) = &mut self.piece {
-                piece.framed.extend_from_slice(framed);
+                taken.end = self.page_offset;
                 piece.whole_bytes += whole_bytes;
                 let number = (piece.end.spans - piece.start.spans) as usize;
                 piece.originals.extend(originals.map(|it| (number, it)));
                 piece.end = self.at;
             }
         }
-        Ok(None)
+        if let Some(piece) = &mut self.piece {
+            piece.framed = joined(std::mem::take(&mut piece.framed), self.page.slice(taken));
+        }
+        Ok(self.piece.take_if(|_| is_over))
     }
 
-    /// `item` is the first of those that are `unread`.
-    fn start_piece(&self, item: &[u8], unread: &[u8]) -> Result<TracePiece, StoreError> {
-        let mut rest = unread;
-        while unread.len() - rest.len() < self.piece_bytes
-            && let Some(([_, ..], after)) = self.format.split_first(rest)
-        {
-            rest = after;
-        }
+    fn start_piece(&self, item: &[u8]) -> Result<TracePiece, StoreError> {
         let (id, _) = self.format.sort_key(item).ok_or_else(|| self.damaged())?;
         Ok(TracePiece {
             id,
@@ -288,7 +286,7 @@ impl Traces {
             end: self.at,
             spans_before: self.trace_spans,
             is_last: false,
-            framed: Vec::with_capacity(unread.len() - rest.len()),
+            framed: Bytes::new(),
             whole_bytes: 0,
             originals: BTreeMap::new(),
         })
@@ -299,4 +297,14 @@ impl Traces {
         let shard = Shard::new(shard, plan.shards).expect("a page of it was read");
         StoreError::damaged(&part_name(plan.window, shard), "not in the store's format")
     }
+}
+
+/// It copies only if there is a `first`, so only for a piece that lies in several pages.
+fn joined(first: Bytes, second: Bytes) -> Bytes {
+    if first.is_empty() {
+        return second;
+    }
+    let mut both = BytesMut::from(first);
+    both.extend_from_slice(&second);
+    both.freeze()
 }

@@ -113,7 +113,7 @@ async fn send(
             };
             (is_last, reached) = (piece.is_last, piece.end);
             encoder.follow(&piece.plan);
-            sender.send(Ok(encode(&encoder, piece.framed))).await?;
+            sender.send(Ok(encode(&encoder, piece.framed.into()))).await?;
         }
     }
     let mut end = Vec::new();

@@ -130,7 +130,7 @@ impl Cat<'_> {
             (Format::Lines, _) => self.convert(|| Lines, out, None).await,
             (Format::OtlpJson, _) => self.convert(JsonWriter::default, out, None).await,
             (Format::Parquet, _) => {
-                let style = || Parquet::new(Decoder::new(input, self.manifest.rules()));
+                let style = || Parquet::new(input, Decoder::new(input, self.manifest.rules()));
                 self.convert(style, parquet::new_file(io::stdout())?, None).await
             }
             (Format::Tree, _) => {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use etg_otlp::Encoder;
-use etg_span::TraceId;
+use etg_span::{Format, TraceId};
 use etg_store::TracePiece;
 use etg_trace::{Decoder, Span, Tag, Trace};
 use parquet::basic::{Compression, ZstdLevel};
@@ -210,25 +210,27 @@ impl<W: Write + Send + 'static> Sink<Option<RowGroup>> for SerializedFileWriter<
 
 /// Makes rows of each trace once all its spans were given, as only then its origin is known.
 pub struct Parquet {
+    input: Format,
     decoder: Decoder,
     id: Option<TraceId>,
-    /// The spans of the current trace that have no rows yet, and the size of their items.
-    spans: Vec<Span>,
-    spans_bytes: usize,
+    /// The framed items of the current trace that have no rows yet.
+    trace: Vec<u8>,
     has_origin: bool,
 }
 
 impl Parquet {
-    pub fn new(decoder: Decoder) -> Self {
-        Self { decoder, id: None, spans: Vec::new(), spans_bytes: 0, has_origin: false }
+    pub fn new(input: Format, decoder: Decoder) -> Self {
+        Self { input, decoder, id: None, trace: Vec::new(), has_origin: false }
     }
 
     fn add_rows(&mut self, rows: &mut Rows) {
         let Some(id) = self.id else { return };
         let (first_row, trace_id) = (rows.flags[1].len(), id.to_string());
-        self.spans.iter().for_each(|span| rows.push(&trace_id, span));
-        self.spans_bytes = 0;
-        let trace = Trace::new(id, std::mem::take(&mut self.spans));
+        let framed = std::mem::take(&mut self.trace);
+        let spans =
+            Vec::from_iter(self.input.items(&framed).filter_map(|it| self.decoder.span(it)));
+        spans.iter().for_each(|span| rows.push(&trace_id, span));
+        let trace = Trace::new(id, spans);
         if let Some(trace) = trace.filter(|it| !self.has_origin && it.origin().is_error) {
             (rows.flags[1][first_row + trace.origin_index()], self.has_origin) = (true, true);
         }
@@ -247,11 +249,10 @@ impl Style for Parquet {
     }
 
     fn span(&mut self, _: &Encoder, item: &[u8], rows: &mut Rows) {
-        if self.spans_bytes >= TRACE_BYTES_MAX {
+        if self.trace.len() >= TRACE_BYTES_MAX {
             self.add_rows(rows);
         }
-        self.spans.extend(self.decoder.span(item));
-        self.spans_bytes += item.len();
+        self.input.frame(item, |bytes| self.trace.extend_from_slice(bytes));
     }
 
     fn end_trace(&mut self, rows: &mut Rows) {

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
 use etg_span::TraceId;
-use etg_store::{Checkpoint, History, Manifest, NextTrace, Sections, Store, StoreError, Traces};
+use etg_store::{Checkpoint, History, Manifest, NextTrace, Store, StoreError, Traces};
 use etg_trace::{Criteria, parse_duration_nanos, parse_time_nanos};
 use serde::{Deserialize, Serialize};
 use tracing::warn;
