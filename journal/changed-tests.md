@@ -796,3 +796,7 @@ The reference for span metrics took two requests for copies if only one had a fu
 
 **`envelope::content_of_many_frames_reads_as_one`** became `content::content_of_many_frames_is_the_same_on_any_number_of_threads`, since lazy content is gone. It pushes more pieces of the same sizes, and also demands equal
 bytes from both ways of compressing. ("Write parts in a pipeline, relieve slow assemblers, and add standbys")
+## `etg cat` on several threads
+
+"Convert every format of etg cat on several threads, and seek by time" moved `it_prints_what_one_thread_would…` from a unit test to `terminal::cat_prints_what_one_thread_would…`, since the printer now takes a store's pieces.
+It has larger traces, and also runs with a condition. It no longer flushes within a trace, which the program cannot do any more. The tree's unit test calls the style directly, and expects the same text.

@@ -1,7 +1,6 @@
 # 77. In the burst, the page, the OTLP exporter and JSON output fall behind
 
-**Status:** partly fixed
-**Known issue:** When a fifth of 2M spans/s fail, `etg cat` falls behind in the formats `tree` and `parquet`, and with conditions. Nothing is lost while retention keeps the traces.
+**Status:** fixed
 
 **How it showed.** The burst outputs 385,000 spans a second. On a store of a million failing spans, the page's index took 43,000 a second, JSON 74,000, lines 176,000 and
 the OTLP exporter 205,000.
@@ -30,9 +29,18 @@ The other two were looked into, and no fix was built.
 - The exporter reads a batch, encodes it and awaits the answer, one after another. The test counts only CPU time, so to overlap the wait would not help it. Without any of the kernel's share it would still take 0.4 s.
   It needs several threads and several requests in flight, each with its own batch in memory, and a checkpoint that moves only past what all of them have delivered. That was not built.
 
-**Since then** the page has a new index, and [exporters work on several threads](../parallel-export.md). The tree, Parquet and conditions still decode on one thread.
+**Since then** the page has a new index, and [exporters work on several threads](../parallel-export.md). `etg cat` converts every format, and applies conditions, on up to 16 threads, and prints on one more.
 
-**Cost.** `etg cat` takes up to about 60 MB more memory, and a tenth more CPU time.
+The test below then passed by so little that it failed on another machine. The thread that reads the store took 0.17 to 0.24 s of the 0.26 s for JSON, on a machine with a load of 100 to 250. Each line includes those above it.
 
-**Tests.** `cargo test -p etg -- json_is_converted_by_other it_prints_what_one_thread`. `pace::no_thread_of_a_reader_is_too_slow_for_the_burst` now passes. It compares the CPU time of each reader's
+| Change | That thread, beside the old program in the same minute |
+|---|---|
+| Pieces of traces go to the other threads, and another one prints | No gain. The guess was that printing and growing buffers were the cost |
+| Pieces are slices of their page | 0.19 s against 0.23 s |
+| The next three pages are decompressed and expanded on threads of their own | 0.09 s against 0.17 s. An item with its resource has three times the bytes of its span, and writing those was the cost |
+
+**Cost.** `etg cat` took 130 to 175 MB on that store, where it had taken 50 to 90. Parquet took 390 MB, and its file is 15% larger, as each thread makes row groups of its own.
+The tree and Parquet were not timed in a live burst: they take 15 and 30 µs of CPU time a span, so 6 and 12 cores.
+
+**Tests.** `cargo test -p etg -- json_is_converted_by_other cat_prints_what_one_thread no_thread_of_a_reader`. The last compares the CPU time of each reader's
 busiest thread with the time that the burst takes to output the same spans.

@@ -82,7 +82,7 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md).
 | 74 | [A new page and `etg show` are slow on an old store in a bucket](74-old-store-is-slow.md) | fixed |
 | 75 | [A hundred long-lived failing traces delayed every trace on the page](75-long-jobs-delay-the-page.md) | fixed |
 | 76 | [At 2M spans/s, bursts of timeouts or late errors wait far over 10 s](76-bursts-wait-too-long.md) | open |
-| 77 | [In the burst, the page, the OTLP exporter and JSON output fall behind](77-readers-fall-behind.md) | partly fixed |
+| 77 | [In the burst, the page, the OTLP exporter and JSON output fall behind](77-readers-fall-behind.md) | fixed |
 | 80 | [The logical clock gains a millisecond at each change of the leader](80-clock-gains-at-a-takeover.md) | fixed |
 | 85 | [After a peer or a caller has crashed, traces whose spans come late are partial and unmarked](85-excused-after-a-crash.md) | no fix is possible |
 | 86 | [A whole trace of over 32,768 spans is marked `too_large_to_hold`](86-whole-giant-is-marked.md) | fixed |

@@ -19,6 +19,7 @@ use std::collections::VecDeque;
 use std::io::{Read, Seek, SeekFrom, Write};
 use std::ops::Range;
 use std::sync::Arc;
+use std::thread::JoinHandle;
 
 use etg_core::{Answers, Doubts, OutputCounts, PartSummary, TableSummary, TraceNotes, WindowId};
 use etg_span::{Format, Shard, TraceId};
@@ -28,11 +29,11 @@ use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 use tempfile::SpooledTempFile;
 
-use crate::compact::Unread;
 use crate::envelope::Envelope;
 use crate::names::{part_name, window_object, window_of};
 use crate::page_map::{Frames, SHARED_START};
 use crate::page_notes::PageNotes;
+use crate::unpacked::Unpacked;
 use crate::{Abridger, Store, StoreError, StoredPlan};
 
 /// A reader keeps up to this many bytes of a part's pages in memory, and more in a temporary file.
@@ -41,8 +42,8 @@ const SPOOL_BYTES: usize = 4 << 20;
 const PAGES_AT_ONCE_MIN: u64 = 4;
 const PAGES_AT_ONCE_MAX: u64 = 32;
 const FETCHED_BYTES: u64 = 8 << 20;
-/// No further page is decompressed in advance once they have this size.
-const DECOMPRESSED_BYTES: usize = 16 << 20;
+/// So many pages of a part are unpacked at once, if the reader asks for that.
+const PAGES_AHEAD: usize = 3;
 /// How much of the end of a part is fetched first. It covers the header of a part of 3,000 pages.
 const TAIL_BYTES: u64 = 64 << 10;
 
@@ -301,13 +302,13 @@ pub(crate) struct PartReader {
     /// The shared contexts, decompressed.
     pub shared: SpooledTempFile,
     pub shared_frames: Vec<Frames>,
-    /// The first pages, if a prefetch has decompressed them and they are unread.
-    decompressed: VecDeque<(Page, PageHeader, PageNotes)>,
+    /// The pages after the current one that are being unpacked, if any are to be.
+    ahead: Option<VecDeque<(Envelope, JoinHandle<Option<Unpacked>>)>>,
     pages_read: usize,
     page_header: PageHeader,
     page_notes: PageNotes,
     /// The rest of the page that was read last.
-    unread: Unread,
+    page: Unpacked,
     pub format: Format,
     pub part_doubts: Doubts,
     pub counts: OutputCounts,
@@ -371,7 +372,7 @@ impl PartReader {
         }
         let (shared, shared_frames) = read_shared(store, (plan.window, shard), &header).await?;
         let Header { counts, part_doubts, loss, format, .. } = header;
-        let (decompressed, pages_read, page_header) = Default::default();
+        let (ahead, pages_read, page_header) = Default::default();
         Ok(Some(Self {
             name,
             spool,
@@ -379,11 +380,11 @@ impl PartReader {
             own_object,
             shared,
             shared_frames,
-            decompressed,
+            ahead,
             pages_read,
             page_header,
             page_notes: PageNotes::default(),
-            unread: Unread::default(),
+            page: Unpacked::default(),
             format,
             part_doubts,
             counts,
@@ -417,11 +418,12 @@ impl PartReader {
         &mut self,
         abridger: Option<&mut Abridger>,
     ) -> Result<Option<Page>, StoreError> {
-        if self.unread.is_empty() {
-            let Some(Page(content)) = self.next_stored_page()? else { return Ok(None) };
-            self.unread = Unread::new(content);
+        if self.page.is_empty() && !self.turn_page()? {
+            return Ok(None);
+        } else if let Some(items) = self.page.expanded.pop_front() {
+            return Ok(Some(Page(items)));
         }
-        let items = self.unread.take(self.format, abridger, |start, bytes| {
+        let items = self.page.unread.take(self.format, abridger, |start, bytes| {
             let mut context = Vec::with_capacity(bytes.min(self.format.record_bytes_max()));
             self.shared.seek(SeekFrom::Start(start)).ok()?;
             (&mut self.shared).take(bytes as u64).read_to_end(&mut context).ok()?;
@@ -430,35 +432,39 @@ impl PartReader {
         Ok(Some(Page(items.ok_or_else(|| StoreError::damaged(&self.name, "damaged"))?)))
     }
 
-    fn next_stored_page(&mut self) -> Result<Option<Page>, StoreError> {
-        let next = match self.decompressed.pop_front() {
-            Some(next) => Some(next),
-            None => self.decompress(self.pages_read)?,
+    /// Goes on to the next stored page, if there is one.
+    fn turn_page(&mut self) -> Result<bool, StoreError> {
+        let (page, object) = match self.ahead.as_mut().and_then(VecDeque::pop_front) {
+            Some((object, page)) => (page.join().expect("unpacking does not panic"), object),
+            None => match self.stored_page(self.pages_read)? {
+                Some((_, name, object)) => (Unpacked::of(&name, &object), object),
+                None => return Ok(false),
+            },
         };
-        let Some((page, header, notes)) = next else { return Ok(None) };
-        (self.page_header, self.page_notes, self.pages_read) = (header, notes, self.pages_read + 1);
-        Ok(Some(page))
-    }
-
-    /// Decompresses the first pages in advance. Only a very large part has more.
-    pub fn with_first_pages_decompressed(mut self) -> Self {
-        while self.decompressed.iter().map(|(page, ..)| page.0.len()).sum::<usize>()
-            < DECOMPRESSED_BYTES
-            && let Ok(Some(page)) = self.decompress(self.decompressed.len())
-        {
-            self.decompressed.push_back(page);
+        let Some(next) = page.and_then(|it| Some((it, object.header()?, PageNotes::of(&object)?)))
+        else {
+            self.ahead = None;
+            return Err(StoreError::damaged(&self.name, "damaged"));
+        };
+        (self.page, self.page_header, self.page_notes) = next;
+        self.pages_read += 1;
+        if self.ahead.is_some() {
+            self.unpack_ahead();
         }
-        self
+        Ok(true)
     }
 
-    fn decompress(
-        &mut self,
-        page: usize,
-    ) -> Result<Option<(Page, PageHeader, PageNotes)>, StoreError> {
-        let Some((_, name, it)) = self.stored_page(page)? else { return Ok(None) };
-        let content = Frames::of(&name, &it, 0).and_then(|frames| frames.decompress(&it.bytes()));
-        let page = || Some((Page(content?), it.header()?, PageNotes::of(&it)?));
-        page().ok_or_else(|| StoreError::damaged(&self.name, "damaged")).map(Some)
+    /// Has the next few pages unpacked on other threads, from now on. A failure shows when its page is read.
+    pub fn unpack_ahead(&mut self) {
+        let mut ahead = self.ahead.take().unwrap_or_default();
+        let format = self.shared_frames.is_empty().then_some(self.format);
+        while ahead.len() < PAGES_AHEAD
+            && let Ok(Some((_, name, object))) = self.stored_page(self.pages_read + ahead.len())
+            && let Ok(page) = Unpacked::ahead(name, object.clone(), format)
+        {
+            ahead.push_back((object, page));
+        }
+        self.ahead = Some(ahead);
     }
 
     /// The wanted page with this number, and the name of its object.

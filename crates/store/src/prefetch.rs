@@ -11,7 +11,7 @@ use std::sync::Arc;
 use etg_span::Shard;
 use futures::FutureExt;
 use futures::future::{MaybeDone, maybe_done};
-use tokio::task::{JoinHandle, spawn, spawn_blocking};
+use tokio::task::{JoinHandle, spawn};
 
 use crate::part::PartReader;
 use crate::{Sections, Store, StoredPlan};
@@ -99,9 +99,9 @@ async fn open(
     sections: Sections,
     decompresses: bool,
 ) -> Option<PartReader> {
-    let part = PartReader::open(&store, &plan, shard, sections).await.ok()??;
-    if !decompresses {
-        return Some(part);
+    let mut part = PartReader::open(&store, &plan, shard, sections).await.ok()??;
+    if decompresses {
+        part.unpack_ahead();
     }
-    spawn_blocking(move || part.with_first_pages_decompressed()).await.ok()
+    Some(part)
 }

@@ -54,6 +54,9 @@ pub struct TargetFlags {
     /// Number of exporters, which all get the same name [default: 1]
     #[arg(long, value_name = "N")]
     pub exporters: Option<u32>,
+    /// Number of servers of the page, of which the first is asked [default: 1]
+    #[arg(long, value_name = "N")]
+    pub pages: Option<u32>,
     /// How long the bucket takes. A connection moves 90 MB/s in any case [default: long-tail]
     #[arg(long, value_enum, conflicts_with_all = ["store", "local_bucket"])]
     pub latency: Option<Latency>,

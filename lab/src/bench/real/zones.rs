@@ -89,7 +89,8 @@ impl<'a> Zones<'a> {
         }
         if flags.target.reads_at(Place::Page) {
             let index = format!("--index={}", scratch.path().join("index").display());
-            zones.add(PAGE, &[free_address()?], &[listen, &index])?;
+            let pages = (0..flags.target.pages.unwrap_or(1)).map(|_| free_address());
+            zones.add(PAGE, &pages.collect::<Result<Vec<_>>>()?, &[listen, &index])?;
         }
         zones.list_nodes()?;
         zones.wait_until_ready()?;

@@ -35,7 +35,7 @@ use crate::{log, terminal};
 /// The number of parts to prefetch from a bucket, which is enough for a large cluster's burst.
 const BUCKET_PARTS_AHEAD: usize = 12;
 /// From a folder, they are prefetched only so that other threads decompress them.
-const FOLDER_PARTS_AHEAD: usize = 2;
+const FOLDER_PARTS_AHEAD: usize = 1;
 
 #[derive(clap::Args)]
 pub struct Args {
