@@ -248,7 +248,7 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md).
 | 820 | [A line that version 5 had output came again as a late record](820-migrated-line-is-repeated.md) | fixed |
 | 780 | [Seeds that fail with policies](780-seeds-that-fail-with-policies.md) | fixed |
 | 870 | [An upgrade from version 11 stops all old nodes at once](870-upgrade-from-11-stops-all-nodes.md) | open |
-| 1040 | [Settings that came with an upgrade were never applied](1040-older-leader-drops-new-settings.md) | open |
+| 1040 | [Settings that came with an upgrade were never applied](1040-older-leader-drops-new-settings.md) | fixed |
 | 871 | [With `--shares`, other records lie between the pieces of a trace in Kafka](871-shares-interleave-pieces.md) | open |
 | 871 | [With `--shares`, other records lie between the pieces of a trace in Kafka](871-shares-interleave-pieces.md) | fixed |
 | 872 | [On a bucket with a long tail, a surge or a slow request passes the 10 s](872-waits-on-a-long-tail.md) | open |

@@ -64,7 +64,10 @@ impl Planner {
         if number < self.revision.number {
             return;
         }
-        if number > self.revision.number {
+        // All but the bounds apply at once. If more differs, a leader of an earlier release has adopted this revision
+        // without the settings that it did not know.
+        let in_force = Settings { bounds: requested.bounds, ..self.setup.settings.clone() };
+        if number > self.revision.number || in_force != requested {
             let (old, time) = (&self.setup.settings, self.cuts.time_at(now));
             let mut removed_rules = [&old.error_rules[..], &self.revision.removed_rules].concat();
             removed_rules.retain(|rule| !requested.error_rules.contains(rule));

@@ -57,6 +57,7 @@ mod retention;
 mod sampled;
 mod secrets;
 mod sender_configs;
+mod settings_in_an_upgrade;
 mod shared_machine;
 mod span_metrics;
 mod stalled_stream;

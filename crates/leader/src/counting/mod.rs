@@ -119,10 +119,14 @@ impl Driver<'_> {
         let store = &self.assembler.store;
         let (mut low, mut high) =
             (store.low_watermark().await?.window, self.with_planner(|it| it.next_window()));
+        // A leader of an earlier release may have planned the revision's first windows without its span metrics.
+        let is_earlier = |plan: &Plan| {
+            (plan.revision.number, plan.settings.analysis.span_metrics.is_some()) < (revision, true)
+        };
         while low < high && revision > 0 {
             let middle = WindowId(u64::midpoint(low.0, high.0));
             match store.plan(middle).await? {
-                Some(plan) if plan.revision.number < revision => low = middle.next(),
+                Some(plan) if is_earlier(&plan) => low = middle.next(),
                 _ => high = middle,
             }
         }
