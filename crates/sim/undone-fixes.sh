@@ -561,7 +561,7 @@ plant 54-topic-is-searched-from-zero show_searches_what \
 
 file=etg/src/commands/cat/mod.rs
 plant 56-tree-ignores-late-records cat_calls_no_trace_complete \
-    '!is_drawn || args.late' 'true'
+    'has_late.then(|| late.clone())' 'None.filter(|_| has_late)'
 
 file=etg/src/reader_reports.rs
 plant 184-reader-reports-no-damage 'the_status_names_an_old so_it_does_after_show' \
