@@ -39,6 +39,11 @@ The crate's tests run 120 s in windows of 0.4 s, with a limit of 10,000 spans a 
 
 The largest window had 17,626 spans. Beside 8,002 of errors, which all passed, 300,220 sampled spans became 2,025, with an estimate of 287,903. While errors take the whole limit, no sampled trace passes, and nothing can stand for those.
 
+In one `target-burst --rate 100000 --seconds 42` with a limit of 2,000, the backend got 4,909 of the store's 34,140 traces, the slowest after 8.7 s. At their mean size that is about 91,000 spans; they were not counted.
+The benchmark does not know the limit, and calls the others missing. That run found [bug 1001](bugs/1001-limit-without-policies.md).
+
+**A wrong guess** was that each shard could have a least credit of 200 spans. With three shards, a limit of 10 a second then sent 799 traces in 30 s.
+
 A kind is the service and the span name of the error that starts last. The page's groups are finer, but they need the decoded tree.
 
 ## The threshold

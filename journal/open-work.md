@@ -15,7 +15,7 @@ In the order of harm. The [list of bugs](bugs/README.md) has each bug's cause an
 6. **Checks.** 2,672 fresh seeds ran, before the log's calls, the changing number of shards and the sampled class. The planted bugs apply, but were not run. `lab/checks/run` has not been run whole, nor the overload check since the last change to the receivers' queues.
    These changed checks have had no independent reading: those of the outside check that `lab/checks/REVIEW.md` lists last. Two fixes of takeovers with sampled rows have no test (bug 780).
    No test shows that the index keeps its size beside a long search. Four of the lab's judges are still apart.
-7. **Policies.** Plans do not count triggers, so `always_sample` can delay error traces. The cost of policies and span metrics is unmeasured, and the status does not count each rule's matches. The limit on exports has not been run under load, and is one for all exporters. There is no retention by class, no dry run on live traffic and no fetching of any trace from the log. The chart takes no file of policies.
+7. **Policies.** Plans do not count triggers, so `always_sample` can delay error traces. The cost of policies and span metrics is unmeasured, and the status does not count each rule's matches. The limit on exports has been run at 100,000 spans/s only, and is one for all exporters. There is no retention by class, no dry run on live traffic and no fetching of any trace from the log. The chart takes no file of policies.
 8. **Readers.** The page does not divide its indexing among processes, and does not index sampled traces, so the slow and the healthy view are missing. `etg cat --since` does not seek, and the tree, Parquet and conditions use one thread.
    Exporters miss the aim of 3 µs a span, and were not timed at 12M. The held-out third of the diagnosis benchmark has not been run.
 9. **Upgrades.** Nodes of version 11 all exit at the first write of a new one (bug 870). No run has had two releases from version 12 on. `etg migrate` has not met Kafka, a bucket or a large store. The own decoders for zstd and snappy are neither replaced nor justified.
