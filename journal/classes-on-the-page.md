@@ -28,3 +28,9 @@ A trace is slow if a policy with a lower bound on its duration has kept it. Erro
 | **On request, from the newest 200** | Chosen. Sites have shares and no exact counts. The usual times come from the newest traces that were not slow, so an outage that makes everything slow cannot become usual |
 
 Incidents are found in the count of all slow traces, and a notice is named after the first site. So a second slow site during an incident fires nothing. A change of the policies starts the calm anew.
+
+## Traces that are gone, or were never kept
+
+Sampled traces can expire before error traces. To remove their rows one by one would keep millions of removals in memory, so they are filtered by their windows, and stay in the counts. One that had late spans stays listed until the window of those has passed too.
+
+A trace that was not kept is read from the streams only on a route of its own. Were every lookup to do that, a client that polls for an error trace would get a part of it, and would cost up to 250 MB of reads each time.

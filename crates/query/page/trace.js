@@ -7,6 +7,8 @@ import { count, date, duration, plural } from './format.js';
 import { describeEvidence, describeSpan } from './inspector.js';
 import { createWaterfall } from './waterfall.js';
 
+const FIRST_PAUSE_MS = 4000;
+
 const toneOf = ({ state, is_noteworthy: isNoteworthy }) =>
   state === 'still_arriving' ? 'info' : isNoteworthy ? 'warn' : 'good';
 
@@ -21,7 +23,7 @@ function badges(trace, onclick) {
   const orphans = trace.spans.filter((span) => span.missing_parent).length;
   const [tone, words] = completeness.is_noteworthy
     ? [toneOf(completeness), completeness.headline]
-    : trace.evidence.trouble
+    : trace.evidence?.trouble
       ? ['warn', 'No evidence at hand']
       : completeness.state === 'open_ended'
         ? ['plain', completeness.headline]
@@ -34,6 +36,8 @@ function badges(trace, onclick) {
       h('span.badge.warn', `${count(trace.spans_left_out)} more spans in the download`),
   ];
 }
+
+const isComparable = (trace) => !['sampled', 'recent'].includes(trace.class);
 
 /** Sets what stands between backticks as code. */
 const withCode = (text) => text.split('`').map((piece, at) => (at % 2 ? h('code', piece) : piece));
@@ -55,6 +59,7 @@ export function createTrace({ extras, onSpan } = {}) {
   // `healthy` is the trace beside this one, or why there is none. `slowest` is the ID of the span that has made it slow.
   let trace, waterfall, download, showsEvidence, isDrawing, healthy, healthyWaterfall, slowest, isFollowing;
   let [loading, shows] = [0, 0];
+  const isRecent = () => Boolean(waterfall) && trace.class === 'recent';
 
   function inspect(span) {
     showsEvidence = !span;
@@ -67,7 +72,7 @@ export function createTrace({ extras, onSpan } = {}) {
     inspector.scrollTop = 0;
     if (span && !isDrawing) onSpan?.(trace.id, span.id);
   }
-  const toggleEvidence = () => inspect(showsEvidence ? waterfall.chosen() : null);
+  const toggleEvidence = () => trace.evidence && inspect(showsEvidence ? waterfall.chosen() : null);
 
   async function toggleHealthy() {
     remember({ beside: healthy ? null : 1 });
@@ -77,10 +82,10 @@ export function createTrace({ extras, onSpan } = {}) {
   function heading() {
     const { id, spans } = trace;
     const file = (format, words) =>
-      h('a.button', { href: `${ROOT}/api/etg/traces/${id}/download?format=${format}`, download: '' }, words);
+      h('a.button', { href: `${ROOT}/api/etg/${isRecent() ? 'recent' : 'traces'}/${id}/download?format=${format}`, download: '' }, words);
     download = file('otlp-json', '↓ OTLP');
     const beside =
-      trace.class !== 'sampled' &&
+      isComparable(trace) &&
       h('button.beside', { onclick: toggleHealthy, title: 'Show a healthy trace of this kind (b)', 'aria-pressed': Boolean(healthy) }, 'Compare');
     const errors = spans.filter((span) => span.is_error).length;
     const origin = spans[trace.origin];
@@ -91,7 +96,7 @@ export function createTrace({ extras, onSpan } = {}) {
         '.line',
         h('h2.cut', h('b', spans[0].service), ' ', spans[0].operation),
         badges(trace, toggleEvidence),
-        h('.tools', extras ?? finder, beside, download, trace.format === 'lines' && file('lines', '↓ Lines')),
+        h('.tools', extras ?? finder, beside, download, trace.format === 'lines' && !isRecent() && file('lines', '↓ Lines')),
       ),
       h(
         '.facts',
@@ -106,6 +111,7 @@ export function createTrace({ extras, onSpan } = {}) {
       ),
       origin.is_error &&
         h('p.callout.state.began.bad', h('b', origin.service), ' ', origin.operation, origin.message && `: ${origin.message}`),
+      isRecent() && h('p.callout.state.info', 'This trace has not been kept. It was read from the streams, which have it only for the lookback.'),
       typeof healthy === 'string' && h('p.callout.state.info', withCode(healthy)),
       trace.isGone && h('p.callout.state.warn', 'This trace has expired, and is no longer in the store.'),
       trace.completeness.is_noteworthy &&
@@ -113,13 +119,13 @@ export function createTrace({ extras, onSpan } = {}) {
     );
   }
 
-  /** Loads and shows a trace. Returns whether it was found. */
-  async function show(id, spanId, slowestId) {
+  /** Loads and shows a trace, from the store unless the `route` is `recent`. Returns whether it was found. */
+  async function show(id, spanId, slowestId, route = 'traces') {
     loading++;
     try {
       const number = ++shows;
-      const fresh = await getTrace(`/etg/traces/${encodeURIComponent(id)}`);
-      const other = fresh && parameters().beside && fresh.class !== 'sampled' && (await fetchHealthy(fresh.id));
+      const fresh = await getTrace(`/etg/${route}/${encodeURIComponent(id)}`);
+      const other = fresh && parameters().beside && isComparable(fresh) && (await fetchHealthy(fresh.id));
       if (number !== shows) return true;
       [trace, healthy, slowest] = [fresh, other || undefined, slowestId];
     } catch (error) {
@@ -142,7 +148,7 @@ export function createTrace({ extras, onSpan } = {}) {
     try {
       fresh = await get(`/etg/traces/${shown.id}`, { unless: shown.version });
     } catch (error) {
-      if (error.status !== 404 || trace !== shown || loading > 0 || shown.isGone) return;
+      if (error.status !== 404 || isRecent() || trace !== shown || loading > 0 || shown.isGone) return;
       // A trace that has expired may stay on the screen. One that was given up is no longer arriving.
       if (shown.completeness.state === 'still_arriving') return void (await show(shown.id));
       fresh = { ...shown, isGone: true };
@@ -208,7 +214,8 @@ export function createTrace({ extras, onSpan } = {}) {
   const keys = Object.fromEntries(
     Object.entries(actions).map(([key, act]) => [key, () => waterfall && act()]),
   );
-  return { element, show, update, keys, isShown: () => Boolean(waterfall) && !trace.isGone };
+  const mayGrowInStreams = () => isRecent() && trace.completeness.state === 'still_arriving';
+  return { element, show, update, keys, mayGrowInStreams, isShown: () => Boolean(waterfall) && !trace.isGone };
 }
 
 function notFound(id) {
@@ -236,13 +243,21 @@ export function createTraceView(id) {
   const trace = createTrace({
     onSpan: (_, span) => path().startsWith('/trace/') && remember({ span }),
   });
-  let isShown = false;
+  let [isShown, searchAt, pauseMs] = [false, 0, FIRST_PAUSE_MS];
+  /** Searching the streams is costly, so it is repeated ever more rarely. */
+  async function searchStreams() {
+    if (performance.now() < searchAt) return;
+    if (!searchAt) fill(trace.element, empty('Looking in the streams', h('code', id), ' is not among the stored traces.'));
+    isShown = await trace.show(id, parameters().span, null, 'recent');
+    [searchAt, pauseMs] = [performance.now() + pauseMs, 2 * pauseMs];
+  }
   return {
     title: `Trace ${id}`,
     element: h('.view', trace.element),
-    refresh: async () => {
+    refresh: async (status) => {
       if (isShown) await trace.update();
       else isShown = await trace.show(id, parameters().span);
+      if (status.has_caught_up && (!isShown || trace.mayGrowInStreams())) await searchStreams();
     },
     keys: { ...trace.keys, j: trace.keys.J, k: trace.keys.K, Escape: back },
   };

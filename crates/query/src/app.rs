@@ -7,10 +7,12 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::Result;
+use etg_lookback::Lookback;
 use etg_rpc::grpc::Tls;
 use etg_status::Observer;
 use etg_store::{History, Location, Manifest, Store};
 use etg_trace::Pattern;
+use futures::future::BoxFuture;
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 
@@ -21,7 +23,13 @@ use crate::reply::{Replies, Reply};
 use crate::traffic::TrafficWatch;
 
 /// The number of requests that are processed concurrently. Further requests wait.
-const WORKERS: usize = 4;
+const WORKERS: usize = 5;
+/// So many of them may write traces. Large traces wait for each other on their workers, and must leave one for the lists.
+const TRACE_WORKERS: usize = WORKERS - 1;
+
+/// Its result is `None` if it is not known where the streams of that store are.
+pub type OpenLookback =
+    Box<dyn Fn(Store, Manifest) -> BoxFuture<'static, Result<Option<Lookback>>> + Send + Sync>;
 
 /// What to serve.
 pub struct Options {
@@ -45,6 +53,8 @@ pub struct Options {
     pub cluster_tls: Option<Tls>,
     /// The URL at which the cluster receives spans. The page shows it until there is a trace.
     pub otlp_endpoint: Option<String>,
+    /// Opens the streams, for traces that were not kept.
+    pub open_lookback: Option<OpenLookback>,
     /// The groups that come last in every list, and of which nobody is told.
     pub muted: Vec<Pattern>,
 }
@@ -60,7 +70,8 @@ pub struct App {
     /// How many parts other processes have indexed for this one.
     pub parts_from_others: AtomicU64,
     pub runtime: Handle,
-    pub workers: Arc<Semaphore>,
+    workers: Arc<Semaphore>,
+    trace_workers: Arc<Semaphore>,
     /// In KiB, for the compressed pages that are being indexed.
     page_room: Arc<Semaphore>,
     replies: Arc<Replies>,
@@ -123,6 +134,7 @@ impl App {
             parts_from_others: AtomicU64::new(0),
             runtime: Handle::current(),
             workers: Arc::new(Semaphore::new(WORKERS)),
+            trace_workers: Arc::new(Semaphore::new(TRACE_WORKERS)),
             source: Mutex::default(),
             freshness: Mutex::default(),
             is_index_full: AtomicBool::new(false),
@@ -218,7 +230,9 @@ impl App {
         let (work, mut turn) = (Arc::new(work), None);
         loop {
             let (work, replies) = (Arc::clone(&work), Arc::clone(&self.replies));
+            let permit = Arc::clone(&self.trace_workers).acquire_owned().await?;
             let admitted = self.read(move |source, reader| {
+                let _permit = permit;
                 Ok(work(source, reader)?.map(|(json, more)| Ok((replies.admit(json)?, more))))
             });
             let bytes = match admitted.await?.transpose() {

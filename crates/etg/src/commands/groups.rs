@@ -57,6 +57,7 @@ pub async fn run(args: Args) -> Result<()> {
         memory_bytes: args.memory,
         cluster_tls: args.tls.as_deref().map(TlsFlags::read).transpose()?,
         otlp_endpoint: None,
+        open_lookback: None,
         muted: args.mute.patterns(),
     })?;
     let saturated = |seconds: u64| u32::try_from(seconds).unwrap_or(u32::MAX);
@@ -79,6 +80,9 @@ pub async fn run(args: Args) -> Result<()> {
         0 if text.is_empty() => text += "No error traces in this period.\n",
         0 => {}
         more => writeln!(text, "… and {more} smaller groups")?,
+    }
+    if let Some(slow) = &overview.slow {
+        describe(slow, None, &mut text)?;
     }
     terminal::print(&text)
 }

@@ -10,7 +10,7 @@ use etg_store::{
     Checkpoint, Element, LossNotice, Next, OpenPart, Output, Sections, Store, StoreError,
     StoredPage,
 };
-use futures::future::{OptionFuture, join4};
+use futures::future::{OptionFuture, join5};
 
 use super::burst::Burst;
 use super::dividing::Division;
@@ -268,11 +268,14 @@ impl Reading<'_, '_> {
     fn check_store(&mut self, reading: WindowId, is_idle: bool) -> Result<bool> {
         let store = &self.source.store;
         let latest = OptionFuture::from((!is_idle).then(|| store.latest_window()));
-        let (manifest, low_watermark, notices, latest) = self.app.runtime.block_on(join4(
+        let has_sampled = self.source.index.snapshot().has_sampled() || !self.app.has_caught_up();
+        let sampled = OptionFuture::from(has_sampled.then(|| store.sampled_low_watermark()));
+        let (manifest, low_watermark, notices, latest, sampled) = self.app.runtime.block_on(join5(
             store.manifest(),
             store.low_watermark(),
             store.loss_notices(),
             latest,
+            sampled,
         ));
         let is_same = manifest?.is_some_and(|manifest| manifest.id == self.source.manifest.id);
         if !is_same || self.source.index.is_discarded() {
@@ -285,6 +288,9 @@ impl Reading<'_, '_> {
             > std::mem::replace(&mut self.state.low_watermark, low_watermark.min(reading))
         {
             self.send(Work::DropBelow(low_watermark))?;
+        }
+        if let Some(watermark) = sampled.transpose()? {
+            self.source.index.expire_sampled(watermark.window);
         }
         for notice in notices? {
             if !self.state.loss_notices.contains(&notice) && notice.windows.end > low_watermark {

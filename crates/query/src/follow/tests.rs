@@ -142,6 +142,7 @@ impl Model {
             memory_bytes: 256 << 20,
             cluster_tls: None,
             otlp_endpoint: None,
+            open_lookback: None,
             muted: Vec::new(),
         });
         (app.bucket_check_interval, app.burst_window_bytes) = (STORE_CHECK_INTERVAL, 0);

@@ -10,7 +10,7 @@ use axum::extract::{Path, State};
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use etg_otlp::{Encoder, JsonWriter};
-use etg_span::Format;
+use etg_span::{Format, TraceId};
 use etg_store::{Checkpoint, NextTrace, Traces};
 use etg_trace::State as TraceState;
 use futures::SinkExt;
@@ -43,11 +43,7 @@ pub async fn download(
         }
     };
 
-    // The spans stay as they are, so only the file's name can say that some may be missing.
-    let mark = match loaded.completeness(source.manifest.input).state() {
-        TraceState::Complete => String::new(),
-        state => format!(".{}", state.name()),
-    };
+    let state = loaded.completeness(source.manifest.input).state();
     let (mut sender, pieces) = mpsc::channel(0);
     tokio::spawn(async move {
         let _permit = DOWNLOADS.acquire().await;
@@ -61,9 +57,18 @@ pub async fn download(
         if as_lines { ("log", "text/plain") } else { ("json", "application/json") };
     let headers = [
         (header::CONTENT_TYPE, content_type.into()),
-        (header::CONTENT_DISPOSITION, format!(r#"attachment; filename="{id}{mark}.{extension}""#)),
+        (header::CONTENT_DISPOSITION, attachment(id, state, extension)),
     ];
     Ok((headers, Body::from_stream(pieces)).into_response())
+}
+
+/// The spans stay as they are, so only the file's name can say that some may be missing.
+pub(super) fn attachment(id: TraceId, state: TraceState, extension: &str) -> String {
+    let mark = match state {
+        TraceState::Complete => String::new(),
+        state => format!(".{}", state.name()),
+    };
+    format!(r#"attachment; filename="{id}{mark}.{extension}""#)
 }
 
 async fn send(

@@ -6,6 +6,7 @@ mod listen;
 mod metrics;
 mod page;
 mod ready;
+mod recent;
 mod trace;
 
 use std::sync::Arc;
@@ -89,6 +90,8 @@ fn router(app: Arc<App>, guard: Guard) -> Router {
     router
         .route("/api/etg/status", get(page::status))
         .route("/api/etg/cluster", get(page::cluster))
+        .route("/api/etg/recent/{id}", get(recent::trace))
+        .route("/api/etg/recent/{id}/download", get(recent::download))
         .merge(from_index)
         .layer(middleware::from_fn_with_state(guard, guard::check))
         // Outside the guard, as a probe has no token.

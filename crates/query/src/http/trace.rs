@@ -1,5 +1,6 @@
 //! One trace for the page: its spans in call order, whether it is complete, and the evidence.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,8 +10,9 @@ use axum::extract::{Path, State};
 use axum::response::{IntoResponse, Response};
 use etg_core::{Doubt, WindowId};
 use etg_diagnosis::{TimeSpent, time_spent};
+use etg_span::Format;
 use etg_stream::StreamId;
-use etg_trace::{Span, Tag, Trace, TreeNode};
+use etg_trace::{Completeness, Span, Tag, Trace, TreeNode};
 use serde::{Serialize, Serializer};
 use serde_json::{Value, json};
 
@@ -82,19 +84,33 @@ fn open_json_object(source: &Source, loaded: &Loaded) -> Result<Vec<u8>> {
     let is_late: Vec<bool> = (loaded.records.iter())
         .flat_map(|record| format.items(&record.framed).map(|_| record.is_late()))
         .collect();
-    let (start_nanos, completeness) = (trace.start_nanos(), loaded.completeness(format));
     let keeping = loaded.keeping();
-    let mut json = serde_json::to_vec(&json!({
+    let facts = json!({
+        "version": loaded.version(),
+        "class": keeping.class,
+        "kept_by": keeping.kept_by,
+        "dropped_by": keeping.dropped_by,
+        "spans_left_out": loaded.spans_left_out(format),
+    });
+    open_json_with(facts, format, &trace, &loaded.completeness(format), &is_late)
+}
+
+/// The same for any `trace`, beginning with the fields of the object `facts`.
+pub(super) fn open_json_with(
+    facts: Value,
+    format: Format,
+    trace: &Trace,
+    completeness: &Completeness,
+    is_late: &[bool],
+) -> Result<Vec<u8>> {
+    let start_nanos = trace.start_nanos();
+    let common = json!({
         "id": trace.id.to_string(),
         "format": format,
         "start_ms": start_nanos as f64 / 1e6,
         "failed_ms": trace.failed_nanos() as f64 / 1e6,
         "duration_us": trace.duration_nanos() as f64 / 1e3,
         "origin": trace.call_order().iter().position(|place| place.span == trace.origin_index()),
-        "version": loaded.version(),
-        "class": keeping.class,
-        "kept_by": keeping.kept_by,
-        "dropped_by": keeping.dropped_by,
         "completeness": {
             "state": completeness.state().name(),
             "reasons": completeness.doubts.iter().map(Doubt::name).collect::<Value>(),
@@ -105,16 +121,23 @@ fn open_json_object(source: &Source, loaded: &Loaded) -> Result<Vec<u8>> {
             "headline": completeness.headline(),
             "sentences": completeness.sentences(),
         },
-        "spans_left_out": loaded.spans_left_out(format),
-    }))?;
+    });
+    let fields = [&facts, &common].into_iter().filter_map(Value::as_object).flatten();
+    let mut json = serde_json::to_vec(&BTreeMap::from_iter(fields))?;
     json.pop();
     json.extend(br#","spans":"#);
-    let times = time_spent(&trace);
+    let times = time_spent(trace);
     for (number, place) in trace.call_order().iter().enumerate() {
         json.push(if number == 0 { b'[' } else { b',' });
         serde_json::to_writer(
             &mut json,
-            &span(&trace, place, start_nanos, is_late[place.span], &times[place.span]),
+            &span(
+                trace,
+                place,
+                start_nanos,
+                is_late.get(place.span) == Some(&true),
+                &times[place.span],
+            ),
         )?;
     }
     json.push(b']');

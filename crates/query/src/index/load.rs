@@ -237,6 +237,10 @@ impl Snapshot {
                 None => self.source_of(row, &whole)?.into(),
             };
             last = Some((first_row, source.clone()));
+            if source.start.window < self.sampled_low_watermark && !whole.keeping.class.has_failed()
+            {
+                return Ok(None);
+            }
             let checkpoint = Checkpoint {
                 spans: source.start.spans + whole.pointer.spans_before,
                 ..source.start

@@ -43,7 +43,8 @@ pub struct Limits {
     pub threads: usize,
     /// A thread makes a segment of its rows once they take this much memory.
     pub chunk_bytes: usize,
-    /// For blocks of the index and frames of pages. Resources have half as much, and so do segments that are not saved yet.
+    /// For blocks of the index and frames of pages. Resources have half as much, and so do the threads' copies of
+    /// those, and segments that are not saved yet.
     pub cache_bytes: usize,
     /// The segments in the index's folder are kept to half of this. The rest is for those that are being merged or
     /// are still being read, and for the next.

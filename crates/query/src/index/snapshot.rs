@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use anyhow::{Context, Result};
 use etg_core::WindowId;
-use etg_diagnosis::Class;
+use etg_diagnosis::{Class, Group};
 use foldhash::HashMap;
 
 use super::storage::chain::Boundary;
@@ -27,6 +27,9 @@ pub struct Snapshot {
     /// The store's, as far as it is known. The rows before `first_row` have expired by that.
     pub(super) low_watermark: WindowId,
     pub(super) first_row: u64,
+    /// Traces without an error are in no list if they are of a window before this one. They stay in the counts, which
+    /// thus still show how many are usually slow.
+    pub(super) sampled_low_watermark: WindowId,
     /// The second and the group of each expired row that the first segment counts. Each list is sorted.
     pub(super) expired: Vec<Arc<[(i64, i64)]>>,
     /// The groups that have traces.
@@ -40,7 +43,7 @@ impl Snapshot {
         let (progress, end) =
             segments.last().map(|it| (it.head.progress, it.head.link.to)).unwrap_or_default();
         let first_row = segments.first().map_or(0, |it| it.head.first_row);
-        let (low_watermark, expired, groups, given_up) = Default::default();
+        let (low_watermark, sampled_low_watermark, expired, groups, given_up) = Default::default();
         Self {
             backend,
             terms,
@@ -48,6 +51,7 @@ impl Snapshot {
             progress,
             end,
             low_watermark,
+            sampled_low_watermark,
             first_row,
             expired,
             groups,
@@ -58,6 +62,10 @@ impl Snapshot {
     /// The number of error traces.
     pub fn trace_count(&self) -> u64 {
         self.count_of(Class::Error) + self.count_of(Class::Dropped)
+    }
+
+    pub fn has_sampled(&self) -> bool {
+        self.groups.values().any(|it| !it.group.class.has_failed())
     }
 
     pub fn count_of(&self, class: Class) -> u64 {
@@ -122,7 +130,12 @@ impl Snapshot {
         let removed = self.removed(&rows);
         let is_wanted = move |row| is_wanted(row) && removed.binary_search(&row).is_err();
         let briefs = segment.rows_in::<Brief>(Tab::Briefs, rows, is_wanted);
-        briefs.filter(|entry| !entry.as_ref().is_ok_and(|it| it.1.kind == Kind::Late))
+        let sampled = [Class::Slow, Class::Sampled].map(|it| Group::of_class(it).id());
+        let is_left_out = move |it: &Brief| {
+            it.kind == Kind::Late
+                || it.window < self.sampled_low_watermark && sampled.contains(&it.group)
+        };
+        briefs.filter(move |entry| !entry.as_ref().is_ok_and(|it| is_left_out(&it.1)))
     }
 
     pub(super) fn brief_if_listed(&self, row: u64) -> Result<Option<Brief>> {

@@ -3,6 +3,7 @@
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Condvar, Mutex, Weak};
 
+use etg_core::WindowId;
 use foldhash::HashMap;
 
 use super::build::common::Common;
@@ -60,6 +61,13 @@ impl Index {
         let result = change(Arc::make_mut(&mut self.state.lock().unwrap().snapshot));
         self.changed.notify_all();
         result
+    }
+
+    /// Learns that the store has deleted the traces without an error of all windows `below` this one.
+    pub fn expire_sampled(&self, below: WindowId) {
+        if self.snapshot().sampled_low_watermark < below {
+            self.update(|it| it.sampled_low_watermark = below);
+        }
     }
 
     /// Deletes the files of `segments`, which have left the index.

@@ -248,7 +248,7 @@ impl Args {
             store: &store,
             run_dir: &self.run_dir,
             for_receivers: &[self.streams_flag()?, memory, self.log.words()].concat(),
-            for_page: &[tls, Vec::from_iter(index_size)].concat(),
+            for_page: &[tls, Vec::from_iter(index_size), self.reading_flags()?].concat(),
         })?);
         Ok(processes)
     }
@@ -264,12 +264,17 @@ impl Args {
         Ok(vec!["--streams".into(), value])
     }
 
+    /// The flags of every node that reads the streams.
+    fn reading_flags(&self) -> Result<Vec<String>> {
+        let config = file_flag("--kafka-config", &self.init.streams.config.kafka_config)?;
+        Ok([self.streams_flag()?, config].concat())
+    }
+
     /// The stream flags for collectors and for assemblers. Secrets stay in the Kafka configuration
     /// file.
     fn streams_flags(&self) -> Result<[Vec<String>; 2]> {
         let source = &self.init.streams.source;
-        let mut flags = self.streams_flag()?;
-        flags.extend(file_flag("--kafka-config", &self.init.streams.config.kafka_config)?);
+        let mut flags = self.reading_flags()?;
         let for_assemblers = match source {
             Some(Source::Topic(_)) => {
                 [vec!["--group".into(), self.group.clone()], flags.clone()].concat()

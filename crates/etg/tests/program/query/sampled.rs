@@ -202,3 +202,50 @@ fn the_page_shows_the_slow_span_and_a_healthy_trace_and_folds_dropped_errors_awa
     after(&browser, "", ".classes [aria-current=true]", "Slow");
     keep(&browser, "slow-traces");
 }
+
+#[test]
+fn a_trace_that_was_not_kept_is_read_from_the_streams_until_it_fails() {
+    let world = World::new(1);
+    let _up = world.up_live("--input otlp-json --collectors 1 --reach-time 200ms --lookback 10m");
+    let query = Query::start(&world, "--streams streams");
+    world.append(
+        0,
+        request(10, [1, 0], [1_000, 5], "web|browse|h|")
+            + &request(11, [1, 0], [1_000, 5], "web|pay|h|error=1"),
+    );
+    query.await_traces(1);
+    let browser = open(&world, &format!("{}/trace/a", query.url));
+    after(&browser, "", ".trace header", "has not been kept");
+    after(&browser, "", ".span", "browse");
+    assert_eq!(super::get(&query.url, "/api/traces/a").0, 404);
+    assert_eq!(super::get(&query.url, "/api/etg/recent/c").0, 404);
+    assert!(query.get("/api/etg/recent/a/download").to_string().contains("browse"));
+    world.append(0, request(10, [2, 1], [1_001, 2], "db|select|h|error=1"));
+    after(&browser, "", ".trace header", "1 error");
+    wait_for("the stored trace", || {
+        (!browser.text(".trace header").unwrap().contains("not been kept")).then_some(())
+    });
+}
+
+#[test]
+fn sampled_traces_leave_the_lists_when_their_own_retention_ends() {
+    let world = world();
+    let _up = world.up_live(
+        "--input otlp-json --collectors 1 --reach 5 --policies policies.yaml --retain-sampled 3s",
+    );
+    let (query, mut sent) = (Query::start(&world, ""), 1);
+    world.append(0, request(1, [1, 0], [1_000, 5], "web|pay|h|error=1"));
+    let mut listed = || {
+        sent += 1;
+        world.append(0, request(sent, [1, 0], [1_000 + sent, 5], "web|pay|h|tenant=t0"));
+        super::get(&query.url, "/api/etg/traces?class=sampled").1["traces"][0]["id"]
+            .as_str()
+            .map(String::from)
+    };
+    let id = wait_for("a sampled trace", &mut listed);
+    wait_for("it to expire", || listed().filter(|_| query.search(&format!("id:{id}")).is_empty()));
+    assert_eq!(
+        [&*id, "1"].map(|it| super::get(&query.url, &format!("/api/traces/{it}")).0),
+        [404, 200]
+    );
+}

@@ -7,7 +7,7 @@ use etg_otlp::{KEPT_TEXT_BYTES, abbreviate, weighted_bytes};
 use etg_span::Format;
 use etg_span::otlp::{Level, write_item};
 use etg_trace::{Decoder, Tag, Value};
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
 
 use crate::index::allowance::Size;
 use crate::index::schema::Limits;
@@ -19,9 +19,10 @@ use crate::index::turn::Turn;
 const REPEATED_TAGS_MAX: usize = 256;
 /// Each error span gets a copy of so many of its context's tags about errors.
 const ERROR_TAGS_MAX: usize = 32;
+const COPIED_BYTES_MAX: usize = 4 << 10;
 
 /// What the index needs of a resource or a scope. Nothing that is done for each span goes through all its attributes.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Context {
     pub size: Size,
     pub service: String,
@@ -52,11 +53,47 @@ impl Context {
     }
 }
 
+/// A context's level, and the hash of its fields.
+type ContextKey = (u8, u128);
+
+/// One thread's copies of the small contexts that it has met. Without them, threads spend a tenth of their time on the lock
+/// of the common cache, and on counts of references that they all change.
+#[derive(Default)]
+pub struct OwnContexts {
+    copies: HashMap<ContextKey, Arc<Context>>,
+    bytes: usize,
+}
+
+impl OwnContexts {
+    /// The context that has these `fields`.
+    pub fn get(
+        &mut self,
+        common: &Common,
+        decoder: &Decoder,
+        level: Level,
+        fields: &[u8],
+    ) -> Arc<Context> {
+        let key = (level as u8, common.terms.hash_of_context(fields));
+        if let Some(copy) = self.copies.get(&key) {
+            return copy.clone();
+        }
+        let context = common.context(key, decoder, level, fields);
+        if context.bytes() > COPIED_BYTES_MAX {
+            return context;
+        }
+        if self.bytes > common.limits.cache_bytes / 2 / common.limits.threads {
+            *self = Self::default();
+        }
+        self.bytes += context.bytes();
+        self.copies.entry(key).or_insert(Arc::new(Context::clone(&context))).clone()
+    }
+}
+
 pub struct Common {
     pub format: Format,
     pub terms: Terms,
     pub limits: Limits,
-    contexts: Cache<(u8, u128), Arc<Context>>,
+    contexts: Cache<ContextKey, Arc<Context>>,
     groups: Mutex<HashSet<i64>>,
     large_turn: Mutex<()>,
 }
@@ -81,8 +118,13 @@ impl Common {
     }
 
     /// The context that has these `fields`, which is decoded only if it is new.
-    pub fn context(&self, decoder: &Decoder, level: Level, fields: &[u8]) -> Arc<Context> {
-        let key = (level as u8, self.terms.hash_of_context(fields));
+    fn context(
+        &self,
+        key: ContextKey,
+        decoder: &Decoder,
+        level: Level,
+        fields: &[u8],
+    ) -> Arc<Context> {
         self.contexts.get(&key).unwrap_or_else(|| {
             let context = Arc::new(self.decode(decoder, level, fields));
             self.contexts.put(key, context.clone(), context.bytes());

@@ -15,7 +15,7 @@ use etg_trace::{Completeness, Decoder, Span, Trace};
 use serde::{Deserialize, Serialize};
 
 use super::chunk::{About, Chunk, ChunkBuilder};
-use super::common::{Common, Context};
+use super::common::{Common, Context, OwnContexts};
 use super::gathered::Gathered;
 use super::keeping::Classifier;
 use crate::index::schema::signed;
@@ -83,6 +83,7 @@ pub struct Indexer<'a> {
     spans: u64,
     /// The resources and the scopes of the current page, by their numbers.
     numbered: [Vec<Option<Arc<Context>>>; 2],
+    own: OwnContexts,
     no_context: Arc<Context>,
     /// For [`Self::stretch_of`]: the trace that goes on in the next page.
     unfinished: Option<Fragment>,
@@ -92,8 +93,8 @@ impl<'a> Indexer<'a> {
     pub fn new(common: &'a Common) -> Self {
         let (decoder, builder) =
             (Decoder::new(common.format, Rules::new(&[])), ChunkBuilder::new(common));
-        let (classifier, spans, numbered, no_context, unfinished) = Default::default();
-        Self { common, decoder, classifier, builder, spans, numbered, no_context, unfinished }
+        let (classifier, spans, numbered, own, no_context, unfinished) = Default::default();
+        Self { common, decoder, classifier, builder, spans, numbered, own, no_context, unfinished }
     }
 
     fn follow(&mut self, plan: &Plan) {
@@ -200,7 +201,7 @@ impl<'a> Indexer<'a> {
         contexts: &PageContexts,
     ) -> Result<()> {
         const LEVELS: [Level; 2] = [Level::Resource, Level::Scope];
-        let Self { common, decoder, .. } = self;
+        let Self { common, decoder, own, .. } = self;
         let of_item;
         let (span, contexts) = match element {
             Element::Span([_, numbers @ ..], span) => {
@@ -208,7 +209,7 @@ impl<'a> Indexer<'a> {
                     LEVELS.into_iter().zip(numbers).zip(&mut self.numbered)
                 {
                     if known.get(number as usize).is_none_or(Option::is_none) {
-                        let context = common.context(decoder, level, &contexts.fields(number)?);
+                        let context = own.get(common, decoder, level, &contexts.fields(number)?);
                         known.resize(known.len().max(number as usize + 1), None);
                         known[number as usize] = Some(context);
                     }
@@ -220,7 +221,7 @@ impl<'a> Indexer<'a> {
             Element::Item(item) => {
                 let item = Item::parse(common.format, item, None).ok_or_else(|| page.damaged())?;
                 of_item = LEVELS
-                    .map(|level| common.context(decoder, level, item.context[level as usize]));
+                    .map(|level| own.get(common, decoder, level, item.context[level as usize]));
                 (item.span, of_item.each_ref())
             }
             Element::End => unreachable!("it is no span"),
