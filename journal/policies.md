@@ -63,7 +63,7 @@ The policies hardly matter, so the cost is that of reading the span a second tim
 5. With a reach in lines there are no rows. The first window that owns a span of a triggered trace judges it.
 
 **Triggers are recorded in parts, not listed in plans.** At 1% they can outnumber the errors, and every ID in a plan passes through the leader. A takeover reads the recorded triggers of the pending rows.
-The price is that the planner cannot size a window by its triggers. So in a backlog, or if every trace has a trigger, sampled rows spill to disk and error traces wait for that.
+The planner gets only an estimate of their number with each block, by which it [sizes windows and shards, and sheds](shedding.md).
 
 **Each shard has an equal part of a rate limit**, and a demand that fades over 2 s, which its parts record. Shares from the leader would lag by the windows in flight.
 
@@ -71,5 +71,5 @@ The price is that the planner cannot size a window by its triggers. So in a back
 
 - Both classes have one retention. The page does not read the sampled class.
 - The cost under load has not been measured. That of the times is the first to look at, since they cross zones.
-- After a part is given up, a sampled trace may be released again. In a backlog, a sampled trace may hold an error that is not admitted yet. Its error trace follows.
+- After a part is given up together with the saved table, a sampled trace may be released again. In a backlog, a sampled trace may hold an error that is not admitted yet. Its error trace follows.
 - Sampled traces teach that spans come, and never that they do not. So with policies an error trace may be held for longer.

@@ -77,9 +77,8 @@ impl<'a> Judge<'a> {
     /// What the policies say of the trace `id`, whose spans add up to `evidence`.
     pub fn verdict(&mut self, id: TraceId, evidence: &Evidence) -> TraceNotes {
         // Keys spread the traces evenly, so each shard gets an equal part of every limit.
-        let shares = self.policies.shares(&self.demand, Demand::HORIZON / self.shards);
-        let verdict = self.policies.verdict(id.to_otlp(), evidence, &shares);
-        self.policies.add_demand(id.to_otlp(), evidence, &mut self.demand);
+        let window = Demand::HORIZON / self.shards;
+        let verdict = self.policies.next_verdict(id.to_otlp(), evidence, &mut self.demand, window);
         verdict
             .kept_by
             .iter()

@@ -288,6 +288,9 @@ impl Retainer {
         low_watermark: WindowId,
         latest: &Plan,
     ) -> Result<Option<(StoredPlan, bool)>, StoreError> {
+        if self.retention.age.is_none() && self.retention.bytes.is_none() {
+            return Ok(None);
+        }
         let total_bytes = |plan: &Plan| plan.stored_bytes.saturating_sub(plan.output.sampled_bytes);
         let kept = Kept {
             oldest: store.existing_plan(low_watermark).await?.shared(),

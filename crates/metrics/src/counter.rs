@@ -4,6 +4,7 @@ use etg_core::SpanMetrics;
 use etg_span::attribute::{Attribute, KeyFilter};
 use etg_span::otlp::{Level, SpanFields, key_and_value, resource_attributes};
 
+use crate::adjusted_count::adjusted_count;
 use crate::labels::{KEY_BYTES_MAX, KINDS, SEPARATOR, STATUSES, push_text};
 use crate::tally::Tally;
 
@@ -39,10 +40,11 @@ impl Counter {
             push_value(&mut key, service.map_or(UNKNOWN_SERVICE, |it| it.1));
             key.push(SEPARATOR);
             let prefix_bytes = key.len();
-            for span in Level::Resource.children(resource).flat_map(|it| Level::Scope.children(it))
+            for encoded in
+                Level::Resource.children(resource).flat_map(|it| Level::Scope.children(it))
             {
                 of_span.fill(None);
-                let Some(span) = SpanFields::read(span, |pair| self.note(pair, &mut of_span))
+                let Some(span) = SpanFields::read(encoded, |pair| self.note(pair, &mut of_span))
                 else {
                     continue;
                 };
@@ -53,8 +55,9 @@ impl Counter {
                 self.push_dimensions(&mut key, &of_span, &of_resource);
                 let nanos = span.end_nanos.saturating_sub(span.start_nanos);
                 let (sum_nanos, buckets) = tally.entry(&key, Some(&self.settings));
-                *sum_nanos += u128::from(nanos);
-                buckets[bounds_nanos.partition_point(|&bound| bound < nanos)] += 1;
+                let count = adjusted_count(span.trace_state, encoded);
+                *sum_nanos += u128::from(nanos) * u128::from(count);
+                buckets[bounds_nanos.partition_point(|&bound| bound < nanos)] += count;
             }
         }
         tally

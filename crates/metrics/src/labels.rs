@@ -51,7 +51,7 @@ impl<'a> Series<'a> {
 
     /// How many spans it counts.
     pub fn calls(&self) -> u64 {
-        self.buckets.iter().sum()
+        self.buckets.iter().fold(0, |sum, &it| it.saturating_add(sum))
     }
 
     /// Whether it counts the spans for whose labels there was no room. Its service and its name are then empty.

@@ -19,6 +19,7 @@
 //! assert_eq!(totals.series().next().unwrap().calls(), 1);
 //! ```
 
+mod adjusted_count;
 mod counter;
 mod labels;
 mod prometheus;

@@ -61,7 +61,16 @@ impl Planner {
 
     /// The rate of spans that would load the shards as much in a burst of errors as the policies do at a rate of `spans`.
     pub(super) fn load_of_policies(&self, spans: u64) -> u64 {
-        self.sampled_of(spans).spans * SPANS_PER_OUTPUT
+        self.sampled_of(spans).spans.min(self.assured_output()) * SPANS_PER_OUTPUT
+    }
+
+    /// How many spans a second the assemblers have the threads and the memory to output.
+    fn assured_output(&self) -> u64 {
+        let pace = &self.setup.pace;
+        let by_threads =
+            self.shards_max().saturating_mul(pace.shard_spans_per_second) / (2 * SPANS_PER_OUTPUT);
+        by_threads
+            .min(pace.rows_max.saturating_mul(self.setup.assemblers as u64) / ROWS_PER_SPAN_RATE)
     }
 
     /// The [`TablePlan::shedding`](etg_core::TablePlan::shedding) of the next window.
@@ -83,7 +92,7 @@ impl Planner {
         let is_late = planned_at.is_some_and(|at| now > at + OPEN_MAX);
         let share = match self.kept_share() {
             1.0 if self.may_senders_be_catching_up() => 1.0,
-            1.0 if on_average * HEADROOM < 1.0 => assured,
+            1.0 if assured * HEADROOM < 1.0 => assured,
             1.0 if is_late => assured,
             share if is_late => (share * DECREASE).clamp(assured * LOWEST, assured),
             1.0 => 1.0,
@@ -102,16 +111,12 @@ impl Planner {
         // A row lasts about two reaches.
         let rows = pace.rows_max.saturating_mul(self.setup.assemblers as u64 * 1_000)
             / (2 * self.reach_millis()).max(1);
-        let output =
-            self.shards_max().saturating_mul(pace.shard_spans_per_second) / (2 * SPANS_PER_OUTPUT);
-        let output = output
-            .min(pace.rows_max.saturating_mul(self.setup.assemblers as u64) / ROWS_PER_SPAN_RATE);
         // However many traces fail, some healthy ones are kept to compare them with.
         let share = |room: u64, taken: u64, wanted: u64| {
             room.saturating_sub(taken).max(room / 4) as f64 / wanted.max(1) as f64
         };
         share(rows, errors, wanted.traces).min(share(
-            output,
+            self.assured_output(),
             errors * OUTPUT_PER_ERROR,
             wanted.spans,
         ))

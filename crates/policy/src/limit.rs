@@ -4,6 +4,9 @@
 //! window, divided by what the window's traces ask of it. Say a limit is 1,000 spans a second, and the traces that reach
 //! it in a window of 0.4 s have 1,600 spans. Then it takes those whose hash lies in the lowest quarter.
 //!
+//! The engine judges traces one by one, so at the start of a burst it does not know the whole demand yet, and lets too many
+//! through. It therefore also notes what has passed, and takes a smaller share while that is over the budget.
+//!
 //! So a limit holds on average and not in each second, favours no size of trace, and has a known probability for
 //! `tracestate`. Shards need only add up their [`Demand`].
 
@@ -17,6 +20,11 @@ use crate::{Evidence, Policies};
 /// For each limit, the spans or bytes of the traces that have reached it in one window.
 #[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Demand(Vec<u64>);
+
+/// The places in a [`Demand`] of what has reached `limit`, and of about how much of that has passed.
+fn places(limit: usize) -> [usize; 2] {
+    [2 * limit, 2 * limit + 1]
+}
 
 impl Demand {
     /// A demand that [fades](Self::fade) stands for this much time. So a burst of twice a limit passes whole, as in the Collector.
@@ -34,15 +42,15 @@ impl Demand {
         (twice.saturating_sub(millis), twice + millis)
     }
 
-    fn add(&mut self, limit: usize, amount: u64) {
-        self.0.resize(self.0.len().max(limit + 1), 0);
-        self.0[limit] += amount;
+    fn add(&mut self, place: usize, amount: u64) {
+        self.0.resize(self.0.len().max(place / 2 * 2 + 2), 0);
+        self.0[place] += amount;
     }
 }
 
 impl AddAssign<&Self> for Demand {
     fn add_assign(&mut self, other: &Self) {
-        other.0.iter().enumerate().for_each(|(limit, &amount)| self.add(limit, amount));
+        other.0.iter().enumerate().for_each(|(place, &amount)| self.add(place, amount));
     }
 }
 
@@ -63,21 +71,33 @@ impl Shares {
 impl Policies {
     /// Adds to `demand` what a trace asks of the limits.
     pub fn add_demand(&self, id: [u8; 16], trace: &Evidence, demand: &mut Demand) {
+        self.note_limits(id, trace, demand, |_| false);
+    }
+
+    pub(crate) fn note_limits(
+        &self,
+        id: [u8; 16],
+        trace: &Evidence,
+        demand: &mut Demand,
+        passes: impl Fn(usize) -> bool,
+    ) {
         self.judge(id, trace, true, &mut |limit| {
-            demand.add(
-                limit,
-                if self.limits[limit].counts_bytes { trace.bytes } else { trace.spans },
-            );
+            let amount = if self.limits[limit].counts_bytes { trace.bytes } else { trace.spans };
+            let [reached, passed] = places(limit);
+            demand.add(reached, amount);
+            demand.add(passed, if passes(limit) { amount } else { 0 });
             Some(1.0)
         });
     }
 
     /// The shares with which the limits hold in a `window` that has this `demand`.
     pub fn shares(&self, demand: &Demand, window: Duration) -> Shares {
-        let share = |(limit, &amount): (&crate::model::Limit, &u64)| {
-            let share = limit.per_second * window.as_secs_f64() / amount.max(1) as f64;
-            (share.min(1.0) * WHOLE as f64) as u64
+        let share = |(limit, &[reached, passed]): (&crate::model::Limit, &[u64; 2])| {
+            let fitting = |amount: u64| {
+                (limit.per_second * window.as_secs_f64() / amount.max(1) as f64).min(1.0)
+            };
+            (fitting(reached) * fitting(passed) * fitting(passed) * WHOLE as f64) as u64
         };
-        Shares(self.limits.iter().zip(&demand.0).map(share).collect())
+        Shares(self.limits.iter().zip(demand.0.as_chunks().0).map(share).collect())
     }
 }

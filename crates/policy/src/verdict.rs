@@ -1,9 +1,10 @@
 //! Which policies keep an assembled trace.
 
 use std::fmt;
+use std::time::Duration;
 
 use crate::model::Test;
-use crate::{Evidence, Policies, Shares};
+use crate::{Demand, Evidence, Policies, Shares};
 
 /// What the policies say of one trace. Policies are named by their place in [`Policies::list`].
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -90,6 +91,20 @@ impl Policies {
     /// Judges the trace with this `id`, whose spans add up to `trace`, in a window with these `shares`.
     pub fn verdict(&self, id: [u8; 16], trace: &Evidence, shares: &Shares) -> Verdict {
         self.judge(id, trace, false, &mut |limit| shares.admit(limit, id))
+    }
+
+    /// The verdict on the next trace of a stream, whose earlier traces have made this `demand` in about a `window`. It adds the
+    /// trace to that.
+    pub fn next_verdict(
+        &self,
+        id: [u8; 16],
+        trace: &Evidence,
+        demand: &mut Demand,
+        window: Duration,
+    ) -> Verdict {
+        let shares = self.shares(demand, window);
+        self.note_limits(id, trace, demand, |limit| shares.admit(limit, id).is_some());
+        self.verdict(id, trace, &shares)
     }
 
     /// If the limits' answers are `tentative`, a policy that has one hides the trace from no later policy.

@@ -145,6 +145,15 @@ fn span_metrics_are_exact_under_faults() {
 }
 
 #[test]
+fn sampled_traces_expire_under_faults() {
+    let kinds = [(Kind::Otlp, 8), (Kind::Tables, 8)];
+    let seeds = kinds
+        .into_iter()
+        .flat_map(|(kind, count)| (3 * etg_sim::COUNTING + kind.first_seed()..).take(count));
+    assert!(checked_seeds(seeds).iter().any(|it| it.deletions.sampled_objects > 0));
+}
+
+#[test]
 fn policies_are_honoured_under_faults() {
     let kinds = [(Kind::Otlp, 30), (Kind::Tables, 20), (Kind::Receivers, 10)];
     let seeds = kinds

@@ -14,7 +14,7 @@ use crate::synopsis::Synopsis;
 use crate::traces;
 
 /// The number of the [encoding](crate::synopsis) of synopses.
-const ENCODING: u8 = 2;
+const ENCODING: u8 = 3;
 /// Around a change of the settings, calls with the old and the new ones alternate.
 const CACHED_MAX: usize = 4;
 

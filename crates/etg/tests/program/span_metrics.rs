@@ -106,6 +106,23 @@ fn settings_change_and_no_count_falls() {
 }
 
 #[test]
+fn a_span_of_a_sampled_quarter_counts_four_times() {
+    let world = World::new(1);
+    world.append(
+        0,
+        line(1, "pay", 5, json!([])).replace(r#""kind""#, r#""traceState":"ot=th:c","kind""#),
+    );
+    world.up("--input otlp-json --span-metrics").succeeds();
+    let text = String::from_utf8(world.etg("metrics --store store").succeeds().stdout()).unwrap();
+    let value = |name| text.lines().find(|it| it.contains(name))?.rsplit(' ').next()?.parse().ok();
+    assert_eq!(
+        (value("calls_total{"), value("milliseconds_sum{")),
+        (Some(4.0), Some(20.0)),
+        "{text}"
+    );
+}
+
+#[test]
 fn lines_are_refused() {
     assert!(World::new(1).up("--span-metrics").fails().contains("need OTLP"));
 }

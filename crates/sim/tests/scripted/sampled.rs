@@ -97,8 +97,12 @@ fn an_error_does_not_get_the_saved_spans_of_the_sampled_row_that_it_has_replaced
     let mut spans = vec![at(1.0), at(19.0).child_of(0).lasts(3.0)];
     spans.extend([22.0, 25.0, 28.0, 31.0, 34.0].map(|it| at(it).child_of(0)));
     spans.push(at(35.0).child_of(0).failed());
-    let script =
-        sampling(&[SLOW]).lookback_seconds(20.0).hold_seconds(10.0).sdk_trace(&spans).true_clocks();
+    let script = sampling(&[SLOW])
+        .nodes(2, 2)
+        .lookback_seconds(20.0)
+        .hold_seconds(10.0)
+        .sdk_trace(&spans)
+        .true_clocks();
     // A row that stays pending keeps the saved rows of its time from being deleted.
     let other = [18.0, 21.0, 24.0, 27.0, 30.0, 33.0, 36.0].map(|it| at(it).lasts(3.0));
     let script = script.sdk_trace(&other);
@@ -109,14 +113,21 @@ fn an_error_does_not_get_the_saved_spans_of_the_sampled_row_that_it_has_replaced
 #[test]
 fn a_takeover_does_not_give_a_row_the_trigger_of_one_that_was_dropped() {
     let several = "{name: several, type: span_count, span_count: {min_spans: 2}}";
-    let growing = |from: u32| Vec::from_iter((0..5).map(|n| at(f64::from(from + 3 * n))));
-    let script =
-        sampling(&[several]).lookback_seconds(20.0).hold_seconds(10.0).sdk_trace(&growing(1));
-    let script = (0..8).fold(script, |it, _| it.sdk_trace(&[vec![at(2.0)], growing(12)].concat()));
-    // Batches of three rows make the takeover meet some later triggers first.
-    let script = script.layout(|it| it.assemblers.iter_mut().for_each(|it| it.set_bytes = 800));
-    let record = with_all_restarted(script.sdk_trace(&[at(60.0)]).true_clocks(), 14.0).check();
-    assert_eq!(sampled(&record), [vec![(false, 5)], vec![(false, 6); 8]].concat());
+    let growing = |from: u32| Vec::from_iter((0..19).map(|n| at(f64::from(from + 3 * n))));
+    let script = sampling(&[several])
+        .nodes(2, 2)
+        .lookback_seconds(60.0)
+        .hold_seconds(10.0)
+        .sdk_trace(&growing(1));
+    let script = (0..10).fold(script, |it, _| it.sdk_trace(&[vec![at(2.0)], growing(16)].concat()));
+    // Small batches of rows make the takeover meet some later triggers first.
+    for batch_length in [3, 4, 5] {
+        let script = script
+            .clone()
+            .layout(|it| it.assemblers.iter_mut().for_each(|it| it.set_bytes = 256 * batch_length));
+        let record = with_all_restarted(script.sdk_trace(&[at(100.0)]).true_clocks(), 18.0).check();
+        assert_eq!(sampled(&record), [vec![(false, 19)], vec![(false, 20); 10]].concat());
+    }
 }
 
 #[test]
@@ -177,4 +188,14 @@ fn the_limit_on_exports_holds_through_restarts_and_late_records_follow_their_tra
     // The credit of 200, and 10 for each of the 30 s.
     assert!((300..520).contains(&counts.exported().0), "{counts:?}");
     assert!(counts.sampled_over_limit > 270 && counts.unexported_late_records > 10, "{counts:?}");
+}
+
+/// SDKs export every 5 s.
+#[test]
+fn a_rate_limit_holds_in_bursts() {
+    let script =
+        sampling(&["{name: few, type: rate_limiting, rate_limiting: {spans_per_second: 10}}"]);
+    let script = (0..3_000).fold(script, |it, n| it.sdk_trace(&[at(1.0 + f64::from(n / 750 * 5))]));
+    let kept = script.sdk_trace(&[at(40.0)]).true_clocks().check().sampled.len();
+    assert!((80..=220).contains(&kept), "{kept} in 20 s");
 }

@@ -70,6 +70,25 @@ pub const SCENARIOS: &[Scenario] = &[
         |setup| _ = target(setup, flood),
     ),
     Scenario::new(
+        "target-policies",
+        "target-sale that also keeps traces over 2 s and 1% of all, with span metrics",
+        |setup| {
+            target(setup, calm);
+            setup.up_args.extend(
+                ["--keep-slower-than=2s", "--keep-percent=1", "--span-metrics"].map(Into::into),
+            );
+            aim(setup, 4.2);
+        },
+    ),
+    Scenario::new(
+        "target-keep-all",
+        "target-sale with a policy that keeps every trace. Only the error traces are checked",
+        |setup| {
+            target(setup, calm);
+            setup.up_args.push("--keep-percent=100".into());
+        },
+    ),
+    Scenario::new(
         "target-collector-lost",
         "target-incident, and the busiest collector is killed",
         |setup| target(setup, incident).fault = Some(Fault::Loss(Victim::Busiest(COLLECTOR))),
