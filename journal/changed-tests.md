@@ -800,3 +800,11 @@ bytes from both ways of compressing. ("Write parts in a pipeline, relieve slow a
 
 "Convert every format of etg cat on several threads, and seek by time" moved `it_prints_what_one_thread_would…` from a unit test to `terminal::cat_prints_what_one_thread_would…`, since the printer now takes a store's pieces.
 It has larger traces, and also runs with a condition. It no longer flushes within a trace, which the program cannot do any more. The tree's unit test calls the style directly, and expects the same text.
+## Two checkers that fresh seeds showed to be wrong
+
+These came with "Close five ways to lose a span or to stall". They await an independent reading.
+
+| Test | What changed | Why |
+|---|---|---|
+| `without_fault` in the simulator's `checkers/received.rs` | If the services are paused for longer than the nodes, their later spans are due later by just that excess. A pause that they share is still owed in full | In the seed 166071000006 the services stood still for 2 s while all nodes ran. A span was first sent after its trace's hold had run out, and was acknowledged at once. No node can tell that from a span that ends 2 s later |
+| The end of the faults, for senders that know one receiver | A fault without an end lasts until such a sender gives its last request up. All limits count from then | They counted from the fault's start, and so demanded that a trace be cut short while its sender was still being refused (seeds 316073000003 and 379073000003) |

@@ -45,7 +45,7 @@ For a failed receiver any delivery must count, since a sender that balances by i
 - A trace that has no span from the failed sender yet. Its open ends hold it, if it has any.
 - A sender behind a proxy: the connection is the proxy's.
 - Over 2,048 exposures at once. The rest are dropped.
-- The other requests of a sender that has failed several times, and then reaches another receiver within 25 s.
+- A sender that has failed several times and then moved, if no request shows that within 25 s ([bug 900](bugs/900-sender-fails-again-and-moves.md)).
 
 The simulator's senders can have connections and resources (`Sender::is_connected`), in scripts and in six twists. In the twists each exports every 5 s, so that all limits on waits stay in force.
 Quiet senders and a sender's own cut link are only in scripts.

@@ -17,9 +17,22 @@ An accepted tear keeps one position, and is listed like a lost block. A gap with
 
 A tear is missed if later records fill the last text field of the torn one exactly. If a record that is torn within its last field is indexed before the next shows the tear, one more record is given up.
 
+## Long records
+
+At first a record of over 16 MiB was skipped, as every buffer from the collector to the exporter is sized for that limit. That lost a Collector's largest batches ([901](bugs/901-long-record-loses-its-spans.md)).
+
+| Option | Why, or why not |
+|---|---|
+| Halt | Users have no tool to split the record, and one batch would stop a live cluster |
+| Make each piece a record of its own | Positions would shift against the other streams for good, which breaks a reach in lines |
+| Map the file into memory | Its pages count towards the resident memory |
+| **One position and one block, whose pieces are ranges of the file** | Only a collector knows of the pieces. Plans, pulls and parts are as they were |
+
+A pull that takes several replies reads the earlier pieces again for each, so a record of hundreds of megabytes that all fails is slow.
+
 ## Skipped records
 
-To read a record of over 16 MiB in pieces would save its spans. But every buffer from the collector to the exporter is sized for that limit, and a record that is cut off or garbled needs a mark anyway. So all are
+A record that is cut off, garbled or has a span beyond the limit is
 marked by place, as gaps are. Plain text without a trace ID marks nothing, or one stray log line a minute would mark every trace. Malformed *lines* belong to no trace by definition, and mark none.
 
 ## New files

@@ -343,7 +343,7 @@ file=planner/src/receivers/mod.rs plant stranded-senders-use-up-the-lookback 'th
     kept_for_stranded_senders' \
     'self.record_stranded(times, faults)' '()'
 file=planner/src/receivers/failures.rs plant one-request-relieves-for-good stranded_only_after_another \
-    'times.requested.since(self.accepted_after) >= LULL_MILLIS_MIN' 'false'
+    'times.requested.since(self.shared.accepted_after) >= LULL_MILLIS_MIN' 'false'
 file=planner/src/receivers/failures.rs plant no-request-relieves no_longer_while_another_accepts \
     'failure.slot.is_none()' 'false'
 file=planner/src/receivers/interruption.rs plant restarts-cast-doubt-on-the-clocks restarts_within_a_fault_mark \
@@ -786,9 +786,9 @@ plant backlog-is-charged-to-the-lookback 'overdraws_a_small_budget stops_a_log_o
 
 file=planner/src/receivers/full_log.rs
 plant full-log-is-not-pinned 'a_full_log_of_any_size stops_a_log_of_a_small_size a_full_log_loses_no' \
-    'self.written_off_until.is_none()' 'false'
+    'self.shared.written_off_until.is_none()' 'false'
 plant gap-unpins-nothing once_a_gap_is_accepted \
-    'self.is_log_pinned() && self.interruption.take_if(|it| it.left.time < time).is_some()' 'false'
+    'self.shared.interruption.take_if(|it| it.left.time < time).is_some()' 'false'
 
 file=sim/src/runtime/receiver.rs
 plant port-closes-before-the-balancer-knows a_rolling_restart_behind \
@@ -935,10 +935,13 @@ plant 459-no-sender-is-stuck 'stays_with_a_failed_receiver lost_with_its_senders
     'all.extend(self.expose_resources(lost))' '()'
 plant 622-first-retry-is-a-backoff move_at_their_first_retry \
     'it.time.since(lost.stuck.start) <= FIRST_RETRY_MILLIS' 'it.time.since(lost.stuck.start) <= MOVED_WITHIN_MILLIS'
+plant 900-no-sender-fails-twice fails_repeatedly_and_then_moves \
+    'self.deliveries.show_repeated_failures(lost)' 'false'
+file=senders/src/model.rs
 plant 700-coming-back-is-leaving after_a_short_kill \
-    'slot != lost.slot' 'true'
+    'slot != self.slot' 'true'
 plant 701-replacement-is-the-same-receiver replacement_with_the_same_slot \
-    'lost.is_slot_taken' 'false'
+    'self.is_slot_taken' 'false'
 
 file=assembler/src/table/recovery.rs
 plant triggers-are-not-restored a_slow_trace_of_short_spans 'self.restore_triggers(plan).await?' '()'

@@ -82,10 +82,10 @@ plant 01-one-receivers-room-releases-all until_all_receivers_of_a_full_log \
 plant 01-gap-marks-no-later-trace after_a_gap_is_accepted_traces \
     'Backoff::Sender.catch_up_millis(u64::MAX)' '0'
 plant 01-small-disk-drains a_disk_of_under_a_minute \
-    'self.written_off_until.is_none()' \
-    'self.written_off_until.is_none() && !self.room_when_full().is_some_and(|it| it.is_limited_by_disk)'
+    'self.shared.written_off_until.is_none()' \
+    'self.shared.written_off_until.is_none() && !self.room_when_full().is_some_and(|it| it.is_limited_by_disk)'
 plant 06-budget-follows-the-disk-at-once a_disk_that_has_less_room \
-    'self.budgets.iter().map(|it| it.1).max()' 'Some(room.budget_bytes.min(LogRoom::budget_within(room.limit_bytes)))'
+    'self.shared.budgets.iter().map(|it| it.1).max()' 'Some(room.budget_bytes.min(LogRoom::budget_within(room.limit_bytes)))'
 plant 07-least-limit-counts however_long_a_receiver_with_a_small \
     'self.rooms().map(fitting).max()' 'self.rooms().map(fitting).min()'
 

@@ -14,10 +14,11 @@
 | `log_is_kept_beside_a_receiver_whose_disk_is_full` | The log is kept for senders that may be stranded ([bug 163](163-only-a-refusing-receiver-is-reached.md)), as the documents say | [The checker was wrong](../changed-tests.md#segments-that-vanish-and-three-wrong-checkers) |
 | `wait_is_long_after_several_faults` | A second total outage begins while senders still work off the first, so the wait of 51 s after it is needed. One window then owns 110 s of traffic, and takes 22 s to pull that through a cache of 2 kB from a bucket of 100 ms | Fixed. Traces now [wait as rows](../sender-model.md#waiting-in-rows), which leaves no backlog |
 
-The waits of minutes are what the fix of [bug 103](103-backoff-through-several-faults.md) costs, and [no design can shorten them](../reasons-for-the-limits.md#what-no-design-can-fix).
+The waits of minutes are what the fix of [bug 103](103-backoff-through-several-faults.md) costs. They are the price of an undeclared sender: no request says which others its sender still holds back.
 
 In the seed 199061013017 the log was trimmed late although no fault lasted. Short faults of four receivers followed each other for minutes while hardly any request was accepted, and the plans show their senders as stranded for all that time. So that is the cost of bug 163 too. The seed passes now, but not by a fix.
 
 **Cost.** A trace that is still growing when its prolonged hold runs out is marked `hold_expired`, as it would have been without the fault. So is a whole one whose last span that fault has delayed.
 
 **Tests.** `cargo test -p etg-sim --test frozen` has the four. `wait_after_several_faults_with_other_latencies` plays the last with eight other latencies, of which four used to fail.
+`senders::with_quick_retries_the_waits_for_faults_that_follow_each_other_do_not_add_up` pauses three receivers in turn. Undeclared, the output stands still for over a minute. With `--sender-retry 3s`, no trace waits over 13 s or is marked.

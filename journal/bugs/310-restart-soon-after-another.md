@@ -1,7 +1,7 @@
 # 310. With Kafka, a restart soon after another makes traces wait, and prolongs `near_gap`
 
 **Status:** no fix is possible
-**Known issue:** With OTLP in Kafka, if all collectors are restarted while producers may still be backing off from an earlier time without any, traces wait for up to 45 s and a reach. If there was a gap before, the traces that fail in that wait are marked `near_gap`. Restart collectors a few at a time.
+**Known issue:** With OTLP in Kafka, if all collectors are restarted while producers may still be backing off from an earlier time without any, traces wait for up to 45 s and a reach. If there was a gap before, the traces that fail in that wait are marked `near_gap`. Restart collectors a few at a time, or declare `--sender-retry`.
 
 **How it showed.** `lab/checks/streams/run target/release/etg kafka-gap seed=683734` breaks S11 and S21. All nodes are away from 26.6 s to 33.9 s, and again from 50.1 s to 51.7 s. Traces then wait until 88.6 s, and whole ones that fail until 73.5 s are marked.
 
@@ -13,6 +13,9 @@ Until it tries again, every answer that `etg` gets is the same in both runs. The
 
 The mark is needed if that span is an error, and the rest of its trace was in the gap. Only its host's clock tells it from a prompt error of a whole trace, and a clock that is 45 s ahead makes the two the same.
 
+So this is the price of an undeclared producer. With Kafka or files, `--sender-retry` now promises that producers have retried within that time after an outage, and replaces the backoff.
+
 **Cost.** None.
 
 **Tests.** The command above fails, and its check is unchanged. `delayed::a_quick_restart_soon_after_another_…` is a known failure that shows the wait in the simulator: the last trace is output at 91 s, and at 65 s with either restart alone. It does not show the mark.
+`delayed::nor_does_it_if_producers_are_declared_to_retry_quickly` is the same script with the declaration, and passes.

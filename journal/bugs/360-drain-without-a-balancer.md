@@ -1,6 +1,6 @@
 # 360. Without a load balancer, a receiver's drain delays and marks traces
 
-**Status:** open
+**Status:** no fix is possible
 **Known issue:** Without a load balancer, a receiver's stop counts as a kill, even if its senders would move on at once. A rolling restart then makes traces wait for up to 40 s. They are whole. Use a load balancer and declare `--balanced`, or declare `--sender-retry` for senders that fail over quickly.
 
 **How it showed.** In an independent check: `lab/checks/receivers/run ETG --seed 837285935 rolling-restart resize-bucket`. Its senders stay with a receiver until a try fails, and then go to another at once. In the first scenario 922 traces waited up to 40 s,
@@ -18,3 +18,4 @@ What is left is the price of an undeclared sender. With `--sender-retry` a stop 
 **Cost.** None.
 
 **Tests.** `cargo test -p etg-sim --test scripted fails_over_at_once` is a known failure. The scenarios above are unchanged, and fail.
+`senders::with_quick_retries_a_drain_without_a_balancer_delays_and_marks_no_trace` has the same senders and the same drain with `--sender-retry 500ms`, and keeps the 10 s.

@@ -22,7 +22,7 @@ With that mended, the outside check showed six more causes.
 A single request shows a backlog only in an overload. To forgive a pause just where senders are declared was tried first, and left the undeclared case as it was. An upload that is cut off after a silence of 5 s or more, and
 within as long again, is part of that silence. An old stall costs only what is left of its wait, and a notice has its age when it is written. A connection's failures in the first 25 s of its receiver's are part of that, and a write that has hung in a pause is made again.
 
-**Cost.** A sender that fails several times within those 25 s, and then moves, looks the same. Its other requests can come after their traces, which are marked. A sender that comes back to the same receiver keeps the full backoff.
+**Cost.** A sender that fails several times within those 25 s, and then moves, looked the same, which became [bug 900](900-sender-fails-again-and-moves.md). A sender that comes back to the same receiver keeps the full backoff.
 
 **Tests.** The script `senders_that_move_at_their_first_retry_hold_no_trace_for_over_35_seconds`, `after_a_pause_only_a_sender_that_goes_on_…`, `the_rest_of_an_upload_that_has_hung_…`, `a_receiver_that_wakes_long_after_its_failover_costs_nothing`, and
 `lab/checks/receivers/run ETG --seed 489721747 receiver-loses-senders only-sender-cut receiver-gone one-back-off declared-failover-pause`.

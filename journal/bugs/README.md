@@ -174,7 +174,7 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md).
 | 341 | [Consumer groups in different late records do not add up](341-late-groups-do-not-add-up.md) | fixed |
 | 342 | [A late consumer that names a span below its message revokes no excuse](342-consumer-names-a-span-below-its-message.md) | fixed |
 | 343 | [After a suspension of the machine, traces are partial and have no mark](343-suspended-machine.md) | fixed |
-| 360 | [Without a load balancer, a receiver's drain delays and marks traces](360-drain-without-a-balancer.md) | open |
+| 360 | [Without a load balancer, a receiver's drain delays and marks traces](360-drain-without-a-balancer.md) | no fix is possible |
 | 361 | [A repair of the newest part can be refused if the saved tables are damaged too](361-repair-beside-damaged-tables.md) | partly fixed |
 | 362 | [Three simulations have waits that their faults do not explain](362-three-long-waits.md) | partly fixed |
 | 400 | [A part that cannot be rebuilt blocks the repair of all later ones](400-one-part-blocks-a-repair.md) | fixed |
@@ -229,12 +229,10 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md).
 | 604 | [A window's cost grows with the day's output](604-filters-are-fetched-whole.md) | fixed |
 | 605 | [The index of late spans multiplies whenever the number of assemblers changes](605-late-spans-multiply.md) | fixed |
 | 606 | [A larger program takes the smallest assembler over its budget](606-code-takes-the-budget.md) | fixed |
-| 620 | [A root that is sent again hides that its trace began before the lookback](620-copy-hides-the-lookback.md) | open |
 | 621 | [Waits chain after receiver faults that no planner saw](621-waits-chain-after-an-unwatched-fault.md) | fixed |
 | 622 | [Traces wait long for senders that have moved on](622-long-waits-for-senders-that-have-moved.md) | fixed |
 | 620 | [A root that is sent again hides that its trace began before the lookback](620-copy-hides-the-lookback.md) | fixed |
 | 621 | [Waits chain after receiver faults that no planner saw](621-waits-chain-after-an-unwatched-fault.md) | open |
-| 622 | [Traces wait long for senders that have moved on](622-long-waits-for-senders-that-have-moved.md) | open |
 | 650 | [Refusals in the first 2 s after a long failure are not waited for](650-refusals-just-after-a-failure.md) | open |
 | 651 | [A refusal after a long outage is not waited for long enough](651-refusal-after-a-long-outage.md) | open |
 | 652 | [A webhook is sometimes not told that an incident has ended](652-resolution-is-not-told.md) | fixed |
@@ -265,3 +263,7 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md).
 | 1022 | [The index could pass its size beside a long search](1022-search-pins-deleted-segments.md) | fixed |
 | 1000 | [`etg export release` can end while the backend is still down](1000-a-release-ends-while-the-backend-is-down.md) | fixed |
 | 1001 | [`--export-limit` is not stored without policies or span metrics](1001-limit-without-policies.md) | fixed |
+| 900 | [A sender that fails several times and then moves leaves partial traces](900-sender-fails-again-and-moves.md) | fixed |
+| 901 | [A record of over 16 MiB in a file loses its spans](901-long-record-loses-its-spans.md) | fixed |
+| 902 | [A small disk that a backend's outage has filled stays stopped](902-backlog-after-a-full-disk.md) | fixed |
+| 903 | [After a takeover, a whole trace is marked `lookback_shortened`](903-takeover-forgets-expired-postings.md) | fixed |

@@ -219,6 +219,7 @@ impl Collector {
             indexed_by,
             indexed_at_millis,
             ended_millis: ended_millis.unwrap_or(0),
+            skew: etg_core::Skew::of(cached.index.record_ends(), indexed_at_millis),
             notices,
             triggered: Self::triggered_in(&cached.index),
         };

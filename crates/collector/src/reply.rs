@@ -139,7 +139,7 @@ impl<'a> Reply<'a> {
             found.iter().any(|it| entry(it.1).hash.kind() == EntryKind::Span)
         };
         let all = found;
-        let by_record = || all.chunk_by(|a, b| a.0 == b.0);
+        let by_record = || all.chunk_by(|&a, &b| cached.opens_together(a, b));
         let to_open = Vec::from_iter(by_record().filter(has_span).map(|found| found[0].0));
         let (mut to_open, mut opened, mut has_fetched) =
             (&to_open[..], Vec::new().into_iter(), false);
@@ -153,8 +153,9 @@ impl<'a> Reply<'a> {
                         self.resume = Some((place, 0));
                         break;
                     }
+                    let rest = &all[all.partition_point(|it| *it < found[0])..];
                     let (records, is_fetched) =
-                        reader.open_records(cached, to_open, all, later).await?;
+                        reader.open_records(cached, to_open, rest, later).await?;
                     (to_open, has_fetched) = (&to_open[records.len()..], has_fetched | is_fetched);
                     opened = records.into_iter();
                 }

@@ -2,6 +2,7 @@
 
 use std::ops::{AddAssign, Range};
 
+use etg_span::otlp::LONG_RECORD_BYTES_MAX;
 use etg_span::{MalformedLine, TraceId};
 use etg_stream::{Cursor, Interval, LogicalTime, Position, Positions, StreamId};
 use serde::{Deserialize, Serialize};
@@ -91,7 +92,7 @@ impl Block {
         let place = |cursor: Cursor| (cursor.offset, cursor.skip_bytes);
         place(self.start) <= place(self.end)
             && self.end.offset <= i64::MAX as u64
-            && bytes <= Self::BYTES_POSSIBLE
+            && bytes <= if positions == 1 { LONG_RECORD_BYTES_MAX as u64 } else { Self::BYTES_POSSIBLE }
             // The bytes of an overlong last line may all lie in earlier blocks.
             && positions.max(spans) <= bytes + 1
             && errors <= spans
@@ -131,10 +132,53 @@ pub struct IndexedBlock {
     /// What the sampling policies will have assembled because of it.
     #[serde(default)]
     pub triggered: Triggered,
+    /// How far the times of its spans are from `indexed_at_millis`.
+    #[serde(default)]
+    pub skew: Skew,
 }
 crate::growable!(IndexedBlock);
 
+/// How far the ends of a block's spans are from the time at which it was indexed. That compares the clocks of two hosts, so it may
+/// only ever add a wait or a lookup.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
+pub struct Skew {
+    /// The age of its oldest record, by that record's newest span. Records beyond [`Self::BEHIND_SECONDS_MAX`] do not count.
+    pub behind_seconds: u32,
+    /// How far its latest span seems to end in the future. Records that are over a day ahead do not count.
+    pub ahead_seconds: u32,
+}
+crate::growable!(Skew);
+
+impl Skew {
+    /// Older requests say nothing about a receiver that has just failed.
+    const BEHIND_SECONDS_MAX: u64 = 30;
+    const AHEAD_SECONDS_MAX: u64 = 24 * 3_600;
+
+    /// The skew at `now_millis` of records whose newest spans have ended at these times.
+    pub fn of(ends_millis: impl Iterator<Item = u64>, now_millis: u64) -> Self {
+        let within = |seconds: u64, max| if seconds <= max { seconds as u32 } else { 0 };
+        ends_millis.fold(Self::default(), |skew, end| {
+            let behind = within(now_millis.saturating_sub(end) / 1_000, Self::BEHIND_SECONDS_MAX);
+            let ahead =
+                within(end.saturating_sub(now_millis).div_ceil(1_000), Self::AHEAD_SECONDS_MAX);
+            Self {
+                behind_seconds: skew.behind_seconds.max(behind),
+                ahead_seconds: skew.ahead_seconds.max(ahead),
+            }
+        })
+    }
+}
+
 impl IndexedBlock {
+    /// When its latest span ended, if that seems to be after it was indexed. Otherwise 0.
+    pub fn ended_ahead_millis(&self) -> u64 {
+        match self.skew.ahead_seconds {
+            0 => 0,
+            seconds => self.indexed_at_millis.saturating_add(1_000 * u64::from(seconds)),
+        }
+    }
+
     /// Whether indexing could have made this block and these error spans.
     pub fn is_plausible(&self) -> bool {
         let Counts { positions, errors, .. } = self.block.counts;

@@ -49,6 +49,10 @@ pub struct TablePlan {
     /// When the newest span ended that entered before `looks_back_from`, in milliseconds on its host's clock.
     /// A trace that began before that may have had spans which can no longer be found.
     pub forgotten_until_millis: u64,
+    /// The same for the spans of hosts whose clocks are ahead, which would make all other traces seem old. So it marks
+    /// no trace, and only decides which are looked up in the [`ExpiredPostings`].
+    #[serde(default)]
+    pub forgotten_ahead_until_millis: u64,
     /// When the newest block was indexed that this plan or an earlier one lists, on its collector's wall clock.
     #[serde(default)]
     pub indexed_at_millis: u64,
@@ -116,10 +120,17 @@ impl ExpiredPostings {
     }
 
     /// The value for the next plan, whose lookback of `lookback_millis` starts at `start`. Expired postings are kept for as long
-    /// as a sender retries, but for at least one lookback and at most four.
+    /// as a sender usually retries, but for at least one lookback and at most four. If they are few, they are kept for `affordable_millis`.
     #[must_use]
-    pub fn next(&self, start: (LogicalTime, WindowId), lookback_millis: u64) -> Self {
-        let millis = Self::RETRY_MILLIS.clamp(lookback_millis, lookback_millis.saturating_mul(4));
+    pub fn next(
+        &self,
+        start: (LogicalTime, WindowId),
+        lookback_millis: u64,
+        affordable_millis: u64,
+    ) -> Self {
+        let usual_millis =
+            Self::RETRY_MILLIS.clamp(lookback_millis, lookback_millis.saturating_mul(4));
+        let millis = usual_millis.max(affordable_millis);
         let mut starts = self.0.clone();
         if starts.last().is_none_or(|last| start.0.since(last.0) > millis / Self::STEPS) {
             starts.push(start);

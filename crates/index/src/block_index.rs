@@ -198,6 +198,11 @@ impl BlockIndex {
         ends.filter(|it| *it.start() <= millis).map(|it| millis.min(*it.end())).max().unwrap_or(0)
     }
 
+    /// When the newest span of each record ended, in milliseconds on its host's clock.
+    pub fn record_ends(&self) -> impl Iterator<Item = u64> {
+        self.records.iter().filter_map(|it| Some(*it.ended.as_ref()?.end()))
+    }
+
     /// The fingerprints of the entries in `lines`.
     pub fn fingerprints(&self, lines: &Range<u32>) -> impl Iterator<Item = Fingerprint> {
         let all = self.fingerprints[self.entries_in(lines)].iter().copied();

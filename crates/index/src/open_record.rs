@@ -17,6 +17,8 @@ pub struct OpenRecord {
     format: Format,
     bytes: Vec<u8>,
     layout: Layout,
+    /// See [`Self::numbered_from`].
+    first_span: usize,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -61,11 +63,17 @@ impl OpenRecord {
         let (format, request) = (index.format, index.request_in(&bytes));
         let is_same = matches!(request, Cow::Borrowed(it) if it.len() == bytes.len());
         let bytes = if is_same { bytes } else { request.into_owned() };
-        let mut record = Self { format, bytes, layout: Layout::default() };
+        let mut record = Self { format, bytes, layout: Layout::default(), first_span: 0 };
         let mut layout = Layout::default();
         otlp::walk(format, record.content()?, None, &mut layout)?;
         record.layout = layout;
         Some(record)
+    }
+
+    /// The same as a piece of a longer record, in which [`Self::frames`] knows its first span by this number.
+    #[must_use]
+    pub fn numbered_from(self, first_span: usize) -> Self {
+        Self { first_span, ..self }
     }
 
     /// JSON needs no such step, as a newline is white space.
@@ -110,7 +118,7 @@ impl OpenRecord {
             bytes.extend_from_slice(&content[range.start as usize..range.end as usize]);
             *range = start..start + range.len() as u32;
         }
-        Some(Self { format: self.format, bytes, layout })
+        Some(Self { bytes, layout, ..*self })
     }
 
     /// Whether [`Self::with_only`] has left out the span of this number.
@@ -139,7 +147,7 @@ impl OpenRecord {
         // For each level, the fields that were sent last, and their hash unless there are none.
         let mut sent: [(&[Range<u32>], Option<u64>); 3] = Default::default();
         wanted.flat_map(move |(number, entry)| {
-            let mut contexts = [None, None, None];
+            let (number, mut contexts) = (number - self.first_span, [None, None, None]);
             let mut span = Some(&[][..]);
             if entry.hash.kind() == EntryKind::Span {
                 for (level, sent) in Level::ALL.into_iter().zip(&mut sent) {

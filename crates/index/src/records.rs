@@ -5,7 +5,9 @@ use etg_span::{Format, Malformed, Rules, TraceId};
 use etg_stream::Framing;
 
 use super::block_index::{BlockIndex, RecordSummary};
+use super::entry::EntryKind;
 use super::record_index::RecordIndex;
+use super::size_check::RECORD_ENTRIES_MAX;
 
 /// The size of the length before each protobuf record.
 const LENGTH_BYTES: usize = 4;
@@ -96,6 +98,35 @@ impl BlockIndex {
         }
     }
 
+    fn push_synopsis(&mut self, synopsis: Vec<u8>) {
+        if !synopsis.is_empty() {
+            self.synopsis_bytes += synopsis.len() + SYNOPSIS_OVERHEAD_BYTES;
+            self.synopses.push((self.counts.positions as u32, synopsis.into()));
+        }
+    }
+
+    /// Adds a `piece` of the next record to the index of the `whole`, which is then [pushed](Self::push_indexed) like any other.
+    /// Returns the number of the piece's first span. Each piece keeps a synopsis of its own.
+    pub fn add_piece(
+        &mut self,
+        whole: &mut RecordIndex,
+        piece: RecordIndex,
+    ) -> Result<usize, Malformed> {
+        let RecordIndex { entries, errors, ended, examples, synopsis } = piece;
+        if whole.entries.len() + entries.len() > RECORD_ENTRIES_MAX {
+            return Err(Malformed::RecordTooDense);
+        }
+        // The links of all pieces come after all their spans.
+        let first_span = whole.entries.partition_point(|it| it.hash.kind() != EntryKind::Link);
+        whole.entries.splice(first_span..first_span, entries);
+        whole.errors.extend(errors);
+        whole.examples.extend(examples.iter());
+        let ends = whole.ended.take().into_iter().chain(ended);
+        whole.ended = ends.reduce(|a, b| *a.start().min(b.start())..=*a.end().max(b.end()));
+        self.push_synopsis(synopsis);
+        Ok(first_span)
+    }
+
     /// Adds the next record, which takes `stream_bytes` with its framing, by an index that was made with
     /// this block's secret. That has the same effect as feeding the record itself.
     pub fn push_indexed(&mut self, record: RecordIndex, stream_bytes: usize) {
@@ -106,10 +137,7 @@ impl BlockIndex {
         record.defects().for_each(|defect| self.record_malformed(defect));
         self.counts.spans += record.spans() as u64;
         let RecordIndex { entries, errors, ended, examples, synopsis } = record;
-        if !synopsis.is_empty() {
-            self.synopsis_bytes += synopsis.len() + SYNOPSIS_OVERHEAD_BYTES;
-            self.synopses.push((self.counts.positions as u32, synopsis.into()));
-        }
+        self.push_synopsis(synopsis);
         self.examples.extend(examples.iter());
         consume(entries, |entry| {
             self.digest = (self.digest.rotate_left(7) ^ entry.key.0).wrapping_add(entry.hash.0);

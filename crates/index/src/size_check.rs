@@ -16,7 +16,7 @@ use etg_span::{Fingerprint, Format, Malformed, Rules};
 pub const RECORD_INDEX_BYTES_MAX: usize = 16 << 20;
 /// So is a record with more spans and links, because the list of its error spans, or that of its
 /// fingerprints, might not fit a message between nodes.
-const RECORD_ENTRIES_MAX: usize = 300_000;
+pub(super) const RECORD_ENTRIES_MAX: usize = 300_000;
 /// A record with fewer spans, links and runs of other fields than this cannot break those two limits.
 pub(super) const UNCOUNTED_ITEMS_MAX: usize = 100_000;
 const _: () = {

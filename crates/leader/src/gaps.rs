@@ -38,6 +38,7 @@ pub fn pass(gaps: &Gaps, request: &IndexRequest) -> Option<IndexOutcome> {
         ended_millis,
         notices: Vec::new(),
         triggered: Default::default(),
+        skew: Default::default(),
     };
     Some(IndexOutcome::Block(indexed, stop))
 }

@@ -25,7 +25,7 @@ pub(crate) async fn for_each_span(
     found: &[(u32, usize)],
     mut visit: impl FnMut(ReadSpan) + Send,
 ) -> Result<(), SourceError> {
-    let by_line = Vec::from_iter(found.chunk_by(|a, b| a.0 == b.0));
+    let by_line = Vec::from_iter(found.chunk_by(|&a, &b| block.opens_together(a, b)));
     let lines = Vec::from_iter(by_line.iter().map(|it| it[0].0));
     if reader.format() == Format::Lines {
         for &(line, number) in found {
@@ -44,8 +44,9 @@ pub(crate) async fn for_each_span(
     }
     let mut done = 0;
     while done < lines.len() {
+        let rest = &found[found.partition_point(|it| *it < by_line[done][0])..];
         let (records, _) =
-            reader.open_records(block, &lines[done..], found, &mut std::iter::empty()).await?;
+            reader.open_records(block, &lines[done..], rest, &mut std::iter::empty()).await?;
         for record in records {
             let (line, mut context, mut has_new_context) =
                 (lines[done], <[std::borrow::Cow<[u8]>; 3]>::default(), true);

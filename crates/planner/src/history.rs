@@ -30,6 +30,8 @@ pub struct Summary {
     pub last_listed_in: WindowId,
     /// The greatest [`ended_millis`](etg_core::IndexedBlock::ended_millis) in the stream so far.
     ended_millis: u64,
+    /// The same for the spans that seemed to end after they were indexed.
+    ended_ahead_millis: u64,
     /// How many blocks it stands for.
     blocks: usize,
 }
@@ -51,7 +53,8 @@ impl Summary {
         (self.positions.end, self.offsets.end) = (next.positions.end, next.offsets.end);
         (self.totals.end, self.entered.end) = (next.totals.end, next.entered.end);
         (self.blocks, self.ended_millis) = (self.blocks + next.blocks, next.ended_millis);
-        self.last_listed_in = next.last_listed_in;
+        (self.last_listed_in, self.ended_ahead_millis) =
+            (next.last_listed_in, next.ended_ahead_millis);
         match (self.errors.is_empty(), next.errors.is_empty()) {
             (_, true) => {}
             (true, false) => self.errors = next.errors.clone(),
@@ -131,6 +134,10 @@ impl History {
                 .indexed
                 .ended_millis
                 .max(self.summaries.back().map_or(0, |it| it.ended_millis)),
+            ended_ahead_millis: entry
+                .indexed
+                .ended_ahead_millis()
+                .max(self.summaries.back().map_or(0, |it| it.ended_ahead_millis)),
             blocks: 1,
         });
         let mut older = self.summaries.len().saturating_sub(UNMERGED);
@@ -191,6 +198,11 @@ impl History {
     /// When the newest span ended of those that had entered before `time`, or 0 if that is unknown.
     pub fn ended_before(&self, time: LogicalTime) -> u64 {
         self.last_old(|it| it.entered.end < time).map_or(0, |last| last.ended_millis)
+    }
+
+    /// As [`Self::ended_before`], for the spans of hosts whose clocks are ahead.
+    pub fn ended_ahead_before(&self, time: LogicalTime) -> u64 {
+        self.last_old(|it| it.entered.end < time).map_or(0, |last| last.ended_ahead_millis)
     }
 
     /// Where the source must be read from to get at `position`.
@@ -270,6 +282,7 @@ mod tests {
                 ended_millis: 0,
                 notices: Vec::new(),
                 triggered: Default::default(),
+                skew: Default::default(),
             };
             let entered = LogicalTime(number)..LogicalTime(number + 1);
             let entry = BlockEntry { indexed, first: Position(number), entered };

@@ -260,8 +260,11 @@ impl Planner {
             table.sampled_expired_below.max(self.sampled_expired_below.min(first_plan_needed));
         table.shedding = self.shedding(now);
         let lookback = plan.settings.bounds.behind().millis.unwrap_or(0);
-        table.expired_postings =
-            table.expired_postings.next((table.remembers_from, first_plan_needed), lookback);
+        table.expired_postings = table.expired_postings.next(
+            (table.remembers_from, first_plan_needed),
+            lookback,
+            self.affordable_postings_millis(),
+        );
         let shards = if has_parts { table.sharding.count } else { 0 };
         let plan = Plan { first_plan_needed, shards, reads_from, ..plan };
         self.learner.fill(&mut table, &plan);

@@ -13,7 +13,8 @@
 //!    therefore takes nothing from the lookback, and an outage *pins* the log until its senders have caught up.
 //! 2. **A full log is such an outage.** Its blocks are still pulled, and what lies beyond the budget is dropped. That room
 //!    takes the retries. If they fill it, the log *stops*: nothing is dropped or released, and the clock stands still.
-//! 3. **Only an operator gives a pin up**, by accepting a gap. That holds for a given size and for a disk alike.
+//! 3. **Only an operator gives a pin up**, by accepting a gap. That holds for a given size and for a disk alike. The one exception is a disk that
+//!    a backend's outage had filled, which must resume unaided: see [`LogProgress::gives_way`].
 //! 4. **Neither the free space at one moment nor one receiver's report lowers the budget.** It falls only once all running
 //!    receivers have allowed less for a minute without a refusal, or when an operator gives a pin up.
 //! 5. **Calm traffic fills only a log that cannot hold a reach and about 3 s of it.** No block can go before it is owned,
@@ -37,6 +38,10 @@ const OWNING_MILLIS_MAX: u64 = 3_000;
 const TIGHT_HEADROOM: Duration = Duration::from_secs(15);
 /// The rate of traffic is measured over this time.
 const RATE_MILLIS: u64 = 60_000;
+/// The postings of so many spans cost next to nothing to keep and to merge: about 16 MB.
+const CHEAP_POSTINGS_MAX: u64 = 4 << 20;
+/// On a small disk there is one such posting for so many bytes of the log's budget. Together they take a sixteenth of that.
+const BUDGET_BYTES_PER_POSTING: u64 = 64;
 
 /// How a log of requests is doing for room.
 #[derive(Clone, Copy, Debug, Default)]
@@ -51,6 +56,9 @@ pub struct LogProgress {
     pub is_pinned: bool,
     /// Whether it stays so until it is given more room, or an operator accepts a gap.
     pub is_stopped: bool,
+    /// Whether it has stopped on the senders' backlog after a backend's outage, although the exported traces have made room.
+    /// The leader then gives the pin up. Traces whose errors are in the log keep all their spans, and later ones get a shorter lookback and a mark.
+    pub gives_way: bool,
     /// Whether it has been full for long, and cannot drop anything yet because traces wait after another fault.
     pub is_draining_late: bool,
     /// Whether its limit is what its disk allows, and no size that the user has given.
@@ -118,6 +126,20 @@ impl Planner {
         Some(LogicalTime(if is_backlog { too_early } else { late_enough }))
     }
 
+    /// For how long postings can cheaply outlive the lookback, so that they show what the oldest retry has lost.
+    pub(super) fn affordable_postings_millis(&self) -> u64 {
+        let Some(room) = self.cuts.receivers.room() else { return 0 };
+        let (windows, now) = (self.windows(), self.cuts.indexed_until.logical);
+        let kept_start = Vec::from_iter(self.histories.iter().map(|it| it.read.start));
+        let end = Vec::from_iter(self.histories.iter().map(History::end));
+        let kept_millis = now.since(windows.earliest_entry(&kept_start));
+        let postings = CHEAP_POSTINGS_MAX.min(room.budget_bytes / BUDGET_BYTES_PER_POSTING);
+        let millis = kept_millis
+            .saturating_mul(postings)
+            .checked_div(windows.estimate(&kept_start, &end).spans);
+        millis.unwrap_or(u64::MAX).min(self.setup.settings.senders.patience_millis)
+    }
+
     /// While `is_kept`, less room on the log's disk does not lower its budget. That is for as long as the store takes
     /// that room for traces which an exporter has yet to send. Requests are then refused, and the lookback stays whole.
     pub fn keep_log_budget(&mut self, is_kept: bool) {
@@ -141,12 +163,16 @@ impl Planner {
         let recent_millis = recent_millis.max(RATE_MILLIS / 6);
         let free_bytes = room.limit_bytes.saturating_sub(kept_bytes);
         let headroom_millis = free_bytes.saturating_mul(recent_millis).checked_div(recent_bytes);
+        let is_stopped = self.cuts.is_log_stopped(self.reach_millis());
         LogProgress {
             kept_bytes,
             bytes_per_second: recent_bytes.saturating_mul(1000) / recent_millis,
             headroom: headroom_millis.map(Duration::from_millis),
             is_pinned: self.cuts.receivers.is_log_pinned(),
-            is_stopped: self.cuts.is_log_stopped(self.reach_millis()),
+            is_stopped,
+            gives_way: is_stopped
+                && room.is_limited_by_disk
+                && self.cuts.receivers.follows_overdraft(),
             is_draining_late: self
                 .cuts
                 .receivers

@@ -128,6 +128,8 @@ impl Planner {
             .min(self.table.saved_until.max(remembers_from));
         let (sharding, earlier_sharding) = self.sharding(&last, has_parts);
         let forgotten = self.histories.iter().map(|it| it.ended_before(looks_back_from));
+        let forgotten_ahead =
+            self.histories.iter().map(|it| it.ended_ahead_before(looks_back_from));
         let indexed_at = self.unplanned.entries.iter().map(|it| it.indexed.indexed_at_millis);
         let table = TablePlan {
             sharding,
@@ -145,6 +147,8 @@ impl Planner {
             remembers_from,
             expired_postings: last.expired_postings,
             forgotten_until_millis: forgotten.fold(last.forgotten_until_millis, Ord::max),
+            forgotten_ahead_until_millis: forgotten_ahead
+                .fold(last.forgotten_ahead_until_millis, Ord::max),
             indexed_at_millis: indexed_at.max().unwrap_or(last.indexed_at_millis),
             kept_millis: affordable_from.map(|from| self.cuts.indexed_until.logical.since(from)),
             is_log_tight: self.log_progress().is_tight(),

@@ -10,7 +10,7 @@ use crate::entry::{Entry, Span};
 use crate::line::{self, Digest, LINE_BYTES_MAX, for_each_line};
 use crate::{Rules, otlp};
 
-const RECORD_BYTES_MAX: usize = 16 * 1024 * 1024;
+const RECORD_BYTES_MAX: usize = 1024 * 1024 * 1024;
 
 /// How streams are encoded, and so the output of `etg cat --format items`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

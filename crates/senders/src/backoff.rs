@@ -12,6 +12,8 @@ pub const LOSS_MILLIS_MIN: u64 = 5_000;
 pub const BACKOFF_MILLIS_FIRST: u64 = 7_500;
 /// It grows to this.
 const BACKOFF_MILLIS_MAX: u64 = 45_000;
+/// A request that fails only once is at most this late.
+pub const ONE_RETRY_MILLIS: u64 = SENDER_TIMEOUT_MILLIS + BACKOFF_MILLIS_FIRST;
 /// A sender's next export is due within 5 s of a fault. By this time that has failed and been retried.
 pub const FIRST_RETRY_MILLIS: u64 = 5_000 + FAILOVER_MILLIS;
 /// If each try hangs for 5 s, and its sender takes the shortest rests, a request fails for the third time after this long.

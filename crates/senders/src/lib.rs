@@ -33,7 +33,8 @@ mod retries;
 
 pub use backoff::{
     BACKOFF_MILLIS_FIRST, BACKOFF_SETTLED_MILLIS, Backoff, FAILOVER_MILLIS, FIRST_RETRY_MILLIS,
-    LOSS_MILLIS_MIN, SECOND_REST_MILLIS, SENDER_TIMEOUT_MILLIS, THIRD_TIMEOUT_MILLIS,
+    LOSS_MILLIS_MIN, ONE_RETRY_MILLIS, SECOND_REST_MILLIS, SENDER_TIMEOUT_MILLIS,
+    THIRD_TIMEOUT_MILLIS,
 };
 pub use faults::{Break, Cause, Failure, Faults, How, Refusals, StreamsAway};
 pub use losses::{Loss, UnderWay};

@@ -38,7 +38,8 @@ pub struct SenderModel {
     pub is_balanced: bool,
     /// Within this time after a receiver fails or stops, no sender uses it.
     pub failover_millis: Option<u64>,
-    /// Within this time, a request that met a failed receiver has been acknowledged by another.
+    /// Within this time, a request that met a failed receiver has been acknowledged by another. With Kafka or files, a
+    /// producer has caught up within this time after a stream is back.
     pub retry_millis: Option<u64>,
     /// A sender that cannot deliver keeps trying for at most this long.
     pub patience_millis: u64,
@@ -57,6 +58,13 @@ pub struct LostReceiver {
     pub fails_tries_at_once: bool,
     /// See [`Failure::is_slot_taken`].
     pub is_slot_taken: bool,
+}
+
+impl LostReceiver {
+    /// Whether what enters `slot` has come to a receiver at another address.
+    pub fn is_elsewhere(&self, slot: StreamId) -> bool {
+        slot != self.slot || self.is_slot_taken
+    }
 }
 
 impl Default for SenderModel {
@@ -353,7 +361,10 @@ impl Derived<'_> {
     }
 
     fn add_streams_away(&mut self, during: Range<LogicalTime>, it: StreamsAway) {
-        let caught_up = |backoff: Backoff, millis| during.end.plus(backoff.catch_up_millis(millis));
+        let declared_millis = self.model.retry_millis.filter(|_| !it.is_log).unwrap_or(u64::MAX);
+        let caught_up = |backoff: Backoff, millis| {
+            during.end.plus(backoff.catch_up_millis(millis).min(declared_millis))
+        };
         // One collector that hangs can take a few seconds to get past. That must cost no more than a reach.
         let end = match it.millis >= LOSS_MILLIS_MIN {
             true => caught_up(Backoff::Tcp, it.millis),

@@ -7,7 +7,7 @@ use std::time::Duration;
 use etg_core::{Block, ErrorSpans, IndexRequest, Notice, Stop};
 use etg_index::OpenRecord;
 use etg_span::{Fingerprint, Format, MalformedLine, Rules, Secret};
-use etg_stream::{Cursor, Framing, Interval};
+use etg_stream::{Cursor, Framing, Interval, StreamEnd};
 use futures::StreamExt;
 use futures::future::OptionFuture;
 use serde::{Deserialize, Serialize};
@@ -17,6 +17,7 @@ use tokio::time::{Instant, timeout_at};
 use crate::byte_cache::ByteCache;
 use crate::cached_block::{CachedBlock, Copy};
 use crate::indexer::{GIANT_BYTES_MIN, Indexer, Tools};
+use crate::long_records::indexing::{self as long_records, Found};
 use crate::open_records::OpenRecords;
 use crate::source::{Change, Source, SourceError, Upcoming, open_one};
 
@@ -167,9 +168,10 @@ impl BlockReader {
             let block = async {
                 let mut reader = reader?;
                 let indexer = Indexer::new(&mut tools, &mut *reader, request.interval);
-                let (mut cached, stop) =
-                    indexer.index(bytes_max(request), request.error_bytes_max).await?;
+                let indexed = indexer.index(bytes_max(request), request.error_bytes_max).await?;
                 tools.release_giant();
+                let (mut cached, stop) =
+                    self.without_skipping(indexed, request, &mut tools).await?;
                 self.check_framing(cached.block, stop, request.interval)?;
                 let error_bytes = cached.index.error_bytes();
                 let (errors, malformed) = cached.index.finish();
@@ -199,6 +201,38 @@ impl BlockReader {
                 None => readers.next().await,
             };
         }
+    }
+
+    /// If a newly `indexed` block skips a long record that can be read in pieces, the block to take its place. That is the records before
+    /// the long one, or else the long one alone.
+    async fn without_skipping(
+        &self,
+        indexed: (CachedBlock, Stop),
+        request: &IndexRequest,
+        tools: &mut Tools<'_>,
+    ) -> Result<(CachedBlock, Stop), SourceError> {
+        let (interval, can_divide) = (request.interval, self.format != Format::Lines);
+        let is_in_file = |_: &u64| self.source.file(interval.stream).is_some();
+        let skipped = can_divide.then(|| long_records::first_skipped(&indexed.0)).flatten();
+        let Some(offset) = skipped.filter(is_in_file) else { return Ok(indexed) };
+        let mut stop = Stop::Full;
+        if offset == interval.from.offset {
+            match long_records::index(&*self.source, interval, tools).await? {
+                Found::Record(it) if it.block.end.offset < interval.until.offset => {
+                    return Ok((*it, Stop::Full));
+                }
+                Found::Record(it) => return Ok((*it, Stop::IntervalEnd)),
+                Found::Indivisible => return Ok(indexed),
+                Found::Unfinished => stop = Stop::IntervalEnd,
+            }
+        }
+        drop(indexed);
+        let before = [Interval { until: StreamEnd::at(offset), ..interval }];
+        let mut reader = open_one(&*self.source, &before, 0).await?;
+        let indexer = Indexer::new(tools, &mut *reader, before[0]);
+        let (cached, _) = indexer.index(Block::BYTES_MAX, request.error_bytes_max).await?;
+        tools.release_giant();
+        Ok((cached, stop))
     }
 
     /// Fails if a new `block` of protobuf has a torn record, or ends before one that is awaiting its rest in vain.
@@ -265,6 +299,14 @@ impl BlockReader {
         let reader = open_one(&*self.source, &interval, block.counts.bytes as usize).await;
         let (mut reader, mut tools) =
             (reader.map_err(shrunk_if_short)?, self.tools(rules, &mut turn.0));
+        if long_records::may_be_one(&block)
+            && let Found::Record(mut cached) =
+                long_records::index(&*self.source, interval[0], &tools).await?
+            && (cached.block.digest, cached.block.end.offset) == (block.digest, block.end.offset)
+        {
+            cached.index.finish();
+            return Ok(CachedBlock { block, ..*cached });
+        }
         let mut cached = Indexer::new(&mut tools, &mut *reader, interval[0])
             .index_again(block, is_verbatim)
             .await?;
@@ -348,6 +390,7 @@ impl BlockReader {
     /// Opens the first few of these OTLP records of `block`, which are in order, and at least one. Also
     /// returns whether any had to be read. The caller means to go on with the `later` records of other blocks.
     /// A record may lack all spans but those that are `found`, each given by its record and its number in the block.
+    /// Of a long record, only the piece with the first of those is opened.
     pub async fn open_records(
         &self,
         block: &CachedBlock,
@@ -355,6 +398,20 @@ impl BlockReader {
         found: &[(u32, usize)],
         later: Upcoming<'_>,
     ) -> Result<(Vec<Arc<OpenRecord>>, bool), SourceError> {
+        if let Some((record, &(_, number))) = block.long_record.as_ref().zip(found.first()) {
+            let file = self.source.file(block.block.stream).expect("it was read from one")?;
+            let (open_records, piece) =
+                (&mut *self.open_records.lock().unwrap(), record.piece_of(number));
+            let opened = match open_records.get(&block.block, piece as u32) {
+                Some(opened) => opened,
+                None => {
+                    let opened =
+                        record.open(piece, &file, &block.index, |it| open_records.make_room(it))?;
+                    open_records.keep(block, piece as u32, opened, std::iter::empty())
+                }
+            };
+            return Ok((vec![opened], false));
+        }
         let held = |&line: &u32| {
             let record = self.open_records.lock().unwrap().get(&block.block, line);
             record.filter(|it| !wanted(block, found, line).any(|number| it.lacks(number)))

@@ -8,6 +8,7 @@ use etg_index::BlockIndex;
 use etg_stream::{Cursor, StreamId};
 
 use crate::byte_cache::ByteCache;
+use crate::long_records::pieces::LongRecord;
 use crate::source::{Change, Filled, More, Reader, SourceError};
 
 /// In a file, ranges this close are read in one call, which costs about as much as copying the gap.
@@ -28,6 +29,8 @@ pub struct CachedBlock {
     pub index: BlockIndex,
     /// In a remote source, the whole block in order. Otherwise none.
     pub(crate) chunks: Vec<Chunk>,
+    /// Set if the block is one record that is read in pieces.
+    pub(crate) long_record: Option<LongRecord>,
     /// Held while its lines are fetched or its records are opened, so that pulls which want the same ones wait for one reading.
     pub(crate) opening: tokio::sync::Mutex<()>,
 }
@@ -70,12 +73,18 @@ impl Copy {
 impl CachedBlock {
     pub(crate) fn new(block: Block, index: BlockIndex, mut chunks: Vec<Chunk>) -> Self {
         chunks.shrink_to_fit();
-        Self { block, index, chunks, opening: Default::default() }
+        Self { block, index, chunks, long_record: None, opening: Default::default() }
     }
 
     /// The memory that it holds.
     pub fn heap_bytes(&self) -> usize {
         self.index.bytes() + self.index.synopsis_bytes() + size_of_val(&self.chunks[..])
+    }
+
+    /// Whether two entries, each given by its record and its number in the block, are [opened](crate::BlockReader::open_records) together.
+    pub fn opens_together(&self, a: (u32, usize), b: (u32, usize)) -> bool {
+        a.0 == b.0
+            && self.long_record.as_ref().is_none_or(|it| it.piece_of(a.1) == it.piece_of(b.1))
     }
 
     fn chunk_of(&self, copy: &Copy) -> usize {

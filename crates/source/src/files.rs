@@ -157,6 +157,10 @@ impl Source for Files {
         tear.map_or(Ok(()), |tear| Err(Change::Torn(tear).into()))
     }
 
+    fn file(&self, stream: StreamId) -> Option<io::Result<File>> {
+        Some(self.path(stream).and_then(File::open))
+    }
+
     fn open<'a>(&'a self, intervals: &'a [Interval], _: usize) -> Readers<'a> {
         let open = move |place: usize| async move {
             (place, self.reader(&intervals[place]).await.map(|it| it as _))
@@ -177,10 +181,7 @@ struct FileReader {
 
 impl FileReader {
     fn read_at(&self, offset: Offset, buffer: &mut [u8]) -> Result<(), SourceError> {
-        self.file.read_exact_at(buffer, offset).map_err(|error| match error.kind() {
-            io::ErrorKind::UnexpectedEof => Change::Shrunk.into(),
-            _ => error.into(),
-        })
+        self.file.read_exact_at(buffer, offset).map_err(SourceError::of_read)
     }
 }
 

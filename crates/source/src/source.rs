@@ -73,6 +73,11 @@ pub trait Source: Send + Sync {
         Ok(())
     }
 
+    /// The file that is `stream`, if it is one. Only there can a record be read that does not fit in memory.
+    fn file(&self, _stream: StreamId) -> Option<io::Result<std::fs::File>> {
+        None
+    }
+
     /// Opens a reader for each interval, and yields each with its place in `intervals` as soon as it
     /// is ready. No two intervals are of one stream.
     ///
@@ -266,6 +271,16 @@ impl Change {
                     .into()
             }
             _ => format!("{self}; restore the stream, or start a new store"),
+        }
+    }
+}
+
+impl SourceError {
+    /// The `error` of a read of bytes that a file is known to have had.
+    pub(crate) fn of_read(error: io::Error) -> Self {
+        match error.kind() {
+            io::ErrorKind::UnexpectedEof => Change::Shrunk.into(),
+            _ => error.into(),
         }
     }
 }

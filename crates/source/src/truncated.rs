@@ -40,6 +40,10 @@ impl Source for Truncated {
         self.source.forget(interval)
     }
 
+    fn file(&self, stream: StreamId) -> Option<std::io::Result<std::fs::File>> {
+        self.source.file(stream)
+    }
+
     fn open<'a>(&'a self, intervals: &'a [Interval], wanted_bytes: usize) -> Readers<'a> {
         let truncate = move |place: usize, reader: Box<dyn Reader + 'a>| -> Box<dyn Reader + 'a> {
             let Interval { stream, from, .. } = intervals[place];

@@ -95,6 +95,7 @@ impl Stretch {
                 ended_millis,
                 notices: Vec::new(),
                 triggered: Default::default(),
+                skew: Default::default(),
             };
             BlockEntry { indexed, first, entered: self.entered..self.entered }
         })

@@ -32,6 +32,7 @@ fn block(number: u64) -> BlockEntry {
         ended_millis: 0,
         notices: Vec::new(),
         triggered: Default::default(),
+        skew: Default::default(),
     };
     BlockEntry { indexed, first: Position(first), entered: Default::default() }
 }

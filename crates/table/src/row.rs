@@ -262,7 +262,9 @@ pub struct Findings {
     pub began_at_millis: Option<u64>,
     /// One of them began before [`Origin::forgotten_until_millis`], so the trace may have had spans then.
     pub has_old_start: bool,
-    /// One of the errors began before that time too, or was due within a lookback of it, and so should have found those spans.
+    /// The same by [`TablePlan::forgotten_ahead_until_millis`].
+    pub may_have_old_start: bool,
+    /// One of the errors began before [`Origin::forgotten_until_millis`] too, or was due within a lookback of it, and so should have found those spans.
     pub has_old_error: bool,
 }
 

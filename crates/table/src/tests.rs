@@ -29,6 +29,7 @@ const QUIET: Findings = Findings {
     began_at_millis: None,
     has_old_error: false,
     has_old_start: false,
+    may_have_old_start: false,
 };
 const OPEN: Findings = Findings { has_open_ends: true, ..QUIET };
 

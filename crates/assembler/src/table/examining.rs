@@ -176,7 +176,8 @@ impl<'p, 'a> Examiner<'p, 'a> {
         match kept.row.decide(window, &findings, is_chosen) {
             Decision::Release(mut doubts) => {
                 let can_look_up = window.table.expired_postings.kept_from().is_some();
-                if can_look_up && findings.has_old_start && doubts.and(self.near_gap).is_empty() {
+                let seems_old = findings.has_old_start || findings.may_have_old_start;
+                if can_look_up && seems_old && doubts.and(self.near_gap).is_empty() {
                     let Some(expired) = expired else { return Ok(Fate::MayHaveExpired) };
                     doubts = expired;
                 }

@@ -40,6 +40,7 @@ impl Table<'_> {
             let check = |kept: &mut Kept| match kept.row.as_pending() {
                 Some(pending) => {
                     let millis = self.origins[&pending.since].0.forgotten_until_millis;
+                    let millis = millis.max(table_of(plan).forgotten_ahead_until_millis);
                     has_start_by(self.assembler.manifest.input, &self.spans, kept, millis)
                 }
                 None => Ok(false),
@@ -66,6 +67,27 @@ impl Table<'_> {
                 .with(Doubt::BeganBeforeLookback, lacking.contains(&due.id))
                 .with(Doubt::LookbackShortened, !lacking.contains(&due.id) && !are_all_known);
             due.expired = Some(doubts);
+        }
+        Ok(())
+    }
+
+    /// A lookback can be shorter than the time between two checkpoints. A table that is rebuilt for `plan` then lacks the postings between
+    /// the newest checkpoint and the lookback. Once it has made those, the checkpoint's own count again.
+    pub(super) async fn reach_saved_postings(&mut self, plan: &Plan) -> Result<(), CallError> {
+        let (table, saved) =
+            (table_of(plan), self.indexes.state.lock().unwrap().saved_postings.clone());
+        // After the loss of a checkpoint there may be many, and they are made only if some trace needs them.
+        let is_newest = table.finished.saved_below <= saved.end
+            && (!saved.is_empty() || saved.end == WindowId(0));
+        // Retention deletes no plan whose postings are not saved.
+        if let Some(kept_from) = table.expired_postings.kept_from()
+            && is_newest
+            && self.assembler.manifest.input != etg_span::Format::Lines
+            && self.list_expired_again(saved.end.max(kept_from).max(self.plans_from)).await?
+        {
+            let from = if kept_from < saved.end { saved.start } else { kept_from };
+            let postings_from = &mut self.indexes.state.lock().unwrap().postings_from;
+            *postings_from = from.min(*postings_from);
         }
         Ok(())
     }

@@ -72,6 +72,8 @@ pub struct State {
     pub files: Vec<Arc<File>>,
     /// The files have all postings from this window on.
     pub postings_from: WindowId,
+    /// The windows whose postings the stored files had when the table was opened.
+    pub saved_postings: std::ops::Range<WindowId>,
     /// See [`TableCheckpoint::unknown_before`].
     pub unknown_before: (LogicalTime, WindowId),
     /// Counts the checkpoints and parts of other assemblers that have taken the place of this table's. Those may have saved other rows than
@@ -179,6 +181,7 @@ impl Indexes {
             (checkpoint.unknown_before, Arena::new(memory_bytes), VecDeque::new());
         let state = Mutex::new(State {
             postings_from: checkpoint.postings_from,
+            saved_postings: Default::default(),
             checkpoint,
             stored_below,
             files,

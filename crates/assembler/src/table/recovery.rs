@@ -184,7 +184,7 @@ impl<'a> Table<'a> {
             self.list_again(plan, &listings, postings_from).await?;
             self.divide_memory();
         }
-        Ok(())
+        self.reach_saved_postings(plan).await
     }
 
     /// Takes in the entries of the blocks of `listings`, as they stand before the window of `plan`. Those of
@@ -407,6 +407,7 @@ impl Indexes {
         let has_expired =
             has_postings && below >= plan.first_plan_needed.min(table_of(plan).follows);
         state.postings_from = if has_expired { postings_from } else { plan.first_plan_needed };
+        state.saved_postings = if has_postings { postings_from..below } else { below..below };
         let has_records = checkpoints().all(|it| it.records_from <= table_of(plan).records_from);
         state.unknown_before = checkpoints().map(|it| it.unknown_before).max().unwrap_or_default();
         for (folder, checkpoint) in &earlier {

@@ -203,6 +203,8 @@ impl<'a> Survey<'a> {
         let start_millis = start_nanos / 1_000_000;
         let plausible = Some(start_millis).filter(|&it| self.origin.is_plausible_start(it));
         findings.began_at_millis = findings.began_at_millis.into_iter().chain(plausible).min();
+        findings.may_have_old_start |=
+            start_millis < self.window.table.forgotten_ahead_until_millis;
         let forgotten_millis @ 1.. = self.origin.forgotten_until_millis else { return };
         let due_millis = end_nanos / 1_000_000 + bounds.reach.millis.unwrap_or(0);
         let lookback_millis = self.row.lookback_millis(self.window, findings.searched_from);

@@ -39,8 +39,10 @@ impl Collector {
                 Err(error) if number == 0 => return Err(error),
                 _ => return Ok(Some(place(slice.lines.start))),
             };
+            let mut last_line = None;
             for (line, synopsis) in cached.index.synopses(&slice.lines) {
-                if bytes > bytes_max {
+                // A long record has a synopsis for each of its pieces, and no answer ends between those.
+                if last_line.replace(line) != Some(line) && bytes > bytes_max {
                     return Ok(Some(place(line)));
                 }
                 bytes = take(place(line), Synopsis::decode(synopsis)?)?;

@@ -53,6 +53,7 @@ impl From<BlockEntry> for crate::BlockEntry {
             ended_millis: old.ended_millis,
             notices: Vec::new(),
             triggered: Default::default(),
+            skew: Default::default(),
         };
         Self { indexed, first: old.first, entered: old.entered }
     }

@@ -18,8 +18,8 @@ pub struct SendersFlags {
     /// dropped it and closed its connections. It implies --balanced [default: off]
     #[arg(long, value_name = "TIME", value_parser = millis_or_off)]
     failover: Option<MillisOrOff>,
-    /// Within this time, a request that met a failed receiver has been acknowledged by another
-    /// [default: off]
+    /// Within this time, a request that met a failed receiver has been acknowledged by another.
+    /// With Kafka or files: within this time after an outage, producers have retried [default: off]
     #[arg(long, value_name = "TIME", value_parser = millis_or_off)]
     sender_retry: Option<MillisOrOff>,
     /// A sender that cannot deliver keeps trying for at most this long, so no trace waits longer for

@@ -203,6 +203,55 @@ fn what_is_bad_is_reported_and_stops_nothing() {
     }
 }
 
+/// 9,000 spans of 2 kB, as in a Collector's full batch. Trace 1 has a healthy third of them, and trace 2 fails in the very last.
+fn long_record(format: Format) -> Vec<u8> {
+    let name = format!("{}\\\"]}},", "x".repeat(2_000));
+    let trace = |number: u64| if number.is_multiple_of(3) { 1 } else { u128::from(9_001 - number) };
+    record(format, &Vec::from_iter((0..9_000).map(|it| span(trace(it), it, &name, it == 8_999))))
+}
+
+fn span_counts(world: &World) -> Vec<usize> {
+    let mut counts = Vec::from_iter(verified(world).iter().map(|trace| names(trace).len()));
+    counts.sort_unstable();
+    counts
+}
+
+#[test]
+fn a_record_of_over_16_mib_loses_no_span_and_takes_one_position() {
+    for format in BOTH {
+        let world = World::new(2);
+        world.append(0, record(format, &[span(1, 0, "before", true)]));
+        world.append(0, long_record(format));
+        world.append(0, record(format, &[span(20_000, 1, "after", true)]));
+        world.append(1, record(format, &[span(2, 1, "beside", false)]));
+        world.append(1, record(format, &[span(20_000, 2, "beside", false)]));
+        let flags = format!("--input {format} --collectors 1 --reach 1 --memory 64MiB");
+        assert!(!world.up(&flags).succeeds().stderr().contains("malformed"));
+        assert_eq!(span_counts(&world), [2, 2, 3_001]);
+        world.stored("part").iter().for_each(|part| std::fs::remove_file(part).unwrap());
+        world.etg("repair --streams streams --store store").succeeds();
+    }
+}
+
+#[test]
+fn so_does_one_that_is_still_being_written_and_ends_its_stream() {
+    for format in BOTH {
+        let (world, long) = (World::new(1), long_record(format));
+        world.append(
+            0,
+            [&record(format, &[span(20_000, 1, "before", true)]), &long[..17 << 20]].concat(),
+        );
+        let flags =
+            format!("--input {format} --collectors 1 --reach-time 300ms --hold 0s --span-metrics");
+        let mut up = world.up_live(&flags);
+        world.await_traces(&mut up, 1);
+        world.append(0, long[17 << 20..].trim_ascii_end());
+        world.end_streams();
+        up.succeeds();
+        assert_eq!(span_counts(&world), [1, 1]);
+    }
+}
+
 #[test]
 fn a_record_that_expands_greatly_is_output_whatever_its_own_size() {
     for format in BOTH {
@@ -216,9 +265,7 @@ fn a_record_that_expands_greatly_is_output_whatever_its_own_size() {
         world.append(0, record(format, &[span(3, 1, "after", true)]));
         let log = world.up(&format!("--input {format} --collectors 1")).succeeds().stderr();
         assert!(!log.contains("malformed"), "{log}");
-        let mut counts = Vec::from_iter(verified(&world).iter().map(|trace| names(trace).len()));
-        counts.sort_unstable();
-        assert_eq!(counts, [1, 50, 1400]);
+        assert_eq!(span_counts(&world), [1, 50, 1400]);
     }
 }
 

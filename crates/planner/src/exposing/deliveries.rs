@@ -1,10 +1,10 @@
 //! When each resource last came to each receiver, as the recent [notices](Notice) say. A new planner learns that again from the plans.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use etg_core::{BlockEntry, ConnectionId, Notice, ResourceId};
-use etg_senders::LostReceiver;
+use etg_senders::{FIRST_RETRY_MILLIS, LostReceiver, ONE_RETRY_MILLIS};
 use etg_stream::{LogicalTime, StreamId};
 
 /// By this time after a receiver's failure, a resource that also uses other receivers has been noted at one of them.
@@ -17,6 +17,8 @@ pub const QUIET_MILLIS_MAX: u64 = Notice::REPEATED_AFTER_MILLIS + 60_000;
 const OPENING_KEPT_MILLIS: u64 = 10_000;
 /// A resource that keeps coming is noted at least this often.
 const GAP_MILLIS_MAX: u64 = 2 * Notice::REPEATED_AFTER_MILLIS;
+/// An SDK exports a span within this time after its end.
+const EXPORT_MILLIS: u64 = 5_000;
 /// So many deliveries are remembered, in about 4 MB, and as many openings.
 const REMEMBERED_MAX: usize = 64 << 10;
 
@@ -41,12 +43,19 @@ pub struct Deliveries {
     delivered: BTreeMap<(ResourceId, StreamId), Notes>,
     /// The last connection that has begun with each resource.
     opened: BTreeMap<ResourceId, (ConnectionId, Heard)>,
+    /// For the requests that came later than one retry explains: the second in which their spans had ended, and their slot.
+    retried_again: BTreeSet<(LogicalTime, StreamId)>,
     pruned_at: LogicalTime,
 }
 
 impl Deliveries {
     /// Takes in a block that is to be listed, or has been.
     pub fn add(&mut self, BlockEntry { indexed, entered, .. }: &BlockEntry) {
+        let age_millis = 1_000 * u64::from(indexed.skew.behind_seconds);
+        if age_millis > ONE_RETRY_MILLIS && self.retried_again.len() < REMEMBERED_MAX {
+            let ended = LogicalTime(entered.end.minus(age_millis).0.next_multiple_of(1_000));
+            self.retried_again.insert((ended, indexed.block.stream));
+        }
         for notice in &indexed.notices {
             let (resource, ago_millis) = match *notice {
                 Notice::Delivered(resource) | Notice::Opened(_, resource) => (resource, 0),
@@ -77,8 +86,17 @@ impl Deliveries {
             self.delivered
                 .retain(|_, it| time.since(it.last.end) <= QUIET_MILLIS_MAX + MOVED_WITHIN_MILLIS);
             self.opened.retain(|_, it| time.since(it.1.time) <= OPENING_KEPT_MILLIS);
+            self.retried_again.retain(|it| time.since(it.0) <= QUIET_MILLIS_MAX);
             self.pruned_at = time;
         }
+    }
+
+    /// Whether a request that was due when the receiver was `lost` seems to have failed more than once before it reached another.
+    pub fn show_repeated_failures(&self, lost: &LostReceiver) -> bool {
+        let ended =
+            [lost.stuck.start.minus(EXPORT_MILLIS), lost.stuck.start.plus(FIRST_RETRY_MILLIS)];
+        let [from, until] = ended.map(|time| (time, StreamId(0)));
+        self.retried_again.range(from..until).any(|it| lost.is_elsewhere(it.1))
     }
 
     /// The resources that the `lost` receiver has noted in its last so many `millis`.

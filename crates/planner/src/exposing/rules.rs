@@ -3,13 +3,14 @@
 //! | It begins when | Its sender is heard again when | Without that it ends |
 //! |---|---|---|
 //! | A connection falls silent, or a request on it is cut off | It answers, a new connection begins with its resource, or that comes to another receiver | After the hold, with a mark |
-//! | A receiver has failed, and one of its resources has come to no other since | That resource comes anywhere | Once its senders can no longer be stuck |
+//! | A receiver has failed that took its resource | That resource comes anywhere | Once its senders can no longer be stuck |
 //!
 //! It ends one backoff after its sender is heard again. An address alone never counts for that, as senders share addresses. Instances
 //! of a service can share a resource too, so one that comes on an old connection counts only from 5 s on, when the traces are marked anyway.
 //!
-//! A sender that leaves a failed receiver at its first retry was never stuck, and all traces wait for that retry anyway. So if its
-//! resource comes to another receiver within [`FIRST_RETRY_MILLIS`], its exposures end at once.
+//! A sender that leaves a failed receiver at its first retry has not backed off. If its resource comes to another receiver within
+//! [`FIRST_RETRY_MILLIS`], its exposure ends at that time. But a sender whose requests fail again and again until its balancer moves it looks the same,
+//! except that those requests are older when they arrive. So one such request gives all senders of that receiver the full backoff.
 //!
 //! For example, a receiver is killed at 100 s and is back at 112 s. One of its senders is heard at another receiver at 108 s, and has no
 //! exposure. A second is heard only at the same receiver, at 113 s. Each of its other requests may have been refused four times by then, so its traces wait until 137.5 s.
@@ -104,11 +105,11 @@ impl Step<'_> {
         }
     }
 
-    /// An exposure for each resource that has not left the `lost` receiver.
+    /// An exposure for each resource of the `lost` receiver. Those that have left it come last, in case there are too many.
     fn expose_resources(&self, lost: &LostReceiver) -> impl Iterator<Item = Exposure> {
-        let resources = self.deliveries.resources_of(lost, QUIET_MILLIS_MAX);
-        let stuck = resources.filter(|&it| !self.has_left(lost, it));
-        stuck.map(|resource| Exposure {
+        let mut resources = Vec::from_iter(self.deliveries.resources_of(lost, QUIET_MILLIS_MAX));
+        resources.sort_by_cached_key(|&it| self.has_left(lost, it));
+        resources.into_iter().map(|resource| Exposure {
             route: Route::of_resource(resource, lost.slot),
             during: lost.stuck.clone(),
             resource,
@@ -134,10 +135,14 @@ impl Step<'_> {
                 (lost, self.heard_on_another_connection(exposure, slot))
             }
         };
-        if lost.is_some_and(|it| self.has_left(it, exposure.resource)) {
-            // The receiver's failure has a wait and marks of its own.
-            let end = exposure.during.end.min(self.time.end);
-            (exposure.during.end, exposure.failed, exposure.is_lossy) = (end, None, false);
+        if let Some(lost) = lost.filter(|it| self.has_left(it, exposure.resource)) {
+            let may_show_more = matches!(exposure.failed, Some(Failed::Receiver(_)))
+                && self.time.end < lost.stuck.start.plus(FIRST_RETRY_MILLIS).min(lost.stuck.end);
+            if !may_show_more {
+                // The receiver's failure has a wait and marks of its own.
+                let end = exposure.during.end.min(self.time.end);
+                (exposure.during.end, exposure.failed, exposure.is_lossy) = (end, None, false);
+            }
         } else if let Some(Heard { time, .. }) =
             heard.filter(|_| self.time.start < exposure.during.end)
         {
@@ -165,10 +170,10 @@ impl Step<'_> {
 
     /// Whether the sender of `resource` has left the `lost` receiver at its first retry, or is declared to.
     fn has_left(&self, lost: &LostReceiver, resource: ResourceId) -> bool {
-        let is_another = |slot| slot != lost.slot || lost.is_slot_taken;
-        let elsewhere = self.deliveries.heard_at(resource, lost, is_another);
+        let elsewhere = self.deliveries.heard_at(resource, lost, |slot| lost.is_elsewhere(slot));
         lost.stuck.is_empty()
             || elsewhere.is_some_and(|it| it.time.since(lost.stuck.start) <= FIRST_RETRY_MILLIS)
+                && !self.deliveries.show_repeated_failures(lost)
     }
 
     /// A delivery by the sender of `exposure` on another connection than the one to `slot` that has failed.
@@ -200,8 +205,9 @@ impl Step<'_> {
             Some(Failed::Connection(_)) if millis < LOSS_MILLIS_MIN => {
                 Backoff::Tcp.catch_up_millis(millis)
             }
-            _ if lost.is_some_and(|it| !it.fails_tries_at_once)
-                && millis < THIRD_TIMEOUT_MILLIS =>
+            _ if lost.is_some_and(|it| {
+                !it.fails_tries_at_once && !self.deliveries.show_repeated_failures(it)
+            }) && millis < THIRD_TIMEOUT_MILLIS =>
             {
                 SECOND_REST_MILLIS
             }

@@ -56,6 +56,7 @@ fn block_with((second, slot, notice): (u64, u32, Notice)) -> BlockEntry {
         indexed_at_millis,
         ended_millis,
         notices,
+        skew: Default::default(),
     };
     let entered = LogicalTime(second * 1_000 - 1_000)..LogicalTime(second * 1_000);
     BlockEntry { indexed, first: Position(0), entered }

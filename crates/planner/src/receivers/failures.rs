@@ -15,7 +15,7 @@ const LULL_MILLIS_MIN: u64 = 5_000;
 impl Receivers {
     /// Records the refusals that reports have told of. Those of a log that is full for all receivers are a break.
     pub(super) fn record_refusals(&mut self, times: CutTimes, faults: &mut Faults) {
-        let is_log_full = self.is_log_pinned() || self.written_off_until.is_some();
+        let is_log_full = self.is_log_pinned() || self.shared.written_off_until.is_some();
         for (since, refusals) in self.known.values_mut().filter_map(|it| it.refusals.take()) {
             if !(is_log_full && refusals.has_failed) {
                 faults.record_refusals(since..times.answered, refusals);
@@ -88,7 +88,7 @@ impl Receivers {
         times: CutTimes,
     ) -> Option<Loss> {
         let Some((last, (successor, found_at))) = process.report.zip(successor) else {
-            let now = Moment { time: times.answered, at_millis: self.reported_at };
+            let now = Moment { time: times.answered, at_millis: self.shared.reported_at };
             let loss = Loss::new(since..times.answered.plus(SENDER_TIMEOUT_MILLIS), now, false);
             return (times.requested.since(since) >= LOSS_MILLIS_MIN).then_some(loss);
         };
@@ -104,16 +104,16 @@ impl Receivers {
     /// Records that the senders of a failed receiver may have reached no other. If it is not known to have had any, that is
     /// only while it refuses requests or no other accepts one.
     pub(super) fn record_stranded(&self, times: CutTimes, faults: &mut Faults) {
-        let is_lull = times.requested.since(self.accepted_after) >= LULL_MILLIS_MIN;
+        let is_lull = times.requested.since(self.shared.accepted_after) >= LULL_MILLIS_MIN;
         let stranded = faults.open_failures().filter_map(|(since, failure)| {
             let refused_at = self.known.get(&failure.process).map(|it| it.saved.refused_at);
             if refused_at.is_none() && times.requested.since(since) >= times.patience_millis {
                 return None;
             }
             let is_relieved = failure.slot.is_none()
-                && since.plus(ReceiverReport::SILENCE_MILLIS_MAX) <= self.accepted_after
-                && refused_at <= Some(self.accepted_after);
-            let start = if is_relieved { self.accepted_after } else { since };
+                && since.plus(ReceiverReport::SILENCE_MILLIS_MAX) <= self.shared.accepted_after
+                && refused_at <= Some(self.shared.accepted_after);
+            let start = if is_relieved { self.shared.accepted_after } else { since };
             let cause = Cause::Stranded {
                 since,
                 how: failure.how,

@@ -1,7 +1,7 @@
 //! What the receivers' reports say about the room in the log of requests. The planner's module `room` has the design.
 
 use etg_core::{Backlog, LogRoom, ReceiverHealth, ReceiverReport, ReceiverState};
-use etg_senders::{Backoff, Cause, Faults, Outages};
+use etg_senders::{BACKOFF_SETTLED_MILLIS, Backoff, Cause, Faults, Outages};
 use etg_stream::LogicalTime;
 
 use super::Receivers;
@@ -28,7 +28,7 @@ impl Receivers {
     /// nor the restart of the receiver with the largest size can shorten the lookback.
     pub fn room(&self) -> Option<LogRoom> {
         let room = self.rooms().max_by_key(|it| it.limit_bytes)?;
-        Some(LogRoom { budget_bytes: self.budgets.iter().map(|it| it.1).max()?, ..room })
+        Some(LogRoom { budget_bytes: self.shared.budgets.iter().map(|it| it.1).max()?, ..room })
     }
 
     /// Remembers the log's recent budgets. If it has less room for good, calm traffic must still fit. But no time
@@ -36,17 +36,20 @@ impl Receivers {
     pub(super) fn note_budget(&mut self) {
         let fitting = |it: LogRoom| it.budget_bytes.min(LogRoom::budget_within(it.limit_bytes));
         let Some(budget_bytes) = self.rooms().map(fitting).max() else { return };
-        let is_interrupted = self.interruption.is_some_and(|it| it.back.is_none());
+        let is_interrupted = self.shared.interruption.is_some_and(|it| it.back.is_none());
         let is_kept = self.keeps_budget && self.rooms().any(|it| it.is_limited_by_disk);
-        match self.budgets.last_mut() {
+        if is_kept && is_interrupted {
+            self.shared.overdrawn_at = Some(self.now);
+        }
+        match self.shared.budgets.last_mut() {
             Some((since, bytes))
                 if is_interrupted || is_kept || self.now.since(*since) < BUDGET_PERIOD_MILLIS =>
             {
                 *bytes = budget_bytes.max(*bytes);
             }
-            _ => self.budgets.push((self.now, budget_bytes)),
+            _ => self.shared.budgets.push((self.now, budget_bytes)),
         }
-        self.budgets.drain(..self.budgets.len().saturating_sub(BUDGET_PERIODS));
+        self.shared.budgets.drain(..self.shared.budgets.len().saturating_sub(BUDGET_PERIODS));
     }
 
     /// The receivers that say that the log is full.
@@ -58,17 +61,17 @@ impl Receivers {
 
     /// See [`KnownReceivers::is_log_pinned`](etg_core::KnownReceivers::is_log_pinned).
     pub fn is_log_pinned(&self) -> bool {
-        self.interruption.is_some_and(|it| it.is_log_full && it.back.is_none())
+        self.shared.interruption.is_some_and(|it| it.is_log_full && it.back.is_none())
     }
 
     /// The backlogs whose blocks must be kept or dropped together. After a write-off there is no room for that.
     pub fn backlogs(&self) -> &[Backlog] {
-        if self.written_off_until.is_some() { &[] } else { &self.backlogs }
+        if self.shared.written_off_until.is_some() { &[] } else { &self.shared.backlogs }
     }
 
     /// Forgets the backlogs that had entered before `time`.
     pub fn forget_before(&mut self, time: LogicalTime) {
-        self.backlogs.retain(|it| time <= it.entered_by);
+        self.shared.backlogs.retain(|it| time <= it.entered_by);
     }
 
     /// Call this before the `reports` are heard.
@@ -81,27 +84,28 @@ impl Receivers {
         });
         let millis = ran.max().unwrap_or(0);
         if millis >= BACKLOG_MILLIS_MIN {
-            self.backlogs.push(Backlog { entered_by: times.answered, millis });
+            self.shared.backlogs.push(Backlog { entered_by: times.answered, millis });
         }
-        let shortest = (0..self.backlogs.len()).min_by_key(|&it| self.backlogs[it].millis);
-        if let Some(shortest) = shortest.filter(|_| self.backlogs.len() > BACKLOGS_MAX) {
-            self.backlogs.remove(shortest);
+        let shortest =
+            (0..self.shared.backlogs.len()).min_by_key(|&it| self.shared.backlogs[it].millis);
+        if let Some(shortest) = shortest.filter(|_| self.shared.backlogs.len() > BACKLOGS_MAX) {
+            self.shared.backlogs.remove(shortest);
         }
     }
 
     /// Returns whether the log is full and is to be pinned. If only some receivers go on finding it full, each of them
     /// has merely failed.
     pub(super) fn judge_full_log(&mut self, times: CutTimes, faults: &mut Faults) -> bool {
-        self.written_off_until.take_if(|until| *until < times.requested);
+        self.shared.written_off_until.take_if(|until| *until < times.requested);
         if self.full().next().is_none() {
             return false;
         }
         if !self.has_receiver_with_more_room() {
             // Once an operator has given the wait up, even a failover would keep the log from draining.
-            if self.written_off_until.is_some() {
+            if self.shared.written_off_until.is_some() {
                 self.write_off(faults.written_off_at().unwrap_or(self.confirmed), faults);
             }
-            return self.written_off_until.is_none();
+            return self.shared.written_off_until.is_none();
         }
         // Receivers get a larger size one at a time, and those that are still full keep their senders. But one that is
         // never restarted must not stop the output.
@@ -112,7 +116,7 @@ impl Receivers {
     /// Whether the log was allowed more, before it was pinned, than those allow that find it full. It was then pinned only
     /// because their larger peers were away, and no size is being raised.
     fn had_more_room(&self) -> bool {
-        let earlier = self.budgets.iter().rev().skip(1).map(|it| it.1).max();
+        let earlier = self.shared.budgets.iter().rev().skip(1).map(|it| it.1).max();
         self.room_when_full().is_some_and(|full| earlier > Some(full.limit_bytes))
     }
 
@@ -130,23 +134,32 @@ impl Receivers {
     /// Lets a full log take requests again until the senders have caught up, even if traces lose spans by that. Nothing
     /// waits for them, so the traces of all that time are marked.
     fn write_off(&mut self, since: LogicalTime, faults: &mut Faults) {
-        self.written_off_until = Some(self.now.plus(Backoff::Sender.catch_up_millis(u64::MAX)));
+        self.shared.written_off_until =
+            Some(self.now.plus(Backoff::Sender.catch_up_millis(u64::MAX)));
         let made_at = self.known.values().filter_map(|it| Some(it.report?.made_at())).max();
         faults.record(since..self.now, Cause::WriteOff(made_at.unwrap_or(0)));
     }
 
     /// An operator has given up what the log keeps for the requests that it was refusing at `time`.
     pub fn unpin_log(&mut self, time: LogicalTime, faults: &mut Faults) {
-        if self.is_log_pinned() && self.interruption.take_if(|it| it.left.time < time).is_some() {
+        if self.is_log_pinned()
+            && self.shared.interruption.take_if(|it| it.left.time < time).is_some()
+        {
             self.write_off(self.confirmed, faults);
-            self.budgets.clear();
+            self.shared.budgets.clear();
             self.note_budget();
         }
     }
 
+    /// Whether senders may still be catching up after an exporter's traces had filled the disk, and those take no room any longer.
+    pub fn follows_overdraft(&self) -> bool {
+        let is_recent = |time| self.now.since(time) < BACKOFF_SETTLED_MILLIS;
+        !self.keeps_budget && self.shared.overdrawn_at.is_some_and(is_recent)
+    }
+
     /// While the log is pinned: when it was last found full.
     fn full_since(&self) -> Option<LogicalTime> {
-        Some(self.interruption.filter(|_| self.is_log_pinned())?.left.time)
+        Some(self.shared.interruption.filter(|_| self.is_log_pinned())?.left.time)
     }
 
     /// Whether a full log would have [drained](Self::drained_at) by now, if it did not wait for the senders of another fault.

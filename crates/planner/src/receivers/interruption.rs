@@ -58,7 +58,7 @@ impl Receivers {
         times: CutTimes,
         faults: &mut Faults,
     ) {
-        let now = Moment { time: times.answered, at_millis: self.reported_at };
+        let now = Moment { time: times.answered, at_millis: self.shared.reported_at };
         // A full log that is not pinned has its failovers. And a receiver that has never found the log full says
         // nothing about when it ceased to be.
         let is_unpinned = !is_log_full && self.full().next().is_some();
@@ -72,7 +72,7 @@ impl Receivers {
         let left = departures.iter().map(|it| it.1).reduce(Moment::latest);
         let used = departures.iter().map(|it| &self.known[&it.0]).filter(|it| !it.was_never_used());
         let unwatched_millis = used.map(|it| it.saved.unwatched_millis).min().unwrap_or(0);
-        let open = self.interruption.filter(|it| it.back.is_none());
+        let open = self.shared.interruption.filter(|it| it.back.is_none());
         let away_millis = open.map(|it| it.left).or(left).map_or(0, |it| self.away_millis(it.time));
         let left_at_millis = open.map(|it| it.left).or(left).and_then(|it| self.left_at(it.time));
         let away = (away_millis, left_at_millis);
@@ -85,7 +85,7 @@ impl Receivers {
         let unseen = self.accepting().map(|it| it.unseen_millis(times)).min();
         let unseen_millis = unseen.filter(|_| back != Some(now)).unwrap_or(0);
         let has_grpc_senders = self.known.values().any(|it| it.saved.has_grpc_senders);
-        match (&mut self.interruption, left) {
+        match (&mut self.shared.interruption, left) {
             (Some(open @ Interruption { back: None, .. }), _) => {
                 open.is_log_full |= is_log_full;
                 if times.previous.is_none() {

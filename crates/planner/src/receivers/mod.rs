@@ -38,7 +38,7 @@ mod rewind;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use etg_core::{Backlog, Interruption, KnownReceivers, ReceiverHealth, ReceiverReport};
+use etg_core::{Interruption, KnownReceivers, ReceiverHealth, ReceiverReport};
 use etg_senders::{FAILOVER_MILLIS, Faults, Outages, SENDER_TIMEOUT_MILLIS, SenderModel};
 use etg_stream::{LogicalTime, StreamId};
 
@@ -87,14 +87,8 @@ pub struct OtherWriters {
 #[derive(Debug)]
 pub struct Receivers {
     known: BTreeMap<u64, Process>,
-    /// As in [`KnownReceivers`].
-    cuts: u64,
-    reported_at: u64,
-    accepted_after: LogicalTime,
-    interruption: Option<Interruption>,
-    written_off_until: Option<LogicalTime>,
-    budgets: Vec<(LogicalTime, u64)>,
-    backlogs: Vec<Backlog>,
+    /// All else that plans record. Its `processes` are left empty.
+    shared: KnownReceivers,
     /// Every receiver was accepting up to this time, or has had its outage.
     confirmed: LogicalTime,
     /// When the newest cut was requested.
@@ -110,25 +104,10 @@ impl Receivers {
     pub fn resume(saved: &KnownReceivers, confirmed: LogicalTime, now: LogicalTime) -> Self {
         let known =
             saved.processes.iter().map(|&it| (it.process, Process::resume(it, confirmed, now)));
-        let KnownReceivers {
-            cuts,
-            reported_at,
-            accepted_after,
-            interruption,
-            written_off_until,
-            budgets,
-            backlogs,
-            ..
-        } = saved.clone();
+        let shared = KnownReceivers { processes: Vec::new(), ..saved.clone() };
         Self {
             known: known.collect(),
-            cuts,
-            reported_at,
-            accepted_after,
-            interruption,
-            written_off_until,
-            budgets,
-            backlogs,
+            shared,
             confirmed,
             now,
             is_rewound: false,
@@ -142,19 +121,8 @@ impl Receivers {
     }
 
     pub fn saved(&self) -> KnownReceivers {
-        let Self { cuts, reported_at, accepted_after, interruption, written_off_until, .. } = *self;
         let processes = self.known.values().map(|it| it.saved).collect();
-        let (budgets, backlogs) = (self.budgets.clone(), self.backlogs.clone());
-        KnownReceivers {
-            processes,
-            cuts,
-            reported_at,
-            accepted_after,
-            interruption,
-            written_off_until,
-            budgets,
-            backlogs,
-        }
+        KnownReceivers { processes, ..self.shared.clone() }
     }
 
     fn accepting(&self) -> impl Iterator<Item = &Process> {
@@ -173,23 +141,24 @@ impl Receivers {
             self.judge_rewind(reports, times, faults);
         }
         self.note_backlog(reports, times);
-        (self.now, self.cuts) = (times.requested, self.cuts + u64::from(!reports.is_empty()));
+        (self.now, self.shared.cuts) =
+            (times.requested, self.shared.cuts + u64::from(!reports.is_empty()));
         let accepted = |it: &ReceiverReport| self.known.get(&it.process)?.accepted_after(it);
-        self.accepted_after =
-            reports.iter().filter_map(accepted).fold(self.accepted_after, Ord::max);
+        self.shared.accepted_after =
+            reports.iter().filter_map(accepted).fold(self.shared.accepted_after, Ord::max);
         let mut departures = Vec::new();
         for &report in reports {
-            let unknown = Process::found(report, self.cuts, self.confirmed, times);
+            let unknown = Process::found(report, self.shared.cuts, self.confirmed, times);
             let process = self.known.entry(report.process).or_insert(unknown);
             process.confirmed = process.confirmed.max(self.confirmed);
             if let Some(since) = process.acquit(&report) {
                 let is_void = |it: &mut Interruption| {
                     it.back.is_none() && !it.is_log_full && !process.saved.is_draining
                 };
-                let left = self.interruption.take_if(is_void).map(|it| it.left.time);
+                let left = self.shared.interruption.take_if(is_void).map(|it| it.left.time);
                 faults.reduce_to_stall(report.process, since..times.answered, left);
             }
-            let left = process.hear(report, self.cuts, times, faults);
+            let left = process.hear(report, self.shared.cuts, times, faults);
             departures.extend(left.map(|left| (report.process, left)));
         }
         for Process { saved, .. } in self.known.values_mut() {
@@ -199,7 +168,7 @@ impl Receivers {
         let silent = self.known.values_mut().filter(|it| it.is_silent(times.requested));
         departures.extend(silent.filter_map(|it| Some((it.saved.process, it.fall_silent()?))));
         let made_at = self.accepting().filter_map(|it| Some(it.report?.made_at())).min();
-        self.reported_at = made_at.unwrap_or(self.reported_at);
+        self.shared.reported_at = made_at.unwrap_or(self.shared.reported_at);
         let is_log_full = self.judge_full_log(times, faults);
         self.judge_interruption(&departures, is_log_full, times, faults);
         self.record_refusals(times, faults);
@@ -285,8 +254,10 @@ impl Receivers {
 
     /// The time at which the clock must stop for now.
     pub fn clock_limit(&self, outages: &Outages, reach_millis: u64) -> Option<LogicalTime> {
-        let open =
-            self.interruption.filter(|it| it.back.is_none() && !self.has_receiver_with_more_room());
+        let open = self
+            .shared
+            .interruption
+            .filter(|it| it.back.is_none() && !self.has_receiver_with_more_room());
         let drained = self.drained_at(outages, reach_millis).unwrap_or_default();
         let limit = open?.left.time.plus(SENDER_TIMEOUT_MILLIS);
         Some(if self.is_log_pinned() {
@@ -299,8 +270,10 @@ impl Receivers {
     pub fn progress(&self, senders: SenderModel) -> Vec<ReceiverProgress> {
         let is_any_accepting = self.accepting().next().is_some();
         let progress = |it: &Process| {
-            let (silent_millis, is_replaced) =
-                (self.now.since(it.heard_at), self.successor(it).is_some());
+            let (silent_millis, is_replaced) = (
+                self.now.since(it.heard_at),
+                it.is_silent(self.now) && self.successor(it).is_some(),
+            );
             let has_stopped = it.saved.health == ReceiverHealth::Stopped;
             let is_gone = is_replaced || has_stopped && senders.follows_drains();
             let kept_millis = if is_gone { GONE_KEPT_MILLIS } else { ABSENT_KEPT_MILLIS };
@@ -311,7 +284,7 @@ impl Receivers {
                 is_overdue: it.is_accepting()
                     && self.now.since(it.made_by) >= ReceiverReport::SILENCE_MILLIS_MAX,
                 used_for: Duration::from_millis(it.used_millis),
-                is_replaced: is_replaced && it.is_silent(self.now),
+                is_replaced,
                 is_obsolete: is_any_accepting && silent_millis >= kept_millis,
             })
         };

@@ -23,13 +23,13 @@ impl Receivers {
         times: CutTimes,
         faults: &mut Faults,
     ) {
-        let complete_until = self.reported_at + GONE_KEPT_MILLIS - CLOCK_MARGIN_MILLIS;
+        let complete_until = self.shared.reported_at + GONE_KEPT_MILLIS - CLOCK_MARGIN_MILLIS;
         let during = LogicalTime(0)..times.answered;
         let ended = |at_millis| Moment { time: times.answered, at_millis };
         match reports.iter().map(ReceiverReport::made_at).max() {
             Some(newest) if !self.is_empty() && newest < complete_until => return,
             Some(newest) => faults.record_loss(Loss::new(during, ended(newest), false)),
-            None => faults.record_loss(Loss::new(during, ended(self.reported_at), true)),
+            None => faults.record_loss(Loss::new(during, ended(self.shared.reported_at), true)),
         }
         // A loss marks nothing until some time after its start is confirmed, and this cut may be the only one.
         self.confirmed = self.confirmed.max(LogicalTime(1));

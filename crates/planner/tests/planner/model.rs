@@ -232,6 +232,7 @@ impl World {
             ended_millis,
             notices: Vec::new(),
             triggered: Default::default(),
+            skew: Default::default(),
         };
         IndexOutcome::Block(block, if end == until.offset { Stop::IntervalEnd } else { Stop::Full })
     }

@@ -11,6 +11,9 @@ use crate::line::{Digest, TraceId, digest};
 /// A record is malformed if it has more unusual runs, counted once for each span within their message. Each run of
 /// a message's other fields after the second is unusual.
 const UNUSUAL_RUNS_MAX: usize = 128 * 1024;
+/// So is one with more spans than this, or with a span that is larger with its resource and scope than the next.
+const SPANS_MAX: usize = 300_000;
+pub const SPAN_BYTES_MAX: usize = 16 * 1024 * 1024;
 
 /// How a request, a resource or a scope is decoded: into its children, and the runs of other bytes
 /// between them.
@@ -34,19 +37,23 @@ pub fn json(record: &[u8], rules: Option<&Rules>, mut visit: impl FnMut(Entry<'_
 
 /// Each span's bytes, with a digest of the other fields of the three messages around it.
 fn spans(record: &[u8], split: Split) -> Option<Vec<(&[u8], Digest)>> {
-    let mut messages = vec![(record, Digest::default(), 0)];
+    let mut messages = vec![(record, Digest::default(), 0, 0)];
     for depth in 0..3 {
-        for (message, outer, outer_runs) in std::mem::take(&mut messages) {
+        for (message, outer, outer_runs, outer_bytes) in std::mem::take(&mut messages) {
             let (children, runs) = split(message, depth)?;
             let (others, unusual_runs) = (runs.concat(), runs.len().saturating_sub(2));
             let context = digest(&[&outer[..], &others].concat());
             let runs = outer_runs + unusual_runs;
-            messages.extend(children.into_iter().map(|child| (child, context, runs)));
+            let bytes =
+                outer_bytes + message.len() - children.iter().map(|it| it.len()).sum::<usize>();
+            messages.extend(children.into_iter().map(|child| (child, context, runs, bytes)));
         }
     }
-    let unusual_runs: usize = messages.iter().map(|(_, _, runs)| runs).sum();
-    let spans = messages.into_iter().map(|(span, context, _)| (span, context));
-    (unusual_runs <= UNUSUAL_RUNS_MAX).then(|| spans.collect())
+    let unusual_runs: usize = messages.iter().map(|(_, _, runs, _)| runs).sum();
+    let fits = messages.len() <= SPANS_MAX
+        && messages.iter().all(|(span, .., around)| span.len() + around <= SPAN_BYTES_MAX);
+    let spans = messages.into_iter().map(|(span, context, ..)| (span, context));
+    (fits && unusual_runs <= UNUSUAL_RUNS_MAX).then(|| spans.collect())
 }
 
 fn visit_all(

@@ -349,6 +349,23 @@ fn a_root_that_enters_again_or_late_does_not_hide_that_spans_have_left_the_lookb
     }
 }
 
+/// The first trace of the test above, from hosts whose clocks are ahead. The second has lost nothing.
+#[test]
+fn nor_does_one_whose_clock_is_ahead() {
+    for ahead in [25.0, 3_600.0] {
+        let at =
+            |span: SdkSpan, stream, time: f64| span.enters(stream, time).ended_at(time + ahead);
+        let step = || SdkSpan::new(Internal).child_of(0);
+        let (lost, error) = (at(step(), 1, 20.0), at(step().failed(), 1, 50.0));
+        let copied = at(SdkSpan::new(Server), 0, 20.0).enters(0, 35.0);
+        let script = store().lookback_seconds(20.0).sdk_trace(&[copied, lost, error.clone()]);
+        let script = script.sdk_trace(&[at(SdkSpan::new(Server), 0, 35.0), error]);
+        let record = busy(script, 60).true_clocks().check();
+        assert_eq!(marked(&record, BeganBeforeLookback), [0], "a partial trace has no mark");
+        assert_eq!(record.counts.possibly_incomplete, 1);
+    }
+}
+
 /// Its call was sent again, long after it had ended. Little more has been forgotten than before the change.
 #[test]
 fn a_prompt_error_is_not_called_late_after_the_lookback_was_lengthened() {

@@ -253,18 +253,35 @@ fn a_machine_that_is_lost_with_its_senders_delays_no_other_senders_traces_by_ove
     assert!(longest[0] > seconds(290.0) && longest[1] <= seconds(35.0), "{longest:?}");
 }
 
-/// Its tries fail at once, so some of its requests rest for far longer than the receiver was away.
-#[test]
-fn traces_wait_for_their_sender_that_comes_back_to_a_receiver_after_a_short_kill() {
-    let script = (0..150).fold(collectors(2).senders(|it| it.stays = true), |it, number| {
+/// The first sender has 150 requests due just after 20 s, each with a span that nothing announces.
+fn with_many_requests(script: Script) -> Script {
+    let script = (0..150).fold(script, |it, number| {
         let root = SdkSpan::new(Role::Server).failed().enters(0, 15.5);
         let at = 20.1 + f64::from(number) / 1_000.0;
         it.sdk_trace(&[root, SdkSpan::new(Role::Internal).child_of(0).enters(0, at)])
     });
-    let script = with_steady_senders(script, |_| 70.0).keeps_traces_whole();
+    with_steady_senders(script, |_| 70.0).keeps_traces_whole()
+}
+
+/// Its tries fail at once, so some of its requests rest for far longer than the receiver was away.
+#[test]
+fn traces_wait_for_their_sender_that_comes_back_to_a_receiver_after_a_short_kill() {
+    let script = with_many_requests(collectors(2).senders(|it| it.stays = true));
     script.clone().fault(20.0..32.0, Crash(Receiver(0))).check();
     script.clone().fault(20.0..32.0, etg_sim::Fault::StoreAway(vec![Receiver(0)])).check();
     script.fault(20.0..33.5, Pause(Receiver(0))).waits_at_most(35.0).check();
+}
+
+/// Its requests fail again and again until its balancer moves it, and then rest for longer than all traces wait.
+#[test]
+fn traces_wait_for_their_sender_that_fails_repeatedly_and_then_moves() {
+    for (fault, moves_at) in
+        [Crash, Pause].into_iter().flat_map(|it| [31.0, 36.0, 42.0].map(|at| (it, at)))
+    {
+        let script =
+            with_many_requests(collectors(2).senders(|it| it.stays_until = seconds(moves_at)));
+        script.true_clocks().fault(20.0..60.0, fault(Receiver(0))).check();
+    }
 }
 
 /// The second receiver has the slot of the first at another address. The sender is there within 5 s, and next noted after 22 s.
@@ -296,4 +313,51 @@ fn a_write_that_has_hung_in_a_pause_does_not_make_its_receiver_fail_again() {
     let script = script.sdk_trace(&[SdkSpan::new(Role::Server).enters(0, 15.0)]);
     let script = script.fault(19.0..21.0, SegmentsSlow(vec![Receiver(0)], seconds(12.0)));
     assert_eq!(script.fault(20.0..29.0, Pause(Receiver(0))).check().log.refusals(), 0);
+}
+
+#[test]
+fn a_root_that_is_sent_again_many_lookbacks_later_does_not_hide_what_its_trace_has_lost() {
+    let step = || SdkSpan::new(Role::Internal).child_of(0);
+    let root = SdkSpan::new(Role::Server).enters(0, 20.0).enters(0, 190.0);
+    let trace = [root, step().enters(1, 20.0), step().failed().enters(1, 195.0)];
+    let script = Script::receivers(2).hold_seconds(10.0).lookback_seconds(15.0).sdk_trace(&trace);
+    assert_eq!(with_traces(script, 4.0, 200.0).check().counts.possibly_incomplete, 1);
+}
+
+/// Each fault begins while senders may be retrying after the last.
+#[test]
+fn with_quick_retries_the_waits_for_faults_that_follow_each_other_do_not_add_up() {
+    let script =
+        with_traces(Script::receivers(3).senders(|it| it.timeout = Some(seconds(2.5))), 1.0, 120.0);
+    let script = (0..7).fold(script, |it, number| {
+        let at = 20.0 + 15.0 * number as f64;
+        it.fault(at..at + 8.0, Pause(Receiver(number % 3)))
+    });
+    let outputs = script.clone().keeps_traces_whole().check().progress;
+    let pause = outputs.windows(2).map(|pair| pair[1].0 - pair[0].0).max();
+    assert!(pause > Some(seconds(60.0)), "undeclared senders cost only {pause:?}");
+    let script = script.declares(|it| it.retry_millis = Some(3_000)).waits_at_most(13.0);
+    script.limits(|it| it.wholeness = Wholeness::WholeAndUnmarked).check();
+}
+
+#[test]
+fn with_quick_retries_a_drain_without_a_balancer_delays_and_marks_no_trace() {
+    let script = Script::receivers(2).behind_a_balancer(3_600.0);
+    let script = script.declares(|it| (it.is_balanced, it.retry_millis) = (false, Some(500)));
+    let script = with_traces(script, 2.0, 60.0).fault(20.0..70.0, Shutdown(Receiver(0)));
+    script.limits(|it| it.wholeness = Wholeness::WholeAndUnmarked).waits_at_most(10.0).check();
+}
+
+#[test]
+fn with_a_failover_a_receiver_that_wakes_on_a_slow_bucket_costs_nothing() {
+    for until in [92.0, 92.1, 92.3] {
+        let script = with_failover(Script::receivers(2).bucket_takes(0.12).connected_senders());
+        let export = |it: u32| {
+            let span = SdkSpan::new(Role::Server).enters(it as usize % 6, f64::from(it) / 5.0);
+            [if it > 425 { span.failed() } else { span }]
+        };
+        let script = (15..600).fold(script, |script, it| script.sdk_trace(&export(it)));
+        let script = script.true_clocks().fault(20.0..until, Pause(Receiver(0)));
+        script.limits(|it| it.wholeness = Wholeness::WholeAndUnmarked).waits_at_most(10.0).check();
+    }
 }

@@ -27,6 +27,9 @@ pub use self::visitor::{BadSpan, Visitor};
 pub use self::visitor::{Facts, Level, Operation};
 pub use self::walk_protobuf::key_and_value;
 pub use crate::format::{EXPANDED_BYTES_MAX, OTLP_RECORD_BYTES_MAX as RECORD_BYTES_MAX};
+
+/// In a file, a record of over [`RECORD_BYTES_MAX`] is read in pieces, up to this size with its framing.
+pub const LONG_RECORD_BYTES_MAX: usize = 1 << 30;
 use crate::{Format, Rules};
 
 /// Walks one record. If this returns `None`, the record is malformed, and the visitor must discard

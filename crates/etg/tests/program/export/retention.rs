@@ -254,6 +254,16 @@ fn traces_that_are_exported_all_give_way_to_a_full_log() {
 
 #[test]
 fn a_disk_that_unsent_traces_have_filled_loses_nothing_and_drains_once_the_backend_is_back() {
+    fill_the_disk_with_unsent_traces(0);
+}
+
+#[test]
+fn it_also_resumes_if_senders_have_queued_more_than_the_log_can_take_of_that_disk() {
+    fill_the_disk_with_unsent_traces(120);
+}
+
+/// Once the backend is back, so many `queued` healthy requests come before the next error.
+fn fill_the_disk_with_unsent_traces(queued: u128) {
     on_a_small_disk(|world, sender| {
         let (receiver, is_broken) = broken_backend(Answer::Unavailable);
         let flags = "--run-dir run --reach-time 300ms --hold 0s --lookback 1s --retain-size 2MB";
@@ -275,6 +285,7 @@ fn a_disk_that_unsent_traces_have_filled_loses_nothing_and_drains_once_the_backe
             None
         });
         is_broken.store(false, SeqCst);
+        (0..queued).for_each(|it| sender.send(&[padded(span(1_000 + it, 1, 0, SpanKind::Server))]));
         sender.send(&[padded(exception(sent + 1))]);
         wait_for("every trace", || (receiver.taken().len() as u128 == sent + 1).then_some(()));
     });

@@ -1,0 +1,135 @@
+//! Makes a block of a long record.
+
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+
+use etg_core::{Block, Counts};
+use etg_index::{BlockIndex, RecordIndex};
+use etg_span::otlp::{LONG_RECORD_BYTES_MAX, RECORD_BYTES_MAX};
+use etg_span::{Format, Rules};
+use etg_stream::{Cursor, Framing, Interval, Offset};
+
+use super::pieces::{LENGTH_BYTES, LongRecord, Piece, Scanner};
+use super::{json, protobuf};
+use crate::cached_block::CachedBlock;
+use crate::indexer::Tools;
+use crate::source::{Source, SourceError, open_one};
+
+/// What lies at the start of an interval where a long record seems to begin.
+pub enum Found {
+    Record(Box<CachedBlock>),
+    /// The record's writer has yet to finish it.
+    Unfinished,
+    Indivisible,
+}
+
+/// The first record in a new `block` of a file that may have been skipped for its length.
+pub fn first_skipped(CachedBlock { block, index, .. }: &CachedBlock) -> Option<Offset> {
+    let is_skipping = !matches!(block.end.framing, Framing::LineStart | Framing::Ended);
+    if !is_skipping && block.counts.skipped_records == 0 {
+        return None;
+    }
+    let whole = (0..block.counts.positions as u32).map(|line| index.bytes_of(line));
+    let unfinished = whole.clone().next_back().map_or(0, |last| last.end)..u32::MAX;
+    let records = whole.chain(is_skipping.then_some(unfinished));
+    let mut begun_here = records.skip(usize::from(block.start.framing != Framing::LineStart));
+    let long = begun_here.find(|bytes| bytes.len() > RECORD_BYTES_MAX)?;
+    Some(block.start.offset + u64::from(long.start))
+}
+
+/// Whether `block` may have been made by [`index`].
+pub fn may_be_one(block: &Block) -> bool {
+    let Counts { positions, bytes, skipped_records, spans, .. } = block.counts;
+    (positions, skipped_records) == (1, 0) && spans > 0 && bytes > RECORD_BYTES_MAX as u64
+}
+
+/// Makes a block of the long record with which `interval` begins.
+pub async fn index(
+    source: &dyn Source,
+    interval: Interval,
+    tools: &Tools<'_>,
+) -> Result<Found, SourceError> {
+    let (format, start) = (tools.format, interval.from.offset);
+    let Some(file) = source.file(interval.stream).filter(|_| format != Format::Lines) else {
+        return Ok(Found::Indivisible);
+    };
+    let (file, _giant) = (file?, tools.giant_lock.lock().await);
+    tools.open_records.lock().unwrap().shrink();
+    let scanned = file.try_clone()?;
+    let divided = tokio::task::spawn_blocking(move || divide(&scanned, format, interval));
+    let (end, pieces) = match divided.await.map_err(io::Error::from)? {
+        Ok(Some(divided)) => divided,
+        Ok(None) => return Ok(Found::Unfinished),
+        Err(error) if error.kind() == io::ErrorKind::InvalidData => return Ok(Found::Indivisible),
+        Err(error) => return Err(error.into()),
+    };
+    let (mut index, no_rules) =
+        (BlockIndex::new(format, tools.secret, Framing::LineStart), Rules::new(&[]));
+    tools.rules.inspect(|rules| index.note_rules(rules));
+    let (mut whole, mut record) =
+        (RecordIndex::default(), LongRecord { format, pieces: Vec::new() });
+    for piece in pieces {
+        let request = piece.read(&file, vec![0; piece.bytes()])?;
+        let indexed = RecordIndex::of(
+            format,
+            &index.request_in(&request),
+            tools.rules.unwrap_or(&no_rules),
+            tools.secret,
+        );
+        match indexed.and_then(|it| index.add_piece(&mut whole, it)) {
+            Ok(first_span) => record.pieces.push((first_span, piece)),
+            Err(_) => return Ok(Found::Indivisible),
+        }
+        tokio::task::yield_now().await;
+    }
+    if whole.spans() == 0 {
+        return Ok(Found::Indivisible);
+    }
+    index.push_indexed(whole, (end - start) as usize);
+    let intervals = [interval];
+    let mut reader = open_one(source, &intervals, 0).await?;
+    reader.seek(interval.from, end - start);
+    let has_ended = interval.until.is_final && end == interval.until.offset;
+    let framing = if has_ended { Framing::Ended } else { Framing::LineStart };
+    let block = Block {
+        stream: interval.stream,
+        start: interval.from,
+        end: Cursor { framing, ..reader.cursor(0)? },
+        counts: index.counts(),
+        digest: index.digest(),
+    };
+    let long_record = Some(record);
+    Ok(Found::Record(Box::new(CachedBlock {
+        long_record,
+        ..CachedBlock::new(block, index, Vec::new())
+    })))
+}
+
+/// The end of the first record in `interval` and its pieces, unless it is unfinished.
+fn divide(
+    file: &File,
+    format: Format,
+    interval: Interval,
+) -> io::Result<Option<(Offset, Vec<Piece>)>> {
+    let (start, until) = (interval.from.offset, interval.until.offset);
+    let (scanner, end_max) =
+        (&mut Scanner::new(file, start)?, start + LONG_RECORD_BYTES_MAX as u64);
+    let (content, end): (Range<Offset>, _) = if format == Format::OtlpProto {
+        let from = start + LENGTH_BYTES as u64;
+        let length = (0..LENGTH_BYTES)
+            .try_fold(0, |high, _| scanner.byte(from).map(|it| high << 8 | u64::from(it)))?;
+        (from..from + length, from + length)
+    } else {
+        let newline =
+            scanner.skip_until(until.min(end_max + 1), |bytes| memchr::memchr(b'\n', bytes))?;
+        (start..newline, newline + u64::from(newline < until || !interval.until.is_final))
+    };
+    if end > end_max || end > until && interval.until.is_final {
+        return Err(io::ErrorKind::InvalidData.into());
+    } else if end > until {
+        return Ok(None);
+    }
+    let divide = if format == Format::OtlpProto { protobuf::divide } else { json::divide };
+    Ok(Some((end, divide(scanner, content)?)))
+}
