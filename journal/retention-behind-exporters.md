@@ -30,6 +30,6 @@ position, and subtracts that from the total at the low watermark. Spans in the b
 ## What is left
 
 An independent check filled a disk of 40 MB, on which the log can hold about 40 s of its traffic, and kept the senders out for 75 s. Once the backend was back, their retries stopped the log, while half of `--retain-size`
-was still kept. Exported traces now give way to a full log entirely. That did not save that run, as the log can take only 18 MB of that disk. A log that cannot hold the senders' queues now gives its pin up ([bug 902](bugs/902-backlog-after-a-full-disk.md)).
+was still kept. Exported traces now give way to a full log entirely. That did not save that run, as the log can take only 18 MB of that disk. A log that cannot hold the senders' queues still stops ([bug 902](bugs/902-backlog-after-a-full-disk.md)).
 
 Copies that are set aside have no limit. `etg status` counts their spans, and an operator can delete them.

@@ -1,6 +1,7 @@
 # 902. A small disk that a backend's outage has filled stays stopped
 
-**Status:** fixed
+**Status:** open
+**Known issue:** If a backend's outage fills the disk, all resumes by itself only if half of that disk holds the senders' queues and a minute of traffic. Otherwise the log stops until it gets more room or an operator accepts a gap. Nothing acknowledged is lost.
 
 **How it showed.** In `backend-fills-disk` of `lab/checks/receivers`, the backend came back and took all stored traces. The senders' backlog then filled the log, and nothing was accepted or output again until an operator acted.
 
@@ -13,11 +14,16 @@
 | Let the log take all free space, and not half | It doubles the room. That scenario needs four times as much |
 | Admit the oldest requests first, by their spans' times | It loses nothing. But each refusal costs a Collector up to 45 s, so a log that holds less never catches up |
 | End the pin once every refused resource is heard again | A Collector has ten requests that rest by themselves, and a balancer hides those that it turns away |
-| **Give the pin up, as `etg accept-gap` does** | Left alone, a stopped log outputs none of its spans, and senders drop all that they have after five minutes |
+| Give the pin up, as `etg accept-gap` does | Built, and removed: see below |
 
-**Fix.** The plans record when an exporter's traces last kept receivers from accepting. If a log that its disk limits stops within five minutes of logical time after that, and retention has had 5 s to make room, the leader gives the pin up. Other stops still wait for an operator.
+**What was tried.** Left alone, a stopped log outputs nothing, and senders drop all that they have after five minutes. So "Close five ways to lose a span or to stall" let the leader give the pin up, if the log stopped soon after an exporter's traces had filled the disk.
+With one sender, everything then resumed and nothing was lost. With the outside check's senders, whose queues drain at different speeds, one run each gave this:
 
-**Cost.** This is a trade. A trace whose error is in the log keeps every span, if need be in late records. But an error that a sender delivers later than the disk reaches back no longer finds its trace's first spans, which more room would have saved.
-That trace is marked, as are all of that time. A disk that holds the senders' queues and two minutes of traffic twice over never comes to this.
+| Scenario | Traces | Partial, with a mark | With an acknowledged span in no output |
+|---|---|---|---|
+| `backend-fills-disk`, 40 MB | 20,316 | 5,409 | 3,300 |
+| `backend-fills-disk-late`, 130 MB | 53,537 | 2,107 | 695 |
 
-**Tests.** `program`: `export::retention::it_also_resumes_if_senders_have_queued_more_than_the_log_can_take_of_that_disk`.
+More room would have saved those spans. Keeping what was acknowledged comes before running on, so the next commit removed it. An operator who prefers to run on can have the alert run `etg accept-gap`.
+
+**Tests.** `program`: `export::retention::it_also_resumes_if_senders_have_queued_more_than_the_log_can_take_of_that_disk` is a known failure. The test before it, without a backlog, passes.

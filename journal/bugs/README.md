@@ -265,5 +265,5 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md).
 | 1001 | [`--export-limit` is not stored without policies or span metrics](1001-limit-without-policies.md) | fixed |
 | 900 | [A sender that fails several times and then moves leaves partial traces](900-sender-fails-again-and-moves.md) | fixed |
 | 901 | [A record of over 16 MiB in a file loses its spans](901-long-record-loses-its-spans.md) | fixed |
-| 902 | [A small disk that a backend's outage has filled stays stopped](902-backlog-after-a-full-disk.md) | fixed |
+| 902 | [A small disk that a backend's outage has filled stays stopped](902-backlog-after-a-full-disk.md) | open |
 | 903 | [After a takeover, a whole trace is marked `lookback_shortened`](903-takeover-forgets-expired-postings.md) | fixed |

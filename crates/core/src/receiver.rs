@@ -183,9 +183,6 @@ pub struct KnownReceivers {
     /// Until this time a full log holds nothing back for the requests that it refuses.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub written_off_until: Option<LogicalTime>,
-    /// When requests were last refused because traces that an exporter had yet to send filled the log's disk.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub overdrawn_at: Option<LogicalTime>,
     /// The highest budget of the log in each of the last few periods, and when each began. The oldest is first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub budgets: Vec<(LogicalTime, u64)>,

@@ -25,8 +25,6 @@ use super::retention::oldest_remembered;
 const STAGGER: Duration = Duration::from_millis(40);
 /// How often the leader looks at the room in a log of requests.
 const LOG_INTERVAL: Duration = Duration::from_secs(1);
-/// Retention gets so many of those intervals to make room, before a log [gives way](etg_planner::LogProgress::gives_way).
-const LOOKS_BEFORE_GIVING_WAY: u32 = 5;
 /// No more intervals of one partition than this are indexed at once.
 const INTERVALS_PER_STREAM_MAX: usize = 16;
 
@@ -117,7 +115,6 @@ impl Driver<'_> {
         let Assembler { store, manifest, .. } = self.assembler;
         let Some(origin) = manifest.log else { return std::future::pending().await };
         let warnings = Throttle::new(1, Duration::from_secs(60));
-        let mut stopped_looks = 0;
         loop {
             sleep(LOG_INTERVAL).await;
             let is_overdrawn = !self.retainer.holders().is_empty();
@@ -126,20 +123,12 @@ impl Driver<'_> {
                 planner.log_progress()
             });
             // The status has the remedy for a disk that an exporter's traces have filled.
-            let is_exporters = is_overdrawn && log.is_limited_by_disk || log.gives_way;
+            let is_exporters = is_overdrawn && log.is_limited_by_disk;
             if let Some(notice) = log.stop_notice().filter(|_| !is_exporters && warnings.allows()) {
                 warn!("{notice}");
             }
             if origin.is_with_store {
                 self.retainer.leave_room_for(log);
-            }
-            stopped_looks = if log.gives_way { stopped_looks + 1 } else { 0 };
-            if stopped_looks == LOOKS_BEFORE_GIVING_WAY {
-                warn!(
-                    "the disk cannot hold all that senders have queued while it was full, so the lookback is \
-                     shortened until they have caught up, and the traces of that time are marked"
-                );
-                self.handle(Event::LogUnpinned(etg_stream::LogicalTime(u64::MAX)));
             }
             // An outage of the store is reported by the tasks that it delays.
             if log.is_pinned

@@ -13,8 +13,7 @@
 //!    therefore takes nothing from the lookback, and an outage *pins* the log until its senders have caught up.
 //! 2. **A full log is such an outage.** Its blocks are still pulled, and what lies beyond the budget is dropped. That room
 //!    takes the retries. If they fill it, the log *stops*: nothing is dropped or released, and the clock stands still.
-//! 3. **Only an operator gives a pin up**, by accepting a gap. That holds for a given size and for a disk alike. The one exception is a disk that
-//!    a backend's outage had filled, which must resume unaided: see [`LogProgress::gives_way`].
+//! 3. **Only an operator gives a pin up**, by accepting a gap. That holds for a given size and for a disk alike.
 //! 4. **Neither the free space at one moment nor one receiver's report lowers the budget.** It falls only once all running
 //!    receivers have allowed less for a minute without a refusal, or when an operator gives a pin up.
 //! 5. **Calm traffic fills only a log that cannot hold a reach and about 3 s of it.** No block can go before it is owned,
@@ -56,9 +55,6 @@ pub struct LogProgress {
     pub is_pinned: bool,
     /// Whether it stays so until it is given more room, or an operator accepts a gap.
     pub is_stopped: bool,
-    /// Whether it has stopped on the senders' backlog after a backend's outage, although the exported traces have made room.
-    /// The leader then gives the pin up. Traces whose errors are in the log keep all their spans, and later ones get a shorter lookback and a mark.
-    pub gives_way: bool,
     /// Whether it has been full for long, and cannot drop anything yet because traces wait after another fault.
     pub is_draining_late: bool,
     /// Whether its limit is what its disk allows, and no size that the user has given.
@@ -163,16 +159,12 @@ impl Planner {
         let recent_millis = recent_millis.max(RATE_MILLIS / 6);
         let free_bytes = room.limit_bytes.saturating_sub(kept_bytes);
         let headroom_millis = free_bytes.saturating_mul(recent_millis).checked_div(recent_bytes);
-        let is_stopped = self.cuts.is_log_stopped(self.reach_millis());
         LogProgress {
             kept_bytes,
             bytes_per_second: recent_bytes.saturating_mul(1000) / recent_millis,
             headroom: headroom_millis.map(Duration::from_millis),
             is_pinned: self.cuts.receivers.is_log_pinned(),
-            is_stopped,
-            gives_way: is_stopped
-                && room.is_limited_by_disk
-                && self.cuts.receivers.follows_overdraft(),
+            is_stopped: self.cuts.is_log_stopped(self.reach_millis()),
             is_draining_late: self
                 .cuts
                 .receivers

@@ -36,7 +36,7 @@ fn await_trace(world: &World, up: &mut Process, trace: u128) {
     up.runs_until(&format!("trace {trace}"), || cat(world, "").0.contains(&format!("{trace}:1")));
 }
 
-fn is_stopped(status: &Value) -> bool {
+pub fn is_stopped(status: &Value) -> bool {
     let sentence = status["verdict"]["sentence"].as_str().unwrap_or_default();
     sentence.contains("free some of its disk") && sentence.contains("etg accept-gap")
 }

@@ -1,7 +1,7 @@
 //! What the receivers' reports say about the room in the log of requests. The planner's module `room` has the design.
 
 use etg_core::{Backlog, LogRoom, ReceiverHealth, ReceiverReport, ReceiverState};
-use etg_senders::{BACKOFF_SETTLED_MILLIS, Backoff, Cause, Faults, Outages};
+use etg_senders::{Backoff, Cause, Faults, Outages};
 use etg_stream::LogicalTime;
 
 use super::Receivers;
@@ -38,9 +38,6 @@ impl Receivers {
         let Some(budget_bytes) = self.rooms().map(fitting).max() else { return };
         let is_interrupted = self.shared.interruption.is_some_and(|it| it.back.is_none());
         let is_kept = self.keeps_budget && self.rooms().any(|it| it.is_limited_by_disk);
-        if is_kept && is_interrupted {
-            self.shared.overdrawn_at = Some(self.now);
-        }
         match self.shared.budgets.last_mut() {
             Some((since, bytes))
                 if is_interrupted || is_kept || self.now.since(*since) < BUDGET_PERIOD_MILLIS =>
@@ -149,12 +146,6 @@ impl Receivers {
             self.shared.budgets.clear();
             self.note_budget();
         }
-    }
-
-    /// Whether senders may still be catching up after an exporter's traces had filled the disk, and those take no room any longer.
-    pub fn follows_overdraft(&self) -> bool {
-        let is_recent = |time| self.now.since(time) < BACKOFF_SETTLED_MILLIS;
-        !self.keeps_budget && self.shared.overdrawn_at.is_some_and(is_recent)
     }
 
     /// While the log is pinned: when it was last found full.

@@ -13,7 +13,7 @@ use super::failing::{broken_backend, export_one_more, picky_backend};
 use super::otlp::export;
 use super::receiver::{Answer, Receiver};
 use super::*;
-use crate::full_disk::{on_a_small_disk, padded};
+use crate::full_disk::{is_stopped, on_a_small_disk, padded};
 use crate::harness::{Process, wait_for};
 use crate::hold::{cat, exception, span};
 use crate::storage::Tmpfs;
@@ -285,7 +285,14 @@ fn fill_the_disk_with_unsent_traces(queued: u128) {
             None
         });
         is_broken.store(false, SeqCst);
-        (0..queued).for_each(|it| sender.send(&[padded(span(1_000 + it, 1, 0, SpanKind::Server))]));
+        for trace in 1_000..1_000 + queued {
+            wait_for("room for the backlog", || {
+                let is_taken = sender.try_send(&[padded(span(trace, 1, 0, SpanKind::Server))]);
+                let needs_help = trace > 1_000 && !is_taken && is_stopped(&world.json("status"));
+                assert!(!needs_help, "the log has stopped on the backlog");
+                is_taken.then_some(())
+            });
+        }
         sender.send(&[padded(exception(sent + 1))]);
         wait_for("every trace", || (receiver.taken().len() as u128 == sent + 1).then_some(()));
     });
