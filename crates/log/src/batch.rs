@@ -6,14 +6,16 @@
 //! |---|---|
 //! | Under 4,096 spans in that time, and no sender is held up | 600 ms |
 //! | More | 250 ms |
-//! | Four of a Collector's large batches on one connection, or eight in all | 100 ms |
+//! | Four requests of one sender | 100 ms |
+//! | Ten requests of one sender | 50 ms |
 //! | Over 16 MiB in that time | As soon as there is that much |
 //!
 //! A rest saves up for a few short intervals, so sporadic requests are written at once. A sender is *held up* if it sends its next
 //! request as soon as its last is acknowledged, as its rate is then limited by the interval.
 //!
-//! A Collector has at most ten requests in flight. At 200,000 spans/s it fills those in 0.4 s, so it can only catch up after a
-//! slow write if acknowledgements usually take half as long.
+//! A Collector has at most ten requests in flight, whatever their size. At 200,000 spans/s in full batches it fills those in 0.4 s, and
+//! without a `batch` processor at 25 requests/s. It is fastest if all ten are in one write. If five are being written while five wait
+//! for that, each takes two writes' time. So the next batch then waits a moment for the requests that the answers set free.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -47,10 +49,12 @@ const FULL_BATCH_SPANS: usize = 512;
 const FOLLOWS_WITHIN: Duration = Duration::from_millis(50);
 /// Only a Collector sends requests of so many spans.
 const LARGE_REQUEST_SPANS_MIN: usize = 2048;
-/// With so many of those in a batch, their connection may soon be unable to send more. Over HTTP/1 each has a connection of its own,
-/// so twice as many count on any.
+/// With so many requests in a batch, a sender may soon be unable to send more.
 const PRESSING_REQUESTS_MIN: usize = 4;
 const PRESSING_INTERVAL: Duration = Duration::from_millis(100);
+/// With so many, a Collector is.
+const BLOCKED_REQUESTS_MIN: usize = 10;
+const BLOCKED_INTERVAL: Duration = Duration::from_millis(50);
 /// A connection to a bucket moves this much in less than an interval.
 const BUCKET_BATCH_BYTES: usize = 16 << 20;
 
@@ -74,8 +78,7 @@ pub struct Batch {
     spans: usize,
     holds_up_sender: bool,
     tells_of_fault: bool,
-    /// How many large requests each connection has in it.
-    large_requests: BTreeMap<u32, usize>,
+    by_sender: BySender,
 }
 
 impl Batch {
@@ -87,11 +90,26 @@ impl Batch {
     fn is_light(&self) -> bool {
         self.spans < LIGHT_SPANS_MAX && !self.tells_of_fault && !self.holds_up_sender
     }
+}
 
-    fn is_pressing(&self) -> bool {
-        let counts = || self.large_requests.values().copied();
-        counts().any(|it| it >= PRESSING_REQUESTS_MIN)
-            || counts().sum::<usize>() >= 2 * PRESSING_REQUESTS_MIN
+/// Counts the requests of a batch that may be one sender's.
+#[derive(Default)]
+struct BySender {
+    by_connection: BTreeMap<u32, usize>,
+    /// Over HTTP/1 each request has a connection of its own. These have come right after an answer, on its connection or a new one.
+    followers: usize,
+    large: usize,
+    /// About the most that any sender has in the batch.
+    most: usize,
+}
+
+impl BySender {
+    fn add(&mut self, request: &Request, follows_answer: bool) {
+        let on_connection = self.by_connection.entry(request.connection.0).or_default();
+        *on_connection += 1;
+        self.followers += usize::from(follows_answer);
+        self.large += usize::from(request.spans >= LARGE_REQUEST_SPANS_MIN);
+        self.most = self.most.max(*on_connection).max(self.followers).max(self.large / 2);
     }
 }
 
@@ -102,8 +120,8 @@ pub struct Pace {
     pub interval: Duration,
     /// So much longer it may be.
     pub lingering_max: Duration,
-    /// So much shorter it is for a batch that may keep a Collector from sending.
-    hurry: Duration,
+    /// Whether it is shorter for a batch that may keep a Collector from sending.
+    may_hurry: bool,
     /// After a write of few requests, it is only this much for each.
     interval_per_request: Duration,
     /// A batch of this size is due at once.
@@ -124,7 +142,7 @@ impl Pace {
         let steady = Self {
             interval,
             lingering_max: Duration::ZERO,
-            hurry: Duration::ZERO,
+            may_hurry: false,
             interval_per_request: interval,
             due_bytes: full_bytes,
             full_bytes,
@@ -133,7 +151,7 @@ impl Pace {
             (Some(_), _) => steady,
             (None, true) => Self {
                 lingering_max: LINGERING_MAX * u32::from(log_bytes_max >= LINGERING_LOG_BYTES_MIN),
-                hurry: BUCKET_INTERVAL - PRESSING_INTERVAL,
+                may_hurry: true,
                 due_bytes: BUCKET_BATCH_BYTES.min(full_bytes / 2),
                 ..steady
             },
@@ -146,6 +164,10 @@ impl Pace {
 pub struct Gatherer {
     pace: Pace,
     pub batch: Batch,
+    /// When the last batch was taken.
+    taken_at: Instant,
+    /// The last answers have set a blocked sender free, whose next requests come by this time.
+    awaits_followers_until: Instant,
     /// When the usual interval ends.
     usually_due: Instant,
     /// When that for a light load ends.
@@ -163,6 +185,8 @@ impl Gatherer {
         Self {
             pace,
             batch,
+            taken_at: now,
+            awaits_followers_until: now,
             usually_due: now,
             lightly_due: now - SAVED_MAX,
             usual_write_time: Duration::ZERO,
@@ -176,17 +200,17 @@ impl Gatherer {
         batch.decompressed_bytes += request.decompressed_bytes;
         batch.notices += request.notices.len();
         batch.spans += request.spans;
-        if request.spans >= LARGE_REQUEST_SPANS_MIN {
-            *batch.large_requests.entry(request.connection.0).or_default() += 1;
-        }
         batch.tells_of_fault |= request
             .notices
             .iter()
             .any(|it| matches!(it, Notice::Failed { .. } | Notice::Answered(_)));
-        batch.holds_up_sender |= (self.answered.0..self.answered.0 + FOLLOWS_WITHIN)
-            .contains(since)
-            && (self.answered.1.contains(&request.connection.0)
-                || request.spans >= FULL_BATCH_SPANS);
+        let is_soon = (self.answered.0..self.answered.0 + FOLLOWS_WITHIN).contains(since);
+        let was_answered = self.answered.1.contains(&request.connection.0);
+        batch.holds_up_sender |= is_soon && (was_answered || request.spans >= FULL_BATCH_SPANS);
+        if request.spans > 0 {
+            let is_new = matches!(request.notices.first(), Some(Notice::Opened(..)));
+            batch.by_sender.add(request, is_soon && (was_answered || is_new));
+        }
         batch.queued.push(queued);
         if let Some(since) = batch.since().filter(|_| batch.is_light()) {
             batch.lingering = self.lightly_due - (since + self.pace.interval);
@@ -203,8 +227,15 @@ impl Gatherer {
 
     /// When the batch should be written, unless it is empty.
     pub fn due(&self) -> Option<Instant> {
-        let hurried = self.batch.is_pressing().then(|| self.usually_due - self.pace.hurry);
-        self.due_for_upload().into_iter().chain(hurried).min()
+        let (due, requests) = (self.due_for_upload()?, self.batch.by_sender.most);
+        Some(match requests {
+            _ if !self.pace.may_hurry || self.is_full() => due,
+            BLOCKED_REQUESTS_MIN.. => due.min(self.taken_at + BLOCKED_INTERVAL),
+            PRESSING_REQUESTS_MIN.. => {
+                due.min(self.taken_at + PRESSING_INTERVAL).max(self.awaits_followers_until)
+            }
+            _ => due.max(self.awaits_followers_until),
+        })
     }
 
     /// The same while the writer is busy. An upload costs a further request, so that is not hurried.
@@ -224,7 +255,7 @@ impl Gatherer {
         let (now, requests) = (Instant::now(), self.batch.queued.len() as u32);
         let interval = self.pace.interval.min(self.pace.interval_per_request * requests);
         let lingering = self.pace.lingering_max * u32::from(self.usual_write_time < SLOW_WRITE_MIN);
-        self.usually_due = now + interval;
+        (self.taken_at, self.usually_due) = (now, now + interval);
         self.lightly_due = self.lightly_due.clamp(now - SAVED_MAX, now) + interval + lingering;
         std::mem::take(&mut self.batch)
     }
@@ -232,6 +263,9 @@ impl Gatherer {
     /// The requests of `batch` are being answered, whose write has taken this `time`.
     pub fn on_answered(&mut self, batch: &Batch, time: Duration) {
         self.usual_write_time = (7 * self.usual_write_time + time.min(2 * SLOW_WRITE_MIN)) / 8;
+        if batch.by_sender.most + self.batch.by_sender.most >= BLOCKED_REQUESTS_MIN {
+            self.awaits_followers_until = Instant::now() + FOLLOWS_WITHIN;
+        }
         self.answered =
             (Instant::now(), batch.queued.iter().map(|it| it.request.connection.0).collect());
     }

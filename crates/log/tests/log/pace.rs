@@ -63,6 +63,29 @@ async fn a_collector_with_a_backlog_delivers_half_a_million_spans_a_second() {
     }
 }
 
+/// Half of its ten requests come while the others are being written, and each takes 10 ms to follow an answer.
+#[tokio::test(start_paused = true)]
+async fn a_blocked_collector_gets_all_ten_requests_into_each_write_whatever_their_size() {
+    for (spans, connections, write_millis) in [(1, 1, 60), (1, 10, 60), (8192, 1, 200)] {
+        let log = Log::new(Bucket::over(&in_memory().await.1, move |verb, name| {
+            let is_segment = verb == Verb::Put && name.starts_with("segments");
+            Fate::after(Duration::from_millis(write_millis) * u32::from(is_segment))
+        }));
+        let (appender, began) = (log.appender(0, AppendLimits::default()), Instant::now());
+        let send = async |consumer: u32| {
+            let connection = ConnectionId(consumer % connections);
+            sleep(Duration::from_millis(30) * (consumer / 5)).await;
+            for _ in 0..100 {
+                appender.append(Request { spans, connection, ..plain("a") }).await.unwrap();
+                sleep(Duration::from_millis(10)).await;
+            }
+        };
+        join_all((0..10).map(send)).await;
+        let round = began.elapsed() / 100;
+        assert!(round < Duration::from_millis(write_millis + 20), "{round:?}");
+    }
+}
+
 /// Appends the numbers up to `count`, one every 250 ms. A segment takes 300 ms, the first upload `slow_millis`, and others
 /// no time. Returns after how many milliseconds each was acknowledged.
 async fn append_beside_a_slow_upload(
