@@ -254,6 +254,7 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md).
 | 920 | [Acknowledgements that are never slow enough to be a fault throttle a Collector, and its spans come late](920-slow-acknowledgements-throttle-a-collector.md) | fixed |
 | 921 | [A write that has failed but landed is neither read nor trimmed](921-failed-write-stays-in-the-log.md) | fixed |
 | 960 | [A slow assembler keeps its shard, or keeps getting it back](960-slow-assembler-keeps-its-shard.md) | fixed |
+| 961 | [A stream that is slow to be indexed multiplies the shards](961-slow-stream-raises-the-shards.md) | fixed |
 | 980 | [With policies, a held trace is not restored after its plan is lost](980-saved-row-ignored-with-policies.md) | fixed |
 | 981 | [Sampled traces cost error traces their place in the store](981-sampled-traces-cost-error-traces.md) | fixed |
 | 982 | [`always_sample` delays error traces without bound](982-always-sample-delays-errors.md) | fixed |

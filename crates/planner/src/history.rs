@@ -255,7 +255,7 @@ impl History {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use etg_core::{Block, IndexedBlock};
     use etg_stream::StreamId;
 
@@ -269,10 +269,15 @@ mod tests {
 
     /// The same if all but the newest `unowned` blocks are owned.
     fn bytes_with_unowned(streams: usize, blocks: u64, unowned: u64) -> usize {
+        streams * history_of(streams, blocks, unowned).summaries.capacity() * size_of::<Summary>()
+    }
+
+    /// One of those histories. It has a block of one span for each millisecond.
+    pub(crate) fn history_of(streams: usize, blocks: u64, unowned: u64) -> History {
         let mut history = History::after(&StreamPlan::default());
         for number in 0..blocks {
             let (start, end) = (Cursor::at(number), Cursor::at(number + 1));
-            let counts = Counts { positions: 1, ..Counts::default() };
+            let counts = Counts { positions: 1, spans: 1, ..Counts::default() };
             let indexed = IndexedBlock {
                 block: Block { stream: StreamId(0), start, end, counts, digest: 0 },
                 errors: Default::default(),
@@ -292,7 +297,8 @@ mod tests {
             let is_exact = waiting.rev().take(UNMERGED).all(|it| it.blocks == 1);
             assert!(is_exact, "a window would wait for later blocks");
         }
-        streams * history.summaries.capacity() * size_of::<Summary>()
+        history.totals.positions = blocks;
+        history
     }
 
     #[test]

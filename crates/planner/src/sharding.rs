@@ -53,7 +53,12 @@ impl Planner {
         let end = Vec::from_iter(self.histories.iter().map(History::end));
         let Counts { spans, errors, .. } = windows.estimate(&start, &end);
         // After a gap in the cuts, one block has the traffic of all that time.
-        let millis = self.cuts.indexed_until.logical.since(windows.earliest_entry(&start));
+        // And while one stream is slow to be indexed, the others have blocks from beyond that time.
+        let newest =
+            self.histories.iter().filter_map(|it| Some(it.at(it.end().back(1))?.entered.end));
+        let millis = newest
+            .fold(self.cuts.indexed_until.logical, Ord::max)
+            .since(windows.earliest_entry(&start));
         let rate = |count: u64| count.saturating_mul(1000) / millis.max(period_millis);
         (rate(spans), rate(errors))
     }
@@ -124,5 +129,35 @@ impl Planner {
             _ if count != wanted && is_due && may_change => (next, Some(last.sharding)),
             _ => (last.sharding, last.earlier_sharding.filter(|_| !is_saved)),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use etg_core::{Bounds, Distance, Settings, Version};
+    use etg_stream::LogicalTime;
+
+    use super::super::history::tests::history_of;
+    use super::super::state::{Planner, Setup};
+
+    #[test]
+    #[allow(clippy::disallowed_methods, reason = "any instant will do")]
+    fn a_stream_that_is_slow_to_be_indexed_does_not_raise_the_load() {
+        let bounds = Bounds { reach: Distance::millis(6_000), lookback: None };
+        let setup = Setup {
+            settings: Settings::new(bounds, Vec::new()),
+            version: Version::NEWEST,
+            start_offsets: vec![0; 4],
+            intervals_per_stream: 1,
+            assemblers: 1,
+            shard_key: 0,
+            pace: Default::default(),
+        };
+        let mut planner = Planner::new(setup, None, std::time::Instant::now());
+        // Each stream has 1,000 spans a second.
+        planner.histories = [50, 110, 110, 110].map(|millis| history_of(1, millis, millis)).into();
+        planner.cuts.indexed_until.logical = LogicalTime(50);
+        let (spans, _) = planner.rates(50);
+        assert!((3_000..=4_000).contains(&spans), "the load seems to be {spans} spans a second");
     }
 }
