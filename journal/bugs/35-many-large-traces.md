@@ -7,7 +7,7 @@
 
 **Cause.** Their rows did not fit the memory, and their spans alternated in the stream. So nearly every span decoded one row from the temporary database and encoded another.
 
-**Fix.** Such a row takes its entries in bulk, merges them at once, and is encoded as one run of bytes. Rows that are about to be released are no longer saved. The burst now costs about 5 s of CPU on a busy machine. That grows with the spans alone, but one thread does it within two windows, and later windows wait. A profile of 200 jobs has 3.7 µs for each span. A third is in the kernel: spans that alternate in the stream alternate in the temporary file too, so each is read back by itself, and
+**Fix.** Such a row takes its entries in bulk, merges them at once, and is encoded as one run of bytes. Rows that are about to be released are no longer saved. The burst now costs about 5 s of CPU on a busy machine. That grows with the spans alone, but one thread does it within two windows, and later windows wait. A profile of 200 jobs has 3.7 µs for each span. A third was in the kernel: spans that alternated in the stream alternated in the temporary file too, so each was read back by itself. They are now gathered into runs, but
 large rows still move to the database about once for every 100,000 spans. Without all of that, 600 jobs would still take twice the 4 s that other traces can spare, so it was left. To cure it, the search for a row's old spans would have to be spread over the reach, and the release over several windows.
 
 **Cost.** None.

@@ -4,9 +4,11 @@
 //! concurrent jobs alternate in a stream, so once their rows exceed the memory, each span would decode one row and
 //! encode another. A row of some size therefore takes its entries in bulk. Until then, its chains grow here.
 //! That also spares it moving its sorted hashes for each span, which a leaked ID would do for ever in its late records.
+//!
+//! Such a row's spans are gathered into runs too. In a temporary file, each would otherwise be read back by itself.
 
 use std::collections::BTreeMap;
-use std::io;
+use std::io::{self, Write};
 use std::ops::Range;
 
 use etg_core::{Route, WindowId};
@@ -21,7 +23,10 @@ use super::spans::{ContextIds, Span, Spans};
 
 const BULK_ROW_BYTES_MIN: usize = 1 << 10;
 /// About what a key takes in the map.
-const BULK_OVERHEAD_BYTES: usize = 160;
+const BULK_OVERHEAD_BYTES: usize = 184;
+/// A run goes into the arena at this size, and all do once they take so much memory together.
+const RUN_BYTES: usize = 4 << 10;
+const RUNS_BYTES_MAX: usize = 1 << 20;
 
 /// Where an entry was pulled from.
 #[derive(Clone)]
@@ -41,6 +46,8 @@ pub struct Intake {
     /// The sources of the entries in `bulks`.
     sources: Vec<Source>,
     entries: usize,
+    /// The memory of their runs.
+    runs_bytes: usize,
 }
 
 struct Bulk {
@@ -50,6 +57,38 @@ struct Bulk {
     chains: [Extent; 2],
     /// Each entry's hash, the place of its source, and the size of its span.
     entries: Vec<(EntryHash, u32, u32)>,
+    /// The newest owned spans, which are not in their chain yet.
+    run: Vec<u8>,
+}
+
+impl Bulk {
+    /// Returns by how much its memory has grown.
+    #[inline]
+    fn push(
+        &mut self,
+        spans: &mut Spans,
+        span: Span,
+        ids: ContextIds,
+        is_ahead: bool,
+    ) -> io::Result<usize> {
+        let (bytes, capacity) = (span.item_bytes(), self.run.capacity());
+        if self.run.len() + bytes > RUN_BYTES {
+            self.end_run(spans)?;
+        }
+        match is_ahead || bytes > RUN_BYTES {
+            true => spans.push(&mut self.chains[usize::from(is_ahead)], span, ids)?,
+            false => span.encode(ids, |piece| self.run.write_all(piece))?,
+        }
+        Ok(self.run.capacity() - capacity)
+    }
+
+    fn end_run(&mut self, spans: &mut Spans) -> io::Result<()> {
+        if !self.run.is_empty() {
+            spans.push_encoded(&mut self.chains[0], &self.run)?;
+            self.run.clear();
+        }
+        Ok(())
+    }
 }
 
 impl Intake {
@@ -62,12 +101,9 @@ impl Intake {
         span: Span,
         context: &mut Option<ContextIds>,
     ) -> io::Result<()> {
-        let mut push = |chain: &mut Extent| {
-            if span.hash.kind() != EntryKind::Span {
-                return Ok(());
-            }
-            let context = *context.get_or_insert_with(|| spans.intern(span.context));
-            spans.push(chain, span, context)
+        let is_span = span.hash.kind() == EntryKind::Span;
+        let mut intern = |spans: &mut Spans| {
+            is_span.then(|| *context.get_or_insert_with(|| spans.intern(span.context)))
         };
         if let Some(bulk) = self.bulks.get_mut(&key) {
             if source.block.window() < bulk.wants_from {
@@ -82,7 +118,10 @@ impl Intake {
             }
             bulk.entries.push((span.hash, self.sources.len() as u32 - 1, span.item_bytes() as u32));
             self.entries += 1;
-            return push(&mut bulk.chains[usize::from(source.is_ahead)]);
+            if let Some(ids) = intern(spans) {
+                self.runs_bytes += bulk.push(spans, span, ids, source.is_ahead)?;
+            }
+            return if self.runs_bytes > RUNS_BYTES_MAX { self.end_runs(spans) } else { Ok(()) };
         }
         rows.with_key(key, |rows| {
             for kept in rows.iter_mut().filter(|it| it.row.wants(source.block)) {
@@ -95,25 +134,33 @@ impl Intake {
                         span.item_bytes(),
                     );
                 }
-                push(if source.is_ahead { &mut kept.spans_ahead } else { &mut kept.spans })?;
+                let chain = if source.is_ahead { &mut kept.spans_ahead } else { &mut kept.spans };
+                intern(spans).map(|ids| spans.push(chain, span, ids)).transpose()?;
             }
             if let [Kept { row, spans, spans_ahead, .. }] = &rows[..]
                 && row.heap_bytes() > BULK_ROW_BYTES_MIN
             {
                 let (wants_from, chains) = (row.wants_from(), [*spans, *spans_ahead]);
-                self.bulks.insert(key, Bulk { wants_from, chains, entries: Vec::new() });
+                self.bulks
+                    .insert(key, Bulk { wants_from, chains, entries: Vec::new(), run: Vec::new() });
             }
             Ok(())
         })?
     }
 
-    /// About the memory that it takes.
+    fn end_runs(&mut self, spans: &mut Spans) -> io::Result<()> {
+        self.runs_bytes = 0;
+        self.bulks.values_mut().try_for_each(|it| it.end_run(spans).map(|()| it.run = Vec::new()))
+    }
+
+    /// About the memory that it takes, besides the runs.
     pub fn bytes(&self) -> usize {
         24 * self.entries + BULK_OVERHEAD_BYTES * self.bulks.len() + size_of_val(&self.sources[..])
     }
 
     /// Hands all to the rows. Once anything else has changed those, it must be dropped.
-    pub fn flush(&mut self, rows: &mut Rows) -> io::Result<()> {
+    pub fn flush(&mut self, rows: &mut Rows, spans: &mut Spans) -> io::Result<()> {
+        self.end_runs(spans)?;
         let sources = std::mem::take(&mut self.sources);
         // The keys that are busy stay, which spares their rows one fetch.
         self.bulks.retain(|_, bulk| !bulk.entries.is_empty());
@@ -188,10 +235,10 @@ mod tests {
                 .add((&mut rows, &mut spans), (job(number % JOBS).0, &source), span, &mut None)
                 .unwrap();
             if intake.bytes() > 60_000 {
-                intake.flush(&mut rows).unwrap();
+                intake.flush(&mut rows, &mut spans).unwrap();
             }
         }
-        intake.flush(&mut rows).unwrap();
+        intake.flush(&mut rows, &mut spans).unwrap();
         assert!(rows.moves() < JOBS * SPANS / 10, "rows were moved {} times", rows.moves());
         for (key, id) in (0..JOBS).map(job) {
             let kept = rows.remove(key, id).unwrap().unwrap();
@@ -200,6 +247,10 @@ mod tests {
                 read += 1;
             }
             assert_eq!((read, kept.row.pulled.spans().count() as u64), (SPANS, SPANS));
+            let mut chain = kept.spans;
+            let chunks =
+                std::iter::from_fn(|| spans.pop_chunk(&mut chain, &mut Vec::new()).unwrap());
+            assert!((chunks.count() as u64) < SPANS / 10, "its spans are read back one by one");
         }
     }
 }

@@ -113,7 +113,10 @@ impl<'a> Table<'a> {
         let mut sink = TableSink { table: self, format, intake, shortener };
         let shared = Mutex::new(&mut sink);
         fetcher.run_all(jobs, |job| run(&fetcher, job, &shared)).await?;
-        Ok(sink.intake.flush(&mut sink.table.rows).map_err(SpillError::from)?)
+        Ok(sink
+            .intake
+            .flush(&mut sink.table.rows, &mut sink.table.spans)
+            .map_err(SpillError::from)?)
     }
 }
 
@@ -187,7 +190,7 @@ impl Sink<Want> for TableSink<'_, '_> {
             added.map_err(SpillError::from)?;
         }
         if self.intake.bytes() > assembler.limits.set_bytes {
-            self.intake.flush(rows).map_err(SpillError::from)?;
+            self.intake.flush(rows, spans).map_err(SpillError::from)?;
         }
         self.table.yield_if_busy().await;
         Ok(())

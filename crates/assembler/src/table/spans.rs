@@ -91,6 +91,25 @@ impl<'a> Span<'a> {
         (std::array::from_fn(context), self.bytes)
     }
 
+    /// Passes it to `write` as a chunk has it, in pieces.
+    #[inline]
+    pub fn encode(
+        &self,
+        ContextIds(ids): ContextIds,
+        mut write: impl FnMut(&[u8]) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let mut header = [0; SPAN_HEADER_BYTES];
+        let (longs, shorts) = header.split_at_mut(16);
+        longs.copy_from_slice([self.hash.0, self.place.1.0].map(u64::to_le_bytes).as_flattened());
+        let words = [self.place.0.0, self.bytes.len() as u32, ids[0], ids[1], ids[2]];
+        shorts.copy_from_slice(words.map(u32::to_le_bytes).as_flattened());
+        write(&header)?;
+        for (fields, _) in self.context.into_iter().zip(ids).filter(|(_, id)| id & INLINE != 0) {
+            write(fields)?;
+        }
+        write(self.bytes)
+    }
+
     /// Its size with its context.
     pub fn item_bytes(&self) -> usize {
         self.bytes.len() + self.context.map(large_contexts::size).iter().sum::<usize>()
@@ -214,27 +233,23 @@ impl Spans {
 
     /// Adds `span` to the chain whose newest chunk is `chain`.
     #[inline]
-    pub fn push(
-        &mut self,
-        chain: &mut Extent,
-        span: Span,
-        ContextIds(ids): ContextIds,
-    ) -> io::Result<()> {
-        let mut header = [0; CHUNK_HEADER_BYTES + SPAN_HEADER_BYTES];
-        let (longs, shorts) = header[CHUNK_HEADER_BYTES..].split_at_mut(16);
-        longs.copy_from_slice([span.hash.0, span.place.1.0].map(u64::to_le_bytes).as_flattened());
-        let words = [span.place.0.0, span.bytes.len() as u32, ids[0], ids[1], ids[2]];
-        shorts.copy_from_slice(words.map(u32::to_le_bytes).as_flattened());
-        if (1..CHUNK_BYTES_MAX).contains(&chain.bytes) && chain.end() == self.arena.end() {
-            self.arena.append(&header[CHUNK_HEADER_BYTES..])?;
-        } else {
-            header[..CHUNK_HEADER_BYTES].copy_from_slice(&link_to(*chain));
-            *chain = self.arena.append(&header)?;
+    pub fn push(&mut self, chain: &mut Extent, span: Span, ids: ContextIds) -> io::Result<()> {
+        self.continue_chain(chain)?;
+        span.encode(ids, |piece| self.arena.append(piece).map(|it| chain.bytes += it.bytes))
+    }
+
+    /// The same for some spans that were [encoded](Span::encode) in the current window.
+    pub fn push_encoded(&mut self, chain: &mut Extent, spans: &[u8]) -> io::Result<()> {
+        self.continue_chain(chain)?;
+        self.arena.append(spans).map(|it| chain.bytes += it.bytes)
+    }
+
+    /// Makes the newest chunk of `chain` the last in the arena, by beginning one if need be.
+    #[inline]
+    fn continue_chain(&mut self, chain: &mut Extent) -> io::Result<()> {
+        if !((1..CHUNK_BYTES_MAX).contains(&chain.bytes) && chain.end() == self.arena.end()) {
+            *chain = self.arena.append(&link_to(*chain))?;
         }
-        for (fields, _) in span.context.into_iter().zip(ids).filter(|(_, id)| id & INLINE != 0) {
-            self.arena.append(fields)?;
-        }
-        chain.bytes = (self.arena.append(span.bytes)?.end() - chain.start) as u32;
         Ok(())
     }
 
