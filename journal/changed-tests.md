@@ -808,3 +808,7 @@ These came with "Close five ways to lose a span or to stall". They await an inde
 |---|---|---|
 | `without_fault` in the simulator's `checkers/received.rs` | If the services are paused for longer than the nodes, their later spans are due later by just that excess. A pause that they share is still owed in full | In the seed 166071000006 the services stood still for 2 s while all nodes ran. A span was first sent after its trace's hold had run out, and was acknowledged at once. No node can tell that from a span that ends 2 s later |
 | The end of the faults, for senders that know one receiver | A fault without an end lasts until such a sender gives its last request up. All limits count from then | They counted from the fault's start, and so demanded that a trace be cut short while its sender was still being refused (seeds 316073000003 and 379073000003) |
+
+## "Shed sampled traces by how late the windows are"
+
+`policies_that_ask_for_too_much_are_shed_and_that_is_counted` demands 400 to 1,200 sampled traces of 4,500, where it demanded 1,000 to 2,200. Shedding now begins at a third of the assured load, since beginning at all of it delayed error traces.

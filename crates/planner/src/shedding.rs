@@ -10,8 +10,8 @@
 //! | The policies ask for | What is kept |
 //! |---|---|
 //! | Up to 400,000 | All, whatever else happens |
-//! | Up to 800,000 | All while windows finish in time. Otherwise 400,000, and from there slowly more |
-//! | More | 400,000 at once, and from there slowly more |
+//! | Up to 800,000 | All while windows finish in time. Otherwise a third of 400,000, and from there slowly more |
+//! | More | That third at once, and from there slowly more |
 //!
 //! While windows stay late, less is kept still. A trace is shed when its trigger is admitted, or a reach later when that is owned.
 //! So a load that is noticed within a reach costs no pulling.
@@ -36,11 +36,13 @@ const SPANS_PER_OUTPUT: u64 = 5;
 const OUTPUT_PER_ERROR: u64 = 5;
 /// A window that has been open for longer than this uses up the time that error traces can spare.
 const OPEN_MAX: Duration = Duration::from_millis(1_500);
-/// While windows finish in time, the share that is kept grows by this much of itself in a millisecond.
-const GROWTH_PER_MILLI: f64 = 0.02 / 1_000.0;
-/// Each plan that is made while they are late keeps this much of the share before, down to [`LOWEST`] of the assured one.
+/// Shedding begins by keeping this much of the assured load. A late window costs seconds, and a low start only some samples.
+const FIRST: f64 = 0.33;
+/// While windows finish in time, this much more of that load is kept in each second.
+const GROWTH_PER_SECOND: f64 = 0.01;
+/// A plan that is made while they are late keeps at most this much of the share before, down to [`LOWEST`] of the assured load.
 const DECREASE: f64 = 0.9;
-const LOWEST: f64 = 0.125;
+const LOWEST: f64 = 0.02;
 /// The memory that an assembler has for so many rows also holds the spans of a load of one span a second.
 const ROWS_PER_SPAN_RATE: u64 = 2;
 
@@ -82,27 +84,31 @@ impl Planner {
         let (spans, errors) = self.rates(LOAD_MILLIS);
         let Triggered { traces, spans: wanted_spans } = self.trigger_ratio.of(spans);
         let (on_average, least) = (self.assured_share(spans, errors), self.setup.pace.shed_min);
-        if on_average >= 1.0 || traces < least.traces && wanted_spans < least.spans {
-            return Shedding::default();
-        }
-        let assured = self.assured_share(self.lasting_rate(), errors);
-        // A gap in the cuts makes the last seconds look quiet, which must not end the shedding.
-        let assured = if self.kept_share() < 1.0 { assured.min(on_average) } else { assured };
-        let planned_at = self.open_windows.front().and_then(|it| it.planned_at);
-        let is_late = planned_at.is_some_and(|at| now > at + OPEN_MAX);
-        let share = match self.kept_share() {
-            1.0 if self.may_senders_be_catching_up() => 1.0,
-            1.0 if assured * HEADROOM < 1.0 => assured,
-            1.0 if is_late => assured,
-            share if is_late => (share * DECREASE).clamp(assured * LOWEST, assured),
-            1.0 => 1.0,
-            share => {
-                let millis = self.cuts.indexed_until.logical.since(last.indexed_until);
-                (share * (1.0 + GROWTH_PER_MILLI * millis as f64))
-                    .clamp(assured * LOWEST, assured * HEADROOM * HEADROOM)
+        let is_light = on_average >= 1.0 || traces < least.traces && wanted_spans < least.spans;
+        let (kept, lateness) = (self.kept_share(), self.lateness(now));
+        let share = if kept == 1.0 {
+            let assured = self.assured_share(self.lasting_rate(), errors);
+            let is_too_much = assured * HEADROOM < 1.0 || assured < 1.0 && lateness > 1.0;
+            if is_too_much && !is_light && !self.may_senders_be_catching_up() {
+                assured * FIRST
+            } else {
+                1.0
             }
+        } else if lateness > 1.0 {
+            (kept * DECREASE / lateness).max(kept.min(on_average * LOWEST))
+        } else if is_light {
+            1.0
+        } else {
+            let seconds = self.cuts.indexed_until.logical.since(last.indexed_until) as f64 / 1e3;
+            (kept + on_average * GROWTH_PER_SECOND * seconds).min(on_average * HEADROOM * HEADROOM)
         };
         Shedding::keeping(share)
+    }
+
+    /// For how long the oldest unfinished window has been open, in units of [`OPEN_MAX`].
+    fn lateness(&self, now: Instant) -> f64 {
+        let planned_at = self.open_windows.front().and_then(|it| it.planned_at);
+        planned_at.map_or(0.0, |at| now.saturating_duration_since(at).div_duration_f64(OPEN_MAX))
     }
 
     /// The share of what the policies ask for that is assured, at these rates of `spans` and `errors`. It may be above 1.

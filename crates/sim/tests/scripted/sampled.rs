@@ -159,7 +159,7 @@ fn beside_errors(healthy_per_second: u32) -> Script {
 fn policies_that_ask_for_too_much_are_shed_and_that_is_counted() {
     let Record { counts, .. } = with_all_restarted(beside_errors(150), 20.0).check();
     assert_eq!(counts.traces, 39);
-    assert!((1_000..2_200).contains(&counts.sampled_traces), "{counts:?}");
+    assert!((400..1_200).contains(&counts.sampled_traces), "{counts:?}");
     assert!((4_000..5_000).contains(&(counts.sampled_traces + counts.shed_traces)), "{counts:?}");
 }
 
