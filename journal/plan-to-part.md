@@ -30,6 +30,8 @@ One run each on a quiet machine of 32 cores, with the long-tailed bucket. These 
 The longest waits were 15 to 23 s in all seven live runs, and five had late spans. That build still [throttled Collectors](bugs/920-slow-acknowledgements-throttle-a-collector.md).
 A backlog of 40 s was caught up at 1.55 times its rate of 500,000 spans/s, where 3 is the aim. Three collectors took 2,031 ns a span, so their threads alone would allow just under 3.
 
+At 100,000 spans/s, with threads waiting for a core half of the time, a job of 200,000 spans took one step of up to 3 s, and other traces then waited up to 11.1 s.
+
 ## Not built
 
 - **One object for a part with its records**, which would save about $280 a month at 2M spans/s. The separate page is what keeps a trace from being output twice after its part is damaged.
