@@ -13,3 +13,8 @@ groups:
         annotations:
           summary: 'Surging: {{ $labels.service }} {{ $labels.operation }} {{ $labels.peer }} {{ $labels.cause }}'
           description: 'Open the page at /?group={{ $labels.group }}'
+      - alert: EtgSlowSurge
+        expr: max without (instance, pod) (etg_slow_surging) > 0
+        annotations:
+          summary: Far more traces are slow than usual
+          description: Open the page at /slow

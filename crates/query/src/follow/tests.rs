@@ -5,6 +5,7 @@ use std::ops::ControlFlow;
 use std::sync::atomic::Ordering::Relaxed;
 
 use etg_core::{Bounds, Plan, Settings, WindowId};
+use etg_diagnosis::Class;
 use etg_span::{Format, Shard, TraceId};
 use etg_store::{PartWriter, Section};
 use futures::TryStreamExt;
@@ -34,6 +35,7 @@ struct Model {
     windows: u64,
     /// Whether its servers divide the indexing of every window.
     divides: bool,
+    sampled_per_part: u64,
     index_bytes_max: u64,
     /// Each with its window, and with whether it is still held.
     traces: BTreeMap<u32, (u64, bool, Vec<Span>)>,
@@ -52,6 +54,7 @@ impl Model {
             random,
             windows: 0,
             divides: false,
+            sampled_per_part: 0,
             index_bytes_max: u64::MAX,
             traces: BTreeMap::new(),
         }
@@ -84,6 +87,17 @@ impl Model {
                     let id =
                         ((window as u32 + self.random.u32(..60)) * 3 + lane) * SHARDS + shard + 1;
                     runtime.block_on(self.write_record(&mut part, window, id));
+                }
+                for number in 0..self.sampled_per_part {
+                    part.select(Section::Sampled);
+                    let line = format!(
+                        "f{window:08x}{shard}{number}|{}000000|1|0|5|shop|pay|h|",
+                        1_000 + window / 4
+                    );
+                    if part.push_span(line.as_bytes()) {
+                        runtime.block_on(part.flush_pages()).unwrap();
+                    }
+                    part.end_trace();
                 }
                 runtime.block_on(part.finish()).unwrap();
             }
@@ -180,6 +194,8 @@ impl Model {
             (index.reader(), || self.traces.iter().filter(|it| it.1.0 >= low_watermark.0));
         let origin = |spans: &[Span]| *spans.iter().rfind(|it| it.cause.is_some()).unwrap();
         assert_eq!(reader.trace_count(), kept().count() as u64);
+        let parts = (self.windows - low_watermark.0) * u64::from(SHARDS);
+        assert_eq!(reader.count_of(Class::Sampled), parts * self.sampled_per_part);
         for tags in [&[][..], &[3], &[4, 5]] {
             let matching =
                 kept().filter(|it| tags.iter().all(|&tag| it.1.2.iter().any(|it| it.tag == tag)));
@@ -188,7 +204,8 @@ impl Model {
             );
             let criteria =
                 String::from_iter(tags.iter().map(|it| format!("tag={it} "))).parse().unwrap();
-            let (mut search, mut found) = (Search { criteria, ..Search::default() }, Vec::new());
+            let (mut search, mut found) =
+                (Search { criteria, classes: &[Class::Error], ..Search::default() }, Vec::new());
             while let Some(rest) = reader
                 .search(&search, |it| {
                     found.push((
@@ -243,9 +260,11 @@ fn share_now(app: &App) {
     Sharing::new(index, Vec::new()).share().unwrap();
 }
 
-fn follows_through_restarts_retention_and_a_takeover(store: Store) {
-    let (mut model, [first, second, third]) =
-        (Model::new(store), [(); 3].map(|()| tempfile::tempdir().unwrap()));
+fn follows_through_restarts_retention_and_a_takeover(store: Store, sampled_per_part: u64) {
+    let (mut model, [first, second, third]) = (
+        Model { sampled_per_part, ..Model::new(store) },
+        [(); 3].map(|()| tempfile::tempdir().unwrap()),
+    );
     model.write_windows(60);
     model.serve(first.path(), |model, app| {
         model.write_windows(70);
@@ -271,12 +290,17 @@ fn follows_through_restarts_retention_and_a_takeover(store: Store) {
 
 #[test]
 fn it_answers_as_the_model_does_through_restarts_retention_and_a_takeover() {
-    follows_through_restarts_retention_and_a_takeover(Store::in_memory());
+    follows_through_restarts_retention_and_a_takeover(Store::in_memory(), 0);
 }
 
 #[test]
 fn so_it_does_in_a_bucket() {
-    follows_through_restarts_retention_and_a_takeover(Store::in_memory().billed());
+    follows_through_restarts_retention_and_a_takeover(Store::in_memory().billed(), 0);
+}
+
+#[test]
+fn so_it_does_beside_sampled_traces() {
+    follows_through_restarts_retention_and_a_takeover(Store::in_memory(), 2);
 }
 
 #[test]

@@ -66,6 +66,11 @@ fn text(reader: &Reader, survey: &Survey) -> anyhow::Result<String> {
             writeln!(text, "etg_group_failure_ratio{{{}}} {}", labels(it), share.ratio())?;
         }
     }
+    if let Some(slow) = &survey.slow {
+        let help = "Whether far more traces are slow than usual.";
+        writeln!(text, "# HELP etg_slow_surging {help}\n# TYPE etg_slow_surging gauge")?;
+        writeln!(text, "etg_slow_surging {}", u8::from(is_surging(slow)))?;
+    }
     Ok(text)
 }
 

@@ -1,6 +1,7 @@
 //! The traces that policies keep or drop: their classes, the view of slow traces, and the baseline.
 
 use std::fs;
+use std::time::UNIX_EPOCH;
 
 use serde_json::{Value, json};
 
@@ -41,13 +42,12 @@ fn request(id: u64, [span, parent]: [u64; 2], [start, millis]: [u64; 2], rest: &
     json!({"resourceSpans": [{"resource": {"attributes": resource}, "scopeSpans": [{"spans": [span]}]}]}).to_string() + "\n"
 }
 
-/// Two minutes of 20 orders a second, each of which renders for half a second. In the last half minute, one host of the
+/// The last two minutes of 20 orders a second, each of which renders for half a second. In the last half minute, one host of the
 /// database takes 450 ms in place of 10, and one version of the payments fails. A probe fails once a second.
 fn shop() -> World {
-    let world = world();
+    let (world, began) = (world(), 1_000 * (UNIX_EPOCH.elapsed().unwrap().as_secs() - 120));
     let order = |number: u64| {
-        let (id, start, is_bad) =
-            (noise(number, 0), 1_780_000_000_000 + 50 * number, number >= 1_800);
+        let (id, start, is_bad) = (noise(number, 0), began + 50 * number, number >= 1_800);
         let (host, version, tenant) =
             (noise(number, 1) % 4, noise(number, 2) % 5, noise(number, 3) % 4);
         let (waited, fails) = (if is_bad && host == 3 { 450 } else { 10 }, is_bad && version == 4);
@@ -138,6 +138,28 @@ fn each_class_has_its_own_list_and_the_baseline_names_the_version_and_the_slow_h
         json!(["db select: slow", 450e3, 10e3])
     );
     assert_eq!(found(&site["comparison"]), ["host.name=db-3"]);
+}
+
+#[test]
+fn a_surge_of_slow_traces_is_told_with_its_site_and_its_host() {
+    let (world, webhook) = (shop(), tiny_http::Server::http("127.0.0.1:0").unwrap());
+    let query =
+        Query::of_ended(&world, &format!("--notify-webhook http://{}/", webhook.server_addr()));
+    let mut post = wait_for("a notification", || webhook.try_recv().unwrap());
+    let post: Value = serde_json::from_reader(post.as_reader()).unwrap();
+    let [failure, slow] = list(&post["alerts"]) else { panic!("{post}") };
+    assert_eq!(
+        [failure, slow].map(|it| text(&it["labels"]["alertname"])),
+        ["EtgNewFailure", "EtgSlowSurge"]
+    );
+    assert_eq!(slow["annotations"]["summary"], "db select: slow");
+    assert!(text(&slow["annotations"]["differences"]).starts_with("host.name=db-3"), "{slow}");
+    assert!(text(&slow["generatorURL"]).starts_with(&format!("{}/slow?", query.url)));
+    assert!(
+        String::from_utf8(get_bytes(&query.url, "/metrics").1)
+            .unwrap()
+            .contains("\netg_slow_surging 1\n")
+    );
 }
 
 #[test]
