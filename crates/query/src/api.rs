@@ -7,7 +7,9 @@ use axum::extract::Query;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use etg_span::TraceId;
+use etg_store::StoreError;
 use serde_json::json;
+use tokio::time::error::Elapsed;
 
 /// An error response. By default it is rendered in the format of Jaeger's legacy API.
 #[derive(Debug)]
@@ -28,7 +30,14 @@ impl ApiError {
 
 impl From<anyhow::Error> for ApiError {
     fn from(error: anyhow::Error) -> Self {
-        Self { status: StatusCode::INTERNAL_SERVER_ERROR, message: format!("{error:#}") }
+        let is_passing = matches!(error.downcast_ref(), Some(StoreError::Unavailable(_)))
+            || error.is::<Elapsed>();
+        let status = if is_passing {
+            StatusCode::SERVICE_UNAVAILABLE
+        } else {
+            StatusCode::INTERNAL_SERVER_ERROR
+        };
+        Self { status, message: format!("{error:#}") }
     }
 }
 

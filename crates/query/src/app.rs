@@ -9,6 +9,7 @@ use std::time::Duration;
 use anyhow::Result;
 use etg_lookback::Lookback;
 use etg_rpc::grpc::Tls;
+use etg_span::TraceId;
 use etg_status::Observer;
 use etg_store::{History, Location, Manifest, Store};
 use etg_trace::Pattern;
@@ -16,8 +17,9 @@ use futures::future::BoxFuture;
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 
+use crate::api::Pairs;
 use crate::freshness::{CatchUp, Freshness};
-use crate::index::{Index, Limits, Loading, Period, Quiet, Reader, View};
+use crate::index::{Index, Limits, Loaded, Loading, Period, Quiet, Reader, View};
 use crate::liveness::Liveness;
 use crate::reply::{Replies, Reply};
 use crate::traffic::TrafficWatch;
@@ -194,6 +196,23 @@ impl App {
 
     pub fn has_caught_up(&self) -> bool {
         self.catch_up.borrow().is_done
+    }
+
+    /// What loads the trace `id` for a request with these `params`.
+    ///
+    /// While the index catches up, a trace that it has as still arriving may have been output long ago. So that counts as
+    /// not found, unless the request accepts an incomplete answer.
+    pub fn finder(
+        &self,
+        id: TraceId,
+        params: &Pairs,
+        bytes_max: usize,
+    ) -> impl Fn(&Source, &Reader) -> Result<Option<Loaded>> + use<> {
+        let hides_snapshots = !self.has_caught_up() && params.text("incomplete").is_none();
+        move |source, reader| {
+            let loaded = reader.load(source.manifest.input, id, bytes_max)?;
+            Ok(loaded.filter(|it| !(hides_snapshots && it.is_arriving())))
+        }
     }
 
     /// Runs `work` on one snapshot of the index. Returns the default value if there is no store

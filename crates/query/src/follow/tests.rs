@@ -360,6 +360,12 @@ fn the_index_keeps_to_its_size_beside_a_search_that_goes_on() {
                 open_bytes(folder.path()),
                 model.windows
             );
+            // Once merges are done, there must be room for the copy of the newest output, which is tiny here.
+            let began = Instant::now();
+            while open_bytes(folder.path()) > LIMIT_BYTES - app.limits.recent_bytes {
+                assert!(began.elapsed() < Duration::from_secs(60), "no room is left");
+                thread::sleep(POLL_INTERVAL);
+            }
         };
         let mut rounds_to_fill = 0;
         while !app.is_index_full.load(Relaxed) {

@@ -30,7 +30,7 @@ pub async fn download(
     params: Parameters,
 ) -> Result<Response, ApiError> {
     let id = trace_id(&id)?;
-    let loaded = app.read(move |source, reader| reader.load(source.manifest.input, id, 0)).await?;
+    let loaded = app.read(app.finder(id, &params, 0)).await?;
     let loaded = loaded.ok_or_else(|| ApiError::not_found("trace not found"))?;
     let source = app.source().context("the store was replaced")?;
     let as_lines = match params.text("format").as_deref() {

@@ -3,7 +3,7 @@
 //! A search during catch-up would silently miss traces, so it waits briefly and then fails with
 //! 503. Two kinds of request are answered anyway, with the header `etg-incomplete`: a lookup by ID
 //! that finds its trace, and a request with the parameter `incomplete`. A lookup that finds nothing
-//! gets 503 instead of 404, because the trace may simply not be indexed yet.
+//! gets 503 instead of 404, because the trace may simply not be indexed yet. So does one that finds only a [snapshot](App::finder).
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,7 +12,7 @@ use axum::body::Body;
 use axum::extract::{MatchedPath, Request, State};
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::middleware::Next;
-use axum::response::{IntoResponse, Response};
+use axum::response::Response;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 
@@ -51,7 +51,11 @@ pub async fn check(
     let (head, _) = request.into_parts();
     let run = || next.clone().run(Request::from_parts(head.clone(), Body::empty()));
     let response = respond(app.catch_up.subscribe(), accepts_partial, run).await;
-    response.unwrap_or_else(|| error_response(&app, route))
+    let mut response = response.unwrap_or_else(|| error_response(&app, route));
+    if response.status() == StatusCode::SERVICE_UNAVAILABLE {
+        response.headers_mut().insert(header::RETRY_AFTER, RETRY_AFTER_SECONDS.into());
+    }
+    response
 }
 
 /// Waits briefly for the catch-up, and then runs the request. Returns `None` if there is no response
@@ -94,13 +98,14 @@ fn error_response(app: &App, route: &str) -> Response {
     };
     let message = format!("the index has not caught up with the store{why}");
     let error_response = ApiError { status: StatusCode::SERVICE_UNAVAILABLE, message };
-    ([(header::RETRY_AFTER, RETRY_AFTER_SECONDS)], jaeger::to_error_response(route, error_response))
-        .into_response()
+    jaeger::to_error_response(route, error_response)
 }
 
 #[cfg(test)]
 mod tests {
     use std::cell::Cell;
+
+    use axum::response::IntoResponse;
 
     use super::*;
 

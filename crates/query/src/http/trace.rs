@@ -31,16 +31,16 @@ pub async fn trace(
     Path(id): Path<String>,
     params: Parameters,
 ) -> Result<Response, ApiError> {
-    let (id, bytes_max) = (trace_id(&id)?, app.limits.trace_bytes);
+    let id = trace_id(&id)?;
     if let Some(known) = params.parsed::<u64>("unless")? {
-        let without_spans =
-            app.read(move |source, reader| reader.load(source.manifest.input, id, 0));
+        let without_spans = app.read(app.finder(id, &params, 0));
         if without_spans.await?.is_some_and(|loaded| loaded.version() == known) {
             return Ok(json_bytes(b"null".into()));
         }
     }
+    let find = app.finder(id, &params, app.limits.trace_bytes);
     let found = app.reply_with(move |source, reader| {
-        let Some(loaded) = reader.load(source.manifest.input, id, bytes_max)? else {
+        let Some(loaded) = find(source, reader)? else {
             return Ok(None);
         };
         let json = open_json_object(source, &loaded)?;

@@ -92,6 +92,10 @@ impl Loaded {
         self.records.iter().flat_map(move |record| format.items(&record.framed))
     }
 
+    pub fn is_arriving(&self) -> bool {
+        self.records.iter().any(|record| record.kind == Kind::Arriving)
+    }
+
     pub fn keeping(&self) -> Keeping {
         self.records
             .iter()
@@ -110,7 +114,7 @@ impl Loaded {
         let silent_peers = records().find_map(|record| record.source.silent_peers.as_deref());
         let late_spans: usize = records().filter(|it| it.is_late()).map(|it| it.spans).sum();
         let marks = Completeness {
-            is_arriving: records().any(|record| record.kind == Kind::Arriving),
+            is_arriving: self.is_arriving(),
             doubts: records()
                 .map(|record| record.marks.doubts)
                 .fold(self.further.doubts, Doubts::and),

@@ -76,12 +76,12 @@ pub async fn dependencies(
 pub async fn trace(
     State(app): State<Arc<App>>,
     Path(id): Path<String>,
+    params: Parameters,
 ) -> Result<Response, ApiError> {
-    let (id, bytes_max) = (trace_id(&id)?, app.limits.trace_bytes);
     let is_behind = !app.has_caught_up();
+    let find = app.finder(trace_id(&id)?, &params, app.limits.trace_bytes);
     let reply = app.reply(move |source, reader| {
-        reader
-            .load(source.manifest.input, id, bytes_max)?
+        find(source, reader)?
             .map(|loaded| traces(source, &[loaded], &[], is_behind.then_some(BEHIND).as_slice()))
             .transpose()
     });

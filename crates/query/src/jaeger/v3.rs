@@ -59,11 +59,11 @@ pub async fn operations(
 pub async fn trace(
     State(app): State<Arc<App>>,
     Path(id): Path<String>,
+    params: Parameters,
 ) -> Result<Response, Failure> {
-    let (id, bytes_max) = (trace_id(&id)?, app.limits.trace_bytes);
-    let read = app.reply(move |source, reader| {
-        Ok(otlp(source, reader.load(source.manifest.input, id, bytes_max)?.as_slice(), &[]))
-    });
+    let find = app.finder(trace_id(&id)?, &params, app.limits.trace_bytes);
+    let read =
+        app.reply(move |source, reader| Ok(otlp(source, find(source, reader)?.as_slice(), &[])));
     found(read.await?)
 }
 

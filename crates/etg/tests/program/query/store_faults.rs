@@ -1,15 +1,29 @@
 //! What the page still shows while the store is down, and no longer shows once a part is given up.
 
 use std::fs;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use etg_harness::Fate;
 
-use super::{Query, get, get_bytes, list};
+use super::{Query, agent, get, get_bytes, list};
 use crate::gaps::accept_gap;
 use crate::harness::{World, wait_for};
 use crate::hold::{FLAGS, callee, exception, send, timeout};
+
+fn bucket_that_fails(world: &mut World, is_down: Arc<AtomicBool>) -> impl Sized + use<> {
+    crate::bucket::serve(
+        world,
+        move |_, _| if is_down.load(SeqCst) { Fate::Refuse(503) } else { Fate::Pass },
+    )
+}
+
+fn first_part_with_a_trace(world: &World) -> PathBuf {
+    let has_trace =
+        |part: &PathBuf| !zstd::decode_all(fs::File::open(part).unwrap()).unwrap().is_empty();
+    world.stored("part").into_iter().filter(has_trace).min().unwrap()
+}
 
 /// Sends traces, and reads them for the first time once `take_down` has run.
 fn traces_open_without_the_store(world: &World, take_down: impl FnOnce()) {
@@ -35,10 +49,7 @@ fn traces_open_without_the_store(world: &World, take_down: impl FnOnce()) {
 #[test]
 fn traces_open_while_the_bucket_is_down() {
     let (mut world, is_down) = (World::new(1), Arc::new(AtomicBool::new(false)));
-    let seen = is_down.clone();
-    let _bucket = crate::bucket::serve(&mut world, move |_, _| {
-        if seen.load(SeqCst) { Fate::Refuse(503) } else { Fate::Pass }
-    });
+    let _bucket = bucket_that_fails(&mut world, is_down.clone());
     traces_open_without_the_store(&world, || is_down.store(true, SeqCst));
 }
 
@@ -64,17 +75,54 @@ fn a_trace_whose_part_is_given_up_leaves_the_lists_and_the_counts() {
     let counted = || world.json("groups --index other")["groups"][0]["traces"].take();
     assert_eq!(counted(), 2);
     up.runs_until("the log to be trimmed", || !crate::gaps::segment(&world, 0).exists());
-    let has_trace = |part: &std::path::PathBuf| {
-        !zstd::decode_all(fs::File::open(part).unwrap()).unwrap().is_empty()
-    };
-    crate::gaps::flip_a_bit(
-        &world.stored("part").into_iter().filter(has_trace).min().unwrap(),
-        |_| 12,
-    );
+    crate::gaps::flip_a_bit(&first_part_with_a_trace(&world), |_| 12);
     assert!(accept_gap(&world, "").contains("loses 1 trace"));
 
     wait_for("the trace to go", || (query.search("").len() == 1).then_some(()));
     assert_eq!(query.get("/api/etg/groups")["groups"][0]["traces"], 1);
     assert_eq!(["1", "2"].map(|id| get(&query.url, &format!("/api/traces/{id}")).0), [404, 200]);
     assert_eq!([counted(), counted()], [1, 1]);
+}
+
+#[track_caller]
+fn assert_told_to_retry(query: &Query, path: &str) {
+    let reply = agent().get(format!("{}/api/{path}", query.url)).call().unwrap();
+    assert!(
+        reply.status() == 503 && reply.headers().contains_key("retry-after"),
+        "{path}: {reply:?}"
+    );
+}
+
+#[test]
+fn a_trace_that_only_the_bucket_has_gets_a_503_while_that_is_down() {
+    let (mut world, is_down) = (World::new(1), Arc::new(AtomicBool::new(false)));
+    let _bucket = bucket_that_fails(&mut world, is_down.clone());
+    send(&world, 0, &[exception(1)]);
+    world.up(FLAGS).succeeds();
+    world.json("groups --index saved");
+    let query = Query::of_ended(&world, "--index saved");
+    is_down.store(true, SeqCst);
+    assert_told_to_retry(&query, "traces/1");
+}
+
+#[test]
+fn an_index_that_is_catching_up_does_not_call_an_output_trace_still_arriving() {
+    let world = World::new(1);
+    let (mut up, first) = (world.up_live(FLAGS), Query::start(&world, "--index first"));
+    send(&world, 0, &timeout(1, "seats"));
+    first.await_traces(1);
+    drop(first);
+    send(&world, 0, &[callee(1)]);
+    world.end_streams();
+    up.succeeds();
+    fs::remove_file(first_part_with_a_trace(&world)).unwrap();
+    let query = Query::start(&world, "");
+    query.await_traces(1);
+    for path in ["traces/1", "v3/traces/1", "etg/traces/1", "etg/traces/1/download"] {
+        assert_told_to_retry(&query, path);
+    }
+    assert_eq!(
+        query.get("/api/etg/traces/1?incomplete=1")["completeness"]["state"],
+        "still_arriving"
+    );
 }
