@@ -26,7 +26,8 @@ use crate::app::{App, Source};
 use crate::index::{Indexer, Stretch, VERSION};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(60);
-/// A result is overdue after this time, and a second more for each so many bytes of its part.
+/// A result is overdue after this time, and a second more for each so many bytes of its part. If this process's own
+/// parts take over half as long, it waits twice as long as they take, or overloaded processes would all do all the work.
 const PATIENCE_MIN: Duration = Duration::from_millis(1_500);
 const BYTES_PER_SECOND_MIN: f64 = 8e6;
 /// Results stay in the store for so long, for processes that are behind.
@@ -44,6 +45,26 @@ pub struct Division<'a> {
     room: Arc<Semaphore>,
     room_kib: u64,
     published: Mutex<VecDeque<(Instant, PartIndexName)>>,
+    pace: Mutex<Pace>,
+}
+
+/// How long this process takes to index a part.
+#[derive(Default)]
+struct Pace {
+    /// When each part was begun that it is indexing, oldest first.
+    begun: Vec<Instant>,
+    last: Duration,
+}
+
+impl Pace {
+    fn time_per_part(&self) -> Duration {
+        self.begun.first().map_or(self.last, |it| it.elapsed().max(self.last))
+    }
+
+    fn finish(&mut self, began: Instant) {
+        self.begun.retain(|&it| it != began);
+        self.last = began.elapsed();
+    }
 }
 
 impl<'a> Division<'a> {
@@ -54,7 +75,16 @@ impl<'a> Division<'a> {
             Semaphore::new(app.limits.threads.min(turns_max)),
             Semaphore::new(room_kib as usize).into(),
         );
-        Self { app, source, stop, turns, room, room_kib, published: Mutex::default() }
+        Self {
+            app,
+            source,
+            stop,
+            turns,
+            room,
+            room_kib,
+            published: Mutex::default(),
+            pace: Mutex::default(),
+        }
     }
 
     /// Waits for the memory that the rows of a `part` take. It is `None` for a part that must be read page by page.
@@ -104,7 +134,11 @@ impl<'a> Division<'a> {
             }
             turn = runtime.block_on(self.turns.acquire())?;
         }
-        let stretches = self.index(plan, shard, jobs)?;
+        let began = Instant::now();
+        self.pace.lock().unwrap().begun.push(began);
+        let stretches = self.index(plan, shard, jobs);
+        self.pace.lock().unwrap().finish(began);
+        let stretches = stretches?;
         let encoded = postcard::to_stdvec(&stretches)?;
         deliver(stretches);
         // If this fails, the others index the part when their patience ends.
@@ -121,7 +155,8 @@ impl<'a> Division<'a> {
     ) -> Result<Option<Vec<Stretch>>> {
         let began = Instant::now();
         loop {
-            let is_overdue = began.elapsed() > patience;
+            let is_overdue =
+                began.elapsed() > patience.max(2 * self.pace.lock().unwrap().time_per_part());
             if let Ok(Some(bytes)) = self.app.runtime.block_on(self.source.store.part_index(name)) {
                 return Ok(postcard::from_bytes(&bytes).ok());
             } else if is_overdue {
