@@ -56,7 +56,7 @@ not possible over HTTP: a notice is saved before it is sent, so a crash repeats 
 ## The benchmark
 
 `etg-lab diagnosis` runs ten Flask processes on the Python SDK with default batching, 20 orders a second, and three usual failures. A case is right if, 30 s into the fault, the first row is surging,
-names it, and has the version, host or tenant as a difference, or else has no difference. The 24 cases were written before any of them was run. **Every third has not been run yet**; `--held-out` does that.
+names it, and has the version, host or tenant as a difference, or else has no difference. The 24 cases were written before any of them was run. Every third is held out, for `--held-out`.
 
 Two runs of the other 16, on a machine with a load average of about 100:
 
@@ -73,6 +73,14 @@ Between the runs the callee's resource became a feature. And a held trace's rele
 A third run, on the index in segments, had all 16 right. Notifications came after 11.7 to 17.0 s, but one after 20.2 s, and there was no other.
 
 A calm run of 17 minutes, with the first run's program, had no alert, and no surge or difference in 297 looks at a group. A later one of a whole hour, on one shop, had none either, in 1,079 looks. That was before the [index in segments](index-in-segments.md).
+
+Six cases were added with the [view of slow traces](classes-on-the-page.md), before it had run on the shop. Their faults only delay requests, and they are judged by the first row of that view.
+The shops now keep traces over 600 ms and a quarter of all others, unless `--errors-only` is given.
+
+**The held-out third** was run once, on three shops with a raised priority: **10 of 10 were right**, two of them slow ones. Notifications came after 11.0 to 14.9 s, each was resolved 41 to 43 s after its fault, and there was no other.
+
+**The other 20 have no valid run with policies.** In one at a load average of 130 to 250 and without that priority, 2 were right: the shops starved, and their own timeouts came first. A second, on 20 shops at once, was stopped before it had a result.
+A calm run beside the first was abandoned.
 
 On that machine, with 61,000 traces in 1,300 groups, the overview took 0.16 s, a comparison 3 s, and a search for text read about 600 traces a second. Each of those traces is loaded by its ID.
 
