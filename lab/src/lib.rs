@@ -16,7 +16,8 @@
 //!   out. They are in the crate `etg-shop`.
 //!
 //! The modules do not use each other. What they have in common, such as starting processes,
-//! following the output and fetching Kafka, is in the crate `etg-harness`.
+//! following the output and fetching Kafka, is in the crate `etg-harness`. Output is compared with what
+//! was sent by `etg-judge`, or by `etg-reference` where one machine can read all streams again.
 
 mod bench;
 mod fleet;

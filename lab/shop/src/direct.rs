@@ -14,9 +14,9 @@ use opentelemetry_proto::tonic::trace::v1::status::StatusCode;
 use opentelemetry_proto::tonic::trace::v1::{ResourceSpans, ScopeSpans, Span, Status};
 
 use crate::capture::Batch;
-use crate::judge::Report;
 use crate::orders::Load;
 use crate::record::{EndedSpan, Record};
+use crate::report::Report;
 use crate::sampler::Sampler;
 use crate::services::{Export, Protocol, Shop};
 use crate::traces;

@@ -10,8 +10,8 @@ use etg_harness::interrupt;
 use opentelemetry_proto::tonic::collector::trace::v1::ExportTraceServiceRequest;
 
 use crate::capture::{self, Batch};
-use crate::judge::Report;
 use crate::record::Record;
+use crate::report::Report;
 use crate::sampler::{Output, Sampler, has_flag};
 use crate::streams::{Files, Streams, Topic};
 use crate::tail_sampling::TailSampler;

@@ -12,9 +12,9 @@ use etg_harness::interrupt;
 
 use crate::capture::{self, Batch, spans_of};
 use crate::direct;
-use crate::judge::Report;
 use crate::orders::Load;
 use crate::record::Record;
+use crate::report::Report;
 use crate::sampler::Sampler;
 use crate::services::{Export, Protocol, Shop};
 use crate::streams::{Streams, Topic};

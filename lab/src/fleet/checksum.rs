@@ -6,9 +6,10 @@
 use std::collections::{HashMap, HashSet};
 use std::io::{self, BufRead};
 
+use etg_judge::Digest;
 use etg_reference::{Input, Rules, Seen};
 
-use crate::fleet::record::{Checksum, StreamChecksums, TraceId, TraceInStream};
+use crate::fleet::record::{StreamChecksums, TraceId, TraceInStream};
 
 pub fn checksum(
     input: Input,
@@ -27,7 +28,7 @@ pub fn checksum(
         if is_wanted && (input == Input::Lines || digests.insert(digest)) {
             let trace = traces.entry(trace_id).or_default();
             (trace.id, trace.last_position) = (trace_id, position);
-            trace.sum.add(Checksum::of_span(digest));
+            trace.sum.add(Digest::of_span(0, digest as u64));
         }
     })?;
     Ok(StreamChecksums { traces: traces.into_values().collect(), ..checksum })

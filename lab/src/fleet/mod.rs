@@ -7,17 +7,17 @@
 //!
 //! - `watch` reads the output as it comes, and records each trace's checksum and time of arrival.
 //! - `checksum` takes that record to a machine with streams, and computes their share of each trace.
-//! - `judge` adds up the shares, compares, and works out the `waits` from the generators' timelines.
+//! - `verdict` adds up the shares for the judge, and `waits` times the traces by the generators' timelines.
 //! - `meter` samples one machine's processes, and `cost` adds up the machines.
 //!
 //! `lab/scripts/fleet` is the script that plays each machine's part.
 
 mod checksum;
 mod cost;
-mod judge;
 mod meter;
 mod record;
 mod timelines;
+mod verdict;
 mod waits;
 mod watch;
 
@@ -94,7 +94,7 @@ pub fn run(command: Command) -> Result<()> {
             let (shown, late) = (load(&shown)?, late.as_deref().map(load).transpose()?);
             let checksums = checksums.iter().map(|path| load_checksums(path));
             let timelines = Timelines::read(&timelines)?;
-            let verdict = judge::judge(&shown, &late.unwrap_or_default(), checksums, &timelines)?;
+            let verdict = verdict::judge(&shown, &late.unwrap_or_default(), checksums, &timelines)?;
             print!("{verdict}");
             waits::print(&shown, &verdict, &timelines);
             ensure!(verdict.is_right(), "the output is wrong");

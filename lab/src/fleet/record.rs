@@ -6,35 +6,17 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use bytemuck::{Pod, Zeroable};
+use etg_judge::Digest;
 
 /// The text of a trace's ID, padded with zero bytes.
 pub type TraceId = [u8; 32];
-
-/// The checksum of a set of spans. Those of disjoint sets add up, in any order, to that of the union.
-#[derive(Clone, Copy, Default, PartialEq, Eq, Pod, Zeroable)]
-#[repr(C)]
-pub struct Checksum {
-    pub spans: u64,
-    pub hash: u64,
-}
-
-impl Checksum {
-    pub fn of_span(digest: u128) -> Self {
-        Self { spans: 1, hash: digest as u64 }
-    }
-
-    pub fn add(&mut self, other: Self) {
-        self.spans += other.spans;
-        self.hash = self.hash.wrapping_add(other.hash);
-    }
-}
 
 /// One trace of the output.
 #[derive(Clone, Copy, Default, Pod, Zeroable)]
 #[repr(C)]
 pub struct OutputTrace {
     pub id: TraceId,
-    pub sum: Checksum,
+    pub sum: Digest,
     /// When its last byte was read.
     pub unix_us: u64,
     pub errors: u32,
@@ -47,7 +29,7 @@ pub struct OutputTrace {
 #[repr(C)]
 pub struct TraceInStream {
     pub id: TraceId,
-    pub sum: Checksum,
+    pub sum: Digest,
     pub last_position: u64,
 }
 

@@ -3,9 +3,9 @@
 
 use rayon::prelude::*;
 
-use crate::fleet::judge::Verdict;
 use crate::fleet::record::OutputTrace;
 use crate::fleet::timelines::Timelines;
+use crate::fleet::verdict::Verdict;
 
 /// Traffic leaps from nothing to its full rate, so the start is also shown apart.
 const START_US: u64 = 5_000_000;

@@ -5,9 +5,10 @@ use std::io::{self, BufRead, Cursor, Read};
 use std::sync::mpsc::{self, Receiver};
 use std::thread;
 
+use etg_judge::Digest;
 use etg_reference::{Input, Rules, Seen};
 
-use crate::fleet::record::{Checksum, OutputTrace, unix_now_us};
+use crate::fleet::record::{OutputTrace, unix_now_us};
 
 pub fn watch(input: Input, mut output: impl Read + Send) -> io::Result<Vec<OutputTrace>> {
     let (send, arrivals) = mpsc::channel();
@@ -82,7 +83,7 @@ impl Watcher {
                 }
                 self.last_start = start;
                 trace.errors += u32::from(is_error);
-                trace.sum.add(Checksum::of_span(digest));
+                trace.sum.add(Digest::of_span(0, digest as u64));
             }
         }
     }

@@ -1,18 +1,18 @@
 //! `etg-lab promises`: checks `etg` against its promises, under random faults.
 //!
 //! This checker was written from the documents alone, and its value lies in being a second opinion.
-//! It shares the harness with the other subcommands, but must never use `etg-traffic` or
-//! `etg-reference`: its traffic and its idea of the right answer are its own.
+//! It shares the harness and the judge with the other subcommands, but must never use `etg-traffic`
+//! or `etg-reference`: its traffic and its idea of the right answer are its own.
 //!
 //! A `scenario` names traffic and faults, and a `site` holds its streams and its store. The `plan`
 //! decides where each watched span goes. A `writer` for each stream puts those spans among healthy
 //! ones, while `faults` strike the cluster. `record` and `readers` keep what clients get, and the
-//! `judge` compares that with the plan. `run` ties these together.
+//! `oracle` tells the judge what is promised for each trace. `run` ties these together.
 //!
 //! PROMISES.md in this folder lists what is promised, and FINDINGS.md what was found.
 
 mod faults;
-mod judge;
+mod oracle;
 mod otlp;
 mod plan;
 mod readers;

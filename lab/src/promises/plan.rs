@@ -1,4 +1,4 @@
-//! Decides before a run which watched span lies at which row. This is the oracle.
+//! Decides before a run which watched span lies at which row.
 
 use crate::promises::scenario::{Input, Scenario};
 use fastrand::Rng;
@@ -53,7 +53,11 @@ pub struct Trace {
 
 impl Trace {
     pub fn has_error(&self) -> bool {
-        self.spans.iter().any(|span| span.error)
+        self.errors().next().is_some()
+    }
+
+    pub fn errors(&self) -> impl Iterator<Item = &Span> {
+        self.spans.iter().filter(|span| span.error)
     }
 }
 

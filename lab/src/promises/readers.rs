@@ -12,7 +12,7 @@ use rdkafka::consumer::{BaseConsumer, Consumer};
 use rdkafka::error::KafkaError;
 use rdkafka::{Message, Offset, TopicPartitionList};
 
-use super::judge::{Output, by_id};
+use super::oracle::{Output, by_id};
 use super::otlp;
 use super::site::Site;
 

@@ -11,7 +11,7 @@ use rdkafka::producer::{BaseProducer, Producer};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::faults::Injector;
-use super::judge::{Judge, parse};
+use super::oracle::{Oracle, parse};
 use super::plan::Plan;
 use super::readers::Readers;
 use super::record::{self, Peaks};
@@ -58,16 +58,16 @@ impl Run<'_> {
             breaches.push("an earlier read is no prefix of the last".into());
         }
         let (traces, late) = (parse(&bytes, scenario.input), parse(&late_bytes, scenario.input));
-        let judge = Judge { scenario, plan: &plan, marks: &marks };
-        breaches.extend(judge.answers(&traces, &late));
-        breaches.extend(judge.blind_spots(&traces, &late));
+        let oracle = Oracle { scenario, plan: &plan, marks: &marks };
+        breaches.extend(oracle.answers(&traces, &late));
+        breaches.extend(oracle.blind_spots(&traces, &late));
         breaches.extend(
             readers.map(|readers| readers.check(&traces, &late)).transpose()?.unwrap_or_default(),
         );
         let broken = plan
             .traces
             .iter()
-            .filter(|trace| trace.has_error() && !judge.keeps_reach(trace))
+            .filter(|trace| trace.has_error() && !oracle.keeps_reach(trace))
             .count();
         let written_s = marks
             .iter()
@@ -83,7 +83,7 @@ impl Run<'_> {
             traces.len(),
             late.len()
         );
-        breaches.extend(self.limits(&judge.waits_s(&traces, &printed), &peaks));
+        breaches.extend(self.limits(&oracle.waits_s(&traces, &printed), &peaks));
         Ok(breaches)
     }
 

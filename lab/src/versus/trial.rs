@@ -5,13 +5,14 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use etg_judge::{Flaw, Judge, Promise};
 use rdkafka::consumer::{BaseConsumer, Consumer};
 use rdkafka::producer::{BaseRecord, DefaultProducerContext, Producer, ThreadedProducer};
 use rdkafka::{ClientConfig, Message, Offset, TopicPartitionList};
 
 use crate::versus::contender::{Contender, cpu_of};
 use crate::versus::setup::{Fault, Kind, Trial};
-use crate::versus::workload::{Workload, spans_of};
+use crate::versus::workload::{Failing, Workload, spans_of};
 
 /// For a contender to find its partitions. Its CPU time is counted from the end of it.
 const SETTLING: Duration = Duration::from_secs(2);
@@ -83,7 +84,7 @@ impl Trial<'_> {
             cpu: per_million(cpu + contender.cpu()? - cpu_before),
             broker_cpu: per_million(cpu_of(&self.kafka.pids())? - broker_cpu_before),
             peak_bytes: peak_bytes.max(contender.peak_bytes()?),
-            answer: check(workload, &sent, &output),
+            answer: answer(&workload.failing, &sent, &output),
         };
         drop(contender);
         self.kafka.tool("TopicCommand", &["--delete", "--topic", &self.input()])?;
@@ -146,22 +147,40 @@ impl Trial<'_> {
     }
 }
 
-fn check(workload: &Workload, sent: &[Instant], output: &Output) -> Answer {
-    let surplus = output.keys().filter(|id| !workload.failing.contains_key(id)).count();
-    let mut answer = Answer { surplus, ..Answer::default() };
-    for (id, trace) in &workload.failing {
-        let Some((span_ids, last_at)) = output.get(id) else {
-            answer.missing += 1;
-            continue;
-        };
-        let right: HashSet<_> = span_ids.iter().filter(|id| trace.span_ids.contains(id)).collect();
-        answer.surplus += usize::from(right.len() < span_ids.len());
-        if right.len() < trace.span_ids.len() {
-            answer.partial += 1;
-        } else {
-            answer.waits.push(*last_at - sent[trace.last_record]);
+fn answer(failing: &HashMap<u128, Failing>, sent: &[Instant], output: &Output) -> Answer {
+    let (mut judge, mut waits) = (Judge::default(), Vec::new());
+    output.iter().for_each(|(&id, (span_ids, _))| judge.take_trace(id, span_ids.clone()));
+    for (&id, trace) in failing {
+        let span_ids = Vec::from_iter(trace.span_ids.iter().copied());
+        if judge.compare(id, &span_ids, Promise::Whole).was_whole {
+            waits.push(output[&id].1 - sent[trace.last_record]);
         }
     }
-    answer.waits.sort();
-    answer
+    waits.sort();
+    let flaws = judge.finish();
+    let count = |flaw| flaws.get(&flaw).map_or(0, |ids| ids.len());
+    let surplus = count(Flaw::Unexpected) + count(Flaw::Altered);
+    Answer { missing: count(Flaw::Missing), partial: count(Flaw::Partial), surplus, waits }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn missing_partial_and_surplus_traces_are_counted_and_only_whole_ones_have_a_wait() {
+        let now = Instant::now();
+        let failing = HashMap::from([(7, Failing { span_ids: [1, 2].into(), last_record: 0 })]);
+        let counts = |traces: &[(u128, &[u64])]| {
+            let output = traces.iter().map(|&(id, spans)| (id, (spans.to_vec(), now))).collect();
+            let Answer { missing, partial, surplus, waits } = answer(&failing, &[now], &output);
+            [missing, partial, surplus, waits.len()]
+        };
+        assert_eq!(counts(&[(7, &[2, 1])]), [0, 0, 0, 1]);
+        assert_eq!(counts(&[]), [1, 0, 0, 0]);
+        assert_eq!(counts(&[(7, &[1])]), [0, 1, 0, 0]);
+        assert_eq!(counts(&[(7, &[1, 1])]), [0, 1, 1, 0]);
+        assert_eq!(counts(&[(7, &[1, 2, 3])]), [0, 0, 1, 1]);
+        assert_eq!(counts(&[(7, &[1, 2]), (8, &[3])]), [0, 0, 1, 1]);
+    }
 }

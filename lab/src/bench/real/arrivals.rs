@@ -3,13 +3,14 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use etg_judge::Flaw;
 use serde::Serialize;
 
 use super::demands::{Demands, JOB_SPANS, MARKED_SHARE_MAX, RECOVERY, WAIT_MAX_IN_RECOVERY};
 use super::fault::Blow;
 use super::flags::Place;
-use super::judge::{Flaw, Wait};
 use super::outputs::Delivery;
+use super::verdict::Wait;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, strum::Display)]
 #[serde(rename_all = "lowercase")]
@@ -76,7 +77,7 @@ impl Arrivals {
             }
         }
         if let Some(ids) = verdict.flaws.get(&Flaw::Marked) {
-            let marked = usual.iter().filter(|it| ids.binary_search(&it.trace_id).is_ok()).count();
+            let marked = usual.iter().filter(|it| ids.contains(&it.trace_id)).count();
             if !is_target || marked > 0 && marked as f64 >= MARKED_SHARE_MAX * usual.len() as f64 {
                 let reason =
                     arrived.first_mark.as_ref().map(|it| format!("; the first mark says: {it}"));
@@ -116,7 +117,8 @@ fn answer(delivery: &Delivery<'_>, allows_marks: bool) -> (Answer, Vec<String>) 
             ));
         } else if flaw != Flaw::Marked || !allows_marks {
             answer = Answer::Wrong;
-            failures.push(format!("{flaw:?}: {} traces, such as {:032x}", ids.len(), ids[0]));
+            let example = ids.first().expect("a flaw has a trace");
+            failures.push(format!("{flaw:?}: {} traces, such as {example:032x}", ids.len()));
         }
     }
     failures.extend(

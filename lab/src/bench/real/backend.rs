@@ -8,13 +8,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
+use etg_judge::Digest;
 use foldhash::{HashMap, HashSet};
 use http::{HeaderMap, HeaderName, HeaderValue, Response, header};
 use http_body_util::{BodyExt, Full};
 use libdeflater::Decompressor;
 
 use super::reader::Printed;
-use super::walk::{self, Digest, TraceId};
+use super::walk::{self, TraceId};
 use super::wire::{GRPC_PREFIX_BYTES, Packing};
 use crate::bench::server::{LOOPBACK, Server};
 
@@ -79,7 +80,7 @@ pub fn take(received: &Mutex<Received>, message: &[u8], at: Instant) -> Result<(
     let request = packing.unpack(body, &mut Decompressor::new(), &mut buffer)?;
     walk::exported_spans(request, |span, is_marked| {
         let piece = pieces.entry(span.trace_id).or_default();
-        piece.spans.push(Digest::of(&span));
+        piece.spans.push(span.digest());
         piece.is_marked |= is_marked;
     })?;
     let mut received = received.lock().unwrap();

@@ -3,11 +3,12 @@
 use std::sync::Mutex;
 use std::time::Duration;
 
+use etg_judge::Digest;
 use foldhash::HashMap;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-use super::walk::{Digest, TraceId};
+use super::walk::TraceId;
 
 /// No trace of any scenario pauses for this long, so a healthy one can then be forgotten.
 pub const PAUSE_MAX: Duration = Duration::from_secs(45);

@@ -6,7 +6,7 @@
 //!   `ledger`. `sender` plays it on schedule to the `client`s of a `crowd`, which reach their receivers through a
 //!   `balancer`, in one of the protocols of `wire`.
 //! - **Checking.** `outputs` makes the same digests of what arrives at `etg cat` (`reader`), at a `backend` and at the
-//!   `page`. All sides find their spans with `walk`. `judge` compares each place with the ledger. It is a pure function,
+//!   `page`. All sides find their spans with `walk`. `verdict` has `etg-judge` compare each place with the ledger. It is a pure function,
 //!   whose tests plant each kind of fault.
 //! - **Measuring.** `usage` samples the nodes' CPU time and memory, `links` their bytes to each other, and `histograms`
 //!   their metrics. `dollars` puts prices on those and on the bucket's requests.
@@ -26,7 +26,6 @@ mod dollars;
 mod fault;
 mod flags;
 mod histograms;
-mod judge;
 mod ledger;
 mod links;
 mod machines;
@@ -45,6 +44,7 @@ mod text;
 mod trial;
 mod up;
 mod usage;
+mod verdict;
 mod walk;
 mod wire;
 mod zones;

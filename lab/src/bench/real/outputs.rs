@@ -12,11 +12,11 @@ use serde::{Deserialize, Serialize};
 
 use super::backend::Backend;
 use super::flags::Place;
-use super::judge::{Output, Verdict, judge};
 use super::ledger::Expected;
 use super::page::Prober;
 use super::reader::{self, Printed, Reader};
 use super::up::end_of;
+use super::verdict::{Output, Verdict, judge};
 use super::walk::TraceId;
 
 /// A place that lacks spans when the run ends, and has gained some within this time, is only behind.

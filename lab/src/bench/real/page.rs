@@ -7,6 +7,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use etg_judge::Digest;
 use foldhash::{HashMap, HashSet};
 use serde::Deserialize;
 use tokio::runtime::{Builder, Runtime};
@@ -14,7 +15,7 @@ use tokio::time::{sleep, sleep_until};
 
 use super::ledger::{Expected, Ledger, PAUSE_MAX, Sent};
 use super::reader::Printed;
-use super::walk::{Digest, TraceId};
+use super::walk::TraceId;
 
 /// No trace is asked for sooner after its last span. The default reach is a second longer.
 const FIRST_LOOK: Duration = Duration::from_secs(5);
@@ -135,7 +136,7 @@ impl Shared {
         let Answer { data: [trace] } = serde_json::from_slice(&body).ok()?;
         let mut digest = Digest::default();
         for span in trace.spans {
-            digest.add(Digest::of_id(u64::from_str_radix(&span.id, 16).ok()?));
+            digest.add(Digest::of_span(u64::from_str_radix(&span.id, 16).ok()?, 0));
         }
         Some(digest)
     }

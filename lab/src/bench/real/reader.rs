@@ -8,9 +8,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use etg_harness::{Etg, Process};
+use etg_judge::Digest;
 use serde::{Deserialize, Serialize};
 
-use super::walk::{self, Digest, TraceId};
+use super::walk::{self, TraceId};
 
 const READ_BYTES: usize = 1 << 20;
 
@@ -79,7 +80,7 @@ pub fn read(mut items: impl BufRead, mut found: impl FnMut(Printed)) -> Result<(
             }
             trace.is_disordered |=
                 span.trace_id != trace.trace_id || span.start_ns < previous_start_ns;
-            trace.digest.add(Digest::of(&span));
+            trace.digest.add(span.digest());
             previous_start_ns = span.start_ns;
         })?;
         if item.is_empty() {

@@ -18,7 +18,7 @@ use rayon::prelude::*;
 use super::crowd::{BATCH_SPANS, BATCH_TIMEOUT, Crowd};
 use super::demands::Layer;
 use super::ledger::{Entry, Ledger};
-use super::walk::{self, Digest};
+use super::walk;
 use super::wire::{Packing, Request};
 
 pub const LEAD_MAX: Duration = Duration::from_secs(100);
@@ -142,11 +142,7 @@ impl Draft {
     fn of((due, stream, export): (Duration, usize, &[u8]), crowd: Option<&Crowd>) -> Result<Self> {
         let mut spans = Vec::new();
         walk::spans(export, |it| {
-            spans.push(Entry {
-                trace_id: it.trace_id,
-                digest: Digest::of(&it),
-                is_error: it.is_error,
-            })
+            spans.push(Entry { trace_id: it.trace_id, digest: it.digest(), is_error: it.is_error })
         })?;
         let resource_hash = walk::resource_hash(export)?;
         let sender = crowd.map(|crowd| crowd.sender_of(resource_hash));

@@ -4,7 +4,7 @@
 //! The field numbers are those of `opentelemetry/proto/trace/v1/trace.proto`.
 
 use anyhow::{Result, bail};
-use serde::{Deserialize, Serialize};
+use etg_judge::Digest;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const RESOURCE_SPANS: u64 = 1;
@@ -29,35 +29,10 @@ pub struct Span<'a> {
     bytes: &'a [u8],
 }
 
-/// A set of spans in brief. A missing, repeated or altered span changes it, and their order does not.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize, Serialize)]
-pub struct Digest {
-    pub spans: u64,
-    pub sum_of_hashes: u64,
-    sum_of_ids: u64,
-}
-
-impl Digest {
+impl Span<'_> {
     /// Covers every byte of the span, of its scope and of its resource.
-    pub fn of(span: &Span<'_>) -> Self {
-        let sum_of_hashes = xxh3_64_with_seed(span.bytes, span.context_hash);
-        Self { sum_of_hashes, ..Self::of_id(span.id) }
-    }
-
-    /// For a span of which only the ID is known.
-    pub fn of_id(span_id: u64) -> Self {
-        Self { spans: 1, sum_of_hashes: 0, sum_of_ids: span_id }
-    }
-
-    /// What [`Self::of_id`] would add up to for the same spans.
-    pub fn of_ids_alone(self) -> Self {
-        Self { sum_of_hashes: 0, ..self }
-    }
-
-    pub fn add(&mut self, other: Self) {
-        self.spans += other.spans;
-        self.sum_of_hashes = self.sum_of_hashes.wrapping_add(other.sum_of_hashes);
-        self.sum_of_ids = self.sum_of_ids.wrapping_add(other.sum_of_ids);
+    pub fn digest(&self) -> Digest {
+        Digest::of_span(self.id, xxh3_64_with_seed(self.bytes, self.context_hash))
     }
 }
 

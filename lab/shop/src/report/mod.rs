@@ -1,11 +1,13 @@
 //! Holds what `etg cat` printed against what reached the streams, and that against the shop's record.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
+use etg_judge::{Flaw, Judge, Promise};
+
 use crate::record::Record;
-use crate::sampler::{Output, Printed};
+use crate::sampler::Output;
 use crate::table::{Table, percentile, share, wait_cells};
 use crate::traces::{Trace, hex};
 
@@ -76,57 +78,38 @@ impl Report {
         if let Some(record) = record {
             report.compare_streams_with_record(arrived, record);
         }
-        let (mut traces, mut late_records) =
-            (by_trace(&output.traces), by_trace(&output.late_records));
+        let mut judge = Judge::default();
+        for trace in &output.traces {
+            judge.take_trace(&trace.trace_id, trace.span_ids.clone());
+        }
+        for late in &output.late_records {
+            judge.take_late_record(&late.trace_id, late.span_ids.clone());
+        }
         for (id, trace) in arrived.iter().filter(|(_, trace)| trace.first_error().is_some()) {
-            let [printed, late] = [&mut traces, &mut late_records]
-                .map(|it| it.remove(id.as_str()).unwrap_or_default());
-            let mut tally = report.judge_trace(id, trace, &printed, &late);
+            let outcome =
+                judge.compare(id, &Vec::from_iter(trace.span_ids()), Promise::WithLateRecords);
+            report.spans_lost += outcome.lost_spans as usize;
+            let mut tally = match outcome.place.filter(|_| outcome.was_whole) {
+                Some(place) => {
+                    let waits = vec![output.traces[place].at.saturating_sub(trace.last_arrival())];
+                    Tally { whole: 1, waits, ..Tally::default() }
+                }
+                None if outcome.lost_spans == 0 => Tally { completed_late: 1, ..Tally::default() },
+                None => Tally { incomplete: 1, ..Tally::default() },
+            };
             tally.held_to_limit = usize::from(output.held_to_limit.contains(id));
             let kind =
                 record.and_then(|it| it.kind_of(id)).unwrap_or_else(|| trace.describe_failure());
             report.kinds.entry(kind).or_default().add(&tally);
         }
-        for id in traces.keys().chain(late_records.keys()) {
-            report
-                .violations
-                .push(format!("trace {id} was output, but has no error in the streams"));
+        // Some settings lose spans, and the tallies are there to show how many.
+        for (flaw, ids) in judge.finish().into_iter().filter(|(flaw, _)| *flaw != Flaw::Partial) {
+            report.violations.extend(ids.iter().map(|id| format!("{flaw:?}: trace {id}")));
         }
         for id in &output.overdue {
             report.violations.push(format!("trace {id} did not come out before the streams ended"));
         }
         report
-    }
-
-    fn judge_trace(
-        &mut self,
-        id: &str,
-        trace: &Trace,
-        printed: &[&Printed],
-        late: &[&Printed],
-    ) -> Tally {
-        if printed.len() != 1 {
-            self.violations.push(format!("trace {id} was output {} times", printed.len()));
-        }
-        let expected = trace.span_ids();
-        let mut missing = expected.clone();
-        for span in printed.iter().chain(late).flat_map(|piece| &piece.span_ids) {
-            if !missing.remove(span) {
-                let fault =
-                    if expected.contains(span) { "twice" } else { "but is not in the streams" };
-                self.violations.push(format!("span {span} of trace {id} was output {fault}"));
-            }
-        }
-        self.spans_lost += missing.len();
-        let is_whole = |first: &&&Printed| BTreeSet::from_iter(first.span_ids.clone()) == expected;
-        match printed.first().filter(is_whole) {
-            Some(first) => {
-                let waits = vec![first.at.saturating_sub(trace.last_arrival())];
-                Tally { whole: 1, waits, ..Tally::default() }
-            }
-            None if missing.is_empty() => Tally { completed_late: 1, ..Tally::default() },
-            None => Tally { incomplete: 1, ..Tally::default() },
-        }
     }
 
     /// Once this has found nothing, the streams are the record less what crashes took, and the output
@@ -157,12 +140,6 @@ impl Report {
                 .push(format!("span {span_id} of trace {trace_id} is not in the record"));
         }
     }
-}
-
-fn by_trace(pieces: &[Printed]) -> BTreeMap<&str, Vec<&Printed>> {
-    let mut traces = BTreeMap::<_, Vec<_>>::new();
-    pieces.iter().for_each(|piece| traces.entry(piece.trace_id.as_str()).or_default().push(piece));
-    traces
 }
 
 impl fmt::Display for Report {

@@ -3,6 +3,7 @@ use opentelemetry_proto::tonic::trace::v1::{Span, Status};
 
 use super::*;
 use crate::record::{EndedSpan, RecordedTrace};
+use crate::sampler::Printed;
 use crate::traces::ArrivedSpan;
 
 const TRACE: &str = "aa";
@@ -49,23 +50,22 @@ fn a_trace_is_whole_or_completed_late_or_incomplete() {
 fn what_is_missing_repeated_or_invented_is_a_violation() {
     let healthy = Printed { trace_id: "bb".into(), ..printed(&[1]) };
     let cases = [
-        (vec![], vec![], "trace aa was output 0 times"),
-        (vec![printed(&[1]), printed(&[2])], vec![], "trace aa was output 2 times"),
-        (vec![printed(&[1, 2])], vec![printed(&[2])], "span 02 of trace aa was output twice"),
-        (
-            vec![printed(&[1, 2, 3])],
-            vec![],
-            "span 03 of trace aa was output but is not in the streams",
-        ),
-        (
-            vec![printed(&[1, 2]), healthy],
-            vec![],
-            "trace bb was output, but has no error in the streams",
-        ),
+        (vec![], vec![], "Missing: trace aa"),
+        (vec![printed(&[1]), printed(&[2])], vec![], "Repeated: trace aa"),
+        (vec![printed(&[1, 2])], vec![printed(&[2])], "Altered: trace aa"),
+        (vec![printed(&[1, 2, 3])], vec![], "Altered: trace aa"),
+        (vec![printed(&[1, 2]), healthy], vec![], "Unexpected: trace bb"),
     ];
     for (traces, late_records, violation) in cases {
         assert_eq!(judge(None, traces, late_records).violations, [violation]);
     }
+}
+
+#[test]
+fn an_overdue_trace_is_a_violation() {
+    let output = Output { overdue: [TRACE.into()].into(), ..Output::default() };
+    let violations = Report::new(&BTreeMap::new(), None, &output).violations;
+    assert_eq!(violations, ["trace aa did not come out before the streams ended"]);
 }
 
 #[test]

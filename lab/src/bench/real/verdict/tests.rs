@@ -3,6 +3,7 @@
 //! The right output is made from a real tape with OpenTelemetry's own message types, so it shares no
 //! decoding with the judge.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
@@ -196,7 +197,7 @@ fn a_dropped_doubled_or_altered_span_is_named_at_the_store_and_at_the_backend() 
     for (flaw, plant) in faults {
         let mut run = right.clone();
         plant(&mut run.traces[1]);
-        let flaws = BTreeMap::from([(flaw, vec![read(&run.traces[1..2])[0].trace_id])]);
+        let flaws = Flaws::from([(flaw, [read(&run.traces[1..2])[0].trace_id].into())]);
         assert_eq!(run.judge().flaws, flaws);
         assert_eq!(run.judge_at_backend().flaws, flaws);
     }

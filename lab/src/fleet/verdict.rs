@@ -1,22 +1,13 @@
-//! Compares the output with what the streams hold.
+//! Adds up what the streams hold, and has the judge compare the output with that.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::HashMap;
 use std::fmt;
 
 use anyhow::{Result, ensure};
+use etg_judge::{Digest, Flaw, Flaws, Judge, Promise};
 
-use crate::fleet::record::{Checksum, OutputTrace, StreamChecksums, TraceId};
+use crate::fleet::record::{OutputTrace, StreamChecksums, TraceId};
 use crate::fleet::timelines::Timelines;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Flaw {
-    Missing,
-    Repeated,
-    /// Its spans are not just those that the streams hold.
-    Partial,
-    Healthy,
-    Malformed,
-}
 
 #[derive(Default)]
 pub struct Verdict {
@@ -27,7 +18,15 @@ pub struct Verdict {
     pub fed_spans: u64,
     spans: u64,
     late_spans: u64,
-    flaws: BTreeMap<Flaw, HashSet<TraceId>>,
+    flaws: Flaws<TraceId>,
+}
+
+/// What all streams hold of one trace.
+#[derive(Default)]
+struct Fed {
+    sum: Digest,
+    last_position: u64,
+    entered_us: u64,
 }
 
 pub fn judge(
@@ -38,21 +37,18 @@ pub fn judge(
 ) -> Result<Verdict> {
     let (last_positions, entered_us) = (vec![0; shown.len()], vec![0; shown.len()]);
     let mut verdict = Verdict { last_positions, entered_us, ..Verdict::default() };
-    let mut places = HashMap::with_capacity(shown.len());
-    for (place, trace) in shown.iter().enumerate() {
-        let is_first = *places.entry(trace.id).or_insert(place) == place;
-        verdict.report_unless(is_first, Flaw::Repeated, trace.id);
-        verdict.report_unless(trace.errors > 0, Flaw::Healthy, trace.id);
-        verdict.report_unless(trace.malformed == 0, Flaw::Malformed, trace.id);
+    let mut judge = Judge::default();
+    for trace in shown {
+        judge.take_trace(trace.id, trace.sum);
+        judge.flag_if(trace.errors == 0, Flaw::Healthy, trace.id);
         verdict.spans += trace.sum.spans;
     }
-    let mut output: Vec<_> = shown.iter().map(|trace| trace.sum).collect();
     for record in late {
-        let place = places.get(&record.id).inspect(|&&place| output[place].add(record.sum));
-        verdict.report_unless(place.is_some() && record.malformed == 0, Flaw::Malformed, record.id);
+        judge.take_late_record(record.id, record.sum);
         verdict.late_spans += record.sum.spans;
     }
-    let mut input = vec![Checksum::default(); shown.len()];
+    shown.iter().chain(late).for_each(|it| judge.flag_if(it.malformed > 0, Flaw::Malformed, it.id));
+    let mut all_fed = HashMap::<TraceId, Fed>::with_capacity(shown.len());
     let mut unchecked = timelines.lengths();
     for checksums in checksums {
         for StreamChecksums { stream, length, spans, traces } in checksums? {
@@ -62,38 +58,28 @@ pub fn judge(
             );
             verdict.fed_spans += spans;
             for trace in traces {
-                verdict.report_unless(places.contains_key(&trace.id), Flaw::Missing, trace.id);
-                let Some(&place) = places.get(&trace.id) else { continue };
-                input[place].add(trace.sum);
-                verdict.extend(
-                    place,
-                    trace.last_position,
-                    timelines.reached_us(stream, trace.last_position),
-                );
+                let fed = all_fed.entry(trace.id).or_default();
+                fed.sum.add(trace.sum);
+                fed.last_position = fed.last_position.max(trace.last_position);
+                fed.entered_us =
+                    fed.entered_us.max(timelines.reached_us(stream, trace.last_position));
             }
         }
     }
     ensure!(unchecked.is_empty(), "streams {:?} have no checksums", unchecked.keys());
-    for (id, place) in places {
-        verdict.report_unless(output[place] == input[place], Flaw::Partial, id);
+    for (id, fed) in all_fed {
+        if let Some(place) = judge.compare(id, &fed.sum, Promise::WithLateRecords).place {
+            verdict.last_positions[place] = fed.last_position;
+            verdict.entered_us[place] = fed.entered_us;
+        }
     }
+    verdict.flaws = judge.finish();
     Ok(verdict)
 }
 
 impl Verdict {
     pub fn is_right(&self) -> bool {
         self.flaws.is_empty()
-    }
-
-    fn extend(&mut self, place: usize, position: u64, entered_us: u64) {
-        self.last_positions[place] = self.last_positions[place].max(position);
-        self.entered_us[place] = self.entered_us[place].max(entered_us);
-    }
-
-    fn report_unless(&mut self, is_right: bool, flaw: Flaw, id: TraceId) {
-        if !is_right {
-            self.flaws.entry(flaw).or_default().insert(id);
-        }
     }
 }
 
@@ -103,7 +89,7 @@ impl fmt::Display for Verdict {
         let word = if self.is_right() { "right" } else { "WRONG" };
         writeln!(f, "{word}: {traces} traces with {spans} spans, and {late_spans} late spans")?;
         for (flaw, ids) in &self.flaws {
-            let example = String::from_utf8_lossy(ids.iter().min().expect("one was reported"));
+            let example = String::from_utf8_lossy(ids.first().expect("one was reported"));
             writeln!(f, "{flaw:?}: {}, such as {}", ids.len(), example.trim_end_matches('\0'))?;
         }
         Ok(())
@@ -112,6 +98,8 @@ impl fmt::Display for Verdict {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::HashSet;
+
     use etg_reference::Input;
     use prost::encoding::{bytes, fixed64, uint64};
 
@@ -196,6 +184,20 @@ mod tests {
     }
 
     #[test]
+    fn every_kind_of_wrong_late_record_is_caught() {
+        for input in INPUTS {
+            let flaws = |first: Span, late: &[Span]| {
+                let verdict = judged(input, &[first, END, B_ERROR, END], late, &[0, 1]);
+                Vec::from_iter(verdict.unwrap().flaws.into_keys())
+            };
+            assert_eq!(flaws(A_ERROR, &[A_EARLY, END, HEALTHY, END]), [Flaw::Unexpected]);
+            assert_eq!(flaws(A_ERROR, &[A_EARLY, END, A_EARLY, END]), [Flaw::Altered]);
+            assert_eq!(flaws(A_ERROR, &[A_EARLY]), [Flaw::Malformed]);
+            assert_eq!(flaws(A_EARLY, &[A_ERROR, END]), [Flaw::Healthy]);
+        }
+    }
+
+    #[test]
     fn a_resent_otlp_span_counts_once_but_a_repeated_line_twice() {
         for (input, spans) in INPUTS.into_iter().zip([2, 1]) {
             let stream = record(input, &[A_ERROR]).repeat(2);
@@ -223,8 +225,8 @@ mod tests {
             assert_eq!(flaws(&[a]), [Flaw::Missing]);
             assert_eq!(flaws(&[a, b, a]), [Flaw::Repeated]);
             assert_eq!(flaws(&[&[A_ERROR, END], b]), [Flaw::Partial]);
-            assert_eq!(flaws(&[&[A_EARLY], a, b]), [Flaw::Partial]);
-            assert_eq!(flaws(&[&[(0xa1, 5, "wed", false), A_ERROR, END], b]), [Flaw::Partial]);
+            assert_eq!(flaws(&[&[A_EARLY], a, b]), [Flaw::Altered]);
+            assert_eq!(flaws(&[&[(0xa1, 5, "wed", false), A_ERROR, END], b]), [Flaw::Altered]);
             assert_eq!(flaws(&[a, b, &[HEALTHY, HEALTHY_LATER, END]]), [Flaw::Healthy]);
             assert_eq!(flaws(&[&[A_ERROR, A_EARLY, END], b]), [Flaw::Malformed]);
             assert_eq!(flaws(&[a, &[B_ERROR]]), [Flaw::Malformed]);
