@@ -18,7 +18,7 @@ const RETRY_TIME_MAX: Duration = Duration::from_secs(30);
 const RETRY_DELAY_DEFAULT: Duration = Duration::from_millis(250);
 
 /// One stream's connection to a receiver. It has one request in flight at a time, like an SDK.
-pub(crate) struct Endpoint {
+pub struct Endpoint {
     agent: ureq::Agent,
     url: String,
 }
@@ -43,8 +43,13 @@ impl Endpoint {
         if records().all(<[u8]>::is_empty) {
             return Ok(());
         }
+        self.send_merged(records())
+    }
+
+    /// The same for protobuf requests that are not framed.
+    pub fn send_merged<'a>(&self, requests: impl IntoIterator<Item = &'a [u8]>) -> Result<()> {
         let mut encoder = GzEncoder::new(Vec::new(), Compression::fast());
-        records().try_for_each(|record| encoder.write_all(record))?;
+        requests.into_iter().try_for_each(|request| encoder.write_all(request))?;
         self.post_until_accepted(&encoder.finish()?)
             .with_context(|| format!("cannot send spans to {}", self.url))
     }

@@ -45,9 +45,10 @@ mod writer;
 
 pub use command::{Args, run};
 pub use encoding::Encoding;
+pub use endpoint::Endpoint;
 pub use feed::Feed;
 pub use rounds::{Round, Rounds};
 pub use settings::{Burst, Ids, Settings};
 pub use streams::Streams;
 pub use timeline::Timeline;
-pub use topic::Topic;
+pub use topic::{Partition, Topic};

@@ -35,7 +35,7 @@ pub struct Topic {
 }
 
 /// Where one stream's records go.
-pub(crate) struct Partition {
+pub struct Partition {
     producer: Arc<ThreadedProducer<Deliveries>>,
     topic: String,
     number: i32,
@@ -60,7 +60,7 @@ impl ProducerContext for Deliveries {
 
 impl Topic {
     /// Connects, and returns a sender for each of the first `streams` partitions.
-    pub(crate) fn partitions(&self, streams: usize, format: Encoding) -> Result<Vec<Partition>> {
+    pub fn partitions(&self, streams: usize, format: Encoding) -> Result<Vec<Partition>> {
         let mut config = self.config.clone();
         for (name, value) in
             DEFAULTS.into_iter().filter(|(name, _)| self.config.get(name).is_none())
@@ -92,16 +92,19 @@ impl Topic {
 impl Partition {
     /// Sends whole lines or records, framed as in a file.
     pub fn send(&self, framed: &[u8]) -> Result<()> {
-        for value in self.format.records(framed) {
-            let mut record =
-                BaseRecord::<(), _>::to(&self.topic).partition(self.number).payload(value);
-            while let Err((error, refused)) = self.producer.send(record) {
-                ensure!(error.rdkafka_error_code() == Some(RDKafkaErrorCode::QueueFull), error);
-                thread::sleep(Duration::from_millis(1));
-                record = refused;
-            }
-        }
+        self.format.records(framed).try_for_each(|value| self.enqueue(value))?;
         self.check()
+    }
+
+    /// Sends one record, which is not framed. [`Self::flush`] tells whether it has arrived.
+    pub fn enqueue(&self, value: &[u8]) -> Result<()> {
+        let mut record = BaseRecord::<(), _>::to(&self.topic).partition(self.number).payload(value);
+        while let Err((error, refused)) = self.producer.send(record) {
+            ensure!(error.rdkafka_error_code() == Some(RDKafkaErrorCode::QueueFull), error);
+            thread::sleep(Duration::from_millis(1));
+            record = refused;
+        }
+        Ok(())
     }
 
     /// Waits until the brokers have all that was sent.

@@ -3,14 +3,14 @@
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use etg_harness::{Daemon, Kafka, free_port, start_otelcol};
+use etg_traffic::{Encoding, Partition};
 use opentelemetry_proto::tonic::collector::trace::v1::ExportTraceServiceRequest;
 use prost::Message as _;
 use rdkafka::consumer::{BaseConsumer, Consumer};
-use rdkafka::producer::{BaseProducer, BaseRecord, Producer};
 use rdkafka::{ClientConfig, Message as _, Offset, TopicPartitionList};
 
 use crate::capture::{self, Batch};
@@ -32,7 +32,7 @@ pub trait Streams {
 
 /// A topic on a Kafka broker of its own, which stamps each record with the time of its arrival.
 pub struct Topic {
-    producer: BaseProducer,
+    senders: Vec<Partition>,
     consumer: BaseConsumer,
     appended: usize,
     stop_file: PathBuf,
@@ -53,7 +53,10 @@ impl Topic {
         config
             .set("bootstrap.servers", kafka.bootstrap())
             .set("message.max.bytes", RECORD_BYTES_MAX);
-        let producer = config.clone().set("enable.idempotence", "true").create()?;
+        let mut topic = etg_traffic::Topic { config: config.clone(), name: TOPIC.into() };
+        let timeout_ms = KAFKA_PATIENCE.as_millis().to_string();
+        topic.config.set("linger.ms", "5").set("message.timeout.ms", timeout_ms);
+        let senders = topic.partitions(STREAMS, Encoding::OtlpProto)?;
         let consumer: BaseConsumer =
             config.set("group.id", "shop").set("enable.auto.commit", "false").create()?;
         let mut partitions = TopicPartitionList::new();
@@ -61,7 +64,7 @@ impl Topic {
             partitions.add_partition_offset(TOPIC, partition, Offset::Beginning)?;
         }
         consumer.assign(&partitions)?;
-        Ok(Self { producer, consumer, appended: 0, stop_file: folder.join("stop"), kafka })
+        Ok(Self { senders, consumer, appended: 0, stop_file: folder.join("stop"), kafka })
     }
 
     /// Starts an OpenTelemetry Collector that writes to the topic, with the `batch` processor that
@@ -115,17 +118,10 @@ impl Streams for Topic {
     }
 
     fn append(&mut self, request: &ExportTraceServiceRequest) -> Result<()> {
-        let (payload, partition) = (request.encode_to_vec(), (self.appended % STREAMS) as i32);
-        let record = BaseRecord::<(), _>::to(TOPIC).partition(partition).payload(&payload);
-        self.producer.send(record).map_err(|(error, _)| error)?;
+        let sender = &self.senders[self.appended % STREAMS];
+        sender.enqueue(&request.encode_to_vec())?;
         self.appended += 1;
-        let sent = Instant::now();
-        // `flush` would do, but it sleeps for 100 ms at a time, which would distort the arrivals.
-        while self.producer.in_flight_count() > 0 {
-            self.producer.poll(Duration::from_millis(1));
-            ensure!(sent.elapsed() < KAFKA_PATIENCE, "Kafka did not take a record");
-        }
-        Ok(())
+        sender.flush()
     }
 
     fn end(&self) -> Result<()> {

@@ -18,6 +18,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use etg_harness::{Daemon, free_port, start_otelcol};
+use etg_traffic::Endpoint;
 use opentelemetry_proto::tonic::collector::trace::v1::ExportTraceServiceRequest;
 use prost::Message;
 
@@ -32,8 +33,7 @@ const LAST_DECISION_MARGIN: Duration = Duration::from_secs(10);
 /// A running Collector that keeps the traces with an error.
 pub struct TailSampler {
     _collector: Daemon,
-    client: ureq::Agent,
-    endpoint: String,
+    endpoint: Endpoint,
     decision_wait: Duration,
     /// Dropping it makes the reader return.
     keep_reading: Sender<()>,
@@ -71,8 +71,7 @@ impl TailSampler {
         let (file, (keep_reading, stop)) = (File::open(exported)?, mpsc::channel());
         Ok(Self {
             _collector,
-            client: ureq::Agent::config_builder().proxy(None).build().into(),
-            endpoint: format!("http://127.0.0.1:{port}/v1/traces"),
+            endpoint: Endpoint::new(&format!("http://127.0.0.1:{port}")),
             decision_wait,
             keep_reading,
             reader: thread::spawn(move || follow_exports(file, &stop)),
@@ -81,9 +80,7 @@ impl TailSampler {
 
     /// When this returns, the Collector has accepted the request.
     pub fn send(&self, request: &ExportTraceServiceRequest) -> Result<()> {
-        let post = self.client.post(&self.endpoint).content_type("application/x-protobuf");
-        post.send(&request.encode_to_vec()[..])?.body_mut().read_to_vec()?;
-        Ok(())
+        self.endpoint.send_merged([&request.encode_to_vec()[..]])
     }
 
     /// Waits for the last decision, and returns all that was exported.

@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use etg_judge::{Flaw, Judge, Promise};
+use etg_traffic::{Encoding, Partition, Topic};
 use rdkafka::consumer::{BaseConsumer, Consumer};
-use rdkafka::producer::{BaseRecord, DefaultProducerContext, Producer, ThreadedProducer};
 use rdkafka::{ClientConfig, Message, Offset, TopicPartitionList};
 
 use crate::versus::contender::{Contender, cpu_of};
@@ -100,18 +100,17 @@ impl Trial<'_> {
     /// Returns when each record was sent.
     fn feed(&self, workload: &Workload) -> Result<Vec<Instant>> {
         let mut config = self.client();
-        config.set("enable.idempotence", "true").set("compression.type", &self.args.compression);
-        let producer: ThreadedProducer<DefaultProducerContext> = config.create()?;
-        let (topic, started, mut sent) = (self.input(), Instant::now(), Vec::new());
+        config.set("linger.ms", "5").set("compression.type", &self.args.compression);
+        let topic = Topic { config, name: self.input() };
+        let senders = topic.partitions(self.args.partitions, Encoding::OtlpProto)?;
+        let (started, mut sent) = (Instant::now(), Vec::new());
         let pace = workload.length / workload.records.len() as u32;
         for (number, (partition, record)) in (0..).zip(&workload.records) {
             thread::sleep((started + number * pace).saturating_duration_since(Instant::now()));
             sent.push(Instant::now());
-            let record =
-                BaseRecord::<(), _>::to(&topic).partition(*partition as i32).payload(record);
-            producer.send(record).map_err(|(error, _)| error)?;
+            senders[*partition].enqueue(record)?;
         }
-        producer.flush(Duration::from_secs(60))?;
+        senders.iter().try_for_each(Partition::flush)?;
         let lag = started.elapsed().saturating_sub(workload.length);
         ensure!(lag < self.args.reach / 2, "the broker fell {lag:.1?} behind; lower --rate");
         Ok(sent)
