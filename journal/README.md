@@ -40,6 +40,7 @@ was doing other work too. Every answer was right.
 - [Cut, index, plan](cut-index-plan.md): why the engine was rebuilt, and the choices within it. Older entries describe the first engine.
 - [Measuring the rebuilt engine](engine-measurements.md): CPU before and after, the fault runs, and Kafka's waits and backlogs.
 - [A benchmark for the target](benchmark-for-the-target.md): a bucket with a long tail, full batches, three readers and dollars, with the baseline of 8895fbfb.
+- [One judge for the lab](one-judge.md): five comparisons became one, and where each old check is now.
 - [Who drives the reading](who-drives-the-reading.md): the planner asks, and collectors do nothing unasked.
 - [OTLP in place](otlp-in-place.md): records are walked, never decoded, and wanted spans are copied out as items.
 - [Kafka](kafka.md): our own fetch requests, as a consumer library reads ahead by itself.

@@ -812,3 +812,8 @@ These came with "Close five ways to lose a span or to stall". They await an inde
 ## "Shed sampled traces by how late the windows are"
 
 `policies_that_ask_for_too_much_are_shed_and_that_is_counted` demands 400 to 1,200 sampled traces of 4,500, where it demanded 1,000 to 2,200. Shedding now begins at a third of the assured load, since beginning at all of it delayed error traces.
+
+## One judge for the lab
+
+"Give the lab one judge" replaced five judges by one. [Its entry](one-judge.md) maps every old check to its new place, for an independent reading. No planted flaw was removed, but some have new names:
+two in `fleet`'s `every_kind_of_wrong_output_is_caught` are `Altered` in place of `Partial`, and the five in the shop's `what_is_missing_repeated_or_invented_is_a_violation` name the flaw and the trace.

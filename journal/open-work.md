@@ -14,7 +14,7 @@ In the order of harm. The [list of bugs](bugs/README.md) has each bug's cause an
 5. **The model of the senders** has about 2,550 lines, against 1,802 before it. Waiting rows pin the plans. Bugs 157, 310, 360, 362 and 702 remain, and undeclared senders that are lost with their machine stall holds for the patience.
 6. **Checks.** 2,672 fresh seeds ran, before the log's calls, the changing number of shards and the sampled class. The planted bugs apply, but were not run. `lab/checks/run` has not been run whole, nor the overload check since the last change to the receivers' queues.
    These changed checks have had no independent reading: those of the outside check that `lab/checks/REVIEW.md` lists last. Two fixes of takeovers with sampled rows have no test (bug 780).
-   Four of the lab's judges are still apart.
+   [The lab's one judge](one-judge.md) has had no independent reading.
 7. **Policies.** Plans do not count triggers, so `always_sample` can delay error traces. The cost of policies and span metrics is unmeasured, and the status does not count each rule's matches. The limit on exports has been run at 100,000 spans/s only, and is one for all exporters. There is no retention by class, no dry run on live traffic and no fetching of any trace from the log. The chart takes no file of policies.
 8. **Readers.** The page's [divided indexing](dividing-the-indexing.md) has not run with enough cores for 2M spans a second, and a flood of sampled traces delays error traces there. `etg cat --since` does not seek, and the tree, Parquet and conditions use one thread.
    Exporters miss the aim of 3 µs a span, and were not timed at 12M. Of the diagnosis benchmark, only the held-out third has a valid run with policies.
