@@ -817,3 +817,10 @@ These came with "Close five ways to lose a span or to stall". They await an inde
 
 "Give the lab one judge" replaced five judges by one. [Its entry](one-judge.md) maps every old check to its new place, for an independent reading. No planted flaw was removed, but some have new names:
 two in `fleet`'s `every_kind_of_wrong_output_is_caught` are `Altered` in place of `Partial`, and the five in the shop's `what_is_missing_repeated_or_invented_is_a_violation` name the flaw and the trace.
+
+"Bring promises and versus up to date with the program" changed two tests **after they had failed**. Neither change has had an independent reading.
+
+| Test | Change | Why it was wrong |
+|---|---|---|
+| The OTLP scenarios of `etg-lab promises` | `code=500.0` is now one of the errors, and `499.5` takes its place among the healthy spans | docs/policies.md says that 503 and 503.0 are the same value |
+| `etg-lab versus` | `etg up` is told the traffic's silent peers, as in the `real-*` benchmarks. The limits are the same | It called a trace missing after 15 s, which the guarantees let `etg` hold for 60 s for a peer that is not named |

@@ -58,6 +58,14 @@ A first version let any caller name the spans that may not be late. Its test sho
 
 Limits on waits and memory, and the comparisons of one read with another, were not touched.
 
+## What running them showed
+
+CI runs neither `promises` nor `versus`, and both had fallen behind the program. The old judges fail in the same way on the first two.
+
+- The OTLP traffic of `promises` took `code=500.0` for healthy under the rule `code>=500`, though rules now compare numbers by value. 50,000 traces were `Unexpected`.
+- `versus` named no silent peers, so `etg` held 1 of 11 traces for longer than the run reads. With `--hold 0s` it came. [Both are mended](changed-tests.md#one-judge-for-the-lab).
+- **`horizon-lines` in `promises` cannot start**, as the program has no lookback in lines any more. It was left as it is.
+
 ## Senders
 
 `versus` and the shop's replays now send with the generator's `Partition` and `Endpoint`, in place of two Kafka producers and an OTLP client of their own. They keep their `linger.ms` of 5. `versus` now has up to eight

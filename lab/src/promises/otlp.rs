@@ -17,11 +17,12 @@ pub fn span(trace_id: u128, id: u64, start_ns: u64, error: bool) -> Span {
         (true, 1) => (1, attribute("error", Value::BoolValue(true))),
         (true, 2) => (0, attribute("error", Value::StringValue("true".into()))),
         (true, 3) => (0, attribute("error", Value::StringValue("1".into()))),
+        (true, _) if id.is_multiple_of(2) => (0, attribute("code", Value::DoubleValue(500.0))),
         (true, _) => (0, attribute("code", Value::IntValue(500))),
         (false, 0) => (1, attribute("error", Value::BoolValue(false))),
         (false, 1) => (0, attribute("db.error", Value::BoolValue(true))),
         (false, 2) => (0, attribute("error", Value::StringValue("10".into()))),
-        (false, 3) => (0, attribute("code", Value::DoubleValue(500.0))),
+        (false, 3) => (0, attribute("code", Value::DoubleValue(499.5))),
         (false, _) => (0, attribute("code", Value::IntValue(499))),
     };
     Span {

@@ -11,13 +11,11 @@ use etg_harness::{ASSEMBLER, COLLECTOR, Cluster, Node, RECEIVER, SUPERVISOR, wai
 use super::demands::Demands;
 use super::flags::Flags;
 use super::usage::Usage;
+use crate::SILENT_PEERS;
 use crate::bench::scratch::Scratch;
 use crate::bench::setup::{BUDGET_BYTES_DEFAULT, Setup};
 
 pub const START_TIMEOUT: Duration = Duration::from_secs(120);
-/// The third parties of the traffic send no spans, and some failed calls to them look like timeouts.
-/// Nor do the gateways' callers, and learning that would hold their traces for the first minute.
-pub const SILENT_PEERS: [&str; 2] = ["--silent-peer=*-provider.example", "--silent-peer=*-gateway"];
 const SPANS_PER_RECEIVER_SECOND: u64 = 500_000;
 /// Room for a span in gzip, with its share of the log's index and of the output.
 pub const STORED_BYTES_PER_SPAN: u64 = 150;

@@ -14,8 +14,9 @@ use serde_json::json;
 
 use super::demands::{FAILOVER, Target, ZONES};
 use super::flags::{Flags, Place};
-use super::up::{SILENT_PEERS, START_TIMEOUT, end_of};
+use super::up::{START_TIMEOUT, end_of};
 use super::usage::{EXPORTER, PAGE, Usage};
+use crate::SILENT_PEERS;
 use crate::bench::scratch::Scratch;
 use crate::bench::setup::{BUDGET_BYTES_DEFAULT, Setup};
 
