@@ -347,7 +347,7 @@ file=planner/src/receivers/failures.rs plant one-request-relieves-for-good stran
 file=planner/src/receivers/failures.rs plant no-request-relieves no_longer_while_another_accepts \
     'failure.slot.is_none()' 'false'
 file=planner/src/receivers/interruption.rs plant restarts-cast-doubt-on-the-clocks restarts_within_a_fault_mark \
-    'self.left_at(it.time)' 'None'
+    'self.left_at(it)' 'None'
 file=planner/src/receivers/mod.rs plant refusals-are-not-awaited while_one_receiver_refuses \
     'self.record_refusals(times, faults)' '()'
 plant any-process-is-a-replacement that_was_replaced_elsewhere \

@@ -15,10 +15,11 @@
 | A notice for each resource whose requests come out of order | It needs no clock, but a gateway's next request has other resources |
 | **The age of the requests that arrive elsewhere** | One retry explains 17.5 s. Collectors already know when each record's newest span ended |
 
-**Fix.** Every resource of a failed receiver is exposed for 25 s. If a request from the time of the failure enters elsewhere with a greater age, none of its senders counts as having left at once, and each gets its full backoff. A slow clock can only add that wait.
+**Fix.** Every resource of a failed receiver is exposed for 25 s. If a request from the time of the failure enters elsewhere at an age of 20 s or more, none of its senders counts as having left at once, and each gets its full backoff. A slow clock can only add that wait.
+The first limit was 18 s. With real processes a single retry reached that, and traces in `one-back-off` waited 65 s.
 
 **Cost.** With nothing declared, the traces that have a span from the failed receiver wait up to 31 s, where some waited 26 s. A block takes three more bytes in its plan.
 
-**Not covered.** If no retry at all arrives between 18 and 25 s, a later one comes after its trace, which is marked. That takes a failed receiver whose senders had only a few requests in all, or whose clocks are all ahead. c4ec0c4 waited 20 s in every such case.
+**Not covered.** If no retry at all arrives between 20 and 25 s, a later one comes after its trace, which is marked. That takes a failed receiver whose senders had only a few requests in all, or whose clocks are all ahead. c4ec0c4 waited 20 s in every such case.
 
 **Tests.** `senders::traces_wait_for_their_sender_that_fails_repeatedly_and_then_moves`. That of 622 is unchanged.

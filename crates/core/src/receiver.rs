@@ -218,7 +218,7 @@ pub struct Interruption {
 }
 
 /// What a plan records of one receiver.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KnownReceiver {
     /// Its [`ReceiverReport::process`].
     pub process: u64,
@@ -258,9 +258,10 @@ pub struct KnownReceiver {
 }
 
 /// What the planner takes a receiver for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ReceiverHealth {
     /// Senders may be using it, so traces wait for its reports.
+    #[default]
     Accepting,
     /// It is silent or refuses requests. That is recorded as a fault, and it holds no time back.
     Failed {

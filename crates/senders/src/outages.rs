@@ -147,15 +147,14 @@ impl Outages {
 
     /// Records an outage as one with those like it that it touches.
     pub(super) fn unite(&mut self, mut new: Outage) {
-        let is_absorbed = |it: &Outage, new: &mut Outage| {
-            let is_touching = it.is_like(new) && touch(&it.during, &new.during);
+        self.outages.retain(|it| {
+            let is_touching = it.is_like(&new) && touch(&it.during, &new.during);
             if is_touching {
                 new.during =
                     new.during.start.min(it.during.start)..new.during.end.max(it.during.end);
             }
-            is_touching
-        };
-        self.outages.retain(|it| !is_absorbed(it, &mut new));
+            !is_touching
+        });
         self.add(new);
     }
 
@@ -196,12 +195,11 @@ impl Outages {
 
     /// Waits no longer than until `time` for what a full log had refused by then.
     pub(super) fn give_up_refused(&mut self, time: LogicalTime) {
-        let is_refusal =
-            |it: &&mut Outage| it.kind == OutageKind::FullLog && it.during.start <= time;
-        self.outages
-            .iter_mut()
-            .filter(is_refusal)
-            .for_each(|it| it.during.end = it.during.end.min(time));
+        for it in self.outages.iter_mut().filter(|it| it.kind == OutageKind::FullLog) {
+            if it.during.contains(&time) {
+                it.during.end = time;
+            }
+        }
     }
 
     /// Notes a time in which senders may have dropped spans.

@@ -449,6 +449,7 @@ func scenarios() (all []Scenario) {
 		add("declared-"+it.name+"-zone", "a third of all nodes, with the leader, is silent for 100 s", 130, inTurn(0, loseZone(100)), it.option, unannounced, bucket, nodes(3, 3, 3))
 		add("declared-"+it.name+"-all", "all receivers are away, which no declaration covers", 150, inTurn(65, kill("receivers", 15), func(w *World) { w.pauseBucket(15) }), it.option, unannounced, bucket)
 	}
+	add("declared-failover-wakes", "a receiver is paused for 72 s, on a bucket of 120 ms", 110, inTurn(0, pause("receiver", 72)), failover, closeCalls, bucketOf(0.12))
 	add("declared-failover-replaced", "every 5 s a receiver is replaced by one at a new address, with 15 s of notice", 110, again(5, replaceReceiver), failover, unannounced, bucket, nodes(4, 2, 2))
 	add("declared-failover-chaos", "random overlapping faults of every role, with --failover", 200, chaos(3, "receiver", "receiver", "leader", "collector"), failover, unannounced, bucket, nodes(3, 2, 2))
 

@@ -19,6 +19,8 @@ const OPENING_KEPT_MILLIS: u64 = 10_000;
 const GAP_MILLIS_MAX: u64 = 2 * Notice::REPEATED_AFTER_MILLIS;
 /// An SDK exports a span within this time after its end.
 const EXPORT_MILLIS: u64 = 5_000;
+/// A busy sender's newest span is no older than this when it is indexed, unless a try has failed.
+const USUAL_AGE_MILLIS: u64 = 2_000;
 /// So many deliveries are remembered, in about 4 MB, and as many openings.
 const REMEMBERED_MAX: usize = 64 << 10;
 
@@ -52,7 +54,9 @@ impl Deliveries {
     /// Takes in a block that is to be listed, or has been.
     pub fn add(&mut self, BlockEntry { indexed, entered, .. }: &BlockEntry) {
         let age_millis = 1_000 * u64::from(indexed.skew.behind_seconds);
-        if age_millis > ONE_RETRY_MILLIS && self.retried_again.len() < REMEMBERED_MAX {
+        if age_millis > ONE_RETRY_MILLIS + USUAL_AGE_MILLIS
+            && self.retried_again.len() < REMEMBERED_MAX
+        {
             let ended = LogicalTime(entered.end.minus(age_millis).0.next_multiple_of(1_000));
             self.retried_again.insert((ended, indexed.block.stream));
         }

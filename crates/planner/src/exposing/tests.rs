@@ -154,6 +154,19 @@ fn a_failed_receivers_resource_is_waited_for_until_it_has_moved_or_cannot_be_stu
     assert_eq!(wait(&[(200, 1, Notice::Delivered(OWN))]), 250);
 }
 
+/// A timeout of 10 s and the longest first rest, with the time until the request is indexed, come to 19 s.
+#[test]
+fn only_a_request_that_is_later_than_one_retry_shows_repeated_failures() {
+    for (slot, seconds, is_shown) in [(1, 19, false), (1, 20, true), (0, 20, false), (1, 30, false)]
+    {
+        let (mut deliveries, mut block) =
+            (Deliveries::default(), block_with((121, slot, Notice::Delivered(OWN))));
+        block.indexed.skew.behind_seconds = seconds;
+        deliveries.add(&block);
+        assert_eq!(deliveries.show_repeated_failures(&lost_until(600)[0]), is_shown);
+    }
+}
+
 /// The receiver was cut off from the log too, so it notes the connection's failure only at 160 s.
 #[test]
 fn a_failure_that_is_noted_late_exposes_no_sender_that_had_left_in_time() {

@@ -73,9 +73,9 @@ impl Receivers {
         let used = departures.iter().map(|it| &self.known[&it.0]).filter(|it| !it.was_never_used());
         let unwatched_millis = used.map(|it| it.saved.unwatched_millis).min().unwrap_or(0);
         let open = self.shared.interruption.filter(|it| it.back.is_none());
-        let away_millis = open.map(|it| it.left).or(left).map_or(0, |it| self.away_millis(it.time));
-        let left_at_millis = open.map(|it| it.left).or(left).and_then(|it| self.left_at(it.time));
-        let away = (away_millis, left_at_millis);
+        let since = open.map(|it| it.left).or(left).map(|it| it.time);
+        let away_millis = since.map_or(0, |it| self.away_millis(it));
+        let away = (away_millis, since.and_then(|it| self.left_at(it)));
         let is_before =
             |left: Moment, back| left.is_before(back, unwatched_millis.min(away_millis));
         let left =

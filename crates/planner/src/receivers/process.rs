@@ -57,7 +57,7 @@ pub struct Heard {
     pub loss: Option<Loss>,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Process {
     pub saved: KnownReceiver,
     /// Unknown for one that only a plan has named so far.
@@ -102,16 +102,11 @@ impl Process {
         let fault_millis_before = saved.fault_millis;
         Self {
             saved,
-            report: None,
             heard_at: now,
             made_by: now,
             confirmed,
             fault_millis_before,
-            has_only_fallen_silent: false,
-            unready_at: None,
-            used_millis: 0,
-            heard: None,
-            refusals: None,
+            ..Self::default()
         }
     }
 
@@ -124,21 +119,12 @@ impl Process {
     ) -> Self {
         let saved = KnownReceiver {
             process: report.process,
-            uptime_millis: 0,
-            fault_millis: 0,
-            has_grpc_senders: false,
-            is_draining: false,
-            refused_requests: 0,
-            refused_unready: 0,
-            refused_at: LogicalTime(0),
-            stopped_at: None,
-            health: ReceiverHealth::Accepting,
             arrived: Moment { time: times.answered, at_millis: report.started_at },
             accepted_at: report.started,
-            unwatched_millis: 0,
             found_at: times.answered,
             first_cut: cut,
             last_cut: cut,
+            ..KnownReceiver::default()
         };
         Self::resume(saved, confirmed, times.answered)
     }
