@@ -824,3 +824,4 @@ two in `fleet`'s `every_kind_of_wrong_output_is_caught` are `Altered` in place o
 |---|---|---|
 | The OTLP scenarios of `etg-lab promises` | `code=500.0` is now one of the errors, and `499.5` takes its place among the healthy spans | docs/policies.md says that 503 and 503.0 are the same value |
 | `etg-lab versus` | `etg up` is told the traffic's silent peers, as in the `real-*` benchmarks. The limits are the same | It called a trace missing after 15 s, which the guarantees let `etg` hold for 60 s for a peer that is not named |
+With the same change, `a_failed_receivers_resource_is_waited_for_until_it_has_moved_or_cannot_be_stuck` expects a sender that has moved to be waited for until 25 s after the failure. It expected no wait beyond the move, which was [bug 900](bugs/900-sender-fails-again-and-moves.md). Its values are still exact.

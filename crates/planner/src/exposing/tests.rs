@@ -146,10 +146,10 @@ fn a_failed_receivers_resource_is_waited_for_until_it_has_moved_or_cannot_be_stu
         wait(&[(102, 0, Notice::Delivered(OWN)), (110, 1, Notice::Delivered(ResourceId(8)))]),
         599
     );
-    assert_eq!(wait(&[(110, 1, Notice::Delivered(OWN))]), 0, "the failover covers that");
-    assert_eq!(wait(&[(122, 1, Notice::Delivered(OWN))]), 121, "that is its first retry");
+    assert_eq!(wait(&[(110, 1, Notice::Delivered(OWN))]), 124, "its retries may yet show more");
+    assert_eq!(wait(&[(122, 1, Notice::Delivered(OWN))]), 124, "that is its first retry");
     assert_eq!(wait(&[(122, 0, Notice::Delivered(OWN))]), 168);
-    assert_eq!(wait(&[(110, 1, Notice::LastDelivered(OWN, 8_000))]), 0);
+    assert_eq!(wait(&[(110, 1, Notice::LastDelivered(OWN, 8_000))]), 124);
     assert_eq!(wait(&[(110, 1, Notice::LastDelivered(OWN, 11_000))]), 599);
     assert_eq!(wait(&[(200, 1, Notice::Delivered(OWN))]), 250);
 }
