@@ -69,7 +69,6 @@ The planner gets only an estimate of their number with each block, by which it [
 
 ## Not done
 
-- Both classes have one retention. The page does not read the sampled class.
-- The cost under load has not been measured. That of the times is the first to look at, since they cross zones.
+- [The cost](shedding.md#measurements) has not been compared with the Collector's. Traffic between zones rises 2.7 times with the usual policies.
 - After a part is given up together with the saved table, a sampled trace may be released again. In a backlog, a sampled trace may hold an error that is not admitted yet. Its error trace follows.
 - Sampled traces teach that spans come, and never that they do not. So with policies an error trace may be held for longer.

@@ -16,3 +16,27 @@ The price is that sampled traces are left out where a cluster might have caught 
 
 **What failed.** The first version shed only when triggers were admitted, and took the capacity from the threads alone. By the time that windows were late, a reach of rows had been admitted, and waits were as long as before
 (on a machine that was itself overloaded). Now the capacity also goes by memory, rows are shed when their trigger is owned, and the share falls for as long as windows stay late.
+
+The second version took a tenth off the share with each late plan. But plans are rare while windows are late. The share now falls by how late they are, and begins at a third of the assured load.
+
+## Measurements
+
+All are single runs of the dev profile on a shared machine, whose processes waited for a core 36% to 60% of the time. Only the run before shedding, at 5%, did not. So they compare roughly, and are no figures for users.
+
+| `target-keep-all` at 1M spans/s, six nodes of each role | Longest wait of an error trace | Collectors, ns a span | Assemblers |
+|---|---|---|---|
+| Before shedding, for 25 s | Over 59 s | 3,398, unfinished | 12,518, unfinished |
+| A tenth less with each late plan, for 30 s | 36 s | | |
+| By lateness | 23 s | 4,698 | 1,682 |
+| No policy, for comparison | 9.4 s | 2,199 | 818 |
+
+**So error traces are still delayed there.** The assemblers are relieved, and the time is now spent waiting for pulls. A guess, not checked: collectors keep the spans of all traces that were triggered before shedding began,
+so their caches overflow, and each shard has records inflated again. The assured load does not allow for the collectors at all.
+
+| `target-sale` at 200,000 spans/s, ns a span, before these changes | Receivers | Collectors | Assemblers | All | Longest wait | MB/s from collectors, between zones |
+|---|---|---|---|---|---|---|
+| Errors alone | 1,559 | 2,868 | 1,228 | 5,655 | 9.7 s | 3.5 |
+| With traces over 2 s, 1% and span metrics | 2,188 | 3,562 | 2,253 | 8,003 | 9.8 s | 9.4 |
+| With every trace | 1,916 | 4,192 | 17,783 | 23,891 | 9.5 s | 92 |
+
+The usual policies thus cost 1.42 times the CPU, within the aim of 1.5, for over six times the output. Their profile is flat: no function of the two further walks over a request takes 1%. So those walks were not merged.

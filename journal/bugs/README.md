@@ -257,7 +257,7 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md).
 | 961 | [A stream that is slow to be indexed multiplies the shards](961-slow-stream-raises-the-shards.md) | fixed |
 | 980 | [With policies, a held trace is not restored after its plan is lost](980-saved-row-ignored-with-policies.md) | fixed |
 | 981 | [Sampled traces cost error traces their place in the store](981-sampled-traces-cost-error-traces.md) | fixed |
-| 982 | [`always_sample` delays error traces without bound](982-always-sample-delays-errors.md) | fixed |
+| 982 | [`always_sample` delays error traces](982-always-sample-delays-errors.md) | open |
 | 983 | [A rate limit overshoots in bursts, and span metrics ignore `th`](983-limits-and-counts-differ-from-the-collector.md) | fixed |
 | 1020 | [No trace opened on the page while the store was down](1020-no-trace-opens-without-the-store.md) | fixed |
 | 1021 | [A trace whose part was given up stayed on the page's lists](1021-given-up-trace-stays-listed.md) | fixed |
