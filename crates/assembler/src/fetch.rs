@@ -155,6 +155,8 @@ pub struct Fetcher<'a> {
     replies_bytes: usize,
     /// The shard of the table of traces that it works for.
     pub shard: Option<ShardOf>,
+    /// See [`Pull::is_sample`].
+    pub is_sample: bool,
     /// Held while a piece that is larger than a reply is in memory, so that there is only one.
     giant: Mutex<()>,
 }
@@ -172,6 +174,7 @@ impl<'a> Fetcher<'a> {
             format,
             replies_bytes: replies_bytes.max(1),
             shard: None,
+            is_sample: false,
             giant: Mutex::default(),
         }
     }
@@ -238,8 +241,15 @@ impl<'a> Fetcher<'a> {
             } else {
                 job.reply_bytes
             };
-            let pull =
-                Pull { slices, skip_bytes, filter: filter.clone(), bytes_max, shard: self.shard };
+            let (filter, Self { shard, is_sample, .. }) = (filter.clone(), self);
+            let pull = Pull {
+                slices,
+                skip_bytes,
+                filter,
+                bytes_max,
+                shard: *shard,
+                is_sample: *is_sample,
+            };
             let (node, Answer::Spans(Spans { mut pieces, places, resume })) =
                 self.ask_for(job, Call::Pull(pull)).await?
             else {

@@ -7,6 +7,7 @@ mod limits;
 mod lists;
 mod lookout;
 mod node;
+mod pings;
 mod reply;
 
 pub use limits::CollectorLimits;

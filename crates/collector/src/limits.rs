@@ -49,9 +49,10 @@ impl CollectorLimits {
             let shared_bytes = shared_bytes.saturating_sub(GIANT_RECORD_BYTES).max(BATCH_BYTES);
             // The shards pull from a record up to a second apart, and it should be decompressed once for all.
             // A log's cache holds compressed bytes, and so needs less than a topic's.
-            let cached_percent = if manifest.log.is_some() { 25 } else { 40 };
-            limits.index_bytes = shared_bytes / 5;
-            limits.reading.open_bytes = shared_bytes / 100 * (80 - cached_percent);
+            let (index_percent, cached_percent) =
+                if manifest.log.is_some() { (28, 32) } else { (20, 40) };
+            limits.index_bytes = shared_bytes / 100 * index_percent;
+            limits.reading.open_bytes = shared_bytes / 100 * (100 - index_percent - cached_percent);
             limits.reading.cached_bytes = shared_bytes / 100 * cached_percent;
         }
         // Files are cached by the kernel.

@@ -25,12 +25,12 @@ use etg_source::{BlockReader, CachedBlock, NewBlock, Source, SourceError};
 use etg_span::{Format, Rules, Shard};
 use etg_store::Manifest;
 use etg_stream::{Cursor, StreamId};
-use futures::FutureExt;
 use tokio::time::{Instant, sleep};
 
 use super::cache::Cache;
 use super::lists::{BlockList, EntriesReply, KeysReply};
 use super::lookout::Lookout;
+use super::pings::{SharedPings, ping};
 use super::reply::Reply;
 use crate::CollectorLimits;
 
@@ -39,7 +39,7 @@ const DAY_MILLIS: u64 = 24 * 3_600_000;
 /// A call that makes the collector read again is answered in part after this long. If the collector is
 /// only standing in, the caller can then spread the rest over others.
 const REREAD_TIME_MAX: Duration = Duration::from_millis(50);
-/// The blocks that are read again together take no more than the memory for indexes divided by this.
+/// The blocks that are read again together take no more than the memory for their indexes, or for their bytes, divided by this.
 const REREAD_DIVISOR: usize = 8;
 /// Only a very dense record makes a larger index. The cache gives way to that before the record is read again.
 const GIANT_INDEX_BYTES_MIN: usize = 2 << 20;
@@ -52,6 +52,8 @@ const LEAVING_TIME_MAX: Duration = Duration::from_secs(15);
 /// For so long after a block was missing for a listing, keys come with their entries. The cache may not hold a block until
 /// those would be asked for.
 const SHORTAGE_REMEMBERED: Duration = Duration::from_secs(10);
+/// Of fewer shards than this, each wants most of the records that any of them does.
+const MANY_SHARDS: u32 = 12;
 /// A block that was just indexed is listed in one of so many plans, unless planning is far behind.
 const PLANS_UNTIL_LISTED: u64 = 2;
 
@@ -79,6 +81,7 @@ pub struct Collector {
     blocks_served: AtomicU64,
     /// When it last lacked a block whose keys or entries were asked for.
     listing_missed_at: Mutex<Option<Instant>>,
+    pings: SharedPings,
 }
 
 impl Collector {
@@ -105,6 +108,7 @@ impl Collector {
             is_leaving,
             blocks_served,
             listing_missed_at: Mutex::default(),
+            pings: SharedPings::default(),
         }
     }
 
@@ -133,18 +137,6 @@ impl Collector {
             true => Err(CallError::Declined("it is leaving".into())),
             false => Ok(()),
         }
-    }
-
-    /// A ping that is slow is made a second time, as a bucket is slow at one request in a hundred.
-    async fn ping(&self, limit: Duration) -> Result<Answer, CallError> {
-        let ping = || self.reader.source().ping();
-        let source = tokio::select! {
-            biased;
-            first = ping() => first,
-            second = sleep(limit / 3).then(|()| ping()) => second,
-            () = sleep(limit) => return Err(CallError::TimedOut),
-        };
-        source.map(|()| Answer::Pinged).map_err(|error| CallError::Declined(error.to_string()))
     }
 
     async fn ends(&self, streams: &[StreamId]) -> Result<Answer, CallError> {
@@ -240,17 +232,14 @@ impl Collector {
         let spans = totals.spans.max(totals.positions) + PRIOR.0;
         let fitting = |limit: usize, bytes: u64| limit as u64 / bytes.div_ceil(spans);
         let searchable_spans = fitting(self.limits.index_bytes, index_bytes + PRIOR.2);
-        // Where a record must be decompressed to be pulled from, only those that are open come free.
-        let is_compressed =
-            self.reader.source().is_remote() && self.reader.format() != Format::Lines;
-        let open_bytes = is_compressed.then_some(self.reader.open_bytes());
-        // A log's cache holds its requests as they are stored, which is compressed.
-        let cached_bytes = if totals.stored_bytes > 0 { totals.stored_bytes } else { totals.bytes };
-        let cached_spans = self
-            .reader
-            .cached_bytes()
-            .or(open_bytes)
-            .map(|limit| fitting(limit, cached_bytes + PRIOR.1));
+        // Until there are enough to tell, a trimmed record counts as a compressed one, which is about right in a burst.
+        let stored_bytes = if totals.stored_bytes > 0 { totals.stored_bytes } else { totals.bytes };
+        let measured_bytes = self.reader.open_bytes_per_span().unwrap_or(0) as u64 * spans;
+        let kept_bytes = measured_bytes.max(stored_bytes).min(totals.bytes) + PRIOR.1;
+        let cached_spans = match self.reader.cached_bytes() {
+            Some(limit) => Some(fitting(limit, totals.bytes + PRIOR.1)),
+            None => self.is_compressed().then(|| fitting(self.reader.open_bytes(), kept_bytes)),
+        };
         Capacity {
             searchable_spans,
             pullable_spans: cached_spans.map_or(searchable_spans, |it| it.min(searchable_spans)),
@@ -393,6 +382,10 @@ impl Collector {
     async fn list_entries(&self, list: ListEntries) -> Result<Answer, CallError> {
         let filter = Filter::decode(&list.filter)?;
         self.note_listing(&list.blocks);
+        // The leader tells only of errors. This tells of the traces that a policy has triggered too.
+        if self.reader.format() != Format::Lines {
+            self.reader.expect(&Filter::list(&list.filter, u32::BITS)?);
+        }
         let mut reply = EntriesReply::new(&list, filter, self.limits.reply_bytes);
         self.list(&list.blocks, &mut reply).await.map(|()| Answer::Entries(reply.answer))
     }
@@ -421,22 +414,53 @@ impl Collector {
         Ok(Answer::Fingerprints(filter.into(), listed))
     }
 
+    /// If there are many shards, opens what all of them will want of `cached`, which is the block of slice `number` of `pull`.
+    /// Returns whether that took time.
+    async fn open_for_all_shards(&self, pull: &Pull, number: usize, cached: &CachedBlock) -> bool {
+        if !self.is_compressed() || pull.shard.is_none_or(|it| it.count < MANY_SHARDS) {
+            return false;
+        }
+        let mut later = self.all_records(&pull.slices[number + 1..]);
+        self.reader.open_expected(cached, &mut *later).await
+    }
+
+    /// Where all records of `slices` are, as far as the blocks are held.
+    fn all_records<'a>(
+        &'a self,
+        slices: &'a [Slice],
+    ) -> Box<dyn Iterator<Item = (StreamId, Cursor)> + Send + 'a> {
+        let held = slices.iter().map_while(|slice| Some((slice.lines.clone(), self.held(slice)?)));
+        Box::new(held.flat_map(|(lines, cached)| lines.map(move |line| cached.cursor_of(line))))
+    }
+
+    /// Whether a record must be decompressed to be pulled from. Only those that are open then come free.
+    fn is_compressed(&self) -> bool {
+        self.reader.source().is_remote() && self.reader.format() != Format::Lines
+    }
+
     async fn pull(&self, pull: Pull) -> Result<Answer, CallError> {
         let filter = Filter::decode(&pull.filter)?;
         let mut reply = Reply::new(&pull, &filter, self.limits.reply_bytes);
         let (started, mut has_fetched) = (Instant::now(), false);
+        let fetched_bytes_max = self.reader.fetched_bytes()
+            + (self.reader.cached_bytes().unwrap_or(0) / REREAD_DIVISOR) as u64;
         for (number, slice) in pull.slices.iter().enumerate() {
             let added = async {
                 let is_overdue = has_fetched && started.elapsed() > REREAD_TIME_MAX;
-                if is_overdue {
+                // The other shards must find what was fetched still in the cache, and other calls must get their turn.
+                let has_flushed = number > 0 && self.reader.fetched_bytes() > fetched_bytes_max;
+                if is_overdue || has_flushed {
                     return Ok(None);
                 }
                 let cached = self.block(&pull.slices[number..], number == 0, started).await?;
                 let Some(cached) = cached else { return Ok(None) };
+                let has_waited = self.open_for_all_shards(&pull, number, &cached).await;
                 let mut later =
                     self.wanted_records(&pull.slices[number + 1..], (&filter, pull.shard));
                 let added = reply.add(number, &cached, &self.reader, &mut *later).await;
-                added.map(Some).map_err(|error| CallError::Source(slice.block.stream, error))
+                added
+                    .map(|it| Some(it || has_waited))
+                    .map_err(|error| CallError::Source(slice.block.stream, error))
             };
             match added.await {
                 Ok(Some(is_fetched)) => has_fetched |= is_fetched,
@@ -464,7 +488,8 @@ impl Node for Collector {
                 first_query_age: self.first_query_at.get().map(Instant::elapsed),
                 ..Health::default()
             })),
-            Call::Ping(limit) => self.ping(limit).await,
+            Call::Ping(limit) => ping(limit, |_| self.reader.source().ping()).await,
+            Call::SharedPing(limit) => self.pings.ping(limit, || self.reader.source().ping()).await,
             Call::Expect(traces) => {
                 self.reader.expect(&Filter::list(&traces, u32::BITS)?);
                 Ok(Answer::Pinged)

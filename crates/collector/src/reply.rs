@@ -10,7 +10,7 @@ use std::time::Duration;
 use etg_core::ConnectionId;
 use etg_index::{EntryKind, Filter, Frame};
 use etg_rpc::protocol::{Place, Pull, Spans};
-use etg_source::{BlockReader, CachedBlock, Change, SourceError, Upcoming};
+use etg_source::{BlockReader, CachedBlock, Change, SourceError, Upcoming, WantedSpans};
 use etg_span::Format;
 use etg_span::line::LINE_BYTES_MAX;
 use tokio::time::Instant;
@@ -154,8 +154,9 @@ impl<'a> Reply<'a> {
                         break;
                     }
                     let rest = &all[all.partition_point(|it| *it < found[0])..];
+                    let wanted = WantedSpans { found: rest, is_sample: self.pull.is_sample };
                     let (records, is_fetched) =
-                        reader.open_records(cached, to_open, rest, later).await?;
+                        reader.open_records(cached, to_open, wanted, later).await?;
                     (to_open, has_fetched) = (&to_open[records.len()..], has_fetched | is_fetched);
                     opened = records.into_iter();
                 }

@@ -121,6 +121,11 @@ impl OpenRecord {
         Some(Self { bytes, layout, ..*self })
     }
 
+    /// How many spans it has, with those that [`Self::with_only`] has left out.
+    pub fn span_count(&self) -> usize {
+        self.layout.spans.len()
+    }
+
     /// Whether [`Self::with_only`] has left out the span of this number.
     pub fn lacks(&self, number: usize) -> bool {
         self.layout.spans.get(number).is_some_and(|it| it.end == 0)

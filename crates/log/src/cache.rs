@@ -424,7 +424,8 @@ impl SegmentCache {
             });
             pages.map(|page| (*segment, page_of(header, &page[0], self.page_bytes())))
         });
-        let (cache, extents) = (self.clone(), self.extents(pages, self.bytes_max / 6));
+        // Late errors have pulls go on at four places of the log at once.
+        let (cache, extents) = (self.clone(), self.extents(pages, self.bytes_max / 12));
         tokio::spawn(async move { cache.prefetch(&extents).await });
     }
 

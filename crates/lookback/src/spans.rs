@@ -1,7 +1,7 @@
 //! Reads some spans of one block.
 
 use etg_index::{Entry, EntryKind, PendingFrame};
-use etg_source::{BlockReader, CachedBlock, Change, SourceError};
+use etg_source::{BlockReader, CachedBlock, Change, SourceError, WantedSpans};
 use etg_span::Format;
 
 /// A span that was read from a block.
@@ -45,8 +45,9 @@ pub(crate) async fn for_each_span(
     let mut done = 0;
     while done < lines.len() {
         let rest = &found[found.partition_point(|it| *it < by_line[done][0])..];
+        let wanted = WantedSpans { found: rest, is_sample: true };
         let (records, _) =
-            reader.open_records(block, &lines[done..], rest, &mut std::iter::empty()).await?;
+            reader.open_records(block, &lines[done..], wanted, &mut std::iter::empty()).await?;
         for record in records {
             let (line, mut context, mut has_new_context) =
                 (lines[done], <[std::borrow::Cow<[u8]>; 3]>::default(), true);

@@ -89,17 +89,22 @@ impl SortedFileWriter {
         let Self { mut bytes, mut index, .. } = self;
         index.fingerprints.shrink_to_fit();
         bytes.reserve_exact(4 + index.heap_bytes());
-        bytes.extend((index.pages.len() as u32).to_le_bytes());
-        for Page { first, end, checksum } in &index.pages {
-            bytes.extend(first.0.to_le_bytes());
-            bytes.extend([end, checksum].map(|it| it.to_le_bytes()).as_flattened());
-        }
+        index.encode_pages(&mut bytes);
         bytes.extend(index.fingerprints.iter().flat_map(|it| it.to_le_bytes()));
         (bytes, index)
     }
 }
 
 impl FileIndex {
+    /// Appends all of its encoding but the fingerprints.
+    pub(crate) fn encode_pages(&self, bytes: &mut Vec<u8>) {
+        bytes.extend((self.pages.len() as u32).to_le_bytes());
+        for Page { first, end, checksum } in &self.pages {
+            bytes.extend(first.0.to_le_bytes());
+            bytes.extend([end, checksum].map(|it| it.to_le_bytes()).as_flattened());
+        }
+    }
+
     /// Decodes the end of a file.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         let (pages, rest) = bytes.split_first_chunk()?;
@@ -123,7 +128,7 @@ impl FileIndex {
     }
 
     /// The high half of each key, in order.
-    pub fn fingerprints(&self) -> &[u32] {
+    pub(crate) fn fingerprints(&self) -> &[u32] {
         &self.fingerprints
     }
 

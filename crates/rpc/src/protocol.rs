@@ -86,12 +86,21 @@ pub enum Call {
     ListTriggers(ListTriggers),
     /// Assembler to collector. Answered with [`Answer::Keys`].
     ListKeys(ListKeys),
+    /// As [`Self::Ping`], but a request to the source that has just succeeded for another caller counts too.
+    SharedPing(Duration),
 }
 
 impl Call {
     /// Whether it must be answered even while the node is busy with as much work as it takes.
     pub fn is_control(&self) -> bool {
-        matches!(self, Self::Probe { .. } | Self::Report { .. } | Self::Ping(_) | Self::Recall(_))
+        matches!(
+            self,
+            Self::Probe { .. }
+                | Self::Report { .. }
+                | Self::Ping(_)
+                | Self::SharedPing(_)
+                | Self::Recall(_)
+        )
     }
 }
 
@@ -234,6 +243,9 @@ pub struct Pull {
     pub bytes_max: usize,
     /// The shard of the table of traces that has all wanted traces, if there is one.
     pub shard: Option<ShardOf>,
+    /// The traces are a sample of the healthy ones, so nobody else is likely to pull their like.
+    #[serde(default)]
+    pub is_sample: bool,
 }
 etg_core::growable!(Pull);
 

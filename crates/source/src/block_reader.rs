@@ -18,7 +18,7 @@ use crate::byte_cache::ByteCache;
 use crate::cached_block::{CachedBlock, Copy};
 use crate::indexer::{GIANT_BYTES_MIN, Indexer, Tools};
 use crate::long_records::indexing::{self as long_records, Found};
-use crate::open_records::OpenRecords;
+use crate::open_records::{OpenRecords, WantedSpans};
 use crate::source::{Change, Source, SourceError, Upcoming, open_one};
 
 /// Once it has one block, [`BlockReader::index`] starts on no other after this long. A slow server, or
@@ -26,6 +26,8 @@ use crate::source::{Change, Source, SourceError, Upcoming, open_one};
 const INDEX_TIME_MAX: Duration = Duration::from_millis(100);
 /// Records are opened in groups of up to this size, each of which takes one reader.
 const GROUP_BYTES_MAX: usize = 4 << 20;
+/// So many take about a millisecond to decompress.
+const BYTES_BETWEEN_YIELDS: usize = 1 << 20;
 
 /// The right to read from the source, and the scratch memory that comes with it.
 type Turn<'a> = (MutexGuard<'a, Vec<u8>>, SemaphorePermit<'a>);
@@ -107,9 +109,19 @@ impl BlockReader {
         self.cache.as_ref().map(ByteCache::capacity)
     }
 
+    /// How many bytes have ever passed through that cache.
+    pub fn fetched_bytes(&self) -> u64 {
+        self.cache.as_ref().map_or(0, ByteCache::pushed)
+    }
+
     /// The memory for the OTLP records that were last pulled from.
     pub fn open_bytes(&self) -> usize {
         self.open_bytes
+    }
+
+    /// How much of that memory a span of those records takes on average, if they are many.
+    pub fn open_bytes_per_span(&self) -> Option<usize> {
+        self.open_records.lock().unwrap().bytes_per_span()
     }
 
     /// Waits for a turn to read. The first scratch memory is preferred, so others are seldom touched.
@@ -382,23 +394,45 @@ impl BlockReader {
         copy.await.map_err(shrunk_if_short).map(|()| self.source.is_remote())
     }
 
-    /// Notes that these traces have failed, so that their spans are likely to be pulled, and no others.
+    /// Notes that the spans of these traces are likely to be pulled, and no others.
     pub fn expect(&self, traces: &[Fingerprint]) {
         self.open_records.lock().unwrap().expect(traces);
     }
 
+    /// Opens every record of `block` that has an expected trace, unless that was done before. Returns whether it had to wait for that.
+    ///
+    /// Each of many shards wants a few records from all over a block. Left to themselves they fetch the same pages at
+    /// different times, and push each other's out of the cache. Failures are left for their own pulls to find.
+    pub async fn open_expected(&self, block: &CachedBlock, later: Upcoming<'_>) -> bool {
+        let was_opened = block.expected_opened.initialized();
+        let open = async {
+            let found = self.open_records.lock().unwrap().expected_in(block);
+            let mut lines = Vec::from_iter(found.iter().map(|it| it.0));
+            lines.dedup();
+            let (wanted, mut done) = (WantedSpans { found: &found, is_sample: false }, 0);
+            while done < lines.len()
+                && let Ok((records, _)) =
+                    self.open_records(block, &lines[done..], wanted, later).await
+            {
+                done += records.len();
+            }
+        };
+        block.expected_opened.get_or_init(|| open).await;
+        !was_opened
+    }
+
     /// Opens the first few of these OTLP records of `block`, which are in order, and at least one. Also
     /// returns whether any had to be read. The caller means to go on with the `later` records of other blocks.
-    /// A record may lack all spans but those that are `found`, each given by its record and its number in the block.
+    /// A record may lack all spans but the `wanted` ones, if any are.
     /// Of a long record, only the piece with the first of those is opened.
     pub async fn open_records(
         &self,
         block: &CachedBlock,
         lines: &[u32],
-        found: &[(u32, usize)],
+        wanted: WantedSpans<'_>,
         later: Upcoming<'_>,
     ) -> Result<(Vec<Arc<OpenRecord>>, bool), SourceError> {
-        if let Some((record, &(_, number))) = block.long_record.as_ref().zip(found.first()) {
+        if let Some((record, &(_, number))) = block.long_record.as_ref().zip(wanted.found.first()) {
             let file = self.source.file(block.block.stream).expect("it was read from one")?;
             let (open_records, piece) =
                 (&mut *self.open_records.lock().unwrap(), record.piece_of(number));
@@ -407,14 +441,14 @@ impl BlockReader {
                 None => {
                     let opened =
                         record.open(piece, &file, &block.index, |it| open_records.make_room(it))?;
-                    open_records.keep(block, piece as u32, opened, std::iter::empty())
+                    open_records.keep(block, piece as u32, opened, WantedSpans::default())
                 }
             };
             return Ok((vec![opened], false));
         }
         let held = |&line: &u32| {
             let record = self.open_records.lock().unwrap().get(&block.block, line);
-            record.filter(|it| !wanted(block, found, line).any(|number| it.lacks(number)))
+            record.filter(|it| !wanted.within(block, line).any(|number| it.lacks(number)))
         };
         let bytes_max = GROUP_BYTES_MAX.min(self.open_bytes / 2);
         let group = || {
@@ -439,7 +473,7 @@ impl BlockReader {
         if is_held {
             return Ok((group.iter().filter_map(held).collect(), false));
         }
-        Ok((self.read_records(block, group, found).await.map_err(shrunk_if_short)?, true))
+        Ok((self.read_records(block, group, wanted).await.map_err(shrunk_if_short)?, true))
     }
 
     /// A server sends whole batches, so what comes with the wanted records is kept for the next pull.
@@ -448,7 +482,7 @@ impl BlockReader {
         block: &CachedBlock,
         lines: &[u32],
         ranges: &[Range<u32>],
-        found: &[(u32, usize)],
+        wanted: WantedSpans<'_>,
     ) -> Result<Vec<Arc<OpenRecord>>, SourceError> {
         let mut end = 0;
         let copy = |from: &Range<u32>| {
@@ -462,7 +496,7 @@ impl BlockReader {
         let open = |(&line, range): (&u32, &Range<u32>)| {
             let mut bytes = self.open_records.lock().unwrap().make_room(range.len());
             bytes.copy_from_slice(rest.split_off(..range.len()).expect("it was copied"));
-            self.keep_open(block, line, bytes, found)
+            self.keep_open(block, line, bytes, wanted)
         };
         lines.iter().zip(ranges).map(open).collect()
     }
@@ -472,17 +506,17 @@ impl BlockReader {
         block: &CachedBlock,
         line: u32,
         bytes: Vec<u8>,
-        found: &[(u32, usize)],
+        wanted: WantedSpans<'_>,
     ) -> Result<Arc<OpenRecord>, SourceError> {
         let record = OpenRecord::new(&block.index, bytes).ok_or(Change::Replaced)?;
-        Ok(self.open_records.lock().unwrap().keep(block, line, record, wanted(block, found, line)))
+        Ok(self.open_records.lock().unwrap().keep(block, line, record, wanted))
     }
 
     async fn read_records(
         &self,
         block: &CachedBlock,
         lines: &[u32],
-        found: &[(u32, usize)],
+        wanted: WantedSpans<'_>,
     ) -> Result<Vec<Arc<OpenRecord>>, SourceError> {
         let ranges = Vec::from_iter(lines.iter().map(|&line| block.index.bytes_of(line)));
         if self
@@ -490,7 +524,7 @@ impl BlockReader {
             .as_ref()
             .is_some_and(|cache| ranges[0].len() <= cache.capacity().min(GIANT_BYTES_MIN))
         {
-            return self.read_through_cache(block, lines, &ranges, found).await;
+            return self.read_through_cache(block, lines, &ranges, wanted).await;
         }
         let (start, end) = (ranges[0].start, ranges[ranges.len() - 1].end);
         let (from, mut next) = block.restart_before(start);
@@ -500,7 +534,7 @@ impl BlockReader {
         let is_giant = ranges[0].len() > GIANT_BYTES_MIN;
         let _giant = OptionFuture::from(is_giant.then(|| self.giant_lock.lock())).await;
         self.make_room_for_fetch();
-        let (mut reader, mut records) = (None, Vec::new());
+        let (mut reader, mut records, mut unyielded_bytes) = (None, Vec::new(), 0);
         for (&line, range) in lines.iter().zip(ranges) {
             let mut bytes = self.open_records.lock().unwrap().make_room(range.len());
             let copy = Copy { from: range.clone(), to: 0 };
@@ -513,17 +547,16 @@ impl BlockReader {
                 block.read_record((&mut **reader, next), range.start..end, &mut bytes).await?;
                 next = range.end;
             }
-            records.push(self.keep_open(block, line, bytes, found)?);
+            records.push(self.keep_open(block, line, bytes, wanted)?);
+            // A pull can take a second of decompressing, for which no probe and no new block should wait.
+            unyielded_bytes += range.len();
+            if unyielded_bytes > BYTES_BETWEEN_YIELDS {
+                unyielded_bytes = 0;
+                tokio::task::yield_now().await;
+            }
         }
         Ok(records)
     }
-}
-
-/// The numbers within the record `line` of those entries of `block` that were `found`.
-fn wanted(block: &CachedBlock, found: &[(u32, usize)], line: u32) -> impl Iterator<Item = usize> {
-    let first = block.index.entries_in(&(line..line + 1)).start;
-    let found = found[found.partition_point(|it| it.0 < line)..].iter();
-    found.take_while(move |it| it.0 == line).map(move |it| it.1 - first)
 }
 
 /// A stream that does not reach the end of a block that was once read has shrunk.

@@ -38,6 +38,11 @@ impl ByteCache {
         self.capacity
     }
 
+    /// How many bytes were ever pushed.
+    pub fn pushed(&self) -> u64 {
+        self.state.lock().unwrap().pushed
+    }
+
     /// Keeps `bytes` for a while, and returns the address of the first of them.
     pub fn push(&self, bytes: &[u8]) -> u64 {
         let address = self.reserve(bytes.len());

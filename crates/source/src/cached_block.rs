@@ -33,6 +33,8 @@ pub struct CachedBlock {
     pub(crate) long_record: Option<LongRecord>,
     /// Held while its lines are fetched or its records are opened, so that pulls which want the same ones wait for one reading.
     pub(crate) opening: tokio::sync::Mutex<()>,
+    /// Set by [`BlockReader::open_expected`](crate::BlockReader::open_expected).
+    pub(crate) expected_opened: tokio::sync::OnceCell<()>,
 }
 
 /// Some whole lines or records of a block: the unit that is cached, and fetched again.
@@ -73,7 +75,14 @@ impl Copy {
 impl CachedBlock {
     pub(crate) fn new(block: Block, index: BlockIndex, mut chunks: Vec<Chunk>) -> Self {
         chunks.shrink_to_fit();
-        Self { block, index, chunks, long_record: None, opening: Default::default() }
+        Self {
+            block,
+            index,
+            chunks,
+            long_record: None,
+            opening: Default::default(),
+            expected_opened: Default::default(),
+        }
     }
 
     /// The memory that it holds.

@@ -23,6 +23,7 @@ pub use block_reader::{BlockReader, NewBlock, ReaderLimits};
 pub use cached_block::CachedBlock;
 pub use etg_core::Stop;
 pub use files::{Files, TAIL_CHECKSUM_BYTES};
+pub use open_records::WantedSpans;
 pub use source::{
     Change, Ending, Ends, Filled, IndexedRecord, More, Reader, Readers, Source, SourceError,
     Upcoming, check_cursor, open_one,

@@ -4,9 +4,12 @@
 //! that it is fetched and decompressed once for all of them.
 //!
 //! Whole records would fill the memory in a third of a second of decompressing. Shards drift further apart than that,
-//! each then decompresses everything for itself, and they fall behind for good. So the leader says which traces have
-//! failed, and a record is *trimmed* to their spans. The memory then lasts five times as long in a burst, and for many
+//! each then decompresses everything for itself, and they fall behind for good. So the collector is told which traces to
+//! *expect* pulls for, and a record is *trimmed* to their spans. The memory then lasts five times as long in a burst, and for many
 //! windows when calm. One buffer serves all records in turn, so none needs fresh pages.
+//!
+//! A pull for a trace that was not expected shows that other shards may want any span of the record, so that record stays whole.
+//! A sample of healthy traces shows no such thing.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -21,15 +24,16 @@ use crate::cached_block::CachedBlock;
 /// A record is trimmed if it has at most so many bytes, or at most this share of the memory. Others may not fit it twice.
 const TRIMMED_BYTES_MAX: usize = 4 << 20;
 const TRIMMED_DIVISOR: usize = 8;
-/// When a trimmed record has lacked a wanted span, so many of the next stay whole. If some shard always wants more than the
-/// failed traces, few records are then decompressed twice.
-const WHOLE_AFTER_MISS: usize = 8;
+/// A smaller record stays whole after a sample, which spares a second reading for the traces that fail later.
+const SAMPLED_WHOLE_BYTES_MAX: usize = 64 << 10;
+/// A trimmed record is passed over so many times before it is dropped, so that a few whole ones do not push out hundreds.
+const TRIMMED_CHANCES: u8 = 3;
 
 /// About what the cache's own structures take for each record.
 const OVERHEAD_BYTES: usize = size_of::<OpenRecord>() + 160;
 
-/// The failed traces are remembered in two sets of this share of the memory each, and with two bytes for a trace.
-const FAILED_DIVISOR: usize = 32;
+/// The expected traces are remembered in two sets of this share of the memory each, and with two bytes for a trace.
+const EXPECTED_DIVISOR: usize = 32;
 
 /// A block's stream, start and digest, and a record's number in it.
 type Key = (StreamId, Offset, u32, u64, u32);
@@ -38,103 +42,152 @@ fn key(block: &Block, line: u32) -> Key {
     (block.stream, block.start.offset, block.start.skip_bytes, block.digest, line)
 }
 
+/// The spans that a pull wants of one block.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct WantedSpans<'a> {
+    /// In order, each given by its record and its number in the block.
+    pub found: &'a [(u32, usize)],
+    /// They are of a sample of the healthy traces.
+    pub is_sample: bool,
+}
+
+impl WantedSpans<'_> {
+    /// Their numbers within the record `line` of `block`.
+    pub(crate) fn within(self, block: &CachedBlock, line: u32) -> impl Iterator<Item = usize> {
+        let first = block.index.entries_in(&(line..line + 1)).start;
+        let found = self.found[self.found.partition_point(|it| it.0 < line)..].iter();
+        found.take_while(move |it| it.0 == line).map(move |it| it.1 - first)
+    }
+}
+
 /// Records, of which the oldest are dropped. The newest stays even if it alone is over the limit, because
 /// a large record is pulled in many replies.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct OpenRecords {
     bytes_max: usize,
     bytes: usize,
+    /// How many spans the records had before they were trimmed.
+    spans: usize,
     records: BTreeMap<Key, Arc<OpenRecord>>,
-    by_age: VecDeque<Key>,
-    /// The traces that have lately failed, if it is told. The last set takes new ones, and has so many.
-    failed: (VecDeque<FingerprintSet>, usize),
-    /// So many records are still to stay whole.
-    whole_records: usize,
+    /// Each with the chances that it has left.
+    by_age: VecDeque<(Key, u8)>,
+    /// The last set takes new traces, and has so many.
+    expected: (VecDeque<FingerprintSet>, usize),
     /// The buffer of the last record that was trimmed.
     spare: Vec<u8>,
 }
 
 impl OpenRecords {
     pub fn new(bytes_max: usize) -> Self {
-        Self {
-            bytes_max,
-            bytes: 0,
-            records: BTreeMap::new(),
-            by_age: VecDeque::new(),
-            failed: Default::default(),
-            whole_records: 0,
-            spare: Vec::new(),
-        }
+        Self { bytes_max, ..Self::default() }
     }
 
-    /// Notes that these traces have failed.
+    /// Notes that the spans of these traces will be pulled.
     pub fn expect(&mut self, traces: &[Fingerprint]) {
-        let ((sets, count), bytes) = (&mut self.failed, self.bytes_max / FAILED_DIVISOR);
+        let ((sets, count), bytes) = (&mut self.expected, self.bytes_max / EXPECTED_DIVISOR);
         for &trace in traces {
             if sets.is_empty() || *count > bytes / 2 {
                 sets.drain(..sets.len().saturating_sub(1));
                 sets.push_back(FingerprintSet::new(u32::MAX.into(), bytes).unlisted());
                 *count = 0;
             }
-            sets.back_mut().expect("there is one").insert(trace);
-            *count += 1;
+            let newest = sets.back_mut().expect("there is one");
+            *count += usize::from(!newest.may_contain(trace));
+            newest.insert(trace);
         }
     }
 
-    /// Keeps the record `line` of `block`. It is trimmed if the failed traces include the `wanted` spans, by their numbers
-    /// in it. Otherwise what it was told is out of date.
+    fn is_expected(&self, trace: Fingerprint) -> bool {
+        self.expected.0.iter().any(|it| it.may_contain(trace))
+    }
+
+    /// The entries of expected traces in `block`, as in [`WantedSpans::found`]. None if their spans would crowd the memory.
+    pub fn expected_in(&self, block: &CachedBlock) -> Vec<(u32, usize)> {
+        let (counts, mut found) = (block.block.counts, Vec::new());
+        for line in 0..counts.positions as u32 {
+            let entries =
+                block.index.entries_in(&(line..line + 1)).zip(block.index.fingerprints_of(line));
+            found.extend(entries.filter(|it| self.is_expected(*it.1)).map(|it| (line, it.0)));
+        }
+        let bytes = found.len() * (counts.bytes / counts.spans.max(1)) as usize;
+        if bytes <= self.bytes_max / 4 { found } else { Vec::new() }
+    }
+
+    /// Keeps the record `line` of `block`, with at least the `wanted` spans.
     pub fn keep(
         &mut self,
         block: &CachedBlock,
         line: u32,
         mut record: OpenRecord,
-        wanted: impl Iterator<Item = usize>,
+        wanted: WantedSpans,
     ) -> Arc<OpenRecord> {
-        let (key, traces) = (key(&block.block, line), block.index.fingerprints_of(line));
-        let is_miss = self.records.contains_key(&key);
-        self.whole_records =
-            if is_miss { WHOLE_AFTER_MISS } else { self.whole_records.saturating_sub(1) };
-        let has_failed = |number: usize| {
-            traces
-                .get(number)
-                .is_some_and(|&trace| self.failed.0.iter().any(|it| it.may_contain(trace)))
-        };
-        let spare_bytes_max = self.bytes_max / TRIMMED_DIVISOR;
-        let mut wanted = wanted.peekable();
-        if self.whole_records == 0
-            && wanted.peek().is_some()
-            && record.heap_bytes() < TRIMMED_BYTES_MAX.max(spare_bytes_max)
-            && wanted.all(has_failed)
-            && let Some(trimmed) = record.with_only(has_failed)
-        {
+        let mut chances = 0;
+        if let Some(trimmed) = self.trim(block, line, &record, wanted) {
             let buffer = std::mem::replace(&mut record, trimmed).into_bytes();
-            self.spare =
-                Some(buffer).filter(|it| it.capacity() <= spare_bytes_max).unwrap_or_default();
+            let is_small = buffer.capacity() <= self.bytes_max / TRIMMED_DIVISOR;
+            (self.spare, chances) = (if is_small { buffer } else { Vec::new() }, TRIMMED_CHANCES);
         }
         record.shrink_to_fit();
         self.bytes += record.heap_bytes() + OVERHEAD_BYTES;
-        let record = Arc::new(record);
+        self.spans += record.span_count();
+        let (key, record) = (key(&block.block, line), Arc::new(record));
         match self.records.insert(key, record.clone()) {
-            Some(replaced) => self.bytes -= replaced.heap_bytes() + OVERHEAD_BYTES,
-            None => self.by_age.push_back(key),
+            Some(replaced) => self.discount(&replaced),
+            None => self.by_age.push_back((key, chances)),
         }
         record
+    }
+
+    /// What is worth keeping of `record`, unless that is all of it.
+    fn trim(
+        &self,
+        block: &CachedBlock,
+        line: u32,
+        record: &OpenRecord,
+        wanted: WantedSpans,
+    ) -> Option<OpenRecord> {
+        let (traces, bytes) = (block.index.fingerprints_of(line), block.index.bytes_of(line).len());
+        let is_expected =
+            |number: usize| traces.get(number).is_some_and(|&it| self.is_expected(it));
+        if wanted.found.is_empty()
+            || bytes > TRIMMED_BYTES_MAX.max(self.bytes_max / TRIMMED_DIVISOR)
+        {
+            return None;
+        }
+        let unexpected = Vec::from_iter(wanted.within(block, line).filter(|&it| !is_expected(it)));
+        let may_trim = unexpected.is_empty() || wanted.is_sample && bytes > SAMPLED_WHOLE_BYTES_MAX;
+        let keeps = |number| is_expected(number) || unexpected.binary_search(&number).is_ok();
+        may_trim.then(|| record.with_only(keeps))?
+    }
+
+    fn discount(&mut self, record: &OpenRecord) {
+        self.bytes -= record.heap_bytes() + OVERHEAD_BYTES;
+        self.spans -= record.span_count();
     }
 
     pub fn get(&self, block: &Block, line: u32) -> Option<Arc<OpenRecord>> {
         self.records.get(&key(block, line)).cloned()
     }
 
+    /// The memory that it takes for each span that its records have had, once there are enough to tell.
+    pub fn bytes_per_span(&self) -> Option<usize> {
+        (self.bytes > self.bytes_max / 4).then(|| self.bytes.div_ceil(self.spans.max(1)))
+    }
+
     /// Drops records until one of `bytes` fits, and returns a buffer of that length. That is the spare one, or that of a
     /// dropped record if one has about the right size, as those need not be cleared.
     pub fn make_room(&mut self, bytes: usize) -> Vec<u8> {
         let mut buffer = Some(std::mem::take(&mut self.spare)).filter(|it| it.capacity() >= bytes);
-        let failed_bytes = self.failed.0.len() * (self.bytes_max / FAILED_DIVISOR);
-        while self.bytes + failed_bytes + bytes > self.bytes_max
-            && let Some(oldest) = self.by_age.pop_front()
+        let expected_bytes = self.expected.0.len() * (self.bytes_max / EXPECTED_DIVISOR);
+        while self.bytes + expected_bytes + bytes > self.bytes_max
+            && let Some((oldest, chances)) = self.by_age.pop_front()
         {
+            if chances > 0 {
+                self.by_age.push_back((oldest, chances - 1));
+                continue;
+            }
             let record = self.records.remove(&oldest).expect("it is listed");
-            self.bytes -= record.heap_bytes() + OVERHEAD_BYTES;
+            self.discount(&record);
             let dropped = Arc::into_inner(record).map(OpenRecord::into_bytes);
             buffer = buffer.or(dropped.filter(|it| (bytes..bytes + bytes / 4).contains(&it.len())));
         }

@@ -208,7 +208,11 @@ impl Node for Monitored {
             | Call::ListEntries(_) => 2,
             Call::Pull(_) => 3,
             Call::Assemble { .. } => 4,
-            Call::Probe { .. } | Call::Ping(_) | Call::Expect(_) | Call::Recall(_) => 5,
+            Call::Probe { .. }
+            | Call::Ping(_)
+            | Call::SharedPing(_)
+            | Call::Expect(_)
+            | Call::Recall(_) => 5,
         }];
         let started = Instant::now();
         let answer = self.node.call(call).await;

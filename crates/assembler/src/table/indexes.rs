@@ -10,7 +10,9 @@ use std::sync::{Arc, Mutex, OnceLock, Weak};
 
 use bytes::Bytes;
 use etg_core::{TableSummary, WindowId};
-use etg_lsm::{Arena, Extent, FileIndex, Filter, FilterFile, SortedFileWriter, page_records};
+use etg_lsm::{
+    Arena, Extent, FileIndex, SortedFileWriter, SpilledIndex, SpilledIndexes, page_records,
+};
 use etg_rpc::protocol::CallError;
 use etg_span::TraceKey;
 use etg_store::{KeyRange, SortedFile, TableCheckpoint, TableFolder};
@@ -39,8 +41,8 @@ pub struct File {
     pub place: Place,
     /// Its index, if there was memory to keep that.
     pub index: OnceLock<Arc<FileIndex>>,
-    /// Its filter on disk, once a lookup has found no memory for its index.
-    filter: OnceLock<Filter>,
+    /// Its index on disk, if there was not and the file is in the store.
+    spilled: OnceLock<SpilledIndex>,
 }
 
 pub enum Place {
@@ -58,7 +60,7 @@ pub struct Indexes {
     /// The memory for the indexes of files, and how much of it they take.
     index_bytes_max: AtomicUsize,
     index_bytes: AtomicUsize,
-    filters: FilterFile,
+    spilled: SpilledIndexes,
     pages: Mutex<PageCache>,
     /// Set once a stored file was found damaged or missing: the number of the checkpoint that is to blame.
     pub damaged_in: OnceLock<u64>,
@@ -190,8 +192,8 @@ impl Indexes {
             arena,
             local,
         });
-        let (index_bytes_max, index_bytes, filters, pages, damaged_in) = Default::default();
-        Self { folder, state, index_bytes_max, index_bytes, filters, pages, damaged_in }
+        let (index_bytes_max, index_bytes, spilled, pages, damaged_in) = Default::default();
+        Self { folder, state, index_bytes_max, index_bytes, spilled, pages, damaged_in }
     }
 
     /// Sets the memory for the indexes of files, and for local files.
@@ -200,11 +202,11 @@ impl Indexes {
         while local.pop_front_if(|(_, file)| file.strong_count() == 0).is_some() {}
         arena.forget_before(local.front().map_or(arena.end(), |it| it.0));
         arena.set_memory(local_bytes);
-        let mut kept_bytes = self.filters.bytes();
+        let mut kept_bytes = self.spilled.bytes();
         for file in files.iter_mut().rev() {
             let bytes = file.index.get().map_or(0, |index| index.heap_bytes());
             match Arc::get_mut(file).filter(|_| kept_bytes + bytes > index_bytes) {
-                Some(file) => drop(file.index.take()),
+                Some(file) => file.index.take().into_iter().for_each(|it| self.spill(file, &it)),
                 None => kept_bytes += bytes,
             }
         }
@@ -250,12 +252,23 @@ impl Indexes {
         Ok(())
     }
 
+    /// Keeps the `index` of `file` in memory, or else on disk.
     pub fn keep_index(&self, file: &File, index: Arc<FileIndex>) {
         let bytes = index.heap_bytes();
-        if self.index_bytes.load(Relaxed) + bytes <= self.index_bytes_max.load(Relaxed)
-            && file.index.set(index).is_ok()
-        {
+        if self.index_bytes.load(Relaxed) + bytes > self.index_bytes_max.load(Relaxed) {
+            self.spill(file, &index);
+        } else if file.index.set(index).is_ok() {
             self.index_bytes.fetch_add(bytes, Relaxed);
+        }
+    }
+
+    /// If the disk has no room for the `index` of `file`, it is fetched again when it is needed.
+    fn spill(&self, file: &File, index: &FileIndex) {
+        if !matches!(file.place, Place::Local(_))
+            && file.spilled.get().is_none()
+            && let Ok(spilled) = self.spilled.add(index)
+        {
+            _ = file.spilled.set(spilled);
         }
     }
 
@@ -423,25 +436,16 @@ impl Indexes {
         Ok(reads)
     }
 
-    /// The index of `file`, unless the file is known to have none of the sorted `keys`.
+    /// As much of the index of `file` as it takes to find the sorted `keys`, unless the file is known to have none.
     async fn index_for(
         &self,
         file: &File,
         keys: &[TraceKey],
     ) -> Result<Option<Arc<FileIndex>>, CallError> {
-        if let (None, Some(filter)) = (file.index.get(), file.filter.get())
-            && !filter.may_have_any(keys).map_err(SpillError::from)?
-        {
-            return Ok(None);
+        match file.spilled.get().filter(|_| file.index.get().is_none()) {
+            Some(spilled) => Ok(spilled.part_for(keys).map_err(SpillError::from)?.map(Arc::new)),
+            None => self.index_of(file).await.map(Some),
         }
-        let index = self.index_of(file).await?;
-        // Postings last only a lookback, and a search usually finds some.
-        let is_worth_it =
-            file.about.kind != IndexKind::Postings && !matches!(file.place, Place::Local(_));
-        if is_worth_it && file.index.get().is_none() && file.filter.get().is_none() {
-            _ = file.filter.set(self.filters.add(index.fingerprints()).map_err(SpillError::from)?);
-        }
-        Ok(Some(index))
     }
 
     pub async fn index_of(&self, file: &File) -> Result<Arc<FileIndex>, CallError> {
@@ -497,7 +501,7 @@ impl Indexes {
 
 impl File {
     pub fn new(about: SortedFile, place: Place) -> Arc<Self> {
-        Arc::new(Self { about, place, index: OnceLock::new(), filter: OnceLock::new() })
+        Arc::new(Self { about, place, index: OnceLock::new(), spilled: OnceLock::new() })
     }
 }
 
@@ -532,14 +536,18 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn a_file_whose_index_does_not_fit_is_fetched_only_for_keys_that_it_may_have() {
+    async fn an_index_that_does_not_fit_the_memory_is_fetched_only_once() {
+        assert_fetched_once(IndexKind::Records).await;
+        assert_fetched_once(IndexKind::Postings).await;
+    }
+
+    async fn assert_fetched_once(kind: IndexKind) {
         let root = tempfile::tempdir().unwrap();
         std::fs::write(root.path().join("manifest"), "").unwrap();
         let folder = Store::in_folder(root.path()).unwrap().table(Sharding::default(), 0);
         let (mut additions, key) = (Additions::default(), |n: u64| TraceKey(n << 40));
         (0..5_000).for_each(|n| _ = additions.push(key(2 * n), |value| value.push(1)));
-        let (about, bytes, _) =
-            additions.take_file(IndexKind::Records, WindowId(0)..WindowId(1)).unwrap();
+        let (about, bytes, _) = additions.take_file(kind, WindowId(0)..WindowId(1)).unwrap();
         folder.create(&about, bytes.into()).await.unwrap();
         let indexes = Indexes::new(folder, TableCheckpoint::default(), WindowId(1), 0);
         let file = File::new(about, Place::Stored);
@@ -549,6 +557,8 @@ mod tests {
         std::fs::remove_dir_all(root.path().join("tables")).unwrap();
         let absent = Vec::from_iter((0..5_000).map(|n| key(2 * n + 1)));
         assert!(indexes.index_for(&file, &absent).await.unwrap().is_none());
+        let index = indexes.index_for(&file, &[key(7_000)]).await.unwrap().unwrap();
+        assert_eq!(index.find(&[key(7_000)]).len(), 1);
     }
 
     #[test]

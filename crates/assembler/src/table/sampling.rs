@@ -372,7 +372,8 @@ impl<'a> Sampler<'a> {
     async fn pull(&mut self, assembler: &Assembler, wanted: Wanted) {
         // It has a watchdog of its own, so that the assembler never counts as stuck for it.
         let (collectors, watchdog) = (assembler.collectors(), Watchdog::default());
-        let fetcher = Fetcher::new(&collectors, &watchdog, self.format, REPLY_BYTES);
+        let mut fetcher = Fetcher::new(&collectors, &watchdog, self.format, REPLY_BYTES);
+        fetcher.is_sample = true;
         let (jobs, sink) = (fetcher.jobs(wanted.into_targets()), Mutex::new(self));
         for mut job in jobs {
             while !job.targets.is_empty() {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use etg_core::{Block, IndexRequest};
 use etg_index::RecordIndex;
 use etg_log::{Compression, Log, Request, encode_index};
-use etg_source::{BlockReader, Change, Ending, NewBlock, ReaderLimits, SourceError};
+use etg_source::{BlockReader, Change, Ending, NewBlock, ReaderLimits, SourceError, WantedSpans};
 use etg_span::{Format, Rules, Secret};
 use etg_stream::{Cursor, Interval, StreamEnd, StreamId};
 use fastrand::Rng;
@@ -109,12 +109,47 @@ async fn shards_that_pull_from_many_segments_share_one_round_of_requests() {
         let mut lines = Vec::from_iter((shard..block.block.counts.positions as u32).step_by(8));
         while !lines.is_empty() {
             let later = &mut std::iter::empty();
-            lines.drain(..reader.open_records(&block, &lines, &[], later).await.unwrap().0.len());
+            lines.drain(
+                ..reader
+                    .open_records(&block, &lines, Default::default(), later)
+                    .await
+                    .unwrap()
+                    .0
+                    .len(),
+            );
         }
     };
     let (_, trips) = round_trips(futures::future::join_all((0..8).map(pull))).await;
     assert_eq!(trips, 1);
     assert!(*fetched_bytes.lock().unwrap() < block.block.counts.stored_bytes);
+}
+
+/// The records take 7 MB, of which a tenth is of failed traces, and there is 2 MB for open ones.
+#[tokio::test(start_paused = true)]
+async fn a_shard_that_is_far_behind_has_nothing_decompressed_again_whatever_is_sampled() {
+    const SPANS: usize = 120;
+    let ((log, _), mut rng): ((Log, InMemory), _) = (in_memory().await, Rng::with_seed(5));
+    let appender = appender(&log, 0, u64::MAX);
+    for _ in 0..60 {
+        appender.append(request(&mut rng, SPANS, Compression::Gzip)).await.unwrap();
+    }
+    let limits = ReaderLimits { readers: 1, cached_bytes: 64 << 20, open_bytes: 2 << 20 };
+    let source = Box::new(log.source(Ending::Never));
+    let reader = BlockReader::new(source, Format::OtlpProto, SECRET, limits);
+    let block = index(&reader, 60, &Rules::new(&[])).await.unwrap().cached;
+    let lines = 0..block.block.counts.positions as u32;
+    assert_eq!(lines.len(), 60);
+    reader.expect(&Vec::from_iter(block.index.fingerprints(&lines).step_by(10)));
+    let is_read = async |line: u32, span: usize, is_sample| {
+        let wanted = WantedSpans { found: &[(line, line as usize * SPANS + span)], is_sample };
+        reader.open_records(&block, &[line], wanted, &mut std::iter::empty()).await.unwrap().1
+    };
+    for line in lines.clone() {
+        assert!(is_read(line, 0, false).await && is_read(line, 1, true).await);
+    }
+    for line in lines {
+        assert!(!is_read(line, 10, false).await, "record {line} was read again");
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -72,7 +72,8 @@ async fn compare(collectors: &Peers, mut doubtful: Vec<usize>, round: usize) {
 
 /// Pings `nodes`, and records which have lost their source. Others must just have pinged well within `limit`.
 async fn judge(collectors: &Peers, nodes: Vec<usize>, limit: Duration, round: usize) {
-    let pings = join_all(nodes.iter().map(|&node| ping(collectors, node, limit))).await;
+    let pings =
+        join_all(nodes.iter().map(|&node| ping(collectors, node, Call::SharedPing, limit))).await;
     let mut hanging = Vec::new();
     for (node, result) in nodes.into_iter().zip(pings) {
         match result {
@@ -108,13 +109,18 @@ async fn quickest_ping(collectors: &Peers, round: usize) -> Option<Duration> {
     }
     let others = (0..count).map(|it| trusted[(round + it * trusted.len() / count) % trusted.len()]);
     let started = Instant::now();
-    let pings = others.map(|node| Box::pin(ping(collectors, node, OTHERS_TIME_MAX)));
+    let pings = others.map(|node| Box::pin(ping(collectors, node, Call::Ping, OTHERS_TIME_MAX)));
     select_ok(pings).await.ok().map(|_| started.elapsed())
 }
 
 /// Fails with [`CallError::TimedOut`] only if the collector itself says so.
-async fn ping(collectors: &Peers, node: usize, limit: Duration) -> Result<(), CallError> {
-    let call = collectors.node(node).call(Call::Ping(limit));
+async fn ping(
+    collectors: &Peers,
+    node: usize,
+    kind: fn(Duration) -> Call,
+    limit: Duration,
+) -> Result<(), CallError> {
+    let call = collectors.node(node).call(kind(limit));
     match timeout(limit + collectors.silence(), call).await {
         Ok(Ok(Answer::Pinged)) => Ok(()),
         Ok(Err(error)) => Err(error),

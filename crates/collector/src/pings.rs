@@ -1,0 +1,77 @@
+//! Finds out whether the source answers in time.
+//!
+//! Every assembler pings every collector whose calls are slow, which in a burst is all of them. A request to the bucket for each
+//! would grow with the square of the cluster, so those pings are *shared*.
+
+use std::time::Duration;
+
+use etg_rpc::protocol::{Answer, CallError};
+use etg_source::SourceError;
+use futures::FutureExt;
+use tokio::sync::Mutex;
+use tokio::time::{Instant, sleep};
+
+/// A success answers further shared pings for this long, which is less than the time between two of one caller.
+const SUCCESS_KEPT: Duration = Duration::from_millis(250);
+
+/// When a ping's first request last succeeded, and its second. Each is locked while such a request is under way.
+#[derive(Default)]
+pub struct SharedPings([Mutex<Option<Instant>>; 2]);
+
+impl SharedPings {
+    /// As [`ping`], but with no `request` where another caller's will do.
+    pub async fn ping<F: Future<Output = Result<(), SourceError>>>(
+        &self,
+        limit: Duration,
+        request: impl Fn() -> F,
+    ) -> Result<Answer, CallError> {
+        let request = &request;
+        let shared = |attempt: usize| async move {
+            let mut succeeded_at = self.0[attempt].lock().await;
+            if succeeded_at.is_none_or(|at| at.elapsed() > SUCCESS_KEPT) {
+                request().await?;
+                *succeeded_at = Some(Instant::now());
+            }
+            Ok(())
+        };
+        ping(limit, shared).await
+    }
+}
+
+/// Makes `request` number 0, and number 1 if that is slow, as a bucket is slow at one request in a hundred.
+pub async fn ping<F: Future<Output = Result<(), SourceError>>>(
+    limit: Duration,
+    request: impl Fn(usize) -> F,
+) -> Result<Answer, CallError> {
+    let source = tokio::select! {
+        biased;
+        first = request(0) => first,
+        second = sleep(limit / 3).then(|()| request(1)) => second,
+        () = sleep(limit) => return Err(CallError::TimedOut),
+    };
+    source.map(|()| Answer::Pinged).map_err(|error| CallError::Declined(error.to_string()))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use futures::future::{pending, try_join_all};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn many_callers_share_one_request_and_still_notice_when_the_source_hangs() {
+        let (pings, requests, limit) =
+            (SharedPings::default(), Cell::new(0), Duration::from_millis(150));
+        let request = || {
+            requests.set(requests.get() + 1);
+            sleep(Duration::from_millis(30)).map(Ok)
+        };
+        try_join_all((0..50).map(|_| pings.ping(limit, request))).await.unwrap();
+        assert_eq!(requests.get(), 1);
+
+        sleep(2 * SUCCESS_KEPT).await;
+        assert!(matches!(pings.ping(limit, pending).await, Err(CallError::TimedOut)));
+    }
+}
