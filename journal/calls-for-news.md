@@ -54,6 +54,31 @@ only a write shows within 5 s that it can no longer write.
 In `target-many-nodes`, 512 receivers get their first requests together. One cut then listed all their slots, which counted as an outage, and traces waited 15.7 s. So a first claimant that has written nothing is believed too.
 The only run after that change had far too little CPU, and collapsed: 24,409 requests failed, and traces waited 136 s. They were whole and marked. Joins timed out and began again, each with its listings of all reports, which probably fed the overload.
 
+## Joining among many
+
+From slot 16 on, a receiver lists only the names of its own slot until its first segment counts (`log/src/view.rs`). With 25,000 spans/s for 12 s, four collectors and four assemblers, 32 receivers made the cluster send
+13,068 requests and 128 made it send 39,537. The longest waits were 8.6 and 8.9 s.
+
+Two runs with 512 receivers on a machine that was overloaded with other work collapsed. In one, the threads of the stand-in bucket ran for 2 s and waited for a core for 41 s. So they say nothing of a quiet machine, but they show that an
+overloaded bucket gets more load: reports go out on time while earlier ones hang, each is hedged after a second, and each hedge opens a connection. The other run recovered after four minutes, with every trace whole and marked.
+Assemblers also had up to 300 open files each, so their connections grow with the square of the nodes.
+
+## Idle and small clusters
+
+Both miss their aims of $20 and $150 a month in requests. These are single runs, with an exporter and the page.
+
+| Dollars a month | `target-idle` | `target-small` |
+|---|---|---|
+| Segments | | 80 |
+| Reports | 11 | 71 |
+| The receivers' other requests | 4 | 20 |
+| Collectors | 5 | 13 |
+| Assemblers | 10 | 75 |
+| The exporter and the page | 10 | 49 |
+
+Segments had cost $119, as the notice of each new connection or resource counted as that of a fault and ended the long interval. Most of what is left buys a promise: that an idle receiver notices a lost bucket within 5 s,
+that a deleted end shows within half a second, and that a dead reader or leader shows within 20 s. With reports only every 3.5 s, the small cluster would still cost $250.
+
 ## What it costs
 
 - An idle receiver notices a lost bucket after 5 s, and not after 2 s.
@@ -63,5 +88,5 @@ The only run after that change had far too little CPU, and collapsed: 24,409 req
 ## What is left
 
 - While any receiver is silent, which is up to ten minutes after a loss, each cut lists all reports and floors.
-- A receiver lists them a few times when it starts. With `--log-size` it also measures every slot.
+- A receiver lists all reports once when it starts, and reads the newest plan. With `--log-size` it also measures every slot.
 - A folder is listed as before.
