@@ -326,7 +326,7 @@ plant 190-old-holder-is-not-fenced-off that_is_taken_for_dead '!self.is_fenced_o
 file=planner/src/receivers/mod.rs
 suite=frozen
 plant 238-any-receiver-may-have-written segment_is_fetched_often \
-    'it.claim.is_some_and(|it| it.slot == slot.0)' 'it.written.slot == slot.0'
+    'claimants.map(|it| (it.used_slot(),' 'self.known.values().map(|it| (it.report.map(|it| StreamId(it.written.slot)),'
 suite=scripted
 
 file=planner/src/indexing.rs

@@ -35,7 +35,7 @@ mod interruption;
 mod process;
 mod rewind;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use etg_core::{Interruption, KnownReceivers, ReceiverHealth, ReceiverReport};
@@ -87,6 +87,8 @@ pub struct OtherWriters {
 #[derive(Debug)]
 pub struct Receivers {
     known: BTreeMap<u64, Process>,
+    /// Those with a claim, by its slot. One whose report is unknown may have any, and is under `None`.
+    claimants: BTreeSet<(Option<StreamId>, u64)>,
     /// All else that plans record. Its `processes` are left empty.
     shared: KnownReceivers,
     /// Every receiver was accepting up to this time, or has had its outage.
@@ -107,6 +109,7 @@ impl Receivers {
         let shared = KnownReceivers { processes: Vec::new(), ..saved.clone() };
         Self {
             known: known.collect(),
+            claimants: saved.processes.iter().map(|it| (None, it.process)).collect(),
             shared,
             confirmed,
             now,
@@ -176,6 +179,9 @@ impl Receivers {
         self.record_stranded(times, faults);
         self.note_budget();
         self.forget_unlisted(reports);
+        let claimants =
+            self.known.values().filter(|it| it.report.is_none_or(|it| it.claim.is_some()));
+        self.claimants = claimants.map(|it| (it.used_slot(), it.saved.process)).collect();
 
         let confirmed = self.accepting().map(|it| it.confirmed).fold(times.requested, Ord::min);
         self.confirmed = self.confirmed.max(confirmed);
@@ -220,12 +226,17 @@ impl Receivers {
         }
     }
 
+    /// The processes that have claimed `slot`, or may have.
+    fn claimants(&self, slot: StreamId) -> impl Iterator<Item = &Process> {
+        let of = |slot| self.claimants.range((slot, 0)..=(slot, u64::MAX));
+        of(None).chain(of(Some(slot))).filter_map(|(_, process)| self.known.get(process))
+    }
+
     /// Those of `slot`, if the process `writer` has written its last record.
     pub fn other_writers(&self, slot: StreamId, writer: u64) -> OtherWriters {
         let mut others = OtherWriters::default();
-        for process @ Process { saved, report, .. } in self.known.values() {
-            let may_write = |it: ReceiverReport| it.claim.is_some_and(|it| it.slot == slot.0);
-            if saved.process != writer && report.is_none_or(may_write) {
+        for process @ Process { saved, report, .. } in self.claimants(slot) {
+            if saved.process != writer {
                 let is_silent =
                     process.is_silent(self.now) && saved.health != ReceiverHealth::Stopped;
                 let news = report.map_or(0, |it| it.accepted_requests) << 1 | u64::from(is_silent);
@@ -239,7 +250,7 @@ impl Receivers {
     /// Whether the process `writer` may have written to `slot` after another had taken that over.
     pub fn may_be_superseded(&self, slot: StreamId, writer: u64) -> bool {
         let epoch = |it: &Process| Some(it.report?.claim.filter(|it| it.slot == slot.0)?.epoch);
-        let newest = self.known.values().filter_map(epoch).max();
+        let newest = self.claimants(slot).filter_map(epoch).max();
         let is_safe = |it: &Process| {
             epoch(it).is_some()
                 && (epoch(it) == newest || it.saved.health == ReceiverHealth::Stopped)
