@@ -33,6 +33,7 @@ was doing other work too. Every answer was right.
 - [One model of the senders](sender-model.md): plans record faults, and every wait and mark follows from those and from what an operator declares.
 - [Saving held traces](saved-rows.md): a takeover need not pull them again, and a small log need not cut them short.
 - [Keys and prefetching](keys-and-prefetching.md): one key for each trace, compressed pulls, and steps that overlap their waits.
+- [Shards that drift](shards-that-drift.md): a record is decompressed once for all shards, pings are shared, and indexes spill to disk.
 - [Old blocks](old-blocks.md): a burst whose errors come late, each resource once in a page, and a leaked ID.
 
 ## Reading

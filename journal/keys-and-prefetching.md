@@ -44,9 +44,11 @@ a reach early: `SnapshotAllowance` goes by the mean size of a record, which smal
 - An independent reading found that a reply with hashes could cut one block short and go on to the next, which would have lost spans without a mark. No simulation had shown it. A unit test now covers it.
 - The only collector never finished leaving while a table that lacked one block kept asking for the others. Leaving now has a limit.
 - A shift in timing showed that a standby took over from a leader on a store that was just as slow for both, because it did not ask suspects.
+- On an earlier base, the seed 6000000051 waited 10.2 s, and one draw of `faults_on_a_slow_bucket_with_other_latencies` 10.5 s. Both passed once the change was moved onto 1089c6f6, the seed with 9.1 s. **Neither was traced or fixed.**
+  In 60 fresh seeds with receivers, the longest wait after one fault was 8.2 s with the change and 8.4 s without it.
+- `etg show` names no wanted spans, so its records were trimmed to nothing. Only a test with real processes showed that.
 
 ## Not done
 
 Giant traces and floods are still worked on within the step (bugs [35](bugs/35-many-large-traces.md) and [36](bugs/36-tiny-failing-traces.md)). An old block is still read at each of its turns
-([bug 76](bugs/76-bursts-wait-too-long.md)). The hold rule still allocates, and outlines are not kept between examinations. By calculation, the filters of a full lookback's postings outgrow an assembler of 512 MB
-from about 300,000 spans/s on, and each search then fetches the rest again.
+([bug 76](bugs/76-bursts-wait-too-long.md)). The hold rule still allocates, and outlines are not kept between examinations.

@@ -42,7 +42,11 @@ Three alternating runs on a quiet machine and the long-tailed bucket. The new bu
 | Sale | 40.2, 23.8, 24.5 s | 13.3, 11.0, 16.4 s |
 | Burst | 40.8, 37.0, 37.5 s | 25.5, 14.6, 16.5 s |
 
-**Two of the new bursts gave a wrong answer:** 15 and 7 spans came as late records, and no trace was marked. The cause is not known, so it may also be in the code without the patches.
+**Two of the new bursts gave a wrong answer:** 15 and 7 spans came as late records, and no trace was marked. The likely cause is below.
 The aim of 9 s is missed. The stage `until_plan` took 2.5 to 5.1 s on average in the sale, against a budget of 1.9 s. The sale cost about $1,150 a month for each million spans/s.
 
-Without the patches, at ba02d4b0, three bursts of 25 s were all right, and so were three at 781726be. Their longest waits were 18.3, 17.6 and 15.0 s, against 32.0, 20.0 and 18.9 s. Six right runs point to the patches, but do not prove it.
+Without the patches, at ba02d4b0, three bursts of 25 s were all right, and so were three at 781726be. Their longest waits were 18.3, 17.6 and 15.0 s, against 32.0, 20.0 and 18.9 s. Six right runs pointed to the patches, which was a wrong guess.
+
+**Late spans come of a queue in the sender.** A Collector that sends 200,000 spans/s, with ten batches of 8,192 in flight, needs acknowledgements within 0.41 s on average. They took 0.5 to 0.7 s, none was slow enough to count as a fault,
+and its queue grew to 8.4 s, which breaks the reach. With four batches in flight, 1089c6f6 gave 6,475 traces late records, without either patch. The last request of one was due at 10.8 s, sent at 15.2 s and acknowledged at 15.4 s,
+and the one before it was due at 7.7 s. The two wrong runs kept no such times. With quicker acknowledgements, the slowest answer in [three bursts](shards-that-drift.md#measured) came after 1.2 s, and no span was late.

@@ -9,7 +9,9 @@
 If they can keep all of it, no trace does. The other cases are not diagnosed. A step's phases run one after another on one thread, a stand-in has two shards for that thread, and a window that is late makes the next one
 too large for the collectors' caches.
 
-**Fix.** Not tried. On a bucket of 50 ms, scale models with receivers keep the 10 s for late errors. For timeouts they do so with caches of 15 s of the traffic, and not with 2 s.
+**Fix.** In part. A pull from a topic now ends once an eighth of the cache has been fetched, and the first trace that the scale model reports waits 10.4 s instead of 11.4 s. Its collector is still so busy that it misses a probe, and the other then reads its blocks again.
+At full rate on the long-tailed bucket, [timeouts waited 35 s and late errors over 47 s](../shards-that-drift.md#measured).
+On a bucket of 50 ms, scale models with receivers keep the 10 s for late errors. For timeouts they do so with caches of 15 s of the traffic, and not with 2 s.
 The simulator knows little of CPU time, which may be the larger cause there.
 
 **Cost.** None yet.

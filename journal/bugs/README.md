@@ -268,3 +268,4 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md).
 | 901 | [A record of over 16 MiB in a file loses its spans](901-long-record-loses-its-spans.md) | fixed |
 | 902 | [A small disk that a backend's outage has filled stays stopped](902-backlog-after-a-full-disk.md) | open |
 | 903 | [After a takeover, a whole trace is marked `lookback_shortened`](903-takeover-forgets-expired-postings.md) | fixed |
+| 940 | [A cluster that is late fetches its log many times, and stays late](940-late-cluster-stays-late.md) | fixed |
