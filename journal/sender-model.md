@@ -38,11 +38,11 @@ and what shortens one is a declaration, which had the best figures anyway.
 
 ## The design
 
-Plans record **faults** as facts. `SenderModel` derives the **outages** from all of them at each cut, in the order of their starts. `core/src/senders/model.rs` is the only place that knows what a sender does.
+Plans record **faults** as facts. `SenderModel` derives the **outages** from all of them at each cut, in the order of their starts. `senders/src/model.rs` is the only place that knows what a sender does.
 
 - **Plans also carry the derived outages.** Deriving them in the assemblers would save bytes, but every later change to the model would change the digests of old windows, which could then not be repaired.
 - **A fault that is long over is kept only as its outages.** That bounds the list. A plan of version 10 is the same case, so it needs no conversion.
-- **The seven kinds of outage remain**, as the effects that the table knows, since old windows depend on them. The hope for less code was not met: with facts, declarations and refusals, these files have grown from 1,802 lines to 2,447, and to about 2,550 with bugs 301, 650 and 651. No attempt has been made yet to merge the kinds.
+- **The seven kinds of outage remain**, as the effects that the table knows, since old windows depend on them. The hope for less code was not met: with facts, declarations and refusals, these files have grown from 1,802 lines to 2,447, and to about 2,550 with bugs 301, 650 and 651. A later reading found only about 40 lines to save. Stored plans need every kind, and nearly every special case is the fix of a bug that has a test. So the model stays at about 2,500 lines.
 - **Refusals chain by count and by time.** The rest after a refusal grows only if a Collector can have failed that often in that time. Refusals that are over 7.5 s apart chain only if their requests may have had the same size.
   Without that, one refusal every 13 s would hold all output for the whole patience.
 - **`--failover 10s` waits 23.5 s.** A Collector that is refused at once three times within 10 s, and then takes its longest rest, needs 26.9 s. With the reach and a change of leader that would pass 35 s. The wait covers any two failures, and most thirds. Those traces are marked in any case.
@@ -68,6 +68,8 @@ One run each, with development builds on a machine whose load was 50 to 200. The
 | `declared-failover-zone`: a third of all nodes is silent, with the leader | 1,738 | Whole. Up to 31.3 s, and none late or marked after a minute |
 | `declared-failover-replaced`: 17 receivers are replaced at new addresses | 1,495 | Whole and unmarked. Up to 8.6 s |
 | `declared-retry-kill`, `-pause` and `-zone`, with `--sender-retry 6s` | 6,664 | Whole and unmarked. Up to 14.2 s |
+
+All five were run again, on a build from just before 87f33460. They held, with longest waits of 130 s, 189 s, 32.1 s, 9.7 s and 14.5 s. Only `declared-retry-pause` was left out.
 
 The overload is of the bucket's bandwidth, at 1 MB/s. An overload of the receivers' CPU was not run.
 

@@ -20,7 +20,7 @@ Of 9,258 failing traces, 38 had their root and their error, lacked other acknowl
 without a mark, and has a span that began before the forgotten spans ended, is looked up in them. It is marked `began_before_lookback` only if some block has a span of it that it lacks. That covers a root that
 comes late for the first time too. Such a trace no longer teaches that its missing spans never come. A table that has lost those postings lists their blocks again, and marks `lookback_shortened` if they are gone.
 
-Two gaps were closed later. A clock that is ahead made the copy seem new. So the plans also carry the latest end of any forgotten span that was ahead of its collector's clock, by up to a day, and a trace that began before that is looked up too. That can cost a lookup, but no mark.
+Two gaps were closed later. A clock that is ahead made the copy seem new. So the plans also carry the latest end of any forgotten span that was ahead of its collector's clock, by up to a day, and a trace that began before that is looked up too. That can cost a lookup, but no needless mark.
 And with receivers, postings are kept for the senders' whole patience while they are few: up to 4M spans, and a sixteenth of the log's budget.
 
 **Not covered.** From about 14,000 spans a second on, a request that is retried for more than five minutes beyond the lookback. An hour of postings would take twelve times the room and the merging.

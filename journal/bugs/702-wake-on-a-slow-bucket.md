@@ -5,6 +5,13 @@
 **How it showed.** `declared-failover-pause` of `lab/checks/receivers` was run with a bucket of 120 ms in place of 5 ms, and a pause of 72 s, on a busy machine. In four runs of eight, traces waited just over 10 s, or up to about 12 s, when the receiver woke.
 In one of those, some waited 23 s from about 15 s later. The traces that the check listed were whole and unmarked.
 
-**Cause.** Not traced. The first writes after the pause probably count as slow. The longer wait looks like an old copy that is taken for a sender's backlog, as in [622](622-long-waits-for-senders-that-have-moved.md), since those slow writes count as an overload.
+**Cause.** The receiver's reports in three runs show two delays just after it wakes, while it already counts as accepting.
 
-**Tests.** None in the project. With its own bucket, the scenario holds.
+- Its first write takes 1.2 s longer than usual, probably to check its slot and its claim again. That counts as a slow write, and new requests do wait for it.
+- Its sentinels are connections that the balancer has long dropped. In two runs they put its replies in doubt, which counts as a stall of about 2 s, and is waited for twice.
+
+Together that holds all traces for up to 4 s. The wait of 23 s did not show in four runs.
+
+**What would fix it.** After a pause, the receiver should stay unready, and count as failed, until a write has succeeded. With a declared failover it can also disregard its old connections. Neither is built.
+
+**Tests.** `declared-failover-wakes` of `lab/checks/receivers` is an expected failure: 1 to 12 of 2,800 traces are late. The script `senders::with_a_failover_a_receiver_that_wakes_on_a_slow_bucket_costs_nothing` passes, so it does not show the bug.

@@ -179,7 +179,12 @@ impl<'p, 'a> Examiner<'p, 'a> {
                 let seems_old = findings.has_old_start || findings.may_have_old_start;
                 if can_look_up && seems_old && doubts.and(self.near_gap).is_empty() {
                     let Some(expired) = expired else { return Ok(Fate::MayHaveExpired) };
-                    doubts = expired;
+                    // A fast clock makes any trace seem old, so that alone marks none whose postings are lost.
+                    let is_proven =
+                        expired.iter().any(|it| it == etg_core::Doubt::BeganBeforeLookback);
+                    if is_proven || findings.has_old_start {
+                        doubts = expired;
+                    }
                 }
                 let is_large = findings.is_large;
                 let verdict = self.verdict(spans, key, (kept, origin), is_large).await?;
