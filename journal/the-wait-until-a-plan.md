@@ -14,7 +14,8 @@ each receiver printed the parts of the time that it left unconfirmed. The runs w
 | One 503 took all credit for hedges, and the first 20 creates of each size had none | 1 s for each stalled request | A reserve for requests that take twice the p95 |
 | A busy collector took all receivers for silent | A listing of every slot, and 0.35 s | Its own delays no longer count against them |
 
-The changes were not timed apart.
+The changes were not timed apart. At first, 200 ms of a busy thread counted as a sign that a request may have failed. One run at 1M on an overloaded machine then had a median of 7.9 s and a longest wait of 15.7 s,
+with no answer later than 1.5 s. That run was not traced. The sign now takes 2 s.
 
 ## What was left as it is
 

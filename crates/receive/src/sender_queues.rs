@@ -12,7 +12,7 @@
 //! That sender's rate is then set by how long those take.
 //!
 //! A sender whose request has failed rests, so its silence does not show that its queue is empty. But a request can only have failed if
-//! the receiver was in *trouble*: it has refused one, taken seconds for one, or has been paused or busy. Without recent trouble, a backlog ends
+//! the receiver was in *trouble*: it has refused one, taken seconds for one, or has been paused or busy for seconds. Without recent trouble, a backlog ends
 //! when its sender falls silent, and holds time back further only while the receiver is saturated.
 //!
 //! Over HTTP/1, a Collector keeps only two idle connections, and opens others all the time. So a new connection takes over what is known from
@@ -61,13 +61,17 @@ pub struct Pace {
 /// Counts a request among those of its sender until it is dropped.
 pub struct InFlight<'a> {
     of_sender: &'a AtomicU32,
-    full_senders: &'a AtomicU32,
+    queues: &'a SenderQueues,
+    began_at: Instant,
 }
 
 impl Drop for InFlight<'_> {
     fn drop(&mut self) {
         if self.of_sender.fetch_sub(1, Relaxed) == IN_FLIGHT_MAX {
-            self.full_senders.fetch_sub(1, Relaxed);
+            self.queues.full_senders.fetch_sub(1, Relaxed);
+        }
+        if self.began_at.elapsed() >= TROUBLE_MIN {
+            self.queues.state.lock().unwrap().troubled_at = Some(Instant::now());
         }
     }
 }
@@ -108,8 +112,8 @@ struct State {
     saturated_at: Option<Instant>,
     /// When the thread was last looked at, and for how long it had worked by then.
     looked: Option<(Instant, Duration)>,
-    /// Since when every look has found a request overdue.
-    overdue_since: Option<Instant>,
+    /// Since when every look has been late, or has found the thread busy or a request overdue.
+    stuck_since: Option<Instant>,
     troubled_at: Option<Instant>,
     /// By how much the last look has held time back.
     held_back: Duration,
@@ -128,7 +132,7 @@ impl SenderQueues {
         if of_sender.fetch_add(1, Relaxed) + 1 == IN_FLIGHT_MAX {
             self.full_senders.fetch_add(1, Relaxed);
         }
-        InFlight { of_sender, full_senders: &self.full_senders }
+        InFlight { of_sender, queues: self, began_at: Instant::now() }
     }
 
     /// A request that `began_at` this time has arrived whole. It begins with this `resource`, and its newest span has ended at so many
@@ -216,9 +220,9 @@ impl SenderQueues {
             true => state.debt + period,
             false => state.debt.saturating_sub(period / REPAYING_DIVISOR),
         };
-        state.overdue_since = state.overdue_since.or(Some(last)).filter(|_| is_overdue);
-        let hangs = state.overdue_since.is_some_and(|it| now - it >= TROUBLE_MIN / 2);
-        if is_busy || hangs || period > 2 * GAP_MAX {
+        let is_stuck = is_busy || is_overdue || period > 2 * GAP_MAX;
+        state.stuck_since = state.stuck_since.or(Some(last)).filter(|_| is_stuck);
+        if state.stuck_since.is_some_and(|it| now - it >= TROUBLE_MIN) {
             state.troubled_at = Some(now);
         }
         let is_troubled = state.troubled_at.is_some_and(|it| now - it < QUIET_MAX);
@@ -285,7 +289,9 @@ mod tests {
                 } else if step == 50 && is_refused {
                     queues.on_refusal(Duration::ZERO);
                 }
-                since = queues.look(Duration::ZERO, false);
+                // The thread is busy for one step, which fails no request.
+                let worked = Duration::from_millis(if step < 40 { 0 } else { STEP_MILLIS });
+                since = queues.look(worked, false);
             }
             assert_eq!(since.map(|it| it.elapsed().as_secs()), held_seconds);
         }
