@@ -42,14 +42,15 @@ type bucket struct {
 	backend http.Handler
 	gate    sync.RWMutex // locked while it is paused
 	delay   float64
-	hasTail bool
+	hasTail func() bool
 	trouble string // what happens to a share of the requests
 	share   float64
 	hanging atomic.Int64
 }
 
 func (w *World) startBucket() {
-	b := &bucket{objects: map[string]object{}, delay: w.Delay, hasTail: w.Tail}
+	b := &bucket{objects: map[string]object{}, delay: w.Delay}
+	b.hasTail = func() bool { return w.Tail && w.release() == w.program } // the previous release is not what is checked
 	b.backend = http.HandlerFunc(b.serve)
 	if program := os.Getenv("VERSITYGW"); program != "" {
 		check(os.MkdirAll(w.disk+"/s3/bkt", 0o755))
@@ -78,7 +79,7 @@ func (b *bucket) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		trouble = ""
 	}
 	b.Unlock()
-	if b.hasTail && delay > 0 {
+	if b.hasTail() && delay > 0 {
 		delay = longTail(delay)
 	}
 	time.Sleep(seconds(delay / 2))

@@ -76,6 +76,9 @@ func judge(r *Record) *verdict {
 	if v.Setup.Samples {
 		v.judgeSampled()
 	}
+	if v.Setup.Mix["unkept"] > 0 {
+		v.judgeLookups()
+	}
 	if v.Setup.Page {
 		v.judgePage()
 	}
@@ -951,6 +954,8 @@ func (v *verdict) judgeStatus() {
 		quiet := len(v.faults(s.From-45, s.To, Drain)) == 0 && v.stalled(s.From-15, s.To) < 1 && !slices.ContainsFunc(v.refusals, func(f Fault) bool { return f.From < s.To && f.To > s.From-45 })
 		// After no receiver accepted, the status must go on saying that traces wait.
 		waiting := slices.ContainsFunc(v.backoffs, func(it backoff) bool { return it.From < s.To && it.To+it.length+20 > s.From })
+		// A page without an index is behind until it has read the store.
+		waiting = waiting || s.Verdict.Condition == "reader_behind" && s.To > v.NewPage[0] && s.From < v.NewPage[1]
 		if !flowing && quiet && !waiting && (i == len(v.Statuses)-1 || i > 0 && v.Statuses[i-1].Verdict.Condition != "flowing") {
 			v.broken("R28", "an alarm with no fault in the last 45 s", "%s", said)
 		}

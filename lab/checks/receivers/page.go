@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"net/url"
@@ -36,14 +37,26 @@ type Answer struct {
 // A Survey is what the server says of the whole store at the end.
 type Survey struct {
 	Listed, Found []ID
+	All           []ID // with policies: the list of every class
 	Grouped       int
 }
 
 func (w *World) servePage() {
-	w.keepRunning(&w.page, "page", "R76", func() []string {
-		return []string{"query", "--listen", pageAddress, "--index", "/run/index", "--memory", "256MiB"}
-	})
+	words := func(address, index string) func() []string {
+		words := []string{"query", "--listen", address, "--index", index, "--memory", "256MiB"}
+		if w.Divided {
+			words = append(words, "--divide-indexing")
+		}
+		return func() []string { return slices.Clone(words) }
+	}
+	if w.Divided {
+		go w.keepRunning(&w.otherPage, "other-page", "R89", words("127.0.0.1:22688", "/run/other-index"))
+	}
+	w.keepRunning(&w.page, "page", "R76", words(pageAddress, "/run/index"))
 }
+
+// loseOtherPage kills or pauses the server that is never asked, which may cost the other's answers nothing.
+func loseOtherPage(w *World) { w.loseReader(&w.otherPage, "the other page") }
 
 // killPage brings the server back with an index that is "kept", "empty" or "old". The old one is that of its first kill.
 func killPage(index string) func(*World) {
@@ -108,8 +121,8 @@ func (w *World) watchPage() {
 	}
 }
 
-func (w *World) listPage(search string) (ids []ID) {
-	for query := (url.Values{"q": {search}, "limit": {"200"}}); ; {
+func (w *World) listPage(search, class string) (ids []ID) {
+	for query := (url.Values{"q": {search}, "limit": {"200"}, "class": {class}}); ; {
 		var reply struct {
 			Traces []struct{ ID string }
 			Next   *string
@@ -130,16 +143,22 @@ func (w *World) listPage(search string) (ids []ID) {
 // surveyPage asks the running server, and then a new one without an index.
 func (w *World) surveyPage() {
 	for _, isNew := range []bool{false, true} {
-		if isNew { // the status may rightly say that this one is behind
-			w.during(Fault{How: "a new page", Effect: Drain}, nil, func() { killPage("empty")(w) })
+		since := now()
+		if isNew {
+			killPage("empty")(w)
 		}
 		for until := now() + 120; askPage("/readyz", nil) != 200 && now() < until; {
 			rest(0.5)
 		}
-		rest(pageLag)
+		if rest(pageLag); isNew {
+			w.note(func(r *Record) { r.NewPage = [2]float64{since, now()} })
+		}
 		var reply struct{ Groups []struct{ Traces int } }
 		askPage("/api/etg/groups?seconds=3600", &reply)
-		s := Survey{Listed: w.listPage(""), Found: w.listPage(fmt.Sprint("service:service-", searched))}
+		s := Survey{Listed: w.listPage("", "error"), Found: w.listPage(fmt.Sprint("service:service-", searched), "error")}
+		if w.Samples {
+			s.All = w.listPage("", "all")
+		}
 		for _, it := range reply.Groups {
 			s.Grouped += it.Traces
 		}
@@ -165,20 +184,35 @@ func (v *verdict) judgePage() {
 	for _, o := range v.Followed[max(0, len(v.Followed)-len(lastRead.Digests)):] {
 		kept[o.ID] = true
 	}
-	for _, a := range v.Answers {
-		v.judgeAnswer(a, traces[a.ID], kept[a.ID])
+	sampled, stored := map[ID][]Output{}, maps.Clone(kept)
+	for _, o := range v.Sampled {
+		sampled[o.ID], stored[o.ID] = []Output{o}, true
 	}
+	for _, a := range v.Answers {
+		printed, marks := v.printed[a.ID], v.FollowedMarks[a.ID]
+		// A sampled trace's later failure is like a late span, which the page may lack until it is due, or while it catches up.
+		isCatchingUp := !a.IsLast && strings.Contains(a.Warnings, "catching up")
+		if first := sampled[a.ID]; first != nil && (printed == nil || (!v.isDue(printed[0], a) || isCatchingUp) && len(a.Spans) <= len(first[0].Sums)) {
+			printed, marks = first, v.SampledMarks[a.ID]
+		}
+		v.judgeAnswer(a, traces[a.ID], printed, marks, stored[a.ID])
+	}
+	maps.DeleteFunc(kept, func(id ID, _ bool) bool { return traces[id] != nil && traces[id].isDropped() })
 	if v.notes["traces from the page"] < 100 || len(v.Surveys) == 0 {
 		v.gaps = append(v.gaps, "hardly any answer of the page")
 	}
-	isOutput := func(id ID) bool { return len(v.printed[id]) > 0 }
+	isOutput := func(id ID) bool { return len(v.printed[id]) > 0 && traces[id] != nil && !traces[id].isDropped() }
+	output := len(slices.DeleteFunc(slices.Collect(maps.Keys(v.printed)), func(id ID) bool { return !isOutput(id) }))
 	passes := func(id ID) bool {
-		return traces[id] != nil && slices.ContainsFunc(spansIn(traces[id], slices.Concat(v.printed[id], v.late[id])), func(s Span) bool { return s.Service == searched })
+		return isOutput(id) && slices.ContainsFunc(spansIn(traces[id], slices.Concat(v.printed[id], v.late[id])), func(s Span) bool { return s.Service == searched })
 	}
 	for n, s := range v.Surveys {
 		v.judgeList(fmt.Sprint("the list of server ", n), s.Listed, kept, isOutput)
 		v.judgeList(fmt.Sprint("the search of server ", n), s.Found, kept, passes)
-		if s.Grouped < len(kept) || s.Grouped > len(v.printed) {
+		if v.Setup.Samples {
+			v.judgeList(fmt.Sprint("all classes of server ", n), s.All, stored, func(id ID) bool { return stored[id] })
+		}
+		if s.Grouped < len(kept) || s.Grouped > output {
 			v.broken("R77", "the groups do not add up to the output", "server %d: %d for %d traces", n, s.Grouped, len(kept))
 		}
 	}
@@ -199,18 +233,23 @@ func (v *verdict) judgeList(name string, listed []ID, kept map[ID]bool, belongs 
 	}
 }
 
-func (v *verdict) judgeAnswer(a Answer, t *Trace, isKept bool) {
-	printed, said := v.printed[a.ID], fmt.Sprintf("%x (%s) at %.1f: status %d, %d spans, %q", a.ID, t.Shape, a.From, a.Status, len(a.Spans), a.Warnings)
+// isDue says whether the server must have known that output when it answered.
+func (v *verdict) isDue(o Output, a Answer) bool {
+	return o.At < a.Started || o.At < a.From-pageLag-v.stalled(o.At, a.From) && len(v.faults(a.From-afterFault, a.From+20, Outage)) == 0
+}
+
+func (v *verdict) judgeAnswer(a Answer, t *Trace, printed []Output, marks []string, isKept bool) {
+	said := fmt.Sprintf("%x (%s) at %.1f: status %d, %d spans, %q", a.ID, t.Shape, a.From, a.Status, len(a.Spans), a.Warnings)
 	isDue := false
 	if len(printed) > 0 {
 		out := printed[0].At
 		said += fmt.Sprintf("; output at %.1f with %d; the server started at %.1f", out, len(printed[0].Sums), a.Started)
-		isDue = out < a.Started || out < a.From-pageLag-v.stalled(out, a.From) && len(v.faults(a.From-afterFault, a.From+20, Outage)) == 0
+		isDue = v.isDue(printed[0], a)
 	}
 	if a.Status != 200 {
 		if isKept && (a.IsLast || a.Status == 404 && isDue) {
 			v.broken("R76", "the page does not find a trace that was output", "%s", said)
-		} else if !slices.Contains([]int{0, 404, 503}, a.Status) && !slices.ContainsFunc(v.faults(a.From, a.To, Outage), Fault.failsReads) {
+		} else if !slices.Contains([]int{0, 404, 503}, a.Status) {
 			v.broken("R76", "the page fails", "%s", said)
 		}
 		return
@@ -233,7 +272,7 @@ func (v *verdict) judgeAnswer(a Answer, t *Trace, isKept bool) {
 	if shown(least) < len(least) || shown(most) < len(a.Spans) {
 		v.broken("R76", "the page's spans are not those of the output", "%s", said)
 	}
-	if isArriving && isDue && isKept && !strings.Contains(a.Warnings, "catching up") || !isArriving && strings.Contains(a.Warnings, "ossibly incomplete") != (len(v.FollowedMarks[a.ID]) > 0) {
+	if isArriving && isDue && isKept || !isArriving && strings.Contains(a.Warnings, "ossibly incomplete") != (len(marks) > 0) {
 		v.broken("R76", "the page calls a trace otherwise than `etg cat`", "%s", said)
 	}
 }

@@ -271,6 +271,11 @@ var readerPlants = []plant{
 	{"R76", "the page doubles a span", func(r *Record, o *Output) { a := lastAnswer(r); a.Spans = append(a.Spans, a.Spans[0]) }},
 	{"R76", "the page lacks a trace", func(r *Record, o *Output) { a := lastAnswer(r); a.Status, a.IsLast = 404, false }},
 	{"R76", "a trace stays arriving", func(r *Record, o *Output) { lastAnswer(r).Warnings = "Still arriving" }},
+	{"R76", "it stays arriving on a page that is catching up", func(r *Record, o *Output) {
+		a := lastAnswer(r)
+		a.Warnings, a.IsLast = "Still arriving, and catching up", false
+	}},
+	{"R28", "an alarm follows the new page", func(r *Record, o *Output) { r.Statuses[len(r.Statuses)-1].Verdict.Condition = "reader_failing" }},
 	{"R76", "the page leaves out a mark", func(r *Record, o *Output) { r.FollowedMarks = map[ID][]string{lastAnswer(r).ID: {"hold_expired"}} }},
 	{"R77", "the list lacks a trace", func(r *Record, o *Output) { r.Surveys[0].Listed = r.Surveys[0].Listed[1:] }},
 	{"R77", "the list repeats a trace", func(r *Record, o *Output) { r.Surveys[1].Listed = append(r.Surveys[1].Listed, o.ID) }},
@@ -296,6 +301,55 @@ var sampledPlants = []plant{
 	{"R78", "it has a changed span", spoilSample(func(o Output) []Output { o.Sums[0]++; return []Output{o} })},
 	{"R78", "another trace is kept too", spoilSample(func(o Output) []Output { return []Output{o, {ID: ID{1}}} })},
 	{"R78", "the last read differs", func(r *Record, o *Output) { slices.Reverse(r.SampledRead[:2]) }},
+}
+
+// sumsOf gives the spans of the traces of a shape that have reached the backend, or of those that have not.
+func sumsOf(r *Record, shape string, isExported bool) (traces [][]uint64) {
+	exported := r.arrivals()
+	for _, t := range r.Traces {
+		if t.Shape == shape && exported[t.Spans[0].Sum] > 0 == isExported {
+			var sums []uint64
+			for _, s := range t.Spans {
+				sums = append(sums, s.Sum)
+			}
+			traces = append(traces, sums)
+		}
+	}
+	return traces
+}
+
+func withhold(r *Record, sums ...uint64) {
+	for i, sum := range slices.Backward(r.Exported) {
+		if slices.Contains(sums, sum) {
+			r.Exported, r.ExportedAt = slices.Delete(r.Exported, i, i+1), slices.Delete(r.ExportedAt, i, i+1)
+		}
+	}
+}
+
+func deliver(r *Record, sums ...uint64) {
+	r.Exported, r.ExportedAt = append(r.Exported, sums...), append(r.ExportedAt, make([]float64, len(sums))...)
+}
+
+var policyPlants = []plant{
+	{"R68", "a sampled trace is not exported", func(r *Record, o *Output) { withhold(r, sumsOf(r, "sampled", true)[0]...) }},
+	{"R69", "a dropped trace is exported", func(r *Record, o *Output) { deliver(r, sumsOf(r, "dropped", false)[0]...) }},
+	{"R84", "a trace that fails later is sent again", func(r *Record, o *Output) { deliver(r, sumsOf(r, "sampled, then failing", true)[0][0]) }},
+	{"R85", "a span lacks its probability", func(r *Record, o *Output) { delete(r.Thresholds, sumsOf(r, "by chance", true)[0][1]) }},
+	{"R85", "an error trace has one", func(r *Record, o *Output) { r.Thresholds[o.Sums[0]] = quarter }},
+	{"R85", "chance keeps every trace", func(r *Record, o *Output) {
+		for _, sum := range slices.Concat(sumsOf(r, "by chance", false)...) {
+			deliver(r, sum)
+			r.Thresholds[sum] = quarter
+		}
+	}},
+	{"R88", "a healthy trace is drawn without a span", func(r *Record, o *Output) { r.Lookups[0].Lacking = 1 }},
+}
+
+var limitPlants = []plant{
+	{"R68", "a trace passes without a span", func(r *Record, o *Output) { withhold(r, sumsOf(r, "ordinary", true)[0][0]) }},
+	{"R86", "a rare failure is left out", func(r *Record, o *Output) { withhold(r, sumsOf(r, "rare failure", true)[0]...) }},
+	{"R86", "twice the limit passes", func(r *Record, o *Output) { r.Setup.ExportLimit /= 2 }},
+	{"R86", "a third of it passes", func(r *Record, o *Output) { r.Setup.ExportLimit *= 3 }},
 }
 
 func plantAll(good *Record, plants []plant) int {

@@ -37,6 +37,20 @@ func (r *reader) stayDown(work func()) {
 	work()
 }
 
+// loseReader kills or pauses a reader for a while.
+func (w *World) loseReader(r *reader, name string) {
+	length := w.between(2, 25)
+	if w.dice(2) == 0 {
+		w.say("%s is killed for %.1f s", name, length)
+		r.stayDown(func() { rest(length) })
+		return
+	}
+	w.say("%s is paused for %.1f s", name, length)
+	r.signal(syscall.SIGSTOP)
+	rest(length)
+	r.signal(syscall.SIGCONT)
+}
+
 // keepRunning restarts a command whenever it ends. If it ends by itself while its store is there, that breaks the promise.
 func (w *World) keepRunning(r *reader, name, promise string, words func() []string) {
 	for ; ; rest(1) {

@@ -24,18 +24,23 @@ type Record struct {
 	Followed, FollowedLate []Output
 	Reads                  []Read // the last is made when all is over
 	Late                   []Output
-	Resumed                []uint64  // what runs of `etg cat --checkpoint` printed
-	Exported               []uint64  // the spans that the backend has accepted
-	ExportedAt             []float64 // when it got each
-	Sampled                []Output  // what the follower of `--class sampled` got
-	SampledLate            []Output  // and that of its late records
-	SampledRead            []uint64  // and a read of them at the end
+	Resumed                []uint64          // what runs of `etg cat --checkpoint` printed
+	Exported               []uint64          // the spans that the backend has accepted
+	ExportedAt             []float64         // when it got each
+	Thresholds             map[uint64]string // the `tracestate` of those that came with one
+	Sampled                []Output          // what the follower of `--class sampled` got
+	SampledLate            []Output          // and that of its late records
+	SampledRead            []uint64          // and a read of them at the end
+	SampledReadAt          float64           // when that read had ended
+	Lookups                []Lookup
+	NewPage                [2]float64 // from when the last server of the page was killed until its successor had had its time
 	Scrapes                []Scrape
 	Answers                []Answer
 	Surveys                []Survey
 	Verified               string
 	VerifyCode             int
 	Marks, FollowedMarks   map[ID][]string
+	SampledMarks           map[ID][]string
 	Statuses               []Status
 	Probes                 []Probe
 	Peaks                  []Peak

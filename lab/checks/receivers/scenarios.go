@@ -34,6 +34,9 @@ type Setup struct {
 	Counts                            bool    // --span-metrics
 	Page                              bool    // `etg query` runs, and is asked
 	Samples                           bool    // --policies
+	ExportLimit                       int     // --export-limit
+	RetainSampled                     float64 // --retain-sampled
+	Divided                           bool    // a second `etg query` runs, and both have --divide-indexing
 	Surge                             float64 // by how much the rate rises in the burst
 	Upgrades                          bool    // it begins with the previous release
 	OldDisks                          bool    // a node comes back with the disk that it had at the end of its first life
@@ -531,15 +534,37 @@ func scenarios() (all []Scenario) {
 	add("sampled-chaos", "the same with every role, on a bucket that fails too", 140, chaos(2, withBucket...), samples, copies, bucket, nodes(3, 3, 3))
 	add("sampled-resized", "the same while the number of assemblers changes", 140, again(8, func(w *World) { w.randomFault(workers); w.resize("assembler", 1+w.dice(4)) }), samples, lookback(45))
 
+	// What exporters send of each class, what retention keeps of it, and what the page shows.
+	allPolicies := func(s *Setup) { s.Samples, s.Forwards, s.OneIn, s.Mix = true, true, 5, policyMix }
+	limited := func(s *Setup) { s.ExportLimit = 250 }
+	rare := again(5, inject("rare failure", 1))
+	resized := again(8, func(w *World) { w.randomFault(workers); w.resize("assembler", 1+w.dice(4)) })
+	add("plants-policies", "no fault; then faults are planted in what the backend got of each class, and in the look-ups", 50, nothing, allPolicies, also("unkept", 2))
+	add("plants-limit", "no fault; then faults are planted in what --export-limit let pass", 50, rare, allPolicies, limited, func(s *Setup) { s.Calm = true })
+	add("policies-workers", "policies drop traces and keep some by chance, while workers fail and their number changes", 140, resized, allPolicies, copies, small, lookback(45), func(s *Setup) { s.OldDisks = true })
+	add("policies-resharded", "the same while --min-shards changes, beside the page", 160, reshards, allPolicies, copies, page, bucket)
+	add("policies-shares", "the same while every role and shared exporters fail, on a bucket with a long tail", 160, together(again(8, loseExporter), chaos(2, everyRole...)), allPolicies, shared(8), tail, failover, nodes(3, 3, 3))
+	add("policies-retention", "--retain-sampled 30s, while workers fail, and the backend and then the exporter are away for longer", 150, together(inTurn(65, refuse(503, 55), killExporter(55)), chaos(1, workers...)),
+		allPolicies, lookback(45), func(s *Setup) { s.RetainSampled = 30 })
+	add("limit-workers", "--export-limit, while workers fail and their number changes", 140, together(rare, resized), allPolicies, limited, copies)
+	add("limit-resharded", "the same while --min-shards changes and shared exporters fail", 160, together(rare, reshards, again(8, loseExporter)), allPolicies, limited, shared(4), bucket)
+	add("unkept-chaos", "`etg show` is asked for healthy traces, while every role fails", 120, chaos(2, everyRole...), unannounced, also("unkept", 3), lookback(45), bucket, failover, nodes(3, 3, 3))
+	add("page-divided", "two pages divide the indexing of a surge on a bucket with a long tail, while either and the workers fail", 130, together(again(6, loseOtherPage), chaos(1, workers...),
+		inTurn(35, nothing, killPage("kept"), killPage("old"))), page, tail, unannounced, burst(30, 90), func(s *Setup) { s.Divided, s.Surge = true, 8 })
+	add("page-bucket-away", "the page is asked while the bucket answers only errors, and is restarted then", 100, together(inTurn(45, trouble("errors", 1, 20), trouble("errors", 1, 20)), after(55, killPage("kept"))),
+		page, bucket, unannounced)
+	add("giants-chaos", "jobs of 20,000 and 280,000 spans beside the usual traces, while workers fail on a bucket with a long tail", 110, together(inject("huge job", 1), again(25, inject("large job", 2)), chaos(1, workers...)),
+		patient, tail, forwards, small)
+
 	if os.Getenv("OLD_ETG") != "" {
 		upgrades := func(s *Setup) { s.Upgrades, s.Forwards = true, true }
 		add("upgrade-at-once", "all nodes are stopped, and started with the new release", 120, after(45, upgrade(allAtOnce)), upgrades, backoff)
 		add("upgrade-rolling", "they are replaced one by one, on a bucket", 170, after(45, upgrade(oneByOne)), upgrades, bucket, nodes(2, 2, 2))
 		add("upgrade-any-order", "they are killed and replaced in any order", 140, after(45, upgrade(inAnyOrder)), upgrades)
-		add("upgrade-readers", "the same on a bucket, beside the page, and the exporter then gets --shares", 140, after(45, func(w *World) {
+		add("upgrade-readers", "the same on a bucket that has a long tail from then on, beside the page, and the exporter then gets --shares", 140, after(45, func(w *World) {
 			upgrade(inAnyOrder)(w)
 			raiseShares(4)(w)
-		}), upgrades, page, bucket, func(s *Setup) { s.Exporters = 1 })
+		}), upgrades, page, tail, func(s *Setup) { s.Exporters = 1 })
 		add("upgrade-in-outage", "the upgrade comes while traces wait for senders that back off", 140, after(45, func(w *World) {
 			kill("receivers", 25)(w)
 			rest(3)

@@ -3,6 +3,7 @@ package main
 // Several exporters that divide the work with --shares.
 
 import (
+	"fmt"
 	"slices"
 	"syscall"
 )
@@ -11,17 +12,8 @@ const handedOver = 15.0 // three times the "about 5 s" in which the others take 
 
 // loseExporter kills or pauses one of them. The output owes nothing to that, so it is not recorded as a fault.
 func loseExporter(w *World) {
-	number, length := w.dice(w.Exporters), w.between(2, 25)
-	it := &w.backend.exporters[number]
-	if w.dice(2) == 0 {
-		w.say("exporter-%d is killed for %.1f s", number, length)
-		it.stayDown(func() { rest(length) })
-		return
-	}
-	w.say("exporter-%d is paused for %.1f s", number, length)
-	it.signal(syscall.SIGSTOP)
-	rest(length)
-	it.signal(syscall.SIGCONT)
+	number := w.dice(w.Exporters)
+	w.loseReader(&w.backend.exporters[number], fmt.Sprint("exporter-", number))
 }
 
 // raiseShares restarts one exporter after the other with that number.
@@ -42,7 +34,7 @@ func (v *verdict) judgeHandovers() {
 	for i, sum := range slices.Backward(v.Exported) {
 		arrived[sum] = v.ExportedAt[i]
 	}
-	for _, o := range v.Followed {
+	for _, o := range slices.Concat(v.Followed, v.Sampled) {
 		last := 0.0
 		for _, sum := range o.Sums {
 			last = max(last, arrived[sum])

@@ -94,6 +94,8 @@ var (
 		"bulky":    attributes(9, "http.request.body", strings.Repeat("x", 3<<20)),
 		"noise":    attributes(9, "http.request.body", noise(3<<20)),
 		"risky":    attributes(9, "app.risk", 95),
+		"probe":    attributes(9, "app.caller", "probe"),
+		"free":     attributes(9, "app.tier", "free"),
 	}
 	idKey = field(nil, 1, []byte("request.id"))
 )
@@ -260,6 +262,22 @@ func (d *draft) shape(t float64) {
 		d.add(root, at, internal, "risky", t, end)
 		later := end + 5 + 15*d.random.Float64()
 		d.fail(d.add(root, at, internal, "internal", later-0.1, later))
+	case "unkept": // healthy, but recorded
+	case "rare failure":
+		d.fail(d.add(root, d.services[edge][0], internal, "rare", t, end))
+	case "by chance", "by chance, then failing":
+		d.add(root, d.anyInstance(), internal, "free", t, end)
+		if later := end + 5 + 15*d.random.Float64(); d.Shape != "by chance" {
+			d.fail(d.add(root, at, internal, "internal", later-0.1, later))
+		}
+	case "dropped, healthy":
+		d.add(root, at, internal, "risky", t, end)
+		d.add(root, d.anyInstance(), internal, "probe", t, end)
+	case "dropped", "dropped, second error":
+		d.add(d.fail(root), d.anyInstance(), internal, "probe", t, end)
+		if d.Shape != "dropped" {
+			d.Spans[d.fail(d.add(root, at, internal, "internal", end+19.9, end+20))].Surprise = true
+		}
 	case "slow leaf": // the callee's SDK takes its full 5 s
 		d.fail(root)
 		d.add(d.add(root, at, client, "call", t, end), d.anyInstance(), server, "server", t, end+5)

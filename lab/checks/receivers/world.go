@@ -59,6 +59,7 @@ type World struct {
 	bucket     *bucket
 	backend    backend
 	page       reader
+	otherPage  reader
 	isUpgraded atomic.Bool
 	traffic    *generator
 	instances  []*instance
@@ -224,6 +225,9 @@ func (w *World) settingFlags() (flags []string) {
 		check(os.WriteFile("/run/policies.yaml", []byte(policies), 0o644))
 		flags = append(flags, "--policies", "/run/policies.yaml")
 	}
+	if w.ExportLimit > 0 {
+		flags = append(flags, "--export-limit", fmt.Sprint(w.ExportLimit))
+	}
 	if w.EdgeNamed {
 		flags = append(flags, "--silent-peer", fmt.Sprint("service-", edge))
 	}
@@ -280,6 +284,9 @@ func (w *World) newNode(role string) *Node {
 		}
 		if w.RetainSize > 0 {
 			n.flags = append(n.flags, "--retain-size", fmt.Sprint(w.RetainSize))
+		}
+		if w.RetainSampled > 0 {
+			n.flags = append(n.flags, "--retain-sampled", fmt.Sprint(w.RetainSampled, "s"))
 		}
 	}
 	w.nodes = append(w.nodes, n)
@@ -477,10 +484,10 @@ func (w *World) settle() {
 				}
 			}
 			for _, t := range r.Traces {
-				if t.Shape != "by rule" && !out[t.ID] {
+				if !t.mayBeAbsent() && !out[t.ID] {
 					absent++
 				}
-				if t.Shape != "by rule" && slices.ContainsFunc(t.Spans, func(s Span) bool { return !seen[s.Sum] }) {
+				if !t.mayBeAbsent() && slices.ContainsFunc(t.Spans, func(s Span) bool { return !seen[s.Sum] }) {
 					open++
 				}
 			}
@@ -497,7 +504,7 @@ func (w *World) settle() {
 func play(program string, s Scenario, seed uint64, folder string) int {
 	w := &World{Scenario: s, program: program, folder: folder, random: rand.New(rand.NewPCG(digest([]byte(s.Name)), seed)),
 		cuts: map[[2]string]int{}, peaks: map[string]Peak{}, logs: map[string]*os.File{},
-		record: &Record{Scenario: s.Name, Seed: seed, Setup: s.Setup, Settings: []Settings{{Reach: s.Reach, Lookback: s.Lookback, Hold: s.Hold}}}}
+		record: &Record{Scenario: s.Name, Seed: seed, Setup: s.Setup, Thresholds: map[uint64]string{}, Settings: []Settings{{Reach: s.Reach, Lookback: s.Lookback, Hold: s.Hold}}}}
 	r := w.record
 	go w.watchNodes()
 	w.build()
@@ -526,6 +533,9 @@ func play(program string, s Scenario, seed uint64, folder string) int {
 	if w.Samples {
 		go w.follow("sampled-follower", &r.Sampled, "--class", "sampled")
 		go w.follow("sampled-late-follower", &r.SampledLate, "--class", "sampled", "--late")
+	}
+	if w.Mix["unkept"] > 0 {
+		go w.lookUpUnkept()
 	}
 	go w.follow("follower", &r.Followed)
 	go w.follow("late-follower", &r.FollowedLate, "--late")
@@ -564,7 +574,11 @@ func play(program string, s Scenario, seed uint64, folder string) int {
 		w.incident("R9", "`etg cat --late` failed", err.Error())
 	}
 	if w.Samples {
-		sampled, _, _ := w.cat("--class", "sampled")
+		sampled, _, err := w.cat("--class", "sampled")
+		if r.SampledReadAt = now(); err != nil {
+			w.incident("R78", "`etg cat --class sampled` failed", err.Error())
+		}
+		r.SampledMarks = marksIn(must(os.ReadFile(w.log("sampled-follower").Name())))
 		for _, o := range sampled {
 			r.SampledRead = append(r.SampledRead, o.digest())
 		}

@@ -5,6 +5,7 @@ A case stages one way in which a trace was once lost, or came out partial. It re
 
 import atexit
 import http.server
+import json
 import os
 import random
 import subprocess
@@ -49,6 +50,32 @@ def start(*words: str) -> subprocess.Popen[bytes]:
     process = subprocess.Popen([h.ETG, *words], cwd=h.SCRATCH, stdout=sys.stderr)
     atexit.register(process.kill)
     return process
+
+
+def start_collector(number: int, to: int, uses_grpc: bool) -> Any:
+    """Starts a real Collector with its defaults, which exports to that port, and returns a sender to the Collector."""
+    port, name, target = 21020 + number, "otlp_grpc" if uses_grpc else "otlp_http", f"127.0.0.1:{to}"
+    configuration = {
+        "receivers": {"otlp": {"protocols": {"http": {"endpoint": f"127.0.0.1:{port}"}}}},
+        "exporters": {name: {"endpoint": target if uses_grpc else f"http://{target}", "tls": {"insecure": True}}},
+        "service": {"pipelines": {"traces": {"receivers": ["otlp"], "exporters": [name]}}, "telemetry": {"metrics": {"level": "none"}}},
+    }
+    file = h.SCRATCH / f"otelcol-{number}.json"
+    file.write_text(json.dumps(configuration))
+    with open(file.with_suffix(".log"), "wb") as log:
+        atexit.register(subprocess.Popen([os.environ.get("OTELCOL") or h.CACHE / "check-otelcol", "--config", file], stderr=log).kill)
+    assert h.until(lambda: h.listens(port), 60), "a Collector did not start"
+    return h.Sender(port)
+
+
+def follow_bucket(up: Any, store: str) -> dict[str, float]:
+    """Returns when each trace was output, in a dictionary that goes on growing."""
+    up.store, printed = store, dict[str, float]()
+    follow = [h.ETG, "cat", "--follow", "--format", "lines", "--store", store]
+    follower = subprocess.Popen(follow, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
+    up.followers.append(follower)
+    h.background(lambda: [printed.setdefault(line[:32].decode(), h.now()) for line in follower.stdout or []])
+    return printed
 
 
 def printed(*flags: str) -> list[str]:

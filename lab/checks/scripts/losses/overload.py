@@ -5,18 +5,14 @@ The spans of a trace go through different Collectors within 4 s, and none announ
 With requests=3 the batches are so large that the Collectors' tries time out.
 """
 
-import atexit
-import json
-import os
 import random
-import subprocess
 import threading
 import time
 from collections import defaultdict
 from typing import Any
 
 from bucket import STORE, start_bucket
-from common import bare_up, blob, h
+from common import bare_up, blob, follow_bucket, h, start_collector
 
 PORTS, COLLECTORS = (21000, 21010), 4
 SLOT_BYTES_PER_SECOND = 250_000
@@ -43,22 +39,6 @@ class Bandwidth:
         h.sleep_until(self.done_at[key])
 
 
-def start_collector(number: int) -> Any:
-    port, uses_grpc = 21020 + number, number < COLLECTORS // 2
-    name, target = "otlp_grpc" if uses_grpc else "otlp_http", f"127.0.0.1:{PORTS[number % 2]}"
-    configuration = {
-        "receivers": {"otlp": {"protocols": {"http": {"endpoint": f"127.0.0.1:{port}"}}}},
-        "exporters": {name: {"endpoint": target if uses_grpc else f"http://{target}", "tls": {"insecure": True}}},
-        "service": {"pipelines": {"traces": {"receivers": ["otlp"], "exporters": [name]}}, "telemetry": {"metrics": {"level": "none"}}},
-    }
-    file = h.SCRATCH / f"otelcol-{number}.json"
-    file.write_text(json.dumps(configuration))
-    with open(file.with_suffix(".log"), "wb") as log:
-        atexit.register(subprocess.Popen([os.environ.get("OTELCOL") or h.CACHE / "check-otelcol", "--config", file], stderr=log).kill)
-    assert h.until(lambda: h.listens(port), 60), "a Collector did not start"
-    return h.Sender(port)
-
-
 def send_traffic(senders: list[Any], bandwidth: Bandwidth) -> dict[str, float]:
     """Returns when each trace's last span was handed to a Collector."""
     due = defaultdict[tuple[int, int], list[tuple[bytes, int]]](list)
@@ -81,15 +61,11 @@ def send_traffic(senders: list[Any], bandwidth: Bandwidth) -> dict[str, float]:
 
 
 def main() -> None:
-    bandwidth, printed = Bandwidth(), dict[str, float]()
+    bandwidth = Bandwidth()
     start_bucket(bandwidth.delay)
     up = bare_up("--listen-otlp", f"127.0.0.1:{PORTS[1]}", "--store", STORE, "--collectors", "1", "--assemblers", "1")
-    up.store = STORE
-    follow = [h.ETG, "cat", "--follow", "--format", "lines", "--store", STORE]
-    follower = subprocess.Popen(follow, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
-    up.followers.append(follower)
-    h.background(lambda: [printed.setdefault(line[:32].decode(), h.now()) for line in follower.stdout or []])
-    traces = send_traffic([start_collector(it) for it in range(COLLECTORS)], bandwidth)
+    printed = follow_bucket(up, STORE)
+    traces = send_traffic([start_collector(it, PORTS[it % 2], it < COLLECTORS // 2) for it in range(COLLECTORS)], bandwidth)
     h.until(lambda: traces.keys() <= printed.keys(), 120)
     time.sleep(2)
 

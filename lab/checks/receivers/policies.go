@@ -1,0 +1,56 @@
+package main
+
+// What reaches the backend under policies and --export-limit. backend.go demands that each trace there is whole.
+
+import (
+	"math"
+	"slices"
+)
+
+const quarter = "ot=th:c" // the `tracestate` of a trace that was kept with a probability of 25%
+
+// judgeThresholds demands the probability on exactly the traces that were kept by chance. One that fails later may have it on its first spans.
+func (v *verdict) judgeThresholds() {
+	exported, drawn, kept := v.arrivals(), 0.0, 0.0
+	for _, t := range v.Traces {
+		if t.Shape == "by chance" {
+			drawn, kept = drawn+1, kept+float64(min(1, exported[t.Spans[0].Sum]))
+		}
+		for _, s := range t.Spans {
+			state, must, may := v.Thresholds[s.Sum], t.Shape == "by chance", t.isByChance() && !s.Error
+			if exported[s.Sum] > 0 && (state == "" && must || state != "" && (state != quarter || !may)) {
+				v.broken("R85", "a span has the wrong `tracestate`", "%q in %x (%s)", state, t.ID, t.Shape)
+				break
+			}
+		}
+	}
+	if deviation := math.Sqrt(drawn * 3 / 16); math.Abs(kept-drawn/4) > 5*deviation {
+		v.broken("R85", "the share that chance has kept is not a quarter", "%.0f of %.0f", kept, drawn)
+	}
+}
+
+// judgeRepeats demands each span once, if no fault has touched the only exporter, its store or its backend.
+func (v *verdict) judgeRepeats() {
+	isTouched := slices.ContainsFunc(v.Faults, func(f Fault) bool { return f.How == backendAway || !f.ofNodes() && f.Effect >= Stop })
+	if repeats := len(v.Exported) - len(v.arrivals()); repeats > 0 && v.Setup.Exporters <= 1 && !isTouched {
+		v.broken("R84", "spans reached the backend twice, with no fault of the export", "%d", repeats)
+	}
+}
+
+// judgeLimit needs traffic that asks for more than the limit for as long as new traces begin.
+func (v *verdict) judgeLimit() {
+	exported, limit, lastAcked := v.arrivals(), float64(v.Setup.ExportLimit), 0.0
+	for _, t := range v.Traces {
+		for _, s := range t.Spans {
+			lastAcked = max(lastAcked, v.Requests[s.Request].Acked)
+		}
+		if t.Shape == "rare failure" && exported[t.Spans[0].Sum] == 0 {
+			v.broken("R86", "a rare failure was left out", "%x, of %d spans, begun at %.1f", t.ID, len(t.Spans), t.Spans[0].Start)
+		}
+	}
+	if passed := float64(len(exported)); passed > limit*(lastAcked+2) {
+		v.broken("R86", "more spans passed than the limit allows", "%.0f in %.0f s", passed, lastAcked)
+	} else if passed < limit*v.Setup.Seconds/2 {
+		v.broken("R86", "under half of the limit was used", "%.0f in %.0f s", passed, v.Setup.Seconds)
+	}
+}
