@@ -247,7 +247,6 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md).
 | 780 | [Seeds that fail with policies](780-seeds-that-fail-with-policies.md) | fixed |
 | 870 | [An upgrade from version 11 stops all old nodes at once](870-upgrade-from-11-stops-all-nodes.md) | open |
 | 1040 | [Settings that came with an upgrade were never applied](1040-older-leader-drops-new-settings.md) | fixed |
-| 871 | [With `--shares`, other records lie between the pieces of a trace in Kafka](871-shares-interleave-pieces.md) | open |
 | 871 | [With `--shares`, other records lie between the pieces of a trace in Kafka](871-shares-interleave-pieces.md) | fixed |
 | 872 | [On a bucket with a long tail, a surge or a slow request passes the 10 s](872-waits-on-a-long-tail.md) | open |
 | 780 | [Seeds that fail with policies](780-seeds-that-fail-with-policies.md) | open |
@@ -269,3 +268,9 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md).
 | 902 | [A small disk that a backend's outage has filled stays stopped](902-backlog-after-a-full-disk.md) | open |
 | 903 | [After a takeover, a whole trace is marked `lookback_shortened`](903-takeover-forgets-expired-postings.md) | fixed |
 | 940 | [A cluster that is late fetches its log many times, and stays late](940-late-cluster-stays-late.md) | fixed |
+| 1080 | [On a bucket, a Collector that sends many small requests falls ever further behind](1080-small-requests-throttle-a-collector.md) | open |
+| 1081 | [The page answers 500 while its bucket is unavailable](1081-page-answers-500-without-its-bucket.md) | fixed |
+| 1082 | [A page that is catching up calls a trace "still arriving" long after its output](1082-old-snapshot-while-catching-up.md) | fixed |
+| 1083 | [A request that is sent again after the lookback brings back a part of a dropped trace](1083-old-copy-revives-a-dropped-trace.md) | open |
+| 1084 | [While no assembler runs, a trace that is read from the log lacks its newer spans](1084-look-up-omits-unplanned-spans.md) | open |
+| 1085 | [A small `--export-limit` leaves out rare failures as often as frequent ones](1085-limit-leaves-out-rare-failures.md) | open |

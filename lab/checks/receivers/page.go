@@ -153,14 +153,21 @@ func (w *World) surveyPage() {
 		if rest(pageLag); isNew {
 			w.note(func(r *Record) { r.NewPage = [2]float64{since, now()} })
 		}
-		var reply struct{ Groups []struct{ Traces int } }
+		var reply struct {
+			Groups []struct {
+				Traces int
+				Class  string
+			}
+		}
 		askPage("/api/etg/groups?seconds=3600", &reply)
 		s := Survey{Listed: w.listPage("", "error"), Found: w.listPage(fmt.Sprint("service:service-", searched), "error")}
 		if w.Samples {
 			s.All = w.listPage("", "all")
 		}
 		for _, it := range reply.Groups {
-			s.Grouped += it.Traces
+			if it.Class != "dropped" {
+				s.Grouped += it.Traces
+			}
 		}
 		w.note(func(r *Record) { r.Surveys = append(r.Surveys, s) })
 		for _, at := range rand.Perm(len(s.Listed))[:min(100, len(s.Listed))] {

@@ -337,9 +337,10 @@ var policyPlants = []plant{
 	{"R85", "a span lacks its probability", func(r *Record, o *Output) { delete(r.Thresholds, sumsOf(r, "by chance", true)[0][1]) }},
 	{"R85", "an error trace has one", func(r *Record, o *Output) { r.Thresholds[o.Sums[0]] = quarter }},
 	{"R85", "chance keeps every trace", func(r *Record, o *Output) {
-		for _, sum := range slices.Concat(sumsOf(r, "by chance", false)...) {
-			deliver(r, sum)
-			r.Thresholds[sum] = quarter
+		for _, t := range r.Traces {
+			if t.Shape == "by chance" {
+				r.Sampled = append(r.Sampled, Output{ID: t.ID, Sums: []uint64{t.Spans[0].Sum}})
+			}
 		}
 	}},
 	{"R88", "a healthy trace is drawn without a span", func(r *Record, o *Output) { r.Lookups[0].Lacking = 1 }},
@@ -348,6 +349,7 @@ var policyPlants = []plant{
 var limitPlants = []plant{
 	{"R68", "a trace passes without a span", func(r *Record, o *Output) { withhold(r, sumsOf(r, "ordinary", true)[0][0]) }},
 	{"R86", "a rare failure is left out", func(r *Record, o *Output) { withhold(r, sumsOf(r, "rare failure", true)[0]...) }},
+	{"R85", "a span has another probability than its trace", func(r *Record, o *Output) { r.Thresholds[sumsOf(r, "ordinary", true)[0][1]] = "ot=th:fff" }},
 	{"R86", "twice the limit passes", func(r *Record, o *Output) { r.Setup.ExportLimit /= 2 }},
 	{"R86", "a third of it passes", func(r *Record, o *Output) { r.Setup.ExportLimit *= 3 }},
 }

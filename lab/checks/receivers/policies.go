@@ -5,20 +5,26 @@ package main
 import (
 	"math"
 	"slices"
+	"strings"
 )
 
 const quarter = "ot=th:c" // the `tracestate` of a trace that was kept with a probability of 25%
 
 // judgeThresholds demands the probability on exactly the traces that were kept by chance. One that fails later may have it on its first spans.
+// --export-limit draws too, so it may lower any trace's probability, but for all of its spans alike.
 func (v *verdict) judgeThresholds() {
-	exported, drawn, kept := v.arrivals(), 0.0, 0.0
+	exported, stored, drawn, kept := v.arrivals(), v.exportable(), 0.0, 0.0
 	for _, t := range v.Traces {
 		if t.Shape == "by chance" {
-			drawn, kept = drawn+1, kept+float64(min(1, exported[t.Spans[0].Sum]))
+			drawn, kept = drawn+1, kept+float64(min(1, len(stored[t.ID])))
 		}
 		for _, s := range t.Spans {
 			state, must, may := v.Thresholds[s.Sum], t.Shape == "by chance", t.isByChance() && !s.Error
-			if exported[s.Sum] > 0 && (state == "" && must || state != "" && (state != quarter || !may)) {
+			isRight := state == "" && !must || state == quarter && may
+			if isLater := s.Start > t.Spans[0].Start+4; v.Setup.ExportLimit > 0 {
+				isRight = (state == "" || strings.HasPrefix(state, "ot=th:")) && (state >= quarter || !must) && (isLater || state == v.Thresholds[t.Spans[0].Sum])
+			}
+			if exported[s.Sum] > 0 && !isRight {
 				v.broken("R85", "a span has the wrong `tracestate`", "%q in %x (%s)", state, t.ID, t.Shape)
 				break
 			}

@@ -3,6 +3,8 @@ package main
 // Traces that policies keep although they have no error.
 
 import (
+	"bytes"
+	"os"
 	"slices"
 	"strings"
 )
@@ -37,6 +39,24 @@ func (t *Trace) mayBeAbsent() bool {
 }
 
 func (t *Trace) isOnlySampled() bool { return t.Shape == "sampled" || t.Shape == "sampled, slow" }
+
+// readSampled makes the last read. One that warns that retention has overtaken it may have holes, and is made again.
+func (w *World) readSampled() {
+	sampled, warnings, err := w.cat("--class", "sampled")
+	if w.log("sampled-read").Write(warnings); w.RetainSampled > 0 && bytes.Contains(warnings, []byte("retention")) {
+		sampled, _, err = w.cat("--class", "sampled")
+	}
+	if err != nil {
+		w.incident("R78", "`etg cat --class sampled` failed", err.Error())
+	}
+	marks := marksIn(must(os.ReadFile(w.log("sampled-follower").Name())))
+	w.note(func(r *Record) {
+		r.SampledReadAt, r.SampledMarks = now(), marks
+		for _, o := range sampled {
+			r.SampledRead = append(r.SampledRead, o.digest())
+		}
+	})
+}
 
 func (v *verdict) judgeSampled() {
 	outputs, followed := map[ID][]Output{}, []uint64{}

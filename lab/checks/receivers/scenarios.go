@@ -37,6 +37,7 @@ type Setup struct {
 	ExportLimit                       int     // --export-limit
 	RetainSampled                     float64 // --retain-sampled
 	Divided                           bool    // a second `etg query` runs, and both have --divide-indexing
+	Standby                           bool    // assemblers have --standby
 	Surge                             float64 // by how much the rate rises in the burst
 	Upgrades                          bool    // it begins with the previous release
 	OldDisks                          bool    // a node comes back with the disk that it had at the end of its first life
@@ -548,13 +549,20 @@ func scenarios() (all []Scenario) {
 		allPolicies, lookback(45), func(s *Setup) { s.RetainSampled = 30 })
 	add("limit-workers", "--export-limit, while workers fail and their number changes", 140, together(rare, resized), allPolicies, limited, copies)
 	add("limit-resharded", "the same while --min-shards changes and shared exporters fail", 160, together(rare, reshards, again(8, loseExporter)), allPolicies, limited, shared(4), bucket)
-	add("unkept-chaos", "`etg show` is asked for healthy traces, while every role fails", 120, chaos(2, everyRole...), unannounced, also("unkept", 3), lookback(45), bucket, failover, nodes(3, 3, 3))
+	add("unkept-chaos", "`etg show` and the page are asked for healthy traces, while every role fails", 120, chaos(2, everyRole...), page, unannounced, also("unkept", 3), lookback(45), bucket, failover, nodes(3, 3, 3))
 	add("page-divided", "two pages divide the indexing of a surge on a bucket with a long tail, while either and the workers fail", 130, together(again(6, loseOtherPage), chaos(1, workers...),
 		inTurn(35, nothing, killPage("kept"), killPage("old"))), page, tail, unannounced, burst(30, 90), func(s *Setup) { s.Divided, s.Surge = true, 8 })
 	add("page-bucket-away", "the page is asked while the bucket answers only errors, and is restarted then", 100, together(inTurn(45, trouble("errors", 1, 20), trouble("errors", 1, 20)), after(55, killPage("kept"))),
 		page, bucket, unannounced)
 	add("giants-chaos", "jobs of 20,000 and 280,000 spans beside the usual traces, while workers fail on a bucket with a long tail", 110, together(inject("huge job", 1), again(25, inject("large job", 2)), chaos(1, workers...)),
 		patient, tail, forwards, small)
+
+	// Assemblers that keep another's shard ready, and shards that move away from a slow one.
+	standby := func(s *Setup) { s.Standby = true }
+	add("standby-workers", "--standby with policies and span metrics, while workers fail and their number changes", 140, resized, standby, allPolicies, counts, copies, lookback(45), bucket)
+	add("standby-chaos", "--standby on 64MiB, with overlapping faults of workers, which return with an old disk", 160, chaos(3, workers...), standby, small, forwards, burst(60, 100), func(s *Setup) { s.OldDisks = true })
+	add("slow-assemblers", "one assembler after the other runs for only 30 ms at a time, on a bucket with a long tail", 130, again(8, func(w *World) { w.stutter(w.who("assembler"), w.between(0.2, 0.6), 20) }),
+		tail, counts, forwards, burst(30, 100))
 
 	if os.Getenv("OLD_ETG") != "" {
 		upgrades := func(s *Setup) { s.Upgrades, s.Forwards = true, true }

@@ -34,7 +34,9 @@ func (v *verdict) judgeHandovers() {
 	for i, sum := range slices.Backward(v.Exported) {
 		arrived[sum] = v.ExportedAt[i]
 	}
-	for _, o := range slices.Concat(v.Followed, v.Sampled) {
+	// The limit may leave a sampled trace out, and pass it once it has failed.
+	sampled := slices.DeleteFunc(slices.Clone(v.Sampled), func(o Output) bool { return v.Setup.ExportLimit > 0 && v.printed[o.ID] != nil })
+	for _, o := range slices.Concat(v.Followed, sampled) {
 		last := 0.0
 		for _, sum := range o.Sums {
 			last = max(last, arrived[sum])

@@ -9,11 +9,11 @@ import (
 	"slices"
 )
 
-// A Lookup is what `etg show` gave for a trace whose spans were all acknowledged, and well within the lookback.
+// A Lookup is what `etg show` or the page gave for a trace whose spans were all acknowledged, and well within the lookback.
 type Lookup struct {
 	From, To float64
 	ID       ID
-	State    string
+	State    string // that of `etg show`, or the page's HTTP status
 	Lacking  int
 }
 
@@ -37,12 +37,21 @@ func (w *World) lookUpUnkept() {
 }
 
 func (w *World) lookUp(t *Trace) {
-	l := Lookup{From: now(), ID: t.ID}
+	since := now()
 	output, _ := w.etg("show", fmt.Sprintf("%x", t.ID), "--json").Output()
 	w.log("show").Write(output)
 	var answer struct{ State string }
 	json.Unmarshal(output, &answer)
-	l.To, l.State = now(), answer.State
+	w.noteLookup(t, since, answer.State, output)
+	if since = now(); w.Page {
+		var reply json.RawMessage
+		status := askPage(fmt.Sprintf("/api/etg/recent/%x", t.ID), &reply)
+		w.noteLookup(t, since, fmt.Sprint(status), reply)
+	}
+}
+
+func (w *World) noteLookup(t *Trace, since float64, state string, output []byte) {
+	l := Lookup{From: since, To: now(), ID: t.ID, State: state}
 	for _, s := range t.Spans {
 		if !bytes.Contains(output, fmt.Appendf(nil, "%016x", s.ID)) {
 			l.Lacking++
@@ -56,7 +65,7 @@ func (v *verdict) judgeLookups() {
 		v.gaps = append(v.gaps, "hardly any healthy trace was looked up")
 	}
 	for _, l := range v.Lookups {
-		if l.Lacking > 0 || l.State != "healthy" && l.State != "healthy_so_far" {
+		if l.Lacking > 0 || !slices.Contains([]string{"healthy", "healthy_so_far", "200"}, l.State) {
 			v.broken("R88", "a healthy trace within the lookback is not drawn whole", "%x from %.1f to %.1f: %q, without %d spans", l.ID, l.From, l.To, l.State, l.Lacking)
 		}
 	}

@@ -574,14 +574,7 @@ func play(program string, s Scenario, seed uint64, folder string) int {
 		w.incident("R9", "`etg cat --late` failed", err.Error())
 	}
 	if w.Samples {
-		sampled, _, err := w.cat("--class", "sampled")
-		if r.SampledReadAt = now(); err != nil {
-			w.incident("R78", "`etg cat --class sampled` failed", err.Error())
-		}
-		r.SampledMarks = marksIn(must(os.ReadFile(w.log("sampled-follower").Name())))
-		for _, o := range sampled {
-			r.SampledRead = append(r.SampledRead, o.digest())
-		}
+		w.readSampled()
 	}
 	parts, _ := w.sizes(".pa")
 	if os.Getenv("KEEP_STORE") != "" {
