@@ -154,7 +154,9 @@ func (w *World) surveyPage() {
 			w.note(func(r *Record) { r.NewPage = [2]float64{since, now()} })
 		}
 		var reply struct {
-			Groups []struct {
+			Counts     []int
+			GroupCount int `json:"group_count"`
+			Groups     []struct {
 				Traces int
 				Class  string
 			}
@@ -167,6 +169,12 @@ func (w *World) surveyPage() {
 		for _, it := range reply.Groups {
 			if it.Class != "dropped" {
 				s.Grouped += it.Traces
+			}
+		}
+		if len(reply.Groups) < reply.GroupCount { // only the most urgent are listed, but the plot counts them all
+			s.Grouped = 0
+			for _, count := range reply.Counts {
+				s.Grouped += count
 			}
 		}
 		w.note(func(r *Record) { r.Surveys = append(r.Surveys, s) })
