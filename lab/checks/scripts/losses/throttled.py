@@ -14,6 +14,7 @@ from common import bare_up, blob, follow_bucket, h, start_collector
 
 REQUESTS_PER_SECOND: int = h.option("requests", 50)
 REQUEST_BYTES: int = h.option("bytes", 2000)
+USES_GRPC = bool(h.option("grpc", 1))
 SECONDS, CLIENTS, USUAL_DELAY = 60, 10, 0.03
 
 
@@ -39,7 +40,7 @@ def send(first_tick: int, began: float, collector_port: int, receiver_port: int)
 def main() -> None:
     start_bucket(long_tail)
     up = bare_up("--store", STORE, "--collectors", "1", "--assemblers", "1")
-    printed, collector, began = follow_bucket(up, STORE), start_collector(0, up.port, True), h.now()
+    printed, collector, began = follow_bucket(up, STORE), start_collector(0, up.port, USES_GRPC), h.now()
     with ThreadPoolExecutor(CLIENTS) as clients:
         sent = ChainMap(*clients.map(lambda it: send(it, began, collector.port, up.port), range(CLIENTS)))
     traces = {it: at for it, at in sent.items() if at is not None}
