@@ -113,6 +113,7 @@ was doing other work too. Every answer was right.
 - [A check of the fixes](check-of-the-fixes.md): the saved promises, held against the last commits from outside.
 - [A check of senders and upgrades](check-of-senders-and-upgrades.md): declared senders, retention behind exporters and upgrades in place, from outside.
 - [A check of the new data path](check-of-the-data-path.md): receivers' calls, shards, span metrics, shared exporters, the page and sampled traces, from outside.
+- [A check of policies and readers](check-of-policies-and-readers.md): the rewritten documents, exports of both classes, throttled Collectors and standbys, from outside.
 - [The documents, run as written](documents-run-as-written.md): each command and example, one trace in four readers, and the remedy for each standstill.
 - [A security review](security-review.md): what was attacked, what gave way, and what held.
 - [The lab](lab.md): benchmarks and checkers are a program of their own, on one harness.

@@ -268,7 +268,7 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md).
 | 902 | [A small disk that a backend's outage has filled stays stopped](902-backlog-after-a-full-disk.md) | open |
 | 903 | [After a takeover, a whole trace is marked `lookback_shortened`](903-takeover-forgets-expired-postings.md) | fixed |
 | 940 | [A cluster that is late fetches its log many times, and stays late](940-late-cluster-stays-late.md) | fixed |
-| 1080 | [On a bucket, a Collector that sends many small requests falls ever further behind](1080-small-requests-throttle-a-collector.md) | open |
+| 1080 | [On a bucket, a Collector that sends many small requests falls ever further behind](1080-small-requests-throttle-a-collector.md) | fixed |
 | 1081 | [The page answers 500 while its bucket is unavailable](1081-page-answers-500-without-its-bucket.md) | fixed |
 | 1082 | [A page that is catching up calls a trace "still arriving" long after its output](1082-old-snapshot-while-catching-up.md) | fixed |
 | 1083 | [A request that is sent again after the lookback brings back a part of a dropped trace](1083-old-copy-revives-a-dropped-trace.md) | open |
