@@ -69,6 +69,11 @@ impl<'a> Judge<'a> {
         TraceNotes { threshold, export: Export::Sent(threshold), ..notes }
     }
 
+    /// Whether there is a `drop` policy.
+    pub fn can_veto(&self) -> bool {
+        self.policies.list().iter().any(|it| it.drops)
+    }
+
     /// What its verdicts add to the counts of a part.
     pub fn counts(&self) -> OutputCounts {
         OutputCounts { shed_traces: self.shed_traces.ceil() as u64, ..self.counts }

@@ -12,4 +12,7 @@ pub enum LookbackError {
     /// A stream could not be read.
     #[error("cannot read a stream: {0}")]
     Source(SourceError),
+    /// The streams have too much that no plan lists.
+    #[error("the cluster is too far behind for a quick search; `etg show` reads all streams")]
+    Behind,
 }

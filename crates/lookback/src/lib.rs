@@ -14,6 +14,7 @@ mod lookback;
 mod spans;
 mod trace;
 mod traffic;
+mod unlisted;
 
 pub use error::LookbackError;
 pub use gathering::{Gathering, RecentTrace};

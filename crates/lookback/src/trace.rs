@@ -62,7 +62,11 @@ impl Lookback {
                 Err(error) => return Err(LookbackError::Source(error)),
             }
         }
-        let may_grow = !latest.has_ended() && grown_at.plus(reach_millis(&latest)) > until;
+        let listed_spans = gathering.spans();
+        let may_grow = !latest.has_ended() && {
+            let has_all = self.gather_unlisted(&latest, &mut gathering).await?;
+            !has_all || gathering.spans() > listed_spans || grown_at.plus(reach_millis(&latest)) > until
+        };
         Ok(gathering.finish().map(|it| RecentTrace { has_lost_start, may_grow, ..it }))
     }
 

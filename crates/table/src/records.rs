@@ -170,6 +170,8 @@ enum Event {
     Dropped,
     /// What exporters do with it, unless that [is plain](Export::is_plain). This goes with each release and renewal.
     Exported(Export),
+    /// As [`Self::Dropped`], because a `drop` policy has matched it.
+    Vetoed,
 }
 
 impl Record {
@@ -223,6 +225,16 @@ impl Record {
     /// No policy has kept the trace.
     pub fn dropped(id: TraceId, window: WindowId) -> Self {
         Self::new(id, window, Event::Dropped)
+    }
+
+    /// A `drop` policy has matched the trace.
+    pub fn vetoed(id: TraceId, window: WindowId) -> Self {
+        Self::new(id, window, Event::Vetoed)
+    }
+
+    /// Whether it says that a `drop` policy has matched the trace.
+    pub fn is_veto(&self) -> bool {
+        self.event == Event::Vetoed
     }
 
     /// Exporters do this with the trace, and so with its late records. The usual case needs no record.
@@ -321,7 +333,7 @@ impl Past {
             }
             Event::Answered { .. } => {}
             Event::Exported(export) => self.export = export,
-            Event::Dropped => self.dropped_in = self.dropped_in.max(window),
+            Event::Dropped | Event::Vetoed => self.dropped_in = self.dropped_in.max(window),
             Event::Shown { spans } => self.shown = self.shown.max(Some((record.window, spans))),
         }
     }

@@ -187,7 +187,10 @@ impl<'p, 'a> Examiner<'p, 'a> {
                     }
                 }
                 let is_large = findings.is_large;
-                let verdict = self.verdict(spans, key, (kept, origin), is_large).await?;
+                let verdict = match seems_old && self.was_vetoed(key, kept).await? {
+                    true => TraceNotes::default(),
+                    false => self.verdict(spans, key, (kept, origin), is_large).await?,
+                };
                 // A trace that may have lost spans in some other way does not show that they never come.
                 // Nor does a sampled one, or a policy could cut the holds of error traces short.
                 let is_telling = kept.row.class() == Class::Error
@@ -251,6 +254,24 @@ impl<'p, 'a> Examiner<'p, 'a> {
         let (findings, examined) = survey.finish();
         self.services = services;
         Ok((Findings { is_large, ..findings }, examined))
+    }
+
+    /// Whether a `drop` policy has matched an earlier row of a sampled trace. The span that it matched may have left the lookback.
+    async fn was_vetoed(&mut self, key: TraceKey, kept: &Kept) -> Result<bool, CallError> {
+        if kept.row.class() == Class::Error || !self.judge.as_ref().is_some_and(Judge::can_veto) {
+            return Ok(false);
+        }
+        let (plan, id, mut was_vetoed) = (self.window.plan, kept.row.id, false);
+        let take = |_, value: &[u8], windows: &std::ops::Range<WindowId>| {
+            for record in IndexKind::decode::<Record>(value) {
+                let record = record?;
+                was_vetoed |= record.is_veto() && record.id() == id && windows.contains(&record.window());
+            }
+            Ok(std::ops::ControlFlow::Continue(()))
+        };
+        let index = (IndexKind::SampledRecords, plan.sampled_records_from()..plan.window);
+        _ = self.indexes.find(self.assembler, index, &[key], take).await?;
+        Ok(was_vetoed)
     }
 
     /// What the sampling policies say of the trace of `kept`. Its spans are buffered, unless they `are_large`.
@@ -331,7 +352,11 @@ impl<'p, 'a> Examiner<'p, 'a> {
         let (window, number, id, class) =
             (self.window, self.window.plan.window, kept.row.id, kept.row.class());
         if class == Class::Sampled && notes.kept_by.is_empty() {
-            return self.record(class.records(), key, &Record::dropped(id, number)).await;
+            let record = match notes.dropped_by.is_some() && window.plan.version >= Version::V12 {
+                true => Record::vetoed(id, number),
+                false => Record::dropped(id, number),
+            };
+            return self.record(class.records(), key, &record).await;
         }
         // A line has no copies, but the stand-in for a lost plan may list it again.
         let mut hashes = Vec::new();

@@ -56,6 +56,19 @@ fn show_draws_a_trace_or_says_why_it_is_not_there() {
     assert_eq!(world.json("show c3")["output_positions"][1]["position"], 102);
 }
 
+/// Bug 1084.
+#[test]
+fn show_finds_the_spans_that_came_while_the_cluster_was_down() {
+    let world = World::new(1);
+    let mut up = world.up_live("--collectors 1 --reach-time 200ms --lookback 10m");
+    world.append(0, span("a", 1, "before", "") + &span("b", 1, "pay", "error=1"));
+    world.await_traces(&mut up, 1);
+    world.kill_everything();
+    world.append(0, span("a", 2, "after", ""));
+    let shown = world.json("show a --streams streams");
+    assert!(shown["sentence"].as_str().unwrap().contains("2 spans of it"), "{shown}");
+}
+
 #[test]
 fn show_calls_no_trace_healthy_for_good_that_may_still_fail_nor_missing_by_a_newer_rule() {
     let world = World::new(1);

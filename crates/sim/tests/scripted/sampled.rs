@@ -80,6 +80,20 @@ fn a_drop_policy_sees_the_whole_trace_and_drops_no_error() {
     assert_eq!((sampled(&record), record.counts.traces), (vec![(false, 1)], 1));
 }
 
+/// Bug 1083. The last span began with the others, and enters when they have left the lookback.
+#[test]
+fn a_dropped_trace_stays_dropped_beyond_the_lookback() {
+    let drop = "{name: large, type: drop, drop: {drop_sub_policy: [{name: n, type: span_count, span_count: {min_spans: 2}}]}}";
+    let script = sampling(&[ALL, drop])
+        .lookback_seconds(20.0)
+        .hold_seconds(10.0)
+        .sdk_trace(&[at(1.0), at(4.0).child_of(0), at(100.0).child_of(0).lasts(98.0)])
+        .sdk_trace(&[at(100.0).lasts(98.0)]);
+    let script = [30.0, 60.0, 90.0, 130.0].into_iter().fold(script, |it, time| it.sdk_trace(&[at(time)]));
+    let record = with_all_restarted(script.true_clocks(), 70.0).check();
+    assert_eq!(sampled(&record), [(false, 1); 5]);
+}
+
 #[test]
 fn a_rate_limit_holds_through_a_restart() {
     let script =

@@ -1,0 +1,64 @@
+//! Searches the ends of the streams, which no plan lists yet. They grow for as long as the cluster is down.
+
+use std::ops::ControlFlow;
+
+use etg_core::{Block, IndexRequest, Plan};
+use etg_source::{NewBlock, SourceError, Stop};
+use etg_span::Rules;
+use etg_stream::{Interval, StreamId};
+use futures::future::join_all;
+
+use crate::{Gathering, Lookback, LookbackError};
+
+/// Their indexes take about 250 MB.
+const SPANS_MAX: u64 = 16 << 20;
+
+impl Lookback {
+    /// Adds what lies beyond the `latest` plan to `gathering`. Returns false if some stream could not be searched.
+    pub(crate) async fn gather_unlisted(&self, latest: &Plan, gathering: &mut Gathering<'_>) -> Result<bool, LookbackError> {
+        let (mut intervals, mut has_all) = self.unlisted(latest).await.map_err(LookbackError::Source)?;
+        let (rules, mut spans) = (Rules::new(&latest.settings.error_rules), 0);
+        while !intervals.is_empty() && !gathering.is_too_large() {
+            if spans > SPANS_MAX {
+                return Err(LookbackError::Behind);
+            }
+            let batch = intervals.split_off(intervals.len().saturating_sub(Self::BLOCKS_AT_ONCE));
+            let blocks = join_all(batch.iter().map(|it| self.first_block(*it, &rules))).await;
+            for (interval, block) in batch.into_iter().zip(blocks) {
+                let Ok(NewBlock { cached, stop, .. }) = block else {
+                    has_all = false;
+                    continue;
+                };
+                gathering.add(&cached).await.map_err(LookbackError::Source)?;
+                spans += cached.block.counts.spans;
+                intervals.extend((stop == Stop::Full).then_some(Interval { from: cached.block.end, ..interval }));
+            }
+        }
+        Ok(has_all)
+    }
+
+    /// What each stream has beyond the `latest` plan, and whether that is known of all.
+    async fn unlisted(&self, latest: &Plan) -> Result<(Vec<Interval>, bool), SourceError> {
+        let source = self.reader.source();
+        let count = source.ends(&[]).await?.stream_count;
+        let streams = Vec::from_iter((0..count).map(StreamId));
+        let ends = source.ends(&streams).await?.ends;
+        let has_all = ends.iter().all(Result::is_ok);
+        let intervals = streams.into_iter().zip(ends).filter_map(|(stream, until)| {
+            let from = latest.streams.get(stream.index()).map(|it| it.indexed).unwrap_or_default();
+            let until = until.ok().filter(|&it| !from.has_ended() && it > from.end())?;
+            Some(Interval { stream, from, until })
+        });
+        Ok((intervals.collect(), has_all))
+    }
+
+    async fn first_block(&self, interval: Interval, rules: &Rules) -> Result<NewBlock, SourceError> {
+        let (bytes_max, error_bytes_max, mut result) = (Block::BYTES_MAX, Block::BYTES_MAX, None);
+        let take = |_, block| {
+            result = Some(block);
+            ControlFlow::Continue(())
+        };
+        self.reader.index(&[IndexRequest { interval, bytes_max, error_bytes_max, turn: 0 }], rules, take).await;
+        result.expect("the first request is always answered")
+    }
+}
