@@ -41,7 +41,9 @@ impl<'a> Table<'a> {
         let table = table_of(plan);
         let held_for = plan.window.0.saturating_sub(table.pending_from.0);
         let from = WindowId(plan.first_plan_needed.0.saturating_sub(2 * held_for));
-        let windows = from.max(table.records_from).min(plan.first_plan_needed)..plan.window;
+        let from = from.max(table.records_from).min(plan.first_plan_needed);
+        // A live table may still have expired records, but a rebuilt one has not.
+        let windows = from.max(table.sampled_expired_below)..plan.window;
         if plan.may_sample() && self.indexes.has_any(IndexKind::SampledRecords, &windows) {
             let keys = batch.iter().map(|it| it.key).collect();
             let mut lookup = PastLookup::new(keys, windows, usize::MAX).of_sampled();
