@@ -258,6 +258,7 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md).
 | 981 | [Sampled traces cost error traces their place in the store](981-sampled-traces-cost-error-traces.md) | fixed |
 | 982 | [`always_sample` delays error traces](982-always-sample-delays-errors.md) | open |
 | 983 | [A rate limit overshoots in bursts, and span metrics ignore `th`](983-limits-and-counts-differ-from-the-collector.md) | fixed |
+| 984 | [Fresh seeds with policies or span metrics fail in three ways](984-fresh-seeds-with-policies.md) | open |
 | 1020 | [No trace opened on the page while the store was down](1020-no-trace-opens-without-the-store.md) | fixed |
 | 1021 | [A trace whose part was given up stayed on the page's lists](1021-given-up-trace-stays-listed.md) | fixed |
 | 1022 | [The index could pass its size beside a long search](1022-search-pins-deleted-segments.md) | fixed |

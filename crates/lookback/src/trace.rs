@@ -65,7 +65,9 @@ impl Lookback {
         let listed_spans = gathering.spans();
         let may_grow = !latest.has_ended() && {
             let has_all = self.gather_unlisted(&latest, &mut gathering).await?;
-            !has_all || gathering.spans() > listed_spans || grown_at.plus(reach_millis(&latest)) > until
+            !has_all
+                || gathering.spans() > listed_spans
+                || grown_at.plus(reach_millis(&latest)) > until
         };
         Ok(gathering.finish().map(|it| RecentTrace { has_lost_start, may_grow, ..it }))
     }

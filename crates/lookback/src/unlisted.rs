@@ -15,8 +15,13 @@ const SPANS_MAX: u64 = 16 << 20;
 
 impl Lookback {
     /// Adds what lies beyond the `latest` plan to `gathering`. Returns false if some stream could not be searched.
-    pub(crate) async fn gather_unlisted(&self, latest: &Plan, gathering: &mut Gathering<'_>) -> Result<bool, LookbackError> {
-        let (mut intervals, mut has_all) = self.unlisted(latest).await.map_err(LookbackError::Source)?;
+    pub(crate) async fn gather_unlisted(
+        &self,
+        latest: &Plan,
+        gathering: &mut Gathering<'_>,
+    ) -> Result<bool, LookbackError> {
+        let (mut intervals, mut has_all) =
+            self.unlisted(latest).await.map_err(LookbackError::Source)?;
         let (rules, mut spans) = (Rules::new(&latest.settings.error_rules), 0);
         while !intervals.is_empty() && !gathering.is_too_large() {
             if spans > SPANS_MAX {
@@ -31,7 +36,9 @@ impl Lookback {
                 };
                 gathering.add(&cached).await.map_err(LookbackError::Source)?;
                 spans += cached.block.counts.spans;
-                intervals.extend((stop == Stop::Full).then_some(Interval { from: cached.block.end, ..interval }));
+                intervals.extend(
+                    (stop == Stop::Full).then_some(Interval { from: cached.block.end, ..interval }),
+                );
             }
         }
         Ok(has_all)
@@ -52,13 +59,19 @@ impl Lookback {
         Ok((intervals.collect(), has_all))
     }
 
-    async fn first_block(&self, interval: Interval, rules: &Rules) -> Result<NewBlock, SourceError> {
+    async fn first_block(
+        &self,
+        interval: Interval,
+        rules: &Rules,
+    ) -> Result<NewBlock, SourceError> {
         let (bytes_max, error_bytes_max, mut result) = (Block::BYTES_MAX, Block::BYTES_MAX, None);
         let take = |_, block| {
             result = Some(block);
             ControlFlow::Continue(())
         };
-        self.reader.index(&[IndexRequest { interval, bytes_max, error_bytes_max, turn: 0 }], rules, take).await;
+        self.reader
+            .index(&[IndexRequest { interval, bytes_max, error_bytes_max, turn: 0 }], rules, take)
+            .await;
         result.expect("the first request is always answered")
     }
 }

@@ -265,7 +265,8 @@ impl<'p, 'a> Examiner<'p, 'a> {
         let take = |_, value: &[u8], windows: &std::ops::Range<WindowId>| {
             for record in IndexKind::decode::<Record>(value) {
                 let record = record?;
-                was_vetoed |= record.is_veto() && record.id() == id && windows.contains(&record.window());
+                was_vetoed |=
+                    record.is_veto() && record.id() == id && windows.contains(&record.window());
             }
             Ok(std::ops::ControlFlow::Continue(()))
         };

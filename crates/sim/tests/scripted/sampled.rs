@@ -89,7 +89,8 @@ fn a_dropped_trace_stays_dropped_beyond_the_lookback() {
         .hold_seconds(10.0)
         .sdk_trace(&[at(1.0), at(4.0).child_of(0), at(100.0).child_of(0).lasts(98.0)])
         .sdk_trace(&[at(100.0).lasts(98.0)]);
-    let script = [30.0, 60.0, 90.0, 130.0].into_iter().fold(script, |it, time| it.sdk_trace(&[at(time)]));
+    let script =
+        [30.0, 60.0, 90.0, 130.0].into_iter().fold(script, |it, time| it.sdk_trace(&[at(time)]));
     let record = with_all_restarted(script.true_clocks(), 70.0).check();
     assert_eq!(sampled(&record), [(false, 1); 5]);
 }
