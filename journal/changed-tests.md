@@ -802,7 +802,7 @@ bytes from both ways of compressing. ("Write parts in a pipeline, relieve slow a
 It has larger traces, and also runs with a condition. It no longer flushes within a trace, which the program cannot do any more. The tree's unit test calls the style directly, and expects the same text.
 ## Two checkers that fresh seeds showed to be wrong
 
-These came with "Close five ways to lose a span or to stall". They await an independent reading.
+These came with "Close five ways to lose a span or to stall". An independent reading accepted them, once the second applied only beside a fault without an end.
 
 | Test | What changed | Why |
 |---|---|---|

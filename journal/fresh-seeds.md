@@ -86,3 +86,20 @@ a partial trace unmarked. Those of the senders were traced later, and the others
 | The only receiver's replies were lost for long (bug 154) | 226072000009, 59072000016 |
 | A sender stays with a receiver that has failed for good. As in 319071300003, the checker counts from the start of that fault | 319072000014, 376072000014 |
 | With `--sender-retry 3s`, a whole trace waits 14.3 s after a receiver wakes. Not traced. It passes at d3fd24e8 | 396072000014 |
+
+## With span metrics and policies
+
+4,101 seeds ran on a build from just before bcb6e30d, with `--from 73200000`: 1,728 plain, 1,302 with span metrics and 1,071 with policies. The three kinds share their faults. 51 failed. None lost or doubled a span of a trace.
+
+| Cause | Seeds |
+|---|---|
+| **Span metrics count a span twice** while the log is erratic for minutes. Not traced. The two that were tried fail at 1089c6f6 too | 42, among them 1119073200007 |
+| **A needless `hold_expired`**, only with policies. Not traced | 2088073200006 |
+| **A needless `lookback_shortened`** in a storm. Not traced. It fails at 1089c6f6 too | 389073200008, 1389073200008 |
+| A needless mark by a fast clock, which is fixed | 149073200005 and its two twins |
+| A wait of 10.25 s after one fault on a slow bucket (bug 70) | 7073200002, 1007073200002 |
+| Late trimming. Not traced | 2009073200007 |
+
+Of 1,004 earlier seeds from 73100000, only 376073100003 failed. Its sender stays with a failed receiver and gives up after 10 s, so a hold lasts for the whole patience, as designed.
+
+Of three older seeds, 138071000003 was [bug 903](bugs/903-takeover-forgets-expired-postings.md), and 166071000006 [a wrong checker](changed-tests.md#two-checkers-that-fresh-seeds-showed-to-be-wrong). In 169000000100, calm traffic stops a small log on a bucket of 100 ms (bug 105).
