@@ -2,7 +2,7 @@
 
 In the order of harm. The [list of bugs](bugs/README.md) has each bug's cause and test.
 
-1. **Wholeness.** In [two of three bursts at 2M spans/s](running-the-shards.md#at-2m-spanss), a few spans came as late records of unmarked traces. That build had unmerged patches, and three runs without them were right. The cause is not known.
+1. **Wholeness.** In [two of three bursts at 2M spans/s](running-the-shards.md#at-2m-spanss), a few spans came as late records of unmarked traces. Slow acknowledgements reproduce that, by filling a Collector's own queue.
    The fix of [622](bugs/622-long-waits-for-senders-that-have-moved.md) lets a sender that fails repeatedly, and then moves within 25 s, leave partial traces with a mark.
    A record of over 16 MiB marks the traces near it, but its spans are lost. An independent reading suspects that saved rows are not restored under a lost plan's stand-in once policies have been on.
    Three seeds are untraced: 166071000006 cut a trace short with a mark, 138071000003 stalled, and 8000000007 once stalled with a changing number of shards. The fix of [620](bugs/620-copy-hides-the-lookback.md) covers neither retries older than the kept postings nor fast clocks.

@@ -35,6 +35,13 @@ It did not have the pipeline for writing parts. A plus means that traces were st
 
 The benchmark called the old build's run with late errors wrong. It had no late span, and the reason was not kept. The short patience may be to blame.
 
+A calm backlog of 7.5M spans for 32 shards and three collectors ran once with all of these changes and once with none, in the dev profile on a busy machine. The builds also differed in the assemblers. Both answers were right.
+
+| | Without | With |
+|---|---|---|
+| Pace, in times the traffic's 150,000 spans/s | 0.64 | 4.66 |
+| Collectors' CPU for a span | 11,341 ns | 1,876 ns |
+
 **The sale got dearer for collectors.** A likely cause is that each sample now decompresses its batches for itself. A run of 30 s lies wholly in the first burst of samples, so a longer one should be measured.
 Samples would be free if their traces were expected, and pulled when their blocks are owned. That delays learning by a reach, and was not built.
 

@@ -1,7 +1,7 @@
 # 76. At 2M spans/s, bursts of timeouts or late errors wait far over 10 s
 
 **Status:** open
-**Known issue:** At 2M spans/s with a fifth of the traces failing, traces wait up to 45 s on a bucket of 50 ms if the failures are timeouts, and 29 s if an assembler is lost then. If errors come 30 s after their other spans, they wait up to 77 s on such a bucket and 37 s from Kafka. An ordinary burst of that size comes close to the limit too: in one run of three, two traces waited 10.02 s. The answers stay right; more collectors have helped with late errors on a folder.
+**Known issue:** At 2M spans/s with a fifth of the traces timing out, traces wait up to 35 s on a bucket with a long tail. Errors that come 30 s after their other spans wait over 47 s there, and 37 s from Kafka. An ordinary burst reaches 11 to 12 s. More collectors have helped with late errors.
 
 **How it showed.** In single runs of the benchmarks, on 32 cores that did other work too: see [old blocks](../old-blocks.md#still-missed). They have not been repeated since. `real-burst` has [twice missed its limit](../cost-of-the-fixes.md#benchmarks) since the fixes, for a cause that is not known.
 

@@ -10,4 +10,4 @@
 
 **Cost.** A sample decompresses its records for itself.
 
-**Tests.** `cargo test -p etg-log --test log a_shard_that_is_far_behind`.
+**Tests.** `cargo test -p etg-log --test log a_shard_that_is_far_behind`, and `a_block_that_was_opened_for_all_shards`.

@@ -46,6 +46,10 @@ fn request(rng: &mut Rng, spans: usize, compression: Compression) -> Request {
 
 /// A collector's reader of a busy slot in a slow bucket, and the bytes that it has asked for.
 async fn slow_reader() -> (BlockReader, Arc<Mutex<u64>>) {
+    slow_reader_with(0).await
+}
+
+async fn slow_reader_with(open_bytes: usize) -> (BlockReader, Arc<Mutex<u64>>) {
     let ((log, objects), mut rng): ((Log, InMemory), _) = (in_memory().await, Rng::with_seed(3));
     let appender = appender(&log, 0, u64::MAX);
     for _ in 0..SEGMENTS {
@@ -58,11 +62,15 @@ async fn slow_reader() -> (BlockReader, Arc<Mutex<u64>>) {
         *counted.lock().unwrap() += if let Verb::Get { bytes } = verb { bytes } else { 0 };
         Fate::after(ROUND_TRIP)
     });
-    (reader_of(&Log::new(bucket)), fetched_bytes)
+    (reader_with(&Log::new(bucket), open_bytes), fetched_bytes)
 }
 
 fn reader_of(log: &Log) -> BlockReader {
-    let limits = ReaderLimits { readers: 4, cached_bytes: 64 << 20, open_bytes: 0 };
+    reader_with(log, 0)
+}
+
+fn reader_with(log: &Log, open_bytes: usize) -> BlockReader {
+    let limits = ReaderLimits { readers: 4, cached_bytes: 64 << 20, open_bytes };
     BlockReader::new(Box::new(log.source(Ending::Never)), Format::OtlpProto, SECRET, limits)
 }
 
@@ -124,6 +132,22 @@ async fn shards_that_pull_from_many_segments_share_one_round_of_requests() {
     assert!(*fetched_bytes.lock().unwrap() < block.block.counts.stored_bytes);
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_block_that_was_opened_for_all_shards_is_read_for_none_of_them() {
+    let (reader, _) = slow_reader_with(2 << 20).await;
+    let block = index(&reader, SEGMENTS, &Rules::new(&[])).await.unwrap().cached;
+    let lines = (0..block.block.counts.positions as u32).step_by(3);
+    reader.expect(&Vec::from_iter(lines.clone().map(|it| block.index.fingerprints_of(it)[0])));
+    let later = &mut std::iter::empty();
+    assert_eq!(round_trips(reader.open_expected(&block, later)).await, (true, 1));
+    assert!(!reader.open_expected(&block, later).await);
+    for line in lines {
+        let found = &[(line, block.index.entries_in(&(line..line + 1)).start)];
+        let wanted = WantedSpans { found, is_sample: false };
+        assert!(!reader.open_records(&block, &[line], wanted, later).await.unwrap().1);
+    }
+}
+
 /// The records take 7 MB, of which a tenth is of failed traces, and there is 2 MB for open ones.
 #[tokio::test(start_paused = true)]
 async fn a_shard_that_is_far_behind_has_nothing_decompressed_again_whatever_is_sampled() {
@@ -133,9 +157,7 @@ async fn a_shard_that_is_far_behind_has_nothing_decompressed_again_whatever_is_s
     for _ in 0..60 {
         appender.append(request(&mut rng, SPANS, Compression::Gzip)).await.unwrap();
     }
-    let limits = ReaderLimits { readers: 1, cached_bytes: 64 << 20, open_bytes: 2 << 20 };
-    let source = Box::new(log.source(Ending::Never));
-    let reader = BlockReader::new(source, Format::OtlpProto, SECRET, limits);
+    let reader = reader_with(&log, 2 << 20);
     let block = index(&reader, 60, &Rules::new(&[])).await.unwrap().cached;
     let lines = 0..block.block.counts.positions as u32;
     assert_eq!(lines.len(), 60);
