@@ -80,7 +80,7 @@ The shops now keep traces over 600 ms and a quarter of all others, unless `--err
 **The held-out third** was run once, on three shops with a raised priority: **10 of 10 were right**, two of them slow ones. Notifications came after 11.0 to 14.9 s, each was resolved 41 to 43 s after its fault, and there was no other.
 
 **The other 20 have no valid run with policies.** In one at a load average of 130 to 250 and without that priority, 2 were right: the shops starved, and their own timeouts came first. A second, on 20 shops at once, was stopped before it had a result.
-A calm run beside the first was abandoned.
+A calm run beside the first was abandoned. **An hour without a fault**, with those policies and that priority, had no alert, and no surge or difference in 1,079 looks.
 
 On that machine, with 61,000 traces in 1,300 groups, the overview took 0.16 s, a comparison 3 s, and a search for text read about 600 traces a second. Each of those traces is loaded by its ID.
 
