@@ -272,6 +272,7 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md).
 | 1080 | [On a bucket, a Collector that sends many small requests falls ever further behind](1080-small-requests-throttle-a-collector.md) | fixed |
 | 1081 | [The page answers 500 while its bucket is unavailable](1081-page-answers-500-without-its-bucket.md) | fixed |
 | 1082 | [A page that is catching up calls a trace "still arriving" long after its output](1082-old-snapshot-while-catching-up.md) | fixed |
-| 1083 | [A request that is sent again after the lookback brings back a part of a dropped trace](1083-old-copy-revives-a-dropped-trace.md) | open |
-| 1084 | [While no assembler runs, a trace that is read from the log lacks its newer spans](1084-look-up-omits-unplanned-spans.md) | open |
+| 1083 | [A request that is sent again after the lookback brings back a part of a dropped trace](1083-old-copy-revives-a-dropped-trace.md) | fixed |
+| 1084 | [While no assembler runs, a trace that is read from the log lacks its newer spans](1084-look-up-omits-unplanned-spans.md) | fixed |
 | 1085 | [A small `--export-limit` leaves out rare failures as often as frequent ones](1085-limit-leaves-out-rare-failures.md) | open |
+| 1086 | [After chained outages, traces wait for longer than the manual says](1086-waits-outlast-the-last-outage.md) | open |

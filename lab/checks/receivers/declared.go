@@ -66,7 +66,11 @@ func (v *verdict) judgeDeclared(l *life, reach float64) {
 	}
 	wait, marked := l.out-l.lastAcked-v.stalled(l.lastAcked, l.out)-reach-overReach, l.marked("receiver_outage")
 	if v.Setup.failsOver() && l.began > faults[0].From+forgotten && (marked || wait > 0) {
-		v.broken("R64", "late or marked a minute after a receiver was lost", "%s", v.story(l))
+		kind := "late or marked a minute after a receiver was lost"
+		if !marked && wait <= 2.5 && l.out > faults[0].To {
+			kind = "unmarked, but up to 2.5 s late once the receiver is back"
+		}
+		v.broken("R64", kind, "%s", v.story(l))
 	}
 	if v.Setup.retriesQuickly() && (marked || wait > declaredRetry) {
 		v.broken("R65", "marked, or late by more than --sender-retry", "%s", v.story(l))

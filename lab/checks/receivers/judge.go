@@ -955,7 +955,7 @@ func (v *verdict) judgeStatus() {
 		// After no receiver accepted, the status must go on saying that traces wait.
 		waiting := slices.ContainsFunc(v.backoffs, func(it backoff) bool { return it.From < s.To && it.To+it.length+20 > s.From })
 		// A page without an index is behind until it has read the store.
-		waiting = waiting || s.Verdict.Condition == "reader_behind" && s.To > v.NewPage[0] && s.From < v.NewPage[1]
+		waiting = waiting || s.Verdict.Condition == "reader_behind" && strings.HasPrefix(s.Verdict.Sentence, "The index ") && s.To > v.NewPage[0] && s.From < v.NewPage[1]
 		if !flowing && quiet && !waiting && (i == len(v.Statuses)-1 || i > 0 && v.Statuses[i-1].Verdict.Condition != "flowing") {
 			v.broken("R28", "an alarm with no fault in the last 45 s", "%s", said)
 		}

@@ -121,8 +121,8 @@ func (w *World) watchPage() {
 	}
 }
 
-func (w *World) listPage(search, class string) (ids []ID) {
-	for query := (url.Values{"q": {search}, "limit": {"200"}, "class": {class}}); ; {
+func (w *World) listPage(key, value string) (ids []ID) {
+	for query := (url.Values{key: {value}, "limit": {"200"}}); ; {
 		var reply struct {
 			Traces []struct{ ID string }
 			Next   *string
@@ -157,14 +157,15 @@ func (w *World) surveyPage() {
 			Counts     []int
 			GroupCount int `json:"group_count"`
 			Groups     []struct {
+				ID     uint64
 				Traces int
 				Class  string
 			}
 		}
 		askPage("/api/etg/groups?seconds=3600", &reply)
-		s := Survey{Listed: w.listPage("", "error"), Found: w.listPage(fmt.Sprint("service:service-", searched), "error")}
+		s := Survey{Listed: w.listPage("q", ""), Found: w.listPage("q", fmt.Sprint("service:service-", searched))}
 		if w.Samples {
-			s.All = w.listPage("", "all")
+			s.All = w.listPage("class", "all")
 		}
 		for _, it := range reply.Groups {
 			if it.Class != "dropped" {
@@ -175,6 +176,14 @@ func (w *World) surveyPage() {
 			s.Grouped = 0
 			for _, count := range reply.Counts {
 				s.Grouped += count
+			}
+			for _, it := range reply.Groups {
+				if it.Class == "dropped" {
+					continue
+				}
+				if listed := len(w.listPage("group", fmt.Sprint(it.ID))); listed != it.Traces {
+					w.incident("R77", "a group's count differs from its list", fmt.Sprint(it.Traces, " and ", listed, " in group ", it.ID))
+				}
 			}
 		}
 		w.note(func(r *Record) { r.Surveys = append(r.Surveys, s) })
