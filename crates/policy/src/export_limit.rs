@@ -8,6 +8,9 @@
 //! Say the limit is 1,000 spans a second, and three kinds have 50,000, 5,000 and 100. The credit falls until the level is
 //! 450 a second. Then 0.9% of the first kind are exported, 9% of the second, and all of the third.
 //!
+//! The level swings widely if the credit is only a few traces. So a kind that has few traces, and less than an equal share
+//! of the limit, passes whatever the level is.
+//!
 //! Sampled traces get only what the errors' demand leaves of the limit, and only from the upper half of the credit.
 
 use std::collections::BTreeMap;
@@ -20,6 +23,13 @@ use crate::{Demand, Threshold};
 /// However low the limit is, the credit can reach a few usual traces: so many spans in all, and so many in each shard.
 const CREDIT_MIN: f64 = 200.0;
 const SHARD_CREDIT_MIN: f64 = 50.0;
+/// A demand of up to so many spans is only a few traces, and says little. That part is averaged over so many horizons.
+const SPARSE_DEMAND: f32 = 60.0;
+const SPARSE_HORIZONS: f32 = 64.0;
+/// A kind is forgotten below this average, some minutes after its last trace.
+const DEMAND_MIN: f32 = 0.01;
+/// However large the debt is, this share of the credit counts towards the level.
+const UNOWED_SHARE_MIN: f64 = 1.0 / 8.0;
 /// Kinds of failure are hashed to so many values.
 const KINDS: u64 = 4_096;
 /// Makes the limit's choice independent of every policy's.
@@ -42,6 +52,22 @@ impl FailureKind {
     }
 }
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct KindDemand {
+    recent: f32,
+    average: f32,
+}
+
+impl KindDemand {
+    /// Adds a trace of so many `spans`, and returns the demand before it.
+    fn add(&mut self, spans: f32) -> f64 {
+        let before = self.average + (self.recent - SPARSE_DEMAND).max(0.0);
+        self.recent += spans;
+        self.average = SPARSE_DEMAND.min(self.average + spans / SPARSE_HORIZONS);
+        before.into()
+    }
+}
+
 /// One shard's part of the limit. All amounts are in spans.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ExportLimit {
@@ -51,7 +77,10 @@ pub struct ExportLimit {
     /// No trace takes more than half of the credit at once. The rest is owed, and paid with half of each refill, so
     /// that small traces still pass after a giant.
     debt: f64,
-    demand_by_kind: BTreeMap<FailureKind, f32>,
+    demand_by_kind: BTreeMap<FailureKind, KindDemand>,
+    /// Each kind could have this demand without exceeding the limit, and the averages of all leave this fraction of it.
+    equal_share: f64,
+    unclaimed: f64,
     error_demand: f64,
     sampled_demand: f64,
 }
@@ -72,9 +101,14 @@ impl ExportLimit {
         self.error_demand *= left;
         self.sampled_demand *= left;
         self.demand_by_kind.retain(|_, demand| {
-            *demand *= left as f32;
-            *demand >= 0.5
+            demand.recent *= left as f32;
+            demand.average *= 1.0 - (1.0 - left as f32) / SPARSE_HORIZONS;
+            demand.average >= DEMAND_MIN
         });
+        let budget = per_second * Demand::HORIZON.as_secs_f64() / f64::from(shards);
+        self.equal_share = budget / (self.demand_by_kind.len() + 1) as f64;
+        let claimed: f32 = self.demand_by_kind.values().map(|it| it.average).sum();
+        self.unclaimed = 1.0 - f64::from(claimed) / budget;
     }
 
     /// Decides on the trace `id`, which is sampled if it has no `failure`. Returns the threshold by which it was chosen,
@@ -86,23 +120,31 @@ impl ExportLimit {
         spans: u64,
     ) -> Option<Threshold> {
         let (max, size) = (self.credit_max, spans as f64);
-        let fill = 2.0 * self.credit() / max;
+        let fill = 2.0 * self.credit() / max * (1.0 - self.debt / max).max(UNOWED_SHARE_MIN);
+        let mut is_rare = false;
         let (level, demand) = match failure {
             Some(kind) => {
-                let demand = self.demand_by_kind.entry(kind).or_default();
+                let demand = self.demand_by_kind.entry(kind).or_default().add(size as f32);
+                is_rare = demand < self.equal_share.min(SPARSE_DEMAND.into());
                 self.error_demand += size;
-                (max * fill * fill * fill, std::mem::replace(demand, *demand + size as f32).into())
+                (max * fill * fill * fill, demand)
             }
             None => {
                 let demand = &mut self.sampled_demand;
-                let room = (max - self.error_demand).max(0.0);
+                let room = (max - self.error_demand).min(max * self.unclaimed).max(0.0);
                 (room * 2.0 * (fill - 1.0), std::mem::replace(demand, *demand + size))
             }
         };
-        let probability = if level > demand { 1.0 } else { shortened(level / demand.max(1.0)) };
+        let probability = if is_rare || level > demand {
+            1.0
+        } else {
+            shortened(level / demand.max(DEMAND_MIN.into()))
+        };
         let draw = xxh3_64_with_seed(&id, SEED) as u32;
         let is_chosen = f64::from(draw) < probability * (1u64 << 32) as f64;
-        let is_affordable = size <= self.credit() / 2.0 || self.debt < max;
+        // When many kinds begin at once, all seem rare. The rarest may then owe the most.
+        let debt_max = if is_rare { max * (4.0 - 3.0 * demand / self.equal_share) } else { max };
+        let is_affordable = size <= self.credit() / 2.0 || self.debt < debt_max;
         (is_chosen && is_affordable).then(|| {
             self.spend(spans);
             Threshold::of(probability)
@@ -218,6 +260,38 @@ mod tests {
             let (outcomes, _) = run(per_second, &sources);
             assert_eq!(outcomes[0].sent, outcomes[0].offered);
             assert_near(outcomes.iter().map(|it| it.sent).sum(), per_second, 0.1);
+        }
+    }
+
+    /// A shard then sees each kind only every few seconds.
+    #[test]
+    fn a_rare_kind_passes_among_many_that_exceed_the_limit_only_together() {
+        for (shards, kinds, rare_every) in [(1, 70, 12), (3, 70, 12), (8, 70, 25), (3, 300, 100)] {
+            let mut limits = vec![ExportLimit::default(); shards];
+            // For the rare kind, the others, and sampled traces.
+            let mut outcomes = [Outcome::default(); 3];
+            for window in 0..5_000_u32 {
+                limits.iter_mut().for_each(|it| it.advance(WINDOW_MILLIS, 250.0, shards as u32));
+                let sources =
+                    [1, 2].repeat(11).into_iter().chain((window % rare_every == 0).then_some(0));
+                let id = |number| xxh3_128(format!("{window} {number}").as_bytes());
+                for (id, source) in BTreeMap::from_iter((0..).map(id).zip(sources)) {
+                    let kind = [Some(0), Some(1 + (id >> 32) as u16 % kinds), None][source];
+                    let (spans, outcome) = (4 + id as u64 % 17, &mut outcomes[source]);
+                    let limit = &mut limits[(id >> 64) as usize % shards];
+                    outcome.offered += spans as f64;
+                    if let Some(it) = limit.admit(id.to_be_bytes(), kind.map(FailureKind), spans) {
+                        outcome.sent += spans as f64;
+                        outcome.estimated += spans as f64 / it.probability();
+                    }
+                }
+            }
+            println!("{shards} shards, {kinds} kinds: {outcomes:.0?}");
+            let [rare, others, sampled] = outcomes;
+            assert_near(rare.sent, rare.offered, 0.02);
+            assert_near(rare.sent + others.sent, 250.0 * 2_000.0, 0.02);
+            assert_near(others.estimated, others.offered, 0.05);
+            assert!(sampled.sent < sampled.offered / 100.0);
         }
     }
 
