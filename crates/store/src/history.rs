@@ -55,7 +55,7 @@ impl Store {
         window: WindowId,
         checksum: u64,
     ) -> Result<bool, StoreError> {
-        match self.plan(window).await {
+        match self.plan_outline(window).await {
             Ok(Some(plan)) if plan.checksum() == checksum || plan.is_stand_in() => Ok(true),
             // That shows nothing either way.
             Err(StoreError::Damaged { .. }) => Ok(true),
