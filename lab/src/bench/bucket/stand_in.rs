@@ -7,6 +7,7 @@ use std::time::Instant;
 
 use anyhow::Result;
 use bytes::Bytes;
+use futures::FutureExt;
 use http::request::Parts;
 use http::{Response, StatusCode, header};
 use http_body_util::StreamBody;
@@ -50,8 +51,12 @@ impl StandIn {
             Arc::new(State { objects, shards, counts, latency, started_at: Instant::now() });
         let shared = state.clone();
         let server = Server::start("bucket", LOOPBACK, move |head, body| {
-            // A request that has arrived takes effect, even if its client gives up meanwhile.
-            let answer = tokio::spawn(shared.clone().answer(head, body));
+            // A write that has arrived takes effect, even if its client gives up meanwhile. A read then ends.
+            let (is_read, answer) = (head.method.is_safe(), shared.clone().answer(head, body));
+            let answer = match is_read {
+                true => answer.map(Ok).left_future(),
+                false => tokio::spawn(answer).right_future(),
+            };
             async move {
                 // The headers leave at once, and the body when a connection would have moved it.
                 Ok(answer.await?.map(|body| {
@@ -82,6 +87,7 @@ impl State {
             return undone("no such operation".into());
         };
         let class = call.class(&head);
+        self.counts.lock().unwrap().by_class.entry(class.clone()).or_default().requests += 1;
         let fate =
             self.latency.draw(class.kind, self.started_at.elapsed(), &mut fastrand::Rng::new());
         let before = fate.before + transfer_time(sent_bytes);
@@ -105,9 +111,8 @@ impl State {
         counts.troubles.stalled += u64::from(fate.is_stalled);
         counts.troubles.throttled += u64::from(fate.is_throttled);
         counts.troubles.overshoot += arrived_at.elapsed().saturating_sub(before + fate.after);
-        let count = counts.by_class.entry(class).or_default();
-        count.requests += 1;
-        count.bytes += (sent_bytes + response.body().len()) as u64;
+        counts.by_class.entry(class).or_default().bytes +=
+            (sent_bytes + response.body().len()) as u64;
         response
     }
 }

@@ -24,6 +24,8 @@ use crate::bench::setup::{BUDGET_BYTES_DEFAULT, Setup};
 const RATES_PER_NODE_IN_ZONE: [u64; 3] = [700_000, 500_000, 700_000];
 /// On several machines, the ports of the first receiver, collector and assembler. On one, any are taken that are free.
 const FIRST_PORTS: [u32; 3] = [5_000, 7_500, 8_500];
+/// There, each node serves its metrics so many ports further on. Receivers take calls on those too.
+const METRICS_PORT_OFFSET: u16 = 5_000;
 /// What an assembler logs for each shard that it takes over.
 const TAKEOVER: &str = "has taken shard";
 
@@ -117,7 +119,13 @@ impl<'a> Zones<'a> {
         let is_here =
             |id| if is_reader(role) { machines.has_reader(id) } else { machines.has_node(id) };
         for (id, address) in (0..).zip(addresses).filter(|&(id, _)| is_here(id)) {
-            let (addr, metrics) = (address.clone(), free_address()?);
+            let metrics = match address.parse::<SocketAddr>() {
+                Ok(own) if machines.is_spread() && !is_reader(role) => {
+                    SocketAddr::new(own.ip(), own.port() + METRICS_PORT_OFFSET).to_string()
+                }
+                _ => free_address()?,
+            };
+            let addr = address.clone();
             let mut node = Node { role: role.into(), id, addr, metrics, ..Node::default() };
             let etg = Etg {
                 log: Some(self.log_of(&node)),
