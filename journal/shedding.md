@@ -12,6 +12,8 @@ At 1M spans/s on six, error traces waited up to 59 s after 25 s of traffic ([bug
 
 The price is that sampled traces are left out where a cluster might have caught up later. So it takes a load above both a fixed floor and the assemblers' estimated capacity, and no backlog begins it.
 
+**It is off by default.** It was on at first. But that lost traces which the user had asked for in order to be prompt, which is the lowest of the promises, and errors were late all the same. `etg assembler --shed` turns it on.
+
 **Triggers are estimated, not counted.** A percentage triggers in every record that has a span of the trace, so it is counted by root spans. The planner keeps only the recent ratio of triggers to spans.
 
 **What failed.** The first version shed only when triggers were admitted, and took the capacity from the threads alone. By the time that windows were late, a reach of rows had been admitted, and waits were as long as before

@@ -13,7 +13,7 @@ from dataclasses import dataclass
 from http.client import HTTPException
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
-NODE_IP = "10.77.0.1"
+NODE_IP = "10.79.0.1"
 SENDERS = 4
 TRACES_IN_A_BATCH = 25
 BATCH_INTERVAL_SECONDS = 0.25

@@ -44,6 +44,11 @@ pub struct Args {
     /// Keep each shard ready on a second assembler, which nearly doubles their work. The loss of one then hardly delays traces
     #[arg(long)]
     standby: bool,
+    // With `always_sample` at 1M spans/s, errors waited 23 s in place of over 59 s. It is off because it loses traces that
+    // the user has asked for. Turn it on if prompt errors matter more. See journal/shedding.md.
+    /// Leave out sampled traces at random while the policies ask for more than the cluster can do, so that errors wait less
+    #[arg(long)]
+    shed: bool,
     #[command(flatten)]
     kafka: KafkaConfigFlag,
     #[command(flatten)]
@@ -65,7 +70,7 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
     let (memory, streams_max) = leave_room_for_partitions(memory, &manifest);
     let limits = AssemblerLimits::for_store(memory, &manifest);
     let threads = ShardThreads::new(limits.parts)?;
-    let pace = pace(memory, &threads, (args.min_shards, args.standby), &store);
+    let pace = pace(memory, &threads, (args.min_shards, args.standby, args.shed), &store);
     let collectors = membership.collectors(&manifest)?;
     let assembler = Assembler::new(store.clone(), manifest.clone(), collectors, limits)
         .with_threads(threads.count > 1);
@@ -124,15 +129,18 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
 fn pace(
     memory_bytes: u64,
     threads: &ShardThreads,
-    (shards_min, has_standbys): (u16, bool),
+    (shards_min, has_standbys, sheds): (u16, bool, bool),
     store: &Store,
 ) -> Pace {
+    let usual = Pace::within(memory_bytes);
+    let never = etg_core::Triggered { traces: u64::MAX, spans: u64::MAX };
     Pace {
         threads: threads.count as u32,
         shards_min: shards_min.into(),
         has_standbys,
         saves_requests: store.is_billed(),
-        ..Pace::within(memory_bytes)
+        shed_min: if sheds { usual.shed_min } else { never },
+        ..usual
     }
 }
 
