@@ -59,7 +59,7 @@ The only run after that change had far too little CPU, and collapsed: 24,409 req
 From slot 16 on, a receiver lists only the names of its own slot until its first segment counts (`log/src/view.rs`). With 25,000 spans/s for 12 s, four collectors and four assemblers, 32 receivers made the cluster send
 13,068 requests and 128 made it send 39,537. The longest waits were 8.6 and 8.9 s.
 
-Two runs with 512 receivers on a machine that was overloaded with other work collapsed. In one, the threads of the stand-in bucket ran for 2 s and waited for a core for 41 s. So they say nothing of a quiet machine, but they show that an
+Two runs with 512 receivers on a machine that was overloaded with other work collapsed. In one, the threads of the stand-in bucket ran for 2 s and waited for a core for 41 s. On a quiet machine, [one run kept 10 s](the-wait-until-a-plan.md#on-a-quiet-machine). But they show that an
 overloaded bucket gets more load: reports go out on time while earlier ones hang, each is hedged after a second, and each hedge opens a connection. The other run recovered after four minutes, with every trace whole and marked.
 Assemblers also had up to 300 open files each, so their connections grow with the square of the nodes.
 

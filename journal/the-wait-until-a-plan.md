@@ -17,6 +17,22 @@ each receiver printed the parts of the time that it left unconfirmed. The runs w
 The changes were not timed apart. At first, 200 ms of a busy thread counted as a sign that a request may have failed. One run at 1M on an overloaded machine then had a median of 7.9 s and a longest wait of 15.7 s,
 with no answer later than 1.5 s. That run was not traced. The sign now takes 2 s.
 
+## On a quiet machine
+
+These are three alternating runs of `target-sale --seconds 40 --readers store` at 2M spans/s, with release builds on 32 cores. The new build also had that day's changes to collectors and assemblers, and printed its cuts.
+
+| | 1089c6f6 | New |
+|---|---|---|
+| Longest wait at the store | 40.3, 13.8, 16.3 s | 9.3, 9.6, 9.4 s |
+| Median | 15.1, 8.7, 8.9 s | 7.6, 7.5, 7.4 s |
+| Mean of `until_plan` | 12.7, 2.5, 2.6 s | 1.3, 1.3, 1.3 s |
+| Slowest answer to a sender | 9.8, 4.4, 4.6 s | 1.0, 1.1, 1.0 s |
+| Requests, in dollars a month | 1,936, 1,797, 1,820 | 2,132, 2,099, 2,088 |
+| Right answers | The last two | All |
+
+The aim of 9 s is still missed. Each new run had two to four waits for a stall or a slow write, of 0.7 to 1.1 s. One burst took 12.1 s, with windows that needed up to 2.3 s after their plan.
+One run of `target-many-nodes --seconds 20`, with 512 receivers, took 9.2 s, and no request failed. Its receivers left about a second unconfirmed in every cut.
+
 ## What was left as it is
 
 - **Cuts every 200 ms.** By calculation they gain 0.1 s, unless windows are as frequent. Each costs two writes for every shard.
