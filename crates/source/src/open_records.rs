@@ -146,12 +146,12 @@ impl OpenRecords {
         record: &OpenRecord,
         wanted: WantedSpans,
     ) -> Option<OpenRecord> {
+        // This comes first, since `line` is no line of the block if `record` is a piece of a long one.
+        wanted.found.first()?;
         let (traces, bytes) = (block.index.fingerprints_of(line), block.index.bytes_of(line).len());
         let is_expected =
             |number: usize| traces.get(number).is_some_and(|&it| self.is_expected(it));
-        if wanted.found.is_empty()
-            || bytes > TRIMMED_BYTES_MAX.max(self.bytes_max / TRIMMED_DIVISOR)
-        {
+        if bytes > TRIMMED_BYTES_MAX.max(self.bytes_max / TRIMMED_DIVISOR) {
             return None;
         }
         let unexpected = Vec::from_iter(wanted.within(block, line).filter(|&it| !is_expected(it)));
