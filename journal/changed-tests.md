@@ -825,3 +825,33 @@ two in `fleet`'s `every_kind_of_wrong_output_is_caught` are `Altered` in place o
 | The OTLP scenarios of `etg-lab promises` | `code=500.0` is now one of the errors, and `499.5` takes its place among the healthy spans | docs/policies.md says that 503 and 503.0 are the same value |
 | `etg-lab versus` | `etg up` is told the traffic's silent peers, as in the `real-*` benchmarks. The limits are the same | It called a trace missing after 15 s, which the guarantees let `etg` hold for 60 s for a peer that is not named |
 With the same change, `a_failed_receivers_resource_is_waited_for_until_it_has_moved_or_cannot_be_stuck` expects a sender that has moved to be waited for until 25 s after the failure. It expected no wait beyond the move, which was [bug 900](bugs/900-sender-fails-again-and-moves.md). Its values are still exact.
+
+## An independent reading
+
+It covers 1089c6f6 to c7427623, and ran no test. No frozen scenario was changed, and no planted bug was removed.
+
+| Eased | What it lets pass | Now |
+|---|---|---|
+| `policies_that_ask_for_too_much_are_shed_…` demands 400 traces, in place of 1,000 | Its cluster is assured of 1,200. No test shows that shedding ever returns to that load | Open |
+| `etg-lab versus` names the silent peers | It no longer compares the defaults. Reading for the whole hold would be as strict | Open |
+| `upgrade-readers` has its long tail only from the upgrade on | The old release's waits on such a bucket | Left, as that release is not what is checked |
+| The faults last until a sender that knows one receiver gives up | That also moved the limits after a fault that had ended | Narrowed by f8cb6454, and accepted |
+| The expected failure for bug 702 | Marks, and any wait | Narrowed by 1dec0760, and accepted |
+| R77 adds up the plot if there are over 100 groups | Wrong counts in the listed groups | The same |
+| R28 excuses `reader_behind` while a new page starts | An exporter that is behind | The same |
+
+| As strict, or stricter | Why |
+|---|---|
+| `without_fault` | Only the part of a pause that no node shares moves a span |
+| `output_is_counted`, `low_watermark_before_deletion` | The excuses cover only new counts and new objects |
+| `a_failed_receivers_resource_is_waited_for_…` | Its values are exact, and the old ones demanded partial traces |
+| [The lab's one judge](one-judge.md) | Each check of the five deleted judges is where the table says. In `promises`, a trace beyond the lookback must now also be sorted and have an error |
+| `code=500.0` in `promises` | The documents already called it an error at 1089c6f6 |
+| R68 and R69 | They demand the sampled traces too. R85 checks the `tracestate` that they take out |
+| The drafts of the checks of policies | Each replacement follows the documents |
+| `cat_prints_what_one_thread_would_…` | The program never flushes within a trace. Only `is_within_trace` prevents that, and such a flush would hang |
+| The test of filters on disk, now `a_spilled_index_finds_…`, which has no account above | It compares whole lookups. It allows 18 blocks in place of 12, since the list of pages is now spilled too |
+| The tests of many frames, the tree, ignored Kafka settings, presets, an index that does not fit, the log's pace and seeds, and the page's model | They check the same or more |
+| The two scripts for bug 780, whose workloads 6797a731 changed | They are larger, and their answers are still exact |
+
+`horizon-lines` in `promises` cannot start, and the failing seeds of [bug 984](bugs/984-fresh-seeds-with-policies.md) have no test in `known-failures.txt`.
