@@ -100,17 +100,6 @@ struct Query {
     watched: Option<(Instant, Availability)>,
 }
 
-impl Query {
-    /// Whether every receiver has answered it before it could count as silent. Their `reports` then tell of all that has delayed
-    /// senders, so the time that a slow bucket has taken for the rest of the query is no outage.
-    fn was_only_slow(&self, reports: &[ReceiverReport], now: Instant) -> bool {
-        !reports.is_empty()
-            && reports.iter().all(|it| it.is_answer)
-            && !(self.is_outage_inherited || self.has_failed)
-            && now - self.requested < Duration::from_millis(ReceiverReport::SILENCE_MILLIS_MAX)
-    }
-}
-
 /// What a query for the streams' ends has found.
 pub struct Found<'a> {
     /// Nowhere less than the ends of the cut before.
@@ -357,11 +346,7 @@ impl Cuts {
         let query = self.query.take().expect("ends answer a query");
         let requested = query.requested_at;
         self.time = self.time_at(now);
-        if query.was_only_slow(found.reports, now) {
-            self.outages.open_since = None;
-        } else {
-            self.end_outage(&query, now, &schedule);
-        }
+        self.end_outage(&query, now, &schedule);
         let previous = self.last_requested_at.replace(requested);
         let elapsed_millis = (now - std::mem::replace(&mut self.answered, now)).as_millis() as u64;
         let reach_millis = schedule.reach_millis.unwrap_or(0);
@@ -509,63 +494,6 @@ mod tests {
         };
         cuts.finish_query(now + interval, found, schedule);
         cuts.outages.deadline(LogicalTime(0), 5_000).0
-    }
-
-    #[test]
-    #[allow(clippy::disallowed_methods, reason = "any instant will do")]
-    fn a_slow_cut_of_a_log_is_no_outage_if_all_receivers_have_answered_it() {
-        for (slow_millis, is_answer, is_outage) in
-            [(1_500, true, false), (1_500, false, true), (3_000, true, true)]
-        {
-            let start = Instant::now();
-            let mut cuts = Cuts::resume(None, start);
-            for millis in [0, slow_millis] {
-                let report = ReceiverReport {
-                    id: 0,
-                    process: 0,
-                    address: 0,
-                    started_at: 0,
-                    started: Default::default(),
-                    uptime_millis: 1 + millis,
-                    state: etg_core::ReceiverState::Ready,
-                    fault_millis: 0,
-                    last_fault: Default::default(),
-                    last_stall: Default::default(),
-                    refused_requests: 0,
-                    accepted_requests: 0,
-                    claim: None,
-                    written: Default::default(),
-                    last_slow_write: Default::default(),
-                    refused_sizes: 0,
-                    newest_version: etg_core::Version::NEWEST,
-                    refused_unready: 0,
-                    answers_at: None,
-                    is_answer,
-                    behind_millis: 0,
-                    has_grpc_senders: false,
-                    is_draining: false,
-                    room: etg_core::LogRoom {
-                        budget_bytes: 70,
-                        limit_bytes: 100,
-                        is_limited_by_disk: false,
-                    },
-                };
-                let schedule = Schedule {
-                    interval: Duration::ZERO,
-                    reach_millis: Some(5_000),
-                    held_due: None,
-                    is_otlp: true,
-                    senders: SenderModel::default(),
-                    unowned: (u64::MAX, LogicalTime(0)),
-                };
-                cuts.start_query(start);
-                cuts.on_slow_source(start);
-                let found =
-                    Found { ends: vec![StreamEnd::at(1)], is_new: true, reports: &[report] };
-                cuts.finish_query(start + Duration::from_millis(millis), found, schedule);
-            }
-            assert_eq!(cuts.outages.deadline(LogicalTime(0), 5_000).0 > 5_000, is_outage);
-        }
     }
 
     /// Collectors that keep watch can miss so short a failure.
