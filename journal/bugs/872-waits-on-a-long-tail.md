@@ -7,7 +7,7 @@ On one of 150 ms with such a tail, a slow request counted as an outage of the lo
 
 **Cause.** Not traced. The first resembles [70](70-takeover-on-a-slow-bucket.md).
 
-**Since then.** A cut that all receivers have answered within 2.5 s is no outage, however slow the bucket was. On one of 150 ms, the cut after a receiver's first write takes several round trips in a row.
+**Since then.** It was tried to count no outage for a cut that all receivers have answered within 2.5 s. That failed `a_slow_bucket_is_named`, and was undone. On a bucket of 150 ms, the cut after a receiver's first write takes several round trips in a row.
 Before that change, on a busy machine, the first check had waits of 8.6 s without a fault and 15.8 s beside a killed and paused assembler. The second had 12.7 s, and acknowledgements of up to 2.9 s. Neither was run after it.
 
 **Tests.** `lab/checks/receivers/run ETG --seed 296307789 shards-follow-load`, and `--seed 533463002 overlapping-writes`. They are not listed as expected failures.

@@ -16,6 +16,8 @@ const CLOCK_TRACES: usize = 200;
 /// A trace is treated as having a wrong clock if it starts this much later than both the median
 /// trace and our own clock.
 const CLOCK_ERROR_SECONDS_MAX: i64 = 60;
+/// A shorter time between what retention has deleted and the oldest trace is not plotted, as not all servers know of it.
+const CALM_SECONDS_MIN: i64 = 10;
 /// A period is stretched by at most this much to cover traces from a clock that is ahead.
 const STRETCH_SECONDS_MAX: i64 = 2 * 3_600;
 
@@ -69,7 +71,9 @@ impl Snapshot {
             period.end_second.map(i64::from).map_or(newest_period, |end| (end - seconds, end));
         // Omit the time before the first span. It would compress the plot, and look like a period without failures.
         let first_second = self.outermost_second(wanted..i64::MAX, false)?.unwrap_or(wanted);
-        let start = wanted.max(watched_from.min(first_second)).min(end - 1);
+        let is_cut = self.low_watermark.0 > 0 && oldest_second - watched_from < CALM_SECONDS_MIN;
+        let shown_from = if is_cut { oldest_second } else { watched_from };
+        let start = wanted.max(shown_from.min(first_second)).min(end - 1);
         let fits = |width: &i64| (end - start) / width <= SLOTS_MAX;
         let width = COUNT_WIDTHS.into_iter().find(fits).unwrap_or(86_400);
         let last_slot = (end - 1) / width;
