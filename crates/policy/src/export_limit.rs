@@ -124,8 +124,10 @@ impl ExportLimit {
         let mut is_rare = false;
         let (level, demand) = match failure {
             Some(kind) => {
-                let demand = self.demand_by_kind.entry(kind).or_default().add(size as f32);
-                is_rare = demand < self.equal_share.min(SPARSE_DEMAND.into());
+                let known = self.demand_by_kind.entry(kind).or_default();
+                let is_sporadic = f64::from(known.recent) < size.max(self.equal_share);
+                let demand = known.add(size as f32);
+                is_rare = is_sporadic && demand < self.equal_share.min(SPARSE_DEMAND.into());
                 self.error_demand += size;
                 (max * fill * fill * fill, demand)
             }
