@@ -1,7 +1,7 @@
 # A check of policies and readers
 
 An independent check of R84 to R93 in [the list of promises](../lab/checks/PROMISES-receivers.md#added-after-1089c6f6), and of the older ones on which the same changes bear.
-It had about 4 of 32 cores, whose load was between 55 and 330. Receivers took mostly 3,000 spans a second, and at most about 60,000.
+It had about 4 of 32 cores, whose load was between 7 and 330. Receivers took mostly 3,000 spans a second, and at most about 60,000.
 
 ## The rewritten documents
 
@@ -25,6 +25,7 @@ No build was exactly a commit of main.
 | 6797a731, with reads of plans' outlines | 22 scenarios, 3 of streams, and 5 cases with real Collectors | 725536852, 267679893, 950357, 629315 |
 | f5bc4184, with later work on shards and receivers, and the fix of 1085 | 16 scenarios, and 4 cases with a real Collector | 725536852, 833757502 |
 | bc1658f7, with a larger HTTP/2 window and the fix of 1085 | 13 scenarios | The same |
+| 23aa4116, likewise | 10 scenarios, 3 cases with real Collectors, and 4 of `ports/` | 725536852 |
 
 ## What held
 
@@ -43,16 +44,18 @@ No error trace was lost, healthy, doubled, changed or unsorted, and none lacked 
 | `throttled.py` | A Collector's 50 small requests a second made traces wait ever longer | [1080](bugs/1080-small-requests-throttle-a-collector.md). Held with its fix |
 | `page-bucket-away` | 500 in place of 503 | [1081](bugs/1081-page-answers-500-without-its-bucket.md). Held with its fix |
 | `upgrade-readers`, `page-divided` | Old snapshots from a new page | [1082](bugs/1082-old-snapshot-while-catching-up.md). Held with its fix |
-| `policies-workers`, `standby-workers` | Parts of dropped traces were output and exported | [1083](bugs/1083-old-copy-revives-a-dropped-trace.md). No checked build had its fix |
-| `unkept-chaos` | Healthy traces were drawn without their newer spans | [1084](bugs/1084-look-up-omits-unplanned-spans.md). No checked build had its fix |
-| `limit-*` | Rare failures were not exported | [1085](bugs/1085-limit-leaves-out-rare-failures.md). Held with its fix. The low counts by `tracestate` have no rule |
+| `policies-workers`, `standby-workers` | Parts of dropped traces were output and exported | [1083](bugs/1083-old-copy-revives-a-dropped-trace.md). Held with its fix |
+| `unkept-chaos` | Healthy traces were drawn without their newer spans | [1084](bugs/1084-look-up-omits-unplanned-spans.md). Held with its fix |
+| `limit-*` | Rare failures were not exported | [1085](bugs/1085-limit-leaves-out-rare-failures.md). With its fix they passed, except in the backlog of a stop of 22 s. The low counts by `tracestate` have no rule |
 | `tail-chaos`, `sampled-chaos`, `retries-chaos-bucket` | Waits of up to 47 s too long, and needless marks | Open: [1086](bugs/1086-waits-outlast-the-last-outage.md) |
 | `overlapping-writes` | Waits of 12.3 s without a fault, also on a quiet machine. One run had 23 s after a `flowing`, which did not recur with bc1658f7 | Open: [872](bugs/872-waits-on-a-long-tail.md) |
 | `upgrade-readers`, in one run of two | Assemblers of c4ec0c4 halt, and advise `etg accept-gap` | Open: [870](bugs/870-upgrade-from-11-stops-all-nodes.md) |
+| `giants-chaos` | 11.8 s, when a collector was cut off just as a job of 280,000 spans failed | One run, at a load of about 50 |
+| `ports/frames.py` | It takes HTTP/2's window to be 64 kB, and so fails on the build with a larger one | Unchanged |
 | `full-log-unattended` | The log stops, with 418 failing traces in it | Bug 105, an expected failure |
 | `copy-beyond-small-log` | 16 marked traces waited up to 11.6 s | Bug 620, an expected failure |
 
-No expected failure was added, so `lab/checks/run` exits with 1 while bugs 870, 872 and 1086 show.
+No expected failure was added, so `lab/checks/run` exits with 1 while any of the open ones shows.
 1081 and 1082 had been hidden by rules that were eased after they failed. [The review](../lab/checks/REVIEW.md#changes-for-the-new-data-path) has those, and four drafts of this check that were wrong.
 
 ## Waits that the load may explain
@@ -73,6 +76,6 @@ Eight cases with real Collectors first gave no verdict for lack of CPU. Four of 
 
 ## Not run
 
-- `lab/checks/run` as a whole: most older scenarios, `load/`, `ports/`, most of `losses/`, TLS and a loss of power.
+- `lab/checks/run` as a whole: most older scenarios, `load/`, most of `ports/` and `losses/`, TLS and a loss of power.
 - Shedding (R91), settings that come with an upgrade (R93), notifications, redaction, `--retain-sampled-size`, an SDK's own `tracestate`, and the status's count of traces that are not exported.
 - Sampled traces in Kafka, and a Collector at hundreds of thousands of spans a second. Nothing shows that the two pages really divided their work.

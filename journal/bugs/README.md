@@ -274,5 +274,5 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md).
 | 1082 | [A page that is catching up calls a trace "still arriving" long after its output](1082-old-snapshot-while-catching-up.md) | fixed |
 | 1083 | [A request that is sent again after the lookback brings back a part of a dropped trace](1083-old-copy-revives-a-dropped-trace.md) | fixed |
 | 1084 | [While no assembler runs, a trace that is read from the log lacks its newer spans](1084-look-up-omits-unplanned-spans.md) | fixed |
-| 1085 | [A small `--export-limit` leaves out rare failures as often as frequent ones](1085-limit-leaves-out-rare-failures.md) | fixed |
+| 1085 | [A small `--export-limit` leaves out rare failures as often as frequent ones](1085-limit-leaves-out-rare-failures.md) | partly fixed |
 | 1086 | [After chained outages, traces wait for longer than the manual says](1086-waits-outlast-the-last-outage.md) | open |
