@@ -855,3 +855,7 @@ It covers 1089c6f6 to c7427623, and ran no test. No frozen scenario was changed,
 | The two scripts for bug 780, whose workloads 6797a731 changed | They are larger, and their answers are still exact |
 
 `horizon-lines` in `promises` cannot start, and the failing seeds of [bug 984](bugs/984-fresh-seeds-with-policies.md) have no test in `known-failures.txt`.
+
+## The larger window of HTTP/2
+
+The outside check `ports/frames.py` took a window of 64 kB for granted. Its client now obeys the receiver's setting, and still fails if it is granted more than the whole window. The independent check wrote that change.

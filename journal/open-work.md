@@ -1,22 +1,18 @@
-# What is open after version 12
+# What is open
 
 In the order of harm. The [list of bugs](bugs/README.md) has each bug's cause and test.
 
-1. **Wholeness.** In [two of three bursts at 2M spans/s](running-the-shards.md#at-2m-spanss), a few spans came as late records of unmarked traces. Slow acknowledgements reproduce that, by filling a Collector's own queue.
-   The fix of [622](bugs/622-long-waits-for-senders-that-have-moved.md) lets a sender that fails repeatedly, and then moves within 25 s, leave partial traces with a mark.
-   A record of over 16 MiB marks the traces near it, but its spans are lost. An independent reading suspects that saved rows are not restored under a lost plan's stand-in once policies have been on.
-   Three seeds are untraced: 166071000006 cut a trace short with a mark, 138071000003 stalled, and 8000000007 once stalled with a changing number of shards. The fix of [620](bugs/620-copy-hides-the-lookback.md) covers neither retries older than the kept postings nor fast clocks.
-   A disk that a backend's outage has filled does not always resume by itself ([105](bugs/105-calm-traffic-stops-a-small-log.md)).
-2. **The page** opens only [the newest traces](bugs/1020-no-trace-opens-without-the-store.md) while the store is down.
-3. Giant traces, floods of tiny ones, late errors and the CPU of collectors and assemblers are untouched.
-4. **The target is not met.** Of six bursts at 1M spans/s on the long-tailed bucket, at 781726be, three had a longest wait of 9.5 to 10.6 s at the store, and three of 12.9 to 15.7 s. The slow ones are not traced.
-   At 2M, the longest waits of three bursts at ba02d4b0 were 15 to 18 s. Nothing ran on several machines. 512 receivers collapsed on an overloaded machine, as each join [lists all reports and floors](calls-for-news.md). Idle and small clusters miss their costs.
-5. **The model of the senders** has about 2,550 lines, against 1,802 before it. Waiting rows pin the plans. Bugs 157, 310, 360, 362 and 702 remain, and undeclared senders that are lost with their machine stall holds for the patience.
-6. **Checks.** 2,672 fresh seeds ran, before the log's calls, the changing number of shards and the sampled class. The planted bugs apply, but were not run. `lab/checks/run` has not been run whole, nor the overload check since the last change to the receivers' queues.
-   These changed checks have had no independent reading: those of the outside check that `lab/checks/REVIEW.md` lists last. Two fixes of takeovers with sampled rows have no test (bug 780).
-   [The lab's one judge](one-judge.md) has had no independent reading.
-7. **Policies.** Plans do not count triggers, so `always_sample` can delay error traces. The cost of policies and span metrics is unmeasured, and the status does not count each rule's matches. The limit on exports has been run at 100,000 spans/s only, and is one for all exporters. There is no retention by class, no dry run on live traffic and no fetching of any trace from the log. The chart takes no file of policies.
-8. **Readers.** The page's [divided indexing](dividing-the-indexing.md) has not run with enough cores for 2M spans a second, and a flood of sampled traces delays error traces there. `etg cat --since` does not seek, and the tree, Parquet and conditions use one thread.
-   Exporters miss the aim of 3 µs a span, and were not timed at 12M. Of the diagnosis benchmark, only the held-out third has a valid run with policies.
-9. **Upgrades.** Nodes of version 11 all exit at the first write of a new one (bug 870). No run has had two releases from version 12 on. `etg migrate` has not met Kafka, a bucket or a large store. The own decoders for zstd and snappy are neither replaced nor justified.
-10. **Packages and documents.** `cargo install --git` and a path prefix are untried, and the chart's presets fit the former nodes. The README and `docs/` are not rewritten, and have grown.
+1. **Wrong answers.** Span metrics counted a span twice in 42 of 4,101 fresh seeds, and two seeds gave a needless mark ([984](bugs/984-fresh-seeds-with-policies.md), [fresh seeds](fresh-seeds.md)). None is traced or among the known failures.
+   A small limit on exports can still leave out rare failures in a backlog (1085). A single span or a Kafka record of over 16 MiB is skipped, with marks. With a reach in lines, `drop` may not apply to error traces.
+   An independent reading suspects that prefetched replies can take an assembler with eight shards past its budget. `etg repair` may fail on a part whose sampled traces have expired (981).
+2. **A long incident falls ever further behind**, even at 2M spans/s, and a takeover within it took 73 s ([many machines](twelve-million.md)). Neither run lasted until its traces were out.
+3. **The target is not met.** At 2M on one machine the sale waits 9.3 to 9.6 s, the burst 11 to 12 s, timeouts 35 s and late errors over 47 s. The sale's figure includes a change that was undone since (872).
+   At 12M, waits were 73 s when calm and over 100 s in the incident. The sale takes 5.8 floors against an aim of 2.8. Idle and small clusters cost $39 and $309, against $20 and $150.
+   Bugs 35, 36, 70, 76 and 181 remain. Not measured on today's code: the loss of a node, the ramp, a soak, Kafka, lines, the exporters at 2M, and the CPU beside the Collector's. A profile-guided build is untried.
+4. **Stops and long waits.** A full disk that cannot hold the senders' queues stops until an operator acts (902, 105). Bugs 702 and 1086 are open. The model of the senders has 2,497 lines, against 1,802 before it, and waiting rows pin the plans.
+5. **Policies.** `always_sample` delays error traces (982). No test shows that `--shed` recovers to the assured load. Each share of an export to Kafka reads all output.
+6. **The page.** The 20 cases of diagnosis that are not held out have no valid run with policies. While the store is down, only the newest traces open. Divided indexing lagged by seconds.
+7. **Checks.** 20,000 seeds on one commit, the planted bugs, and `lab/checks/run` as a whole have not been run. The last will not exit with 0 (1085, 1086, 870, 872). `promises horizon-lines` cannot start.
+   `ports/frames.py` once lacked five traces 12 s after its end, and none in a second run that waited 75 s. `etg-lab versus` names silent peers, so it does not compare the defaults.
+8. **Upgrades and documents.** No run has had two releases from version 12 on, and no store of version 12 is among the tests. `etg migrate` has not met Kafka or a bucket. `docs/performance.md` and the README have an earlier engine's figures.
+   No stranger has tried ARCHITECTURE.md, or the tutorial from a fresh clone.
