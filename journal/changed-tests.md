@@ -859,3 +859,8 @@ It covers 1089c6f6 to c7427623, and ran no test. No frozen scenario was changed,
 ## The larger window of HTTP/2
 
 The outside check `ports/frames.py` took a window of 64 kB for granted. Its client now obeys the receiver's setting, and still fails if it is granted more than the whole window. The independent check wrote that change.
+
+## The connector's first flush
+
+`both_keep_the_same_traces_with_the_same_thresholds` failed once, with the same 96 samples differing for every file. It had stopped the Collector after the connector's first flush, which gives every new counter as 0.
+It now waits for a later flush. What it compares is unchanged.

@@ -181,6 +181,10 @@ fn counted_by_collector(world: &World) -> Option<Samples> {
                     let number_data_point::Value::AsInt(calls) = point.value? else {
                         panic!("{point:?}")
                     };
+                    // The connector's first flush gives each new counter as 0.
+                    if calls == 0 {
+                        return None;
+                    }
                     samples.insert(
                         format!("traces_span_metrics_calls_total{{{}}}", labels(&point.attributes)),
                         calls as f64,
