@@ -864,3 +864,6 @@ The outside check `ports/frames.py` took a window of 64 kB for granted. Its clie
 
 `both_keep_the_same_traces_with_the_same_thresholds` failed once, with the same 96 samples differing for every file. It had stopped the Collector after the connector's first flush, which gives every new counter as 0.
 It now waits for a later flush. What it compares is unchanged.
+
+An independent reading found that as strict. It found the assertion of `ports/frames.py` as strict too, but its bodies no longer exhaust a window, so too little credit after a replay would mostly pass. And the benchmark's bucket
+is a little milder, since a read that its client gives up now ends.

@@ -5,6 +5,8 @@ In the order of harm. The [list of bugs](bugs/README.md) has each bug's cause an
 1. **Wrong answers.** Span metrics counted a span twice in 42 of 4,101 fresh seeds, and two seeds gave a needless mark ([984](bugs/984-fresh-seeds-with-policies.md), [fresh seeds](fresh-seeds.md)). None is traced or among the known failures.
    A small limit on exports can still leave out rare failures in a backlog (1085). A single span or a Kafka record of over 16 MiB is skipped, with marks. With a reach in lines, `drop` may not apply to error traces.
    An independent reading suspects that prefetched replies can take an assembler with eight shards past its budget. `etg repair` may fail on a part whose sampled traces have expired (981).
+   Another suspects that `receive/src/run_queue.rs` undercounts the wait of a request behind HTTP/2's larger window, which could release traces early. By arithmetic, it also found that after a storm of errors, a small limit on exports
+   lets no sampled trace pass for up to five minutes. Both follow from the latest changes, and neither was run.
 2. **A long incident falls ever further behind**, even at 2M spans/s, and a takeover within it took 73 s ([many machines](twelve-million.md)). Neither run lasted until its traces were out.
 3. **The target is not met.** At 2M on one machine the sale waits 9.3 to 9.6 s, the burst 11 to 12 s, timeouts 35 s and late errors over 47 s. The sale's figure includes a change that was undone since (872).
    At 12M, waits were 73 s when calm and over 100 s in the incident. The sale takes 5.8 floors against an aim of 2.8. Idle and small clusters cost $39 and $309, against $20 and $150.
