@@ -311,6 +311,19 @@ impl Reader {
         self.load_rows(format, id, &self.rows_of(id, rows)?, bytes_max)
     }
 
+    /// Like [`Reader::load_within`], but without the records that have just come, which the index cannot find yet.
+    pub(super) fn load_as_listed(
+        &self,
+        format: Format,
+        id: TraceId,
+        rows: Range<u64>,
+        bytes_max: usize,
+    ) -> Result<Option<Loaded>> {
+        let mut found = self.rows_of(id, rows.clone())?;
+        found.retain(|&row| row < rows.end);
+        self.load_rows(format, id, &found, bytes_max)
+    }
+
     fn load_rows(
         &self,
         format: Format,

@@ -96,7 +96,7 @@ impl Reader {
         let Loading { format, bytes_max } = loading;
         self.memory.briefly(|| {
             let loaded =
-                self.load_within(format, listed.trace_id, listed.rows.clone(), bytes_max)?;
+                self.load_as_listed(format, listed.trace_id, listed.rows.clone(), bytes_max)?;
             Ok(loaded.and_then(|it| Some(look(&it.decoder(format).trace(it.items(format))?))))
         })
     }
