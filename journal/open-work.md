@@ -10,6 +10,8 @@ In the order of harm. The [list of bugs](bugs/README.md) has each bug's cause an
 2. **A long incident falls ever further behind**, even at 2M spans/s, and a takeover within it took 73 s ([many machines](twelve-million.md)). Neither run lasted until its traces were out.
 3. **The target is not met.** At 2M on one machine the sale waits 9.3 to 9.6 s, the burst 11 to 12 s, timeouts 35 s and late errors over 47 s. The sale's figure includes a change that was undone since (872).
    At 12M, waits were 73 s when calm and over 100 s in the incident. The sale takes 5.8 floors against an aim of 2.8. Idle and small clusters cost $39 and $309, against $20 and $150.
+   CPU has regressed since c4ec0c4. In three alternating runs of 12 s on an idle machine, at cb998ee3, `real-sale` took 2,057, 1,998 and 2,015 ns a span against 2,970, 1,573 and 1,690, and `real-burst` 3,442, 3,379 and 3,482 against 3,576, 2,862 and 2,933.
+   That is 17 to 19% more at the median, with no cause traced. The burst's longest wait fell from 10.0, 8.4 and 8.7 s to 8.1, 8.2 and 8.1 s, and the sale's stayed at 7.3 s.
    Bugs 35, 36, 70, 76 and 181 remain. Not measured on today's code: the loss of a node, the ramp, a soak, Kafka, lines, the exporters at 2M, and the CPU beside the Collector's. A profile-guided build is untried.
 4. **Stops and long waits.** A full disk that cannot hold the senders' queues stops until an operator acts (902, 105). Bugs 702 and 1086 are open. The model of the senders has 2,497 lines, against 1,802 before it, and waiting rows pin the plans.
 5. **Policies.** `always_sample` delays error traces (982). No test shows that `--shed` recovers to the assured load. Each share of an export to Kafka reads all output.
