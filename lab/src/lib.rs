@@ -22,6 +22,7 @@
 mod bench;
 mod fleet;
 mod promises;
+mod silent_peers;
 mod versus;
 
 use std::io::Write;
@@ -29,10 +30,6 @@ use std::path::{self, PathBuf};
 
 use anyhow::{Result, ensure};
 use etg_harness::interrupt;
-
-/// The third parties of the traffic send no spans, and some failed calls to them look like timeouts.
-/// Nor do the gateways' callers, and learning that would hold their traces for the first minute.
-const SILENT_PEERS: [&str; 2] = ["--silent-peer=*-provider.example", "--silent-peer=*-gateway"];
 
 /// Benchmarks, fault runs and checkers that see etg only from the outside
 #[derive(clap::Parser)]

@@ -11,9 +11,9 @@ use etg_harness::{ASSEMBLER, COLLECTOR, Cluster, Node, RECEIVER, SUPERVISOR, wai
 use super::demands::Demands;
 use super::flags::Flags;
 use super::usage::Usage;
-use crate::SILENT_PEERS;
 use crate::bench::scratch::Scratch;
 use crate::bench::setup::{BUDGET_BYTES_DEFAULT, Setup};
+use crate::silent_peers::SILENT_PEERS;
 
 pub const START_TIMEOUT: Duration = Duration::from_secs(120);
 const SPANS_PER_RECEIVER_SECOND: u64 = 500_000;

@@ -16,9 +16,9 @@ use super::demands::{FAILOVER, Target, ZONES};
 use super::flags::{Flags, Place};
 use super::up::{START_TIMEOUT, end_of};
 use super::usage::{EXPORTER, PAGE, Usage};
-use crate::SILENT_PEERS;
 use crate::bench::scratch::Scratch;
 use crate::bench::setup::{BUDGET_BYTES_DEFAULT, Setup};
+use crate::silent_peers::SILENT_PEERS;
 
 /// By default, each zone has one receiver, one collector and one assembler for so many spans a second of all traffic.
 const RATES_PER_NODE_IN_ZONE: [u64; 3] = [700_000, 500_000, 700_000];
