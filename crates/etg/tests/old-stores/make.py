@@ -276,9 +276,9 @@ def learned(world: World) -> None:
     world.send(exception(30))
 
 
-def short_log(world: World) -> None:
+def short_log(world: World, flags: str = "") -> None:
     """Held traces whose spans the log has dropped, so that only saved rows have them."""
-    world.receive("--reach-time 300ms --lookback 10m --hold 10m --log-size 1MB")
+    world.receive(f"--reach-time 300ms --lookback 10m --hold 10m --log-size 1MB {flags}")
     world.send(timeout(10) + timeout(11) + exception(1))
     first, noise = world.root / "store/log/segments/000/000000000000", random.Random(1)
 
@@ -291,6 +291,11 @@ def short_log(world: World) -> None:
     world.await_trace(2)
     world.signal_nodes("assembler", signal.SIGSTOP)
     world.send(exception(30))
+
+
+def sampled_short_log(world: World) -> None:
+    """The same with a policy, with which the digests of version 13 cover those saved rows."""
+    short_log(world, "--keep-slower-than 1h")
 
 
 def write_lines(world: World, traces: range) -> None:
@@ -461,7 +466,7 @@ def ahead(world: World) -> None:
 
 
 # Those that open in place, and are made by default. The others are for `etg migrate`.
-ALL = [requests, gap, outage, learned, short_log, lines, lines_in_time, exposed, told, sampled]
+ALL = [requests, gap, outage, learned, short_log, lines, lines_in_time, exposed, told, sampled, sampled_short_log]
 STORES = {it.__name__: it for it in [*ALL, ended, unfinished, json_in_time, late_lines, ahead]}
 
 

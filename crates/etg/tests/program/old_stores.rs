@@ -12,9 +12,9 @@ use crate::harness::{Sender, World, wait_for};
 use crate::hold::{callee, cat, exception, failed, span};
 use crate::query::Query;
 
-const VERSIONS: [u64; 3] = [10, 11, 12];
+const VERSIONS: [u64; 4] = [10, 11, 12, 13];
 /// Each store with its version, and the first window whose spans its streams still have.
-const STORES: [(u64, &str, u64); 26] = [
+const STORES: [(u64, &str, u64); 36] = [
     (10, "requests", 0),
     (10, "gap", 1),
     (10, "outage", 0),
@@ -41,6 +41,16 @@ const STORES: [(u64, &str, u64); 26] = [
     (12, "exposed", 0),
     (12, "told", 0),
     (12, "sampled", 0),
+    (13, "requests", 0),
+    (13, "gap", 2),
+    (13, "outage", 0),
+    (13, "learned", 0),
+    (13, "short_log", 15),
+    (13, "lines", 0),
+    (13, "lines_in_time", 0),
+    (13, "exposed", 0),
+    (13, "told", 0),
+    (13, "sampled", 0),
 ];
 pub const LONG: &str = "--reach-time 300ms --lookback 10m --hold 10m";
 
@@ -223,7 +233,7 @@ fn files_of_lines_are_resumed() {
         let world = unpack(version, name);
         world.up(&format!("{flags} --collectors 1")).succeeds();
         assert!(!begins_as_then(&world));
-        assert_eq!(version_of(&world), 12, "only `etg upgrade` goes further");
+        assert_eq!(version_of(&world), version.max(12), "only `etg upgrade` goes further");
         let output = String::from_utf8(world.cat()).unwrap();
         let traces = output.split_terminator("\n\n").map(|trace| {
             (
@@ -278,15 +288,15 @@ fn notes_of_open_ends_and_the_pin_of_an_exporter_are_read() {
 fn a_trace_that_was_exposed_gets_the_span_of_its_sender() {
     let flags = "--reach-time 5s --lookback 2h --hold 1h --failover 10m";
     let spans = [span(10, 2, 1, SpanKind::Internal)];
-    for version in [11, 12] {
+    for version in [11, 12, 13] {
         assert_eq!(resume(&unpack(version, "exposed"), flags, &spans), ["10:1,2 30:1", ""]);
     }
 }
 
 #[test]
 fn sampled_traces_and_span_metrics_are_repaired_and_resumed_before_an_upgrade_and_after() {
-    for is_upgraded in [false, true] {
-        let world = unpack(12, "sampled");
+    for (version, is_upgraded) in in_each_version([false, true]).filter(|it| it.0 >= 12) {
+        let world = unpack(version, "sampled");
         let printed = |command| world.etg(&format!("{command} --store store")).succeeds().stdout();
         assert!(printed("metrics") == printed_then(&world, "metrics"));
         if is_upgraded {
@@ -396,7 +406,7 @@ fn a_store_that_a_newer_release_has_upgraded_is_left_alone_by_running_nodes_and_
 
 #[test]
 fn a_webhook_that_was_told_of_an_incident_is_told_only_of_its_end() {
-    for version in [11, 12] {
+    for version in [11, 12, 13] {
         is_told_only_of_the_end(&unpack(version, "told"));
     }
 }
