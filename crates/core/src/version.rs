@@ -33,13 +33,15 @@ impl Version {
     /// - With policies, the high half of a part's digest covers only the error traces' spans and marks.
     /// - A load that overwhelms the cluster is shed by default.
     pub const V13: Self = Self(13);
+    /// Its windows follow the rules that the changelog lists under version 14.
+    pub const V14: Self = Self(14);
 
     /// The oldest that this release reads.
     pub const OLDEST: Self = Self::V10;
     /// The oldest that it writes. An older store is raised to this one by the first write.
     pub const OLDEST_WRITTEN: Self = Self::V12;
     /// The newest that it knows, and that of a new store.
-    pub const NEWEST: Self = Self::V13;
+    pub const NEWEST: Self = Self::V14;
 
     /// The version of new windows in a store whose manifest has this one.
     pub fn written(self) -> Self {
