@@ -45,6 +45,8 @@ The usual policies thus cost 1.42 times the CPU, within the aim of 1.5, for over
 
 ## Shedding by default
 
+This default was withdrawn, as it [deleted traces after an ordinary fault](bugs/982-always-sample-delays-errors.md). Nothing is shed without `--shed`.
+
 No lossless way was found: sampled traces can lag by themselves only with a second table, since admitting them late inflates each record about 15 times. And under a lasting overload the log fills, so that error spans are refused too.
 From version 13 on, shedding therefore begins by default where catching up is hopeless: above 1M spans/s and twice the assured load. Late windows alone, as after a fault, begin it only with `--shed`.
 A simulation shows that the share grows back to all. The estimate would then have begun the shedding again at once, so a cluster that has outgrown it is now shed only when it is late.

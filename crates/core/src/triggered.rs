@@ -22,18 +22,6 @@ impl AddAssign for Triggered {
     }
 }
 
-/// What makes a planner begin [`Shedding`].
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum ShedWhen {
-    /// Nothing. Both classes fall behind together.
-    Never,
-    /// A very large load that the assemblers are far too few for, in a store of version 13 or later.
-    #[default]
-    Overwhelmed,
-    /// Also a smaller one, or windows that are late under more than the assured load.
-    Late,
-}
-
 /// The share of traces whose triggers a window ignores, because the assemblers could otherwise not output error traces in time.
 ///
 /// It goes by a hash of the trace ID, so a trace is left out as a whole. The default leaves none out.

@@ -31,7 +31,6 @@ impl Version {
     ///
     /// - The limit on exports tells a backlog from a flood by the failures' own times.
     /// - With policies, the high half of a part's digest covers only the error traces' spans and marks.
-    /// - A load that overwhelms the cluster is shed by default.
     pub const V13: Self = Self(13);
     /// Its windows follow the rules that the changelog lists under version 14.
     pub const V14: Self = Self(14);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use etg_core::{Block, ErrorSpan, ShedWhen, Triggered};
+use etg_core::{Block, ErrorSpan, Triggered};
 
 /// Rows get three sixteenths of what an assembler's budget has beyond this, and a usual one takes under 700 bytes.
 const ROWLESS_BYTES: u64 = 44 << 20;
@@ -55,8 +55,9 @@ pub struct Pace {
     pub shard_spans_per_second: u64,
     /// Sampling policies that ask for less than this in a second are never [shed](super::shedding), however small the cluster.
     pub shed_min: Triggered,
-    /// What begins the shedding.
-    pub shed_when: ShedWhen,
+    /// Sampled traces are [shed](super::shedding) when they would delay error traces. It is off by default, as it deletes
+    /// acknowledged traces that a policy has asked for. Turn it on where prompt error traces matter more (`journal/shedding.md`).
+    pub may_shed: bool,
     /// The table has at least so many shards, if there are threads for them.
     pub shards_min: u32,
     /// How many shards of the table one assembler can work on at once.
@@ -85,7 +86,7 @@ impl Default for Pace {
             shard_bytes: 32 << 20,
             shard_spans_per_second: 250_000,
             shed_min: Triggered { traces: 50_000, spans: 250_000 },
-            shed_when: ShedWhen::default(),
+            may_shed: false,
             shards_min: 1,
             threads: 1,
             saves_requests: false,

@@ -2,17 +2,16 @@
 //!
 //! Both classes share the table of traces. So the planner counts triggers as it counts errors when it chooses the number of shards,
 //! the size of windows and how far ahead rows are admitted. That suffices until the policies ask for more than all assemblers can
-//! do, as `always_sample` does on a cluster that is sized for errors. All traces would then fall behind without bound, until the
-//! log is full and refuses error spans too. Instead, plans [shed](Shedding) sampled traces.
+//! do, as `always_sample` does on a cluster that is sized for errors. All traces then fall behind, until the log is full and
+//! refuses error spans too. With [`Pace::may_shed`](super::Pace::may_shed), plans [shed](Shedding) sampled traces instead.
 //!
 //! The *assured* load is what the assemblers have threads and memory for, beside the errors. Say that is 400,000 spans a second:
 //!
-//! | The policies ask for | What is kept by default | With [`ShedWhen::Late`] |
-//! |---|---|---|
-//! | Up to 400,000 | All | All |
-//! | Up to 800,000 | All | All while windows finish in time. Otherwise as below |
-//! | Up to 1,000,000 | All | As below |
-//! | More | A third of 400,000 at once, and from there slowly more | The same |
+//! | The policies ask for | What is kept |
+//! |---|---|
+//! | Up to 400,000 | All |
+//! | Up to 800,000 | All while windows finish in time. Otherwise as below |
+//! | More | A third of 400,000 at once, and from there slowly more |
 //!
 //! The assured load is a cautious estimate. If the share grows to all, the cluster has disproved it, and only late windows
 //! begin the shedding again.
@@ -27,15 +26,13 @@
 
 use std::time::{Duration, Instant};
 
-use etg_core::{Counts, Plan, ShedWhen, Shedding, Triggered, Version};
+use etg_core::{Counts, Plan, Shedding, Triggered};
 
 use super::sharding::LOAD_MILLIS;
 use super::state::Planner;
 
 /// Assemblers can do at most about so many times the assured load.
 const HEADROOM: f64 = 2.0;
-/// By default, shedding begins only at so many times [`Pace::shed_min`](super::Pace::shed_min).
-const OVERWHELMING_FACTOR: u64 = 4;
 /// A shard is sized for outputting one in so many of its spans in a burst, and half of that for good.
 const SPANS_PER_OUTPUT: u64 = 5;
 /// About so many spans are output for each error span.
@@ -83,8 +80,8 @@ impl Planner {
 
     /// The [`TablePlan::shedding`](etg_core::TablePlan::shedding) of the next window.
     pub(super) fn shedding(&self, now: Instant) -> Shedding {
-        let Some(last) = self.stored.as_ref().filter(|it| it.settings.analysis.policies.is_some())
-        else {
+        let last = self.stored.as_ref().filter(|it| it.settings.analysis.policies.is_some());
+        let Some(last) = last.filter(|_| self.setup.pace.may_shed) else {
             return Shedding::default();
         };
         let (spans, errors) = self.rates(LOAD_MILLIS);
@@ -95,15 +92,7 @@ impl Planner {
             let assured = self.assured_share(self.lasting_rate(), errors);
             let is_far_too_much =
                 assured * HEADROOM < 1.0 && (!self.has_outgrown_shedding || lateness > 1.0);
-            let is_too_much = match self.setup.pace.shed_when {
-                ShedWhen::Never => false,
-                ShedWhen::Overwhelmed => {
-                    is_far_too_much
-                        && self.version() >= Version::V13
-                        && !self.is_below_shed_min(spans / OVERWHELMING_FACTOR)
-                }
-                ShedWhen::Late => is_far_too_much || assured < 1.0 && lateness > 1.0,
-            };
+            let is_too_much = is_far_too_much || assured < 1.0 && lateness > 1.0;
             if is_too_much && !is_light && !self.may_senders_be_catching_up() {
                 assured * FIRST
             } else {

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use anyhow::Result;
 use etg_assembler::{Assembler, AssemblerLimits, leave_room_for_partitions};
-use etg_core::ShedWhen;
 use etg_leader::Coordinator;
 use etg_log::Log;
 use etg_planner::Pace;
@@ -45,13 +44,13 @@ pub struct Args {
     /// Keep each shard ready on a second assembler, which nearly doubles their work. The loss of one then hardly delays traces
     #[arg(long)]
     standby: bool,
-    // It keeps errors prompt under a moderate overload too. It is off because the cluster may catch up with that, and lose
-    // nothing. Turn it on if prompt errors matter more. See journal/shedding.md.
-    /// Leave out sampled traces at random as soon as they delay error traces, and not only once they overwhelm the cluster
+    // It keeps error traces prompt under an overload. It is off because it deletes acknowledged traces that a policy has asked
+    // for. Turn it on if prompt errors matter more. See journal/shedding.md.
+    /// Leave out sampled traces at random if the policies ask for more than the cluster can do. Without this, all traces then fall behind
     #[arg(long)]
     shed: bool,
-    /// Leave out no sampled trace, even if all traces then fall ever further behind
-    #[arg(long, conflicts_with = "shed")]
+    /// Leave out no sampled trace, even if the configuration file or the command line says `shed`
+    #[arg(long)]
     never_shed: bool,
     #[command(flatten)]
     kafka: KafkaConfigFlag,
@@ -60,18 +59,14 @@ pub struct Args {
 }
 
 impl Args {
-    fn shed_when(&self) -> ShedWhen {
-        match (self.shed, self.never_shed) {
-            (true, _) => ShedWhen::Late,
-            (_, true) => ShedWhen::Never,
-            _ => ShedWhen::Overwhelmed,
-        }
+    fn may_shed(&self) -> bool {
+        self.shed && !self.never_shed
     }
 }
 
 pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
     let name = args.id.map_or(args.node.listen.to_string(), |id| id.to_string());
-    let (monitor, shed_when) = (Monitor::new(Role::Assembler, args.node.memory), args.shed_when());
+    let (monitor, may_shed) = (Monitor::new(Role::Assembler, args.node.memory), args.may_shed());
     let (store, manifest, away_for) =
         args.node.start(format!("assembler {name}"), &monitor).await?;
     init::check_config(&store, &manifest, cli).await?;
@@ -84,7 +79,7 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
     let (memory, streams_max) = leave_room_for_partitions(memory, &manifest);
     let limits = AssemblerLimits::for_store(memory, &manifest);
     let threads = ShardThreads::new(limits.parts)?;
-    let pace = pace(memory, &threads, (args.min_shards, args.standby, shed_when), &store);
+    let pace = pace(memory, &threads, (args.min_shards, args.standby, may_shed), &store);
     let collectors = membership.collectors(&manifest)?;
     let assembler = Assembler::new(store.clone(), manifest.clone(), collectors, limits)
         .with_threads(threads.count > 1);
@@ -143,7 +138,7 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
 fn pace(
     memory_bytes: u64,
     threads: &ShardThreads,
-    (shards_min, has_standbys, shed_when): (u16, bool, ShedWhen),
+    (shards_min, has_standbys, may_shed): (u16, bool, bool),
     store: &Store,
 ) -> Pace {
     let usual = Pace::within(memory_bytes);
@@ -152,7 +147,7 @@ fn pace(
         shards_min: shards_min.into(),
         has_standbys,
         saves_requests: store.is_billed(),
-        shed_when,
+        may_shed,
         ..usual
     }
 }

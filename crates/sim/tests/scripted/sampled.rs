@@ -170,18 +170,29 @@ fn beside_errors(healthy_per_second: u32) -> Script {
     (1..40).fold(script, |it, time| it.sdk_trace(&[at(time.into()).failed()])).true_clocks()
 }
 
+/// The operator gives `--shed`.
+fn shedding(script: Script) -> Script {
+    script.layout(|it| it.pace.may_shed = true)
+}
+
 #[test]
 fn policies_that_ask_for_too_much_are_shed_and_that_is_counted() {
-    let Record { counts, .. } = with_all_restarted(beside_errors(150), 20.0).check();
+    let Record { counts, .. } = with_all_restarted(shedding(beside_errors(150)), 20.0).check();
     assert_eq!(counts.traces, 39);
     assert!((400..1_200).contains(&counts.sampled_traces), "{counts:?}");
     assert!((4_000..5_000).contains(&(counts.sampled_traces + counts.shed_traces)), "{counts:?}");
 }
 
+#[test]
+fn policies_that_ask_for_too_much_lose_no_trace_by_default() {
+    let Record { counts, .. } = with_all_restarted(beside_errors(150), 20.0).check();
+    assert_eq!((counts.traces, counts.sampled_traces, counts.shed_traces), (39, 4_500, 0));
+}
+
 /// The cluster is assured of doing under half of these traces, and can in fact do all.
 #[test]
 fn shedding_ends_for_good_once_windows_stay_prompt_with_the_whole_load() {
-    let script = sampling(&[ALL]).layout(|it| {
+    let script = shedding(sampling(&[ALL])).layout(|it| {
         (it.pace.shard_spans_per_second, it.pace.shed_min) = (30, Default::default());
     });
     let times = (0..300 * 20).map(|n| 1.0 + f64::from(n / 4) / 5.0);
@@ -199,7 +210,7 @@ fn a_backlog_sheds_nothing() {
     let hosts = [Host::Assembler(0), Host::Assembler(1)];
     let script = hosts
         .into_iter()
-        .fold(beside_errors(30), |it, host| it.fault(3.0..25.0, Fault::Crash(host)));
+        .fold(shedding(beside_errors(30)), |it, host| it.fault(3.0..25.0, Fault::Crash(host)));
     let Record { counts, .. } = script.check();
     assert_eq!((counts.sampled_traces, counts.shed_traces, counts.by_policy.0[0]), (900, 0, 939));
 }
