@@ -380,7 +380,7 @@ impl Driver<'_> {
 
 /// Adds a way out to `error`, if it is the assemblers' own failure to make a part of `window`.
 fn with_remedy(error: CallError, window: WindowId) -> CallError {
-    let CallError::Declined(reason) = error else { return error };
+    let (CallError::Declined(reason) | CallError::Lost(reason)) = error else { return error };
     CallError::Declined(format!(
         "{reason}; if that cannot be put right, `etg accept-gap --window {window}` gives the window up"
     ))

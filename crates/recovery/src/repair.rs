@@ -15,6 +15,7 @@ use etg_core::{
 };
 use etg_rpc::Route;
 use etg_rpc::protocol::{Answer, Call, CallError, Index};
+use etg_source::SourceError;
 use etg_span::{Shard, TraceId};
 use etg_store::{PartStatus, PartWriter, Store, StoreError, StoredPlan};
 use etg_stream::{Interval, StreamId};
@@ -47,7 +48,18 @@ pub struct RepairReport {
     pub leftovers_deleted: usize,
 }
 
+impl RepairReport {
+    /// A part of which it is unknown whether it can be rebuilt. While there is one, no part may be given up, as the
+    /// others may lack nothing but its records.
+    pub fn undecided(&self) -> Option<&(PartId, RebuildError)> {
+        self.not_rebuilt.iter().find(|(_, reason)| !reason.is_lasting())
+    }
+}
+
 /// Why a part was not rebuilt.
+///
+/// Every variant but [`Self::Unavailable`] is evidence that something is gone, and lets an operator give the part up. So it
+/// must come from an answer of the store or the streams. A failure that shows nothing about the data is `Unavailable`.
 #[derive(Debug, thiserror::Error)]
 pub enum RebuildError {
     /// Neither the part nor a later plan has its digest.
@@ -68,16 +80,16 @@ pub enum RebuildError {
     /// The records of an earlier part are lost too.
     #[error("it needs the records of an earlier part: {0}")]
     RecordsAreGone(String),
-    /// The assembler has failed for a reason of its own, such as a lack of room for sorting.
+    /// Neither the log nor a saved row has the spans of a held trace.
     #[error("{0}")]
-    Unmakeable(String),
-    /// The streams or the store could not be read, which may pass.
+    HeldSpansAreGone(String),
+    /// The attempt itself has failed, as for lack of room, rights, descriptors or a network. Another may succeed.
     #[error("{0}")]
     Unavailable(String),
 }
 
 impl RebuildError {
-    /// Whether the same attempt would fail again, unless an operator restores or changes something.
+    /// Whether every attempt would fail, on any machine, unless an operator restores something.
     pub fn is_lasting(&self) -> bool {
         !matches!(self, Self::Unavailable(_))
     }
@@ -88,7 +100,16 @@ impl From<CallError> for RebuildError {
         match error {
             CallError::StreamChanged(how) => Self::InputIsGone(how),
             CallError::Damaged(reason) => Self::RecordsAreGone(reason),
-            CallError::Declined(reason) => Self::Unmakeable(reason),
+            CallError::Lost(reason) => Self::HeldSpansAreGone(reason),
+            _ => Self::Unavailable(error.to_string()),
+        }
+    }
+}
+
+impl From<SourceError> for RebuildError {
+    fn from(error: SourceError) -> Self {
+        match error {
+            SourceError::Changed(_) => Self::InputIsGone(error.to_string()),
             _ => Self::Unavailable(error.to_string()),
         }
     }
@@ -132,14 +153,14 @@ impl<'a> Repair<'a> {
                 match self.repair_part(&plan, shard, window < finished_below, &guesses).await {
                     Ok(is_rebuilt) => report.rebuilt.extend(is_rebuilt.then_some(part)),
                     Err(_) if store.low_watermark().await?.window > window => {}
-                    Err(error) => {
-                        if error.is_lasting()
-                            && plan.table.is_some()
-                            && !plan.is_stand_in()
-                            && let Ok((summary, store)) =
-                                self.approximate(&plan, shard, &guesses).await
-                        {
-                            guesses.add(summary, store);
+                    Err(mut error) => {
+                        if error.is_lasting() && plan.table.is_some() && !plan.is_stand_in() {
+                            match self.approximate(&plan, shard, &guesses).await {
+                                Ok((summary, store)) => guesses.add(summary, store),
+                                // Later parts may seem lost only for want of this guess.
+                                Err(failure) if !failure.is_lasting() => error = failure,
+                                Err(_) => {}
+                            }
                         }
                         report.not_rebuilt.push((part, error));
                     }
@@ -284,7 +305,11 @@ impl<'a> Repair<'a> {
             {
                 Ok(part)
             }
-            _ => Err(error),
+            Ok(_) => Err(error),
+            Err(failure) => match RebuildError::from(failure) {
+                failure if failure.is_lasting() => Err(error),
+                failure => Err(failure),
+            },
         }
     }
 

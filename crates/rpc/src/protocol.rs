@@ -427,6 +427,9 @@ pub enum CallError {
     /// A collector is well, and has itself ended a call that took too long, as a slow source can make it.
     #[error("the call took too long")]
     TimedOut,
+    /// An assembler is well, but every copy of some spans that the part needs is gone.
+    #[error("{0}")]
+    Lost(String),
 }
 
 impl CallError {

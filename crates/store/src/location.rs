@@ -1,6 +1,7 @@
 //! The location of a store, as the user writes it.
 
 use std::io;
+use std::io::ErrorKind::{NotADirectory, NotFound};
 use std::path::PathBuf;
 use std::str::FromStr;
 
@@ -54,11 +55,16 @@ impl Location {
         }
     }
 
-    /// Opens the store without making a request. Returns `None` for a folder that does not exist.
+    /// Opens the store without making a request. Returns `None` for a folder that is known not to exist.
     pub fn open(&self) -> Result<Option<Store>, StoreError> {
         match self {
-            Self::Folder(root) if !root.is_dir() => Ok(None),
-            Self::Folder(root) => Store::in_folder(root).map(Some),
+            Self::Folder(root) => match root.metadata() {
+                Ok(found) if found.is_dir() => Store::in_folder(root).map(Some),
+                Err(error) if !matches!(error.kind(), NotFound | NotADirectory) => {
+                    Err(StoreError::Unavailable(format!("cannot look at {self}: {error}")))
+                }
+                _ => Ok(None),
+            },
             Self::Bucket { provider, bucket, prefix } => {
                 Store::in_bucket(*provider, bucket, prefix).map(Some)
             }
@@ -70,7 +76,7 @@ impl Location {
         if let Self::Folder(root) = self {
             create_durably(root)?;
         }
-        Ok(self.open()?.ok_or(io::Error::from(io::ErrorKind::NotFound))?)
+        Ok(self.open()?.ok_or(io::Error::from(NotFound))?)
     }
 }
 
@@ -93,5 +99,20 @@ impl FromStr for Location {
         };
         let prefix = Path::parse(prefix).map_err(|error| error.to_string())?;
         Ok(Self::Bucket { provider, bucket: bucket.into(), prefix })
+    }
+}
+
+#[cfg(all(test, unix))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_folder_that_cannot_be_looked_at_is_not_taken_for_a_missing_one() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("log");
+        assert!(Location::Folder(path.clone()).open().unwrap().is_none());
+        // Unlike a lack of rights, a link to itself also stops the superuser.
+        std::os::unix::fs::symlink(&path, &path).unwrap();
+        assert!(matches!(Location::Folder(path).open(), Err(StoreError::Unavailable(_))));
     }
 }

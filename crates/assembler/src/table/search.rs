@@ -445,7 +445,7 @@ impl<'a> Table<'a> {
 
 /// The error for a trace that has lost its error span, without which it must not be output.
 fn lost(id: TraceId) -> CallError {
-    CallError::Declined(format!(
+    CallError::Lost(format!(
         "the log no longer has the spans of the held trace {id}, and both saved copies of them are lost"
     ))
 }

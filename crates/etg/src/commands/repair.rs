@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, ensure};
 use etg_assembler::{Assembler, AssemblerLimits};
 use etg_collector::{Collector, CollectorLimits};
 use etg_recovery::{Repair, RepairReport};
@@ -30,23 +30,26 @@ pub async fn run(args: Args) -> Result<()> {
     let (store, manifest) = args.store.open().await?;
     let store = store.giving_up_bad_sectors();
     let assembler = &assembler(&args.streams, &args.store.location, &store, &manifest).await?;
-    let RepairReport { checked, rebuilt, not_rebuilt, leftovers_deleted } =
-        Repair { assembler, trusts_streams: args.trust_streams }.run().await?;
+    let report = Repair { assembler, trusts_streams: args.trust_streams }.run().await?;
+    let is_decided = report.undecided().is_none();
+    let RepairReport { checked, rebuilt, not_rebuilt, leftovers_deleted } = report;
     rebuilt.iter().for_each(|part| say!("rebuilt {part}"));
     let rebuilt = rebuilt.len();
     say!("{checked} parts checked, {rebuilt} rebuilt, {leftovers_deleted} leftovers deleted");
     for (part, reason) in &not_rebuilt {
         log::fatal(&format!("error: cannot rebuild {part}: {reason}"));
     }
-    match not_rebuilt.iter().filter(|(_, reason)| reason.is_lasting()).count() as u64 {
-        0 if not_rebuilt.is_empty() => Ok(store.forget_damage().await?),
-        0 => bail!("try again once the streams and the store can be read"),
-        lost => bail!(
-            "{} cannot be rebuilt from the streams as they are; `etg accept-gap` gives up what is \
-             lost, so that readers and the cluster go on",
-            several(lost, "part")
-        ),
-    }
+    ensure!(
+        is_decided,
+        "try again once the streams and the store can be read, and there is room in the store and in TMPDIR"
+    );
+    ensure!(
+        not_rebuilt.is_empty(),
+        "{} cannot be rebuilt from the streams as they are; `etg accept-gap` gives up what is \
+         lost, so that readers and the cluster go on",
+        several(not_rebuilt.len() as u64, "part")
+    );
+    Ok(store.forget_damage().await?)
 }
 
 /// One more assembler for the store at `location`, with a collector of its own.

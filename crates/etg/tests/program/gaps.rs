@@ -457,33 +457,63 @@ fn nothing_is_acknowledged_into_the_gap_of_a_wiped_slot_if_the_command_is_interr
 
 #[test]
 fn a_window_that_cannot_be_made_is_given_up_and_later_ones_come_out() {
-    for names_the_window in [false, true] {
-        let world = World::new(1);
-        // No assembler can sort this trace in memory, and none has a folder for temporary files.
-        let no_room = [("TMPDIR", "/dev/null/absent")];
-        (0..70).for_each(|n| world.append(0, long_span("a", 1_000_000, &format!("n={n}&error=1"))));
-        world.pad_streams(200);
-        let flags = "--follow --collectors 1 --reach 100 --assembler-memory 64MiB";
-        let up = format!("up --streams streams --store store --run-dir run {flags}");
-        let mut up = world.etg_with(&up, &no_room);
-        up.runs_until("nodes.json", || world.path("run/nodes.json").exists());
-        let remedy = wait_for("the remedy", || {
-            let status = world.json("status");
-            let (_, rest) =
-                status["verdict"]["sentence"].as_str()?.split_once("`etg accept-gap")?;
-            Some(format!("accept-gap{}", rest.split_once('`')?.0))
-        });
-        assert!(remedy.starts_with("accept-gap --window "), "{remedy}");
+    let world = World::new(1);
+    // No assembler can sort this trace in memory, and none has a folder for temporary files.
+    let no_room = [("TMPDIR", "/dev/null/absent")];
+    (0..70).for_each(|n| world.append(0, long_span("a", 1_000_000, &format!("n={n}&error=1"))));
+    world.pad_streams(200);
+    let flags = "--follow --collectors 1 --reach 100 --assembler-memory 64MiB";
+    let up = format!("up --streams streams --store store --run-dir run {flags}");
+    let mut up = world.etg_with(&up, &no_room);
+    up.runs_until("nodes.json", || world.path("run/nodes.json").exists());
+    let remedy = wait_for("the remedy", || {
+        let status = world.json("status");
+        let (_, rest) = status["verdict"]["sentence"].as_str()?.split_once("`etg accept-gap")?;
+        Some(format!("accept-gap{}", rest.split_once('`')?.0))
+    });
+    assert!(remedy.starts_with("accept-gap --window "), "{remedy}");
 
-        let command = if names_the_window { &remedy } else { "accept-gap" };
-        world.etg_with(&format!("{command} --streams streams --store store"), &no_room).succeeds();
-        let later = line("b", 1, "later", "error=1");
-        world.append(0, &later);
-        world.end_streams();
-        up.succeeds();
-        assert_eq!(world.cat(), (later + "\n").as_bytes());
-        assert!(world.etg("cat --store store").succeeds().stderr().contains("was given up"));
+    let run = |command: &str| {
+        world.etg_with(&format!("{command} --streams streams --store store"), &no_room)
+    };
+    // The window could be made with more room, so only an operator can say that it is hopeless.
+    assert!(run("accept-gap --yes").fails().contains("TMPDIR"));
+    assert!(!world.etg("cat --store store").succeeds().stderr().contains("was given up"));
+    run(&remedy).succeeds();
+    let later = line("b", 1, "later", "error=1");
+    world.append(0, &later);
+    world.end_streams();
+    up.succeeds();
+    assert_eq!(world.cat(), (later + "\n").as_bytes());
+    assert!(world.etg("cat --store store").succeeds().stderr().contains("was given up"));
+}
+
+#[test]
+fn a_part_is_not_given_up_for_lack_of_room_to_rebuild_it() {
+    let world = World::new(1);
+    (0..150).for_each(|n| world.append(0, long_span("a", 1_000_000, &format!("n={n}&error=1"))));
+    let output = world.run("--collectors 1 --reach 200");
+    world.stored("part").iter().for_each(|part| flip_a_bit(part, |bytes| bytes / 2));
+    let (flags, no_room) = ("--streams streams --store store", [("TMPDIR", "/dev/null/absent")]);
+    for command in ["repair", "accept-gap --yes"] {
+        let error = world.etg_with(&format!("{command} {flags}"), &no_room).fails();
+        assert!(error.contains("TMPDIR") && !error.contains("accept-gap"), "{error}");
     }
+    world.etg(&format!("repair {flags}")).succeeds();
+    assert!(world.cat() == output);
+}
+
+#[test]
+fn no_window_is_rewound_while_a_stream_cannot_be_read() {
+    let world = World::new(1);
+    world.append(0, line("a", 1, "first", "error=1"));
+    world.run("--collectors 1 --reach 200");
+    world.stored("plan").iter().for_each(|plan| flip_a_bit(plan, |bytes| bytes / 2));
+    // Unlike a lack of rights, a link to itself also stops the superuser.
+    fs::remove_file(world.stream(0)).unwrap();
+    std::os::unix::fs::symlink(world.stream(0), world.stream(0)).unwrap();
+    world.etg("accept-gap --streams streams --store store --yes").fails();
+    assert!(!world.path("store/rewound").exists());
 }
 
 /// A store of OTLP with the traces 1 to 6 whose cluster was stopped, and whose first plans are damaged.

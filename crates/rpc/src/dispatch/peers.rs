@@ -609,7 +609,7 @@ fn most_telling(errors: Vec<CallError>) -> CallError {
         // The caller can act on this one, whatever has kept the other nodes from answering.
         CallError::Source(_, SourceError::BeyondEnd) => 3,
         CallError::Source(..) | CallError::Blocked(_) | CallError::Damaged(_) => 2,
-        CallError::Declined(_) | CallError::TimedOut => 1,
+        CallError::Declined(_) | CallError::TimedOut | CallError::Lost(_) => 1,
         _ => 0,
     };
     match errors.into_iter().max_by_key(rank) {

@@ -4,6 +4,8 @@
 //! are lost while still needed, or a log of requests that is full; the stored parts, for those that cannot be rebuilt; and, if none of that
 //! explains anything, the oldest unfinished window, which it tries to make. Last, it checks the log of settings.
 //! Before all that, it restores the manifest and the gaps from their spare copies if need be.
+//!
+//! It gives something up only on evidence that it is gone. If it cannot look, it fails: see [`RebuildError`].
 
 mod freed;
 mod plans;
@@ -24,7 +26,9 @@ use etg_recovery::{PartId, RebuildError, Repair};
 use etg_source::{Files, check_cursor};
 use etg_span::Shard;
 use etg_status::words::several;
-use etg_store::{LogOrigin, Manifest, Placeholder, ProposedGap, Store, StoreError, StoredPlan};
+use etg_store::{
+    Location, LogOrigin, Manifest, Placeholder, ProposedGap, Store, StoreError, StoredPlan,
+};
 use etg_stream::{Offset, StreamId};
 use tokio::time::timeout;
 
@@ -215,13 +219,18 @@ impl Search {
         Ok(true)
     }
 
-    async fn give_up_segments(&self, origin: LogOrigin) -> Result<bool> {
-        let (source, store) = (self.args.streams.source.as_ref(), &self.args.store.location);
+    /// Where the store's log of requests is.
+    fn log_location(&self) -> Result<Location> {
+        let source = self.args.streams.source.as_ref();
         ensure!(
-            source.is_some() || origin.is_with_store,
+            source.is_some() || self.manifest.log.is_some_and(|it| it.is_with_store),
             "the store's log of requests is kept elsewhere; give its folder or bucket as --streams"
         );
-        let location = log_location(source, store)?;
+        log_location(source, &self.args.store.location)
+    }
+
+    async fn give_up_segments(&self, origin: LogOrigin) -> Result<bool> {
+        let location = self.log_location()?;
         let is_gone =
             location.open()?.is_none() || matches!(Log::open(&location)?.id().await, Ok(None));
         if is_gone {
@@ -334,8 +343,10 @@ impl Search {
         let (report, mut lost) = (repair.run().await?, Vec::new());
         report.rebuilt.iter().for_each(|part| say!("rebuilt {part}"));
         self.has_mended.fetch_or(!report.rebuilt.is_empty(), Relaxed);
+        if let Some((part, reason)) = report.undecided() {
+            bail!("cannot tell whether {part} can be rebuilt: {reason}");
+        }
         for (part, reason) in report.not_rebuilt {
-            ensure!(reason.is_lasting(), "cannot tell whether {part} can be rebuilt: {reason}");
             let plan = self.store.existing_plan(part.window).await?;
             let shard = Shard::new(part.shard, plan.shards).expect("the plan has this shard");
             match reason {

@@ -5,17 +5,17 @@ use std::ops::Range;
 use anyhow::{Context, Result, ensure};
 use etg_core::{Gap, Gaps, StreamPlan, WindowId};
 use etg_log::Log;
-use etg_source::open_one;
+use etg_source::{SourceError, open_one};
 use etg_status::Observer;
 use etg_status::words::several;
-use etg_store::{LostPlans, LostRun, StoredPlan};
+use etg_store::{LostPlans, LostRun, StoreError, StoredPlan};
 use etg_stream::{Cursor, Interval, StreamId};
 
 use super::Search;
 use super::freed::freed_bytes;
 use super::stretches::Listed;
 use crate::commands::repair;
-use crate::flags::{EndFlags, log_location};
+use crate::flags::{EndFlags, Source};
 use crate::terminal::say;
 
 impl Search {
@@ -117,7 +117,7 @@ impl Search {
                 || self.store.has_damaged_traces(run).await?;
             if costs_traces
                 && self.store.can_rewind(run.start).await?
-                && self.check_streams_reach(run.start).await.is_ok()
+                && self.what_streams_lack(run.start).await?.is_none()
             {
                 return Ok(self.store.latest_window().await?.map(|it| run.start..it.next()));
             }
@@ -176,10 +176,10 @@ impl Search {
                 "nothing was given up; restore the plans from a backup, or add --yes"
             );
         } else if traces > 0
-            && let Err(error) = self.check_streams_reach(tail.start).await
+            && let Some(lack) = self.what_streams_lack(tail.start).await?
         {
             say!(
-                "the streams cannot be read from there, so those traces may not be output again: {error:#}"
+                "the streams cannot be read from there, so those traces may not be output again: {lack}"
             );
             ensure!(
                 self.args.dry_run || self.args.yes,
@@ -223,17 +223,39 @@ impl Search {
         Ok(())
     }
 
-    /// Fails unless the streams still have the errors of all traces that were not output before `window`.
-    async fn check_streams_reach(&self, window: WindowId) -> Result<()> {
+    /// Whether the log of requests has no intact ID, or some file is missing.
+    async fn are_streams_gone(&self) -> Result<bool> {
+        let Self { args, manifest, .. } = self;
+        if manifest.log.is_some() {
+            let location = self.log_location()?;
+            if location.open()?.is_none() {
+                return Ok(true);
+            }
+            return match Log::open(&location)?.id().await {
+                Err(StoreError::Damaged { .. }) => Ok(true),
+                id => Ok(id?.is_none()),
+            };
+        }
+        let Some(Source::Folder(folder)) = &args.streams.source else { return Ok(false) };
+        let is_gone = |name| folder.join(name).try_exists().map(|it| !it);
+        Ok(manifest
+            .streams
+            .iter()
+            .try_fold(false, |any, name| is_gone(name).map(|it| any || it))?)
+    }
+
+    /// Says what the streams lack, unless they have the errors of all traces that were not output before `window`. It
+    /// fails if they cannot be read now.
+    async fn what_streams_lack(&self, window: WindowId) -> Result<Option<String>> {
+        if self.are_streams_gone().await? {
+            return Ok(Some("they are missing, or are not mounted".into()));
+        }
         let Self { args, manifest, .. } = self;
         let (location, end) = (&args.store.location, EndFlags::default());
         let source =
             args.streams.open(location, manifest, &end, repair::MEMORY_BYTES_PER_ROLE).await?;
         let damage = match manifest.log {
-            Some(_) => {
-                let log = Log::open(&log_location(args.streams.source.as_ref(), location)?)?;
-                log.find_damage(&[]).await?
-            }
+            Some(_) => Log::open(&self.log_location()?)?.find_damage(&[]).await?,
             None => Vec::new(),
         };
         let gaps = self.store.gaps(manifest).await?;
@@ -242,27 +264,32 @@ impl Search {
         for (stream, from) in (0..).map(StreamId).zip(self.pending_from(window).await?) {
             // Trimming keeps one segment below the floor. If it was interrupted, any of the older ones may be left.
             let (damage, name) = (damage.get(stream.index()), manifest.stream_name(stream));
-            ensure!(
-                damage.is_none_or(|it| it.floor <= from.offset + 1),
-                "stream {name} is trimmed"
-            );
+            if damage.is_some_and(|it| it.floor > from.offset + 1) {
+                return Ok(Some(format!("stream {name} is trimmed")));
+            }
             // A cursor at the very start has no checksum.
             let file = self.folder().filter(|_| from.offset == 0).map(|it| it.join(&name));
-            ensure!(
-                file.is_none_or(|it| freed_bytes(&it).is_none()),
-                "the start of stream {name} was freed"
-            );
+            if file.is_some_and(|it| freed_bytes(&it).is_some()) {
+                return Ok(Some(format!("the start of stream {name} was freed")));
+            }
             let mut lost = damage.into_iter().flat_map(|it| it.lost.clone()).chain(gaps.of(stream));
-            ensure!(lost.all(|it| it.end <= from.offset), "stream {name} has a gap");
+            if lost.any(|it| it.end > from.offset) {
+                return Ok(Some(format!("stream {name} has a gap")));
+            }
             // A check of the cursor alone would pass at the start of a log whose first segments are deleted.
             let read = async {
                 let until = source.ends(&[stream]).await?.ends.remove(0)?.max(from.end());
                 let interval = [Interval { stream, from, until }];
                 open_one(&*source, &interval, 1).await?.read(&mut [0], 1).await
             };
-            read.await.with_context(|| format!("stream {name}"))?;
+            match read.await {
+                Err(error @ (SourceError::Changed(_) | SourceError::BeyondEnd)) => {
+                    return Ok(Some(format!("stream {name}: {error}")));
+                }
+                read => read.with_context(|| format!("cannot read stream {name}"))?,
+            };
         }
-        Ok(())
+        Ok(None)
     }
 
     /// For each stream, where those errors begin.

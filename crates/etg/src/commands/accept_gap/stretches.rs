@@ -172,7 +172,7 @@ impl Search {
         match self.folder().filter(|_| cursor.check == 0) {
             Some(folder) => Files::new(folder, &self.manifest.streams, false)
                 .cursor_at(stream, cursor.offset)
-                .map_err(|error| RebuildError::InputIsGone(error.to_string())),
+                .map_err(RebuildError::from),
             None => Ok(cursor),
         }
     }

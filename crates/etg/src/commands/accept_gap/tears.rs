@@ -25,7 +25,7 @@ impl Search {
             let indexed = latest.as_ref().map(|plan| plan.streams[stream.index()].indexed);
             let from = indexed.unwrap_or(Cursor::at(0));
             // With streams on several machines, this one may lack the file.
-            if !from.has_ended() && folder.join(manifest.stream_name(stream)).exists() {
+            if !from.has_ended() && folder.join(manifest.stream_name(stream)).try_exists()? {
                 let tears = files.records(stream)?.tears(from, &gaps, stream)?;
                 lost.extend(tears.into_iter().map(|tear| (stream, tear)));
             }
