@@ -38,7 +38,7 @@ impl Store {
         manifest: &Manifest,
         count: Option<usize>,
     ) -> Result<Gaps, StoreError> {
-        let can_tear = manifest.folder.is_some() && manifest.input == Format::OtlpProto;
+        let can_tear = manifest.input == Format::OtlpProto;
         if !manifest.has_record_offsets()
             && !can_tear
             && manifest.settings.bounds.reach.millis.is_none()
@@ -145,6 +145,17 @@ mod tests {
     use etg_core::{Bounds, Distance, Settings};
 
     use super::*;
+
+    #[tokio::test]
+    async fn a_tear_counts_in_a_store_that_does_not_know_its_folder() {
+        let (store, bounds) =
+            (Store::in_memory(), Bounds { reach: Distance::lines(10), lookback: None });
+        let manifest = Manifest::new(1, Vec::new(), Settings::new(bounds, Vec::new()));
+        let manifest = Manifest { input: Format::OtlpProto, folder: None, ..manifest };
+        let tear = Gap { lost: vec![(StreamId(0), 5..9)], is_of_tears: true, ..Gap::default() };
+        store.accept_gap(&tear).await.unwrap();
+        assert_eq!(store.gaps(&manifest).await.unwrap().0, [tear]);
+    }
 
     #[tokio::test]
     async fn consent_to_unpin_the_log_does_not_outlive_its_window() {

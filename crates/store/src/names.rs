@@ -10,6 +10,7 @@ pub(crate) const MANIFEST: &str = "manifest";
 pub(crate) const INDEX: &str = "index";
 pub(crate) const GAPS: &str = "gaps";
 pub(crate) const SPARES: &str = "spares";
+pub(crate) const STREAMS_FOLDER: &str = "streams-folder";
 pub(crate) const EXPORTS: &str = "exports";
 pub(crate) const SET_ASIDE: &str = "set-aside";
 pub(crate) const NOTIFICATIONS: &str = "notifications";
@@ -18,7 +19,7 @@ pub(crate) const METRICS: &str = "metrics";
 pub(crate) const LOW_WATERMARKS: &str = "low-watermarks";
 pub(crate) const SAMPLED_LOW_WATERMARKS: &str = "sampled-low-watermarks";
 /// Everything at the top of a store, apart from its log of requests. The crate's introduction describes each.
-pub(crate) const OWN_NAMES: [&str; 20] = [
+pub(crate) const OWN_NAMES: [&str; 21] = [
     MANIFEST,
     INDEX,
     LOW_WATERMARKS,
@@ -27,6 +28,7 @@ pub(crate) const OWN_NAMES: [&str; 20] = [
     "settings",
     GAPS,
     SPARES,
+    STREAMS_FOLDER,
     "given-up",
     "tables",
     METRICS,

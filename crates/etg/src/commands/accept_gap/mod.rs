@@ -156,26 +156,27 @@ impl Search {
     /// Fails if `--streams` may name other files than the store's, from which no part could be rebuilt.
     ///
     /// The content alone cannot tell the wrong folder from the right one whose files were damaged. So files
-    /// that differ must be in the folder that the store was made from.
+    /// that differ must be in the folder that the store was made from. If that is unknown, the operator must vouch for them.
     async fn check_files(&self) -> Result<()> {
         let Self { args, store, manifest, .. } = self;
-        let Some((Source::Folder(given), own)) =
-            args.streams.source.as_ref().zip(manifest.folder.as_ref())
-        else {
-            return Ok(());
-        };
+        let Some(given) = self.folder() else { return Ok(()) };
+        let own = store.streams_folder(manifest).await?;
         let Some(plan) = store.latest_plan().await? else { return Ok(()) };
         let resolve =
             |folder: &Path| folder.canonicalize().or_else(|_| std::path::absolute(folder));
-        if resolve(given)? == resolve(Path::new(own))? {
-            return Ok(());
-        }
+        let advice = match own {
+            Some(own) if resolve(given)? == resolve(Path::new(&own))? => return Ok(()),
+            Some(own) => format!(
+                "Give {own}, from which the store was made; if the streams were moved, make that a link to them"
+            ),
+            None if args.yes => return Ok(()),
+            None => "Give the store's own folder, or add --yes if this is it".into(),
+        };
         let files = Files::new(given, &manifest.streams, false);
         for (id, stream) in (0..).map(StreamId).zip(&plan.streams) {
             ensure!(
                 check_cursor(&files, id, stream.indexed).await.is_ok(),
-                "nothing was given up: stream {} in {} is not what the store has read. Give {own}, \
-                 from which the store was made; if the streams were moved, make that a link to them",
+                "nothing was given up: stream {} in {} is not what the store has read. {advice}",
                 manifest.stream_name(id),
                 given.display()
             );
