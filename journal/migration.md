@@ -19,10 +19,11 @@ Copied windows say that they are of version 10. In a later version a trace witho
 
 - A cursor's check of 0 seemed to mean "unknown". For a file it does not, and the stream was called rewritten. The old checks turned out to be today's, and are kept.
 - A malformed request was to stand in for a segment that had been given up, so that traces near it were still marked. But the old plans start after such a segment, so it was never met. Gaps are now carried over as gaps.
+- Reading the old lookback again was thought to find the same errors, and the log to have all spans of held traces. Neither holds: see [OP2](bugs/op2-migration-judges-anew.md) and [OP1](bugs/op1-migration-loses-held-traces.md).
 
 ## Limits
 
-Exporters' checkpoints and learned verdicts are not carried over. If a log of version 5 was short of room, a trace that is output after the migration is not marked for spans that the log had dropped before.
+Learned verdicts, and the checkpoints of Kafka exporters, are not carried over.
 
 ## Under traffic
 

@@ -132,16 +132,13 @@ impl<'store> PartMaker<'_, 'store> {
                         && plan.shard_of(span.fingerprint) == Some(shard)
                         && choose(span.fingerprint)
                     {
+                        let (id, place) = (span.trace_id(), (stream, position));
                         let evidence = match self.migrated {
-                            Some(it) if it.covers(span.trace_id(), (stream, position)) => {
-                                Evidence::EARLIER_ERROR
-                            }
+                            Some(it) if it.has_output(id, place) => Evidence::EARLIER_ERROR,
+                            Some(it) if it.overrules(id, place) => continue,
                             _ => Evidence::of_error(plan, stream, position),
                         };
-                        self.sorters
-                            .errors
-                            .push(SortKey::of_evidence(span.trace_id(), evidence), &[])
-                            .await?;
+                        self.sorters.errors.push(SortKey::of_evidence(id, evidence), &[]).await?;
                     }
                 }
                 steps += entry.indexed.block.counts.errors as usize / 16;

@@ -234,9 +234,13 @@ impl Driver<'_> {
             sleep(stagger).await;
         }
         self.note_use_of_settings();
-        let (window, first_plan_needed, error_rules) = self.with_planner(|it| {
+        let (window, first_plan_needed, mut error_rules) = self.with_planner(|it| {
             (it.next_window(), it.first_plan_needed(), it.error_rules().to_vec())
         });
+        if let Some(migrated) = &self.assembler.manifest.migrated {
+            error_rules
+                .extend_from_slice(migrated.further_rules(requests.iter().map(|it| it.interval)));
+        }
         let analysis = self.with_planner(|it| it.analysis().clone());
         let first_plan_needed =
             first_plan_needed.min(self.counted_below.lock().unwrap().unwrap_or(window));

@@ -1,32 +1,35 @@
 //! Makes a current store from one of versions 1, 2 or 5, which no node can open. [`migrate`] only reads the old store.
 //!
 //! 1. **The output is copied**: each old part that has traces or late records becomes one new window, so their order stays.
+//!    A part that was given up keeps saying so, and `exporters` go on from the same trace.
 //! 2. **What was not output yet is left to the engine.** The new store's last plan says that the streams were read up to where
-//!    the old store's last finished window began to need them. So the next cluster reads the old lookback again, and finds
-//!    the held traces whole. A log of requests is copied from that point on.
-//! 3. **Nothing is output twice.** With OTLP and a reach in time, the new parts have the records by which the engine knows
-//!    copies of spans. Otherwise the manifest says how far the old store had come: see [`Migrated`].
+//!    the old store still needed them. So the next cluster reads the old lookback again, and finds the held traces whole. A log
+//!    of requests is copied from that point on, together with the spans that only the saved rows of held traces have.
+//! 3. **What the old store has decided stands.** With OTLP and a reach in time, the new parts have the records by which the
+//!    engine knows copies of spans. The manifest has the rest: see [`Migrated`](etg_store::Migrated).
+//! 4. **The log of settings is copied**, so the next leader adopts a change that was not in force yet, as the old one would have.
 //!
 //! The manifest is written last, so no command takes an interrupted migration for a store.
 //!
-//! `old` reads the three formats, `windows` writes the new plans and parts, and `requests` fills the new log.
+//! `old` reads the three formats, `output` copies the parts, and `windows` writes them. `inheritance` deals with the traces
+//! that were under way, and `requests` writes the new log.
 
+mod exporters;
+mod inheritance;
 mod old;
+mod output;
 mod requests;
 mod windows;
 
 use anyhow::{Context, Result, ensure};
-use etg_core::{Gap, Settings, WindowId};
-use etg_span::{Format, TraceId};
-use etg_store::{Location, LogOrigin, Manifest, Migrated, Section, Store};
-use etg_stream::Position;
-use futures::{StreamExt, TryStreamExt};
+use etg_core::{Gap, Revision, Settings, WindowId};
+use etg_store::{Location, LogOrigin, Manifest, Store};
+use futures::TryStreamExt;
 
-use crate::old::{OldPlan, OldStore};
+use crate::inheritance::Inheritance;
+use crate::old::OldStore;
+use crate::requests::NewLog;
 use crate::windows::Windows;
-
-/// Copies of a span count once for this long, so older parts need no records.
-const RECORDS_MILLIS: u64 = 24 * 3_600_000;
 
 /// What a migration has done.
 #[derive(Debug)]
@@ -54,35 +57,52 @@ pub async fn migrate(
     let old = OldStore::open(from).await?;
     let old_log = old.log(from, from_log).await?;
     let store = empty_store(to).await?;
-    let newest = old.newest_plan().await?;
-    let mut manifest = old.current_manifest(getrandom::u64()?, newest.as_ref());
-    if old_log.is_some() {
-        manifest.log = Some(requests::create_log(to).await?);
-        manifest.streams = vec![LogOrigin::stream_name(0)];
+    let (mut manifest, settings_log) =
+        (old.current_manifest(getrandom::u64()?), old.settings_log().await?);
+    for (revision, settings) in (0..).zip(&settings_log).skip(1) {
+        store.request_settings(revision, settings).await?;
+    }
+    let mut logs = None;
+    if let Some(old_log) = old_log {
+        let (_, new_log) = logs.insert((old_log, NewLog::create(to).await?));
+        (manifest.log, manifest.streams) = (Some(new_log.origin), vec![LogOrigin::stream_name(0)]);
     }
 
     let mut windows = Windows::new(&store, &manifest);
-    let copied = copy_output(&old, newest.as_ref(), &mut windows).await?;
-    let has_ended = old.has_ended().await?;
-    let mut handover = old.handover(copied.finished.as_ref(), has_ended).await?;
-    let (mut requests, gaps) = (0, old.gaps().await?);
-    if let Some(old_log) = old_log {
-        requests = requests::copy(&old_log, &handover.cursors, &gaps, to).await?;
+    let copied = output::copy(&old, &mut windows).await?;
+    exporters::copy_checkpoints(&old, &windows, &store, &manifest).await?;
+    let (mut handover, gaps) = (old.handover(&copied.standing).await?, old.gaps().await?);
+    let (mut inheritance, mut requests) = (Inheritance::new(&old, &copied, &handover).await?, 0);
+    if let Some((old_log, new_log)) = &logs {
+        requests = inheritance.copy_log((old_log, &gaps), &handover, (new_log, to)).await?;
         handover = handover.for_new_log();
+    } else {
+        inheritance.mark_dropped().await?;
     }
-    let last = windows.hand_over(&handover).await?;
-    let (output, reads_from) =
-        (last.output, copied.finished.as_ref().map_or(0, |it| it.reads_from));
-    keep_near_gaps(&store, &manifest, gaps, (last.window, reads_from)).await?;
+    let (plan, settings) = (copied.standing.plan(), settings_log[settings_log.len() - 1].clone());
+    let migrated = inheritance.finish(&manifest, &settings);
+    let (number, removed_rules) =
+        (plan.map_or(0, |it| it.revision.number), migrated.removed_rules.clone());
+    let revision = Revision { number, removed_rules, ..Revision::default() };
+    let last = windows.hand_over(&handover, old.settings_of(plan), revision).await?;
+    if copied.given_up_parts > 0 || !gaps.is_empty() {
+        store.note_given_up().await?;
+    }
+    keep_near_gaps(
+        &store,
+        &manifest,
+        gaps,
+        (last.window, plan.map_or(0, |it| it.looks_back_from())),
+    )
+    .await?;
     ensure!(
         old.is_unchanged().await?,
         "{from} has changed meanwhile; stop all its nodes, delete {to}, and run this again"
     );
-    manifest.migrated = migrated(&manifest, &copied);
-    store.conclude_migration(&manifest).await?;
-    let (version, settings, given_up_parts) =
-        (old.version, manifest.settings, copied.given_up_parts);
-    Ok(Outcome { version, settings, output, requests, given_up_parts, has_ended })
+    store.conclude_migration(&Manifest { migrated: Some(migrated), ..manifest }).await?;
+    let (version, given_up_parts, has_ended) =
+        (old.version, copied.given_up_parts, handover.has_ended);
+    Ok(Outcome { version, settings, output: last.output, requests, given_up_parts, has_ended })
 }
 
 /// A handle that writes to `location` although that has no manifest.
@@ -112,65 +132,4 @@ async fn keep_near_gaps(
         }
     }
     Ok(())
-}
-
-/// How far the old output went.
-#[derive(Default)]
-struct Copied {
-    /// The last window that has all its parts.
-    finished: Option<OldPlan>,
-    /// See [`Migrated::further`].
-    further: Vec<(Vec<Position>, Vec<TraceId>)>,
-    given_up_parts: u64,
-}
-
-/// Copies all that a reader of the old store sees, which is every part before the first that is missing.
-async fn copy_output(
-    old: &OldStore,
-    newest: Option<&OldPlan>,
-    windows: &mut Windows<'_>,
-) -> Result<Copied> {
-    let mut copied = Copied::default();
-    let Some(newest) = newest else { return Ok(copied) };
-    let is_in_time = old.current_manifest(0, Some(newest)).settings.bounds.reach.millis.is_some();
-    let mut plans = old.retained_plans().boxed_local();
-    while let Some(plan) = plans.try_next().await? {
-        let needs_records = plan.window >= newest.first_plan_needed
-            || plan.time.saturating_add(RECORDS_MILLIS) >= newest.time;
-        let mut parts = old.parts(&plan).boxed_local();
-        while let Some(part) = parts.try_next().await? {
-            let Some(part) = part else {
-                ensure!(
-                    plan.window >= newest.finished_below && !old.has_ended().await?,
-                    old::damage(&format!("a part of window {}", plan.window), "missing")
-                );
-                return Ok(copied);
-            };
-            copied.given_up_parts += u64::from(part.is_given_up());
-            let ids = windows.copy(part, &plan, needs_records).await?;
-            for ids in ids.chunk_by(|a, b| a.0 == b.0) {
-                let until = plan.output_until(is_in_time, ids[0].0);
-                copied.further.push((until, ids.iter().map(|it| it.1).collect()));
-            }
-        }
-        drop(parts);
-        let all_until = plan.output_until(is_in_time, Section::Late);
-        copied
-            .further
-            .retain(|(until, _)| until.iter().zip(&all_until).any(|(own, all)| own > all));
-        copied.finished = Some(plan);
-    }
-    Ok(copied)
-}
-
-/// What keeps the engine from repeating the old output, unless it recognises that by its records.
-fn migrated(manifest: &Manifest, copied: &Copied) -> Option<Migrated> {
-    let is_in_time = manifest.settings.bounds.reach.millis.is_some();
-    let until = copied.finished.as_ref().map(|it| it.output_until(is_in_time, Section::Late));
-    let further = copied
-        .further
-        .iter()
-        .map(|(until, ids)| (until.clone(), ids.iter().map(TraceId::to_string).collect()));
-    (!is_in_time || manifest.input == Format::Lines)
-        .then(|| Migrated { until: until.unwrap_or_default(), further: further.collect() })
 }

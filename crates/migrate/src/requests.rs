@@ -1,12 +1,16 @@
-//! Fills the new log of requests, which is kept with the new store.
+//! Fills the new log of requests, which is kept with the new store. The order of its requests does not matter, as all
+//! will seem to have entered at once.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
+use bytes::Bytes;
 use etg_core::Gap;
-use etg_log::{AppendLimits, Log};
+use etg_log::{AppendLimits, Appender, Compression, Log, Request};
 use etg_store::{Location, LogOrigin};
-use etg_stream::{Cursor, Position};
+use etg_stream::Offset;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::old::OldLog;
@@ -14,43 +18,55 @@ use crate::old::OldLog;
 /// So many segments are read and appended at once, which also joins small ones.
 const SEGMENTS_AT_ONCE: usize = 16;
 
-fn log_of(store: &Location) -> Result<Log> {
-    let location = store.join(LogOrigin::DIRECTORY);
-    location.create()?;
-    Ok(Log::open(&location)?.for_store(store)?)
+/// A log with one slot, in which each request takes one position.
+pub struct NewLog {
+    log: Log,
+    appender: Appender,
+    pub origin: LogOrigin,
 }
 
-pub async fn create_log(store: &Location) -> Result<LogOrigin> {
-    let log = log_of(store)?;
-    let id = log.initialise(getrandom::u64()?).await?;
-    Ok(LogOrigin { id, is_with_store: true, budget_bytes: log.default_budget_bytes().await? })
-}
+impl NewLog {
+    pub async fn create(store: &Location) -> Result<Self> {
+        let location = store.join(LogOrigin::DIRECTORY);
+        location.create()?;
+        let log = Log::open(&location)?.for_store(store)?;
+        let id = log.initialise(getrandom::u64()?).await?;
+        let origin =
+            LogOrigin { id, is_with_store: true, budget_bytes: log.default_budget_bytes().await? };
+        let limits =
+            AppendLimits { write_interval: Some(Duration::ZERO), ..AppendLimits::default() };
+        Ok(Self { appender: log.appender(0, limits), log, origin })
+    }
 
-/// Appends the requests of each slot from its cursor on, and returns their number. Their order does not matter, as all
-/// will seem to have entered at once.
-pub async fn copy(
-    old: &OldLog,
-    cursors: &[(Position, Cursor)],
-    gaps: &[Gap],
-    store: &Location,
-) -> Result<u64> {
-    let limits = AppendLimits { write_interval: Some(Duration::ZERO), ..AppendLimits::default() };
-    let (appender, extents) = (&log_of(store)?.appender(0, limits), old.extents().await?);
-    let segments = extents.iter().flat_map(|(&slot, extent)| {
-        let cursor = cursors.get(slot as usize).map(|it| it.1).unwrap_or_default();
-        let end = if cursor.has_ended() { 0 } else { extent.end };
-        (extent.start.max(cursor.offset)..end).map(move |segment| (slot, segment))
-    });
-    let copy_segment = async |(slot, segment)| {
-        let requests = old.requests(slot, segment, gaps).await?;
-        let appends = requests.into_iter().map(|request| appender.append(request));
-        anyhow::Ok(futures::future::try_join_all(appends).await?.len() as u64)
-    };
-    let counts = stream::iter(segments).map(copy_segment).buffered(SEGMENTS_AT_ONCE);
-    let copied = counts.try_fold(0, async |sum, count| Ok(sum + count)).await?;
-    ensure!(
-        old.extents().await? == extents,
-        "the old log of requests has changed meanwhile; stop its receivers, delete {store}, and run this again"
-    );
-    Ok(copied)
+    /// Appends the requests in these `segments` of each old slot, and returns their number.
+    pub async fn copy(
+        &self,
+        old: &OldLog,
+        segments: BTreeMap<u32, Range<Offset>>,
+        gaps: &[Gap],
+    ) -> Result<u64> {
+        let segments =
+            segments.into_iter().flat_map(|(slot, range)| range.map(move |it| (slot, it)));
+        let copy_segment =
+            async |(slot, segment)| self.append(old.requests(slot, segment, gaps).await?).await;
+        let counts = stream::iter(segments).map(copy_segment).buffered(SEGMENTS_AT_ONCE);
+        counts.try_fold(0, async |sum, count| Ok(sum + count)).await
+    }
+
+    /// Appends uncompressed requests, and returns their number.
+    pub async fn append_bodies(&self, bodies: Vec<Bytes>) -> Result<u64> {
+        let request = |body: Bytes| Request::new(body.clone(), Compression::None, body.len());
+        self.append(bodies.into_iter().map(request).collect()).await
+    }
+
+    async fn append(&self, requests: Vec<Request>) -> Result<u64> {
+        let requests = requests.into_iter().filter(|it| it.decompressed_bytes > 0);
+        let appends = requests.map(|request| self.appender.append(request));
+        Ok(futures::future::try_join_all(appends).await?.len() as u64)
+    }
+
+    /// The number of its next segment.
+    pub async fn end(&self) -> Result<Offset> {
+        Ok(self.log.extents().await?.first().map_or(0, |it| it.end))
+    }
 }

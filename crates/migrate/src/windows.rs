@@ -4,13 +4,13 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use etg_core::{
-    Counts, PartSummary, Plan, RestartPoint, Sharding, StreamPlan, TablePlan, TableSummary,
-    Version, WindowId,
+    Counts, PartSummary, Plan, RestartPoint, Revision, Settings, Sharding, StreamPlan, TablePlan,
+    TableSummary, Version, WindowId,
 };
 use etg_index::{EntryHash, RecordIndex};
 use etg_span::otlp::write_item;
 use etg_span::{Format, Rules, TraceId, TraceKey};
-use etg_store::{Manifest, PartWriter, Section, Store, StoredPlan};
+use etg_store::{Checkpoint, Manifest, PartWriter, Section, Store, StoredPlan};
 use etg_table::{IndexKind, LateSpan, Record, late_span_key};
 use futures::{StreamExt, TryStreamExt};
 use serde::Serialize;
@@ -28,15 +28,26 @@ pub struct Windows<'a> {
     next: Plan,
     /// The first window that has records.
     records_from: Option<WindowId>,
+    /// For each window, the old window and shard of its part.
+    origins: Vec<(u64, u32)>,
 }
 
 impl<'a> Windows<'a> {
     pub fn new(store: &'a Store, manifest: &'a Manifest) -> Self {
         let next = Plan::empty(WindowId(0), manifest.settings.clone(), manifest.streams.len());
-        Self { store, manifest, next, records_from: None }
+        Self { store, manifest, next, records_from: None, origins: Vec::new() }
     }
 
-    /// Makes a window of one `old` part, unless that is empty. Returns the IDs of its traces and late records.
+    /// The place in these windows that `old` names in the old store.
+    pub fn translate(&self, old: Checkpoint) -> Checkpoint {
+        let (window, spans) = match self.origins.binary_search(&(old.window.0, old.shard)) {
+            Ok(window) => (window, old.spans),
+            Err(next) => (next, 0),
+        };
+        Checkpoint { window: WindowId(window as u64), shard: 0, spans }
+    }
+
+    /// Makes a window of one `old` part, unless that is empty and has lost nothing. Returns the IDs of its traces and late records.
     pub async fn copy(
         &mut self,
         old: OldPart<'_>,
@@ -44,6 +55,9 @@ impl<'a> Windows<'a> {
         needs_records: bool,
     ) -> Result<Vec<(Section, TraceId)>> {
         let (mut pages, mut copy) = (old.pages().boxed_local(), None);
+        if !old.loss().is_empty() {
+            copy.insert(self.begin_part(old_plan, needs_records).await?).part.set_loss(old.loss());
+        }
         while let Some(page) = pages.try_next().await? {
             for piece in page.pieces().with_context(|| damage(&page.name, "damaged"))? {
                 let copy = match &mut copy {
@@ -54,12 +68,18 @@ impl<'a> Windows<'a> {
             }
         }
         let Some(PartCopy { part, ids, .. }) = copy else { return Ok(Vec::new()) };
+        self.origins.push((old_plan.window, old.shard));
         self.count(part.finish().await?);
         Ok(ids)
     }
 
-    /// Adds the plan from which a leader resumes.
-    pub async fn hand_over(mut self, handover: &Handover) -> Result<StoredPlan> {
+    /// Adds the plan from which a leader resumes, with the `settings` that were in force.
+    pub async fn hand_over(
+        mut self,
+        handover: &Handover,
+        settings: Settings,
+        revision: Revision,
+    ) -> Result<StoredPlan> {
         let streams = handover.cursors.iter().map(|&(position, indexed)| StreamPlan {
             owned: position..position,
             read: position..position,
@@ -72,6 +92,8 @@ impl<'a> Windows<'a> {
             },
         });
         let plan = Plan {
+            settings,
+            revision,
             streams: streams.collect(),
             early: handover.early_start..handover.early_start,
             early_read_end: handover.early_read_end,

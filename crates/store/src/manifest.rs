@@ -20,6 +20,7 @@ pub struct Manifest {
     /// The names of the streams that the store was made with, in order.
     pub streams: Vec<String>,
     /// Set if the streams are files: their folder, on the machine that made the store. They may have moved since.
+    /// A migrated store has none: see [`Store::streams_folder`](crate::Store::streams_folder).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub folder: Option<String>,
     /// Set if the streams are a Kafka topic's partitions. More of them may then be added.
@@ -30,7 +31,7 @@ pub struct Manifest {
     /// When the store was made, on the machine that did so. Set if that had just found its files or its topic available.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub made_at: Option<BootTime>,
-    /// Set if `etg migrate` has made the store, and its records alone would not keep it from repeating the old output.
+    /// Set if `etg migrate` has made the store.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub migrated: Option<Migrated>,
     /// The settings with which the store began. [`Store::settings_log`](crate::Store::settings_log) has

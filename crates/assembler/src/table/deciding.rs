@@ -264,6 +264,10 @@ impl<'a> Table<'a> {
         let origin = self.origins[&pending.since].0;
         examiner.near_gap =
             self.nearness.doubts(&self.gaps, window.plan, window.table, origin.needs);
+        if let Some(migrated) = &self.assembler.manifest.migrated {
+            let inherited = migrated.doubts(due.id, origin.needs.looks_back_from);
+            examiner.near_gap = examiner.near_gap.and(inherited);
+        }
         let fate = examiner
             .decide(&self.spans, &origin, (due, copies), &mut kept, &mut self.tallies)
             .await?;

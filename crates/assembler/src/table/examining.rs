@@ -101,7 +101,7 @@ pub struct Examiner<'p, 'a> {
     indexes: &'p Indexes,
     window: &'p Window<'p>,
     verdicts: &'p Verdicts,
-    /// Has the mark if the current row lies near a gap. Whatever is written of that row gets it.
+    /// Has the mark if the current row lies near a gap, and those from before a migration. Whatever is written of that row gets them.
     pub near_gap: Doubts,
     /// Set if the window has sampling policies.
     pub judge: Option<Judge<'p>>,

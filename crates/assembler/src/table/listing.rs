@@ -27,6 +27,8 @@ struct NewError<'a> {
     block: BlockId,
     entered: Range<LogicalTime>,
     admitted_by: &'a Plan,
+    /// It is [from before a migration](etg_store::Migrated::overrules), and counts only for a trace that is released.
+    is_overruled: bool,
 }
 
 /// The blocks of `listing` with their IDs.
@@ -87,6 +89,7 @@ impl<'a> Table<'a> {
         admitting: &[Arc<Listing>],
     ) -> Result<(), CallError> {
         let (plans, mut new) = (&self.assembler.plans, Vec::new());
+        let migrated = self.assembler.manifest.migrated.as_ref();
         for admitted_by in admitting {
             let Range { start, end } = table_of(&admitted_by.plan).admits;
             let earlier = (start.max(table_of(plan).pending_from).0
@@ -99,7 +102,9 @@ impl<'a> Table<'a> {
             let mut listings = plans.read_all(earlier, errors).chain(own).boxed();
             while let Some(listing) = listings.try_next().await? {
                 for (block, entry) in blocks_of(&listing) {
-                    for id in entry.indexed.errors.iter().map(|error| error.trace_id()) {
+                    for error in entry.indexed.errors.iter() {
+                        let id = error.trace_id();
+                        let place = (entry.indexed.block.stream, entry.first + error.line.into());
                         let key = id.key(self.secret);
                         if key.shard(self.sharding.count) != self.shard.index()
                             || self.gaps.has_lost(&entry.indexed.block)
@@ -112,8 +117,9 @@ impl<'a> Table<'a> {
                             block,
                             entered: entry.entered.clone(),
                             admitted_by: &admitted_by.plan,
+                            is_overruled: migrated.is_some_and(|it| it.overrules(id, place)),
                         };
-                        if !self.add_to_row(&error)? {
+                        if error.is_overruled || !self.add_to_row(&error)? {
                             new.push(error);
                         }
                         if new.len() >= self.batch_length() {
@@ -200,6 +206,9 @@ impl<'a> Table<'a> {
         let earlier = Vec::from_iter(earlier.map(|it| it.key));
         for error in errors {
             let (key, id, admitted_by) = (error.key, error.id, error.admitted_by);
+            if error.is_overruled && pasts.get(&(key, id)).is_none_or(|it| it.active_in.is_none()) {
+                continue;
+            }
             match pasts.get_mut(&(key, id)) {
                 _ if self.add_to_row(&error)? => {}
                 // An error that is admitted late may have been output with its trace, and is then no further one.

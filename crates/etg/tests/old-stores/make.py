@@ -10,6 +10,7 @@ import http.client
 import json
 import os
 import random
+import shutil
 import signal
 import socket
 import subprocess
@@ -178,6 +179,15 @@ class World:
             child.kill()
             child.wait()
 
+    def finish_a_copy(self, flags: str) -> None:
+        """Notes what the release outputs if it goes on to the end of the files."""
+        with tempfile.TemporaryDirectory(dir="/tmp") as root:
+            copy = World(self.program, Path(root))
+            for name in ["store", "streams"]:
+                shutil.copytree(self.root / name, copy.root / name)
+            copy.run(f"up --run-dir run --streams streams {flags} {NODES}").check_returncode()
+            (self.root / "printed/finished").write_bytes(copy.run("cat --format lines").stdout)
+
     def archive(self, path: Path) -> None:
         for name, flags in [("items", ""), ("late", "--late")]:
             printed = self.run(f"cat --format items {flags}")
@@ -276,10 +286,8 @@ def learned(world: World) -> None:
     world.send(exception(30))
 
 
-def short_log(world: World, flags: str = "") -> None:
-    """Held traces whose spans the log has dropped, so that only saved rows have them."""
-    world.receive(f"--reach-time 300ms --lookback 10m --hold 10m --log-size 1MB {flags}")
-    world.send(timeout(10) + timeout(11) + exception(1))
+def overflow_log(world: World) -> None:
+    """Sends healthy spans until the log has dropped its first request."""
     first, noise = world.root / "store/log/segments/000/000000000000", random.Random(1)
 
     def is_trimmed() -> bool:
@@ -287,6 +295,13 @@ def short_log(world: World, flags: str = "") -> None:
         return not first.exists()
 
     wait_for("the log to be trimmed", is_trimmed)
+
+
+def short_log(world: World, flags: str = "") -> None:
+    """Held traces whose spans the log has dropped, so that only saved rows have them."""
+    world.receive(f"--reach-time 300ms --lookback 10m --hold 10m --log-size 1MB {flags}")
+    world.send(timeout(10) + timeout(11) + exception(1))
+    overflow_log(world)
     world.send(exception(2))
     world.await_trace(2)
     world.signal_nodes("assembler", signal.SIGSTOP)
@@ -465,9 +480,87 @@ def ahead(world: World) -> None:
     world.append(0, line(1, 3, "late=1"))
 
 
+def dropped(world: World) -> None:
+    """As `short_log`. The log has also dropped a span of trace 12, which is held since, and one of the healthy trace 20."""
+    world.receive("--reach-time 300ms --lookback 10m --hold 10m --log-size 1MB")
+    world.send(timeout(10) + exception(1) + [span(12, 4, 1, INTERNAL), span(20, 2, 1, INTERNAL)])
+    overflow_log(world)
+    world.send(timeout(12) + exception(2))
+    world.await_trace(2)
+
+
+def changed_rules(world: World) -> None:
+    """Trace 10 is held for a rule that was removed since, and trace 11 came before its rule. A last change is not in force yet."""
+
+    def coded(trace: int, parent: int, code: str) -> Span:
+        return span(trace, 2, parent, INTERNAL) | {"attributes": [attribute("code", code)]}
+
+    world.receive("--reach-time 300ms --lookback 10m --hold 10m --error-rule code=a")
+    world.send([coded(10, 1, "a"), coded(11, 0, "b"), *exception(1)])
+    world.await_trace(1)
+    world.run("reconfigure --error-rule code=b").check_returncode()
+    world.send([coded(12, 0, "a"), coded(2, 0, "b")])
+    world.await_trace(2)
+    world.kill()
+    world.run("reconfigure --error-rule code=b --error-rule code=c").check_returncode()
+
+
+def other_matches(world: World) -> None:
+    """Each trace has a first line that only a removed rule matches, or only later releases' reading of a rule."""
+    earlier = ["http.response.status_code=503", "code=a"]
+    for trace in range(1, 61):
+        world.append(0, line(trace + 8, 1, earlier[trace % 2]))
+        world.append(1, line(trace, 2, "error=1"))
+    flags = "--reach 10 --error-rule http.status_code>=500 --error-rule code=a"
+    world.start(f"up --run-dir run --streams streams --follow {flags} {NODES}")
+    world.await_trace(40)
+    world.kill()
+    # Later windows have output the remaining traces early.
+    first = min(world.root.glob("store/windows/*/*.part")).name[:10]
+    for path in world.root.glob("store/windows/*/*"):
+        if path.name[:10] > first:
+            path.unlink()
+    # Version 1 cannot change its rules.
+    world.run("reconfigure --error-rule http.status_code>=500")
+    # Half of these fail only by the removed rule.
+    for trace in range(61, 69):
+        world.append(1, line(trace, 2, f"error={1 - trace % 2}"))
+    world.finish_a_copy(flags)
+
+
+def freed(world: World) -> None:
+    """The last window lacks its parts, and the files are freed as far as `etg positions` allows."""
+    write_lines(world, range(7, 101))
+    world.start(f"up --run-dir run --streams streams --follow --reach 10 {NODES}")
+    for start in range(101, 401, 100):
+        world.await_trace((start - 20) // 3 * 3)
+        time.sleep(3)
+        last = max(world.root.glob("store/windows/*/*.plan")).stem
+        write_lines(world, range(start, start + 100))
+    world.await_trace(381)
+    world.kill()
+    for path in world.root.glob("store/windows/*/*"):
+        if path.name >= last and path.name != f"{last}.plan":
+            path.unlink()
+    for row in map(json.loads, world.run("positions --json").stdout.splitlines()):
+        with open(world.root / "streams" / row["stream"], "r+b") as file:
+            file.write(bytes(row["needed_from"]["offset"]))
+    world.finish_a_copy("--reach 10")
+
+
+def given_up(world: World) -> None:
+    """As `ended`, but its part was damaged and given up."""
+    ended(world)
+    min(world.root.glob("store/windows/*/*.part")).write_bytes(b"damaged")
+    for path in world.root.glob("streams/*.log"):
+        path.write_bytes(bytes(8) + path.read_bytes()[8:])
+    world.run("accept-gap --streams streams --yes").check_returncode()
+
+
 # Those that open in place, and are made by default. The others are for `etg migrate`.
 ALL = [requests, gap, outage, learned, short_log, lines, lines_in_time, exposed, told, sampled, sampled_short_log]
-STORES = {it.__name__: it for it in [*ALL, ended, unfinished, json_in_time, late_lines, ahead]}
+TO_MIGRATE = [ended, unfinished, json_in_time, late_lines, ahead, dropped, changed_rules, other_matches, freed, given_up]
+STORES = {it.__name__: it for it in ALL + TO_MIGRATE}
 
 
 def make(name: str) -> None:

@@ -3,11 +3,16 @@
 use std::fs;
 use std::process::Command;
 
+use etg_otlp::proto::common::v1::any_value::Value;
+use etg_otlp::proto::common::v1::{AnyValue, KeyValue};
+use etg_otlp::proto::trace::v1::Span;
 use etg_otlp::proto::trace::v1::span::SpanKind;
 
+use crate::export::receiver::{Answer, Receiver};
+use crate::gaps::flip_a_bit;
 use crate::harness::World;
 use crate::hold::{callee, cat, exception, failed, span};
-use crate::old_stores::{LONG, begins_as_then, printed_then, resume, unpack};
+use crate::old_stores::{LONG, begins_as_then, marked, printed_then, resume, unpack};
 use crate::query::Query;
 
 const VERSIONS: [u64; 3] = [1, 2, 5];
@@ -154,4 +159,105 @@ fn a_line_that_was_output_before_it_was_owned_is_not_repeated() {
     let world = migrated(5, "ahead");
     world.up("--reach-time 6s --collectors 1").succeeds();
     assert_eq!([sizes(&world, ""), sizes(&world, "--late")], [[(1, 2)], [(1, 1)]]);
+}
+
+/// Runs a cluster to the end of the files, and compares its traces with those that the old release has output on a copy.
+#[track_caller]
+fn assert_ends_as_the_old_release(world: &World, flags: &str) {
+    world.up(&format!("--reach 10 --collectors 1 {flags}")).succeeds();
+    let [now, then] =
+        [world.cat(), printed_then(world, "finished")].map(|it| String::from_utf8(it).unwrap());
+    let [now, then] = [&now, &then].map(|output| {
+        let mut traces = Vec::from_iter(output.split_terminator("\n\n"));
+        traces.sort_unstable();
+        traces
+    });
+    assert_eq!(now, then);
+}
+
+#[test]
+fn lines_that_are_judged_otherwise_now_neither_lose_nor_repeat_a_trace() {
+    let flags = "--error-rule http.status_code>=500 --error-rule code=a";
+    assert_ends_as_the_old_release(&migrated(5, "other_matches"), flags);
+}
+
+#[test]
+fn nothing_is_read_that_the_old_release_has_allowed_to_be_freed() {
+    assert_ends_as_the_old_release(&migrated(5, "freed"), "");
+}
+
+/// The numbers of the traces that are possibly incomplete, in order.
+fn marked_traces(world: &World) -> Vec<u128> {
+    let warnings = cat(world, "").1;
+    let mut ids =
+        Vec::from_iter(marked(&warnings).iter().map(|it| u128::from_str_radix(it, 16).unwrap()));
+    ids.sort_unstable();
+    ids
+}
+
+#[test]
+fn held_traces_outlive_a_short_log_and_those_that_it_has_cut_are_marked() {
+    for (has_tables, expected) in [(true, &[12, 20][..]), (false, &[10, 12, 20, 21])] {
+        let world = with_old_store(5, "dropped");
+        if !has_tables {
+            fs::remove_dir_all(world.path("old/tables")).unwrap();
+        }
+        world.etg(MIGRATE).succeeds();
+        let spans = [callee(10), callee(12), exception(20), exception(21)];
+        assert_eq!(resume(&world, LONG, &spans), ["10:1,2,3 12:1,2,3 20:1 21:1", ""]);
+        assert_eq!(marked_traces(&world), expected);
+    }
+}
+
+#[test]
+fn each_span_is_judged_by_the_rules_of_its_time_and_a_requested_change_applies() {
+    let world = migrated(5, "changed_rules");
+    let value = Some(AnyValue { value: Some(Value::StringValue("c".into())) });
+    let attributes = vec![KeyValue { key: "code".into(), value, ..KeyValue::default() }];
+    let root = |trace| span(trace, 1, 0, SpanKind::Server);
+    let spans = [root(10), Span { attributes, ..root(13) }];
+    // The flags with which the old store was made still start it.
+    assert_eq!(resume(&world, &format!("{LONG} --error-rule code=a"), &spans), ["10:1,2 13:1", ""]);
+}
+
+#[test]
+fn a_part_that_was_given_up_is_still_reported() {
+    let world = migrated(5, "given_up");
+    assert!(world.etg("cat --store store").succeeds().stderr().contains("was given up"));
+    let verdict = world.json("status")["verdict"]["sentence"].to_string();
+    assert!(verdict.contains("given up"), "{verdict}");
+}
+
+#[test]
+fn no_part_is_given_up_because_of_another_stores_files() {
+    let world = migrated(5, "freed");
+    fs::create_dir(world.path("other")).unwrap();
+    for name in ["s00.log", "s01.log"] {
+        fs::write(world.path("other").join(name), "x\n".repeat(10_000)).unwrap();
+    }
+    let refuses = |flags: &str| {
+        let error = world.etg(&format!("accept-gap --store store --streams other {flags}")).fails();
+        assert!(error.contains("nothing was given up"), "{error}");
+    };
+    refuses("");
+    world.up("--reach 10 --collectors 1").succeeds();
+    let output = world.cat();
+    flip_a_bit(&world.stored("part").pop().unwrap(), |bytes| bytes / 2);
+    refuses("--yes");
+    world.etg("repair --store store --streams streams").succeeds();
+    assert!(world.cat() == output);
+}
+
+#[test]
+fn an_exporter_sends_only_what_the_old_one_had_not() {
+    for version in [2, 5] {
+        let (world, backend) =
+            (migrated(version, "requests"), Receiver::start(|_, _| Answer::Accept));
+        resume(&world, LONG, &[callee(10)]);
+        let to = format!("--to http://127.0.0.1:{}", backend.port);
+        world.etg(&format!("export otlp --store store --name backend {to}")).succeeds();
+        let sent = backend.taken().into_keys().map(|id| u128::from_str_radix(&id, 16).unwrap());
+        // Trace 2 has had a late span since.
+        assert_eq!(Vec::from_iter(sent), [2, 4, 5, 6, 10, 11, 12, 13, 30, 31], "{version}");
+    }
 }

@@ -99,7 +99,7 @@ pub fn printed_then(world: &World, name: &str) -> Vec<u8> {
 }
 
 /// The IDs of the traces that `warnings` call possibly incomplete.
-fn marked(warnings: &str) -> Vec<&str> {
+pub fn marked(warnings: &str) -> Vec<&str> {
     let before = warnings.lines().filter_map(|it| it.split_once(" is possibly incomplete"));
     before.filter_map(|it| it.0.rsplit(' ').next()).collect()
 }

@@ -1,12 +1,46 @@
 //! Where in the streams the next cluster must begin, so that it finds every trace that the old one had yet to output.
 
-use anyhow::{Context, Result};
+use anyhow::Result;
+use etg_store::Section;
 use etg_stream::{Cursor, Framing, Position};
 use futures::{StreamExt, TryStreamExt};
-use serde::Deserialize;
-use serde::de::DeserializeOwned;
 
-use super::{OldPlan, OldStore, damage};
+use super::{OldPlan, OldStore};
+
+/// The windows between which the old store's output ends. Retention may have deleted the first, and the second may not
+/// be planned yet.
+#[derive(Default)]
+pub struct Standing {
+    /// The last window that has all its parts.
+    pub finished: Option<OldPlan>,
+    /// The one after it.
+    pub unfinished: Option<OldPlan>,
+}
+
+impl Standing {
+    /// The plan that says what is still needed. Once a later one exists, the streams may have lost what a finished window read.
+    pub fn plan(&self) -> Option<&OldPlan> {
+        self.unfinished.as_ref().or(self.finished.as_ref())
+    }
+
+    /// For each stream, the end of what the finished windows own.
+    pub fn owned_until(&self) -> Vec<Position> {
+        match &self.unfinished {
+            Some(plan) => plan.streams.iter().map(|it| it.owned.start).collect(),
+            None => {
+                self.finished.iter().flat_map(|it| &it.streams).map(|it| it.owned.end).collect()
+            }
+        }
+    }
+
+    /// See [`Migrated::until`](etg_store::Migrated::until).
+    pub fn output_until(&self, is_reach_in_time: bool) -> Vec<Position> {
+        match &self.finished {
+            Some(plan) => plan.output_until(is_reach_in_time, Section::Late),
+            None => self.owned_until(),
+        }
+    }
+}
 
 #[derive(Default)]
 pub struct Handover {
@@ -26,51 +60,30 @@ impl Handover {
     }
 }
 
-/// A block in a plan of version 2 or 5. The latter has one more count, and two times.
-#[derive(Deserialize)]
-struct ListedBlock<Counts, Times> {
-    stream: u32,
-    start: Cursor,
-    _end: Cursor,
-    _counts_and_digest: (Counts, u64),
-    _errors: Vec<u8>,
-    _malformed: Vec<(u32, u32)>,
-    _indexed_by: (u32, u64),
-    _times: Times,
-    first: Position,
-    _entered: (u64, u64),
-}
-
-/// A stream's number, and the start of one of its blocks.
-type BlockStart = (usize, (Position, Cursor));
-
-fn decode_starts<Counts: DeserializeOwned, Times: DeserializeOwned>(
-    plan: &OldPlan,
-) -> Result<Vec<BlockStart>> {
-    let blocks: Vec<ListedBlock<Counts, Times>> = postcard::from_bytes(&plan.encoded_blocks)
-        .with_context(|| damage(&format!("the plan of window {}", plan.window), "damaged"))?;
-    Ok(blocks.into_iter().map(|it| (it.stream as usize, (it.first, it.start))).collect())
-}
-
 impl OldStore {
-    /// Where to go on after the last window that is `finished`.
-    pub async fn handover(&self, finished: Option<&OldPlan>, has_ended: bool) -> Result<Handover> {
-        let Some(plan) = finished else {
+    /// Where to go on from its `standing`.
+    pub async fn handover(&self, standing: &Standing) -> Result<Handover> {
+        let Some(plan) = standing.plan() else {
             let cursors = vec![Default::default(); self.manifest.streams.len()];
             return Ok(Handover { cursors, ..Handover::default() });
         };
-        let mut cursors = self.ends(plan);
-        if !has_ended {
-            self.move_to_needed_blocks(plan, &mut cursors).await?;
-        }
-        let reach = self.current_manifest(0, finished).settings.bounds.reach.lines.unwrap_or(0);
-        let early_read_end =
-            if plan.early.is_empty() { plan.early_read_end } else { plan.early.end + reach };
-        Ok(Handover { cursors, early_start: plan.early.end, early_read_end, has_ended })
+        let has_ended = self.has_ended().await?;
+        let needed = Vec::from_iter(plan.streams.iter().map(|it| it.read.start));
+        let cursors =
+            if has_ended { self.ends(plan) } else { self.cursors_before(plan, &needed).await? };
+        let early_start =
+            if standing.unfinished.is_some() { plan.early.start } else { plan.early.end };
+        let early_read_end = match plan.early_read_end {
+            _ if early_start == Position(0) => Position(0),
+            // Version 1 has not recorded it.
+            recorded if recorded > Position(0) && early_start == plan.early.start => recorded,
+            _ => early_start + self.settings_of(Some(plan)).bounds.reach.lines.unwrap_or(0),
+        };
+        Ok(Handover { cursors, early_start, early_read_end, has_ended })
     }
 
     /// How far each stream was indexed.
-    fn ends(&self, plan: &OldPlan) -> Vec<(Position, Cursor)> {
+    pub fn ends(&self, plan: &OldPlan) -> Vec<(Position, Cursor)> {
         let ends = plan.streams.iter().map(|stream| match stream.blocks.last() {
             Some(block) => block.end.current(self.manifest.topic.is_some()),
             None => (Position(stream.totals.positions), stream.indexed),
@@ -78,42 +91,25 @@ impl OldStore {
         ends.collect()
     }
 
-    /// Moves each of the `cursors` back to the last block that starts at or before what `plan` reads.
-    async fn move_to_needed_blocks(
+    /// For each stream, the last boundary of a block at or before one of the `positions`, which `plan` must read.
+    pub async fn cursors_before(
         &self,
         plan: &OldPlan,
-        cursors: &mut [(Position, Cursor)],
-    ) -> Result<()> {
-        let earlier = match self.version {
-            1 => plan.inherits.clone(),
-            _ => (plan.first_plan_needed..plan.window).collect(),
-        };
-        let needed = Vec::from_iter(plan.streams.iter().map(|it| it.read.start));
-        let mut listings = self.plans(earlier.into_iter().chain([plan.window])).boxed_local();
-        while let Some(listing) = listings.try_next().await? {
-            for (stream, start) in self.block_starts(&listing)? {
-                if let Some((cursor, &needed)) = cursors.get_mut(stream).zip(needed.get(stream))
-                    && start.0 <= needed
-                    && (cursor.0 > needed || cursor.0 < start.0)
+        positions: &[Position],
+    ) -> Result<Vec<(Position, Cursor)>> {
+        let (mut cursors, mut listings) =
+            (self.ends(plan), self.listings(plan, plan.window + 1).boxed_local());
+        while let Some((_, blocks)) = listings.try_next().await? {
+            for block in blocks {
+                if let Some((cursor, &position)) =
+                    cursors.get_mut(block.stream).zip(positions.get(block.stream))
+                    && block.first <= position
+                    && (cursor.0 > position || cursor.0 < block.first)
                 {
-                    *cursor = start;
+                    *cursor = (block.first, block.start);
                 }
             }
         }
-        Ok(())
-    }
-
-    fn block_starts(&self, plan: &OldPlan) -> Result<Vec<BlockStart>> {
-        match self.version {
-            1 => {
-                let is_in_topic = self.manifest.topic.is_some();
-                let starts = plan.streams.iter().enumerate().flat_map(|(stream, it)| {
-                    it.blocks.iter().map(move |block| (stream, block.start.current(is_in_topic)))
-                });
-                Ok(starts.collect())
-            }
-            2 => decode_starts::<[u64; 5], ()>(plan),
-            _ => decode_starts::<[u64; 6], [u64; 2]>(plan),
-        }
+        Ok(cursors)
     }
 }

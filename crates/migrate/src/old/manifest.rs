@@ -7,6 +7,8 @@ use serde::Deserialize;
 
 #[derive(Deserialize)]
 pub struct OldManifest {
+    #[serde(default)]
+    pub id: u64,
     pub input: Format,
     pub streams: Vec<String>,
     pub topic: Option<OldTopic>,

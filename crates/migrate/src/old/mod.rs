@@ -7,13 +7,17 @@
 //! | Marks | One, for a whole part | Five | Today's first nine |
 //! | Log of requests | None | Segments that begin `ETGL` | `ETG2` |
 
+mod blocks;
+mod exports;
 mod gaps;
 mod handover;
 mod log;
 mod manifest;
+mod open_traces;
 mod part;
 mod plan;
 mod settings;
+mod table;
 
 use std::ops::Range;
 
@@ -26,9 +30,10 @@ use object_store::ObjectStoreExt;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
-pub use self::handover::Handover;
+pub use self::handover::{Handover, Standing};
 pub use self::log::OldLog;
 use self::manifest::OldManifest;
+pub use self::open_traces::OpenTraces;
 pub use self::part::{OldPage, OldPart, Piece};
 pub use self::plan::OldPlan;
 

@@ -11,6 +11,8 @@ use super::{OldPlan, OldStore, READS_AT_ONCE, damage, window_object};
 
 /// In version 2 this bit meant a skipped record nearby, which is now a kind of [`Doubt::NearGap`].
 const V2_NEAR_SKIPPED_RECORD: u32 = 1 << 3;
+/// The place of the records in [`Header::pages`].
+const V5_RECORDS: usize = 3;
 
 #[derive(Deserialize)]
 struct V1Header {
@@ -49,6 +51,7 @@ enum V5Head {
 
 pub struct OldPart<'a> {
     store: &'a OldStore,
+    pub shard: u32,
     /// The name of its own object, without the extension.
     stem: String,
     header: Header,
@@ -60,7 +63,7 @@ pub struct OldPage {
     pub section: Section,
     version: u32,
     format: Format,
-    content: Vec<u8>,
+    pub(super) content: Vec<u8>,
     part_doubts: Doubts,
     header: PageHeader,
 }
@@ -89,7 +92,7 @@ impl OldStore {
         };
         let header = header.filter(|it| it.plan == plan.checksum);
         let header = header.with_context(|| damage(&name, "damaged"))?;
-        Ok(Some(OldPart { store: self, stem, header, own_object }))
+        Ok(Some(OldPart { store: self, shard, stem, header, own_object }))
     }
 }
 
@@ -103,8 +106,15 @@ impl V1Header {
 }
 
 impl OldPart<'_> {
-    pub fn is_given_up(&self) -> bool {
-        !self.header.loss.is_empty()
+    /// What an operator has given up of it.
+    pub fn loss(&self) -> Loss {
+        self.header.loss
+    }
+
+    /// In version 5, the pages of its records for the table of traces. Their section means nothing.
+    pub(super) fn record_pages(&self) -> impl Stream<Item = Result<OldPage>> {
+        let checksums = self.header.pages.get(V5_RECORDS).into_iter().flatten();
+        stream::iter(checksums).then(|&checksum| self.page(Section::Arriving, Some(checksum)))
     }
 
     /// The pages of its late records, and then of its traces. The last is in the part's own object.

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use anyhow::{Context, Result};
-use etg_core::{Counts, RestartPoint};
+use etg_core::{Counts, RestartPoint, Sharding};
 use etg_span::Rule;
 use etg_store::Section;
 use etg_stream::{Cursor, Framing, Position, Positions};
@@ -22,9 +22,12 @@ pub struct OldPlan {
     pub first_plan_needed: u64,
     /// The logical time, in milliseconds.
     pub time: u64,
-    pub reads_from: u64,
+    reads_from: u64,
+    pub(super) table: Option<V5TablePlan>,
+    /// Its form differs between the versions.
+    outages: serde_json::Value,
     pub(super) settings: Option<OldSettings>,
-    revision: OldRevision,
+    pub revision: OldRevision,
     pub(super) streams: Vec<OldStreamPlan>,
     pub(super) early: Range<Position>,
     pub(super) early_read_end: Position,
@@ -40,7 +43,19 @@ pub struct OldPlan {
 
 #[derive(Default, Deserialize)]
 #[serde(default)]
-struct OldRevision {
+pub(super) struct V5TablePlan {
+    pub sharding: Sharding,
+    pub earlier_sharding: Option<Sharding>,
+    /// No earlier plan lists the first error of a trace that is not output.
+    pub pending_from: u64,
+    /// No such trace has a lookback that starts before this time.
+    pub remembers_from: u64,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+pub struct OldRevision {
+    pub number: u64,
     removed_rules: Vec<Rule>,
 }
 
@@ -99,12 +114,23 @@ impl OldPlan {
         Some([&self.settings.as_ref()?.error_rules[..], &self.revision.removed_rules].concat())
     }
 
+    /// The time at which the lookback of its oldest trace starts. A short log lets it read less than that.
+    pub fn looks_back_from(&self) -> u64 {
+        self.table.as_ref().map_or(self.reads_from, |it| it.remembers_from)
+    }
+
+    /// In version 5, the end of the last time during which senders may have given up on spans.
+    pub(super) fn losses_until(&self) -> Option<u64> {
+        self.outages["losses"].as_array()?.last()?["end"].as_u64()
+    }
+
     /// Up to where the window has dealt with the traces in one `section` of its parts. What holds for those with late
     /// records holds for all traces, once it is finished.
     pub fn output_until(&self, is_reach_in_time: bool, section: Section) -> Vec<Position> {
         let until = |it: &OldStreamPlan| match it.new_from {
             Some(_) if is_reach_in_time => it.read.end,
             None if is_reach_in_time && section == Section::Traces => Position(it.totals.positions),
+            _ if section == Section::Traces => it.read.end,
             _ => it.owned.end,
         };
         self.streams.iter().map(until).collect()

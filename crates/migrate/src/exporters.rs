@@ -1,0 +1,32 @@
+//! Lets the exporters to OTLP go on where they stood. An exporter to Kafka keeps its checkpoint in a topic instead.
+
+use anyhow::Result;
+use etg_store::{CheckpointLog, ExporterName, History, Manifest, Store};
+use serde_json::json;
+
+use crate::old::OldStore;
+use crate::windows::Windows;
+
+/// Gives each old exporter a checkpoint at the same trace in the `windows` that were copied.
+pub async fn copy_checkpoints(
+    old: &OldStore,
+    windows: &Windows<'_>,
+    store: &Store,
+    manifest: &Manifest,
+) -> Result<()> {
+    for (name, checkpoint) in old.export_checkpoints().await? {
+        let position =
+            json!({"checkpoint": windows.translate(checkpoint), "history": History::new(manifest)});
+        // The form of version 10, which every release reads. With no span read, it fits the first target that has its name.
+        let progress = json!({"position": position, "target": 0, "spans_read": 0, "backlog": [], "has_losses": false});
+        let exporter = ExporterName::Otlp(name);
+        CheckpointLog::open::<()>(store, exporter.folder())
+            .await?
+            .0
+            .save_checkpoint(&progress)
+            .await?;
+        // Old stores did not tell which exporters were still in use, so retention waits only for those that start again.
+        store.retire(&exporter).await?;
+    }
+    Ok(())
+}
