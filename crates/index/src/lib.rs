@@ -13,6 +13,7 @@
 mod bits;
 mod block_index;
 mod by_shard;
+mod end_times;
 mod entry;
 mod examples;
 mod feed;

@@ -7,6 +7,7 @@ use etg_span::otlp::{self, BadSpan, Facts, Level, Operation, Visitor};
 use etg_span::{Format, Malformed, RequestId, Rules, Secret, TraceId, TraceKey};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::end_times::EndTimes;
 use super::entry::{Entry, EntryHash, EntryKind};
 use super::examples::{Example, Examples};
 use super::size_check::{self, Expansion, RequestOutline, SpanCounts};
@@ -46,7 +47,7 @@ impl RecordIndex {
         rules: &Rules,
         secret: Secret,
     ) -> Result<(Self, RequestOutline), Malformed> {
-        let (index, RequestFacts { expansion, has_bad_ids, resources }) =
+        let (index, RequestFacts { expansion, has_bad_ids, resources, ends }) =
             Self::with_expansion(Format::OtlpProto, record, rules, secret)?;
         expansion.check_request(record.len())?;
         let outline = RequestOutline {
@@ -54,7 +55,7 @@ impl RecordIndex {
             errors: index.error_count(),
             has_bad_ids,
             resources,
-            ended_millis: index.ended.as_ref().map(|it| *it.end()),
+            ended_millis: ends.newest_millis(),
         };
         Ok((index, outline))
     }
@@ -246,6 +247,7 @@ struct RequestFacts {
     expansion: Expansion,
     has_bad_ids: bool,
     resources: Vec<ResourceId>,
+    ends: EndTimes,
 }
 
 #[derive(Default)]
@@ -302,6 +304,7 @@ impl Visitor for Indexer<'_> {
             self.resource_examples.add(Example::new(operation, key));
         }
         self.errors.extend(is_error.then(|| trace_id.to_otlp()));
+        self.request.ends.add(end_nanos);
         if end_nanos != 0 {
             let (first, last) = self.ended_nanos;
             self.ended_nanos = (first.min(end_nanos), last.max(end_nanos));

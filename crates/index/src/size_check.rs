@@ -11,6 +11,8 @@ use etg_core::{ErrorSpan, ResourceId};
 use etg_span::otlp::{self, BadSpan, EXPANDED_BYTES_MAX, Facts, Level, Visitor};
 use etg_span::{Fingerprint, Format, Malformed, Rules};
 
+use super::end_times::EndTimes;
+
 /// A record that needs a larger index is refused, so that none can break a memory budget. That takes
 /// 16 MiB of spans with next to nothing in them.
 pub const RECORD_INDEX_BYTES_MAX: usize = 16 << 20;
@@ -109,7 +111,7 @@ struct Sizes<'a> {
     links: usize,
     errors: usize,
     has_bad_ids: bool,
-    ended_millis: Option<u64>,
+    ends: EndTimes,
     /// For each level, its messages with other fields, and their runs of such fields.
     messages: [usize; 3],
     fields: [usize; 3],
@@ -123,7 +125,7 @@ impl Visitor for Sizes<'_> {
         self.invalid_spans += usize::from(facts.is_err());
         self.expansion.span(bytes.clone(), facts);
         self.errors += usize::from(facts.is_ok_and(|facts| facts.is_error));
-        self.ended_millis = self.ended_millis.max(facts.ok().map(|it| it.end_nanos / 1_000_000));
+        self.ends.add(facts.map_or(0, |facts| facts.end_nanos));
         self.has_bad_ids |= facts.is_ok_and(|facts| facts.has_bad_id);
         if facts.is_ok_and(|facts| facts.has_links) {
             let links_before = self.links;
@@ -199,7 +201,7 @@ pub struct RequestOutline {
     pub has_bad_ids: bool,
     /// The resources that have spans, in order. They are known only if the request was indexed.
     pub resources: Vec<ResourceId>,
-    /// When its newest span ended, in milliseconds on its host's clock.
+    /// When its newest span ended, in milliseconds on its host's clock. Spans that end far later than most are left out.
     pub ended_millis: Option<u64>,
 }
 
@@ -210,7 +212,7 @@ impl RequestOutline {
     }
 
     fn in_format(format: Format, request: &[u8], rules: Option<&Rules>) -> Result<Self, Malformed> {
-        let Sizes { spans, invalid_spans, errors, has_bad_ids, ended_millis, expansion, .. } =
+        let Sizes { spans, invalid_spans, errors, has_bad_ids, ends, expansion, .. } =
             Sizes::of(format, request, rules)?;
         expansion.check_request(request.len())?;
         Ok(Self {
@@ -218,7 +220,7 @@ impl RequestOutline {
             errors,
             has_bad_ids,
             resources: Vec::new(),
-            ended_millis,
+            ended_millis: ends.newest_millis(),
         })
     }
 }
