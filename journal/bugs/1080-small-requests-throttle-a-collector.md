@@ -10,4 +10,7 @@ Before [920](920-slow-acknowledgements-throttle-a-collector.md) was fixed, and i
 
 **Fix.** A receiver takes all ten requests of a blocked Collector into each write. The longest wait is then 8.5 s, over gRPC and HTTP.
 
+**What remains.** Ten requests in flight still bound the rate: about 80 a second if a write takes 30 ms, and 45 if it takes 100 ms. Only acknowledging before the write could lift that. Beyond it, traces wait, also over HTTP/1 since
+[IN2](in2-collector-falls-behind.md), and the Collector's full queue refuses spans.
+
 **Test.** `lab/checks/scripts/run ETG throttled.py`.

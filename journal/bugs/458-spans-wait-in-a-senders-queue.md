@@ -6,7 +6,7 @@
 
 **Cause.** A Collector has ten requests in flight, and queues the rest. The busier two were over a minute behind. A receiver reported only how long each request had waited *for it*.
 
-**Fix.** The receiver watches by how much the newest span on each connection falls behind, and confirms no later time (`receive/src/sender_queues.rs`). That counts only as far as the receiver has been saturated,
+**Fix.** The receiver watches by how much the newest span on each connection falls behind, and confirms no later time (`receive/src/sender_queues`). That counts only as far as the receiver has been saturated,
 and only for a connection that sends without a pause and whose spans' times advance. So a sender's own backlog, a wrong clock or a replay holds nothing back.
 
 With that, none of 356 traces was partial over gRPC, and they waited up to 129 s. Over HTTP 79 of 322 still were, because a Collector there keeps opening connections. So a new connection
@@ -14,7 +14,8 @@ takes over what is known from the last one with its first resource. Then none of
 
 Two simpler rules were rejected. To wait for as long as acknowledgements are slow would stop the output on a bucket that is always slow. To go by the spans' age alone would let one sender with a slow clock delay all traces.
 
-**What remains.** A sender that falls behind while the receiver is not saturated, as one with too few requests in flight for a bucket's usual 250 ms, is not waited for. Nor is the part of a backlog that built up before it came to this receiver.
+**What remained.** A sender that fell behind while the receiver was not saturated was not waited for, nor was the part of a backlog that had built up before it came to this receiver.
+Those are fixed as [IN2](in2-collector-falls-behind.md) and [IN3](in3-queue-outlasts-its-fault.md).
 
 **Cost.** In an overload, all traces wait for the longest queue, and the page shows them only then.
 

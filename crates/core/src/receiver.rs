@@ -4,6 +4,7 @@
 //! module `receivers` has the rules.
 
 use std::net::SocketAddr;
+use std::ops::Range;
 
 use etg_senders::BACKOFF_MILLIS_FIRST;
 use etg_stream::{BootTime, LogicalTime, Moment, Offset};
@@ -43,8 +44,8 @@ pub struct ReceiverReport {
     pub refused_requests: u64,
     /// How many requests it has appended to the log.
     pub accepted_requests: u64,
-    /// How much longer than usual its oldest unanswered request has been waiting for the log, or for how
-    /// long its replies may have been lost.
+    /// How much longer than usual its oldest unanswered request has been waiting for the log, for how
+    /// long its replies may have been lost, or for how long spans have been waiting in a sender's queue.
     pub behind_millis: u64,
     /// Whether it has taken a request from a gRPC library, which backs off on its own while it cannot connect.
     pub has_grpc_senders: bool,
@@ -74,6 +75,9 @@ pub struct ReceiverReport {
     /// Whether it was made in answer to the cut that has found it, and so after that cut was requested.
     #[serde(default)]
     pub is_answer: bool,
+    /// By how much `behind_millis` is higher because spans wait in the queue of one of its senders.
+    #[serde(default)]
+    pub queued_millis: u64,
 }
 crate::growable!(ReceiverReport);
 
@@ -189,6 +193,10 @@ pub struct KnownReceivers {
     /// The recent cuts that have found what entered over some seconds, as no planner was at work. The oldest is first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub backlogs: Vec<Backlog>,
+    /// When the spans were due that a sender had in its queue as its receiver ceased to accept. It is kept until that sender can have
+    /// reached another.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub orphaned_queue: Option<Range<LogicalTime>>,
 }
 
 /// Requests that have entered at very different times, but have the same logical time.

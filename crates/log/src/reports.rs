@@ -148,7 +148,8 @@ fn name(report: &ReceiverReport) -> String {
         ip_high,
         ip_low,
     ];
-    let numbers = numbers.map(in_base_36).join("-");
+    let queued = Some(report.queued_millis).filter(|&it| it > 0);
+    let numbers = Vec::from_iter(numbers.into_iter().chain(queued).map(in_base_36)).join("-");
     let end = report.written.end;
     format!(
         "{id:03}-{process:016x}-{uptime_millis:013}-{state}-{address:x}-{BASE_36}-{numbers}-{end}"
@@ -223,6 +224,7 @@ fn parse(name: &str) -> Option<ReceiverReport> {
         refused_unready: number().unwrap_or(0),
         answers_at: address_of([(); 3].map(|()| number().unwrap_or(0))),
         is_answer: false,
+        queued_millis: number().unwrap_or(0),
     })
 }
 
@@ -241,8 +243,11 @@ mod tests {
         assert_eq!((old.written.end, old.refused_sizes), (1_200_000_000, 0));
         let new =
             ReceiverReport { last_slow_write: old.last_fault, refused_sizes: u64::MAX, ..old };
-        assert_eq!(parse(&name(&new).replace("-1200000000", "-more-1200000000")), Some(new));
+        assert_eq!(parse(&name(&new)), Some(new));
         assert!(name(&new).len() < 230, "{}", name(&new));
+        let queued = ReceiverReport { behind_millis: 86_400_000, queued_millis: 86_399_000, ..new };
+        assert_eq!(parse(&name(&queued).replace("-1200000000", "-more-1200000000")), Some(queued));
+        assert!(name(&queued).len() < 240, "{}", name(&queued));
         for address in ["10.1.2.3:8888", "[fd00:ffff::ffff:1:2:3]:65535"] {
             let asked = ReceiverReport { answers_at: address.parse().ok(), ..new };
             assert_eq!(parse(&name(&asked)), Some(asked));

@@ -367,8 +367,16 @@ impl Cuts {
         let elapsed_millis = (now - std::mem::replace(&mut self.answered, now)).as_millis() as u64;
         let reach_millis = schedule.reach_millis.unwrap_or(0);
         let (answered, patience_millis) = (self.time, schedule.senders.patience_millis);
-        let times = CutTimes { previous, requested, answered, elapsed_millis, patience_millis };
-        self.covered_until = self.receivers.observe(found.reports, times, &mut self.faults);
+        let times = CutTimes {
+            previous,
+            requested,
+            answered,
+            elapsed_millis,
+            patience_millis,
+            reach_millis,
+        };
+        self.covered_until =
+            self.receivers.observe(found.reports, times, &mut self.faults, &self.outages);
         self.derive_outages(schedule.senders, reach_millis);
         self.outages.stops.record(self.time, self.clock.held_millis(now));
         self.clock.run_on(now, self.receivers.clock_limit(&self.outages, reach_millis));

@@ -20,7 +20,7 @@
 //! are retried by their senders, at this receiver or at any other. Traces wait for those retries,
 //! provided that its appender is [reported on](etg_log::Appender::report_until). They also wait if
 //! `lost_replies` finds that its packets do not reach the senders, or if a drain leaves `stragglers`.
-//! If just one connection fails, `evidence` has only its own traces wait. In an overload, all wait for the `sender_queues`.
+//! If just one connection fails, `evidence` has only its own traces wait. In an overload and after a fault, all wait for the `sender_queues`.
 
 mod access;
 mod allocator;

@@ -30,6 +30,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use etg_log::Replies;
+use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep, sleep_until};
 use tracing::warn;
 
@@ -202,11 +203,9 @@ pub async fn watch(receiver: &Receiver) -> Infallible {
     let Receiver { connections, appender, evidence, .. } = receiver;
     let mut silent = HashMap::<u64, (Arc<Connection>, Duration)>::new();
     let (mut detector, mut was_lost) = (Detector::default(), false);
-    let (mut glanced, mut queued_since) = (Vec::<(u64, RawFd)>::new(), None);
-    let hold_time_back = |detector: &Detector, queued_since: Option<Instant>| {
-        let unheard_since = detector.unheard_since(Instant::now());
-        appender.set_unheard_since(unheard_since.into_iter().chain(queued_since).min());
-    };
+    let mut glanced = Vec::<(u64, RawFd)>::new();
+    let hold_time_back =
+        |detector: &Detector| appender.set_unheard_since(detector.unheard_since(Instant::now()));
     loop {
         let next_look = Instant::now() + INTERVAL;
         while !glanced.is_empty() && Instant::now() + INTERVAL / GLANCES < next_look {
@@ -214,7 +213,7 @@ pub async fn watch(receiver: &Receiver) -> Infallible {
             glanced.retain(|&(id, _)| connections.is_open(id));
             let heard_after = glanced.iter().filter_map(|it| counters(it.1)?.heard_after).max();
             detector.heard_after = detector.heard_after.max(heard_after);
-            hold_time_back(&detector, queued_since);
+            hold_time_back(&detector);
         }
         sleep_until(next_look).await;
         let mut in_use = Vec::new();
@@ -249,8 +248,8 @@ pub async fn watch(receiver: &Receiver) -> Infallible {
             warn!("senders get no packets from this receiver, so traces wait for them to retry");
         }
         appender.set_replies(replies);
-        queued_since = receiver.queued_since();
-        hold_time_back(&detector, queued_since);
+        receiver.look_at_queues(Handle::current().metrics().worker_total_busy_duration(0));
+        hold_time_back(&detector);
         in_use.sort_unstable();
         glanced = in_use.into_iter().map(|it| it.1).take(GLANCED_MAX).collect();
     }

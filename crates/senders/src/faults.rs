@@ -247,6 +247,11 @@ impl Faults {
         self.earlier.record_loss(loss);
     }
 
+    /// Some sender is still working off a queue `now`, so the failovers among `outages` go on.
+    pub fn prolong_failovers(&mut self, outages: &Outages, now: LogicalTime, reach_millis: u64) {
+        self.earlier.prolong_failovers(outages, now, reach_millis);
+    }
+
     /// When the newest write-off began.
     pub fn written_off_at(&self) -> Option<LogicalTime> {
         let last = self.recent.iter().rfind(|it| matches!(it.cause, Cause::WriteOff(_)));

@@ -72,6 +72,7 @@ pub enum OutageKind {
     /// Requests were slow, and none has failed. The span enters by the outage's end.
     Stall,
     /// Requests have failed, and are retried by the outage's end. The span enters within a reach of that, in which senders work off their queues.
+    /// If that takes longer, receivers confirm no further time.
     Total,
     /// Senders are leaving a failed receiver. As in a total outage, but no span is over [`FAILOVER_MILLIS`] late.
     Failover,
@@ -164,6 +165,15 @@ impl Outages {
         let Range { start, end } = failover.during;
         if !self.failures().any(|it| it.start <= start && end <= it.end.plus(STEP_MILLIS)) {
             self.add(failover);
+        }
+    }
+
+    /// Records that those failovers of `known` last until `now` at least, whose traces are still waiting then.
+    pub(super) fn prolong_failovers(&mut self, known: &Self, now: LogicalTime, reach_millis: u64) {
+        for it in known.of(&[OutageKind::Failover]) {
+            if (it.during.end..it.over_at(reach_millis)).contains(&now) {
+                self.add(Outage { during: it.during.start..now, ..*it });
+            }
         }
     }
 
@@ -284,6 +294,20 @@ impl Outages {
         let begun = self.outages.iter().take_while(|it| it.during.start < due);
         let begun = begun.filter(|it| it.kind != OutageKind::FullLog);
         begun.map(|it| it.delivered_by(due, reach_millis)).fold(due, Ord::max)
+    }
+
+    /// How long senders take to leave a receiver that has failed at `time`. It is 0 if they had left before.
+    pub fn failover_millis(&self, time: LogicalTime) -> u64 {
+        let leaving = self.of(&[OutageKind::Failover, OutageKind::Absence]);
+        let delays = leaving.filter(|it| it.during.contains(&time)).map(Outage::delay_millis_max);
+        delays.max().unwrap_or(0)
+    }
+
+    /// The latest time that may count as confirmed while a sender's queue still has spans that were `due` then. Their traces
+    /// wait for a failover anyway, and need not wait twice for the queue that it has caused.
+    pub fn confirmable_with_queue(&self, due: LogicalTime, reach_millis: u64) -> LogicalTime {
+        let begun = self.of(&[OutageKind::Failover]).filter(|it| it.during.start < due);
+        begun.map(|it| it.delivered_by(due, reach_millis).minus(1)).fold(due, Ord::max)
     }
 
     /// The time by which senders have delivered a span that was `due` by then, if a full log has refused it since.

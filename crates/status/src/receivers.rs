@@ -141,6 +141,22 @@ pub fn verdict(progress: &Progress) -> Option<Verdict> {
     )))
 }
 
+/// The verdict, if traces wait long for the spans in a sender's queue.
+pub fn queue_verdict(progress: &Progress) -> Option<Verdict> {
+    /// A shorter queue leaves traces within their 10 s.
+    const QUEUED_MILLIS_MIN: u64 = 3_000;
+    let accepting = progress.receivers.iter().filter(|it| it.health == ReceiverHealth::Accepting);
+    let report = accepting.map(|it| it.report).max_by_key(|it| it.queued_millis)?;
+    (report.queued_millis >= QUEUED_MILLIS_MIN).then(|| {
+        Condition::Backlog.because(format!(
+            "Traces wait for a sender of receiver {}, which has {} of spans in its queue. If that does not shrink, have it send \
+             larger batches, or more at once.",
+            report.id,
+            seconds(report.behind_millis as f64 / 1e3)
+        ))
+    })
+}
+
 /// Sentences about the senders that may be stuck at a failed receiver.
 fn stuck_senders(progress: &Progress) -> Option<String> {
     let stuck = progress.senders.stuck?;

@@ -136,6 +136,7 @@ impl Situation<'_> {
             .or_else(|| receivers::verdict(self.progress))
             .or_else(|| malformed_input(self.manifest, self.counts))
             .or_else(|| self.input_turned_malformed())
+            .or_else(|| receivers::queue_verdict(self.progress))
             .or_else(|| self.delay())
             .or_else(|| self.never_had_receiver())
             .or_else(|| readers::verdict(self.readers))
@@ -384,6 +385,7 @@ mod tests {
             refused_unready: 0,
             answers_at: None,
             is_answer: false,
+            queued_millis: 0,
             claim: None,
         };
         progress.receivers.push(ReceiverProgress {
@@ -396,6 +398,12 @@ mod tests {
             is_obsolete: false,
         });
         assert_eq!(verdict(&progress, 1.0).condition, Condition::Flowing);
+        progress.receivers[0].report =
+            ReceiverReport { behind_millis: 9_000, queued_millis: 8_800, ..report };
+        let Verdict { condition, sentence } = verdict(&progress, 1.0);
+        assert_eq!(condition, Condition::Backlog);
+        assert!(sentence.contains("a sender of receiver 7"), "{sentence}");
+        progress.receivers[0].report = report;
         progress.receivers[0].is_overdue = true;
         let Verdict { condition, sentence } = verdict(&progress, 1.0);
         assert_eq!(condition, Condition::ReceiverFailing);

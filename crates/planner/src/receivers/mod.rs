@@ -12,7 +12,8 @@
 //!    confirms the time at which that very cut was requested.
 //! 2. **A receiver that was slow or has refused a request says so before it confirms a later time** (`process`).
 //! 3. **A receiver stops holding time back only by a recorded failure or stop** (`failures`). That begins at the last time
-//!    that it has confirmed, so no trace that could have lost a span to the fault has been released by then.
+//!    that it has confirmed, so no trace that could have lost a span to the fault has been released by then. If one of its senders had a
+//!    queue, that time stays the last until the sender can have reached another receiver (`queues`).
 //! 4. **A failure lasts until a receiver accepts at that address again.** One elsewhere does nothing for a sender that is
 //!    still connected to the old machine. After [`ABSENT_KEPT_MILLIS`] of silence its report is deleted, and only senders
 //!    that are stranded there still count.
@@ -33,6 +34,7 @@ mod failures;
 mod full_log;
 mod interruption;
 mod process;
+mod queues;
 mod rewind;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -133,12 +135,13 @@ impl Receivers {
     }
 
     /// Takes in the reports that a cut has found, and records the faults that they show. Returns the
-    /// time that all receivers have confirmed, which never goes back.
+    /// time that all receivers have confirmed, which never goes back. The `outages` are those of the cut before.
     pub fn observe(
         &mut self,
         reports: &[ReceiverReport],
         times: CutTimes,
         faults: &mut Faults,
+        outages: &Outages,
     ) -> LogicalTime {
         if std::mem::take(&mut self.is_rewound) {
             self.judge_rewind(reports, times, faults);
@@ -161,7 +164,8 @@ impl Receivers {
                 let left = self.shared.interruption.take_if(is_void).map(|it| it.left.time);
                 faults.reduce_to_stall(report.process, since..times.answered, left);
             }
-            let left = process.hear(report, self.shared.cuts, times, faults);
+            let left = process.hear(report, self.shared.cuts, times, faults, outages);
+            process.confirmed = process.confirmed.max(self.confirmed);
             departures.extend(left.map(|left| (report.process, left)));
         }
         for Process { saved, .. } in self.known.values_mut() {
@@ -177,6 +181,8 @@ impl Receivers {
         self.record_refusals(times, faults);
         self.record_failures(times, faults);
         self.record_stranded(times, faults);
+        self.prolong_failovers(faults, outages, times.reach_millis);
+        let queued_from = self.await_orphaned_queue(&departures, outages);
         self.note_budget();
         self.forget_unlisted(reports);
         let claimants =
@@ -184,7 +190,7 @@ impl Receivers {
         self.claimants = claimants.map(|it| (it.used_slot(), it.saved.process)).collect();
 
         let confirmed = self.accepting().map(|it| it.confirmed).fold(times.requested, Ord::min);
-        self.confirmed = self.confirmed.max(confirmed);
+        self.confirmed = self.confirmed.max(queued_from.map_or(confirmed, |it| it.min(confirmed)));
         self.confirmed
     }
 

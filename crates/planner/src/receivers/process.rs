@@ -2,8 +2,8 @@
 
 use etg_core::{Delay, KnownReceiver, ReceiverHealth, ReceiverReport, ReceiverState};
 use etg_senders::{
-    BACKOFF_SETTLED_MILLIS, Cause, FAILOVER_MILLIS, Faults, LOSS_MILLIS_MIN, Loss, Refusals,
-    SENDER_TIMEOUT_MILLIS,
+    BACKOFF_SETTLED_MILLIS, Cause, FAILOVER_MILLIS, Faults, LOSS_MILLIS_MIN, Loss, Outages,
+    Refusals, SENDER_TIMEOUT_MILLIS,
 };
 use etg_stream::{LogicalTime, Moment, StreamId};
 
@@ -35,6 +35,7 @@ pub struct CutTimes {
     pub elapsed_millis: u64,
     /// How long senders keep trying.
     pub patience_millis: u64,
+    pub reach_millis: u64,
 }
 
 impl CutTimes {
@@ -68,6 +69,8 @@ pub struct Process {
     pub made_by: LogicalTime,
     /// It was accepting up to this time, or has had its outage.
     pub confirmed: LogicalTime,
+    /// The [`ReceiverReport::queued_millis`] of the last report in which it was ready.
+    pub queued_millis: u64,
     /// What its count of faults was before the present one.
     fault_millis_before: u64,
     /// It was accepting until it fell silent, and has made no report since.
@@ -185,6 +188,7 @@ impl Process {
         cut: u64,
         times: CutTimes,
         faults: &mut Faults,
+        outages: &Outages,
     ) -> Option<Moment> {
         if self.report.is_some_and(|last| report.uptime_millis <= last.uptime_millis) {
             return None;
@@ -254,7 +258,7 @@ impl Process {
         if had_break || !was_accepting {
             self.saved.arrived = Moment { time: times.answered, at_millis: recovered_at };
         }
-        self.judge_health(&report, last.health, times);
+        self.judge_health(&report, last.health, times, outages);
         (was_accepting && !last.is_draining && (had_break || is_leaving(&report))).then_some(left)
     }
 
@@ -351,7 +355,16 @@ impl Process {
     }
 
     /// Takes it for what `report` says, if it had this `health` before.
-    fn judge_health(&mut self, report: &ReceiverReport, health: ReceiverHealth, times: CutTimes) {
+    fn judge_health(
+        &mut self,
+        report: &ReceiverReport,
+        health: ReceiverHealth,
+        times: CutTimes,
+        outages: &Outages,
+    ) {
+        if report.state == ReceiverState::Ready {
+            self.queued_millis = report.queued_millis;
+        }
         // What a planner finds in the log in its first cut may be of any age.
         let made_after = match report.is_answer {
             true => {
@@ -366,7 +379,14 @@ impl Process {
             }
             (ReceiverState::Ready, Some(made_after)) => {
                 self.saved.health = ReceiverHealth::Accepting;
-                self.confirmed = self.confirmed.max(made_after.minus(report.behind_millis));
+                let due = made_after.minus(report.behind_millis);
+                let confirmable = outages.confirmable_with_queue(due, times.reach_millis);
+                let confirmable = confirmable.min(due.plus(report.queued_millis));
+                // A sender may bring a queue from another receiver, which has held time back for it so far.
+                self.confirmed = match report.queued_millis {
+                    0 => self.confirmed.max(confirmable),
+                    _ => confirmable,
+                };
             }
             (ReceiverState::Ready, None) if health == ReceiverHealth::Accepting => {
                 self.saved.health = ReceiverHealth::Accepting;

@@ -67,6 +67,7 @@ impl Rig {
             refused_unready: 0,
             answers_at: None,
             is_answer: false,
+            queued_millis: 0,
             behind_millis: 0,
             has_grpc_senders: false,
             is_draining: false,
@@ -125,9 +126,11 @@ impl Rig {
                 answered: self.time.plus(1),
                 elapsed_millis: CUT_MILLIS,
                 patience_millis: self.senders.patience_millis,
+                reach_millis: REACH_MILLIS,
             };
             let reports = Vec::from_iter(self.processes.iter().map(|it| it.0));
-            self.confirmed = self.receivers.observe(&reports, times, &mut self.faults);
+            self.confirmed =
+                self.receivers.observe(&reports, times, &mut self.faults, &self.outages);
             self.senders.settle(&mut self.faults, LogicalTime(0), REACH_MILLIS);
             self.outages = self.senders.outages(&self.faults, REACH_MILLIS);
         }
@@ -921,4 +924,55 @@ fn a_refusal_after_an_outage_gets_the_backoff_of_that_outages_real_length() {
     rig.change_planner();
     let (wait, _) = rig.release(after(10_000, |rig| rig.refuse(1)));
     assert!(wait >= 10_000 + 45_000 + REACH_MILLIS, "{wait}");
+}
+
+#[test]
+fn a_senders_queue_is_awaited_for_a_whole_failover_after_its_receiver_is_lost() {
+    for (failover_millis, changes_planner, awaited_millis) in
+        [(None, false, 20_000), (None, true, 20_000), (Some(30_000), false, 55_000)]
+    {
+        let mut rig = Rig::new(2);
+        rig.senders.failover_millis = failover_millis;
+        let delivered_until = rig.confirmed;
+        for millis in (CUT_MILLIS..=60_000).step_by(CUT_MILLIS as usize) {
+            (rig.report(0).behind_millis, rig.report(0).queued_millis) = (millis, millis);
+            rig.run(CUT_MILLIS);
+        }
+        rig.kill(0);
+        rig.run(4_000);
+        if changes_planner {
+            rig.change_planner();
+        }
+        rig.run(awaited_millis - 4_000);
+        assert!(rig.confirmed <= delivered_until.plus(CUT_MILLIS), "{failover_millis:?}");
+        rig.run(5_000);
+        assert!(rig.time.since(rig.confirmed) < 1_000, "a sender that has died is awaited further");
+    }
+}
+
+#[test]
+fn no_trace_waits_twice_for_a_failover_and_for_the_queue_that_it_has_caused() {
+    let wait_with_queue = |queued_millis| {
+        let mut rig = Rig::new(2);
+        rig.senders.failover_millis = Some(10_000);
+        rig.run(60_000);
+        rig.kill(0);
+        let (wait_millis, _) = rig.release(|rig, passed_millis| {
+            let millis = if passed_millis >= 15_000 { queued_millis } else { 0 };
+            (rig.report(1).behind_millis, rig.report(1).queued_millis) = (millis, millis);
+        });
+        wait_millis
+    };
+    assert!(wait_with_queue(15_000) <= wait_with_queue(0) + CUT_MILLIS);
+    assert!(wait_with_queue(40_000) >= REACH_MILLIS + 40_000);
+}
+
+#[test]
+fn a_receiver_takes_back_what_it_has_confirmed_when_a_sender_brings_a_queue_from_another() {
+    let mut rig = Rig::new(2);
+    for (process, millis) in [(0, 30_000), (1, 30_000), (0, 0)] {
+        (rig.report(process).behind_millis, rig.report(process).queued_millis) = (millis, millis);
+        rig.run(if (process, millis) == (0, 30_000) { 40_000 } else { 2_000 });
+        assert!(rig.time.since(rig.confirmed) >= 30_000);
+    }
 }

@@ -1,0 +1,229 @@
+//! Has traces wait for the spans that are queued at a sender because `etg` has not taken them fast enough.
+//!
+//! An overload need not make any request fail, and a fault's queue outlasts the fault. A Collector has ten requests in flight, and keeps the
+//! rest in its queue, where they can wait for minutes. Only their age shows that.
+//!
+//! ```text
+//!  request --> senders --> track --> backlog --> the receiver's reports confirm no later time
+//!              (whose?)    |- lag         for how long was it queued?
+//!                          |- saturation  was this receiver overloaded?
+//!                          '- recovery    does one of the `faults` of any receiver explain it?
+//! ```
+//!
+//! # Invariants
+//!
+//! 1. **While a sender has a backlog, the receiver confirms no time beyond what that sender has delivered.**
+//! 2. **It holds back no more time than `etg` owes that sender**, so a sender's own delays hold nobody up.
+//! 3. **A backlog ends when its sender falls silent**, unless the sender may be resting after trouble at this receiver.
+//!
+//! For example, acknowledgements take 2 s from 100 s on, and a Collector gets twice what it can send. At 160 s it delivers spans that ended at 130 s.
+//! So only the time up to 130 s counts towards any trace's reach.
+
+mod faults;
+mod lag;
+mod recovery;
+mod saturation;
+mod senders;
+mod track;
+
+use std::collections::HashMap;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::time::Duration;
+
+use etg_core::ResourceId;
+use tokio::time::Instant;
+
+use self::faults::Faults;
+pub use self::faults::Reading;
+use self::lag::{Sample, millis};
+pub use self::saturation::APPEND_DELAY_MIN;
+use self::saturation::{QUIET_MAX, Saturation, TROUBLE_MIN};
+pub use self::senders::Pace;
+use self::senders::Senders;
+use self::track::{Finding, Surroundings, Track};
+
+/// A Collector has no more requests in flight by default.
+const IN_FLIGHT_MAX: u32 = 10;
+
+/// Counts a request among those of its sender until it is dropped.
+pub struct InFlight<'a> {
+    of_sender: &'a AtomicU32,
+    queues: &'a SenderQueues,
+    began_at: Instant,
+}
+
+impl Drop for InFlight<'_> {
+    fn drop(&mut self) {
+        if self.of_sender.fetch_sub(1, Relaxed) == IN_FLIGHT_MAX {
+            self.queues.full_senders.fetch_sub(1, Relaxed);
+        }
+        if self.began_at.elapsed() >= TROUBLE_MIN {
+            self.queues.on_trouble();
+        }
+    }
+}
+
+struct Backlog {
+    /// When the newest spans that its sender has delivered would have come without a queue.
+    due_at: Instant,
+    /// When they did come.
+    advanced_at: Instant,
+    /// When its sender last sent a request.
+    heard_at: Instant,
+    /// See [`Finding::Backlog`].
+    owed: Duration,
+}
+
+#[derive(Default)]
+pub struct SenderQueues {
+    state: Mutex<State>,
+    /// How many senders have all their requests in flight.
+    full_senders: AtomicU32,
+    /// Nothing tells whose these are while they are uploaded, so they count as one sender's.
+    large_http1_requests: AtomicU32,
+}
+
+#[derive(Default)]
+struct State {
+    saturation: Saturation,
+    faults: Faults,
+    senders: Senders,
+    /// By the ID of the track, even if that is gone with its connection.
+    backlogs: HashMap<u64, Backlog>,
+    last_track_id: u64,
+    /// By how much the last look has held time back.
+    held_back: Duration,
+    /// The zero of the clock by which lags are measured.
+    origin: Option<Instant>,
+    /// See [`Surroundings`] for these two.
+    prompt_millis: Option<i64>,
+    patience: Duration,
+    needs_reports: bool,
+}
+
+impl State {
+    /// The lag of spans that arrive `now`.
+    fn lag_millis(&mut self, now: Instant, ended_millis: i64) -> i64 {
+        millis(now - *self.origin.get_or_insert(now)) - ended_millis
+    }
+}
+
+impl SenderQueues {
+    /// The headers of a request have come on the connection with this `pace`.
+    pub fn begin<'a>(&'a self, pace: &'a Pace, is_large_in_http1: bool) -> InFlight<'a> {
+        let of_sender =
+            if is_large_in_http1 { &self.large_http1_requests } else { &pace.in_flight };
+        if of_sender.fetch_add(1, Relaxed) + 1 == IN_FLIGHT_MAX {
+            self.full_senders.fetch_add(1, Relaxed);
+        }
+        InFlight { of_sender, queues: self, began_at: Instant::now() }
+    }
+
+    /// A request that `began_at` this time has arrived whole. It has these `resources`, and its newest spans have ended at
+    /// `ended_millis` on their hosts' clocks.
+    pub fn on_request(
+        &self,
+        pace: &Pace,
+        began_at: Instant,
+        resources: &[ResourceId],
+        ended_millis: u64,
+    ) {
+        let (state, now) = (&mut *self.state.lock().unwrap(), Instant::now());
+        let ended_millis = ended_millis as i64;
+        let lag_millis = state.lag_millis(now, ended_millis);
+        let sample = Sample { arrived_at: now, ended_millis, lag_millis };
+        state.senders.link(pace, resources, now);
+        let mut expected_millis = None;
+        state.senders.for_each_track(pace, resources, |track| {
+            expected_millis = expected_millis.or_else(|| track.as_ref()?.usual_lag_millis());
+        });
+        let surroundings = Surroundings {
+            saturation: &state.saturation,
+            faults: &state.faults,
+            prompt_millis: state.prompt_millis,
+            expected_millis,
+            patience: state.patience,
+        };
+        state.senders.for_each_track(pace, resources, |track| {
+            let Some(track) = track else {
+                state.last_track_id += 1;
+                *track = Some(Box::new(Track::new(state.last_track_id, began_at, sample)));
+                return;
+            };
+            let known = state.backlogs.remove(&track.id);
+            let backlog = match track.on_request(began_at, sample, known.is_some(), &surroundings) {
+                Finding::NoBacklog => None,
+                Finding::NoProgress => known.map(|it| Backlog { heard_at: now, ..it }),
+                Finding::Backlog { queued_for, owed } => now
+                    .checked_sub(queued_for)
+                    .map(|due_at| Backlog { due_at, advanced_at: now, heard_at: now, owed }),
+            };
+            state.backlogs.extend(backlog.map(|it| (track.id, it)));
+            state.needs_reports |= track.needs_excuse;
+        });
+    }
+
+    /// The log has answered a request with these `resources`, which had `arrived_at` this time.
+    pub fn on_answer(&self, pace: &Pace, arrived_at: Instant, resources: &[ResourceId]) {
+        self.state.lock().unwrap().senders.for_each_track(pace, resources, |track| {
+            track.iter_mut().for_each(|it| it.on_answer(arrived_at, Instant::now()));
+        });
+    }
+
+    /// The receiver has just held a request up for this `time`, and may do so for as long again.
+    pub fn on_delay(&self, time: Duration) {
+        self.state.lock().unwrap().saturation.on_delay(Instant::now(), time);
+    }
+
+    /// The receiver has just told a sender to come back after this `time`.
+    pub fn on_refusal(&self, time: Duration) {
+        self.on_delay(time);
+        self.on_trouble();
+        // A report tells only of its receiver's last fault, so each is noted before another follows.
+        self.state.lock().unwrap().needs_reports = true;
+    }
+
+    /// Senders may now fall silent because of this receiver, although they have queues.
+    pub fn on_trouble(&self) {
+        self.state.lock().unwrap().saturation.on_trouble(Instant::now());
+    }
+
+    /// Whether the receivers' reports should be read, as they may explain a sender's lag.
+    pub fn needs_reports(&self) -> bool {
+        self.state.lock().unwrap().needs_reports
+    }
+
+    /// Takes in a `reading` of the reports. No queue of a fault is waited for longer than the senders' `patience`.
+    pub fn on_reports(&self, reading: &Reading, patience: Duration) {
+        let (mut state, now) = (self.state.lock().unwrap(), Instant::now());
+        state.faults.take_in(reading, now);
+        state.prompt_millis = Some(state.lag_millis(now, reading.wall_millis()));
+        (state.patience, state.needs_reports) = (patience, false);
+    }
+
+    /// Returns since when spans may be waiting in some sender's queue. Call it a few times a second, with the time for which the thread has
+    /// `worked` so far, and whether a request `is_overdue` at the log.
+    pub fn look(&self, worked: Duration, is_overdue: bool) -> Option<Instant> {
+        let (state, now) = (&mut *self.state.lock().unwrap(), Instant::now());
+        state.saturation.look(now, worked, is_overdue, self.full_senders.load(Relaxed) > 0);
+        state.senders.forget_quiet_resources(now);
+        let is_troubled = state.saturation.is_troubled(now);
+        state.backlogs.retain(|_, it| {
+            now - it.advanced_at < QUIET_MAX && (is_troubled || now - it.heard_at < TROUBLE_MIN)
+        });
+        // An old debt keeps a backlog waited for, but begins no wait and lengthens none.
+        let debt = match state.saturation.is_saturated || is_troubled {
+            true => state.saturation.debt,
+            false => state.saturation.debt.min(state.held_back),
+        };
+        let held = state.backlogs.values().map(|it| (now - it.due_at).min(it.owed.max(debt))).max();
+        state.held_back = held.unwrap_or_default();
+        held.filter(|it| !it.is_zero()).map(|it| now - it)
+    }
+}
+
+#[cfg(test)]
+mod tests;
+#[cfg(test)]
+mod tests_with_senders;

@@ -1,0 +1,120 @@
+//! Tells which requests come from one sender.
+//!
+//! Nothing in a request names its sender, and behind a balancer all senders have one address. So each request counts in three
+//! [tracks](super::track), and a backlog in any of them holds time back.
+//!
+//! | The track of | Is one sender's if |
+//! |---|---|
+//! | Its connection | That sender keeps its connection, as with gRPC |
+//! | Its first resource | That sender has few resources, even behind a proxy whose connections all senders share |
+//! | Its *group*: all the connections and resources that requests have linked | That sender has many resources, and keeps opening connections, as a Collector does over HTTP/1 |
+
+use std::collections::HashMap;
+use std::sync::atomic::AtomicU32;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use etg_core::ResourceId;
+use tokio::time::Instant;
+
+use super::track::Track;
+
+/// So many resources are remembered at most, which takes about 2 MB. Requests with others count only for their connections and groups.
+const RESOURCES_MAX: usize = 4 << 10;
+/// A resource that has not come for this long is forgotten.
+const RESOURCE_KEPT: Duration = Duration::from_secs(60);
+/// A request links so many of its resources to its connection. Later requests link the others.
+const LINKED_MAX: usize = 4;
+
+/// What is known of the sender on one connection.
+#[derive(Default)]
+pub struct Pace {
+    member: Mutex<Option<Member>>,
+    pub(super) in_flight: AtomicU32,
+}
+
+/// A connection or a resource.
+#[derive(Default)]
+struct Member {
+    track: Option<Box<Track>>,
+    group: Group,
+}
+
+/// A node of a disjoint-set forest. Only a root has a track.
+#[derive(Clone, Default)]
+struct Group(Arc<Mutex<Node>>);
+
+#[derive(Default)]
+struct Node {
+    parent: Option<Group>,
+    requests: u64,
+    track: Option<Box<Track>>,
+}
+
+impl Group {
+    fn go_to_root(&mut self) {
+        while let Some(parent) = { self.0.lock().unwrap().parent.clone() } {
+            *self = parent;
+        }
+    }
+
+    /// Makes both one group, which keeps the track of the one that has had more requests.
+    fn unite(&mut self, other: &mut Self) {
+        self.go_to_root();
+        other.go_to_root();
+        if !Arc::ptr_eq(&self.0, &other.0) {
+            let mut groups = [self, other];
+            groups.sort_by_key(|it| it.0.lock().unwrap().requests);
+            let [smaller, larger] = groups;
+            let child = Node { parent: Some(larger.clone()), ..Node::default() };
+            let requests = std::mem::replace(&mut *smaller.0.lock().unwrap(), child).requests;
+            larger.0.lock().unwrap().requests += requests;
+            *smaller = larger.clone();
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Senders {
+    /// Each with the time at which it last came.
+    resources: HashMap<ResourceId, (Member, Instant)>,
+}
+
+impl Senders {
+    /// A request with these `resources` has come on the connection with this `pace`.
+    pub fn link(&mut self, pace: &Pace, resources: &[ResourceId], now: Instant) {
+        let mut connection = pace.member.lock().unwrap();
+        let group = &mut connection.get_or_insert_default().group;
+        group.go_to_root();
+        group.0.lock().unwrap().requests += 1;
+        for &id in resources.iter().take(LINKED_MAX) {
+            if let Some((resource, came_at)) = self.resources.get_mut(&id) {
+                group.unite(&mut resource.group);
+                *came_at = now;
+            } else if self.resources.len() < RESOURCES_MAX {
+                self.resources.insert(id, (Member { track: None, group: group.clone() }, now));
+            }
+        }
+    }
+
+    /// Calls `visit` with each track of a request that was [linked](Self::link), that of its connection last. A track is `None` until its first request.
+    pub fn for_each_track(
+        &mut self,
+        pace: &Pace,
+        resources: &[ResourceId],
+        mut visit: impl FnMut(&mut Option<Box<Track>>),
+    ) {
+        if let Some((resource, _)) = resources.first().and_then(|it| self.resources.get_mut(it)) {
+            visit(&mut resource.track);
+        }
+        if let Some(connection) = pace.member.lock().unwrap().as_mut() {
+            connection.group.go_to_root();
+            visit(&mut connection.group.0.lock().unwrap().track);
+            visit(&mut connection.track);
+        }
+    }
+
+    pub fn forget_quiet_resources(&mut self, now: Instant) {
+        self.resources.retain(|_, (_, came_at)| now - *came_at < RESOURCE_KEPT);
+    }
+}

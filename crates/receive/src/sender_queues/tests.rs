@@ -1,0 +1,132 @@
+use super::*;
+
+const STEP_MILLIS: u64 = 200;
+
+#[tokio::test(start_paused = true)]
+async fn after_a_pause_only_a_sender_that_goes_on_sending_holds_time_back() {
+    let (queues, resource, old) = (SenderQueues::default(), &[ResourceId(1)], Pace::default());
+    let look = || queues.look(Duration::ZERO, false);
+    queues.on_request(&old, Instant::now(), resource, 1_000);
+    look();
+    tokio::time::advance(Duration::from_secs(20)).await;
+    look();
+    queues.on_request(&Pace::default(), Instant::now(), resource, 3_000);
+    assert_eq!(look(), None, "a request that has hung is taken for a backlog");
+    for step in 0..8 {
+        tokio::time::advance(Duration::from_millis(STEP_MILLIS)).await;
+        queues.on_request(&old, Instant::now(), resource, 2_000 + 500 * step);
+    }
+    assert_eq!(look().map(|it| it.elapsed().as_secs()), Some(17));
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_does_a_pause_that_begins_in_the_middle_of_an_upload() {
+    let (queues, resource, old) = (SenderQueues::default(), &[ResourceId(1)], Pace::default());
+    let (began_at, pause) = (Instant::now(), Duration::from_secs(20));
+    queues.on_request(&old, began_at, resource, 1_000);
+    queues.look(Duration::ZERO, false);
+    tokio::time::advance(pause).await;
+    queues.on_request(&old, began_at, resource, 1_100);
+    assert_eq!(queues.look(pause, false), None, "its sender seems to have been busy all along");
+    queues.on_request(&Pace::default(), Instant::now(), resource, 3_000);
+    assert_eq!(queues.look(pause, false), None, "the pause is taken for work");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sender_with_all_its_requests_in_flight_holds_time_back_though_none_is_slow() {
+    for (in_flight, held_seconds) in [(IN_FLIGHT_MAX - 1, None), (IN_FLIGHT_MAX, Some(9))] {
+        let (queues, pace) = (SenderQueues::default(), Pace::default());
+        let _requests = Vec::from_iter((0..in_flight).map(|_| queues.begin(&pace, false)));
+        let mut since = None;
+        for step in 0..100 {
+            tokio::time::advance(Duration::from_millis(STEP_MILLIS)).await;
+            queues.on_request(&pace, Instant::now(), &[], step * STEP_MILLIS / 2);
+            since = queues.look(Duration::ZERO, false);
+        }
+        assert_eq!(since.map(|it| it.elapsed().as_secs()), held_seconds);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sender_that_falls_silent_is_awaited_only_if_its_request_may_have_failed() {
+    for (is_refused, held_seconds) in [(false, None), (true, Some(8))] {
+        let (queues, pace, mut since) = (SenderQueues::default(), Pace::default(), None);
+        for step in 0..70 {
+            tokio::time::advance(Duration::from_millis(STEP_MILLIS)).await;
+            let count = if step < 50 { IN_FLIGHT_MAX } else { 0 };
+            let _requests = Vec::from_iter((0..count).map(|_| queues.begin(&pace, false)));
+            if step < 50 {
+                queues.on_request(&pace, Instant::now(), &[], step * STEP_MILLIS / 2);
+            } else if step == 50 && is_refused {
+                queues.on_refusal(Duration::ZERO);
+            }
+            // The thread is busy for one step, which fails no request.
+            let worked = Duration::from_millis(if step < 40 { 0 } else { STEP_MILLIS });
+            since = queues.look(worked, false);
+        }
+        assert_eq!(since.map(|it| it.elapsed().as_secs()), held_seconds);
+    }
+}
+
+/// By how many seconds time is held back at 69, 99 and 159 s. The receiver is saturated from 10 s until this many `seconds`. A request comes
+/// at every so many steps, and `ended` says when its newest span has, given the time in milliseconds.
+async fn held_back(seconds: u64, steps: u64, ended: impl Fn(u64) -> u64) -> [u64; 3] {
+    held_back_by(false, seconds, steps, ended).await
+}
+
+/// How far a sender's queue holds the time back, whether it `reconnects` for each request or not.
+async fn held_back_by(
+    reconnects: bool,
+    seconds: u64,
+    steps: u64,
+    ended: impl Fn(u64) -> u64,
+) -> [u64; 3] {
+    let (queues, mut pace, mut all) = (SenderQueues::default(), Pace::default(), Vec::new());
+    for step in 0..800 {
+        let millis = step * STEP_MILLIS;
+        if reconnects {
+            pace = Pace::default();
+        }
+        if step % steps == 0 {
+            queues.on_request(&pace, Instant::now(), &[ResourceId(1)], 5_000_000 + ended(millis));
+        }
+        let since = queues.look(Duration::ZERO, (10_000..1_000 * seconds).contains(&millis));
+        all.push(since.map_or(0, |it| it.elapsed().as_secs()));
+        tokio::time::advance(Duration::from_millis(STEP_MILLIS)).await;
+    }
+    [69, 99, 159].map(|seconds| all[(1_000 * seconds / STEP_MILLIS) as usize])
+}
+
+/// Half of what it gets is delivered from 10 to 70 s, and then one and a half times as much until it has caught up.
+fn overloaded(millis: u64) -> u64 {
+    match millis {
+        ..10_000 => millis,
+        10_000..70_000 => 5_000 + millis / 2,
+        _ => millis.min(40_000 + (millis - 70_000) * 3 / 2),
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn time_is_held_back_by_a_senders_backlog_until_it_has_caught_up() {
+    assert_eq!(held_back(130, 1, overloaded).await, [29, 15, 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn also_if_the_sender_keeps_opening_connections() {
+    assert_eq!(held_back_by(true, 130, 1, overloaded).await, [29, 15, 0]);
+    assert_eq!(held_back_by(true, 160, 1, |_| 0).await, [0; 3], "its spans have made-up times");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backlog_for_which_the_receiver_is_not_to_blame_holds_nothing_back() {
+    assert_eq!(held_back(0, 1, overloaded).await, [0; 3]);
+    assert_eq!(held_back(12, 1, overloaded).await, [0; 3], "it was slow for only a moment");
+    assert_eq!(held_back(130, 10, overloaded).await, [0; 3], "the sender takes its time");
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_does_a_sender_that_keeps_up_or_whose_spans_have_made_up_times() {
+    assert_eq!(held_back(160, 1, |millis| millis).await, [0; 3]);
+    assert_eq!(held_back(160, 1, |_| 0).await, [0; 3]);
+    assert_eq!(held_back(160, 1, |millis| millis % 5_000).await, [0; 3]);
+}

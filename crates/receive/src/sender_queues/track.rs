@@ -1,0 +1,228 @@
+//! Decides from a sender's requests whether it has a backlog, and for how much of that `etg` is to blame.
+//!
+//! A sender has a backlog if its [lag](super::lag) has grown, its spans' times advance, and it keeps sending. Three things put the blame
+//! on `etg`. Any other growth is the sender's own, and soon counts as usual.
+//!
+//! | Cause | Traces wait for at most |
+//! |---|---|
+//! | The receiver is [saturated](super::saturation) | The receiver's debt |
+//! | The sender is *throttled*: it waits for acknowledgements most of the time | The time for which it has been, up to a cap |
+//! | A fault | What its [recovery](super::recovery) allows |
+//!
+//! Half of the time is enough, because a balancer may show this receiver only one of a Collector's ten requests in flight.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use super::faults::Faults;
+use super::lag::{EXPORT_MILLIS, GROWTH_MILLIS_MIN, Lag, Sample, millis};
+use super::recovery::{PROBATION, Recovery};
+use super::saturation::{REPAYING_DIVISOR, Saturation, TROUBLE_MIN};
+
+/// A sender that is busy pauses no longer between an answer and its next request.
+const GAP_MAX: Duration = Duration::from_millis(250);
+/// A sender keeps sending once it has gone on for this long. Requests that have hung in a pause all come at once.
+const RUN_MIN: Duration = Duration::from_secs(1);
+/// A sender that works off a queue sends at least so many requests in a row.
+const RUN_REQUESTS_MIN: usize = 5;
+/// A sender is throttled once it has waited for this much longer than it was idle.
+const THROTTLED_MIN: Duration = Duration::from_secs(2);
+const SURPLUS_MAX: Duration = Duration::from_secs(5);
+/// A sender is blocked once all its requests of so long have come within the next time after an answer.
+const BLOCKED_MIN: Duration = Duration::from_secs(2);
+const FOLLOWS_WITHIN: Duration = Duration::from_millis(50);
+/// The cap on a throttled sender's debt, for each request that it has had in flight. A sender that replays spans slowly looks just the same,
+/// and must not delay the output without bound. A Collector's default queue holds 100 requests for each, which take under a minute.
+/// Beyond the cap, time is held back by just that much, and the rest of the queue makes late records.
+const DEBT_PER_REQUEST_MAX: Duration = Duration::from_secs(60);
+
+/// What a receiver knows beyond one sender.
+pub struct Surroundings<'a> {
+    pub saturation: &'a Saturation,
+    pub faults: &'a Faults,
+    /// The lag of a prompt sender with a right clock, once the wall clock has been read.
+    pub prompt_millis: Option<i64>,
+    /// The usual lag of some track of the request, if one is known.
+    pub expected_millis: Option<i64>,
+    /// For how long senders keep trying.
+    pub patience: Duration,
+}
+
+/// What a request shows of its sender's queue.
+pub enum Finding {
+    NoBacklog,
+    /// It brings no newer spans than those before it.
+    NoProgress,
+    Backlog {
+        queued_for: Duration,
+        /// So much of a wait is owed to the sender, besides the receiver's debt.
+        owed: Duration,
+    },
+}
+
+pub struct Track {
+    pub id: u64,
+    lag: Lag,
+    /// When its last request arrived, and when the last was acknowledged.
+    arrived_at: Instant,
+    answered_at: Instant,
+    /// Since when it has not paused for [`GAP_MAX`].
+    busy_since: Instant,
+    /// Since when it has not paused for [`TROUBLE_MIN`].
+    active_since: Instant,
+    /// By how much the time in which it has waited for acknowledgements exceeds the other time, of late.
+    surplus: Duration,
+    /// How long it waited for its last answer.
+    last_wait: Duration,
+    /// When it last sent a request that no answer had just set free, and so had no queue.
+    unblocked_at: Instant,
+    in_flight_max: u32,
+    /// Grows while it is throttled, and is repaid like the receiver's.
+    debt: Duration,
+    recovery: Option<Recovery>,
+    is_usual_lag_known: bool,
+    /// The first [`Surroundings::expected_millis`]. Until its usual lag is known, this is a better guess than a right clock.
+    expected_millis: Option<i64>,
+    /// Since when its lag has been higher than the debts explain.
+    unexplained_since: Option<Instant>,
+    /// Whether traces would wait for it if the reports showed a fault.
+    pub needs_excuse: bool,
+}
+
+impl Track {
+    pub fn new(id: u64, began_at: Instant, first: Sample) -> Self {
+        Self {
+            id,
+            lag: Lag::new(first),
+            arrived_at: first.arrived_at,
+            answered_at: first.arrived_at,
+            busy_since: began_at,
+            active_since: first.arrived_at,
+            surplus: Duration::ZERO,
+            last_wait: Duration::ZERO,
+            unblocked_at: first.arrived_at,
+            in_flight_max: 1,
+            debt: Duration::ZERO,
+            recovery: None,
+            is_usual_lag_known: false,
+            expected_millis: None,
+            unexplained_since: None,
+            needs_excuse: false,
+        }
+    }
+
+    /// Takes in a further request, whose upload `began_at` this time. The sender `was_behind` if it has a backlog so far.
+    pub fn on_request(
+        &mut self,
+        began_at: Instant,
+        sample: Sample,
+        was_behind: bool,
+        surroundings: &Surroundings,
+    ) -> Finding {
+        let now = sample.arrived_at;
+        self.note_activity(began_at, now, surroundings.saturation.woke_at(now));
+        let has_advanced = self.lag.add(sample, surroundings.prompt_millis);
+        self.judge_excess(now, surroundings);
+
+        self.expected_millis = self.expected_millis.or(surroundings.expected_millis);
+        let expected_millis = self
+            .expected_millis
+            .or(surroundings.prompt_millis)
+            .filter(|_| !self.is_usual_lag_known);
+        let base_millis =
+            self.recovery.as_ref().map(|it| it.base_millis(&self.lag, expected_millis));
+        let recovering = base_millis.and_then(|it| self.lag.queued_for(it, was_behind));
+        let is_excused = self.recovery.as_ref().is_some_and(Recovery::is_excused);
+        self.needs_excuse = recovering.is_some() && has_advanced && !is_excused;
+        let by_fault = recovering.filter(|_| is_excused);
+
+        let is_busy = was_behind || now - self.busy_since >= RUN_MIN || self.is_throttled();
+        let grown = self.lag.queued_for(self.lag.usual_millis(), was_behind).filter(|_| is_busy);
+        match grown.max(by_fault) {
+            None => Finding::NoBacklog,
+            Some(_) if !has_advanced => Finding::NoProgress,
+            Some(queued_for) => {
+                Finding::Backlog { queued_for, owed: self.debt.max(by_fault.unwrap_or_default()) }
+            }
+        }
+    }
+
+    /// A request that had `arrived_at` this time is answered.
+    pub fn on_answer(&mut self, arrived_at: Instant, now: Instant) {
+        let (idle, waited) =
+            (arrived_at - self.answered_at, now - arrived_at.max(self.answered_at));
+        self.surplus = (self.surplus.saturating_sub(idle) + waited).min(SURPLUS_MAX);
+        self.in_flight_max = self.in_flight_max.max(self.lag.count_since(arrived_at) as u32);
+        (self.answered_at, self.last_wait) = (now, now - arrived_at);
+    }
+
+    pub fn usual_lag_millis(&self) -> Option<i64> {
+        self.is_usual_lag_known.then(|| self.lag.usual_millis())
+    }
+
+    /// When it last sent a request or got an answer.
+    fn heard_at(&self) -> Instant {
+        self.arrived_at.max(self.answered_at)
+    }
+
+    fn is_throttled(&self) -> bool {
+        self.surplus >= THROTTLED_MIN
+    }
+
+    /// No sender counts as busy through the pause from which the receiver `woke_at` this time.
+    fn note_activity(&mut self, began_at: Instant, now: Instant, woke_at: Option<Instant>) {
+        let began_at = woke_at.map_or(began_at, |it| it.max(began_at));
+        let gap = began_at - self.heard_at();
+        if began_at - self.answered_at >= FOLLOWS_WITHIN.min(self.last_wait / 2) {
+            self.unblocked_at = now;
+        }
+        if gap > GAP_MAX {
+            self.busy_since = began_at;
+        }
+        if gap >= TROUBLE_MIN {
+            (self.active_since, self.surplus) = (began_at, Duration::ZERO);
+            self.recovery.take_if(|it| !it.is_excused());
+        }
+        self.busy_since = woke_at.map_or(self.busy_since, |it| it.max(self.busy_since));
+        let period = now - std::mem::replace(&mut self.arrived_at, now);
+        self.debt = match self.is_throttled() {
+            true => {
+                let debt_max = self.debt.max(DEBT_PER_REQUEST_MAX * self.in_flight_max);
+                (self.debt + period).clamp(self.surplus, debt_max)
+            }
+            false => self.debt.saturating_sub(period / REPAYING_DIVISOR),
+        };
+    }
+
+    /// Begins or ends a recovery, and takes the excess for usual that nothing has explained in time.
+    fn judge_excess(&mut self, now: Instant, surroundings: &Surroundings) {
+        let explained_millis = millis(self.debt.max(surroundings.saturation.debt));
+        let excess_millis = self.lag.median_millis - self.lag.usual_millis();
+        let is_running = now - self.active_since >= RUN_MIN
+            && self.lag.count_since(self.active_since) >= RUN_REQUESTS_MIN;
+        if is_running && (!self.is_usual_lag_known || self.lag.is_above(self.lag.usual_millis())) {
+            let explained_millis = explained_millis.min(excess_millis);
+            self.recovery.get_or_insert_with(|| Recovery::new(&self.lag, explained_millis, now));
+        }
+        let is_unexplained = excess_millis - explained_millis >= GROWTH_MILLIS_MIN;
+        self.unexplained_since = self.unexplained_since.or(Some(now)).filter(|_| is_unexplained);
+        let Some(recovery) = &mut self.recovery else {
+            if self.unexplained_since.take_if(|it| now - *it >= PROBATION).is_some() {
+                // It may be a queue after all, whose sender gets only a few requests through so far.
+                self.is_usual_lag_known &= excess_millis - explained_millis < EXPORT_MILLIS;
+                self.lag.settle(explained_millis);
+            }
+            return;
+        };
+        recovery.follow(&self.lag, surroundings.faults, now);
+        if recovery.is_over(now, surroundings.patience, now - self.unblocked_at >= BLOCKED_MIN) {
+            // What is left of the queue stays because the acknowledgements allow no more.
+            if recovery.is_excused() && self.is_throttled() {
+                self.debt = self.debt.max(Duration::from_millis(excess_millis.max(0) as u64));
+            }
+            self.lag.settle(explained_millis.max(millis(self.debt)));
+            (self.recovery, self.unexplained_since, self.is_usual_lag_known) = (None, None, true);
+        }
+    }
+}
