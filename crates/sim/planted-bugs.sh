@@ -928,6 +928,17 @@ plant 622-notice-is-dated-by-its-write cut_off_from_everything_does_not \
     '(now - found_at).as_millis()' '0'
 plant 459-last-delivery-is-not-noted whose_last_export_reaches \
     'age >= QUIET_AFTER' 'false'
+file=receive/src/sender_queues/track.rs
+plant in2-no-sender-is-throttled a_collector_that_falls_behind \
+    'self.surplus >= THROTTLED_MIN' 'false'
+file=receive/src/sender_queues/faults.rs
+plant in3-no-fault-excuses-a-queue 'the_queue_of_a_time_without an_error_in_such_a_queue moves_with_its_queue' \
+    '(began..=retried_by).contains(&appeared)' 'false'
+file=planner/src/receivers/queues.rs
+plant in3-queue-dies-with-its-receiver moves_with_its_queue \
+    'it.queued_millis > 0' 'false'
+plant d2-failover-and-queue-add-up a_declared_failover_keeps_its_bound \
+    'it.queued_millis >= LONG_QUEUE_MILLIS_MIN' 'false'
 file=planner/src/exposing/rules.rs
 plant 457-no-connection-is-followed whose_own_link_is_cut \
     'self.follow_connections(&mut all, blocks)' '()'
