@@ -3,6 +3,9 @@
 //! The parent's last transaction marks its checkpoint as divided. That is made in a session of the parent, which fences
 //! whoever was exporting it. Every later session of the parent finds the mark, and sends nothing. So no trace is sent
 //! by both, and none by neither.
+//!
+//! The mark also says what the halves divide: the topic's partitions, or the store's keys. Processes with other flags, or
+//! that saw the topic at another size, would each choose differently. So a mark is written once, and all others adopt it.
 
 use etg_store::Share;
 use tokio::sync::Mutex;
@@ -31,13 +34,18 @@ pub async fn beginning(
             continue;
         }
         let session = Session::begin(settings, &identity)?;
-        if let Some(Committed::At(end) | Committed::Divided { divided_at: end }) =
-            checkpoints.recover(&session)?
-        {
+        match checkpoints.recover(&session)? {
+            // Another process has written it since the look above.
+            Some(Committed::Divided { divided_at }) => {
+                position = divided_at;
+                continue;
+            }
             // The first division settles what all later ones divide.
-            let partitions =
-                if ancestor == Share::WHOLE { first.partitions } else { end.partitions };
-            position = Progress { partitions, ..end };
+            Some(Committed::At(end)) if ancestor == Share::WHOLE => {
+                position = Progress { partitions: first.partitions, ..end };
+            }
+            Some(Committed::At(end)) => position = end,
+            None => {}
         }
         session.open()?;
         checkpoints.send(&session, &Committed::Divided { divided_at: position })?;

@@ -25,6 +25,8 @@ struct Plan {
     /// Commits pass until records were sent to this topic.
     awaited_topic: Option<&'static str>,
     delay: Delay,
+    /// Set while sessions of the undivided export to `traces` cannot begin: whether one is waiting.
+    gate: Option<bool>,
 }
 
 /// The stages of a commit that arrives after its own retry, in the middle of the next transaction with traces.
@@ -74,6 +76,25 @@ impl Proxy {
     /// checkpoint. The commit that follows is lost.
     pub fn delay_a_commit(&self) {
         self.plan.lock().unwrap().delay = Delay::AwaitsCommit;
+    }
+
+    /// Holds back the start of each session of the undivided export to `traces`, or lets them all pass.
+    pub fn hold_undivided_sessions(&self, holds: bool) {
+        self.plan.lock().unwrap().gate = holds.then_some(false);
+    }
+
+    pub fn is_holding_a_session(&self) -> bool {
+        self.plan.lock().unwrap().gate == Some(true)
+    }
+
+    fn wait_at_gate(&self, frame: &[u8]) {
+        // The transactional ID ends with the store's ID in 16 digits, unless a share's number follows.
+        let after_id = memchr::memmem::find(frame, b"etg-traces-").map(|at| frame[at + 11 + 16]);
+        if frame[4..6] == INIT_PRODUCER_ID && after_id.is_some_and(|it| it != b'-') {
+            while self.plan.lock().unwrap().gate.as_mut().map(|it| *it = true).is_some() {
+                thread::sleep(std::time::Duration::from_millis(20));
+            }
+        }
     }
 
     pub fn is_delaying(&self) -> bool {
@@ -127,6 +148,7 @@ impl Proxy {
     ) -> io::Result<()> {
         loop {
             let frame = read_frame(from)?;
+            self.wait_at_gate(&frame);
             let mut plan = self.plan.lock().unwrap();
             if frame[4..6] == INIT_PRODUCER_ID && plan.has_struck {
                 *plan = Plan::default();

@@ -11,23 +11,23 @@ use super::*;
 use crate::harness::Process;
 
 /// Three shards do not divide evenly into any number of shares.
-const IN_TIME: &str = "--collectors 1 --assemblers 3 --reach-time 300ms";
+pub const IN_TIME: &str = "--collectors 1 --assemblers 3 --reach-time 300ms";
 
 /// Adds traces to a live cluster.
-struct Producer<'a> {
-    world: &'a World,
-    traces: u64,
+pub struct Producer<'a> {
+    pub world: &'a World,
+    pub traces: u64,
 }
 
 impl Producer<'_> {
-    fn add(&mut self, traces: u64) {
+    pub fn add(&mut self, traces: u64) {
         let line = |number| format!("{:x}|1|1|0|9|svc|op|h|error=1\n", 0x1000 + number);
         self.world.append(0, String::from_iter((self.traces..self.traces + traces).map(line)));
         self.traces += traces;
     }
 
     /// Goes on until `exporter` has logged `words` so many `times`.
-    fn until_logged(&mut self, exporter: &mut Process, words: &str, times: usize) {
+    pub fn until_logged(&mut self, exporter: &mut Process, words: &str, times: usize) {
         crate::harness::wait_for(words, || {
             assert!(exporter.is_running(), "{}", exporter.stderr());
             self.add(10);
@@ -184,6 +184,37 @@ fn a_share_that_interleaves_reads_no_part_of_another_and_is_halved_in_the_same_w
     }
     export("--format lines --shares 8").succeeds();
     kafka::assert_lines_once(&world, &kafka, "traces");
+}
+
+#[test]
+fn a_process_that_loses_the_race_to_divide_adopts_the_winners_division() {
+    let (world, kafka) = (World::new(1), kafka::kafka_with(&["traces"], &[]));
+    kafka.create_topic("traces-bookmarks", topic::PARTITIONS, &["cleanup.policy=compact"]).unwrap();
+    let proxy = proxy::Proxy::start(&kafka.bootstrap());
+    let mut up = world.up_live(IN_TIME);
+    let mut producer = Producer { world: &world, traces: 0 };
+    let export = |brokers: &str, flag| {
+        let flags = format!("--format lines --shares 2 --takeover 1s --timeout 3m {flag}");
+        kafka::export(&world, brokers, "traces", &flags)
+    };
+    // This one has found no mark, and is about to write its own.
+    proxy.hold_undivided_sessions(true);
+    let mut loser = export(&format!("127.0.0.1:{}", proxy.port), "");
+    loser.runs_until("the division", || proxy.is_holding_a_session());
+    loser.signal(Signal::STOP);
+    let mut winner = export(&kafka.bootstrap(), "--interleave");
+    producer.until_logged(&mut winner, "exporting to", 2);
+    world.end_streams();
+    up.succeeds();
+    winner.succeeds();
+    proxy.hold_undivided_sessions(false);
+    loser.signal(Signal::CONT);
+    loser.succeeds();
+    kafka::assert_lines_once(&world, &kafka, "traces");
+    for record in topic::read_committed(&kafka.bootstrap(), "traces-bookmarks") {
+        let checkpoint = String::from_utf8(record.value).unwrap();
+        assert!(!checkpoint.contains("partitions"), "{} has {checkpoint}", record.key);
+    }
 }
 
 fn divide_and_lose_kafka_exporters(flags: &str) {
