@@ -10,7 +10,7 @@ use crate::{ExporterName, Share, Store, StoreError};
 
 /// One object of such spans. Its content is a file of OTLP records in protobuf, with one span in each record. Its
 /// header has each trace's ID and number of spans. Its name is `SPANS-CHECKSUM-SHARE`, and without the last it belongs to the whole.
-#[derive(Clone, Debug, PartialEq, Eq, derive_more::Display)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, derive_more::Display)]
 #[display("{name}")]
 pub struct SetAside {
     name: Path,

@@ -5,10 +5,14 @@
 //!
 //! The exporter goes through an object in *laps*, each of which may take several attempts. When spans are accepted,
 //! the object is replaced by one without them. A crash in between only repeats some spans.
+//!
+//! Another process may run the same share, or the one that it was cut from, while this one is paused or beside it. That one
+//! adds and replaces objects too. So the store says what is set aside, and the [`Queue`] is only a copy of its listing.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::ops::Range;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use etg_store::{CopiedTrace, ExporterName, SetAside, Share, Store, StoreError};
 use tracing::warn;
@@ -22,6 +26,8 @@ use crate::unavailable::retry_while_unavailable;
 
 /// An object takes no more spans once it has so many bytes.
 const OBJECT_BYTES: usize = 4 << 20;
+/// What another process sets aside is found within this time.
+const LISTING_INTERVAL: Duration = Duration::from_secs(30);
 
 impl Spans for CopiedTrace {
     fn trace_id(&self) -> String {
@@ -53,6 +59,7 @@ pub struct Queue {
     exporter: ExporterName,
     share: Share,
     entries: Vec<Entry>,
+    listing_due: Instant,
     /// The backend is spared these spans until then.
     pub rests_until: Instant,
 }
@@ -64,19 +71,20 @@ impl Queue {
         share: Share,
     ) -> Result<Self, StoreError> {
         let (store, exporter) = (store.clone(), exporter.clone());
+        let (entries, now) = (Vec::new(), Instant::now());
         let mut queue =
-            Self { store, exporter, share, entries: Vec::new(), rests_until: Instant::now() };
+            Self { store, exporter, share, entries, listing_due: now, rests_until: now };
         queue.list().await.map(|()| queue)
     }
 
-    /// Adds the objects in the store that it does not know yet.
+    /// Brings the entries in line with the objects in the store.
     pub async fn list(&mut self) -> Result<(), StoreError> {
         let list = async || self.store.list_set_aside(&self.exporter, self.share).await;
-        for object in retry_while_unavailable(list).await? {
-            if self.entries.iter().all(|it| it.object != object) {
-                self.entries.push(Entry { object, failures: 1, tried: 0, due: None });
-            }
-        }
+        let mut unknown = BTreeSet::from_iter(retry_while_unavailable(list).await?);
+        self.entries.retain(|entry| unknown.remove(&entry.object));
+        let entry = |object| Entry { object, failures: 1, tried: 0, due: None };
+        self.entries.extend(unknown.into_iter().map(entry));
+        self.listing_due = Instant::now() + LISTING_INTERVAL;
         Ok(())
     }
 
@@ -141,6 +149,9 @@ impl Queue {
         delivery: &mut Delivery,
         health: &ShareHealth,
     ) -> Result<Option<Tally>, ExportError> {
+        if self.listing_due <= Instant::now() {
+            self.list().await?;
+        }
         let due = self.entries.iter().enumerate().filter(|(_, entry)| entry.due <= Some(now));
         let first = due.min_by_key(|&(place, entry)| (entry.failures, Reverse(place)));
         let Some((place, _)) = first else { return Ok(None) };
@@ -155,6 +166,8 @@ impl Queue {
                 warn!(
                     "{object} is gone: an operator has given it up, or another exporter has sent it"
                 );
+                // It may have been replaced.
+                self.list().await?;
                 return Ok(Some(Tally::default()));
             }
             Err(StoreError::Damaged { .. }) => {
