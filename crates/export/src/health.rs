@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use etg_core::WindowId;
-use etg_store::{ReaderHealth, Share, Store};
+use etg_store::{ExporterName, ReaderHealth, Share, Store};
 use tracing::error;
 
 use crate::count::Count;
@@ -17,6 +17,8 @@ pub struct Health(Arc<Mutex<Process>>);
 
 #[derive(Debug, Default)]
 struct Process {
+    /// Known once a share has begun.
+    exporter: Option<ExporterName>,
     /// Every share that this process has run. Their losses are still reported after they are handed over.
     shares: BTreeMap<Share, ShareHealth>,
     /// How the other processes of the export are doing.
@@ -31,8 +33,11 @@ pub struct ShareHealth(Arc<Mutex<State>>);
 impl Health {
     /// What to report, or `None` while another process reports on this exporter.
     pub async fn check(&self, store: &Store) -> Option<ReaderHealth> {
-        for share in self.shares() {
-            share.check_retention(store).await;
+        let exporter = self.0.lock().unwrap().exporter.clone();
+        // Only the whole can count what it has missed.
+        let whole = self.0.lock().unwrap().shares.get(&Share::WHOLE).cloned();
+        if let Some((whole, exporter)) = whole.zip(exporter) {
+            whole.check_retention(store, &exporter).await;
         }
         let (own, process) = (self.of_this_process(), self.0.lock().unwrap());
         worst(own.into_iter().chain(process.others.clone()))
@@ -60,8 +65,10 @@ impl Health {
             (others.is_none(), others.unwrap_or_default());
     }
 
-    pub(crate) fn begin(&self, share: Share) -> ShareHealth {
-        let health = self.0.lock().unwrap().shares.entry(share).or_default().clone();
+    pub(crate) fn begin(&self, exporter: &ExporterName, share: Share) -> ShareHealth {
+        let process = &mut *self.0.lock().unwrap();
+        process.exporter = Some(exporter.clone());
+        let health = process.shares.entry(share).or_default().clone();
         health.with(|state| (state.duty, state.caught_up_at) = (Duty::Working, Instant::now()));
         health
     }
@@ -138,14 +145,15 @@ impl Default for ShareHealth {
 
 impl ShareHealth {
     /// Looks whether retention has overtaken the exporter. One that is waiting for its backend would otherwise find
-    /// that out only when the backend is back.
-    async fn check_retention(&self, store: &Store) {
+    /// that out only when the backend is back. What another process has sent meanwhile is no loss.
+    async fn check_retention(&self, store: &Store, exporter: &ExporterName) {
         let is_behind =
             |state: &State| state.caught_up_at.elapsed() > store.reader_report_interval();
         let awaited = self.with(|state| state.awaited.filter(|_| is_behind(state)));
         let mut overtaken = None;
         if let Some((window, Some(passed))) = awaited
             && store.low_watermark().await.is_ok_and(|low_watermark| low_watermark.window > window)
+            && let Ok(false) = store.is_exported(exporter, Share::WHOLE, window).await
             && let Ok((_, Some(expired))) = count_expired(store).await
         {
             overtaken = Some((passed, expired));

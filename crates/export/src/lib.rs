@@ -13,9 +13,11 @@
 //!
 //! Both retry for as long as the store or the target is unavailable, and return once the streams
 //! have ended and everything is sent. Their memory is bounded, however large a trace is.
-//! Several processes can divide one export (`sharing`). Both exporters need a runtime with several threads.
+//! Several processes can divide one export (`sharing`), if they have the same target (`claim`).
+//! Both exporters need a runtime with several threads.
 //! Each keeps its [`Health`] up to date, which is what `etg status` shows of it.
 
+mod claim;
 mod content;
 mod count;
 mod health;

@@ -18,8 +18,10 @@ pub struct Registration<T> {
     store: Store,
     pub name: ExporterName,
     pub log: CheckpointLog,
-    /// The newest checkpoint in the store. An exporter without one is not registered.
+    /// The checkpoint that this process has last read or saved. An exporter without one is not registered.
     pub saved: Option<T>,
+    /// Another process has saved a checkpoint after that one.
+    pub is_contested: bool,
     saved_at: Instant,
     renewed_at: Option<Instant>,
 }
@@ -33,12 +35,21 @@ impl<T: Clone + PartialEq + Serialize + DeserializeOwned> Registration<T> {
     ) -> Result<Self, StoreError> {
         let (log, saved) = CheckpointLog::open(store, name.share_folder(share)).await?;
         let (store, name) = (store.clone(), name.clone());
-        Ok(Self { store, name, log, saved, saved_at: Instant::now(), renewed_at: None })
+        Ok(Self {
+            store,
+            name,
+            log,
+            saved,
+            is_contested: false,
+            saved_at: Instant::now(),
+            renewed_at: None,
+        })
     }
 
     /// Makes retention wait for an exporter that starts at `checkpoint`.
     pub async fn register(&mut self, checkpoint: &T) -> Result<(), StoreError> {
-        self.save(checkpoint, false).await?;
+        // If another process has saved meanwhile, the exporter is registered all the same.
+        self.try_save(checkpoint).await?;
         self.store.note_started(&self.name).await
     }
 
@@ -48,19 +59,28 @@ impl<T: Clone + PartialEq + Serialize + DeserializeOwned> Registration<T> {
         self.saved_at.elapsed() > if is_lazy { LAZY_SAVE_INTERVAL } else { SAVE_INTERVAL }
     }
 
-    /// Whether `checkpoint` is new, and none has been saved for this `time`.
-    pub fn is_outdated(&self, checkpoint: &T, time: Duration) -> bool {
-        self.saved.as_ref() != Some(checkpoint) && self.saved_at.elapsed() > time
-    }
-
-    /// Saves `checkpoint` if it is new. An exporter that `is_caught_up` has sent all that the store had.
-    pub async fn save(&mut self, checkpoint: &T, is_caught_up: bool) -> Result<(), StoreError> {
-        if self.saved.as_ref() != Some(checkpoint) {
-            self.saved_at = Instant::now();
-            self.log.save_checkpoint(checkpoint).await?;
+    /// Saves `checkpoint` if it is new. Returns `false` instead if another process has saved since the last call, so that
+    /// the caller can decide whether to supersede that by calling again.
+    pub async fn try_save(&mut self, checkpoint: &T) -> Result<bool, StoreError> {
+        if self.saved.as_ref() == Some(checkpoint) {
+            return Ok(true);
+        }
+        self.postpone();
+        self.is_contested = !self.log.try_save(checkpoint).await?;
+        if !self.is_contested {
             self.saved = Some(checkpoint.clone());
         }
-        if is_caught_up && self.renewed_at.is_none_or(|at| at.elapsed() > RENEWAL_INTERVAL) {
+        Ok(!self.is_contested)
+    }
+
+    /// The next save is [due](Self::is_due) one interval from now.
+    pub fn postpone(&mut self) {
+        self.saved_at = Instant::now();
+    }
+
+    /// The exporter has sent all that the store had, so retention waits for it again.
+    pub async fn note_caught_up(&mut self) -> Result<(), StoreError> {
+        if self.renewed_at.is_none_or(|at| at.elapsed() > RENEWAL_INTERVAL) {
             self.renewed_at = Some(Instant::now());
             self.store.note_caught_up(&self.name).await?;
         }

@@ -15,6 +15,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tracing::info;
 
+use crate::claim::Claim;
 use crate::health::ShareHealth;
 use crate::reading::{Budget, Source};
 use crate::unavailable::retry_while_unavailable;
@@ -23,8 +24,6 @@ use crate::{ExportError, Health};
 const BEAT_INTERVAL: Duration = Duration::from_secs(1);
 /// A process is taken for lost once so many looks in a row have found the same heartbeat.
 const SILENT_LOOKS_MAX: u32 = 3;
-/// About the least time for which a process is silent before its shares are taken.
-pub const TAKEOVER_TIME: Duration = BEAT_INTERVAL.saturating_mul(SILENT_LOOKS_MAX);
 /// How often an export with one share looks whether it was divided.
 const DIVISION_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// A process that cannot deliver for this long leaves its shares to the others, for `FAILING_TIME`.
@@ -37,6 +36,7 @@ const GRACE: Duration = Duration::from_secs(2);
 pub struct Job {
     pub source: Source,
     pub health: ShareHealth,
+    pub claim: Arc<Claim>,
     is_given_up: Arc<AtomicBool>,
 }
 
@@ -66,13 +66,13 @@ impl Job {
 /// Exports `store` in at least so many `shares`, and returns once all of them are finished, by whichever process.
 pub async fn run(
     (store, manifest): (&Store, &Manifest),
-    (name, shares): (ExporterName, u32),
+    (claim, shares): (Claim, u32),
     health: &Health,
     export: impl AsyncFn(&Job) -> Result<Ended, ExportError> + Send + Sync + 'static,
 ) -> Result<(), ExportError> {
     let (export, manifest, budget) =
         (Arc::new(export), Arc::new(manifest.clone()), Budget::default());
-    let mut team = Team::new(store, name);
+    let (mut team, claim) = (Team::new(store, claim.name.clone()), Arc::new(claim));
     team.divide(shares).await?;
     let (mut jobs, mut running) = (JoinSet::new(), BTreeMap::<Share, Arc<AtomicBool>>::new());
     let mut wanted = BTreeSet::from_iter((team.count == 1).then_some(Share::WHOLE));
@@ -90,7 +90,8 @@ pub async fn run(
                     partitions: None,
                     budget: budget.clone(),
                 };
-                let job = Job { source, health: health.begin(share), is_given_up: Arc::default() };
+                let health = health.begin(&team.name, share);
+                let job = Job { source, health, claim: claim.clone(), is_given_up: Arc::default() };
                 let (flag, export, runtime) =
                     (job.is_given_up.clone(), export.clone(), Handle::current());
                 jobs.spawn_blocking(move || (share, runtime.block_on(run_job(&job, &*export))));
@@ -112,9 +113,16 @@ pub async fn run(
                 }
             }
             // While the store is unavailable, the process keeps the shares that it has.
-            () = sleep(pause) => if let Ok(own) = team.look(&running, health).await { wanted = own },
+            () = sleep(pause) => {
+                let (own, _) = tokio::join!(team.look(&running, health), claim.refresh());
+                wanted = own.unwrap_or(wanted);
+            }
         }
+        claim.check()?;
     }
+    // A share that a process with another target has finished is not finished for this one.
+    retry_while_unavailable(async || claim.refresh().await).await?;
+    claim.check()?;
     // A heartbeat that stays is soon taken for that of a lost process.
     if team.count > 1 {
         _ = timeout(GRACE, store.forget_member(&team.name, team.own.id)).await;

@@ -20,11 +20,8 @@ pub async fn copy_checkpoints(
         // The form of version 10, which every release reads. With no span read, it fits the first target that has its name.
         let progress = json!({"position": position, "target": 0, "spans_read": 0, "backlog": [], "has_losses": false});
         let exporter = ExporterName::Otlp(name);
-        CheckpointLog::open::<()>(store, exporter.folder())
-            .await?
-            .0
-            .save_checkpoint(&progress)
-            .await?;
+        let (mut log, _) = CheckpointLog::open::<()>(store, exporter.folder()).await?;
+        while !log.try_save(&progress).await? {}
         // Old stores did not tell which exporters were still in use, so retention waits only for those that start again.
         store.retire(&exporter).await?;
     }

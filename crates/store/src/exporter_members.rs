@@ -5,6 +5,7 @@
 //! | Under `exports/FOLDER/` | Meaning |
 //! |---|---|
 //! | `shares-N` | The export has at least N shares. Each smaller power of two has such a mark too |
+//! | `target`, `generation` | An [`ExporterTag`]. It is replaced |
 //! | `members/ID` | The heartbeat of one process, as a [`Member`]. It is replaced, and decides only who does the work |
 
 use futures::future::try_join_all;
@@ -32,6 +33,22 @@ pub struct Member {
     pub is_failing: bool,
     /// How its shares are doing.
     pub health: Option<ReaderHealth>,
+}
+
+/// A number on which all processes of an exporter must agree.
+#[derive(Clone, Copy, Debug)]
+pub enum ExporterTag {
+    /// A hash of where the export goes.
+    Target,
+    /// Drawn anew whenever an export to Kafka is to start over.
+    Generation,
+}
+
+fn tag_name(exporter: &ExporterName, tag: ExporterTag) -> Path {
+    exporter.folder().join(match tag {
+        ExporterTag::Target => "target",
+        ExporterTag::Generation => "generation",
+    })
 }
 
 fn count_mark(exporter: &ExporterName, count: u32) -> Path {
@@ -62,6 +79,27 @@ impl Store {
             self.create(&count_mark(exporter, 1 << power), &Envelope::of_json(&())).await?;
         }
         Ok(())
+    }
+
+    /// The value of a `tag` of `exporter`, unless it has none or that is damaged.
+    pub async fn exporter_tag(
+        &self,
+        exporter: &ExporterName,
+        tag: ExporterTag,
+    ) -> Result<Option<u32>, StoreError> {
+        self.get_if_intact(&tag_name(exporter, tag)).await
+    }
+
+    /// Replaces the value of a `tag` of `exporter`.
+    pub async fn set_exporter_tag(
+        &self,
+        exporter: &ExporterName,
+        tag: ExporterTag,
+        value: u32,
+    ) -> Result<(), StoreError> {
+        let name = tag_name(exporter, tag);
+        self.replace(&name, &Envelope::of_json(&value)).await?;
+        self.make_durable(&name).await
     }
 
     /// The last heartbeat of each process of `exporter`.

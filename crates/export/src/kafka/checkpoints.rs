@@ -14,6 +14,7 @@ use rdkafka::error::{KafkaResult, RDKafkaErrorCode};
 use rdkafka::producer::BaseRecord;
 use rdkafka::{ClientConfig, Message, Offset, TopicPartitionList};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::failure::Failure;
 use super::session::Session;
@@ -54,6 +55,14 @@ pub struct Progress {
     pub partitions: Option<u32>,
 }
 
+/// What the brokers have said before a session.
+pub struct Target {
+    /// A hash of the cluster's ID and the names of both topics.
+    pub identity: u32,
+    /// How many partitions the topic of the traces has.
+    pub partitions: u32,
+}
+
 pub struct Checkpoints {
     client: ClientConfig,
     topic: String,
@@ -76,8 +85,8 @@ impl Checkpoints {
 
     /// Checks that `traces_topic` exists, creates the checkpoint topic if necessary, and checks
     /// that it is compacted. With time-based retention, Kafka would eventually delete the
-    /// checkpoint. Returns how many partitions `traces_topic` has.
-    pub async fn prepare(&self, traces_topic: &str) -> Result<u32, Failure> {
+    /// checkpoint.
+    pub async fn prepare(&self, traces_topic: &str) -> Result<Target, Failure> {
         let admin: AdminClient<DefaultClientContext> = self.client.create()?;
         let metadata = admin.inner().fetch_metadata(Some(traces_topic), self.timeout)?;
         if let Some(code) = metadata.topics().iter().find_map(|topic| topic.error()) {
@@ -88,6 +97,8 @@ impl Checkpoints {
         if partitions == 0 {
             return Err(Failure::NotReady(format!("{traces_topic} has no partitions yet")));
         }
+        let cluster = admin.inner().fetch_cluster_id(self.timeout).unwrap_or_default();
+        let identity = xxh3_64([&cluster, traces_topic, &self.topic].join("/").as_bytes()) as u32;
         let options = AdminOptions::new().request_timeout(Some(self.timeout));
         let new = NewTopic::new(&self.topic, 1, TopicReplication::Fixed(-1))
             .set("cleanup.policy", "compact")
@@ -99,7 +110,7 @@ impl Checkpoints {
         let policy =
             described.iter().flatten().find_map(|topic| topic.get("cleanup.policy")?.value.clone());
         match policy.as_deref() {
-            Some("compact") => Ok(partitions as u32),
+            Some("compact") => Ok(Target { identity, partitions: partitions as u32 }),
             Some(policy) => Err(Failure::Fatal(ExportError::Refused(format!(
                 "{} has cleanup.policy={policy} and would lose the checkpoint; set it to compact",
                 self.topic

@@ -30,13 +30,14 @@ use rdkafka::types::RDKafkaConfRes;
 use tokio::time::timeout_at;
 use tracing::{info, warn};
 
-use self::checkpoints::{Checkpoints, Committed, Progress};
+use self::checkpoints::{Checkpoints, Committed, Progress, Target};
 use self::failure::Failure;
 use self::partitions::Partitions;
 use self::pin::Pin;
 use self::records::{Encoding, Pieces, RecordWriter};
 use self::session::Session;
 pub use self::settings::Settings;
+use crate::claim::Claim;
 use crate::count::Count;
 use crate::position::Position;
 use crate::reading::{BATCH_BYTES, Batch, Batches, Ready, Sizes, Source};
@@ -82,7 +83,7 @@ pub async fn run(
     }
     // This keeps the traces of the shares that have not begun.
     Pin::register(store, manifest, &settings.name, Share::WHOLE).await?;
-    let shares = (ExporterName::Kafka(settings.name.clone()), settings.shares);
+    let shares = (Claim::new(store, ExporterName::Kafka(settings.name.clone())), settings.shares);
     let export = async move |job: &Job| export(job, settings.clone()).await;
     sharing::run((store, manifest), shares, health, export).await
 }
@@ -162,7 +163,9 @@ fn is_too_large(error: &KafkaError) -> bool {
 
 impl Exporter<'_> {
     async fn run_session(&mut self) -> Result<Ended, Failure> {
-        let partitions_now = self.checkpoints.prepare(&self.settings.topic).await?;
+        let Target { identity, partitions: partitions_now } =
+            self.checkpoints.prepare(&self.settings.topic).await?;
+        self.pin.note(self.job.claim.take(identity).await);
         let session = Session::begin(&self.settings, &self.identity)?;
         self.standby_backoff =
             (2 * self.standby_backoff).min(STANDBY_BACKOFF_MAX.max(self.settings.takeover));
@@ -171,7 +174,7 @@ impl Exporter<'_> {
         else {
             return Ok(Ended::Divided);
         };
-        self.pin.move_to(position, false).await;
+        self.pin.move_to(position, false, &self.job.claim).await;
         let Settings { ref topic, format, record_bytes_max, takeover, .. } = self.settings;
         info!("exporting to {topic}, from {}", position.checkpoint);
         if partitions.is_some() && self.settings.may_interleave {
@@ -208,7 +211,7 @@ impl Exporter<'_> {
             caught_up_at.inspect(|&time| health.set_caught_up(time));
             (last_commit, self.standby_backoff) = (Instant::now(), takeover);
             if self.pin.is_due() || is_last {
-                self.pin.move_to(position, caught_up_at.is_some()).await;
+                self.pin.move_to(position, caught_up_at.is_some(), &self.job.claim).await;
             }
             if is_last {
                 return Ok(Ended::Finished);

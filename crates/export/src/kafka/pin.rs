@@ -6,6 +6,7 @@ use etg_store::{ExporterName, Manifest, Share, Store, StoreError};
 use serde::{Deserialize, Serialize};
 use tracing::{info, warn};
 
+use crate::claim::Claim;
 use crate::position::Position;
 use crate::registration::Registration;
 use crate::unavailable::retry_while_unavailable;
@@ -63,14 +64,24 @@ impl Pin {
     }
 
     /// Everything before `position` is committed.
-    pub async fn move_to(&mut self, position: Position, is_caught_up: bool) {
+    pub async fn move_to(&mut self, position: Position, is_caught_up: bool, claim: &Claim) {
         self.position = position;
-        let saved = self.registration.save(&Saved { position }, is_caught_up).await;
+        let saved = self.save(is_caught_up, claim).await;
         self.note(saved);
     }
 
+    async fn save(&mut self, is_caught_up: bool, claim: &Claim) -> Result<(), StoreError> {
+        claim.refresh().await?;
+        // A process that was displaced stops at its next heartbeat.
+        if claim.check().is_err() {
+            return Ok(());
+        }
+        while !self.registration.try_save(&Saved { position: self.position }).await? {}
+        if is_caught_up { self.registration.note_caught_up().await } else { Ok(()) }
+    }
+
     /// An exporter that cannot write to the store goes on, since stopping would save no trace.
-    fn note(&mut self, saved: Result<(), StoreError>) {
+    pub fn note(&mut self, saved: Result<(), StoreError>) {
         match (std::mem::replace(&mut self.is_failing, saved.is_err()), saved) {
             (false, Err(error)) => warn!(
                 "retention cannot be told how far this export is, which takes the right to write and delete under {}: {error}",

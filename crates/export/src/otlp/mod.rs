@@ -40,6 +40,7 @@ use self::progress::Progress;
 use self::request::Request;
 pub use self::target::{Protocol, Target, parse_headers};
 pub use self::variables::Variable;
+use crate::claim::Claim;
 use crate::reading::{BATCH_BYTES, Batch, Batches, Sizes, Source, read_again};
 use crate::registration::Registration;
 use crate::sharing::{self, Ended, Job};
@@ -89,6 +90,18 @@ impl Settings {
     pub fn check(&self) -> Result<(), ExportError> {
         Client::new(&self.target).map(drop)
     }
+
+    /// Fails unless this export may go on from a checkpoint that was saved for another target.
+    fn allow_takeover(&self) -> Result<(), ExportError> {
+        let name = &self.name;
+        match self.is_name_chosen {
+            true => Ok(()),
+            false => Err(ExportError::Refused(format!(
+                "the checkpoint {name} belongs to an export with another URL or other headers; give \
+                 `--name {name}` to go on from it, or another --name to send every trace"
+            ))),
+        }
+    }
 }
 
 /// What a finished export lacks.
@@ -123,14 +136,32 @@ pub async fn run(
 ) -> Result<Losses, ExportError> {
     settings.check()?;
     retry_while_unavailable(async || register(store, manifest, &settings).await).await?;
-    let (shares, has_losses) = (
-        (ExporterName::Otlp(settings.name.clone()), settings.shares),
-        Arc::<AtomicBool>::default(),
-    );
+    let shares = (claim(store, manifest, &settings).await?, settings.shares);
+    let has_losses = Arc::<AtomicBool>::default();
     let noted = has_losses.clone();
     let export = async move |job: &Job| export(job, &settings, &noted).await;
     sharing::run((store, manifest), shares, health, export).await?;
     Ok(Losses { rejected_spans: health.rejected_spans(), has_any: has_losses.load(Relaxed) })
+}
+
+/// Takes the export's name for its target, which displaces every process that has another.
+async fn claim(
+    store: &Store,
+    manifest: &Manifest,
+    settings: &Settings,
+) -> Result<Claim, ExportError> {
+    let claim = Claim::new(store, ExporterName::Otlp(settings.name.clone()));
+    let target = &settings.target;
+    let (identity, fingerprint) = (target.identity(manifest.id), target.fingerprint(manifest.id));
+    let holder = retry_while_unavailable(async || claim.holder().await).await?;
+    let begun =
+        retry_while_unavailable(async || Progress::targets_begun(store, &claim.name).await).await?;
+    let is_held_by_another = holder.is_some_and(|it| it != identity);
+    if begun.iter().any(|&it| it != fingerprint || is_held_by_another) {
+        settings.allow_takeover()?;
+    }
+    retry_while_unavailable(async || claim.take(identity).await).await?;
+    Ok(claim)
 }
 
 /// Exports one share. If that is finished and lacks spans, it sets `has_losses`.
@@ -139,34 +170,22 @@ async fn export(
     settings: &Settings,
     has_losses: &AtomicBool,
 ) -> Result<Ended, ExportError> {
-    let Settings {
-        ref target,
-        ref name,
-        is_name_chosen,
-        request_bytes_max,
-        stops_on_rejection,
-        ..
-    } = *settings;
+    let Settings { ref target, ref name, request_bytes_max, stops_on_rejection, .. } = *settings;
     let (Source { store, manifest, share, .. }, client) = (&job.source, Client::new(target)?);
     let delivery =
         Delivery::new(client.clone(), job.health.clone(), request_bytes_max, stops_on_rejection);
     let (patience, target) = (target.timeout, target.fingerprint(manifest.id));
     let exporter = ExporterName::Otlp(name.clone());
-    let mut registration =
+    let registration =
         retry_while_unavailable(async || Registration::open(store, &exporter, *share).await)
             .await?;
     let saved = Progress::resume(&job.source, &exporter, target).await?;
-    // A first attempt with a wrong token or path has only registered.
-    let has_begun = saved.spans_read > 0;
-    if saved.target != target && !is_name_chosen && has_begun {
-        return Err(ExportError::Refused(format!(
-            "the checkpoint {name} belongs to an export with another URL or other headers; give \
-             `--name {name}` to go on from it, or another --name to send every trace"
-        )));
+    // The process that was displaced may have saved just before that.
+    if saved.target != target && saved.spans_read > 0 {
+        settings.allow_takeover()?;
     }
     info!("exporting as {name}, from {}", saved.position.checkpoint);
     let progress = Progress { target, ..saved };
-    retry_while_unavailable(async || registration.register(&progress).await).await?;
     let mut exporter = Exporter {
         job,
         sizes: Sizes {
@@ -180,6 +199,7 @@ async fn export(
         is_caught_up: false,
         backlog_rests_until: Instant::now(),
     };
+    exporter.save().await?;
     if !exporter.follow(client).await? {
         exporter.save().await?;
         return Ok(Ended::GivenUp);
@@ -380,22 +400,28 @@ impl Exporter<'_> {
         if self.registration.is_due(has_sent) { self.save().await } else { Ok(()) }
     }
 
+    /// Saves the progress, unless another process of the export has got further.
     async fn save(&mut self) -> Result<(), ExportError> {
-        let Self { delivery, registration, progress, job: Job { health, source, .. }, .. } = self;
+        let Self {
+            delivery, registration, progress, job: Job { health, source, claim, .. }, ..
+        } = self;
         progress.has_losses |= health.has_lost_traces() || health.rejected_spans() > 0;
         delivery.rejections.save(&registration.log).await?;
-        // A process that was away must not put the checkpoint back to windows that retention has deleted since.
         let oldest = progress.backlog.start().unwrap_or(progress.position.checkpoint).window;
-        if source.share != Share::WHOLE
-            && registration.is_outdated(progress, sharing::TAKEOVER_TIME)
-            && source.is_done_by_another(oldest).await?
-        {
-            return Ok(());
+        while registration.saved.as_ref() != Some(progress) {
+            retry_while_unavailable(async || claim.refresh().await).await?;
+            claim.check()?;
+            // Retention follows the other process, so an older checkpoint would make what it deletes look lost.
+            if registration.is_contested && source.is_done_by_another(oldest).await? {
+                registration.postpone();
+                return Ok(());
+            }
+            retry_while_unavailable(async || registration.try_save(progress).await).await?;
         }
         // Retention too can empty the backlog, while the backend is still down.
-        let is_caught_up =
-            self.is_caught_up && progress.backlog.spans() == 0 && !health.is_in_trouble();
-        Ok(retry_while_unavailable(async || registration.save(progress, is_caught_up).await)
-            .await?)
+        if self.is_caught_up && progress.backlog.spans() == 0 && !health.is_in_trouble() {
+            retry_while_unavailable(async || registration.note_caught_up().await).await?;
+        }
+        Ok(())
     }
 }

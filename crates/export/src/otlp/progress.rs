@@ -1,6 +1,8 @@
 //! How far an export to OTLP is, and where one of its shares resumes.
 
-use etg_store::{ExporterName, Manifest, Store, StoreError};
+use std::collections::BTreeSet;
+
+use etg_store::{ExporterName, Manifest, Share, Store, StoreError};
 use serde::{Deserialize, Serialize};
 use tracing::warn;
 
@@ -31,6 +33,24 @@ impl Progress {
     ) -> Result<Self, StoreError> {
         let position = Position::oldest(store, manifest).await?;
         Ok(Self { target, position, spans_read: 0, backlog: Backlog::default(), has_losses: false })
+    }
+
+    /// The targets to which the shares of the export `name` have sent anything of this store. A first attempt with a wrong
+    /// token or path has only registered, and does not count.
+    pub async fn targets_begun(store: &Store, name: &ExporterName) -> Result<Vec<u32>, StoreError> {
+        let mut shares = BTreeSet::from_iter(Share::all(store.share_count(name, 1).await?));
+        let mut targets = Vec::new();
+        while let Some(share) = shares.pop_last() {
+            match Registration::<Self>::open(store, name, share).await?.saved {
+                None => shares.extend(share.parent()),
+                Some(Self { spans_read: 0, .. }) => {}
+                Some(saved) => match store.check_history(&saved.position.history).await {
+                    Err(StoreError::Diverged(_)) => {}
+                    checked => targets.push(checked.map(|()| saved.target)?),
+                },
+            }
+        }
+        Ok(targets)
     }
 
     /// The progress of the share, or else of the one that it was cut from. If the export cannot go on from that, it begins anew.

@@ -50,6 +50,13 @@ impl Target {
         fields.extend(headers.into_iter().flatten());
         xxhash_rust::xxh3::xxh3_64_with_seed(&fields.join(&b'\n'), salt) as u32
     }
+
+    /// The [fingerprint](Self::fingerprint) together with the URL's query. The fingerprint lacks a query that follows no
+    /// path, and cannot change, as checkpoints are stored with it.
+    pub(super) fn identity(&self, salt: u64) -> u32 {
+        let query = self.endpoint.split_once('?').unwrap_or_default().1;
+        xxhash_rust::xxh3::xxh3_64_with_seed(query.as_bytes(), self.fingerprint(salt).into()) as u32
+    }
 }
 
 /// Reads headers as `OTEL_EXPORTER_OTLP_HEADERS` has them: `a=1,b=2`, percent-encoded.

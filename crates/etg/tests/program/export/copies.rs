@@ -1,0 +1,124 @@
+//! Exporters that have the same name, and so the same checkpoints.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+
+use etg_harness::Signal;
+
+use super::failing::broken_backend;
+use super::receiver::{Answer, Receiver};
+use super::shares::{IN_TIME, Producer};
+use super::*;
+use crate::harness::{Process, wait_for};
+
+const DISPLACED: &str = "an exporter with another target has taken over";
+
+fn await_log(exporter: &Process, words: &str) {
+    wait_for(words, || exporter.stderr().contains(words).then_some(()));
+}
+
+#[test]
+fn of_two_tenants_that_start_before_any_trace_the_first_stops_and_the_second_gets_all() {
+    for (shares, is_in_query) in [(1, false), (4, false), (4, true)] {
+        let (world, receiver) = (World::new(1), Receiver::start(|_, _| Answer::Accept));
+        let mut up = world.up_live(IN_TIME);
+        let export = |tenant| {
+            let (query, header) = if is_in_query { (tenant, "") } else { ("", tenant) };
+            let to = format!("--protocol http --to http://127.0.0.1:{}?{query}", receiver.port);
+            let command = format!("export otlp --store store {to} --shares {shares}");
+            world.etg_with(&command, &[("OTEL_EXPORTER_OTLP_HEADERS", header)])
+        };
+        let mut first = export("tenant=a");
+        await_log(&first, "exporting as");
+        let mut second = export("tenant=b");
+        assert!(first.fails().contains(DISPLACED));
+        Producer { world: &world, traces: 0 }.add(100);
+        world.end_streams();
+        up.succeeds();
+        second.succeeds();
+        assert_same(&receiver.taken(), &stored_span_ids(&world));
+        assert!(export("tenant=a").fails().contains("belongs to an export with another URL"));
+    }
+}
+
+#[test]
+fn a_kafka_exporter_stops_when_its_name_is_taken_for_another_topic() {
+    let (world, kafka) = (World::new(1), kafka::kafka_with(&["a", "b"], &[]));
+    let mut up = world.up_live(IN_TIME);
+    let flags = "--format lines --name same --shares 2";
+    let export = |topic| kafka::export(&world, &kafka.bootstrap(), topic, flags);
+    let (mut first, mut producer) = (export("a"), Producer { world: &world, traces: 0 });
+    producer.until_logged(&mut first, "exporting to", 2);
+    let mut second = export("b");
+    producer.until_logged(&mut second, "exporting to", 1);
+    assert!(first.fails().contains(DISPLACED));
+    world.end_streams();
+    up.succeeds();
+    second.succeeds();
+    kafka::assert_lines_once(&world, &kafka, "b");
+}
+
+#[test]
+fn an_undivided_exporter_that_wakes_does_not_put_the_checkpoint_back() {
+    let (world, (broken, is_broken)) = (World::new(1), broken_backend(Answer::Fail));
+    let healthy = Receiver::start(|_, _| Answer::Accept);
+    let mut up = world.up_live(&format!("{IN_TIME} --retain 1s"));
+    let mut producer = Producer { world: &world, traces: 0 };
+    let mut sleeper = otlp::export(&world, &broken, "grpc", "");
+    producer.until_logged(&mut sleeper, "will be sent again later", 4);
+    sleeper.signal(Signal::STOP);
+    let mut other = otlp::export(&world, &healthy, "grpc", "");
+    // The second round deletes windows that the sleeper has not read ahead.
+    for _ in 0..2 {
+        let parts = world.stored("part");
+        up.runs_until("retention", || {
+            producer.add(1);
+            parts.iter().all(|part| !part.exists())
+        });
+    }
+    world.end_streams();
+    up.succeeds();
+    other.succeeds();
+    is_broken.store(false, SeqCst);
+    sleeper.signal(Signal::CONT);
+    let log = sleeper.succeeds().stderr();
+    assert!(!log.contains("lost to this export"), "{log}");
+}
+
+#[test]
+fn an_exporter_that_wakes_sends_what_another_has_set_aside_in_place_of_its_own() {
+    let (world, refused) = (World::new(1), Arc::new(AtomicUsize::new(2)));
+    let (bad, count) = (["bad1", "bad2"].map(|id| format!("{id:0>32}")), refused.clone());
+    let receiver = Receiver::start(move |_, spans| {
+        let has_bad = bad[..count.load(SeqCst)].iter().any(|id| spans.contains_key(id));
+        if has_bad { Answer::Invalid } else { Answer::Accept }
+    });
+    let await_set_aside = |spans: &str| {
+        wait_for("one object that is set aside", || {
+            let files = fs::read_dir(world.path("store/exports/http/set-aside")).ok()?.flatten();
+            let names = Vec::from_iter(files.map(|it| it.file_name().into_string().unwrap()));
+            matches!(&names[..], [name] if name.starts_with(spans)).then_some(())
+        })
+    };
+    let line = |id| format!("{id}|1|1|0|9|svc|op|h|error=1\n");
+    world.append(0, ["bad1", "bad2", "600d"].map(line).concat());
+    let mut up = world.up_live("--collectors 1 --assemblers 1 --reach-time 200ms");
+    world.await_all_traces(&mut up);
+    let mut sleeper = otlp::export(&world, &receiver, "http", "");
+    await_set_aside("2-");
+    let checkpoint = world.path("store/exports/http/000000000000.checkpoint");
+    let mut producer = Producer { world: &world, traces: 0 };
+    sleeper.runs_until("later checkpoints", || {
+        producer.add(1);
+        !checkpoint.exists()
+    });
+    sleeper.signal(Signal::STOP);
+
+    refused.store(1, SeqCst);
+    let other = otlp::export(&world, &receiver, "http", "");
+    await_set_aside("1-");
+    drop(other);
+    refused.store(0, SeqCst);
+    sleeper.signal(Signal::CONT);
+    sleeper.runs_until("all traces", || receiver.taken().len() as u64 == 3 + producer.traces);
+}

@@ -1,0 +1,23 @@
+# CO1. Two exporters to one host share a checkpoint, and both tenants lose traces
+
+**Status:** fixed
+
+**Found by** an independent check of the exporters.
+
+**How it showed.** Two exporters without `--name` differed by a tenant's header, and started before the first trace. With `--shares 4`, each tenant got half. Without shares, retention followed whichever had saved last.
+
+**Cause.** The targets were compared once, when a share began, and only if that share had sent something. The same held for two exporters with one `--name`, and for Kafka exporters to two clusters or topics, which were never compared. A query that follows no path, as in `http://host?tenant=a`, was not part of the comparison.
+
+**Fix.** `exports/NAME/target` has a hash of the target (`export/src/claim.rs`). A start replaces it if it has `--name`, or if no share has sent anything. A Kafka exporter always may, as its real checkpoint is in its own cluster. Every process reads the hash at each heartbeat and before each save, and exits with an error if it is another.
+
+| Option | Why not |
+|---|---|
+| The hash in each heartbeat | An undivided export has none, and two processes could not tell which is the newer |
+| Refuse the second exporter | A first attempt with a wrong token would block the name |
+| Include the host, or the client's certificate | Copies of one export may reach a backend by different addresses, and certificates are renewed |
+
+**Cost.** One small read for each save and each heartbeat.
+
+**Not covered.** Targets that differ only by a client certificate, or by their host under one `--name`, count as one. Exporters of 57fcce70 do not read the hash.
+
+**Tests.** `export::copies::of_two_tenants_that_start_before_any_trace_the_first_stops_and_the_second_gets_all` and `a_kafka_exporter_stops_when_its_name_is_taken_for_another_topic`.
