@@ -51,6 +51,8 @@ pub struct Leftover<'a, T> {
 pub struct Tally {
     pub accepted: u32,
     pub refused: u32,
+    /// How many of those refusals were [foreign](Outcome::Foreign).
+    foreign: u32,
     /// Whether the backend has asked for a retry, or has not answered.
     pub is_retry_asked: bool,
 }
@@ -114,11 +116,7 @@ impl Delivery {
             if answer.is_some() || body.len() <= self.request_bytes_max || halves.is_none() {
                 let is_first = origin == Origin::New && tally.accepted + tally.refused == 0;
                 match self.send(|| Bytes::clone(&body), answer.take(), is_first).await {
-                    Outcome::Refused(reason) => {
-                        return Err(ExportError::Refused(format!(
-                            "the receiver answered {reason}"
-                        )));
-                    }
+                    Outcome::Refused(_) => return Err(self.refusal()),
                     Outcome::TooLarge(reason) if halves.is_some() => {
                         self.request_bytes_max = body.len() / 2;
                         warn!(
@@ -128,6 +126,7 @@ impl Delivery {
                     }
                     outcome @ (Outcome::Accepted | Outcome::Partial { .. }) => {
                         if let Outcome::Partial { rejected_spans, reason } = outcome {
+                            let rejected_spans = rejected_spans.min(request.span_count());
                             self.note_rejection(rejected_spans, &request.trace_ids(), &reason)?;
                             self.health.count_rejected(rejected_spans);
                         }
@@ -137,6 +136,7 @@ impl Delivery {
                         let is_retry = matches!(failure, Outcome::Retry { .. });
                         (tally.refused, tally.is_retry_asked) =
                             (tally.refused + 1, tally.is_retry_asked || is_retry);
+                        tally.foreign += u32::from(matches!(failure, Outcome::Foreign(_)));
                         refusals_in_a_row += if is_retry { REFUSALS_PER_RETRY } else { 1 };
                         // Several traces are halved, so that a bad one does not take the others with it.
                         if request.parts.len() == 1
@@ -152,6 +152,23 @@ impl Delivery {
             }
             unsent.extend(halves.into_iter().flatten().rev());
         }
+        self.conclude(&tally, origin)?;
+        unsent.reverse();
+        Ok((tally, Leftover { failed, untried: unsent }))
+    }
+
+    /// The largest request that may be sent right now. That is none while the backend has asked for a pause.
+    pub fn allowed_bytes(&self) -> usize {
+        if Instant::now() < self.quiet_until { 0 } else { self.request_bytes_max }
+    }
+
+    /// Draws the conclusions about the backend from the `tally` of one batch.
+    fn conclude(&mut self, tally: &Tally, origin: Origin) -> Result<(), ExportError> {
+        // A foreign answer means a wrong address only if nothing has ever been accepted. Otherwise it may be
+        // a firewall's page for one trace, which must not keep the others back.
+        if tally.foreign > 0 && origin == Origin::New && !self.has_accepted {
+            return Err(self.refusal());
+        }
         self.is_accepting = tally.accepted > 0 || self.is_accepting && origin != Origin::New;
         // That an old trace still fails says nothing about a backend that takes new ones.
         if tally.accepted == 0 && (origin == Origin::New || !self.has_accepted) {
@@ -160,13 +177,11 @@ impl Delivery {
         if tally.accepted == 0 && tally.is_retry_asked && origin == Origin::New {
             self.unavailable_batches = self.unavailable_batches.saturating_add(1);
         }
-        unsent.reverse();
-        Ok((tally, Leftover { failed, untried: unsent }))
+        Ok(())
     }
 
-    /// The largest request that may be sent right now. That is none while the backend has asked for a pause.
-    pub fn allowed_bytes(&self) -> usize {
-        if Instant::now() < self.quiet_until { 0 } else { self.request_bytes_max }
+    fn refusal(&self) -> ExportError {
+        ExportError::Refused(format!("the receiver answered {}", self.last_failure))
     }
 
     /// Whether to halve a single trace after this `failure`, so that a bad span keeps no other from the backend.

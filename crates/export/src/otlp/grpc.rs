@@ -23,6 +23,9 @@ use super::outcome::{Outcome, mentions_size_limit};
 use super::target::USER_AGENT;
 
 const METHOD: &str = "/opentelemetry.proto.collector.trace.v1.TraceService/Export";
+/// A server may compress its replies, however the request was sent.
+const REPLY_ENCODINGS: [CompressionEncoding; 3] =
+    [CompressionEncoding::Gzip, CompressionEncoding::Deflate, CompressionEncoding::Zstd];
 
 #[derive(Clone)]
 pub struct Client {
@@ -73,17 +76,16 @@ impl Client {
                 request.map(|_| Body::new(StreamBody::new(stream::iter(frames))))
             }));
         if self.is_gzipped {
-            grpc = grpc
-                .send_compressed(CompressionEncoding::Gzip)
-                .accept_compressed(CompressionEncoding::Gzip);
+            grpc = grpc.send_compressed(CompressionEncoding::Gzip);
         }
+        let mut grpc = REPLY_ENCODINGS.into_iter().fold(grpc, Grpc::accept_compressed);
         let request = Request::from_parts(self.metadata.clone(), Extensions::new(), ());
         let call = async {
             grpc.ready().await.map_err(|error| Status::from_error(error.into()))?;
             grpc.unary(request, PathAndQuery::from_static(self.method), AsBytes).await
         };
         match tokio::time::timeout(self.timeout, call).await {
-            Ok(Ok(response)) => Outcome::of_success(response.get_ref()),
+            Ok(Ok(response)) => Outcome::of_success(response.get_ref(), true),
             Ok(Err(status)) => outcome_of(&status),
             Err(elapsed) => {
                 // The connection may have died silently, so the next request opens a new one.

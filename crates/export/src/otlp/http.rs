@@ -5,8 +5,8 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use flate2::Compression;
-use flate2::bufread::GzEncoder;
-use http::header::{CONTENT_ENCODING, CONTENT_TYPE, RETRY_AFTER};
+use flate2::bufread::{GzDecoder, GzEncoder};
+use http::header::{ACCEPT_ENCODING, CONTENT_ENCODING, CONTENT_TYPE, RETRY_AFTER};
 use http::{HeaderMap, StatusCode};
 use prost::Message;
 use reqwest::redirect::Policy;
@@ -17,6 +17,7 @@ use super::outcome::{Outcome, mentions_size_limit};
 use super::target::USER_AGENT;
 
 const PATH: &str = "/v1/traces";
+/// A longer answer is cut off, so it is not understood as a success.
 const ANSWER_BYTES_MAX: usize = 4 << 20;
 
 #[derive(Clone)]
@@ -60,12 +61,18 @@ impl Client {
             true => request.header(CONTENT_ENCODING, "gzip").body(gzip(&body)),
             false => request.body(body),
         };
+        // Without this header, a server may choose any encoding.
+        let request = request.header(ACCEPT_ENCODING, "gzip");
         let mut response = request.header(CONTENT_TYPE, "application/x-protobuf").send().await?;
         let mut answer = Vec::new();
         while answer.len() < ANSWER_BYTES_MAX
             && let Some(chunk) = response.chunk().await?
         {
             answer.extend(chunk);
+        }
+        let encoding = response.headers().get(CONTENT_ENCODING);
+        if encoding.is_some_and(|it| it.as_bytes().eq_ignore_ascii_case(b"gzip")) {
+            answer = gunzip(&answer).unwrap_or(answer);
         }
         Ok(outcome_of(response.status(), response.headers(), &answer))
     }
@@ -78,6 +85,11 @@ pub fn gzip(body: &[u8]) -> Vec<u8> {
     compressed
 }
 
+fn gunzip(answer: &[u8]) -> std::io::Result<Vec<u8>> {
+    let mut plain = Vec::new();
+    GzDecoder::new(answer).take(ANSWER_BYTES_MAX as u64).read_to_end(&mut plain).map(|_| plain)
+}
+
 /// Makes the path end with that for traces, and keeps the query.
 fn add_path(url: &mut Url) {
     let path = format!("{}{PATH}", url.path().trim_end_matches('/').trim_end_matches(PATH));
@@ -85,21 +97,20 @@ fn add_path(url: &mut Url) {
 }
 
 fn outcome_of(status: StatusCode, headers: &HeaderMap, answer: &[u8]) -> Outcome {
-    let is_of_type =
-        |kind| headers.get(CONTENT_TYPE).is_some_and(|it| it.as_bytes().starts_with(kind));
+    let kind = headers.get(CONTENT_TYPE).and_then(|it| it.to_str().ok());
+    let kind = kind.unwrap_or_default().to_ascii_lowercase();
     let message = tonic_types::Status::decode(answer).map(|status| status.message);
     let message = message.unwrap_or_else(|_| String::from_utf8_lossy(answer).into_owned());
     let reason =
         if message.is_empty() { status.to_string() } else { format!("{status}: {message:.300}") };
     match status.as_u16() {
-        200..300 if is_of_type(b"text/html") && !answer.is_empty() => {
-            Outcome::Refused("with a web page, not OTLP".into())
-        }
         // A gRPC server has its own status in other fields.
-        200..300 if is_of_type(b"application/grpc") => {
+        200..300 if kind.starts_with("application/grpc") => {
             Outcome::Refused("as a gRPC server; check the path, or give --protocol grpc".into())
         }
-        200..300 => Outcome::of_success(answer),
+        200..300 => Outcome::of_success(answer, kind.contains("protobuf")),
+        // A gateway gives this status to the size limit of a gRPC server behind it.
+        429 if reason.contains("larger than max") => Outcome::TooLarge(reason),
         429 | 502 | 503 | 504 => {
             Outcome::Retry { after: retry_after(headers).unwrap_or_default(), reason }
         }

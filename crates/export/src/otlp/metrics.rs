@@ -57,7 +57,9 @@ impl MetricsSender {
             let resource_metrics =
                 services.map(|it| of_service(totals, naming, it, now_nanos)).collect();
             match self.0.send(MetricsData { resource_metrics }.encode_to_vec().into()).await {
-                Outcome::Partial { reason, .. } => result = Err(reason),
+                Outcome::Partial { rejected_spans: points, reason } => {
+                    result = Err(format!("the receiver rejected {points} data points: {reason}"));
+                }
                 outcome => outcome.failure().map_or(Ok(()), |reason| Err(reason.to_owned()))?,
             }
         }

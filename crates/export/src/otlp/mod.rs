@@ -18,6 +18,7 @@ mod outcome;
 mod progress;
 mod rejections;
 mod request;
+mod response;
 mod set_aside;
 mod target;
 mod variables;

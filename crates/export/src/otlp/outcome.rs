@@ -3,9 +3,9 @@
 use std::error::Error;
 use std::time::Duration;
 
-use etg_otlp::proto::collector::trace::v1::ExportTraceServiceResponse;
-use prost::Message;
 use tracing::warn;
+
+use super::response::{self, PartialSuccess};
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Outcome {
@@ -28,23 +28,27 @@ pub enum Outcome {
     Invalid(String),
     /// The request has failed, either because of its spans or because the receiver is broken.
     Failed(String),
+    /// The status is a success, but the body is no export response. Either the address is wrong, or something
+    /// before the receiver has answered in its place.
+    Foreign(String),
     /// The receiver would refuse any request, for example because the token or the address is
     /// wrong.
     Refused(String),
 }
 
 impl Outcome {
-    /// The outcome of a successful response with this body. Some receivers send an empty body, or
-    /// JSON.
-    pub fn of_success(body: &[u8]) -> Self {
-        let response = ExportTraceServiceResponse::decode(body).unwrap_or_default();
-        let partial = response.partial_success.unwrap_or_default();
-        if partial.rejected_spans > 0 {
-            let rejected_spans = partial.rejected_spans.unsigned_abs();
-            return Self::Partial { rejected_spans, reason: partial.error_message };
+    /// The outcome of a successful response with this `body`: see [`response::read`].
+    pub fn of_success(body: &[u8], is_protobuf: bool) -> Self {
+        let Some(PartialSuccess { rejected, message }) = response::read(body, is_protobuf) else {
+            let beginning = format!("{:.100}", String::from_utf8_lossy(body).trim());
+            return Self::Foreign(format!("with something that is not OTLP: {beginning:?}"));
+        };
+        let reason = format!("{:.1000}", String::from_utf8_lossy(&message));
+        if rejected > 0 {
+            return Self::Partial { rejected_spans: rejected, reason };
         }
-        if !partial.error_message.is_empty() {
-            warn!("the receiver accepted all spans, and warns: {}", partial.error_message);
+        if !reason.is_empty() {
+            warn!("the receiver accepted everything, and warns: {reason}");
         }
         Self::Accepted
     }
@@ -73,6 +77,7 @@ impl Outcome {
             | Self::TooLarge(reason)
             | Self::Invalid(reason)
             | Self::Failed(reason)
+            | Self::Foreign(reason)
             | Self::Refused(reason) => Some(reason),
         }
     }

@@ -25,6 +25,8 @@ pub fn describe(spans: u64, traces: &[impl AsRef<str>], reason: &str) -> String 
         [id] => format!("trace {}", id.as_ref()),
         _ => format!("{} traces", traces.len()),
     };
+    // Of the reports of one request, only the first has the number.
+    let spans = if spans == 0 { "some".into() } else { spans.to_string() };
     format!("the receiver rejected {spans} spans of {traces}: {reason}")
 }
 

@@ -1,5 +1,6 @@
 //! Exporters, against real Kafka, the real OpenTelemetry Collector and the real Jaeger.
 
+mod answers;
 mod copies;
 mod failing;
 mod kafka;
