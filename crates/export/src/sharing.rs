@@ -76,7 +76,8 @@ pub async fn run(
     team.divide(shares).await?;
     let (mut jobs, mut running) = (JoinSet::new(), BTreeMap::<Share, Arc<AtomicBool>>::new());
     let mut wanted = BTreeSet::from_iter((team.count == 1).then_some(Share::WHOLE));
-    while !Share::all(team.count).all(|share| team.finished.contains(&share)) {
+    let mut result = Ok(());
+    while result.is_ok() && !Share::all(team.count).all(|share| team.finished.contains(&share)) {
         running
             .iter()
             .for_each(|(share, flag)| _ = flag.fetch_or(!wanted.contains(share), Relaxed));
@@ -106,10 +107,11 @@ pub async fn run(
                 running.remove(&share);
                 wanted.remove(&share);
                 health.end(share);
-                match ended? {
-                    Ended::Finished => _ = team.finished.insert(share),
-                    Ended::GivenUp => info!("{share} is handed over"),
-                    Ended::Divided => team.divide(2 * share.count()).await?,
+                match ended {
+                    Ok(Ended::Finished) => _ = team.finished.insert(share),
+                    Ok(Ended::GivenUp) => info!("{share} is handed over"),
+                    Ok(Ended::Divided) => result = team.divide(2 * share.count()).await.map_err(Into::into),
+                    Err(error) => result = Err(error),
                 }
             }
             // While the store is unavailable, the process keeps the shares that it has.
@@ -118,8 +120,12 @@ pub async fn run(
                 wanted = own.unwrap_or(wanted);
             }
         }
-        claim.check()?;
+        result = result.and(claim.check());
     }
+    // A thread that is still at work would panic when the runtime shuts down, unless it is blocked in a call to Kafka.
+    running.values().for_each(|flag| flag.store(true, Relaxed));
+    _ = timeout(2 * (BEAT_INTERVAL + GRACE), jobs.join_all()).await;
+    result?;
     // A share that a process with another target has finished is not finished for this one.
     retry_while_unavailable(async || claim.refresh().await).await?;
     claim.check()?;
