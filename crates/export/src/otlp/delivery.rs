@@ -1,17 +1,19 @@
 //! Sends a request, and halves it as need be, until each span is accepted or is known to be left over.
 
-use std::cell::LazyCell;
+use std::cell::{Cell, LazyCell};
+use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tokio::time::{sleep, sleep_until};
 use tracing::warn;
 
-use super::backlog::backoff;
+use super::backlog::{RETRY_BACKOFF_MAX, backoff};
 use super::client::Client;
 use super::outcome::Outcome;
 use super::rejections::{Rejections, describe};
 use super::request::{Request, Spans};
+use super::size_limit::SizeLimit;
 use crate::ExportError;
 use crate::health::ShareHealth;
 
@@ -27,6 +29,8 @@ const REFUSALS_IN_A_ROW_MAX: u32 = 64;
 const REFUSALS_PER_RETRY: u32 = 4;
 /// After a batch of which nothing was accepted, the exporter rests this long for each refusal.
 const REST_PER_REFUSAL: Duration = Duration::from_millis(100);
+/// After a retry of which nothing was accepted, retries rest this many times as long as that took.
+const REST_PER_FAILED_RETRY: u32 = 4;
 
 /// Where the spans of a request come from.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -60,7 +64,7 @@ pub struct Tally {
 pub struct Delivery {
     client: Client,
     health: ShareHealth,
-    request_bytes_max: usize,
+    size_limit: SizeLimit,
     stops_on_rejection: bool,
     pub rejections: Rejections,
     /// What the backend said to the last request that it did not accept.
@@ -73,7 +77,9 @@ pub struct Delivery {
     /// How many batches of new spans in a row have brought only requests for a retry.
     unavailable_batches: u32,
     /// The backend has asked for no request before this time.
-    quiet_until: Instant,
+    quiet_until: Rc<Cell<Instant>>,
+    /// That time of the delivery of new traces, if this is [another](Self::beside).
+    leader_quiet_until: Option<Rc<Cell<Instant>>>,
 }
 
 impl Delivery {
@@ -86,7 +92,7 @@ impl Delivery {
         Self {
             client,
             health,
-            request_bytes_max,
+            size_limit: SizeLimit::new(request_bytes_max),
             stops_on_rejection,
             rejections: Rejections::default(),
             last_failure: String::new(),
@@ -94,8 +100,18 @@ impl Delivery {
             is_accepting: false,
             is_ending: false,
             unavailable_batches: 0,
-            quiet_until: Instant::now(),
+            quiet_until: Cell::new(Instant::now()).into(),
+            leader_quiet_until: None,
         }
+    }
+
+    /// A delivery that works beside this one. It keeps the pauses that this one is asked for, but holds this one to none
+    /// of its own.
+    pub fn beside(&self) -> Self {
+        let (client, health) = (self.client.clone(), self.health.clone());
+        let other =
+            Self::new(client, health, self.size_limit.configured_bytes, self.stops_on_rejection);
+        Self { leader_quiet_until: Some(self.quiet_until.clone()), ..other }
     }
 
     /// Sends `request`, and returns what the backend has not accepted of it. If it was sent already, `answer` stands
@@ -113,23 +129,21 @@ impl Delivery {
         {
             let body = LazyCell::new(|| Bytes::from(request.encode()));
             let mut halves = request.halve();
-            if answer.is_some() || body.len() <= self.request_bytes_max || halves.is_none() {
+            if answer.is_some() || body.len() <= self.size_limit.bytes() || halves.is_none() {
                 let is_first = origin == Origin::New && tally.accepted + tally.refused == 0;
                 match self.send(|| Bytes::clone(&body), answer.take(), is_first).await {
                     Outcome::Refused(_) => return Err(self.refusal()),
                     Outcome::TooLarge(reason) if halves.is_some() => {
-                        self.request_bytes_max = body.len() / 2;
-                        warn!(
-                            "going on with requests of at most {} bytes: {reason}",
-                            body.len() / 2
-                        );
+                        self.size_limit.suspect(body.len(), reason, unsent.len());
                     }
                     outcome @ (Outcome::Accepted | Outcome::Partial { .. }) => {
                         if let Outcome::Partial { rejected_spans, reason } = outcome {
                             let rejected_spans = rejected_spans.min(request.span_count());
                             self.note_rejection(rejected_spans, &request.trace_ids(), &reason)?;
                             self.health.count_rejected(rejected_spans);
+                            self.size_limit.acquit();
                         }
+                        self.size_limit.note_accepted(unsent.len());
                         (tally.accepted, refusals_in_a_row, halves) = (tally.accepted + 1, 0, None);
                     }
                     failure => {
@@ -143,6 +157,7 @@ impl Delivery {
                             && !(halves.is_some() && self.splits_trace(&failure, origin))
                         {
                             self.note_failure(&request, &failure, origin)?;
+                            self.size_limit.acquit();
                             drop(body);
                             failed.push(request);
                             halves = None;
@@ -159,11 +174,13 @@ impl Delivery {
 
     /// The largest request that may be sent right now. That is none while the backend has asked for a pause.
     pub fn allowed_bytes(&self) -> usize {
-        if Instant::now() < self.quiet_until { 0 } else { self.request_bytes_max }
+        if Instant::now() < self.quiet_until.get() { 0 } else { self.size_limit.bytes() }
     }
 
     /// Draws the conclusions about the backend from the `tally` of one batch.
     fn conclude(&mut self, tally: &Tally, origin: Origin) -> Result<(), ExportError> {
+        // A suspect whose halves were not all sent has shown nothing.
+        self.size_limit.acquit();
         // A foreign answer means a wrong address only if nothing has ever been accepted. Otherwise it may be
         // a firewall's page for one trace, which must not keep the others back.
         if tally.foreign > 0 && origin == Origin::New && !self.has_accepted {
@@ -171,7 +188,12 @@ impl Delivery {
         }
         self.is_accepting = tally.accepted > 0 || self.is_accepting && origin != Origin::New;
         // That an old trace still fails says nothing about a backend that takes new ones.
-        if tally.accepted == 0 && (origin == Origin::New || !self.has_accepted) {
+        let is_telling = match origin {
+            Origin::New => true,
+            Origin::Backlog(_) => !self.has_accepted,
+            Origin::SetAside(_) => false,
+        };
+        if tally.accepted == 0 && is_telling {
             self.health.set_trouble(Some(format!("the backend answers {}", self.last_failure)));
         }
         if tally.accepted == 0 && tally.is_retry_asked && origin == Origin::New {
@@ -206,6 +228,12 @@ impl Delivery {
                 backoff(self.unavailable_batches, BACKOFF_MAX).max(REST_PER_REFUSAL * tally.refused)
             }
         }
+    }
+
+    /// How long retries rest after one that `began` then, if nothing of it was accepted.
+    pub fn rest_after_retry(&self, tally: &Tally, began: Instant) -> Option<Duration> {
+        let rest = self.rest(tally).max(REST_PER_FAILED_RETRY * began.elapsed());
+        (tally.accepted == 0 && tally.refused > 0).then_some(rest.min(RETRY_BACKOFF_MAX))
     }
 
     /// Reports a single trace that has failed.
@@ -253,7 +281,9 @@ impl Delivery {
             let outcome = match answer.take() {
                 Some(outcome) => outcome,
                 None => {
-                    sleep_until(self.quiet_until.into()).await;
+                    for time in std::iter::once(&self.quiet_until).chain(&self.leader_quiet_until) {
+                        sleep_until(time.get().into()).await;
+                    }
                     self.client.send(body()).await
                 }
             };
@@ -267,7 +297,7 @@ impl Delivery {
             match outcome {
                 Outcome::Unreachable(_) => {}
                 Outcome::Retry { after, .. } => {
-                    self.quiet_until = Instant::now() + after.min(QUIET_MAX);
+                    self.quiet_until.set(Instant::now() + after.min(QUIET_MAX));
                     pause = pause.max(after.min(QUIET_MAX));
                     if !std::mem::take(&mut may_repeat) {
                         return outcome;

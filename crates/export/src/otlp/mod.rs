@@ -20,18 +20,21 @@ mod rejections;
 mod request;
 mod response;
 mod set_aside;
+mod size_limit;
 mod target;
 mod variables;
 
+use std::cell::Cell;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use etg_store::{ExporterName, Manifest, Share, Store, StoreError};
+use futures::FutureExt;
 use tokio::time::sleep;
 use tracing::info;
 
-use self::backlog::{RETRY_BACKOFF_MAX, Stretch, backoff};
+use self::backlog::{Stretch, backoff};
 use self::client::Client;
 use self::delivery::{Delivery, Origin, Tally};
 use self::in_flight::{Body, InFlight};
@@ -52,8 +55,6 @@ use crate::{ExportError, Health};
 const BATCH_BYTES_MIN: usize = 256 << 10;
 /// The backlog has a turn of this length between two batches of new traces.
 const RETRY_TURN: Duration = Duration::from_millis(500);
-/// After a retry of which nothing was accepted, the backlog rests this many times as long as that took.
-const REST_PER_FAILED_RETRY: u32 = 4;
 /// At the end of a store, so many refusals in a row show that the backend refuses everything.
 const LAST_REFUSALS_MAX: u32 = 10_000;
 
@@ -68,7 +69,7 @@ pub struct Settings {
     pub is_name_chosen: bool,
     /// The export is divided into at least so many shares, which must be a power of two.
     pub shares: u32,
-    /// The maximum size of a request. It is lowered if the receiver rejects a request as too large.
+    /// The maximum size of a request. It is lowered for a while if the receiver takes only smaller ones.
     pub request_bytes_max: usize,
     /// Whether to stop when the receiver calls spans invalid, instead of recording that and continuing.
     pub stops_on_rejection: bool,
@@ -80,7 +81,7 @@ struct Exporter<'a> {
     delivery: Delivery,
     progress: Progress,
     registration: Registration<Progress>,
-    set_aside: set_aside::Queue,
+    set_aside: &'a set_aside::Queue,
     /// Whether the last batch had all that the store held.
     is_caught_up: bool,
     backlog_rests_until: Instant,
@@ -187,6 +188,8 @@ async fn export(
     }
     info!("exporting as {name}, from {}", saved.position.checkpoint);
     let progress = Progress { target, ..saved };
+    let set_aside = &set_aside::Queue::open(store, &exporter, *share).await?;
+    let (second_delivery, log) = (delivery.beside(), registration.log.clone());
     let mut exporter = Exporter {
         job,
         sizes: Sizes {
@@ -196,13 +199,17 @@ async fn export(
         delivery,
         progress,
         registration,
-        set_aside: set_aside::Queue::open(store, &exporter, *share).await?,
+        set_aside,
         is_caught_up: false,
         backlog_rests_until: Instant::now(),
     };
     exporter.save().await?;
-    if !exporter.follow(client).await? {
-        exporter.save().await?;
+    let is_over = Cell::new(false);
+    let (has_ended, ()) = tokio::try_join!(
+        exporter.follow(client).inspect(|_| is_over.set(true)),
+        set_aside.keep_retrying(second_delivery, (&log, &job.health), &is_over),
+    )?;
+    if !has_ended {
         return Ok(Ended::GivenUp);
     }
     // The share that this one was cut from may have set more aside before it stopped.
@@ -251,7 +258,7 @@ impl Exporter<'_> {
             }
             self.retry_for_a_turn().await?;
         }
-        Ok(false)
+        self.save().await.map(|()| false)
     }
 
     /// Sends `request`. What the backend does not accept goes into the backlog, or is set aside if it fails by itself
@@ -291,27 +298,12 @@ impl Exporter<'_> {
             && let Some(stretch) = self.progress.backlog.take_due(now)
         {
             let tally = self.retry(stretch).await?;
-            self.backlog_rests_until =
-                self.end_of_rest(&tally, now).unwrap_or(self.backlog_rests_until);
+            if let Some(rest) = self.delivery.rest_after_retry(&tally, now) {
+                self.backlog_rests_until = Instant::now() + rest;
+            }
         }
         self.progress.backlog.shrink();
-        let began = Instant::now();
-        while began.elapsed() < RETRY_TURN
-            && let now = Instant::now()
-            && self.set_aside.rests_until <= now
-            && let Some(tally) =
-                self.set_aside.retry(now, &mut self.delivery, &self.job.health).await?
-        {
-            self.set_aside.rests_until = self.end_of_rest(&tally, now).unwrap_or(now);
-        }
         Ok(())
-    }
-
-    /// Until when to rest after a retry that `began` then, if nothing of it was accepted.
-    fn end_of_rest(&self, tally: &Tally, began: Instant) -> Option<Instant> {
-        let rest = self.delivery.rest(tally).max(REST_PER_FAILED_RETRY * began.elapsed());
-        (tally.accepted == 0 && tally.refused > 0)
-            .then(|| Instant::now() + rest.min(RETRY_BACKOFF_MAX))
     }
 
     /// Makes one attempt with what is due at `now` in the backlog, or else with what is set aside.

@@ -3,18 +3,22 @@
 //! A backend may refuse them for ever. In the backlog they would then hold up retention for ever, and fill the disk.
 //! So they are copied into objects of their own before the checkpoint passes them, and are sent again from there.
 //!
+//! That happens beside the sending of new traces, so a backend that is slow to refuse these spans, or asks for a pause
+//! whenever it sees them, delays no others.
+//!
 //! The exporter goes through an object in *laps*, each of which may take several attempts. When spans are accepted,
 //! the object is replaced by one without them. A crash in between only repeats some spans.
 //!
 //! Another process may run the same share, or the one that it was cut from, while this one is paused or beside it. That one
 //! adds and replaces objects too. So the store says what is set aside, and the [`Queue`] is only a copy of its listing.
 
-use std::cmp::Reverse;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use etg_store::{CopiedTrace, ExporterName, SetAside, Share, Store, StoreError};
+use etg_store::{CheckpointLog, CopiedTrace, ExporterName, SetAside, Share, Store, StoreError};
+use tokio::time::sleep;
 use tracing::warn;
 
 use super::backlog::{RETRY_BACKOFF_MAX, backoff};
@@ -28,6 +32,7 @@ use crate::unavailable::retry_while_unavailable;
 const OBJECT_BYTES: usize = 4 << 20;
 /// What another process sets aside is found within this time.
 const LISTING_INTERVAL: Duration = Duration::from_secs(30);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 impl Spans for CopiedTrace {
     fn trace_id(&self) -> String {
@@ -43,6 +48,7 @@ impl Spans for CopiedTrace {
     }
 }
 
+#[derive(Clone)]
 struct Entry {
     object: SetAside,
     /// How often its spans have failed, as far as this process knows.
@@ -58,10 +64,7 @@ pub struct Queue {
     store: Store,
     exporter: ExporterName,
     share: Share,
-    entries: Vec<Entry>,
-    listing_due: Instant,
-    /// The backend is spared these spans until then.
-    pub rests_until: Instant,
+    entries: RefCell<Vec<Entry>>,
 }
 
 impl Queue {
@@ -71,40 +74,57 @@ impl Queue {
         share: Share,
     ) -> Result<Self, StoreError> {
         let (store, exporter) = (store.clone(), exporter.clone());
-        let (entries, now) = (Vec::new(), Instant::now());
-        let mut queue =
-            Self { store, exporter, share, entries, listing_due: now, rests_until: now };
+        let queue = Self { store, exporter, share, entries: RefCell::default() };
         queue.list().await.map(|()| queue)
     }
 
     /// Brings the entries in line with the objects in the store.
-    pub async fn list(&mut self) -> Result<(), StoreError> {
+    pub async fn list(&self) -> Result<(), StoreError> {
+        let known =
+            || BTreeSet::from_iter(self.entries.borrow().iter().map(|it| it.object.clone()));
+        // The listing may lack an object that is added while it is made.
+        let earlier = known();
         let list = async || self.store.list_set_aside(&self.exporter, self.share).await;
-        let mut unknown = BTreeSet::from_iter(retry_while_unavailable(list).await?);
-        self.entries.retain(|entry| unknown.remove(&entry.object));
-        let entry = |object| Entry { object, failures: 1, tried: 0, due: None };
-        self.entries.extend(unknown.into_iter().map(entry));
-        self.listing_due = Instant::now() + LISTING_INTERVAL;
+        let listed = BTreeSet::from_iter(retry_while_unavailable(list).await?);
+        let (gone, new) = (&earlier - &listed, &listed - &known());
+        let mut entries = self.entries.borrow_mut();
+        entries.retain(|entry| !gone.contains(&entry.object));
+        entries.extend(new.into_iter().map(|object| Entry {
+            object,
+            failures: 1,
+            tried: 0,
+            due: None,
+        }));
         Ok(())
     }
 
     pub fn spans(&self) -> u64 {
-        self.entries.iter().map(|entry| entry.object.spans).sum()
+        self.entries.borrow().iter().map(|entry| entry.object.spans).sum()
     }
 
-    pub fn make_all_due(&mut self) {
-        self.entries.iter_mut().for_each(|entry| (entry.tried, entry.due) = (0, None));
+    pub fn make_all_due(&self) {
+        self.entries.borrow_mut().iter_mut().for_each(|entry| (entry.tried, entry.due) = (0, None));
+    }
+
+    /// Makes `entry` the newest, and the only one of its object.
+    fn put(&self, entry: Entry) {
+        self.forget(&entry.object);
+        self.entries.borrow_mut().push(entry);
+    }
+
+    fn forget(&self, object: &SetAside) {
+        self.entries.borrow_mut().retain(|entry| entry.object != *object);
     }
 
     /// Stores the spans of `requests`. It does not wait for a store that has no room, because only further sending
     /// can make some. After a failure it has taken none of them.
-    pub async fn add(&mut self, requests: &[Request<'_>]) -> Result<(), StoreError> {
+    pub async fn add(&self, requests: &[Request<'_>]) -> Result<(), StoreError> {
         let mut objects = Vec::new();
         let written = self.write(requests, &mut objects).await;
         for object in objects {
             let due = Some(Instant::now() + backoff(0, RETRY_BACKOFF_MAX));
             match written {
-                Ok(()) => self.entries.push(Entry { object, failures: 1, tried: 0, due }),
+                Ok(()) => self.put(Entry { object, failures: 1, tried: 0, due }),
                 // A copy that stays is sent twice at worst.
                 Err(_) => _ = self.store.delete_set_aside(&object).await,
             }
@@ -141,21 +161,44 @@ impl Queue {
         Ok(())
     }
 
+    /// Sends the objects again as they fall due, until the exporter `is_over` with new traces.
+    pub async fn keep_retrying(
+        &self,
+        mut delivery: Delivery,
+        (log, health): (&CheckpointLog, &ShareHealth),
+        is_over: &Cell<bool>,
+    ) -> Result<(), ExportError> {
+        let (mut listed_at, mut rests_until) = (Instant::now(), Instant::now());
+        while !is_over.get() {
+            let now = Instant::now();
+            if now - listed_at > LISTING_INTERVAL {
+                listed_at = now;
+                self.list().await?;
+            }
+            if rests_until <= now
+                && let Some(tally) = self.retry(now, &mut delivery, health).await?
+            {
+                delivery.rejections.save(log).await?;
+                rests_until =
+                    Instant::now() + delivery.rest_after_retry(&tally, now).unwrap_or_default();
+            } else {
+                sleep(POLL_INTERVAL).await;
+            }
+        }
+        Ok(())
+    }
+
     /// Makes one attempt with an object that is due at `now`, if there is one. Those that have failed least go first,
     /// and of those the newest.
     pub async fn retry(
-        &mut self,
+        &self,
         now: Instant,
         delivery: &mut Delivery,
         health: &ShareHealth,
     ) -> Result<Option<Tally>, ExportError> {
-        if self.listing_due <= Instant::now() {
-            self.list().await?;
-        }
-        let due = self.entries.iter().enumerate().filter(|(_, entry)| entry.due <= Some(now));
-        let first = due.min_by_key(|&(place, entry)| (entry.failures, Reverse(place)));
-        let Some((place, _)) = first else { return Ok(None) };
-        let Entry { object, failures, tried, .. } = self.entries.remove(place);
+        let Some(Entry { object, failures, tried, .. }) = self.first_due(now) else {
+            return Ok(None);
+        };
         let traces = match retry_while_unavailable(async || {
             self.store.read_set_aside(&object).await
         })
@@ -166,6 +209,7 @@ impl Queue {
                 warn!(
                     "{object} is gone: an operator has given it up, or another exporter has sent it"
                 );
+                self.forget(&object);
                 // It may have been replaced.
                 self.list().await?;
                 return Ok(Some(Tally::default()));
@@ -196,16 +240,17 @@ impl Queue {
         }
         let due = is_lap_over.then(|| Instant::now() + backoff(failures, RETRY_BACKOFF_MAX));
         let (failures, tried) = if is_lap_over { (failures + 1, 0) } else { (failures, tried) };
-        self.entries.extend(objects.into_iter().map(|object| Entry {
-            object,
-            failures,
-            tried,
-            due,
-        }));
+        objects.into_iter().for_each(|object| self.put(Entry { object, failures, tried, due }));
         Ok(Some(tally))
     }
 
+    fn first_due(&self, now: Instant) -> Option<Entry> {
+        let entries = self.entries.borrow();
+        entries.iter().rev().filter(|it| it.due <= Some(now)).min_by_key(|it| it.failures).cloned()
+    }
+
     async fn delete(&self, object: &SetAside) -> Result<(), StoreError> {
+        self.forget(object);
         retry_while_unavailable(async || self.store.delete_set_aside(object).await).await
     }
 }

@@ -147,6 +147,62 @@ fn neither_a_giant_trace_nor_hundreds_in_a_row_that_fail_block_the_export() {
     assert_has_all(&world, &receiver);
 }
 
+/// Exports a new trace of many spans, and returns whether that came in one request.
+fn is_sent_in_one_piece(world: &World, receiver: &Receiver, id: u64) -> bool {
+    let id = format!("{id:032x}");
+    let line = |span| format!("{id}|{span}|{span:x}|0|9|svc|op|h|error=1\n");
+    world.append(0, String::from_iter((1..=200).map(line)));
+    wait_for("the trace", || receiver.taken().get(&id).filter(|it| it.len() == 200).map(drop));
+    let is_whole = |spans: SpanIds| spans.get(&id).is_some_and(|it| it.len() == 200);
+    receiver.calls().into_iter().any(|call| is_whole(span_ids([call.request])))
+}
+
+#[test]
+fn spans_that_are_called_too_large_do_not_shrink_the_requests_of_others() {
+    let (world, (receiver, _)) = (World::new(1), picky_backend(Answer::TooLarge));
+    append_trace(&world, "bad", 4, 100);
+    let _up = world.up_live("--collectors 1 --reach-time 200ms");
+    let _exporter = export(&world, &receiver, "http", "");
+    wait_for("a refusal", || receiver.calls().pop());
+    assert!(is_sent_in_one_piece(&world, &receiver, 1));
+}
+
+#[test]
+fn requests_grow_again_once_the_backend_takes_larger_ones() {
+    let world = World::new(1);
+    let receiver =
+        Receiver::start(|call, _| if call == 0 { Answer::TooLarge } else { Answer::Accept });
+    append_trace(&world, "a11", 2, 100);
+    let _up = world.up_live("--collectors 1 --reach-time 200ms");
+    let (mut exporter, mut ids) = (export(&world, &receiver, "http", ""), 0x1000..);
+    wait_for("a lower size", || exporter.stderr().contains("requests of at most").then_some(()));
+    exporter.runs_until("a large request", || {
+        is_sent_in_one_piece(&world, &receiver, ids.next().unwrap())
+    });
+}
+
+#[test]
+fn a_pause_that_the_backend_asks_of_a_trace_that_is_set_aside_holds_no_other_back() {
+    let (world, is_banned) = (World::new(1), Arc::new(AtomicBool::new(false)));
+    let (bad, flag) = (format!("{:0>32}", "bad"), is_banned.clone());
+    let receiver =
+        Receiver::start(move |_, spans| match (spans.contains_key(&bad), flag.load(SeqCst)) {
+            (false, _) => Answer::Accept,
+            (true, false) => Answer::Fail,
+            (true, true) => Answer::Ban,
+        });
+    append_trace(&world, "bad", 1, 100);
+    let _up = world.up_live("--collectors 1 --reach-time 200ms");
+    let mut exporter = export(&world, &receiver, "http", "");
+    wait_for("a refusal", || receiver.calls().pop());
+    export_one_more(&world, &receiver, "1");
+    exporter
+        .runs_until("it to be set aside", || world.path("store/exports/http/set-aside").exists());
+    is_banned.store(true, SeqCst);
+    exporter.runs_until("the ban", || receiver.calls().iter().any(|it| it.answer == Answer::Ban));
+    export_one_more(&world, &receiver, "2");
+}
+
 /// How long the backend has gone without a refused request, in pauses of a second or more that lie after `since`.
 fn rest_between_refusals(receiver: &Receiver, since: Instant) -> Duration {
     let refused = receiver.calls().into_iter().filter(|call| call.answer != Answer::Accept);

@@ -31,6 +31,10 @@ pub enum Answer {
     Unavailable,
     /// Asks for a pause of [`THROTTLE`].
     Throttle,
+    /// Asks for a pause of an hour, over HTTP only.
+    Ban,
+    /// Calls something too large, and does not say whether that is the request. It is for HTTP only.
+    TooLarge,
     Invalid,
     /// An internal error, which does not say whether the spans or the receiver are to blame.
     Fail,
@@ -116,6 +120,10 @@ impl Service {
                 (StatusCode::TOO_MANY_REQUESTS, [("retry-after", THROTTLE.as_secs())])
                     .into_response()
             }
+            Answer::Ban => {
+                (StatusCode::TOO_MANY_REQUESTS, [("retry-after", 3_600)]).into_response()
+            }
+            Answer::TooLarge => (StatusCode::BAD_REQUEST, "value too large").into_response(),
             Answer::Invalid => (StatusCode::BAD_REQUEST, "a bad span").into_response(),
             Answer::Fail => (StatusCode::INTERNAL_SERVER_ERROR, "a crash").into_response(),
             Answer::Unauthenticated => (StatusCode::UNAUTHORIZED, "a bad token").into_response(),
@@ -139,6 +147,7 @@ impl TraceService for Service {
                 let pause = ErrorDetails::with_retry_info(Some(THROTTLE));
                 Status::with_error_details(Code::ResourceExhausted, "slow down", pause)
             }
+            Answer::Ban | Answer::TooLarge => panic!("this answer is for HTTP"),
             Answer::Invalid => Status::invalid_argument("a bad span"),
             Answer::Fail => Status::internal("a crash"),
             Answer::Unauthenticated => Status::unauthenticated("a bad token"),
