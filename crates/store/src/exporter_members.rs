@@ -40,7 +40,7 @@ pub struct Member {
 pub enum ExporterTag {
     /// A hash of where the export goes.
     Target,
-    /// Drawn anew whenever an export to Kafka is to start over.
+    /// Raised whenever an export to Kafka is to start over.
     Generation,
 }
 

@@ -7,14 +7,11 @@
 use std::time::{Duration, Instant};
 
 use etg_store::Share;
-use rdkafka::admin::{AdminClient, AdminOptions, NewTopic, ResourceSpecifier, TopicReplication};
-use rdkafka::client::DefaultClientContext;
 use rdkafka::consumer::{BaseConsumer, Consumer};
-use rdkafka::error::{KafkaResult, RDKafkaErrorCode};
+use rdkafka::error::KafkaResult;
 use rdkafka::producer::BaseRecord;
 use rdkafka::{ClientConfig, Message, Offset, TopicPartitionList};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::failure::Failure;
 use super::session::Session;
@@ -46,7 +43,7 @@ pub enum Committed {
     Divided { divided_at: Progress },
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct Progress {
     #[serde(flatten)]
     pub position: Position,
@@ -55,12 +52,15 @@ pub struct Progress {
     pub partitions: Option<u32>,
 }
 
-/// What the brokers have said before a session.
-pub struct Target {
-    /// A hash of the cluster's ID and the names of both topics.
-    pub identity: u32,
-    /// How many partitions the topic of the traces has.
-    pub partitions: u32,
+/// The settings of a consumer that reads a few records, with this `isolation.level`.
+pub fn consumer_config(client: &ClientConfig, isolation: &str) -> ClientConfig {
+    let mut config = client.clone();
+    // librdkafka requires a group ID, although this consumer never joins a group.
+    config.set("group.id", "etg-export").set("enable.auto.commit", "false");
+    config.set("isolation.level", isolation).set("auto.offset.reset", "earliest");
+    config.set("queued.max.messages.kbytes", "1024").set("fetch.queue.backoff.ms", "5");
+    config.set("fetch.wait.max.ms", "100");
+    config
 }
 
 pub struct Checkpoints {
@@ -80,44 +80,6 @@ impl Checkpoints {
             marker_key: format!("{key}/claim"),
             key,
             timeout: settings.timeout,
-        }
-    }
-
-    /// Checks that `traces_topic` exists, creates the checkpoint topic if necessary, and checks
-    /// that it is compacted. With time-based retention, Kafka would eventually delete the
-    /// checkpoint.
-    pub async fn prepare(&self, traces_topic: &str) -> Result<Target, Failure> {
-        let admin: AdminClient<DefaultClientContext> = self.client.create()?;
-        let metadata = admin.inner().fetch_metadata(Some(traces_topic), self.timeout)?;
-        if let Some(code) = metadata.topics().iter().find_map(|topic| topic.error()) {
-            let code = RDKafkaErrorCode::from(code);
-            return Err(Failure::NotReady(format!("cannot write to {traces_topic}: {code}")));
-        }
-        let partitions = metadata.topics().iter().flat_map(|it| it.partitions()).count();
-        if partitions == 0 {
-            return Err(Failure::NotReady(format!("{traces_topic} has no partitions yet")));
-        }
-        let cluster = admin.inner().fetch_cluster_id(self.timeout).unwrap_or_default();
-        let identity = xxh3_64([&cluster, traces_topic, &self.topic].join("/").as_bytes()) as u32;
-        let options = AdminOptions::new().request_timeout(Some(self.timeout));
-        let new = NewTopic::new(&self.topic, 1, TopicReplication::Fixed(-1))
-            .set("cleanup.policy", "compact")
-            .set("segment.bytes", "16777216");
-        // Ignore a failure to create the topic: it may exist, and we may lack the permission.
-        let created = admin.create_topics([&new], &options).await?;
-        let resource = ResourceSpecifier::Topic(&self.topic);
-        let described = admin.describe_configs([&resource], &options).await?;
-        let policy =
-            described.iter().flatten().find_map(|topic| topic.get("cleanup.policy")?.value.clone());
-        match policy.as_deref() {
-            Some("compact") => Ok(Target { identity, partitions: partitions as u32 }),
-            Some(policy) => Err(Failure::Fatal(ExportError::Refused(format!(
-                "{} has cleanup.policy={policy} and would lose the checkpoint; set it to compact",
-                self.topic
-            )))),
-            None => Err(Failure::NotReady(format!(
-                "cannot read the configuration of the topic {created:?}"
-            ))),
         }
     }
 
@@ -207,12 +169,7 @@ impl Checkpoints {
     }
 
     fn consumer(&self, isolation: &str) -> KafkaResult<BaseConsumer> {
-        let mut config = self.client.clone();
-        // librdkafka requires a group ID, although this consumer never joins a group.
-        config.set("group.id", "etg-export").set("enable.auto.commit", "false");
-        config.set("isolation.level", isolation).set("auto.offset.reset", "earliest");
-        config.set("queued.max.messages.kbytes", "1024").set("fetch.queue.backoff.ms", "5");
-        config.set("fetch.wait.max.ms", "100").create()
+        consumer_config(&self.client, isolation).create()
     }
 
     fn assign(&self, consumer: BaseConsumer, from: Offset) -> KafkaResult<BaseConsumer> {

@@ -12,21 +12,24 @@ use tokio::sync::Mutex;
 
 use super::checkpoints::{Checkpoints, Committed, Progress, identity};
 use super::failure::Failure;
+use super::pin;
+use super::receipt::{Destination, reconcile};
 use super::session::Session;
 use super::settings::Settings;
+use crate::reading::Source;
 
 /// Two halves would fence each other's sessions of their parent, so those in one process take turns.
 static TURN: Mutex<()> = Mutex::const_new(());
 
-/// Where `share` begins, if the whole export begins at `first`. The `session` is the share's own.
+/// Where the share of `source` begins, if the whole export begins at `first`. The `session` is the share's own.
 pub async fn beginning(
-    (settings, store_id): (&Settings, u64),
-    (share, session): (Share, &Session),
+    (settings, destination): (&Settings, Destination),
+    (source, session): (&Source, &Session),
     first: Progress,
 ) -> Result<Progress, Failure> {
     let (_turn, mut position) = (TURN.lock().await, first);
-    for ancestor in Vec::from_iter(share.lineage().skip(1)).into_iter().rev() {
-        let identity = identity(store_id, ancestor);
+    for ancestor in Vec::from_iter(source.share.lineage().skip(1)).into_iter().rev() {
+        let identity = identity(source.manifest.id, ancestor);
         let checkpoints = Checkpoints::new(settings, &identity);
         // A mark is final, so it can be read without fencing anybody.
         if let Some(Committed::Divided { divided_at }) = checkpoints.recover(session)? {
@@ -34,7 +37,8 @@ pub async fn beginning(
             continue;
         }
         let session = Session::begin(settings, &identity)?;
-        match checkpoints.recover(&session)? {
+        let mut receipt = pin::receipt(source, ancestor, destination).await?;
+        match reconcile(settings, checkpoints.recover(&session)?, &mut receipt)? {
             // Another process has written it since the look above.
             Some(Committed::Divided { divided_at }) => {
                 position = divided_at;

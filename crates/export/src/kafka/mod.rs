@@ -16,9 +16,11 @@ mod dividing;
 mod failure;
 mod partitions;
 mod pin;
+mod receipt;
 mod records;
 mod session;
 mod settings;
+mod topics;
 
 use std::time::{Duration, Instant};
 
@@ -30,13 +32,15 @@ use rdkafka::types::RDKafkaConfRes;
 use tokio::time::timeout_at;
 use tracing::{info, warn};
 
-use self::checkpoints::{Checkpoints, Committed, Progress, Target};
+use self::checkpoints::{Checkpoints, Committed, Progress};
 use self::failure::Failure;
 use self::partitions::Partitions;
 use self::pin::Pin;
+use self::receipt::{Destination, Receipt};
 use self::records::{Encoding, Pieces, RecordWriter};
 use self::session::Session;
 pub use self::settings::Settings;
+use self::topics::Topics;
 use crate::claim::Claim;
 use crate::count::Count;
 use crate::position::Position;
@@ -72,7 +76,7 @@ struct Exporter<'a> {
 pub async fn run(
     store: &Store,
     manifest: &Manifest,
-    settings: Settings,
+    mut settings: Settings,
     health: &Health,
 ) -> Result<(), ExportError> {
     // An earlier release would halve such a share by partitions, and so lose traces.
@@ -81,6 +85,8 @@ pub async fn run(
             "--interleave needs a store of version 13; run `etg upgrade`".into(),
         ));
     }
+    // Otherwise the brokers would make a mistyped topic, or one that is yet to be created, with their defaults.
+    settings.client.set("allow.auto.create.topics", "false");
     // This keeps the traces of the shares that have not begun.
     Pin::register(store, manifest, &settings.name, Share::WHOLE).await?;
     let shares = (Claim::new(store, ExporterName::Kafka(settings.name.clone())), settings.shares);
@@ -163,18 +169,44 @@ fn is_too_large(error: &KafkaError) -> bool {
 
 impl Exporter<'_> {
     async fn run_session(&mut self) -> Result<Ended, Failure> {
-        let Target { identity, partitions: partitions_now } =
-            self.checkpoints.prepare(&self.settings.topic).await?;
-        self.pin.note(self.job.claim.take(identity).await);
+        let (destination, partitions_now) = self.prepare().await?;
         let session = Session::begin(&self.settings, &self.identity)?;
         self.standby_backoff =
             (2 * self.standby_backoff).min(STANDBY_BACKOFF_MAX.max(self.settings.takeover));
-        let Some(Progress { position, partitions }) =
-            self.recover(&session, partitions_now).await?
-        else {
+        let Some(mut receipt) = self.recover(&session, destination, partitions_now).await? else {
             return Ok(Ended::Divided);
         };
-        self.pin.move_to(position, false, &self.job.claim).await;
+        let Job { source, claim, .. } = self.job;
+        self.pin.move_to(&receipt, false, claim).await;
+        let ended = self.commit_batches(&session, &mut receipt, partitions_now).await;
+        // The checkpoint may have been lost with a broker, so the pin must not stay behind the last commit.
+        let stored = pin::receipt(source, source.share, destination).await?;
+        if stored.is_some_and(|it| {
+            it.progress.position.checkpoint < receipt.progress.position.checkpoint
+        }) {
+            self.pin.move_to(&receipt, false, claim).await;
+        }
+        ended
+    }
+
+    /// Gets the topics ready. It also returns how many partitions that of the traces has.
+    async fn prepare(&mut self) -> Result<(Destination, u32), Failure> {
+        let topics = Topics::look(&self.settings)?;
+        let (target, starts_over) = (topics.identity(), topics.checkpoints.is_none());
+        let destination = self.pin.destination(&self.job.source, target, starts_over).await?;
+        topics.prepare().await?;
+        self.pin.note(self.job.claim.take(target).await);
+        Ok((destination, topics.traces.partitions))
+    }
+
+    /// Goes on from `receipt`, and keeps that at the last commit.
+    async fn commit_batches(
+        &mut self,
+        session: &Session,
+        receipt: &mut Receipt,
+        partitions_now: u32,
+    ) -> Result<Ended, Failure> {
+        let Progress { position, partitions } = receipt.progress;
         let Settings { ref topic, format, record_bytes_max, takeover, .. } = self.settings;
         info!("exporting to {topic}, from {}", position.checkpoint);
         if partitions.is_some() && self.settings.may_interleave {
@@ -191,7 +223,7 @@ impl Exporter<'_> {
         let source = Source { partitions, ..source.clone() };
         let mut batches =
             Batches::start(&source, (position, sizes), health, move |it| encoding.pieces(it));
-        let mut writer = RecordWriter::new(&session, topic, encoding, used);
+        let mut writer = RecordWriter::new(session, topic, encoding, used);
         let mut last_commit = Instant::now();
         while !self.job.is_given_up() {
             // This blocks while the store is unavailable. Heartbeats then stop, so that a standby
@@ -205,13 +237,18 @@ impl Exporter<'_> {
             session.open()?;
             let Batch { position, caught_up_at, is_last, .. } =
                 fill_transaction(&mut writer, first, &mut batches).await?;
-            self.checkpoints.send(&session, &Committed::At(Progress { position, partitions }))?;
-            session.commit()?;
+            self.checkpoints.send(session, &Committed::At(Progress { position, partitions }))?;
+            let committed = session.commit();
+            if let Ok(()) | Err(Failure::CommitRepeated) = committed {
+                receipt.progress.position = position;
+                receipt.last_records.extend(session.take_last_records());
+            }
+            committed?;
             health.set_trouble(None);
             caught_up_at.inspect(|&time| health.set_caught_up(time));
             (last_commit, self.standby_backoff) = (Instant::now(), takeover);
             if self.pin.is_due() || is_last {
-                self.pin.move_to(position, caught_up_at.is_some(), &self.job.claim).await;
+                self.pin.move_to(receipt, caught_up_at.is_some(), &self.job.claim).await;
             }
             if is_last {
                 return Ok(Ended::Finished);
@@ -225,18 +262,25 @@ impl Exporter<'_> {
     async fn recover(
         &self,
         session: &Session,
+        destination: Destination,
         partitions_now: u32,
-    ) -> Result<Option<Progress>, Failure> {
-        let Source { store, manifest, share, .. } = &self.job.source;
-        let progress = match self.checkpoints.recover(session)? {
+    ) -> Result<Option<Receipt>, Failure> {
+        let source @ Source { store, manifest, share, .. } = &self.job.source;
+        let mut stored = pin::receipt(source, *share, destination).await?;
+        // A share that has run before keeps its division, also if Kafka has lost the mark of that.
+        let division = stored.as_ref().map(|it| it.progress.partitions);
+        let found = self.checkpoints.recover(session)?;
+        let progress = match receipt::reconcile(&self.settings, found, &mut stored)? {
             Some(Committed::At(progress)) => progress,
             Some(Committed::Divided { .. }) => return Ok(None),
             None => {
                 let position = self.pin.first_position(store, manifest).await?;
                 let divides_partitions = *share != Share::WHOLE && !self.settings.may_interleave;
-                let first =
-                    Progress { position, partitions: divides_partitions.then_some(partitions_now) };
-                dividing::beginning((&self.settings, manifest.id), (*share, session), first).await?
+                let first = Progress {
+                    position,
+                    partitions: division.unwrap_or(divides_partitions.then_some(partitions_now)),
+                };
+                dividing::beginning((&self.settings, destination), (source, session), first).await?
             }
         };
         match progress.position.checked(&self.job.source).await {
@@ -246,7 +290,11 @@ impl Exporter<'_> {
                 self.settings.topic
             ))
             .into()),
-            checked => Ok(Some(Progress { position: checked?, ..progress })),
+            checked => Ok(Some(Receipt {
+                destination,
+                progress: Progress { position: checked?, ..progress },
+                last_records: stored.map(|it| it.last_records).unwrap_or_default(),
+            })),
         }
     }
 

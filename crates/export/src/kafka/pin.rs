@@ -1,19 +1,37 @@
 //! The copy of the checkpoint in the store, which keeps retention behind the exporter.
 //!
-//! It is saved after the commit, so it is never ahead of the checkpoint in Kafka. No session resumes from it.
+//! It is saved after the commit, so it is never ahead of the checkpoint in Kafka. A session resumes from it only if
+//! Kafka has lost its own: see [`receipt`](super::receipt).
 
-use etg_store::{ExporterName, Manifest, Share, Store, StoreError};
+use etg_store::{ExporterName, ExporterTag, Manifest, Share, Store, StoreError};
 use serde::{Deserialize, Serialize};
 use tracing::{info, warn};
 
+use super::receipt::{Destination, Receipt};
 use crate::claim::Claim;
 use crate::position::Position;
+use crate::reading::Source;
 use crate::registration::Registration;
 use crate::unavailable::retry_while_unavailable;
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Saved {
     position: Position,
+    #[serde(default)]
+    receipt: Option<Receipt>,
+}
+
+/// The receipt that the store has for a `share` of the export, unless that is for another `destination` or store.
+pub async fn receipt(
+    source: &Source,
+    share: Share,
+    destination: Destination,
+) -> Result<Option<Receipt>, StoreError> {
+    let open = async || Registration::<Saved>::open(&source.store, &source.exporter, share).await;
+    let receipt = retry_while_unavailable(open).await?.saved.and_then(|it| it.receipt);
+    let store = source.manifest.id;
+    Ok(receipt
+        .filter(|it| it.destination == destination && it.progress.position.history.store == store))
 }
 
 pub struct Pin {
@@ -34,14 +52,15 @@ impl Pin {
         let name = ExporterName::Kafka(name.into());
         let registration: Registration<Saved> =
             retry_while_unavailable(async || Registration::open(store, &name, share).await).await?;
-        let position = match &registration.saved {
-            Some(saved) => saved.position,
+        let saved = match registration.saved.clone() {
+            Some(saved) => saved,
             None => {
-                retry_while_unavailable(async || Position::oldest(store, manifest).await).await?
+                let oldest = async || Position::oldest(store, manifest).await;
+                Saved { position: retry_while_unavailable(oldest).await?, receipt: None }
             }
         };
-        let mut pin = Self { registration, position, is_failing: false };
-        let registered = pin.registration.register(&Saved { position }).await;
+        let mut pin = Self { registration, position: saved.position, is_failing: false };
+        let registered = pin.registration.register(&saved).await;
         pin.note(registered);
         Ok(pin)
     }
@@ -63,20 +82,49 @@ impl Pin {
         self.registration.is_due(false)
     }
 
-    /// Everything before `position` is committed.
-    pub async fn move_to(&mut self, position: Position, is_caught_up: bool, claim: &Claim) {
-        self.position = position;
-        let saved = self.save(is_caught_up, claim).await;
+    /// Where the commits to `target` go. If the export `starts_over`, that is a new
+    /// [generation](Destination::generation), in which the receipts of all shares are void.
+    pub async fn destination(
+        &mut self,
+        source: &Source,
+        target: u32,
+        starts_over: bool,
+    ) -> Result<Destination, StoreError> {
+        let (Source { store, exporter, .. }, tag) = (source, ExporterTag::Generation);
+        let generation =
+            retry_while_unavailable(async || store.exporter_tag(exporter, tag).await).await?;
+        let current = Destination { target, generation: generation.unwrap_or_default() };
+        for share in source.share.lineage().filter(|_| starts_over) {
+            // A generation without receipts is new already. So shares that start over together agree on one.
+            if receipt(source, share, current).await?.is_some() {
+                let generation = current.generation.wrapping_add(1);
+                self.note(store.set_exporter_tag(exporter, tag, generation).await);
+                return Ok(Destination { target, generation });
+            }
+        }
+        Ok(current)
+    }
+
+    /// Moves the pin to the commit that has this `receipt`.
+    pub async fn move_to(&mut self, receipt: &Receipt, is_caught_up: bool, claim: &Claim) {
+        self.position = receipt.progress.position;
+        let saved = self.save(receipt.clone(), is_caught_up, claim).await;
         self.note(saved);
     }
 
-    async fn save(&mut self, is_caught_up: bool, claim: &Claim) -> Result<(), StoreError> {
+    async fn save(
+        &mut self,
+        receipt: Receipt,
+        is_caught_up: bool,
+        claim: &Claim,
+    ) -> Result<(), StoreError> {
         claim.refresh().await?;
         // A process that was displaced stops at its next heartbeat.
         if claim.check().is_err() {
             return Ok(());
         }
-        while !self.registration.try_save(&Saved { position: self.position }).await? {}
+        let saved = Saved { position: self.position, receipt: Some(receipt) };
+        while !self.registration.try_save(&saved).await? {}
         if is_caught_up { self.registration.note_caught_up().await } else { Ok(()) }
     }
 

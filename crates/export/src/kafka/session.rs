@@ -1,14 +1,17 @@
 //! One transactional producer, used until its first failure.
 
-use std::sync::OnceLock;
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
-use rdkafka::ClientContext;
 use rdkafka::client::DefaultClientContext;
 use rdkafka::config::RDKafkaLogLevel;
 use rdkafka::error::{KafkaError, KafkaResult, RDKafkaErrorCode};
 use rdkafka::producer::{BaseProducer, BaseRecord, DeliveryResult, Producer, ProducerContext};
+use rdkafka::{ClientContext, Message};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::failure::Failure;
 use super::settings::Settings;
@@ -26,6 +29,19 @@ pub struct Session {
     timeout: Duration,
 }
 
+/// The newest record that was written to a partition.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct LastRecord {
+    pub offset: i64,
+    key_hash: u32,
+}
+
+impl LastRecord {
+    pub fn of(record: &impl Message) -> Self {
+        Self { offset: record.offset(), key_hash: xxh3_64(record.key().unwrap_or_default()) as u32 }
+    }
+}
+
 /// What the client has told us while it was polled.
 #[derive(Default)]
 struct Events {
@@ -35,6 +51,9 @@ struct Events {
     purge: OnceLock<KafkaError>,
     /// How often it has connected to the transaction coordinator. Only its debug log tells that.
     connections: AtomicU64,
+    /// The topic of the traces, and its last records by partition.
+    topic: String,
+    last_records: Mutex<BTreeMap<i32, LastRecord>>,
 }
 
 impl ClientContext for Events {
@@ -54,7 +73,11 @@ impl ProducerContext for Events {
 
     fn delivery(&self, result: &DeliveryResult<'_>, (): ()) {
         use RDKafkaErrorCode::{PurgeInflight, PurgeQueue};
-        if let Err((error, _)) = result {
+        if let Ok(record) = result
+            && record.topic() == self.topic
+        {
+            self.last_records.lock().unwrap().insert(record.partition(), LastRecord::of(record));
+        } else if let Err((error, _)) = result {
             let is_purge = matches!(error.rdkafka_error_code(), Some(PurgeQueue | PurgeInflight));
             let slot = if is_purge { &self.purge } else { &self.cause };
             slot.get_or_init(|| error.clone());
@@ -82,9 +105,14 @@ impl Session {
             .set("linger.ms", "2")
             .set("message.max.bytes", settings.record_bytes_max.to_string())
             .set("queue.buffering.max.kbytes", (queue_bytes >> 10).to_string())
-            .create_with_context(Events::default())?;
+            .create_with_context(Events { topic: settings.topic.clone(), ..Events::default() })?;
         producer.init_transactions(settings.timeout)?;
         Ok(Self { producer, timeout: settings.timeout })
+    }
+
+    /// By partition, the last record of a trace that the brokers have acknowledged since the previous call.
+    pub fn take_last_records(&self) -> BTreeMap<i32, LastRecord> {
+        std::mem::take(&mut self.producer.context().last_records.lock().unwrap())
     }
 
     /// Opens a transaction.

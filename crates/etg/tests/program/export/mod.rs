@@ -4,6 +4,7 @@ mod answers;
 mod copies;
 mod failing;
 mod kafka;
+mod kafka_topics;
 mod otlp;
 mod pipeline;
 mod proxy;

@@ -1,0 +1,92 @@
+//! The Kafka exporter's topics, when they are missing or have lost records.
+
+use etg_harness::{Kafka, KafkaOptions};
+
+use super::kafka::{assert_lines_once, export, kafka_with};
+use super::shares::{IN_TIME, Producer};
+use super::topic::PARTITIONS;
+use super::*;
+
+/// Restarts the only broker without the logs of the partitions whose names begin with `prefix`.
+fn lose_logs(kafka: &mut Kafka, prefix: &str) {
+    kafka.kill(0);
+    for folder in fs::read_dir(kafka.folder().join("0.data")).unwrap().flatten() {
+        if folder.file_name().to_string_lossy().starts_with(prefix) {
+            fs::remove_dir_all(folder.path()).unwrap();
+        }
+    }
+    kafka.restart().unwrap();
+}
+
+#[test]
+fn it_waits_for_its_topic_and_makes_the_checkpoints_as_durable_as_that() {
+    let properties =
+        "auto.create.topics.enable=true\ndefault.replication.factor=1\nmin.insync.replicas=1"
+            .into();
+    let kafka =
+        Kafka::start_with(&KafkaOptions { brokers: 3, properties, ..<_>::default() }).unwrap();
+    let world = finished_world();
+    let mut exporter = export(&world, &kafka.bootstrap(), "traces", "--format lines --takeover 1s");
+    crate::harness::wait_for("a complaint", || {
+        assert!(exporter.is_running(), "it has exported to a topic that nobody created");
+        exporter.stderr().contains("traces does not exist").then_some(())
+    });
+    let tool = |arguments: &str| {
+        kafka.tool("TopicCommand", &Vec::from_iter(arguments.split(' '))).unwrap()
+    };
+    let durably = "--replication-factor 3 --config min.insync.replicas=2";
+    tool(&format!("--create --topic traces --partitions {PARTITIONS} {durably}"));
+    exporter.succeeds();
+    assert_lines_once(&world, &kafka, "traces");
+    let topic = tool("--describe --topic traces-bookmarks");
+    assert!(
+        topic.contains("ReplicationFactor: 3") && topic.contains("min.insync.replicas=2"),
+        "{topic}"
+    );
+}
+
+#[test]
+fn a_running_export_repeats_nothing_when_its_checkpoints_are_lost() {
+    let (world, mut kafka) = (World::new(1), kafka_with(&["traces"], &[]));
+    let (mut up, brokers) = (world.up_live(IN_TIME), kafka.bootstrap());
+    let mut exporter =
+        export(&world, &brokers, "traces", "--format lines --takeover 1s --timeout 5s");
+    let mut producer = Producer { world: &world, traces: 0 };
+    producer.add(100);
+    exporter.runs_until("the traces", || {
+        topic::read(&brokers, "traces", "read_committed").len() == 100
+    });
+    // A later record shows that the exporter has heard of the commit of those.
+    let bytes = kafka.topic_bytes("traces-bookmarks").unwrap();
+    exporter.runs_until("heartbeats", || {
+        kafka.topic_bytes("traces-bookmarks").unwrap() > bytes + 1_000
+    });
+    kafka.kill(0);
+    let failures = exporter.stderr().matches("trying again").count();
+    producer.until_logged(&mut exporter, "trying again", failures + 1);
+    lose_logs(&mut kafka, "traces-bookmarks");
+    world.end_streams();
+    up.succeeds();
+    assert!(exporter.succeeds().stderr().contains("has lost the checkpoint"));
+    assert_lines_once(&world, &kafka, "traces");
+}
+
+#[test]
+fn traces_are_sent_again_only_if_they_are_lost_too_or_the_checkpoint_topic_is_deleted() {
+    let (world, mut kafka) = (finished_world(), kafka_with(&["traces"], &[]));
+    let brokers = kafka.bootstrap();
+    let run = |shares| {
+        let flags = format!("--format lines --takeover 1s --shares {shares}");
+        export(&world, &brokers, "traces", &flags).succeeds();
+    };
+    run(1);
+    assert_lines_once(&world, &kafka, "traces");
+    for (lost, shares) in [("traces", 1), ("traces-bookmarks", 2)] {
+        lose_logs(&mut kafka, lost);
+        run(shares);
+        assert_lines_once(&world, &kafka, "traces");
+    }
+    kafka.tool("TopicCommand", &["--delete", "--topic", "traces-bookmarks"]).unwrap();
+    run(2);
+    assert_eq!(topic::read_committed(&brokers, "traces").len(), 2 * stored_traces(&world).len());
+}
