@@ -514,7 +514,7 @@ impl PartReader {
 }
 
 impl Sections {
-    fn list(self) -> &'static [Section] {
+    pub(crate) fn list(self) -> &'static [Section] {
         match self {
             Self::Traces => &[Section::Traces],
             Self::Late => &[Section::Late],

@@ -11,6 +11,7 @@ mod harness;
 mod bad_network;
 mod bucket;
 mod capture;
+mod cat_resume;
 mod chosen_ids;
 mod error_rules;
 mod export;

@@ -4,7 +4,9 @@ mod filter;
 mod late;
 mod parallel;
 mod parquet;
+mod pipe;
 mod printer;
+mod resume;
 mod retry;
 mod select;
 mod tree;
@@ -162,8 +164,8 @@ impl Cat<'_> {
         late: Option<LateSpans>,
     ) -> Result<()> {
         let Self { args, store, ref manifest } = *self;
-        let (traces, from) = args.selection.traces(store, manifest).await?;
-        let mut traces = traces.with_sections(self.sections()).with_prefetch(self.parts_ahead());
+        let (traces, from) = args.selection.traces(store, manifest, self.sections()).await?;
+        let mut traces = traces.with_prefetch(self.parts_ahead());
         let converter = || Converter::new(args.selection.criteria(), manifest, style());
         let mut out = ParallelPrinter::start(converter, sink)?;
         let printing = async {

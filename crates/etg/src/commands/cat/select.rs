@@ -1,18 +1,18 @@
 //! Printing some of the traces: those that meet conditions, from a checkpoint on.
 
-use std::io::{ErrorKind, Write};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result};
 use etg_span::TraceId;
-use etg_store::{Checkpoint, History, Manifest, NextTrace, Store, StoreError, Traces};
+use etg_store::{Checkpoint, History, Manifest, NextTrace, Sections, Store, StoreError, Traces};
 use etg_trace::{Criteria, parse_duration_nanos, parse_time_nanos};
-use serde::{Deserialize, Serialize};
 use tracing::warn;
 
 use super::parallel::ParallelPrinter;
+use super::pipe::Pipe;
 use super::printer::Style;
+use super::resume::CheckpointFile;
 use super::retry::RetryPolicy;
 use crate::abridging::abridger;
 
@@ -71,37 +71,6 @@ fn time_nanos(text: &str) -> Result<u64, &'static str> {
     nanos.ok_or("write a time in UTC, such as 2026-06-01T10:00:00Z, or an age such as 15m")
 }
 
-/// The content of the file that `--checkpoint` names.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-struct CheckpointFile {
-    #[serde(flatten)]
-    history: History,
-    checkpoint: Checkpoint,
-}
-
-impl CheckpointFile {
-    async fn load(path: &Path, store: &Store, manifest: &Manifest) -> Result<Option<Self>> {
-        let file: Self = match std::fs::read(path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-            bytes => serde_json::from_slice(&bytes?)?,
-        };
-        let remedy = "delete it to start from the beginning";
-        ensure!(file.history.store == manifest.id, "it belongs to another store; {remedy}");
-        match store.check_history(&file.history).await {
-            Err(error @ StoreError::Diverged(_)) => bail!("{error}; {remedy}"),
-            checked => Ok(checked.map(|()| Some(file))?),
-        }
-    }
-
-    fn save(self, path: &Path) -> Result<()> {
-        let temporary = path.with_added_extension("new");
-        let mut file = crate::files::create_exclusive(&temporary)?;
-        writeln!(file, "{}", serde_json::to_string(&self)?)?;
-        file.sync_data()?;
-        Ok(std::fs::rename(&temporary, path)?)
-    }
-}
-
 impl Selection {
     pub fn criteria(&self) -> Criteria {
         Criteria {
@@ -127,8 +96,14 @@ impl Selection {
     }
 
     /// A reader from where the chosen traces begin, and that checkpoint.
-    pub async fn traces(&self, store: &Store, manifest: &Manifest) -> Result<(Traces, Checkpoint)> {
-        let CheckpointFile { history, mut checkpoint } = self.start(store, manifest).await?;
+    pub async fn traces(
+        &self,
+        store: &Store,
+        manifest: &Manifest,
+        sections: Sections,
+    ) -> Result<(Traces, Checkpoint)> {
+        let saved = self.start(store, manifest).await?;
+        let mut checkpoint = saved.start(store, manifest, sections).await?;
         let since = self.since.map(|nanos| UNIX_EPOCH + Duration::from_nanos(nanos));
         // Whoever asks for the future has spans whose times are not those of any clock.
         if let Some(since) = since.filter(|&it| it < SystemTime::now()) {
@@ -136,11 +111,14 @@ impl Selection {
                 store.first_window_since(checkpoint.window, since - CLOCK_ERROR_MAX).await?;
             checkpoint = checkpoint.max(Checkpoint { window, ..Checkpoint::default() });
         }
-        let traces = Traces::new(store.clone(), manifest.input, checkpoint).with_history(history);
+        let traces = Traces::new(store.clone(), manifest.input, checkpoint)
+            .with_history(saved.history)
+            .with_sections(sections);
         Ok((traces.with_abridger(abridger(manifest.input, &self.criteria())), checkpoint))
     }
 
-    /// Gives `traces` to `out`. They start `at` that checkpoint, which moves only past what was flushed.
+    /// Gives `traces` to `out`. They start `at` that checkpoint, which moves only past what was flushed, and
+    /// taken from a pipe.
     pub async fn copy(
         &self,
         traces: &mut Traces,
@@ -149,6 +127,7 @@ impl Selection {
         out: &mut ParallelPrinter<impl Style>,
     ) -> Result<()> {
         let mut is_within_trace = false;
+        let mut pipe = if self.keeps_checkpoint() { Pipe::of_stdout()? } else { None };
         let (mut saved, mut retry) = ((None, Instant::now()), RetryPolicy::new(follow));
         loop {
             let mut next = traces.next().await;
@@ -160,6 +139,7 @@ impl Selection {
                 Ok(NextTrace::Trace(piece)) => {
                     at = if piece.is_last { piece.end } else { at };
                     is_within_trace = !piece.is_last;
+                    pipe.iter_mut().for_each(|it| it.count(piece.whole_bytes));
                     out.print(piece).await?;
                     retry.record_progress();
                     (false, false)
@@ -179,12 +159,16 @@ impl Selection {
                 }
             };
             // A flush leaves the converting threads without work for a moment.
-            let is_due = (follow || self.keeps_checkpoint()) && saved.1.elapsed() >= SAVE_INTERVAL;
+            let is_due = (follow || self.keeps_checkpoint()) && saved.1.elapsed() >= SAVE_INTERVAL
+                || pipe.as_ref().is_some_and(Pipe::is_portion_full);
             if (is_idle || is_due) && !is_within_trace {
                 out.flush().await?;
+                if let Some(pipe) = &mut pipe {
+                    pipe.drain().await?;
+                }
                 if let Some(path) = self.checkpoint.as_ref().filter(|_| saved.0 != Some(at)) {
                     let history = traces.output().history();
-                    let save = CheckpointFile { history, checkpoint: at }.save(path);
+                    let save = CheckpointFile::new(history, at).save(path);
                     save.with_context(|| format!("cannot write {}", path.display()))?;
                 }
                 saved = (Some(at), Instant::now());
@@ -210,6 +194,6 @@ impl Selection {
             Some(checkpoint) => checkpoint,
             None => Checkpoint { window: store.low_watermark().await?.window, ..<_>::default() },
         };
-        Ok(CheckpointFile { history: History::new(manifest), checkpoint })
+        Ok(CheckpointFile::new(History::new(manifest), checkpoint))
     }
 }

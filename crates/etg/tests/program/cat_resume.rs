@@ -1,0 +1,107 @@
+//! `etg cat` goes on from a checkpoint without skipping or cutting a trace.
+
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader};
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
+use std::process::Command;
+
+use etg_otlp::proto::trace::v1::span::SpanKind;
+use serde_json::{Value, json};
+
+use crate::harness::{World, linger, wait_for};
+use crate::hold::{self, cat, exception, send, span};
+
+/// One part has three late spans, the error traces 11 to 13 and the sampled traces 21 and 22. Each has two spans.
+fn world_with_a_mixed_part() -> World {
+    let world = World::new(1);
+    fs::write(world.path("policies.yaml"), "policies: [{name: all, type: always_sample}]").unwrap();
+    let flags = "--input otlp-proto --collectors 1 --assemblers 1 --reach-time 300ms --hold 0s";
+    let mut up = world.up_live(&format!("{flags} --lookback 10m --policies policies.yaml"));
+    send(&world, 0, &[exception(1)]);
+    up.runs_until("the first trace", || cat(&world, "").0.len() == 1);
+    up.signal(etg_harness::Signal::TERM);
+    up.exits();
+    let child = |trace, number| span(trace, number, 1, SpanKind::Internal);
+    let mut spans = Vec::from_iter((2..5).map(|number| child(1, number)));
+    spans.extend((11..14).flat_map(|trace| [exception(trace), child(trace, 2)]));
+    spans.extend((21..23).flat_map(|trace| [span(trace, 1, 0, SpanKind::Server), child(trace, 2)]));
+    send(&world, 0, &spans);
+    world.up(&format!("{flags} --lookback 10m --policies policies.yaml")).succeeds();
+    world
+}
+
+/// The part of a `trace` as [`cat`] lists it, and how many spans precede it there, according to `etg show`.
+fn place_of(world: &World, trace: &str) -> (String, u64) {
+    let id: u128 = trace.split_once(':').unwrap().0.parse().unwrap();
+    let shown = world.json(&format!("show {id:032x}"));
+    let (part, spans) = shown["checkpoint"].as_str().unwrap().rsplit_once('-').unwrap();
+    (part.into(), spans.parse().unwrap())
+}
+
+#[test]
+fn every_class_begins_with_the_whole_trace_at_or_around_a_checkpoint() {
+    let world = world_with_a_mixed_part();
+    for (class, count) in [("error", 4), ("sampled", 2), ("all", 6)] {
+        let traces = cat(&world, &format!("--class {class}")).0;
+        assert_eq!(traces.len(), count);
+        for (number, trace) in traces.iter().enumerate().filter(|it| it.1.contains(',')) {
+            let (part, start) = place_of(&world, trace);
+            for spans in [start, start + 1] {
+                let flags = format!("--class {class} --from {part}-{spans}");
+                assert_eq!(cat(&world, &flags).0, traces[number..], "{flags}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_file_is_resumed_exactly_whether_or_not_its_release_counted_late_spans() {
+    let world = world_with_a_mixed_part();
+    let all = cat(&world, "--class all --checkpoint place").0;
+    let current: Value = serde_json::from_slice(&fs::read(world.path("place")).unwrap()).unwrap();
+    let earlier = json!({"store": current["store"], "plan": current["plan"]});
+    let [(part, second_error), (_, second_sampled)] = [2, 5].map(|it| place_of(&world, &all[it]));
+    assert_eq!(second_error, 3 + 2);
+    for (file, class, spans, expected) in [
+        (&earlier, "all", 2, &all[2..]),
+        (&earlier, "all", second_sampled, &all[5..]),
+        (&earlier, "error", second_error, &all[2..4]),
+        (&current, "all", second_error, &all[2..]),
+    ] {
+        let mut file = file.clone();
+        file["checkpoint"] = format!("{part}-{spans}").into();
+        fs::write(world.path("place"), file.to_string()).unwrap();
+        assert_eq!(
+            cat(&world, &format!("--class {class} --checkpoint place")).0,
+            expected,
+            "{file}"
+        );
+    }
+}
+
+#[test]
+fn what_the_reader_of_a_pipe_or_a_socket_has_not_taken_is_printed_again() {
+    let world = World::new(1);
+    send(&world, 0, &Vec::from_iter((1..=30).map(exception)));
+    world.up(hold::FLAGS).succeeds();
+    let (pipe, socket) = (std::io::pipe().unwrap(), UnixStream::pair().unwrap());
+    let ends: [(_, OwnedFd, OwnedFd); 2] =
+        [("pipe", pipe.0.into(), pipe.1.into()), ("socket", socket.0.into(), socket.1.into())];
+    for (name, reader, writer) in ends {
+        let command = format!("cat --store store --format otlp-json --checkpoint {name}");
+        let mut first = Command::new(env!("CARGO_BIN_EXE_etg"));
+        first.args(command.split(' ')).current_dir(world.path("")).stdout(writer);
+        let mut first = etg_harness::Process::spawn("etg cat", &mut first).unwrap();
+        let mut reader = BufReader::with_capacity(1, File::from(reader)).lines();
+        let mut traces = Vec::from_iter(reader.by_ref().take(10).map(Result::unwrap));
+        linger(2);
+        drop(reader);
+        wait_for("it to exit", || first.try_exit().unwrap());
+
+        let again = String::from_utf8(world.etg(&command).succeeds().stdout()).unwrap();
+        assert!(!again.contains(&traces[0]), "nothing was saved");
+        traces.retain(|trace| !again.contains(trace));
+        assert_eq!(traces.len() + again.lines().count(), 30, "in a {name}");
+    }
+}
