@@ -8,7 +8,7 @@
 
 **Cause.** The targets were compared once, when a share began, and only if that share had sent something. The same held for two exporters with one `--name`, and for Kafka exporters to two clusters or topics, which were never compared. A query that follows no path, as in `http://host?tenant=a`, was not part of the comparison.
 
-**Fix.** `exports/NAME/target` has a hash of the target (`export/src/claim.rs`). A start replaces it if it has `--name`, or if no share has sent anything. A Kafka exporter always may, as its real checkpoint is in its own cluster. Every process reads the hash at each heartbeat and before each save, and exits with an error if it is another.
+**Fix.** `exports/NAME/target` has a hash of the target (`export/src/claim.rs`). A start replaces it if it has `--name`, or if no share has sent anything. A Kafka exporter always may, as its real checkpoint is in its own cluster. Every process reads the hash at each heartbeat, before each save and before it deletes spans that were set aside, and exits with an error if it is another.
 
 | Option | Why not |
 |---|---|
@@ -16,8 +16,10 @@
 | Refuse the second exporter | A first attempt with a wrong token would block the name |
 | Include the host, or the client's certificate | Copies of one export may reach a backend by different addresses, and certificates are renewed |
 
+The first version made the displaced process panic: its other shares were still at work when the runtime shut down. Any error of one share could do that before. They are now stopped first.
+
 **Cost.** One small read for each save and each heartbeat.
 
 **Not covered.** Targets that differ only by a client certificate, or by their host under one `--name`, count as one. Exporters of 57fcce70 do not read the hash.
 
-**Tests.** `export::copies::of_two_tenants_that_start_before_any_trace_the_first_stops_and_the_second_gets_all` and `a_kafka_exporter_stops_when_its_name_is_taken_for_another_topic`.
+**Tests.** `export::copies::of_two_tenants_that_start_before_any_trace_the_first_stops_and_the_second_gets_all`, `a_displaced_exporter_leaves_what_is_set_aside_to_its_successor` and `a_kafka_exporter_stops_when_its_name_is_taken_for_another_topic`.

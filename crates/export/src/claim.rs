@@ -3,7 +3,7 @@
 //! Processes with the same name share checkpoints and divide the shares. If they sent to different targets, such as two
 //! tenants of one host, each target would lack what the other got. So the store has a hash of the target that the name
 //! stands for. A process that starts may replace it, as for a new token. Every process compares it with its own at each
-//! heartbeat and before each save, and stops once it is displaced.
+//! heartbeat and before it records any delivery, and stops once it is displaced.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -11,6 +11,7 @@ use etg_store::{ExporterName, ExporterTag, Store, StoreError};
 use tokio::sync::OnceCell;
 
 use crate::ExportError;
+use crate::unavailable::retry_while_unavailable;
 
 /// One process's hold on the name of its export.
 pub struct Claim {
@@ -49,6 +50,12 @@ impl Claim {
             self.is_displaced.fetch_or(holder.is_some_and(|it| it != own), Relaxed);
         }
         Ok(())
+    }
+
+    /// Fails unless the name still stands for this process's target. It waits for a store that is unavailable.
+    pub async fn confirm(&self) -> Result<(), ExportError> {
+        retry_while_unavailable(async || self.refresh().await).await?;
+        self.check()
     }
 
     /// Fails if any [look](Self::refresh) has found the name taken.

@@ -127,8 +127,7 @@ pub async fn run(
     _ = timeout(2 * (BEAT_INTERVAL + GRACE), jobs.join_all()).await;
     result?;
     // A share that a process with another target has finished is not finished for this one.
-    retry_while_unavailable(async || claim.refresh().await).await?;
-    claim.check()?;
+    claim.confirm().await?;
     // A heartbeat that stays is soon taken for that of a lost process.
     if team.count > 1 {
         _ = timeout(GRACE, store.forget_member(&team.name, team.own.id)).await;

@@ -214,7 +214,9 @@ impl Delivery {
         match (failure, origin) {
             (_, Origin::New) => false,
             (Outcome::Retry { .. }, _) => matches!(origin, Origin::SetAside(3..)),
-            (Outcome::Failed(_), _) => self.is_ending || matches!(origin, Origin::SetAside(2..)),
+            (Outcome::Failed(_) | Outcome::Foreign(_), _) => {
+                self.is_ending || matches!(origin, Origin::SetAside(2..))
+            }
             _ => self.is_ending || origin != Origin::Backlog(0),
         }
     }

@@ -207,7 +207,7 @@ async fn export(
     let is_over = Cell::new(false);
     let (has_ended, ()) = tokio::try_join!(
         exporter.follow(client).inspect(|_| is_over.set(true)),
-        set_aside.keep_retrying(second_delivery, (&log, &job.health), &is_over),
+        set_aside.keep_retrying(second_delivery, (&log, job), &is_over),
     )?;
     if !has_ended {
         return Ok(Ended::GivenUp);
@@ -310,7 +310,7 @@ impl Exporter<'_> {
     async fn retry_any(&mut self, now: Instant) -> Result<Option<Tally>, ExportError> {
         match self.progress.backlog.take_due(now) {
             Some(stretch) => self.retry(stretch).await.map(Some),
-            None => self.set_aside.retry(now, &mut self.delivery, &self.job.health).await,
+            None => self.set_aside.retry(now, &mut self.delivery, self.job).await,
         }
     }
 
@@ -402,8 +402,7 @@ impl Exporter<'_> {
         delivery.rejections.save(&registration.log).await?;
         let oldest = progress.backlog.start().unwrap_or(progress.position.checkpoint).window;
         while registration.saved.as_ref() != Some(progress) {
-            retry_while_unavailable(async || claim.refresh().await).await?;
-            claim.check()?;
+            claim.confirm().await?;
             // Retention follows the other process, so an older checkpoint would make what it deletes look lost.
             if registration.is_contested && source.is_done_by_another(oldest).await? {
                 registration.postpone();

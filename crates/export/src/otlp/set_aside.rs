@@ -25,7 +25,7 @@ use super::backlog::{RETRY_BACKOFF_MAX, backoff};
 use super::delivery::{Delivery, Origin, Tally};
 use super::request::{Request, Spans};
 use crate::ExportError;
-use crate::health::ShareHealth;
+use crate::sharing::Job;
 use crate::unavailable::retry_while_unavailable;
 
 /// An object takes no more spans once it has so many bytes.
@@ -165,7 +165,7 @@ impl Queue {
     pub async fn keep_retrying(
         &self,
         mut delivery: Delivery,
-        (log, health): (&CheckpointLog, &ShareHealth),
+        (log, job): (&CheckpointLog, &Job),
         is_over: &Cell<bool>,
     ) -> Result<(), ExportError> {
         let (mut listed_at, mut rests_until) = (Instant::now(), Instant::now());
@@ -176,7 +176,7 @@ impl Queue {
                 self.list().await?;
             }
             if rests_until <= now
-                && let Some(tally) = self.retry(now, &mut delivery, health).await?
+                && let Some(tally) = self.retry(now, &mut delivery, job).await?
             {
                 delivery.rejections.save(log).await?;
                 rests_until =
@@ -194,7 +194,7 @@ impl Queue {
         &self,
         now: Instant,
         delivery: &mut Delivery,
-        health: &ShareHealth,
+        job: &Job,
     ) -> Result<Option<Tally>, ExportError> {
         let Some(Entry { object, failures, tried, .. }) = self.first_due(now) else {
             return Ok(None);
@@ -215,7 +215,7 @@ impl Queue {
                 return Ok(Some(Tally::default()));
             }
             Err(StoreError::Damaged { .. }) => {
-                health.count_expired(object.spans);
+                job.health.count_expired(object.spans);
                 self.delete(&object).await?;
                 return Ok(Some(Tally::default()));
             }
@@ -232,6 +232,10 @@ impl Queue {
         let (tried, is_lap_over) = (kept.iter().map(Request::span_count).sum(), unsent.is_empty());
         let mut objects = Vec::new();
         kept.extend(unsent);
+        if tally.accepted > 0 {
+            // The object may be for another target by now.
+            job.claim.confirm().await?;
+        }
         // Without room for the replacement, the accepted spans are sent again with the others.
         if tally.accepted > 0 && self.write(&kept, &mut objects).await.is_ok() {
             self.delete(&object).await?;

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
 use etg_harness::Signal;
 
-use super::failing::broken_backend;
+use super::failing::{broken_backend, export_one_more, picky_backend};
 use super::receiver::{Answer, Receiver};
 use super::shares::{IN_TIME, Producer};
 use super::*;
@@ -42,6 +42,36 @@ fn of_two_tenants_that_start_before_any_trace_the_first_stops_and_the_second_get
 }
 
 #[test]
+fn a_displaced_exporter_leaves_what_is_set_aside_to_its_successor() {
+    let world = World::new(1);
+    let [(old, is_old_picky), (new, is_new_picky)] = [Answer::Fail; 2].map(picky_backend);
+    let export = |receiver: &Receiver| {
+        let command = format!(
+            "export otlp --store store --name same --to http://127.0.0.1:{}",
+            receiver.port
+        );
+        world.etg_with(
+            &command,
+            &[("OTEL_EXPORTER_OTLP_HEADERS", &format!("key={}", receiver.port))],
+        )
+    };
+    append_trace(&world, "bad", 1, 100);
+    let mut up = world.up_live("--collectors 1 --reach-time 200ms");
+    world.await_all_traces(&mut up);
+    let mut first = export(&old);
+    export_one_more(&world, &old, "1");
+    first.runs_until("a copy", || world.path("store/exports/same/set-aside").exists());
+    let mut second = export(&new);
+    await_log(&second, "exporting as");
+    is_old_picky.store(false, SeqCst);
+    assert!(first.fails().contains(DISPLACED));
+    is_new_picky.store(false, SeqCst);
+    world.end_streams();
+    second.succeeds();
+    assert!(new.taken().contains_key(&format!("{:0>32}", "bad")));
+}
+
+#[test]
 fn a_kafka_exporter_stops_when_its_name_is_taken_for_another_topic() {
     let (world, kafka) = (World::new(1), kafka::kafka_with(&["a", "b"], &[]));
     let mut up = world.up_live(IN_TIME);
@@ -69,13 +99,7 @@ fn an_undivided_exporter_that_wakes_does_not_put_the_checkpoint_back() {
     sleeper.signal(Signal::STOP);
     let mut other = otlp::export(&world, &healthy, "grpc", "");
     // The second round deletes windows that the sleeper has not read ahead.
-    for _ in 0..2 {
-        let parts = world.stored("part");
-        up.runs_until("retention", || {
-            producer.add(1);
-            parts.iter().all(|part| !part.exists())
-        });
-    }
+    (0..2).for_each(|_| producer.outlive_all_parts(&mut up));
     world.end_streams();
     up.succeeds();
     other.succeeds();

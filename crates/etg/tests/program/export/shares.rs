@@ -26,6 +26,15 @@ impl Producer<'_> {
         self.traces += traces;
     }
 
+    /// Goes on until retention has deleted all the parts that there are now.
+    pub fn outlive_all_parts(&mut self, up: &mut Process) {
+        let parts = self.world.stored("part");
+        up.runs_until("retention", || {
+            self.add(1);
+            parts.iter().all(|part| !part.exists())
+        });
+    }
+
     /// Goes on until `exporter` has logged `words` so many `times`.
     pub fn until_logged(&mut self, exporter: &mut Process, words: &str, times: usize) {
         crate::harness::wait_for(words, || {
@@ -104,11 +113,7 @@ fn an_otlp_exporter_takes_the_shares_of_one_that_is_lost_and_retention_waits_for
     producer.until_logged(&mut first, "is handed over", 2);
     drop(first);
     producer.until_logged(&mut second, "exporting as", 4);
-    let parts = world.stored("part");
-    up.runs_until("retention", || {
-        producer.add(1);
-        parts.iter().all(|part| !part.exists())
-    });
+    producer.outlive_all_parts(&mut up);
     world.end_streams();
     up.succeeds();
     second.succeeds();
@@ -132,11 +137,7 @@ fn an_exporter_that_wakes_reports_no_loss_of_what_another_has_sent_meanwhile() {
     is_up.store(true, Relaxed);
     let mut other = otlp::export(&world, &receiver, "grpc", "--shares 2");
     producer.until_logged(&mut other, "exporting as", 2);
-    let parts = world.stored("part");
-    up.runs_until("retention", || {
-        producer.add(1);
-        parts.iter().all(|part| !part.exists())
-    });
+    producer.outlive_all_parts(&mut up);
     sleeper.signal(Signal::CONT);
     producer.add(10);
     world.end_streams();
