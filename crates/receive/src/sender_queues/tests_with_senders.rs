@@ -346,3 +346,15 @@ async fn a_fault_excuses_neither_a_slow_clock_nor_a_replay_for_long() {
     rig.reports.push(rig.report().await);
     rig.assert_not_awaited(100).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_faults_queue_is_awaited_even_if_it_drains_at_under_one_request_a_second() {
+    let slow = Habits { requests_per_second: 0, in_flight: 1, rest_millis: 1_300, ..COLLECTOR };
+    let mut rig = Rig::new(slow, 1);
+    rig.restart(150).await;
+    rig.queue.extend((1_000..150_000).step_by(5_000));
+    rig.run(8).await;
+    // Each request has the spans of 5 s.
+    let outcome = rig.run(30).await;
+    assert!(outcome.missed_millis == 0 && outcome.held_millis_last > 30_000, "{outcome:?}");
+}

@@ -69,8 +69,9 @@ pub struct Track {
     answered_at: Instant,
     /// Since when it has not paused for [`GAP_MAX`].
     busy_since: Instant,
-    /// Since when it has not paused for [`TROUBLE_MIN`].
+    /// Since when it has not paused for [`TROUBLE_MIN`], and how many requests it has sent since.
     active_since: Instant,
+    run_requests: usize,
     /// By how much the time in which it has waited for acknowledgements exceeds the other time, of late.
     surplus: Duration,
     /// How long it waited for its last answer.
@@ -99,6 +100,7 @@ impl Track {
             answered_at: first.arrived_at,
             busy_since: began_at,
             active_since: first.arrived_at,
+            run_requests: 1,
             surplus: Duration::ZERO,
             last_wait: Duration::ZERO,
             unblocked_at: first.arrived_at,
@@ -181,10 +183,11 @@ impl Track {
             self.busy_since = began_at;
         }
         if gap >= TROUBLE_MIN {
-            (self.active_since, self.surplus) = (began_at, Duration::ZERO);
+            (self.active_since, self.run_requests, self.surplus) = (began_at, 0, Duration::ZERO);
             self.recovery.take_if(|it| !it.is_excused());
         }
         self.busy_since = woke_at.map_or(self.busy_since, |it| it.max(self.busy_since));
+        self.run_requests += 1;
         let period = now - std::mem::replace(&mut self.arrived_at, now);
         self.debt = match self.is_throttled() {
             true => {
@@ -199,8 +202,8 @@ impl Track {
     fn judge_excess(&mut self, now: Instant, surroundings: &Surroundings) {
         let explained_millis = millis(self.debt.max(surroundings.saturation.debt));
         let excess_millis = self.lag.median_millis - self.lag.usual_millis();
-        let is_running = now - self.active_since >= RUN_MIN
-            && self.lag.count_since(self.active_since) >= RUN_REQUESTS_MIN;
+        let is_running =
+            now - self.active_since >= RUN_MIN && self.run_requests >= RUN_REQUESTS_MIN;
         if is_running && (!self.is_usual_lag_known || self.lag.is_above(self.lag.usual_millis())) {
             let explained_millis = explained_millis.min(excess_millis);
             self.recovery.get_or_insert_with(|| Recovery::new(&self.lag, explained_millis, now));
