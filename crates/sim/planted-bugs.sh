@@ -932,7 +932,7 @@ file=receive/src/sender_queues/track.rs
 plant in2-no-sender-is-throttled a_collector_that_falls_behind \
     'self.surplus >= THROTTLED_MIN' 'false'
 file=receive/src/sender_queues/faults.rs
-plant in3-no-fault-excuses-a-queue 'the_queue_of_a_time_without an_error_in_such_a_queue moves_with_its_queue' \
+plant in3-no-fault-excuses-a-queue 'the_queue_of_a_time_without an_error_in_such_a_queue moves_with_its_queue while_its_queue_drains' \
     '(began..=retried_by).contains(&appeared)' 'false'
 file=planner/src/receivers/queues.rs
 plant in3-queue-dies-with-its-receiver moves_with_its_queue \

@@ -72,6 +72,10 @@ fn a_collector_that_moves_with_its_queue_is_waited_for() {
 #[test]
 fn a_declared_failover_keeps_its_bound_on_waits_while_its_queue_drains() {
     let script = cluster(2).declares(|it| it.failover_millis = Some(10_000));
-    let script = with_traces(script, 3.0..120.0, 8.0, 1).fault(20.0.., Vanish(Receiver(0)));
+    let script = script.senders(|it| (it.timeout, it.stays_until) = (None, seconds(29.0)));
+    let script = with_traces(script, 3.0..120.0, 9.0, 1).fault(20.0.., Vanish(Receiver(0)));
+    // A wait counts from a trace's last span, so it is longest without one from the Collector.
+    let error = |at: u32| SdkSpan::new(Role::Server).failed().enters(1, at.into());
+    let script = (3..120).fold(script, |it, at| it.sdk_trace(&[error(at)])).true_clocks();
     script.waits_at_most(35.0).check();
 }
