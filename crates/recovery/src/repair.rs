@@ -124,7 +124,7 @@ impl From<StoreError> for RebuildError {
 /// One pass over all the parts that retention has kept.
 #[derive(Clone, Copy)]
 pub struct Repair<'a> {
-    /// Makes the parts, and gives the store.
+    /// Makes the parts, and gives the store, which must be [replacing pages](Store::replacing_pages).
     pub assembler: &'a Assembler,
     /// Whether to rebuild a part even if no digest is left to compare it with.
     pub trusts_streams: bool,
@@ -257,10 +257,12 @@ impl<'a> Repair<'a> {
         }
         let Gaps(mut gaps) = store.gaps(&self.assembler.manifest).await?;
         gaps.truncate(known.map_or(usize::MAX, |(_, gaps)| gaps as usize));
-        store.discard_pages(window, shard).await?;
         let part = self.remake(plan, shard, &Gaps(gaps), known.map(|it| it.0), guesses).await?;
+        // What seems damaged may be read later, or on another machine. So nothing goes before its successor is ready.
+        let part = part.seal().await?;
         store.discard_part(plan, shard).await?;
-        part.finish().await?;
+        part.publish().await?;
+        store.discard_pages(window, shard).await?;
         Ok(true)
     }
 

@@ -640,15 +640,38 @@ impl Store {
         }
     }
 
-    /// Deletes the damaged pages of a part, so that they can be written again.
+    /// The same handle, but a page that it writes takes the place of a damaged one with the same name. Pages are named by
+    /// their content, so that loses nothing, whatever becomes of the part that is being written.
+    pub fn replacing_pages(self) -> Self {
+        Self { replaces_pages: true, ..self }
+    }
+
+    pub(crate) async fn write_page(&self, name: &Path, page: &Envelope) -> Result<(), StoreError> {
+        if !self.create(name, page).await? && self.replaces_pages && self.is_damaged(name).await? {
+            self.replace(name, page).await?;
+            self.make_durable(name).await?;
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn is_damaged(&self, name: &Path) -> Result<bool, StoreError> {
+        match self.get_intact(name).await {
+            Err(StoreError::Damaged { .. }) => Ok(true),
+            read => read.map(|_| false),
+        }
+    }
+
+    /// Deletes the damaged pages that a part no longer lists, now that it is rebuilt.
     pub async fn discard_pages(&self, window: WindowId, shard: Shard) -> Result<(), StoreError> {
         // Find the pages by name, because a damaged part's header can no longer list them.
         let part = part_name(window, shard);
         let prefix = part.as_ref().trim_end_matches("part");
+        let Some(listed) = self.pages_of(&part).await? else { return Ok(()) };
         for page in self.list_beside(&part).await? {
             let is_damaged = page.as_ref().starts_with(prefix)
                 && page != part
-                && matches!(self.get_as(&page, Some).await, Err(StoreError::Damaged { .. }));
+                && !listed.contains(&page)
+                && self.is_damaged(&page).await?;
             if is_damaged {
                 self.delete(&page).await?;
             }

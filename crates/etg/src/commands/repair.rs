@@ -78,5 +78,10 @@ pub async fn assembler_of(
     let limits = CollectorLimits::for_store(MEMORY_BYTES_PER_ROLE, manifest);
     let collector = Arc::new(Collector::new(source, manifest, limits, 0));
     let limits = AssemblerLimits::for_store(MEMORY_BYTES_PER_ROLE, manifest);
-    Ok(Assembler::new(store.clone(), manifest.clone(), vec![(collector, None)], limits))
+    Ok(Assembler::new(
+        store.clone().replacing_pages(),
+        manifest.clone(),
+        vec![(collector, None)],
+        limits,
+    ))
 }

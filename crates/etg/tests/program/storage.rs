@@ -160,6 +160,23 @@ fn a_part_or_a_plan_that_the_disk_cannot_read_is_named_and_mended() {
 }
 
 #[test]
+fn a_damaged_page_is_kept_until_it_can_be_rebuilt() {
+    let world = World::new(1);
+    (0..40).for_each(|n| world.append(0, long_span("a", 1_000_000, &format!("n={n}&error=1"))));
+    let output = world.run(FLAGS);
+    let (page, stream) = (&world.stored("page")[0], fs::read(world.stream(0)).unwrap());
+    edit(page, |bytes| flip_middle_bit(bytes));
+    let damaged = fs::read(page).unwrap();
+    edit(&world.stream(0), |bytes| bytes[100] ^= 1);
+    world.etg(REPAIR).fails();
+    world.etg("accept-gap --streams streams --store store --dry-run").succeeds();
+    assert!(fs::read(page).unwrap() == damaged);
+    fs::write(world.stream(0), stream).unwrap();
+    world.etg(REPAIR).succeeds();
+    assert!(world.cat() == output);
+}
+
+#[test]
 fn a_damaged_manifest_is_refused() {
     let (world, output) = finished_world();
     edit(&world.path("store/manifest"), |bytes| bytes.truncate(bytes.len() / 2));

@@ -76,7 +76,8 @@ async fn try_with(sim: &Sim, windows_damaged: u64) -> Result<(), StoreError> {
     let source = Box::new(log.source(Ending::Never));
     let collector: Arc<dyn Node> = Arc::new(Collector::new(source, &manifest, limits, 0));
     let limits = opposite_of(sim.scenario.layout.assemblers[0]);
-    let assembler = Assembler::new(store.clone(), manifest, vec![(collector, None)], limits);
+    let assembler =
+        Assembler::new(store.clone().replacing_pages(), manifest, vec![(collector, None)], limits);
     // No later plan has the digests of the newest window yet, so those are compared here.
     let report = Repair { assembler: &assembler, trusts_streams: true }.run().await?;
     let digests_after = digests(&store, &newest).await?;
