@@ -1,8 +1,8 @@
 //! Gives up a part that cannot be rebuilt, or that cannot be made in the first place.
 //!
 //! A placeholder takes the part's name. It is a part like any other, so the leader counts its window as
-//! finished, and no assembler can write the part afterwards. It keeps whichever of two things is
-//! intact: the traces with their late records, and the records for the table of traces. Its header has the
+//! finished, and no assembler can write the part afterwards. It keeps whichever of three things is
+//! intact: the error traces with their late records, the sampled traces with theirs, and the records for the table of traces. Its header has the
 //! [`Loss`], of which readers warn as they pass.
 //!
 //! The records say which traces and spans the part has output, and two other places may still have them: pages that
@@ -107,13 +107,15 @@ impl Store {
             && (has_sampled_expired || has_pages(SAMPLED_RECORDS..SAMPLED.end).await?);
         let mut loss = header.loss;
         if content.is_none() {
-            loss.traces = summary.is_none_or(|it| !it.output.is_empty());
-            header = Header { counts: OutputCounts::default(), doubts: Vec::new(), ..header };
+            loss.traces = summary.is_none_or(|it| it.output.traces + it.output.late_records > 0);
+            header = Header { counts: of_sampled(header.counts), doubts: Vec::new(), ..header };
             header.pages[..Section::Arriving as usize].fill(Vec::new());
             header.repeated.clear();
         }
-        if content.is_none() || !has_sampled {
-            loss.sampled_traces |= content.is_some();
+        if !has_header || !has_shared || !has_sampled {
+            let had_any = |it: PartSummary| !of_sampled(it.output).is_empty();
+            loss.sampled_traces |=
+                !has_sampled_expired && summary.map_or(plan.may_sample(), had_any);
             (header.counts.sampled_traces, header.counts.sampled_late_records) = (0, 0);
             header.pages[SAMPLED.start..SAMPLED_RECORDS].fill(Vec::new());
             (header.counts.sampled_over_limit, header.counts.sampled_late_over_limit) = (0, 0);
@@ -362,6 +364,17 @@ impl Store {
             }
         }
         Ok(true)
+    }
+}
+
+/// Those of the `counts` that are of sampled traces.
+fn of_sampled(counts: OutputCounts) -> OutputCounts {
+    OutputCounts {
+        sampled_traces: counts.sampled_traces,
+        sampled_late_records: counts.sampled_late_records,
+        sampled_over_limit: counts.sampled_over_limit,
+        sampled_late_over_limit: counts.sampled_late_over_limit,
+        ..OutputCounts::default()
     }
 }
 

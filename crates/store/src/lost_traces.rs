@@ -47,19 +47,19 @@ impl Store {
     }
 
     /// Whether the traces of a part that was once written are given up, by a placeholder or with its plan. With
-    /// `or_sampled`, it is enough that its sampled traces are.
+    /// `of_sampled`, this is about its sampled traces.
     pub async fn has_given_up_traces(
         &self,
         window: WindowId,
         shard: u32,
-        or_sampled: bool,
+        of_sampled: bool,
     ) -> Result<bool, StoreError> {
         let Some(plan) = self.intact_plan(window).await? else { return Ok(false) };
         let Some(shard) = Shard::new(shard, plan.shards) else { return Ok(true) };
-        Ok(self
-            .part_header(window, shard)
-            .await?
-            .and_then(|it| it.0)
-            .is_some_and(|it| it.loss.traces || or_sampled && it.loss.sampled_traces))
+        let header = self.part_header(window, shard).await?.and_then(|it| it.0);
+        Ok(header.is_some_and(|it| match of_sampled {
+            true => it.loss.sampled_traces || it.loss.traces && it.counts.is_empty(),
+            false => it.loss.traces,
+        }))
     }
 }

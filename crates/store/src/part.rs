@@ -125,7 +125,7 @@ pub struct Loss {
     pub traces: bool,
     /// The traces that were held at its end.
     pub held_traces: bool,
-    /// Its sampled traces and their late records, and no others.
+    /// Its sampled traces and their late records. Releases before version 14 left this out if [`Self::traces`] was set.
     #[serde(default)]
     pub sampled_traces: bool,
 }
@@ -140,16 +140,13 @@ impl Loss {
 /// What is missing, as the object of a sentence about the part.
 impl std::fmt::Display for Loss {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.write_str(match (self.traces, self.held_traces) {
-            (true, true) => "its traces and late records, and the traces that it held",
-            (true, false) => "its traces and late records",
-            (false, true) if self.sampled_traces => {
-                "its sampled traces, and the traces that it held"
-            }
-            (false, false) if self.sampled_traces => "its sampled traces",
-            (false, true) => "the traces that it held",
-            (false, false) => "no trace",
-        })
+        let kinds = [
+            (self.traces, "its traces and late records"),
+            (self.sampled_traces, "its sampled traces"),
+            (self.held_traces, "the traces that it held"),
+            (self.is_empty(), "no trace"),
+        ];
+        f.write_str(&Vec::from_iter(kinds.iter().filter(|it| it.0).map(|it| it.1)).join(", and "))
     }
 }
 

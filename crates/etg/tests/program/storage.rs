@@ -5,7 +5,10 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
+use etg_otlp::proto::trace::v1::span::SpanKind;
+
 use crate::harness::{Traffic, World, linger, long_span, wait_for};
+use crate::hold::{cat, exception, send, span};
 
 const FLAGS: &str = "--collectors 2 --reach 100";
 const REPAIR: &str = "repair --streams streams --store store";
@@ -174,6 +177,26 @@ fn a_damaged_page_is_kept_until_it_can_be_rebuilt() {
     fs::write(world.stream(0), stream).unwrap();
     world.etg(REPAIR).succeeds();
     assert!(world.cat() == output);
+}
+
+#[test]
+fn sampled_traces_are_given_up_only_if_they_are_lost_and_then_are_named() {
+    for (damaged, said, kept) in
+        [("part", "loses 1 trace\n", "2:1"), ("page", "loses 1 sampled trace\n", "1:1")]
+    {
+        let world = World::new(1);
+        send(&world, 0, &[exception(1), span(2, 1, 0, SpanKind::Server)]);
+        world
+            .up(&format!("{FLAGS} --input otlp-proto --assemblers 1 --keep-percent 100"))
+            .succeeds();
+        // The header is at the end.
+        edit(&world.stored(damaged)[0], |bytes| bytes[20] ^= 1);
+        edit(&world.stream(0), |bytes| flip_middle_bit(bytes));
+        let accepted = world.etg("accept-gap --streams streams --store store").succeeds().stdout();
+        let accepted = String::from_utf8(accepted).unwrap();
+        assert!(accepted.contains(said), "{accepted}");
+        assert_eq!(cat(&world, "--class all").0, [kept]);
+    }
 }
 
 #[test]

@@ -441,6 +441,8 @@ fn describe_loss(Placeholder { loss, summary, .. }: &Placeholder) -> String {
     let counts = [
         (loss.traces, summary.output.traces, "trace"),
         (loss.traces, summary.output.late_records, "late record"),
+        (loss.sampled_traces, summary.output.sampled_traces, "sampled trace"),
+        (loss.sampled_traces, summary.output.sampled_late_records, "sampled late record"),
         (loss.held_traces, summary.table.map_or(0, |table| table.held), "held trace"),
     ];
     let lost = counts.into_iter().filter(|&(is_lost, count, _)| is_lost && count > 0);
