@@ -516,6 +516,32 @@ fn no_window_is_rewound_while_a_stream_cannot_be_read() {
     assert!(!world.path("store/rewound").exists());
 }
 
+#[test]
+fn a_later_hole_in_the_log_does_not_cost_the_traces_of_lost_windows() {
+    let (world, sender) = (World::new(0), Sender::new());
+    let mut up = world.up_receiving(&sender, LONG);
+    let objects = || ["plan", "part", "page"].map(|it| world.stored(it)).concat();
+    send_and_await(&world, &mut up, &sender, 1);
+    stop(&world, up);
+    let (earlier, mut up) = (objects(), world.up_receiving(&sender, LONG));
+    send_and_await(&world, &mut up, &sender, 2);
+    let of_third = (0..).map(|it| segment(&world, it)).find(|it| !it.exists()).unwrap();
+    send_and_await(&world, &mut up, &sender, 3);
+    let lost = objects();
+    (4..=6).for_each(|trace| _ = send_and_await(&world, &mut up, &sender, trace));
+    stop(&world, up);
+    let lost = lost.iter().filter(|it| !earlier.contains(it));
+    lost.chain([&of_third]).for_each(|it| fs::remove_file(it).unwrap());
+    accept_gap(&world, "--yes");
+    world
+        .etg(&format!("up --store store --request-log --stop-at-end --collectors 1 {LONG}"))
+        .succeeds();
+    let output = cat(&world, "").0;
+    for trace in ["1:1", "2:1", "4:1", "5:1", "6:1"] {
+        assert_eq!(output.iter().filter(|it| *it == trace).count(), 1, "{output:?}");
+    }
+}
+
 /// A store of OTLP with the traces 1 to 6 whose cluster was stopped, and whose first plans are damaged.
 fn world_with_damaged_plans(flags: &str) -> (World, Sender) {
     let (world, sender) = (World::new(0), Sender::new());

@@ -18,6 +18,13 @@ use crate::commands::repair;
 use crate::flags::{EndFlags, Source};
 use crate::terminal::say;
 
+/// What the streams lack for making some windows again.
+struct Lack {
+    reason: String,
+    /// They lack only some ranges, and have the start of what is needed.
+    is_partial: bool,
+}
+
 impl Search {
     pub(super) async fn give_up_plans(&self) -> Result<bool> {
         let mut has_found = self.store.is_being_rewound().await?;
@@ -112,12 +119,16 @@ impl Search {
         let Some(oldest) = self.oldest_unfinished().await? else { return Ok(None) };
         let Some(table) = &oldest.table else { return Ok(None) };
         for run in runs.iter().filter(|it| oldest.first_plan_needed < it.end) {
-            let costs_traces = table.pending_from.min(table.unowned_from) < run.end
-                || self.store.lost_run(run.clone()).await?.traces_lost > 0
+            let has_lost_output = self.store.lost_run(run.clone()).await?.traces_lost > 0
                 || self.store.has_damaged_traces(run).await?;
+            let costs_traces =
+                has_lost_output || table.pending_from.min(table.unowned_from) < run.end;
+            // A stand-in would record the lost output as done, for good. A rewind makes as much of it again as the streams
+            // allow, and only sets aside what it cannot make.
+            let is_worthwhile = |lack: Lack| lack.is_partial && has_lost_output;
             if costs_traces
                 && self.store.can_rewind(run.start).await?
-                && self.what_streams_lack(run.start).await?.is_none()
+                && self.what_streams_lack(run.start).await?.is_none_or(is_worthwhile)
             {
                 return Ok(self.store.latest_window().await?.map(|it| run.start..it.next()));
             }
@@ -176,10 +187,10 @@ impl Search {
                 "nothing was given up; restore the plans from a backup, or add --yes"
             );
         } else if traces > 0
-            && let Some(lack) = self.what_streams_lack(tail.start).await?
+            && let Some(Lack { reason, .. }) = self.what_streams_lack(tail.start).await?
         {
             say!(
-                "the streams cannot be read from there, so those traces may not be output again: {lack}"
+                "the streams cannot be read from there, so those traces may not be output again: {reason}"
             );
             ensure!(
                 self.args.dry_run || self.args.yes,
@@ -246,9 +257,10 @@ impl Search {
 
     /// Says what the streams lack, unless they have the errors of all traces that were not output before `window`. It
     /// fails if they cannot be read now.
-    async fn what_streams_lack(&self, window: WindowId) -> Result<Option<String>> {
+    async fn what_streams_lack(&self, window: WindowId) -> Result<Option<Lack>> {
+        let lacks_start = |reason| Ok(Some(Lack { reason, is_partial: false }));
         if self.are_streams_gone().await? {
-            return Ok(Some("they are missing, or are not mounted".into()));
+            return lacks_start("they are missing, or are not mounted".into());
         }
         let Self { args, manifest, .. } = self;
         let (location, end) = (&args.store.location, EndFlags::default());
@@ -260,21 +272,25 @@ impl Search {
         };
         let gaps = self.store.gaps(manifest).await?;
         let gaps = gaps.in_force().map(|it| it.1.clone()).filter(|it| it.lost_plan.is_none());
-        let gaps = Gaps(gaps.collect());
+        let (gaps, mut hole) = (Gaps(gaps.collect()), None);
         for (stream, from) in (0..).map(StreamId).zip(self.pending_from(window).await?) {
             // Trimming keeps one segment below the floor. If it was interrupted, any of the older ones may be left.
             let (damage, name) = (damage.get(stream.index()), manifest.stream_name(stream));
             if damage.is_some_and(|it| it.floor > from.offset + 1) {
-                return Ok(Some(format!("stream {name} is trimmed")));
+                return lacks_start(format!("stream {name} is trimmed"));
             }
             // A cursor at the very start has no checksum.
             let file = self.folder().filter(|_| from.offset == 0).map(|it| it.join(&name));
             if file.is_some_and(|it| freed_bytes(&it).is_some()) {
-                return Ok(Some(format!("the start of stream {name} was freed")));
+                return lacks_start(format!("the start of stream {name} was freed"));
             }
-            let mut lost = damage.into_iter().flat_map(|it| it.lost.clone()).chain(gaps.of(stream));
-            if lost.any(|it| it.end > from.offset) {
-                return Ok(Some(format!("stream {name} has a gap")));
+            let lost = damage.into_iter().flat_map(|it| it.lost.clone()).chain(gaps.of(stream));
+            if let Some(start) = lost.filter(|it| it.end > from.offset).map(|it| it.start).min() {
+                let reason = format!("stream {name} has a gap");
+                if start <= from.offset {
+                    return lacks_start(reason);
+                }
+                hole = Some(Lack { reason, is_partial: true });
             }
             // A check of the cursor alone would pass at the start of a log whose first segments are deleted.
             let read = async {
@@ -284,12 +300,12 @@ impl Search {
             };
             match read.await {
                 Err(error @ (SourceError::Changed(_) | SourceError::BeyondEnd)) => {
-                    return Ok(Some(format!("stream {name}: {error}")));
+                    return lacks_start(format!("stream {name}: {error}"));
                 }
                 read => read.with_context(|| format!("cannot read stream {name}"))?,
             };
         }
-        Ok(None)
+        Ok(hole)
     }
 
     /// For each stream, where those errors begin.
