@@ -189,6 +189,12 @@ impl Plan {
         self.revision.shortened_reach.is_none_or(|(at, _)| at < self.indexed_until)
     }
 
+    /// The window looks among all its spans for those of the traces that were released or renewed from this window on.
+    pub fn watched_from(&self) -> WindowId {
+        let watched = self.table.as_ref().and_then(|it| it.watched.window());
+        watched.map_or(self.first_plan_needed, |it| it.min(self.first_plan_needed))
+    }
+
     /// Neither this window nor a later one counts the records of earlier windows than this.
     pub fn records_from(&self) -> WindowId {
         self.table.as_ref().map_or(self.window, |it| it.records_from)
@@ -247,19 +253,37 @@ impl Plan {
     }
 
     fn is_table_plausible(&self, table: &TablePlan) -> bool {
-        let TablePlan { sharding, follows, pending_from, unowned_from, records_from, .. } = *table;
+        let TablePlan { sharding, follows, .. } = *table;
         let mut shardings = table.earlier_sharding.iter().chain([&sharding]);
         shardings.all(|it| (1..=u16::MAX.into()).contains(&it.count) && it.since <= self.window)
             && (self.shards == 0 || self.shards == sharding.count)
             && follows <= self.window
-            && table.sampled_expired_below <= self.first_plan_needed
-            && table
-                .verdicts_in
-                .is_none_or(|it| (self.first_plan_needed..=self.window).contains(&it))
-            && [pending_from, table.admits.start, table.admits.end, self.window.next()].is_sorted()
-            && [pending_from, unowned_from]
-                .iter()
-                .all(|&from| [records_from, self.first_plan_needed, from, self.window].is_sorted())
+            && self.are_window_horizons_in_order(table)
+    }
+
+    /// Whether nothing is given up that something else in this new plan still needs, and nothing is needed again that the
+    /// `previous` plan has given up. The planner stores no other plan.
+    pub fn are_horizons_in_order(&self, previous: Option<&Self>) -> bool {
+        let Some(table) = &self.table else { return true };
+        let given_up = |plan: &Self, table: &TablePlan| {
+            let TablePlan { records_from, looks_back_from, searches_from, .. } = table;
+            let sampled_from = table.sampled_records_from();
+            [records_from.0, sampled_from.0, looks_back_from.0, searches_from.0, plan.reads_from.0]
+        };
+        let before = previous.and_then(|it| Some(given_up(it, it.table.as_ref()?)));
+        self.are_window_horizons_in_order(table)
+            && [table.remembers_from, table.looks_back_from, table.searches_from].is_sorted()
+            && [table.owed_from, self.reads_from].iter().all(|&it| it <= self.indexed_until)
+            && before.into_iter().flatten().zip(given_up(self, table)).all(|(old, new)| old <= new)
+    }
+
+    /// The part of that order which holds for every stored plan, also for one that stands in for a lost one.
+    fn are_window_horizons_in_order(&self, table: &TablePlan) -> bool {
+        let TablePlan { pending_from, unowned_from, verdicts_in, ref admits, .. } = *table;
+        let needed = self.first_plan_needed..=self.window;
+        table.sampled_records_from() <= self.watched_from()
+            && [pending_from, unowned_from].iter().chain(&verdicts_in).all(|it| needed.contains(it))
+            && [pending_from, admits.start, admits.end, self.window.next()].is_sorted()
     }
 
     fn are_cuts_plausible(&self) -> bool {

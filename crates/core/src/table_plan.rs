@@ -6,7 +6,7 @@ use etg_stream::LogicalTime;
 use serde::{Deserialize, Serialize};
 
 use super::learned::{Answers, Verdicts};
-use crate::{Exposures, Shedding, WindowId};
+use crate::{Exposures, Horizon, Shedding, WindowId};
 
 /// The share of a [`Plan`](crate::Plan) that only the table of traces needs.
 ///
@@ -35,6 +35,10 @@ pub struct TablePlan {
     pub pending_from: WindowId,
     /// No earlier plan lists a block that this window or a later one owns.
     pub unowned_from: WindowId,
+    /// The windows that were output within the lookback: see [`Plan::watched_from`](crate::Plan::watched_from). Plans
+    /// without a lookback, and those before version 14, have none.
+    #[serde(default, skip_serializing_if = "Horizon::is_none")]
+    pub watched: Horizon,
     /// The records of earlier windows than this no longer count.
     pub records_from: WindowId,
     /// Records of sampled traces from earlier windows than this no longer count. See [`Self::sampled_records_from`].

@@ -32,6 +32,7 @@ mod cuts;
 mod cutting;
 mod exposing;
 mod history;
+mod horizons;
 mod indexing;
 mod intervals;
 mod learning;

@@ -84,6 +84,7 @@ impl Planner {
         if !(is_due || self.is_plan_full() || is_old && (self.has_news(&plan) || probes_store)) {
             return None;
         }
+        assert!(plan.are_horizons_in_order(self.stored.as_deref()), "out of order: {plan:?}");
         self.has_trimming_failed = false;
         self.probed_store_at = probes_store.then_some(now).or(self.probed_store_at);
         self.put_off_until = None;
@@ -255,9 +256,6 @@ impl Planner {
         // The plan of a summary that stands for several blocks may be one that is no longer needed.
         table.unowned_from = table.unowned_from.max(self.first_plan_for(&windows.start()));
         let first_plan_needed = first_plan_needed.min(table.pending_from).min(table.unowned_from);
-        table.records_from = table.records_from.max(self.expired_below.min(first_plan_needed));
-        table.sampled_expired_below =
-            table.sampled_expired_below.max(self.sampled_expired_below.min(first_plan_needed));
         table.shedding = self.shedding(now);
         let lookback = plan.settings.bounds.behind().millis.unwrap_or(0);
         table.expired_postings = table.expired_postings.next(
@@ -268,7 +266,9 @@ impl Planner {
         let shards = if has_parts { table.sharding.count } else { 0 };
         let plan = Plan { first_plan_needed, shards, reads_from, ..plan };
         self.learner.fill(&mut table, &plan);
-        Plan { table: Some(table), ..plan }
+        let mut plan = Plan { table: Some(table), ..plan };
+        self.set_horizons(&mut plan);
+        plan
     }
 
     /// The oldest plan that lists a block from `positions` on, or the next if there is none.

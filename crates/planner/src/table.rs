@@ -138,6 +138,7 @@ impl Planner {
             admits,
             pending_from: needs.window.min(window),
             unowned_from: windows.first_plan_listing(&start).unwrap_or(window),
+            watched: last.watched,
             records_from: last.records_from,
             sampled_expired_below: last.sampled_expired_below,
             shedding: Default::default(),

@@ -305,7 +305,7 @@ impl Past {
 
     /// Whether it was active within the lookback, so that the window of `plan` looks for it among all spans.
     pub fn is_recent(&self, plan: &Plan) -> bool {
-        self.active_in >= Some(plan.first_plan_needed)
+        self.active_in >= Some(plan.watched_from())
     }
 
     /// Whether `block` can have anything of the trace that its release did not have.

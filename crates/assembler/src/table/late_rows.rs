@@ -48,7 +48,7 @@ impl Table<'_> {
         blocks: Vec<BlockId>,
     ) -> Result<Option<Screening>, SpillError> {
         let (assembler, indexes, below) = (self.assembler, self.indexes.clone(), self.next);
-        let (windows, mut keys) = (plan.first_plan_needed..below, Vec::new());
+        let (windows, mut keys) = (plan.watched_from()..below, Vec::new());
         let lists = blocks.iter().flat_map(|block| &self.listed[block].keys).filter(|it| !it.1);
         let bytes: usize = lists.clone().map(|it| it.0.bytes as usize).sum();
         if !(1..=assembler.limits.set_bytes / 4).contains(&bytes)
@@ -99,11 +99,8 @@ impl Table<'_> {
         may_have_record: impl Fn(BlockId, TraceKey) -> bool,
     ) -> Result<(), CallError> {
         let has_lookback = plan.settings.bounds.lookback.is_some();
-        let from = if is_old && has_lookback {
-            table_of(plan).records_from
-        } else {
-            plan.first_plan_needed
-        };
+        let from =
+            if is_old && has_lookback { table_of(plan).records_from } else { plan.watched_from() };
         let windows = from..plan.window;
         if !KINDS.iter().any(|&kind| self.indexes.has_any(kind, &windows)) {
             return Ok(());
