@@ -34,8 +34,8 @@
 //! 2. **A trace is released at most once** while any record of it counts, which is from
 //!    [`TablePlan::records_from`] on. Each further error renews that.
 //! 3. **A released trace has all its spans that are listed and lie within its lookback**, or it is marked.
-//! 4. **A later span is in exactly one late record** if it comes within the lookback of the release, of a further
-//!    error or of a late span that did so, or if it comes long after it ended.
+//! 4. **A later span is in exactly one late record** if it comes within the lookback of the trace's output, of a further
+//!    error or of any late span, or if it comes long after it ended.
 //! 5. **Keys decide when a trace is examined, and whole IDs decide what is written.** Two traces with one key
 //!    can only make each other wait.
 //! 6. **The planner waits for no part.** It learns from each [`TableSummary`], a little late, what the rows still

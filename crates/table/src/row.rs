@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use etg_core::{Doubt, Doubts, Exposure, Needs, Plan, TablePlan, WindowId};
+use etg_core::{Doubt, Doubts, Exposure, Needs, Plan, TablePlan, Version, WindowId};
 use etg_index::{EntryHash, EntryKind};
 use etg_senders::UnderWay;
 use etg_span::TraceId;
@@ -330,21 +330,28 @@ impl Row {
         })
     }
 
-    /// The row of a trace that is released.
+    /// The row of a released trace that has missed no span so far.
     pub fn released(id: TraceId, past: Past, may_be_old: bool) -> Self {
-        let mut row = Self::new(
-            id,
-            State::Released(Box::new(Released { past, may_be_old, has_failed_again: false })),
-        );
-        row.pulled.is_complete = true;
-        row
+        Self::late(id, Released { past, may_be_old, has_failed_again: false }, true)
     }
 
-    /// The row of a released trace of which `plan` lists a further error. Its spans were looked for only while it was
-    /// [recent](Past::is_recent), so if that is over, the lookback of this error must be searched.
+    /// The row of a released trace of which `plan` owns an entry.
+    ///
+    /// The spans of a trace are looked for only while it [is recent](Past::is_recent). If that is over, a delayed span or a
+    /// further error has the lookback searched, and [makes it recent again](Self::renewal). So a recent trace has never
+    /// missed a span of the lookback.
+    pub fn grown_again(id: TraceId, past: Past, may_be_old: bool, plan: &Plan) -> Self {
+        let is_complete = past.is_recent(plan) || plan.version < Version::V14;
+        Self::late(id, Released { past, may_be_old, has_failed_again: false }, is_complete)
+    }
+
+    /// As [`Self::grown_again`], if `plan` lists a further error.
     pub fn failed_again(id: TraceId, past: Past, plan: &Plan) -> Self {
         let is_complete = past.is_recent(plan);
-        let released = Released { past, may_be_old: true, has_failed_again: true };
+        Self::late(id, Released { past, may_be_old: true, has_failed_again: true }, is_complete)
+    }
+
+    fn late(id: TraceId, released: Released, is_complete: bool) -> Self {
         let mut row = Self::new(id, State::Released(Box::new(released)));
         row.pulled.is_complete = is_complete;
         row
@@ -370,14 +377,15 @@ impl Row {
     }
 
     /// Whether late spans of a released trace are to be looked for, for another lookback. Both a further error and a
-    /// new span bring that about, so a trace that keeps growing loses nothing. A new span does so only while the
-    /// trace is recent, since a further error takes a recent trace to have missed nothing.
+    /// new span bring that about, so a trace that keeps growing loses nothing. So does a mere copy that has had the
+    /// lookback searched, or each window of a replay would search it again.
     pub fn renewal(&self, plan: &Plan, has_new_span: bool) -> Option<Record> {
         let State::Released(released) = &self.state else { return None };
-        let is_growing = has_new_span
-            && plan.settings.bounds.lookback.is_some()
-            && released.past.is_recent(plan);
-        (released.has_failed_again || is_growing)
+        let is_active = match released.past.is_recent(plan) {
+            true => has_new_span && plan.settings.bounds.lookback.is_some(),
+            false => plan.version >= Version::V14,
+        };
+        (released.has_failed_again || is_active)
             .then(|| Record::renewed(self.id, plan.window, &released.past))
     }
 

@@ -144,7 +144,7 @@ impl Table<'_> {
         for ((key, id), past) in pasts.into_iter().filter(|it| it.1.is_watched(plan)) {
             // A wrong clock, or a lookback that has grown, lets the copy of an old late span look fresh.
             let is_old = is_old || past.released_in < Some(plan.first_plan_needed);
-            let row = Row::released(id, past, is_old);
+            let row = Row::grown_again(id, past, is_old, plan);
             let mut lists = lists.iter().rev();
             if !lists.any(|(block, keys)| {
                 row.wants(*block) && keys.binary_search_by_key(&key.rank(), |it| it.rank()).is_ok()

@@ -34,10 +34,10 @@ fn retry(at: f64) -> SdkSpan {
     SdkSpan::new(Call).child_of(0).failed().enters(1, at)
 }
 
-/// The second span is fresh when it comes, and so is out of reach.
+/// The second span is fresh when it comes, over a lookback after the first, and so is out of reach.
 #[test]
 fn a_healthy_span_that_is_delivered_after_the_lookback_is_a_late_record() {
-    let spans = [failed_root(1.0), work().enters(1, 40.0).ended_at(1.0), work().enters(1, 45.0)];
+    let spans = [failed_root(1.0), work().enters(1, 25.0).ended_at(1.0), work().enters(1, 45.0)];
     assert_eq!(short_lookback(&spans).true_clocks().check().counts.late_spans, 1);
 }
 

@@ -156,10 +156,18 @@ pub fn no_span_lost_within_the_lookback(evidence: &Evidence) -> Result<(), Strin
         let entries = BTreeSet::from_iter(history.entries().map(|(_, at)| at));
         let grow = |last: Duration, &at: &Duration| if at <= last + lookback { at } else { last };
         let growing = error..=entries.range(error..).fold(error, grow);
+        let late = history.late.iter().flat_map(|it| &it.spans);
+        let late = Vec::from_iter(late.filter_map(|&it| match &history.spans[it].arrivals[..] {
+            [only] => Some(only.at),
+            _ => None,
+        }));
+        let follows_late = |at| late.iter().any(|&it| (it..=it + lookback).contains(&at));
         let is_owed = |number: usize, at| {
             history.spans[number].is_error
                 || has_lookback
-                    && (growing.contains(&at) || errors.iter().any(|it| is_near(at, it.0)))
+                    && (growing.contains(&at)
+                        || follows_late(at)
+                        || errors.iter().any(|it| is_near(at, it.0)))
         };
         evidence.may_be_forgotten(history, trace, error)
             || history
