@@ -39,6 +39,10 @@ pub struct TablePlan {
     /// without a lookback, and those before version 14, have none.
     #[serde(default, skip_serializing_if = "Horizon::is_none")]
     pub watched: Horizon,
+    /// The windows whose traces may still have spans in senders' queues. Their records count even if retention has deleted
+    /// those traces. Only plans that have [`Self::watched`], for OTLP, have it.
+    #[serde(default, skip_serializing_if = "Horizon::is_none")]
+    pub within_patience: Horizon,
     /// The records of earlier windows than this no longer count.
     pub records_from: WindowId,
     /// Records of sampled traces from earlier windows than this no longer count. See [`Self::sampled_records_from`].

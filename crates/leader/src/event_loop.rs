@@ -111,6 +111,7 @@ impl Driver<'_> {
                 self.handle(Event::Expired(window));
             }
             self.handle(Event::SampledExpired(self.retainer.sampled_deleted_below()));
+            self.handle(Event::RecordsUnaffordable(self.retainer.leftovers.unaffordable_below()));
         }
     }
 

@@ -15,6 +15,7 @@ mod gaps;
 mod halt;
 mod lag;
 mod leadership;
+mod leftovers;
 mod overdraft;
 mod reading;
 mod reconfiguring;

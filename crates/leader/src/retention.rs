@@ -25,6 +25,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{info, warn};
 
+use crate::leftovers::Leftovers;
 use crate::overdraft::Overdraft;
 
 /// How often the leader looks which records of the table of traces have expired, unless retention looks more often.
@@ -102,6 +103,7 @@ pub struct Retainer {
     /// Notified while the disk leaves that log too little room to wait for the next regular pass.
     log_is_tight: Notify,
     overdraft: Overdraft,
+    pub(crate) leftovers: Leftovers,
     warnings: Throttle,
 }
 
@@ -118,6 +120,7 @@ impl Retainer {
             log,
             log_is_tight,
             overdraft: Overdraft::new(),
+            leftovers: Leftovers::new(),
             warnings: Throttle::new(1, Duration::from_secs(60)),
         }
     }
@@ -179,9 +182,7 @@ impl Retainer {
         self.plans.lock().unwrap().clear();
         let mut room_due = Instant::now();
         loop {
-            if self.retention.bytes.or(self.retention.sampled_bytes).is_some()
-                && Instant::now() >= room_due
-            {
+            if Instant::now() >= room_due {
                 // This records the room, by which a later shortage is judged.
                 _ = store.own_shortage_bytes(0).await;
                 room_due = Instant::now() + ROOM_INTERVAL;
@@ -226,8 +227,9 @@ impl Retainer {
         }
         let outflow =
             self.overdraft.judge(store, held_up, |disk| self.can_pass_traces_on(disk)).await?;
-        if *self.swept.lock().unwrap() != low_watermark {
-            let deleted = store.sweep_keeping(records_from.errors).await?;
+        let swept = *self.swept.lock().unwrap();
+        if swept != low_watermark {
+            let deleted = store.sweep_keeping(records_from.errors, swept).await?;
             info!(
                 "retention deleted {deleted} objects; output starts at window {}",
                 low_watermark.window
@@ -237,7 +239,12 @@ impl Retainer {
         if let Some(outflow) = outflow {
             store.record_outflow(outflow).await?;
         }
-        Ok(())
+        if self.shortage_bytes(store).await? > 0
+            && let Some(disk) = store.disk().await?
+        {
+            self.leftovers.fit_to(store, disk).await?;
+        }
+        self.leftovers.sweep(store, [records_from.errors, records_from.sampled]).await
     }
 
     /// Deletes sampled traces past their limits. If not all that is due can go yet, it returns the end of the windows that are due.
@@ -406,7 +413,7 @@ impl Retainer {
     }
 }
 
-/// The first window whose records still count. `newest` is a recent window with the time of its plan.
+/// The first window whose traces are kept, and under a day old. `newest` is a recent window with the time of its plan.
 pub async fn oldest_remembered(
     store: &Store,
     newest: Option<(WindowId, LogicalTime)>,

@@ -56,6 +56,7 @@ impl Planner {
             Event::Tallied(tallies) => self.learner.add(tallies, self.cuts.indexed_until.logical),
             Event::Settings { revision, settings } => self.on_settings(now, revision, settings),
             Event::Expired(window) => self.expired_below = self.expired_below.max(window),
+            Event::RecordsUnaffordable(window) => self.unaffordable_below = window,
             Event::SampledExpired(window) => self.sampled_expired_below = window,
             Event::LogUnpinned(time) => {
                 self.cuts.receivers.unpin_log(time, &mut self.cuts.faults);

@@ -82,6 +82,8 @@ pub enum Event {
     Expired(WindowId),
     /// The records that earlier windows than this have made of sampled traces need no longer count.
     SampledExpired(WindowId),
+    /// The store's disk has no room to keep the records of earlier windows than this for longer than their traces.
+    RecordsUnaffordable(WindowId),
     /// An operator has accepted a gap that [unpins](etg_core::Gap::unpins_log) the log of requests at this time.
     LogUnpinned(LogicalTime),
     /// Old segments of the log of requests could not be deleted.

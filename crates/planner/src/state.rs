@@ -140,6 +140,8 @@ pub struct Planner {
     pub(super) expired_below: WindowId,
     /// See [`Event::SampledExpired`](super::Event::SampledExpired).
     pub(super) sampled_expired_below: WindowId,
+    /// See [`Event::RecordsUnaffordable`](super::Event::RecordsUnaffordable).
+    pub(super) unaffordable_below: WindowId,
     pub(super) trigger_ratio: super::trigger_ratio::TriggerRatio,
     /// The last plan that has shed any trace has kept nearly all, so the cluster can do more than it is assured of.
     pub(super) has_outgrown_shedding: bool,
@@ -202,6 +204,7 @@ impl Planner {
             parts_planned_at: stored.as_ref().map(|it| it.time).unwrap_or_default(),
             expired_below: WindowId(0),
             sampled_expired_below: WindowId(0),
+            unaffordable_below: WindowId(0),
             trigger_ratio: Default::default(),
             has_outgrown_shedding: false,
             stored_bytes: stored_bytes.saturating_add(bytes.unwrap_or(0)),

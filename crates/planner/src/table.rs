@@ -139,6 +139,7 @@ impl Planner {
             pending_from: needs.window.min(window),
             unowned_from: windows.first_plan_listing(&start).unwrap_or(window),
             watched: last.watched,
+            within_patience: last.within_patience,
             records_from: last.records_from,
             sampled_expired_below: last.sampled_expired_below,
             shedding: Default::default(),

@@ -13,7 +13,7 @@ use object_store::path::Path;
 
 use crate::names::{OWN_NAMES, WINDOWS, WINDOWS_PER_FOLDER, plan_name, window_object, window_of};
 use crate::part::{HELD, SAMPLED_RECORDS, is_of_later_section, is_of_sampled_traces, table_page};
-use crate::{LogOrigin, SampledLowWatermark, Store, StoreError, SweptBelow};
+use crate::{LogOrigin, LowWatermark, SampledLowWatermark, Store, StoreError, SweptBelow};
 
 /// A sweep holds no more names than this. A bucket deletes them in four requests.
 const BATCH_MAX: usize = 4_000;
@@ -22,14 +22,20 @@ impl Store {
     /// Deletes every object below the low watermark, including any that a stale node wrote there
     /// after an earlier sweep, but for the records that still count. Returns the number of objects deleted.
     pub async fn sweep(&self) -> Result<usize, StoreError> {
-        self.sweep_keeping(self.records_counted_from().await?).await
+        self.sweep_keeping(self.records_counted_from().await?, LowWatermark::default()).await
     }
 
     /// Sweeps, given the window from which on the records count in the windows that are yet to be made.
     ///
     /// The planner stops counting records only after it has heard of a low watermark, so that alone does not say. If they
     /// went at once, a table that has lost its files would decide otherwise than one that has not.
-    pub async fn sweep_keeping(&self, records_from: WindowId) -> Result<usize, StoreError> {
+    ///
+    /// The windows of which the sweep for an `earlier` low watermark has left only records are listed again once those expire.
+    pub async fn sweep_keeping(
+        &self,
+        records_from: WindowId,
+        earlier: LowWatermark,
+    ) -> Result<usize, StoreError> {
         let low_watermark = self.settle_low_watermark().await?;
         let records_from = records_from.min(low_watermark.plans_from);
         let is_expired = |name: &Path| {
@@ -41,10 +47,16 @@ impl Store {
             };
             name.filename().and_then(window_of).is_some_and(|window| window < kept_from)
         };
-        let mut deleted = 0;
-        for (first, windows) in self.folders().await?.range(..low_watermark.window) {
-            let names = self.names_in(windows, WindowId(0)..low_watermark.window);
-            deleted += self.delete_those(names, is_expired).await?;
+        let (mut deleted, end) = (0, low_watermark.window);
+        let unlisted = Some(records_from..earlier.plans_from).filter(|it| !it.is_empty());
+        let unlisted = unlisted.unwrap_or(end..end);
+        for (first, windows) in self.folders().await?.range(..end) {
+            for listed in [WindowId(0)..unlisted.start, unlisted.end..end] {
+                if listed.start.max(*first).0 < listed.end.0.min(first.0 + WINDOWS_PER_FOLDER) {
+                    deleted +=
+                        self.delete_those(self.names_in(windows, listed), is_expired).await?;
+                }
+            }
             if let Some(folder) = &self.folder
                 && first.0 + WINDOWS_PER_FOLDER <= records_from.0
             {
@@ -71,10 +83,10 @@ impl Store {
     }
 
     /// Deletes each object of `windows` that `is_expired`, and returns the later of the two ends of that range.
-    async fn delete_in(
+    pub(crate) async fn delete_in(
         &self,
         Range { mut start, end }: Range<WindowId>,
-        is_expired: fn(&Path) -> bool,
+        is_expired: impl Fn(&Path) -> bool + Copy,
     ) -> Result<WindowId, StoreError> {
         while start < end {
             self.delete_those(self.names_from(start..end), is_expired).await?;

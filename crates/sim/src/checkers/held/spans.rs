@@ -177,16 +177,19 @@ pub fn no_span_lost_within_the_lookback(evidence: &Evidence) -> Result<(), Strin
 }
 
 /// However long after the last error it comes, a span that ended long before is in a late record, if the store
-/// has a lookback and still keeps the trace.
+/// has a lookback, and either still keeps the trace or has output it within the senders' patience.
 pub fn no_span_lost_that_is_delivered_late(evidence: &Evidence) -> Result<(), String> {
     let late_millis = LATE_DELIVERY.min(evidence.most.lookback / 2).as_millis() as i64;
+    let patience = evidence.record.plans.iter().map(|it| it.settings.senders.patience_millis).min();
+    let patience = Duration::from_millis(patience.unwrap_or(0));
     evidence.each_intact(|history, trace, error| {
+        let is_kept = !evidence.may_be_given_up(trace, Duration::MAX);
         let is_owed = |number: usize, at: Duration| {
             at >= error
+                && (is_kept || at <= error + patience)
                 && history.spans[number].clock_times().end + late_millis < at.as_millis() as i64
         };
         !evidence.least(history).has_lookback
-            || evidence.may_be_given_up(trace, Duration::MAX)
             || history
                 .entries()
                 .all(|(number, at)| !is_owed(number, at) || history.has_output(number))

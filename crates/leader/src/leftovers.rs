@@ -1,0 +1,68 @@
+//! Keeps the records of deleted traces from filling the store's disk.
+//!
+//! Such records stay for as long as senders may retry, so that delayed spans are still found. No limit of retention counts
+//! them, or those of a burst would push out every trace for an hour. They expire by the logical clock, which stands still
+//! while a full disk refuses requests. So they would never free a disk that they had filled.
+//!
+//! On a disk that is short, their pages may therefore take no more than its reserve. Beyond that the oldest go, with a
+//! warning, and a delayed span of one of their traces is not output.
+
+use std::sync::Mutex;
+use std::time::Duration;
+
+use etg_core::WindowId;
+use etg_rpc::Throttle;
+use etg_store::{Disk, Store, StoreError};
+use tracing::warn;
+
+pub struct Leftovers {
+    unaffordable_below: Mutex<WindowId>,
+    /// For error traces and for sampled ones.
+    deleted_below: Mutex<[WindowId; 2]>,
+    warnings: Throttle,
+}
+
+impl Leftovers {
+    pub fn new() -> Self {
+        let (unaffordable_below, deleted_below) = Default::default();
+        Self {
+            unaffordable_below,
+            deleted_below,
+            warnings: Throttle::new(1, Duration::from_secs(60)),
+        }
+    }
+
+    /// The records of earlier windows than this are to go with their traces.
+    pub fn unaffordable_below(&self) -> WindowId {
+        *self.unaffordable_below.lock().unwrap()
+    }
+
+    /// Gives up those that do not fit the reserve of a `disk` that is short.
+    pub async fn fit_to(&self, store: &Store, disk: Disk) -> Result<(), StoreError> {
+        let window = store.leftover_records_fit_from(disk.reserve_bytes()).await?;
+        if window > self.unaffordable_below() {
+            *self.unaffordable_below.lock().unwrap() = window;
+            if self.warnings.allows() {
+                warn!(
+                    "the store's disk is nearly full, so deleted traces are forgotten early, and \
+                     their delayed spans are not output; free some space"
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// Deletes those that are given up, unless they are still `counted_from` these windows on, for each class.
+    pub async fn sweep(
+        &self,
+        store: &Store,
+        counted_from: [WindowId; 2],
+    ) -> Result<(), StoreError> {
+        let below = counted_from.map(|it| it.min(self.unaffordable_below()));
+        if below != *self.deleted_below.lock().unwrap() {
+            store.delete_leftover_records(below).await?;
+            *self.deleted_below.lock().unwrap() = below;
+        }
+        Ok(())
+    }
+}
