@@ -896,7 +896,7 @@ plant an-example-gets-one-look far_from_its_call 'look.is_first' 'false'
 
 file=store/src/sweep.rs
 plant records-go-with-their-plans the_records_that_still_count \
-    'records_from.min(low_watermark.plans_from)' 'low_watermark.plans_from'
+    'records_from.min(low_watermark.records_from).min(low_watermark.plans_from)' 'low_watermark.plans_from'
 
 # Senders that are turned away, get stuck or move on.
 file=senders/src/model.rs
@@ -965,7 +965,7 @@ file=planner/src/shedding.rs plant a-backlog-is-shed a_backlog_sheds_nothing \
     'self.rates(LOAD_MILLIS)' \
     'if self.unplanned.spans > 200 { return Shedding::keeping(0.5) } else { self.rates(LOAD_MILLIS) }'
 file=store/src/sweep.rs plant sampled-records-go-too-early sampled_traces_expire_alone \
-    'records_from.min(low_watermark.records_from)' 'records_from.max(low_watermark.window)'
+    'records_from.min(low_watermark.records_from);' 'records_from.max(low_watermark.window);'
 file=leader/src/counting/batch.rs
 plant copies-are-counted stored_twice_counts_once 'originals.len() < requests.len()' 'false'
 file=assembler/src/table/examining.rs plant 1100-sampled-traces-count-as-failing await_an_unusual_span \

@@ -9,11 +9,14 @@ use serde::{Deserialize, Serialize};
 pub struct LowWatermark {
     /// The output starts with this window.
     pub window: WindowId,
-    /// Plans and the parts' records are kept from this window on, because retained windows may need them.
+    /// Plans are kept from this window on, because retained windows may need them.
     pub plans_from: WindowId,
     /// The parts' copies of held traces are kept from this window on.
     #[serde(default)]
     pub held_from: WindowId,
+    /// The parts' records are kept from this window on. Retained windows have counted them, and so does their repair.
+    #[serde(default)]
+    pub records_from: WindowId,
     /// Whether it was raised for lack of space on the disk, before a limit was reached.
     #[serde(default)]
     pub is_early: bool,
@@ -24,7 +27,8 @@ impl LowWatermark {
     pub(crate) fn at(oldest: &Plan, is_early: bool) -> Self {
         let held_from = oldest.table.as_ref().map_or(oldest.window, |table| table.pending_from);
         // No later window needs an earlier plan than this one does.
-        Self { window: oldest.window, plans_from: oldest.first_plan_needed, held_from, is_early }
+        let (plans_from, records_from) = (oldest.first_plan_needed, oldest.records_from());
+        Self { window: oldest.window, plans_from, held_from, records_from, is_early }
     }
 }
 

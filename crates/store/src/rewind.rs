@@ -154,8 +154,9 @@ impl Store {
         // Earlier windows may have joined it.
         self.delete_all(self.list(Some(&LOW_WATERMARKS.into())).await?).await?;
         if first > WindowId(0) {
-            let (window, plans_from, held_from) = (first, first, first);
-            let start = LowWatermark { window, plans_from, held_from, is_early: false };
+            let [window, plans_from, held_from, records_from] = [first; 4];
+            let start =
+                LowWatermark { window, plans_from, held_from, records_from, is_early: false };
             self.create(&low_watermark_name(first), &Envelope::of_json(&start)).await?;
             self.settle_low_watermark().await?;
         }

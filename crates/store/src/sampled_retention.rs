@@ -94,7 +94,8 @@ impl Store {
         first_kept: &Plan,
         current: SampledLowWatermark,
     ) -> Result<SampledLowWatermark, StoreError> {
-        let (window, records_from) = (first_kept.window, first_kept.first_plan_needed);
+        let window = first_kept.window;
+        let records_from = first_kept.sampled_records_from().min(first_kept.first_plan_needed);
         let raised = SampledLowWatermark { window, records_from, ..current };
         self.create(&name(window), &Envelope::of_json(&raised)).await?;
         let older = self.list_sampled_low_watermarks().await?.into_iter().rev().skip(2);
