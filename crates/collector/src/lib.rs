@@ -9,6 +9,7 @@ mod lookout;
 mod node;
 mod pings;
 mod reply;
+mod wall_clock;
 
 pub use limits::CollectorLimits;
 pub use node::Collector;

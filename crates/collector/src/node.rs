@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use etg_core::{
-    Capacity, Counts, DecodeError, IndexOutcome, IndexedBlock, NodeIncarnation, WindowId,
+    Capacity, Counts, DecodeError, IndexOutcome, IndexedBlock, NodeIncarnation, Skew, WindowId,
 };
 use etg_index::{Filter, ShardOf};
 use etg_rpc::protocol::{
@@ -32,6 +32,7 @@ use super::lists::{BlockList, EntriesReply, KeysReply};
 use super::lookout::Lookout;
 use super::pings::{SharedPings, ping};
 use super::reply::Reply;
+use super::wall_clock::WallClock;
 use crate::CollectorLimits;
 
 /// A span that ended longer ago than this is taken to come from a replay or a wrong clock, and not to be late.
@@ -68,8 +69,9 @@ pub struct Collector {
     lookout: Option<Lookout>,
     /// When a planner first asked it where streams end.
     first_query_at: OnceLock<Instant>,
-    /// When it started, on the wall clock in milliseconds and on the monotonic one.
-    started: (u64, Instant),
+    /// When it started, in milliseconds on the wall clock.
+    incarnation: u64,
+    wall_clock: WallClock,
     /// One of these is held while a block is read again. Several parts may want the same block, and then wait
     /// for one reading instead of making one each.
     rereading: Vec<tokio::sync::Mutex<()>>,
@@ -85,13 +87,13 @@ pub struct Collector {
 }
 
 impl Collector {
-    /// A collector for the store of `manifest` that has read nothing yet. `started_millis` is the present time
-    /// on the wall clock. It should be greater than that of any earlier run of this collector.
+    /// A collector for the store of `manifest` that has read nothing yet. `wall_clock` reads the milliseconds
+    /// since 1970. They should now be more than at the start of any earlier run of this collector.
     pub fn new(
         source: Box<dyn Source>,
         manifest: &Manifest,
         limits: CollectorLimits,
-        started_millis: u64,
+        wall_clock: impl Fn() -> u64 + Send + Sync + 'static,
     ) -> Self {
         let (indexed, is_leaving, blocks_served) = Default::default();
         let reach = manifest.settings.bounds.reach.millis.map(Duration::from_millis);
@@ -103,7 +105,8 @@ impl Collector {
             lookout: (reach.is_some() && manifest.log.is_none()).then(Lookout::default),
             first_query_at: OnceLock::new(),
             cache: Mutex::new(Cache::new(limits.index_bytes)),
-            started: (started_millis, Instant::now()),
+            incarnation: wall_clock(),
+            wall_clock: WallClock::new(wall_clock),
             rereading: (0..limits.reading.readers).map(|_| Default::default()).collect(),
             indexed,
             is_leaving,
@@ -167,7 +170,8 @@ impl Collector {
 
     async fn index(&self, index: Index) -> Result<Answer, CallError> {
         self.check_not_leaving()?;
-        let Index { requests, error_rules, window, first_plan_needed, analysis } = index;
+        let Index { requests, error_rules, window, first_plan_needed, analysis, receivers_millis } =
+            index;
         let rules = etg_synopsis::rules(&error_rules, &analysis)?;
         self.cache.lock().unwrap().forget_before(first_plan_needed);
         let listed_in = WindowId(window.0.saturating_add(PLANS_UNTIL_LISTED));
@@ -180,7 +184,7 @@ impl Collector {
                 }
                 Ok(block) => {
                     error_bytes += block.errors.bytes();
-                    outcomes[place] = self.keep(block, listed_in);
+                    outcomes[place] = self.keep(block, listed_in, receivers_millis);
                 }
                 Err(_) if failure.is_change() => {}
                 Err(error) => failure = CallError::Source(requests[place].interval.stream, error),
@@ -198,11 +202,13 @@ impl Collector {
         Ok(Answer::Indexed(outcomes, self.capacity()))
     }
 
-    fn keep(&self, block: NewBlock, listed_in: WindowId) -> IndexOutcome {
+    fn keep(&self, block: NewBlock, listed_in: WindowId, receivers_millis: u64) -> IndexOutcome {
         let NewBlock { cached, stop, errors, malformed, notices, .. } = block;
         // Only the planner knows this collector's place in its list.
-        let indexed_by = NodeIncarnation { node: 0, incarnation: self.started.0 };
-        let indexed_at_millis = self.started.0 + self.started.1.elapsed().as_millis() as u64;
+        let indexed_by = NodeIncarnation { node: 0, incarnation: self.incarnation };
+        let mut ends = Vec::from_iter(cached.index.record_ends());
+        let indexed_at_millis =
+            self.wall_clock.now_millis(receivers_millis, Skew::median(&mut ends));
         let ended_millis = Some(cached.index.latest_end(indexed_at_millis))
             .filter(|it| it + DAY_MILLIS > indexed_at_millis);
         let indexed = IndexedBlock {
@@ -212,7 +218,7 @@ impl Collector {
             indexed_by,
             indexed_at_millis,
             ended_millis: ended_millis.unwrap_or(0),
-            skew: etg_core::Skew::of(cached.index.record_ends(), indexed_at_millis),
+            skew: Skew::of(&mut ends, indexed_at_millis),
             notices,
             triggered: Self::triggered_in(&cached.index),
         };
@@ -484,7 +490,7 @@ impl Node for Collector {
     async fn call(&self, call: Call) -> Result<Answer, CallError> {
         match call {
             Call::Probe { .. } => Ok(Answer::Health(Health {
-                incarnation: self.started.0,
+                incarnation: self.incarnation,
                 newest_version: etg_core::Version::NEWEST,
                 first_query_age: self.first_query_at.get().map(Instant::elapsed),
                 ..Health::default()

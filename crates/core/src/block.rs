@@ -147,6 +147,9 @@ pub struct Skew {
     pub behind_seconds: u32,
     /// How far its latest span seems to end in the future. Records that are over a day ahead do not count.
     pub ahead_seconds: u32,
+    /// How far its [median record](Self::median) seems to end in the future, however far that is.
+    #[serde(default)]
+    pub median_ahead_seconds: u32,
 }
 crate::growable!(Skew);
 
@@ -156,17 +159,26 @@ impl Skew {
     const AHEAD_SECONDS_MAX: u64 = 24 * 3_600;
 
     /// The skew at `now_millis` of records whose newest spans have ended at these times.
-    pub fn of(ends_millis: impl Iterator<Item = u64>, now_millis: u64) -> Self {
+    pub fn of(ends_millis: &mut [u64], now_millis: u64) -> Self {
+        let median_ahead_seconds = Self::median(ends_millis).saturating_sub(now_millis) / 1_000;
+        let median_ahead_seconds = median_ahead_seconds.try_into().unwrap_or(u32::MAX);
         let within = |seconds: u64, max| if seconds <= max { seconds as u32 } else { 0 };
-        ends_millis.fold(Self::default(), |skew, end| {
+        ends_millis.iter().fold(Self::default(), |skew, &end| {
             let behind = within(now_millis.saturating_sub(end) / 1_000, Self::BEHIND_SECONDS_MAX);
             let ahead =
                 within(end.saturating_sub(now_millis).div_ceil(1_000), Self::AHEAD_SECONDS_MAX);
             Self {
                 behind_seconds: skew.behind_seconds.max(behind),
                 ahead_seconds: skew.ahead_seconds.max(ahead),
+                median_ahead_seconds,
             }
         })
+    }
+
+    /// The median of those times, which a few wrong clocks do not move, or 0 if there are none.
+    pub fn median(ends_millis: &mut [u64]) -> u64 {
+        let last = ends_millis.len().checked_sub(1);
+        last.map_or(0, |last| *ends_millis.select_nth_unstable(last / 2).1)
     }
 }
 

@@ -6,7 +6,7 @@ use etg_stream::LogicalTime;
 use serde::{Deserialize, Serialize};
 
 use super::learned::{Answers, Verdicts};
-use crate::{Exposures, Horizon, Shedding, WindowId};
+use crate::{Exposures, Horizon, LatestClock, Shedding, WindowId};
 
 /// The share of a [`Plan`](crate::Plan) that only the table of traces needs.
 ///
@@ -73,6 +73,9 @@ pub struct TablePlan {
     /// When the newest block was indexed that this plan or an earlier one lists, on its collector's wall clock.
     #[serde(default)]
     pub indexed_at_millis: u64,
+    /// Tells which spans were delayed, among the blocks that this plan lists. Before version 14, only their collectors' clocks do.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub latest_clock: Option<LatestClock>,
     /// Set while the log of requests is too small for the lookback: how far back it reaches.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub kept_millis: Option<u64>,

@@ -241,11 +241,18 @@ impl Driver<'_> {
             error_rules
                 .extend_from_slice(migrated.further_rules(requests.iter().map(|it| it.interval)));
         }
-        let analysis = self.with_planner(|it| it.analysis().clone());
+        let (analysis, receivers_millis) =
+            self.with_planner(|it| (it.analysis().clone(), it.receivers_millis()));
         let first_plan_needed =
             first_plan_needed.min(self.counted_below.lock().unwrap().unwrap_or(window));
-        let index =
-            Index { requests: requests.clone(), error_rules, window, first_plan_needed, analysis };
+        let index = Index {
+            requests: requests.clone(),
+            error_rules,
+            window,
+            first_plan_needed,
+            analysis,
+            receivers_millis,
+        };
         let (call, route) = (Call::Index(index), Route::Index(interval.stream, turn));
         let step = self.assembler.watchdog.step();
         let on_delay = self.on_delay(Task::Index(interval.stream));

@@ -50,6 +50,7 @@ mod state;
 mod table;
 mod trigger_ratio;
 mod waiting;
+mod wall_clocks;
 mod watch;
 mod windows;
 

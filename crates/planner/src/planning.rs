@@ -257,6 +257,7 @@ impl Planner {
         table.unowned_from = table.unowned_from.max(self.first_plan_for(&windows.start()));
         let first_plan_needed = first_plan_needed.min(table.pending_from).min(table.unowned_from);
         table.shedding = self.shedding(now);
+        table.latest_clock = self.latest_clock(&plan);
         let lookback = plan.settings.bounds.behind().millis.unwrap_or(0);
         table.expired_postings = table.expired_postings.next(
             (table.remembers_from, first_plan_needed),

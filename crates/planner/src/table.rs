@@ -92,7 +92,7 @@ impl Planner {
     }
 
     /// The share for the table of the next window, which owns up to `end`, and the time before which it reads nothing. The caller sets
-    /// which records count, and the shedding.
+    /// which records count, the latest clock, and the shedding.
     pub(super) fn table_plan(
         &self,
         windows: &Windows,
@@ -152,6 +152,7 @@ impl Planner {
             forgotten_ahead_until_millis: forgotten_ahead
                 .fold(last.forgotten_ahead_until_millis, Ord::max),
             indexed_at_millis: indexed_at.max().unwrap_or(last.indexed_at_millis),
+            latest_clock: None,
             kept_millis: affordable_from.map(|from| self.cuts.indexed_until.logical.since(from)),
             is_log_tight: self.log_progress().is_tight(),
             verdicts_in: None,

@@ -199,6 +199,7 @@ impl<'a> Repair<'a> {
                 error_rules: next.settings.error_rules.clone(),
                 window: next.window,
                 first_plan_needed: next.window,
+                receivers_millis: 0,
             });
             let (route, step) = (Route::Index(interval.stream, 0), self.assembler.watchdog.step());
             let answer = collectors.ask(route, &call, &step, drop).await?;

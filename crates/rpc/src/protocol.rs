@@ -137,6 +137,9 @@ pub struct Index {
     pub first_plan_needed: WindowId,
     /// The policies and the span metrics in force, for which records get a synopsis.
     pub analysis: Analysis,
+    /// What the receivers' wall clocks have lately read, in milliseconds since 1970, or 0 if there are none.
+    #[serde(default)]
+    pub receivers_millis: u64,
 }
 etg_core::growable!(Index);
 

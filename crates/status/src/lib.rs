@@ -46,7 +46,7 @@ pub use matches::{Matched, Matches};
 pub use metrics::as_prometheus_text;
 pub use monitor::Monitor;
 pub use observer::{Observer, STORE_TIMEOUT};
-pub use report::{Addresses, ClusterInfo};
+pub use report::{Addresses, ClusterInfo, now_millis};
 pub use snapshot::{
     ClusterStatus, Condition, Counts, NodeState, NodeStatus, ReaderState, ReaderStatus, Reasons,
     ReceiverState, ReceiverStatus, Role, Sample, StreamState, StreamStatus, Usage, Verdict,

@@ -141,6 +141,7 @@ pub async fn ping(collector: &dyn Node) -> Ping {
     }
 }
 
+/// The wall clock, in milliseconds since 1970.
 pub fn now_millis() -> u64 {
     SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_millis() as u64)
 }

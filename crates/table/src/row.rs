@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use etg_core::{Doubt, Doubts, Exposure, Needs, Plan, TablePlan, Version, WindowId};
+use etg_core::{Doubt, Doubts, Exposure, LatestClock, Needs, Plan, TablePlan, Version, WindowId};
 use etg_index::{EntryHash, EntryKind};
 use etg_senders::UnderWay;
 use etg_span::TraceId;
@@ -13,9 +13,6 @@ use serde::{Deserialize, Serialize};
 use super::pulled::{HASHES_MAX, HELD_ENTRIES_MAX, Pulled};
 use super::records::{BlockId, Class, Past, Posting, Record};
 use crate::trigger::Trigger;
-
-/// Wall clocks that are no further apart than this seem right.
-const CLOCK_SKEW_MILLIS_MAX: u64 = 5_000;
 
 /// What the decisions of one window depend on, besides a row.
 #[derive(Clone, Copy, Debug)]
@@ -115,7 +112,7 @@ impl Window<'_> {
         };
         let began = due.minus(self.reach()).minus(starts_millis).minus(longest_millis);
         let do_clocks_agree =
-            self.table.indexed_at_millis <= receivers.reported_at + CLOCK_SKEW_MILLIS_MAX;
+            self.table.indexed_at_millis <= receivers.reported_at + LatestClock::SKEW_MILLIS_MAX;
         UnderWay {
             during: began..*indexed_until,
             error_after: first_error_after,
@@ -168,7 +165,7 @@ impl Origin {
     /// is taken to come from a wrong clock or a replay, and says nothing.
     pub fn is_plausible_start(&self, start_millis: u64) -> bool {
         const DAY_MILLIS: u64 = 24 * 3_600_000;
-        (self.indexed_at_millis + CLOCK_SKEW_MILLIS_MAX)
+        (self.indexed_at_millis + LatestClock::SKEW_MILLIS_MAX)
             .checked_sub(start_millis)
             .is_some_and(|age| age < DAY_MILLIS)
     }

@@ -16,8 +16,8 @@ use crate::plan_log::{Listing, without_errors};
 use crate::sorter::SpillError;
 use etg_rpc::protocol::CallError;
 
-/// A record is old if one of its spans ended this long before it was indexed, or half the lookback if that is
-/// less. Its traces are then looked up among all records, and not only among those of the lookback.
+/// A record is old if one of its spans ended this long before it arrived by the [latest clock](etg_core::LatestClock), or half
+/// the lookback if that is less. Its traces are then looked up among all records, and not only among those of the lookback.
 const OLD_MILLIS: u64 = 30_000;
 
 /// An error span of a trace that had no row.
@@ -52,9 +52,13 @@ impl<'a> Table<'a> {
             listing.is_stand_in && it.is_blank() || self.gaps.has_lost(&it.indexed.block)
         };
         let blocks = blocks_of(listing).filter(|it| !is_lost(it.1));
-        blocks
-            .map(|(id, it)| (id, it, it.indexed.indexed_at_millis.saturating_sub(age_millis)))
-            .collect()
+        let clock = listing.plan.table.as_ref().and_then(|it| it.latest_clock);
+        let arrived_millis = |it: &BlockEntry| {
+            it.indexed
+                .indexed_at_millis
+                .max(clock.map_or(0, |clock| clock.millis_at(it.entered.end)))
+        };
+        blocks.map(|(id, it)| (id, it, arrived_millis(it).saturating_sub(age_millis))).collect()
     }
 
     pub(super) fn add_blocks(&mut self, listing: &Listing) {

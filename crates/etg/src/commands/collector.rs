@@ -1,7 +1,6 @@
 //! `etg collector`: one collector in one process.
 
 use std::sync::Arc;
-use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::Result;
 use etg_collector::{Collector, CollectorLimits};
@@ -59,8 +58,7 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
         None => args.streams.open(location, &manifest, &args.end, args.node.memory).await?,
     };
     let limits = CollectorLimits::for_store(args.node.memory, &manifest);
-    let started = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
-    let collector = Collector::new(source, &manifest, limits, started.as_millis() as u64);
+    let collector = Collector::new(source, &manifest, limits, etg_status::now_millis);
     let (collector, terminated) = (Arc::new(collector), terminated(&monitor)?);
     let leave = async {
         terminated.await;

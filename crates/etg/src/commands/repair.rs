@@ -76,7 +76,7 @@ pub async fn assembler_of(
 ) -> Result<Assembler> {
     store.probe(fastrand::u64(..)).await?;
     let limits = CollectorLimits::for_store(MEMORY_BYTES_PER_ROLE, manifest);
-    let collector = Arc::new(Collector::new(source, manifest, limits, 0));
+    let collector = Arc::new(Collector::new(source, manifest, limits, || 0));
     let limits = AssemblerLimits::for_store(MEMORY_BYTES_PER_ROLE, manifest);
     Ok(Assembler::new(
         store.clone().replacing_pages(),

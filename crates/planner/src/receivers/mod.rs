@@ -125,6 +125,11 @@ impl Receivers {
         self.known.is_empty()
     }
 
+    /// See [`KnownReceivers::reported_at`].
+    pub fn reported_at(&self) -> u64 {
+        self.shared.reported_at
+    }
+
     pub fn saved(&self) -> KnownReceivers {
         let processes = self.known.values().map(|it| it.saved).collect();
         KnownReceivers { processes, ..self.shared.clone() }

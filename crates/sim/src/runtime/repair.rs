@@ -74,7 +74,7 @@ async fn try_with(sim: &Sim, windows_damaged: u64) -> Result<(), StoreError> {
 
     let (manifest, limits) = (sim.manifest(), CollectorLimits::within(BUDGET_BYTES as _));
     let source = Box::new(log.source(Ending::Never));
-    let collector: Arc<dyn Node> = Arc::new(Collector::new(source, &manifest, limits, 0));
+    let collector: Arc<dyn Node> = Arc::new(Collector::new(source, &manifest, limits, || 0));
     let limits = opposite_of(sim.scenario.layout.assemblers[0]);
     let assembler =
         Assembler::new(store.clone().replacing_pages(), manifest, vec![(collector, None)], limits);
