@@ -30,6 +30,11 @@ impl Horizon {
         self.0.first().map(|it| it.1)
     }
 
+    /// Whether it will not pass `window` before its start has passed `now`, which is the time of its plan.
+    pub fn keeps_beyond(&self, window: WindowId, now: LogicalTime) -> bool {
+        !self.is_none() && self.0.iter().all(|it| it.1 <= window || it.0 > now)
+    }
+
     /// This horizon, or else a new one that stands at `window`.
     #[must_use]
     pub fn or_at(&self, window: WindowId) -> Self {

@@ -376,13 +376,18 @@ impl Row {
     /// Whether late spans of a released trace are to be looked for, for another lookback. Both a further error and a
     /// new span bring that about, so a trace that keeps growing loses nothing. So does a mere copy that has had the
     /// lookback searched, or each window of a replay would search it again.
+    ///
+    /// Every lookup of the trace decodes all its renewals. So none is made while the last one lasts for a whole lookback from now.
     pub fn renewal(&self, plan: &Plan, has_new_span: bool) -> Option<Record> {
         let State::Released(released) = &self.state else { return None };
         let is_active = match released.past.is_recent(plan) {
             true => has_new_span && plan.settings.bounds.lookback.is_some(),
             false => plan.version >= Version::V14,
         };
-        (released.has_failed_again || is_active)
+        let lasts =
+            |(table, active_in): (&TablePlan, _)| table.watched.keeps_beyond(active_in, plan.time);
+        let is_needed = !plan.table.as_ref().zip(released.past.active_in).is_some_and(lasts);
+        (is_needed && (released.has_failed_again || is_active))
             .then(|| Record::renewed(self.id, plan.window, &released.past))
     }
 

@@ -494,6 +494,22 @@ fn a_further_error_has_its_lookback_searched_if_nothing_watched_the_trace() {
     assert_eq!([9, 10].map(is_searched), [false, true]);
 }
 
+/// The lookback is 80 s, and each second has a window.
+#[test]
+fn a_trace_that_gains_a_late_span_in_every_window_is_renewed_a_few_times_in_a_lookback() {
+    let mut plan = Scene::at(20).plan;
+    let mut watched = etg_core::Horizon::default().or_at(WindowId(0));
+    let mut records = vec![Record::released(id(), WindowId(0), &[])];
+    for second in 1..=160 {
+        (plan.window, plan.time) = (WindowId(second), LogicalTime(1_000 * second));
+        watched.advance((plan.time, plan.window), plan.time, 80_000);
+        plan.table.get_or_insert_default().watched = watched.clone();
+        let row = Row::grown_again(id(), past(&records, 0..second), false, &plan);
+        records.extend(row.renewal(&plan, true));
+    }
+    assert!((8..=17).contains(&records.len()), "{} records", records.len());
+}
+
 proptest! {
     #[test]
     fn postings_read_back(postings in vec((0..1u64 << 44, 0..1usize << 20, any::<u32>()), 0..9)) {
