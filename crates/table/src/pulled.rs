@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use etg_core::{Doubt, Doubts, Route};
+use etg_core::{Doubt, Doubts, Route, WindowId};
 use etg_index::{EntryHash, EntryKind};
 use etg_stream::LogicalTime;
 use serde::{Deserialize, Serialize};
@@ -112,6 +112,30 @@ impl Pulled {
         // A stable sort merges the two runs.
         self.hashes.sort();
         self.check_overflow();
+    }
+
+    /// What a summary that was saved earlier lacks of this one, if the row has since gained only the spans that pass `is_new`, from
+    /// blocks that were `listed_from` this window on. It is of use only to [`Self::join`].
+    #[must_use]
+    pub fn increment(&self, listed_from: WindowId, is_new: impl Fn(EntryHash) -> bool) -> Self {
+        let mut increment = self.clone();
+        increment.blocks.retain(|it| it.window() >= listed_from);
+        increment.hashes.retain(|it| it.0.kind() != EntryKind::Span || is_new(it.0));
+        increment
+    }
+
+    /// Puts a summary and its [increments](Self::increment) together again, in any order.
+    pub fn join(&mut self, mut other: Self) {
+        if other.entries() > self.entries() {
+            std::mem::swap(self, &mut other);
+        }
+        self.blocks.append(&mut other.blocks);
+        self.blocks.sort();
+        self.blocks.dedup();
+        self.hashes.append(&mut other.hashes);
+        self.hashes.sort();
+        self.hashes.dedup_by_key(|it| it.0);
+        self.hashes.shrink_to_fit();
     }
 
     /// Counts an entry. If its hash is to be remembered, it returns where that belongs, and the entry's [`held_bytes`].

@@ -1,38 +1,41 @@
-//! Saves the rows that stay for long together with their spans, and gives those to a table that is being rebuilt.
+//! Saves the rows that stay for long together with their spans, for a table that is [rebuilt](super::restoring).
 //!
 //! Without this, a takeover would decompress the whole hold's worth of the streams again for the few traces that are
 //! held, and a small log could not be trimmed behind them.
 //!
 //! A saved row says what was pulled for a trace from some blocks. A search then leaves those blocks out, and nothing
-//! else changes. So it has no say in any decision which rows are saved, or when. A row that has gained something is
-//! saved again as a whole, and its newest copy counts.
+//! else changes. So it has no say in any decision which rows are saved, or when.
+//!
+//! A row is saved whole once in each [epoch](super::indexes::State::epoch). What it gains afterwards is saved as *increments*,
+//! each of which names the copy that it follows. So a growing trace takes space in proportion to its size.
+//!
+//! A file of rows expires with the oldest pending trace of its time, so one long job would keep the copies of all traces
+//! that are released meanwhile. Once most of the files' bytes are stale, a window therefore *rewrites* the rows: it begins
+//! an epoch, and saves each anew or carries its copy over. The checkpoint after the next one lets go of all earlier files.
 //!
 //! The loss of the saved tables must not cost more than some of a lookback. So the log is trimmed behind the errors of
 //! held traces only if it is too small for them, and the parts then get a second copy of each saved row.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::ops::{ControlFlow, Range};
+use std::collections::BTreeSet;
+use std::ops::Range;
 
-use etg_core::{DecodeError, Plan, WindowId};
-use etg_index::EntryHash;
+use etg_core::{Plan, Version, WindowId};
 use etg_rpc::protocol::CallError;
-use etg_span::otlp::Facts;
-use etg_span::{Format, Rules, TraceId, TraceKey};
+use etg_span::{TraceId, TraceKey};
 use etg_store::{PartWriter, Store, StoreError};
-use etg_stream::{LogicalTime, Position, StreamId};
-use etg_table::{Class, IndexKind, Pulled};
-use serde::{Deserialize, Serialize};
+use etg_stream::LogicalTime;
+use etg_table::{IndexKind, Pulled};
 
 use super::indexes::{Additions, RowsSaved};
 use super::reader::{SpanReader, Stored};
-use super::rows::Kept;
-use super::saved_row::{Identity, SavedRow};
+use super::rows::{Kept, SavedSoFar};
+use super::saved_row::SavedRow;
+use super::saved_spans::{encode_spans, has_error};
 use super::saving::file_bytes;
-use super::spans::{Span, Spans};
+use super::spans::Spans;
 use super::{Table, table_of, window_of};
-use crate::large_contexts::{self, Shortener};
 use crate::sorter::SpillError;
-use crate::yield_now_and_then;
+use crate::{large_contexts, yield_now_and_then};
 
 /// Rows are saved this often, and a checkpoint follows. A takeover makes up for about this much time.
 const CHECKPOINT_MILLIS: u64 = 4_000;
@@ -40,35 +43,16 @@ const CHECKPOINT_MILLIS: u64 = 4_000;
 const CHECKPOINT_MILLIS_SHORT: u64 = 1_000;
 /// Saving so many usual rows takes about half a second.
 const ROWS_MANY: u64 = 16 << 10;
+/// The rows are rewritten once their files take so many times what is needed, and one file more.
+const SPACE_AMPLIFICATION_MAX: u64 = 3;
+/// Other traces wait for a rewrite, so there is none while more than this is saved, or the rows are [many](ROWS_MANY).
+/// Stale copies then stay until there are fewer rows, or until they expire.
+const REWRITTEN_BYTES_MAX: u64 = 256 << 20;
 /// Each batch of keys takes a pass over all rows, so none is smaller than this.
 const BATCH_LENGTH_MIN: usize = 4096;
 /// Each saved span has a copy of its contexts, and only receivers limit what those come to. Other streams keep their blocks
 /// anyway, so a row of theirs with a larger context is not saved.
 const CONTEXT_BYTES_MAX: usize = 16 << 10;
-
-/// One of the spans that follow a [`SavedRow`]. It is the same in every version.
-#[derive(Serialize, Deserialize)]
-struct SavedSpan<'a> {
-    hash: EntryHash,
-    place: (StreamId, Position),
-    #[serde(borrow)]
-    context: [Slice<'a>; 3],
-    bytes: Slice<'a>,
-}
-
-/// Bytes that are encoded at once, and not one by one.
-#[derive(Deserialize)]
-struct Slice<'a>(&'a [u8]);
-
-impl Serialize for Slice<'_> {
-    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_bytes(self.0)
-    }
-}
-
-fn identity(kept: &Kept) -> Option<Identity> {
-    Some(((kept.row.id.digits(), kept.row.id.value()), kept.row.as_pending()?.since))
-}
 
 /// Whether the store's disk can take `bytes` of spans from each shard twice, and then still their traces. Receivers leave
 /// room only for those. If copies took it while a full log holds the traces back, no window could be finished again.
@@ -100,22 +84,6 @@ pub async fn saved_in_parts(
     Ok(ids)
 }
 
-/// Whether one of the spans that [`encode_spans`] has returned is an error.
-fn has_error(compressed: &[u8], rules: &Rules) -> Result<bool, DecodeError> {
-    let encoded =
-        lz4_flex::block::decompress_size_prepended(compressed).map_err(|_| DecodeError("row"))?;
-    let mut rest = &encoded[..];
-    while !rest.is_empty() {
-        let bytes;
-        (SavedSpan { bytes, .. }, rest) =
-            postcard::take_from_bytes(rest).map_err(|_| DecodeError("row"))?;
-        if Facts::of(Format::OtlpProto, bytes.0, Some(rules)).is_some_and(|it| it.is_error) {
-            return Ok(true);
-        }
-    }
-    Ok(false)
-}
-
 impl Table<'_> {
     /// If a checkpoint is due, adds the rows that need old blocks to the indexes.
     pub(super) async fn save_rows(
@@ -140,12 +108,15 @@ impl Table<'_> {
             self.rows_saved.at = plan.indexed_until;
             return Ok(());
         }
+        let are_many = self.holds.rows() > ROWS_MANY;
+        let rewrites = !are_many && self.is_rewrite_due(plan);
         let epoch = {
             let epoch = &mut self.indexes.state.lock().unwrap().epoch;
-            *epoch += u32::from(begins_in_parts);
+            *epoch += u32::from(begins_in_parts || rewrites);
             *epoch
         };
-        let are_many = self.holds.rows() > ROWS_MANY;
+        let rewritten_in =
+            rewrites.then_some(plan.window).or(last.rewritten_in.filter(|_| last.epoch == epoch));
         let (before, pulls_from) = match is_in_parts {
             true => (table.searches_from, table.searches_from),
             false => (
@@ -153,7 +124,8 @@ impl Table<'_> {
                 table.searches_from.min(owed_from),
             ),
         };
-        self.rows_saved = RowsSaved { at: plan.indexed_until, epoch, pulls_from, is_in_parts };
+        self.rows_saved =
+            RowsSaved { at: plan.indexed_until, epoch, pulls_from, is_in_parts, rewritten_in };
         let (mut from, length) = (Some(TraceKey(0)), self.batch_length().max(BATCH_LENGTH_MIN));
         while let Some(first) = from {
             let keys;
@@ -163,9 +135,23 @@ impl Table<'_> {
             if is_in_parts {
                 self.complete_all(plan, &keys).await?;
             }
-            self.save_batch(plan, &keys, before, part).await?;
+            let unsaved = self.save_batch(plan, &keys, before, part).await?;
+            if rewrites {
+                self.carry_over(plan, unsaved, epoch).await?;
+            }
         }
         Ok(())
+    }
+
+    fn is_rewrite_due(&self, plan: &Plan) -> bool {
+        let needed_bytes = self.rows.saved_bytes();
+        let tolerated_bytes =
+            SPACE_AMPLIFICATION_MAX * needed_bytes + file_bytes(self.assembler) as u64;
+        let has_freed = |window| !self.indexes.has_any(IndexKind::Rows, &(WindowId(0)..window));
+        plan.version >= Version::V14
+            && needed_bytes <= REWRITTEN_BYTES_MAX
+            && self.indexes.file_bytes(IndexKind::Rows) > tolerated_bytes
+            && self.rows_saved.rewritten_in.is_none_or(has_freed)
     }
 
     async fn complete_all(&mut self, plan: &Plan, keys: &[TraceKey]) -> Result<(), CallError> {
@@ -180,20 +166,21 @@ impl Table<'_> {
     }
 
     /// Saves the [unsaved](Kept::is_unsaved) rows that have `keys`. Those that are not searched yet, or are large,
-    /// keep their blocks in the log instead. If the log is short, they are soon searched or released.
+    /// keep their blocks in the log instead. If the log is short, they are soon searched or released. Returns their keys.
     async fn save_batch(
         &mut self,
         plan: &Plan,
         keys: &[TraceKey],
         before: LogicalTime,
         part: &mut PartWriter<'_>,
-    ) -> Result<(), CallError> {
+    ) -> Result<Vec<TraceKey>, CallError> {
+        let mut unsaved = Vec::new();
         let Self { assembler, rows, spans, indexes, origins, gaps, rows_saved, unowned, .. } = self;
         let (mut additions, mut steps, epoch) = (Additions::default(), 0, rows_saved.epoch);
         for &key in keys {
             let mut is_page_full = false;
             let save = |kept: &mut Kept| {
-                let identity @ (_, since) = identity(kept).expect("it is pending");
+                let since = kept.row.as_pending().expect("it is pending").since;
                 let Pulled { is_complete, oldest, .. } = &kept.row.pulled;
                 let is_too_large = kept.row.pulled.is_large()
                     || assembler.manifest.log.is_none() && has_giant_context(spans, kept)?;
@@ -201,6 +188,7 @@ impl Table<'_> {
                     let oldest = oldest.as_ref().filter(|_| *is_complete).map(|it| it.start);
                     let needed_from = oldest.unwrap_or(origins[&since].0.needs.searches_from);
                     rows_saved.pulls_from = rows_saved.pulls_from.min(needed_from);
+                    unsaved.push(key);
                     return Ok(());
                 }
                 // Most such rows are about to be released, and the log keeps their blocks anyway.
@@ -213,18 +201,11 @@ impl Table<'_> {
                 {
                     return Ok(());
                 }
-                let (pulled, spans) = (kept.row.pulled.clone(), encode_spans(spans, kept)?);
-                let row = SavedRow {
-                    identity,
-                    window: plan.window,
-                    gaps: gaps.0.len(),
-                    pulled,
-                    class: kept.row.class(),
-                };
+                let (row, spans) = next_copy(plan, (epoch, gaps.0.len()), spans, kept)?;
                 let element = additions.push(key, |value| row.encode(&spans, value));
                 is_page_full =
                     rows_saved.is_in_parts && part.push_record(IndexKind::Rows, key, element);
-                (kept.saved_in, kept.gained) = (Some(epoch), None);
+                kept.saved.bytes = kept.saved.bytes.saturating_add(element.len() as u32);
                 Ok::<_, SpillError>(())
             };
             let save_all = |rows: &mut Vec<Kept>| {
@@ -240,53 +221,40 @@ impl Table<'_> {
             steps += 64;
             yield_now_and_then(&mut steps).await;
         }
-        Ok(indexes.add(IndexKind::Rows, plan.window, &mut additions)?)
+        indexes.add(IndexKind::Rows, plan.window, &mut additions)?;
+        Ok(unsaved)
     }
+}
 
-    /// Gives the new rows that have `keys` what was saved of them before the window of `plan`.
-    pub(super) async fn restore_rows(
-        &mut self,
-        plan: &Plan,
-        mut keys: Vec<TraceKey>,
-    ) -> Result<(), CallError> {
-        keys.sort_unstable();
-        keys.dedup();
-        keys.retain(|&key| self.rows.may_have(key));
-        let Self { rows, spans, gaps, indexes, assembler, .. } = self;
-        let mut restored = BTreeMap::new();
-        let restore = |key, mut value: &[u8], windows: &Range<WindowId>| {
-            while !value.is_empty() {
-                let (saved, compressed) = SavedRow::take(&mut value)?;
-                let is_newest = restored.get(&saved.identity.0).is_none_or(|&it| it < saved.window);
-                // It may have spans from a gap that was accepted since, and is then used only as a last resort.
-                let is_usable = saved.gaps == gaps.0.len()
-                    || saved.pulled.oldest.as_ref().is_some_and(|it| it.end < plan.reads_from);
-                if !is_newest || !is_usable || !windows.contains(&saved.window) {
-                    continue;
-                }
-                restored.insert(saved.identity.0, saved.window);
-                let fill = |rows: &mut Vec<Kept>| {
-                    // The stand-in for a lost plan admits an error later than that plan did. But an older copy of a sampled row
-                    // is that of one which was dropped or replaced.
-                    let (id, since) = saved.identity;
-                    let is_it = |it: &&mut Kept| {
-                        identity(it).is_some_and(|it| {
-                            it.0 == id
-                                && (it.1 == since || it.1 > since && saved.class == Class::Error)
-                        })
-                    };
-                    let Some(kept) = rows.iter_mut().find(is_it) else { return Ok(()) };
-                    (kept.row.pulled, kept.saved_in) = (saved.pulled, Some(0));
-                    kept.row.pulled.is_complete = false;
-                    decode_spans(assembler.manifest.input, compressed, spans, kept)
-                };
-                rows.with_key(key, fill).map_err(SpillError::from)??;
-            }
-            Ok(ControlFlow::Continue(()))
-        };
-        let index = (IndexKind::Rows, table_of(plan).pending_from..plan.window);
-        indexes.find(assembler, index, &keys, restore).await.map(drop)
-    }
+/// What the window of `plan` saves of `kept`, in this `epoch` and under so many `gaps`. The row then counts as saved.
+fn next_copy(
+    plan: &Plan,
+    (epoch, gaps): (u32, usize),
+    spans: &Spans,
+    kept: &mut Kept,
+) -> Result<(SavedRow, Vec<u8>), SpillError> {
+    let is_increment = kept.saved_in == Some(epoch) && plan.version >= Version::V14;
+    let earlier = if is_increment { kept.saved } else { SavedSoFar::default() };
+    let (encoded, row) = (encode_spans(spans, kept, earlier.spans)?, &kept.row);
+    let saved = SavedRow {
+        identity: (
+            (row.id.digits(), row.id.value()),
+            row.as_pending().expect("it is pending").since,
+        ),
+        window: plan.window,
+        gaps,
+        pulled: row.pulled.increment(earlier.lacks_from, |it| encoded.hashes.contains(&it)),
+        class: row.class(),
+        follows: is_increment.then_some(earlier.window),
+    };
+    (kept.saved_in, kept.gained) = (Some(epoch), None);
+    kept.saved = SavedSoFar {
+        window: plan.window,
+        lacks_from: table_of(plan).unowned_from,
+        spans: encoded.chain_length,
+        bytes: earlier.bytes,
+    };
+    Ok((saved, encoded.compressed))
 }
 
 fn has_giant_context(spans: &Spans, kept: &Kept) -> Result<bool, SpillError> {
@@ -297,53 +265,4 @@ fn has_giant_context(spans: &Spans, kept: &Kept) -> Result<bool, SpillError> {
         }
     }
     Ok(false)
-}
-
-/// The spans that `kept` has from owned blocks, compressed. Of a span's copies it has the one that would be output.
-fn encode_spans(spans: &Spans, kept: &Kept) -> Result<Vec<u8>, SpillError> {
-    let (mut chain, mut chunk, mut firsts) = (kept.spans, Vec::new(), BTreeMap::new());
-    while let Some((mut at, mut pushed_at)) = spans.pop_chunk(&mut chain, &mut chunk)? {
-        while at < chunk.len() {
-            let (Span { hash, place, context, bytes, .. }, length) = spans.parse(&chunk[at..]);
-            if firsts.get(&hash).is_none_or(|(order, _)| (place, pushed_at) < *order) {
-                let context = large_contexts::resolve(context, &spans.arena)?;
-                let context = context.each_ref().map(|it| &it[..]);
-                let span =
-                    SavedSpan { hash, place, context: context.map(Slice), bytes: Slice(bytes) };
-                let mut encoded =
-                    Vec::with_capacity(length + context.map(<[u8]>::len).iter().sum::<usize>());
-                IndexKind::encode(&span, &mut encoded);
-                firsts.insert(hash, ((place, pushed_at), encoded));
-            }
-            (at, pushed_at) = (at + length, pushed_at + length as u64);
-        }
-        chunk.clear();
-    }
-    let mut firsts = Vec::from_iter(firsts.into_values());
-    firsts.sort_unstable_by_key(|it| it.0);
-    firsts.into_iter().for_each(|(_, encoded)| chunk.extend_from_slice(&encoded));
-    Ok(lz4_flex::block::compress_prepend_size(&chunk))
-}
-
-/// Replaces the spans of `kept` by those that [`encode_spans`] has returned.
-fn decode_spans(
-    format: Format,
-    compressed: &[u8],
-    spans: &mut Spans,
-    kept: &mut Kept,
-) -> Result<(), CallError> {
-    let encoded =
-        lz4_flex::block::decompress_size_prepended(compressed).map_err(|_| DecodeError("row"))?;
-    let (mut rest, mut shortener) = (&encoded[..], Shortener::new(format));
-    kept.spans = Default::default();
-    while !rest.is_empty() {
-        let saved: SavedSpan;
-        (saved, rest) = postcard::take_from_bytes(rest).map_err(|_| DecodeError("row"))?;
-        let (context, bytes) = (saved.context.map(|it| it.0), saved.bytes.0);
-        let context = shortener.shorten(context, &mut spans.arena).map_err(SpillError::from)?;
-        let (span, ids) =
-            (Span::new(saved.hash, saved.place, context, bytes), spans.intern(context));
-        spans.push(&mut kept.spans, span, ids).map_err(SpillError::from)?;
-    }
-    Ok(())
 }

@@ -97,6 +97,8 @@ pub struct RowsSaved {
     pub pulls_from: LogicalTime,
     /// The parts get a second copy.
     pub is_in_parts: bool,
+    /// In that epoch, this window has saved all rows anew. Later windows need no earlier file of rows.
+    pub rewritten_in: Option<WindowId>,
 }
 
 /// Elements that are on their way into a local file.
@@ -304,6 +306,16 @@ impl Indexes {
         });
         let loads = try_join_all(fitting.map(|file| self.index_of(file)));
         assembler.watchdog.during(loads).await.map(drop)
+    }
+
+    /// The size of the files of `kind`.
+    pub fn file_bytes(&self, kind: IndexKind) -> u64 {
+        let files = &self.state.lock().unwrap().files;
+        files
+            .iter()
+            .filter(|it| it.about.kind == kind)
+            .map(|it| u64::from(it.about.index.end))
+            .sum()
     }
 
     /// Whether [`Self::find`] could find anything.

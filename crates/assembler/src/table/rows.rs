@@ -58,10 +58,25 @@ pub struct Kept {
     pub touched_in: Option<WindowId>,
     /// The [epoch](super::indexes::State::epoch) in which it was last saved.
     pub saved_in: Option<u32>,
+    /// What was saved of it then.
+    pub saved: SavedSoFar,
     /// When the oldest block entered that it has gained something from since.
     pub gained: Option<LogicalTime>,
     /// The blocks that a search has found for it, and that are not pulled yet.
     pub unpulled: Vec<BlockId>,
+}
+
+/// How much of a row is saved, as a whole copy and its increments.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct SavedSoFar {
+    /// The window that has saved the last of those.
+    pub window: WindowId,
+    /// No earlier plan than this lists a block that they lack.
+    pub lacks_from: WindowId,
+    /// They stand for so many of the oldest spans in the row's chain.
+    pub spans: u32,
+    /// Their size.
+    pub bytes: u32,
 }
 
 impl Kept {
@@ -72,6 +87,7 @@ impl Kept {
             spans_ahead: Extent::default(),
             touched_in: None,
             saved_in: None,
+            saved: SavedSoFar::default(),
             gained: None,
             unpulled: Vec::new(),
         }
@@ -117,12 +133,17 @@ impl Slot {
         let pending = self.rows.iter().filter(|it| it.row.as_pending().is_some());
         pending.map(|it| it.row.pulled.total_bytes()).sum()
     }
+
+    fn saved_bytes(&self) -> u64 {
+        self.rows.iter().map(|it| u64::from(it.saved.bytes)).sum()
+    }
 }
 
 #[derive(Default)]
 pub struct Rows {
     slots: KeyMap<Slot>,
     pending_bytes: u64,
+    saved_bytes: u64,
     bytes: usize,
     bytes_max: usize,
     uses: u64,
@@ -197,8 +218,10 @@ impl Rows {
             }
         };
         self.pending_bytes -= slot.pending_bytes();
+        self.saved_bytes -= slot.saved_bytes();
         let result = change(&mut slot.rows);
         self.pending_bytes += slot.pending_bytes();
+        self.saved_bytes += slot.saved_bytes();
         self.uses += 1;
         slot.used_at = self.uses;
         if slot.rows.is_empty() {
@@ -265,6 +288,11 @@ impl Rows {
     /// The size of the spans of all pending rows, each with its context.
     pub fn pending_bytes(&self) -> u64 {
         self.pending_bytes
+    }
+
+    /// The size of what is saved of its rows, without stale copies.
+    pub fn saved_bytes(&self) -> u64 {
+        self.saved_bytes
     }
 
     /// Moves the least recently used rows into the database, until an eighth of the memory is free.

@@ -27,6 +27,9 @@ pub struct SavedRow {
     /// A trace can have a sampled row first, and then one for an error.
     #[serde(default)]
     pub class: Class,
+    /// If set, this is an *increment*: it has only what the row has gained since that window saved it. From version 14 on.
+    #[serde(default)]
+    pub follows: Option<WindowId>,
 }
 growable!(SavedRow);
 
@@ -54,6 +57,6 @@ impl SavedRow {
     fn take_v10(value: &[u8]) -> Option<(Self, &[u8])> {
         let ((identity, window, gaps), rest) = postcard::take_from_bytes(value).ok()?;
         let (pulled, rest) = v10::take_pulled(rest)?;
-        Some((Self { identity, window, gaps, pulled, class: Class::Error }, rest))
+        Some((Self { identity, window, gaps, pulled, class: Class::Error, follows: None }, rest))
     }
 }

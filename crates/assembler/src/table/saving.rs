@@ -98,6 +98,11 @@ impl Saver<'_> {
             it.about.windows.start < next.below
                 && it.about.windows.end > kept_from(&next, it.about.kind)
         });
+        let is_usable =
+            |&window: &WindowId| self.rows.epoch == epoch && window < self.earlier.window;
+        if let Some(window) = self.rows.rewritten_in.filter(is_usable) {
+            files.retain(|it| it.about.kind != IndexKind::Rows || it.about.windows.end > window);
+        }
         let (mut stored, unsaved): (Vec<_>, Vec<_>) =
             files.into_iter().partition(|it| is_stored(it));
         let (stored_before, batches) = (stored.len(), self.batches(unsaved));

@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use etg_core::{Sharding, WindowId};
-use etg_store::Store;
+use etg_store::{Store, TableCheckpoint};
+use etg_table::IndexKind;
 use futures::TryStreamExt;
 use object_store::memory::InMemory;
 use object_store::path::Path;
@@ -83,8 +84,13 @@ pub async fn note_change(sim: &Sim, name: &Path, is_deleted: bool) {
         let names = names(&sim.objects).await.iter().map(Path::to_string).collect();
         sim.state().record.saved_tables = names;
         let newest = store.table(Sharding { since, count: 0 }, shard).newest().await;
-        let lost = newest.expect("memory does not fail").unknown_before;
-        sim.state().record.postings_lost.extend((lost != Default::default()).then_some(lost));
+        let TableCheckpoint { unknown_before: lost, files, .. } =
+            newest.expect("memory does not fail");
+        let rows = files.iter().filter(|it| it.kind == IndexKind::Rows);
+        let record = &mut sim.state().record;
+        record.postings_lost.extend((lost != Default::default()).then_some(lost));
+        record.saved_rows_bytes =
+            record.saved_rows_bytes.max(rows.map(|it| u64::from(it.index.end)).sum());
     }
     if sim.state().record.tables_damaged > 0 {
         return;
