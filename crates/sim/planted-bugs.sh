@@ -429,7 +429,7 @@ plant leaked-id-has-no-cap a_leaked_id_that_fails_late \
 plant hold-runs-from-the-error a_job_that_outlasts \
     'grown_at.clamp(first_error, latest)' 'first_error'
 plant late-spans-renew-nothing grows_for_many_lookbacks \
-    'released.has_failed_again || is_growing' 'released.has_failed_again'
+    'released.has_failed_again || is_active' 'released.has_failed_again'
 plant further-error-renews-nothing 'a_chain_of_copies a_further_error_in_lines' \
     'released.has_failed_again' 'false'
 plant early-start-marks-nothing a_trace_whose_start_has_left \
@@ -568,7 +568,7 @@ plant only-the-lookback-is-remembered 'a_copy_after_the_lookback a_further_error
 plant released-traces-are-forgotten turning_the_hold_off \
     'pasts.get_mut(&(key, id))' 'pasts.get_mut(&(key, id)).filter(|_| admitted_by.window < plan.window)'
 plant no-record-is-old a_healthy_span_that_is_delivered \
-    'it.indexed.indexed_at_millis.saturating_sub(age_millis)' '0'
+    'arrived_millis(it).saturating_sub(age_millis)' '0'
 plant lost-errors-make-rows given_up_in_the_same_window \
     'self.gaps.has_lost(&entry.indexed.block)' 'false'
 file=assembler/src/table/keys.rs
@@ -720,9 +720,10 @@ file=assembler/src/table/deciding.rs
 plant rows-are-pulled-for-each-decision 'a_burst_of_timeouts each_window_of_a_backlog long_lived_traces' \
     '!kept.row.pulled.is_complete' '{ kept.row.pulled = Default::default(); true }'
 
-file=assembler/src/table/held.rs
+file=assembler/src/table/restoring.rs
 plant rows-are-not-restored 'does_not_pull_the_held_traces_again comes_out_whole_through_any_takeover' \
     '!windows.contains(&saved.window)' 'true'
+file=assembler/src/table/held.rs
 plant rows-have-no-second-copy survives_the_loss_of_the_saved_tables \
     'part.push_record(IndexKind::Rows, key, element)' 'false'
 
@@ -896,7 +897,7 @@ plant an-example-gets-one-look far_from_its_call 'look.is_first' 'false'
 
 file=store/src/sweep.rs
 plant records-go-with-their-plans the_records_that_still_count \
-    'records_from.min(low_watermark.records_from).min(low_watermark.plans_from)' 'low_watermark.plans_from'
+    'records_from.min(low_watermark.plans_from).min(low_watermark.records_from)' 'low_watermark.plans_from'
 
 # Senders that are turned away, get stuck or move on.
 file=senders/src/model.rs
@@ -956,7 +957,7 @@ plant 701-replacement-is-the-same-receiver replacement_with_the_same_slot \
 
 file=assembler/src/table/recovery.rs
 plant triggers-are-not-restored a_slow_trace_of_short_spans 'self.restore_triggers(plan).await?' '()'
-file=assembler/src/table/held.rs plant 780-error-gets-a-sampled-row saved_spans_of_the_sampled_row \
+file=assembler/src/table/restoring.rs plant 780-error-gets-a-sampled-row saved_spans_of_the_sampled_row \
     'saved.class == Class::Error' 'true'
 file=assembler/src/table/triggering.rs plant 780-row-gets-a-dropped-trigger trigger_of_one_that_was_dropped \
     'it.since <= trigger.since' '{ _ = it; true }'
@@ -965,7 +966,7 @@ file=planner/src/shedding.rs plant a-backlog-is-shed a_backlog_sheds_nothing \
     'self.rates(LOAD_MILLIS)' \
     'if self.unplanned.spans > 200 { return Shedding::keeping(0.5) } else { self.rates(LOAD_MILLIS) }'
 file=store/src/sweep.rs plant sampled-records-go-too-early sampled_traces_expire_alone \
-    'records_from.min(low_watermark.records_from);' 'records_from.max(low_watermark.window);'
+    'records_from.min(low_watermark.records_from)' 'records_from.max(low_watermark.window)'
 file=leader/src/counting/batch.rs
 plant copies-are-counted stored_twice_counts_once 'originals.len() < requests.len()' 'false'
 file=assembler/src/table/examining.rs plant 1100-sampled-traces-count-as-failing await_an_unusual_span \
@@ -976,3 +977,28 @@ file=log/src/pipeline.rs plant 622-hung-write-fails has_hung_in_a_pause_does_not
     'health.resumed_at() <= Some(began + PAUSE_MIN)' 'true'
 file=assembler/src/table/exporting.rs
 plant the-limit-on-exports-is-forgotten the_limit_on_exports_holds 'it.0 >= from' 'false'
+
+# For how long a released trace gains late spans.
+file=planner/src/horizons.rs
+plant watch-begins-with-the-oldest-block 'on_quiet_streams_a_held_trace is_watched_from_its_output' \
+    'self.watched(plan)' 'self.watched(plan).filter(|_| false)'
+plant records-expire-with-their-traces although_retention_has_deleted_its \
+    'plan.settings.senders.patience_millis' '0'
+plant records-outlive-the-patience expire_with_the_senders_patience \
+    'plan.settings.senders.patience_millis' '3_600_000'
+file=table/src/row.rs
+plant delayed-span-does-not-renew watched_for_another_lookback 'plan.version >= Version::V14' 'false'
+plant delayed-span-searches-nothing does_not_hide_the_lookback 'plan.version < Version::V14' 'true'
+plant watched-trace-is-never-renewed between_its_renewals 'table.watched.keeps_beyond(active_in, plan.time)' \
+    'table.watched.keeps_beyond(active_in, LogicalTime(0))'
+file=planner/src/planning.rs
+plant only-collectors-tell-the-time 'the_clocks_of_all_nodes_are_behind its_own_hosts_clock_is_ahead' \
+    'self.latest_clock(&plan)' 'self.latest_clock(&plan).filter(|_| false)'
+file=leader/src/reading.rs plant slow-collector-is-not-overruled behind_removes_no_mark 'it.receivers_millis()' '0'
+
+# The space that saved rows take.
+file=assembler/src/table/held.rs
+plant rows-are-saved-whole in_proportion_to_its_length 'kept.saved_in == Some(epoch)' 'false'
+plant rows-are-never-rewritten that_are_released_meanwhile 'self.is_rewrite_due(plan)' 'false'
+file=assembler/src/table/restoring.rs plant increments-are-not-restored saved_in_pieces 'series.len() > 1' 'false'
+file=assembler/src/table/held.rs plant copies-are-not-carried-over has_become_too_large 'unsaved.push(key)' '()'

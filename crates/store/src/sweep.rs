@@ -38,7 +38,7 @@ impl Store {
     ) -> Result<usize, StoreError> {
         let low_watermark = self.settle_low_watermark().await?;
         let records_from =
-            records_from.min(low_watermark.records_from).min(low_watermark.plans_from);
+            records_from.min(low_watermark.plans_from).min(low_watermark.records_from);
         let is_expired = |name: &Path| {
             let kept_from = match table_page(name) {
                 Some((_, HELD, _)) => low_watermark.held_from,

@@ -7,7 +7,7 @@
 //! ```
 //!
 //! A [`Table`] takes one step for each window, in the three phases above, whose calls `prefetch` starts early. `search` finds the older spans of new
-//! rows on the way, and `held` saves the rows that stay for long. The `worker` of a shard takes calls from its queue, and overlaps each step with the publishing of the part before it, and
+//! rows on the way, and `held` saves the rows that stay for long, for `restoring`. The `worker` of a shard takes calls from its queue, and overlaps each step with the publishing of the part before it, and
 //! with the `saving` of checkpoints and the `sampling` of healthy traces, which `rare` stratifies. `recovery` rebuilds a table, for a takeover or after any failure.
 //!
 //! All that a table holds is bounded. `rows` overflow into a temporary database, `spans` into the temporary

@@ -146,8 +146,22 @@ fn a_takeover_does_not_give_a_row_the_trigger_of_one_that_was_dropped() {
 }
 
 #[test]
+fn a_delayed_span_is_output_although_retention_has_deleted_its_sampled_trace() {
+    let script = sampling(&[ALL]).lookback_seconds(10.0).hold_seconds(5.0);
+    let script = script.sdk_trace(&[at(1.0), at(70.0).child_of(0).ended_at(1.0)]);
+    let script = (2..75).fold(script, |script, time| script.sdk_trace(&[at(time.into())]));
+    let script = script.true_clocks().layout(|it| {
+        (it.retention.sampled_age, it.retention.interval) = (Some(seconds(1.0)), seconds(0.5));
+    });
+    let record = with_all_restarted(script, 60.0).check();
+    assert!(record.deletions.sampled_objects > 50 && sampled(&record).contains(&(true, 1)));
+}
+
+/// The senders' patience is so short that the records of those traces expire too.
+#[test]
 fn sampled_traces_expire_alone_and_still_come_once() {
     let script = sampling(&[ALL]).lookback_seconds(10.0).hold_seconds(5.0);
+    let script = script.declares(|it| it.patience_millis = 1_000);
     let script = (1..60).map(f64::from).fold(script, |script, time| {
         script.sdk_trace(&[at(time), at(time + 3.0).child_of(0)]).sdk_trace(&[at(time).failed()])
     });

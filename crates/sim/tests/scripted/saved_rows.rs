@@ -52,3 +52,15 @@ fn one_held_trace_does_not_keep_the_copies_of_all_that_are_released_meanwhile() 
         assert!(short > 0 && long < 2 * short, "{short} bytes have become {long}");
     }
 }
+
+/// Most of its 4.5 MB are saved. The other traces have the rows rewritten several times before the takeover.
+#[test]
+fn a_rewrite_keeps_what_was_saved_of_a_trace_that_has_become_too_large() {
+    let held = [job(1, 180, 10), job(1, 90, 50_000).split_off(1)].concat();
+    let script = long_lookback().sdk_trace(&held);
+    let script = (1..180).fold(script, |it, at| it.sdk_trace(&job(at, 12, 1_000))).true_clocks();
+    let [calm, crashed] =
+        [script.clone(), script.fault(175.0..175.5, Crash(Assembler(0)))].map(|it| unmarked(&it));
+    let pulled_again = crashed.bytes_pulled - calm.bytes_pulled;
+    assert!(pulled_again < 2_000_000, "{pulled_again} bytes are pulled again");
+}
