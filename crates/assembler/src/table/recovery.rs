@@ -258,9 +258,10 @@ impl<'a> Table<'a> {
         // Records outlive their plans for as long as they count. Nothing then says which shard's they are.
         let unplanned = from..self.plans_from.min(plan.window);
         let listed = watchdog.during(store.list_records(unplanned, plan.window)).await?;
-        for (window, pages) in Vec::from_iter(listed.by_part(store)) {
-            add(window, pages).await?;
-        }
+        let at_once = (limits.replies_bytes >> 20).clamp(2, PARTS_AT_ONCE);
+        let reads = stream::iter(Vec::from_iter(listed.by_part(store)))
+            .map(|(window, pages)| add(window, pages));
+        reads.buffer_unordered(at_once).boxed().try_collect::<()>().await?;
         let from = from.max(self.plans_from);
         if from >= plan.window {
             return Ok(());
@@ -305,7 +306,6 @@ impl<'a> Table<'a> {
                 (result, _) => result,
             }
         };
-        let at_once = (limits.replies_bytes >> 20).clamp(2, PARTS_AT_ONCE);
         parts.try_flatten().map_ok(read).try_buffer_unordered(at_once).boxed().try_collect().await
     }
 }
