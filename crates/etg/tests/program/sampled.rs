@@ -106,7 +106,9 @@ fn bulky(trace: u64, status: u8) -> String {
 #[test]
 fn sampled_traces_push_no_error_trace_out_and_that_stays_repairable() {
     let world = World::new(1);
-    let flags = "--input otlp-json --reach-time 300ms --lookback 1s --hold 0s --keep-percent 100";
+    // The patience is so short that the records of the sampled traces expire too.
+    let flags = "--input otlp-json --reach-time 300ms --lookback 1s --hold 0s --keep-percent 100 \
+        --sender-patience 1s";
     let mut up = world
         .up_live(&format!("{flags} --collectors 1 --retain-size 8MB --retain-sampled-size 1MB"));
     world.append(0, bulky(1, 2));
@@ -140,7 +142,8 @@ fn a_part_is_repaired_although_expired_sampled_traces_had_a_say_in_it() {
     fs::write(world.path("policies.yaml"), policies).unwrap();
     let mut up = world.up_live(
         "--input otlp-json --reach-time 300ms --lookback 3s --hold 0s --collectors 1 --assemblers 1 \
-         --policies policies.yaml --export-limit 20 --retain-size 80MB --retain-sampled-size 1MB",
+         --policies policies.yaml --export-limit 20 --retain-size 80MB --retain-sampled-size 1MB \
+         --sender-patience 1s",
     );
     let (mut round, mut first_pages) = (0, Vec::<std::path::PathBuf>::new());
     while round < 5 || first_pages.iter().any(|it| it.exists()) {
