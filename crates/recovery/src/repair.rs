@@ -11,7 +11,7 @@ use std::ops::Range;
 use etg_assembler::{Assembler, Guesses, saved_in_parts};
 use etg_core::{
     Block, Gaps, IndexOutcome, IndexRequest, IndexedBlock, PartSummary, Plan, Stop, StreamPlan,
-    WindowId,
+    Version, WindowId,
 };
 use etg_rpc::Route;
 use etg_rpc::protocol::{Answer, Call, CallError, Index};
@@ -283,9 +283,14 @@ impl<'a> Repair<'a> {
         let mut made = self.assembler.prepare(plan.clone(), shard, gaps).await;
         if let (Ok(part), Some(digest)) = (&mut made, digest)
             && plan.may_sample()
-            && self.assembler.store.has_sampled_expired(plan.window).await?
         {
-            part.confirm_without_sampled(digest).await?;
+            let is_log_short = plan.table.as_ref().is_some_and(|it| it.kept_millis.is_some());
+            if self.assembler.store.has_sampled_expired(plan.window).await? {
+                part.confirm_without_sampled(digest).await?;
+            } else if plan.version == Version::V13 && is_log_short {
+                // Such a digest may cover the rows that the first writer happened to save.
+                part.confirm_by_errors(digest);
+            }
         }
         let (error, confirming) = match made {
             Ok(part) if digest.map_or(!part.is_degraded(), |it| it == part.digest()) => {

@@ -297,9 +297,9 @@ def overflow_log(world: World) -> None:
     wait_for("the log to be trimmed", is_trimmed)
 
 
-def short_log(world: World, flags: str = "") -> None:
+def short_log(world: World) -> None:
     """Held traces whose spans the log has dropped, so that only saved rows have them."""
-    world.receive(f"--reach-time 300ms --lookback 10m --hold 10m --log-size 1MB {flags}")
+    world.receive("--reach-time 300ms --lookback 10m --hold 10m --log-size 1MB")
     world.send(timeout(10) + timeout(11) + exception(1))
     overflow_log(world)
     world.send(exception(2))
@@ -309,8 +309,11 @@ def short_log(world: World, flags: str = "") -> None:
 
 
 def sampled_short_log(world: World) -> None:
-    """The same with a policy, with which the digests of version 13 cover those saved rows."""
-    short_log(world, "--keep-slower-than 1h")
+    """Recent parts that have saved rows. With a policy, their digests cover those rows in version 13."""
+    world.receive("--reach-time 300ms --lookback 10m --hold 10m --log-size 1MB --keep-slower-than 1h")
+    for trace in range(1, 251):
+        world.send(timeout(trace))
+        time.sleep(0.1)
 
 
 def write_lines(world: World, traces: range) -> None:

@@ -147,6 +147,16 @@ fn every_part_is_rebuilt_as_it_was() {
     }
 }
 
+/// The first of these parts has saved rows, and its digest covers them. The second has none, though a repair saves some.
+#[test]
+fn parts_of_a_short_log_with_a_policy_are_rebuilt_whichever_rows_they_had_saved() {
+    let world = unpack(13, "sampled_short_log");
+    let parts = [94, 95].map(|it| world.path(format!("store/windows/000000/{it:010}-0.part")));
+    parts.iter().for_each(|part| fs::remove_file(part).unwrap());
+    world.etg("repair --store store").succeeds();
+    assert!(parts.iter().all(|part| part.exists()) && begins_as_then(&world));
+}
+
 /// Sends `spans` to a store with a log of requests, and a copy of all that it has output. Has a cluster finish it, and
 /// returns the traces and the late records that are new, each in the order of their IDs.
 pub fn resume(
