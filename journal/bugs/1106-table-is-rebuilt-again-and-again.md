@@ -1,9 +1,13 @@
-# 1106. Output stands still while damaged tables are rebuilt again and again
+# 1106 and D1. Lost tables and a dead collector stop all output
 
-**Status:** open
+**Status:** fixed
 
-**How it showed.** In the fresh seed 188078000086, a storm, the work gets no further for 30 s after the last fault, so traces are still missing when the run ends. Assemblers report several times a second that a saved table is damaged. The seed fails at 7b795f7b too.
+**How it showed.** In the simulator's seed 188078000086, the work got no further after the last fault. A review of the engine traced it, and showed it on the real program: with one collector of two dead and the tables lost, no trace came out.
 
-**Cause.** Not traced.
+**Cause.** A rebuild tries to read blocks that the plans have released, and goes on without them if they are gone. But "gone" took a majority of the collectors, as that answer otherwise halts a cluster. One of two is none, so the call failed, and the table was dropped and rebuilt for ever.
 
-**Tests.** The frozen `damaged_table_is_rebuilt_again_and_again` is a known failure.
+**Fix.** Each call says how many witnesses a loss takes (`Witnesses` in `rpc`). For released blocks, one is enough. The healthy collectors are still all asked first, in case one has the block.
+
+**Cost.** If a collector wrongly finds such a block gone, some traces get a needless mark.
+
+**Tests.** The frozen `damaged_table_is_rebuilt_again_and_again`.

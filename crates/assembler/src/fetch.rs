@@ -6,7 +6,7 @@ use bytes::Bytes;
 use etg_core::{BlockEntry, ConnectionId, DecodeError, NodeIncarnation, WindowId};
 use etg_index::{Contexts, Entry, Frame, ShardOf};
 use etg_rpc::protocol::{Answer, Call, CallError, Place, Pull, REPLY_BYTES_MAX, Slice, Spans};
-use etg_rpc::{Collectors, Route, Watchdog};
+use etg_rpc::{Collectors, Route, Watchdog, Witnesses};
 use etg_span::Format;
 use etg_stream::Position;
 use futures::TryStreamExt;
@@ -157,6 +157,8 @@ pub struct Fetcher<'a> {
     pub shard: Option<ShardOf>,
     /// See [`Pull::is_sample`].
     pub is_sample: bool,
+    /// How many collectors must find a block gone before a call fails with [`CallError::StreamChanged`].
+    pub witnesses: Witnesses,
     /// Held while a piece that is larger than a reply is in memory, so that there is only one.
     giant: Mutex<()>,
 }
@@ -175,6 +177,7 @@ impl<'a> Fetcher<'a> {
             replies_bytes: replies_bytes.max(1),
             shard: None,
             is_sample: false,
+            witnesses: Witnesses::Most,
             giant: Mutex::default(),
         }
     }
@@ -315,7 +318,9 @@ impl<'a> Fetcher<'a> {
         first: &Target<T>,
         call: Call,
     ) -> Result<(usize, Answer), CallError> {
-        self.collectors.ask(first.route(), &call, &self.watchdog.step(), drop).await
+        let (route, step) = (first.route(), self.watchdog.step());
+        let answer = self.collectors.ask_each(route, &call, self.witnesses, &step, drop, |_| ());
+        answer.await.map_err(|error| self.collectors.conclude(route, error))
     }
 }
 

@@ -8,8 +8,8 @@ use std::time::Duration;
 use etg_core::{Availability, BlockEntry, Capacity, IndexOutcome, IndexRequest, Plan, Stop};
 use etg_index::Filter;
 use etg_planner::{Cause, Event, Task};
-use etg_rpc::Route;
 use etg_rpc::protocol::{Answer, Call, CallError, Index};
+use etg_rpc::{Route, Witnesses};
 use etg_source::{Ends, SourceError};
 use etg_stream::{Interval, StreamEnd, StreamId};
 use futures::future::try_join_all;
@@ -129,7 +129,10 @@ impl Driver<'_> {
             }
         };
         let attempt = || async {
-            let answer = self.collectors.ask_each(route, &call, &step, &on_delay, on_errors).await;
+            let answer = self
+                .collectors
+                .ask_each(route, &call, Witnesses::Most, &step, &on_delay, on_errors)
+                .await;
             let answer = answer.inspect_err(|error| on_errors(std::slice::from_ref(error)));
             match answer.map_err(|error| self.collectors.conclude(route, error))? {
                 (_, Answer::Ends(ends)) if is_sound(&ends) => Ok(ends),

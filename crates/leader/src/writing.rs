@@ -8,7 +8,7 @@ use etg_assembler::Assembler;
 use etg_core::{BlockEntry, PartSummary, Plan, Sharding, WindowId};
 use etg_planner::{Cause, Event, Failure, Task};
 use etg_rpc::protocol::{Answer, Call, CallError, Enclosure};
-use etg_rpc::{CallStatus, Patience};
+use etg_rpc::{CallStatus, Patience, Witnesses};
 use etg_span::{Format, Shard};
 use etg_store::{PartStatus, StoreError};
 use futures::future::{BoxFuture, OptionFuture, join};
@@ -288,7 +288,7 @@ impl Driver<'_> {
         let (call, patience) = (self.call_for(window, shard, enclosure), self.patience(plan));
         let answer = tokio::select! {
             biased;
-            answer = self.assemblers.ask_patiently(order.iter().copied(), &call, patience, on_status) => answer,
+            answer = self.assemblers.ask_with(order.iter().copied(), &call, patience, Witnesses::Most, on_status) => answer,
             Some(answer) = self.relieve(order[0], sharding.zip(Some(shard)), &call, (started, patience)) => Ok(answer),
         };
         match answer {

@@ -14,7 +14,9 @@ mod slowest;
 mod throttle;
 mod watchdog;
 
-pub use dispatch::{CallStatus, Collectors, Patience, Peers, Placement, Readable, Route};
+pub use dispatch::{
+    CallStatus, Collectors, Patience, Peers, Placement, Readable, Route, Witnesses,
+};
 pub use protocol::{CallError, Node};
 pub use throttle::Throttle;
 pub use watchdog::Watchdog;

@@ -108,11 +108,10 @@ impl Table<'_> {
             };
             self.add_blocks(&listing);
             blocks_of(&listing).for_each(|it| _ = Arc::make_mut(&mut self.unowned).remove(&it.0));
-            let added = self.add_entries(window..known_from, window, |_, _| true).await;
+            let added = self.add_released_entries(window, |_, _| true).await;
             blocks_of(&listing).for_each(|it| _ = self.listed.remove(&it.0));
-            match added {
-                Err(CallError::StreamChanged(_)) => return Ok(false),
-                added => added?,
+            if !added? {
+                return Ok(false);
             }
             self.indexes.state.lock().unwrap().postings_from = window;
         }

@@ -21,6 +21,7 @@ use super::wanted::{Want, Wanted, next_filter};
 use crate::fetch::{Fetcher, Job, MALFORMED, Target, call_length};
 use crate::plan_log::Listing;
 use crate::sorter::SpillError;
+use etg_rpc::Witnesses;
 use etg_rpc::protocol::{Answer, Call, CallError, Entries, Keys, ListEntries, ListKeys};
 
 /// What the jobs that fetch keys share.
@@ -49,14 +50,36 @@ impl Table<'_> {
         postings_from: WindowId,
         is_wanted: impl Fn(BlockId, &BlockEntry) -> bool + Send + Sync,
     ) -> Result<(), CallError> {
+        let jobs = self.keys_jobs(windows, is_wanted);
+        let hashes = self.add_keys(jobs, postings_from, Witnesses::Most).await?;
+        self.add_hashes(hashes).await
+    }
+
+    /// Makes the postings of the wanted blocks of `window`, which the plans have released. Returns false if the streams no
+    /// longer have them all. One collector's word is enough for that, so a dead one keeps no table from being rebuilt.
+    pub(super) async fn add_released_entries(
+        &mut self,
+        window: WindowId,
+        is_wanted: impl Fn(BlockId, &BlockEntry) -> bool + Send + Sync,
+    ) -> Result<bool, CallError> {
+        let jobs = self.keys_jobs(window..window.next(), is_wanted);
+        match self.add_keys(jobs, window, Witnesses::One).await {
+            Err(CallError::StreamChanged(_)) => Ok(false),
+            hashes => self.add_hashes(hashes?).await.map(|()| true),
+        }
+    }
+
+    fn keys_jobs(
+        &self,
+        windows: Range<WindowId>,
+        is_wanted: impl Fn(BlockId, &BlockEntry) -> bool,
+    ) -> Vec<KeysJob> {
         let blocks =
             self.listed.range(BlockId::new(windows.start, 0)..BlockId::new(windows.end, 0));
         let targets = blocks
             .filter(|(block, it)| is_wanted(**block, &it.entry))
             .map(|(&block, it)| Target::new(&it.entry, block.window(), (block, it.old_millis)));
-        let jobs = self.fetcher(&self.assembler.collectors()).jobs(targets);
-        let hashes = self.add_keys(jobs, postings_from).await?;
-        self.add_hashes(hashes).await
+        self.fetcher(&self.assembler.collectors()).jobs(targets)
     }
 
     /// Takes in the keys that `jobs` bring, and returns the jobs for [`Self::add_hashes`].
@@ -64,9 +87,11 @@ impl Table<'_> {
         &mut self,
         jobs: Vec<KeysJob>,
         postings_from: WindowId,
+        witnesses: Witnesses,
     ) -> Result<Vec<Job<Want>>, CallError> {
         let (collectors, shard) = (self.assembler.collectors(), self.shard_of());
-        let (fetcher, (postings, ahead)) = (self.fetcher(&collectors), Default::default());
+        let (mut fetcher, (postings, ahead)) = (self.fetcher(&collectors), Default::default());
+        fetcher.witnesses = witnesses;
         let sink = Mutex::new(KeySink { table: self, postings_from, postings, ahead });
         fetcher.run_all(jobs, |job| fetch_keys(&fetcher, job, shard, &sink)).await?;
         let KeySink { postings, ahead, .. } = sink.into_inner();

@@ -68,6 +68,7 @@ use etg_table::{BlockId, Origin, Window};
 
 use etg_index::ShardOf;
 use etg_lsm::Extent;
+use etg_rpc::Witnesses;
 use etg_rpc::protocol::CallError;
 
 use self::background::Background;
@@ -231,7 +232,8 @@ impl<'a> Table<'a> {
         let owned = self.pass_owned(plan);
         stages.time("step_errors", self.add_errors(plan, &[listing])).await?;
         stages.time("step_triggers", self.add_triggers(plan, &owned, &mut part)).await?;
-        let hashes = stages.time("step_keys", self.add_keys(keys, plan.window)).await?;
+        let hashes =
+            stages.time("step_keys", self.add_keys(keys, plan.window, Witnesses::Most)).await?;
         stages.time("step_late", self.make_late_rows(plan, &owned, screening)).await?;
         stages.time("step_pull", self.pull_owned(plan, &owned, spans)).await?;
         stages.time("step_hashes", self.add_hashes(hashes)).await?;

@@ -219,11 +219,8 @@ impl<'a> Table<'a> {
             let Some(dropped_until) = dropped_until.filter(|_| window >= postings_from) else {
                 continue;
             };
-            let added = self.add_entries(window..window.next(), window, |_, it| is_remembered(it));
-            let is_unknown = match added.await {
-                Err(CallError::StreamChanged(_)) => true,
-                result => result.map(|()| *is_stand_in && dropped.any(BlockEntry::is_blank))?,
-            };
+            let is_unknown = !self.add_released_entries(window, |_, it| is_remembered(it)).await?
+                || *is_stand_in && dropped.any(BlockEntry::is_blank);
             if is_unknown && self.guesses.is_none() {
                 let unknown_before = &mut self.indexes.state.lock().unwrap().unknown_before;
                 *unknown_before = (dropped_until.plus(1), plan.window).max(*unknown_before);

@@ -16,7 +16,7 @@ use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, timeout};
 
 use super::lost_source;
-use super::peers::{CallStatus, Peers};
+use super::peers::{CallStatus, Patience, Peers, Witnesses};
 use super::placement::{Placement, Readable};
 use crate::protocol::{Answer, Call, CallError, Node};
 use crate::watchdog::Step;
@@ -181,7 +181,7 @@ impl Collectors {
         step: &Step,
         on_delay: impl Fn(Failure) + Send + Sync,
     ) -> Result<(usize, Answer), CallError> {
-        self.ask_each(route, call, step, on_delay, |_| ())
+        self.ask_each(route, call, Witnesses::Most, step, on_delay, |_| ())
             .await
             .map_err(|it| self.conclude(route, it))
     }
@@ -192,6 +192,7 @@ impl Collectors {
         &self,
         route: Route<'_>,
         call: &Call,
+        witnesses: Witnesses,
         step: &Step,
         on_delay: impl Fn(Failure) + Send + Sync,
         on_exhausted: impl Fn(&[CallError]) + Send + Sync,
@@ -226,7 +227,9 @@ impl Collectors {
             }
             on_delay(failure);
         };
-        self.peers.ask(self.order(route), call, on_status).await
+        self.peers
+            .ask_with(self.order(route), call, Patience::default(), witnesses, on_status)
+            .await
     }
 
     /// What an `error` of [`Self::ask_each`] means for the step.

@@ -9,5 +9,5 @@ mod peers;
 mod placement;
 
 pub use self::collectors::{Collectors, Route};
-pub use self::peers::{CallStatus, Patience, Peers};
+pub use self::peers::{CallStatus, Patience, Peers, Witnesses};
 pub use self::placement::{Placement, Readable};

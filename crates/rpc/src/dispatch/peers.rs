@@ -144,6 +144,25 @@ pub struct Patience {
     pub with_silence: Duration,
 }
 
+/// How many nodes must say that a stream has changed or lost records, before a call fails with that error.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Witnesses {
+    /// Most of those that might have the stream. The records are needed, so their loss halts the cluster.
+    Most,
+    /// Any one. The plans have released the records, so the caller expects their loss and goes on without them.
+    One,
+}
+
+impl Witnesses {
+    /// Whether these `errors` confirm a change, if `unheard` further nodes have yet to answer.
+    fn confirm(self, errors: &[CallError], unheard: usize) -> bool {
+        match self {
+            Self::Most => is_change_confirmed(errors, unheard),
+            Self::One => errors.iter().any(CallError::is_change),
+        }
+    }
+}
+
 impl Attempt {
     fn record_answer(&mut self) {
         let before = self.last_answer.filter(|_| !self.is_silent).map_or(0, |(_, count)| count);
@@ -237,15 +256,16 @@ impl Peers {
         call: &Call,
         on_status: impl Fn(CallStatus) + Send,
     ) -> Result<(usize, Answer), CallError> {
-        self.ask_patiently(nodes, call, Patience::default(), on_status).await
+        self.ask_with(nodes, call, Patience::default(), Witnesses::Most, on_status).await
     }
 
-    /// Asks the `nodes` with another `patience` than the default.
-    pub async fn ask_patiently(
+    /// Asks the `nodes` with another `patience` or other `witnesses` than the default.
+    pub async fn ask_with(
         &self,
         nodes: impl Iterator<Item = usize> + Send,
         call: &Call,
         patience: Patience,
+        witnesses: Witnesses,
         on_status: impl Fn(CallStatus) + Send,
     ) -> Result<(usize, Answer), CallError> {
         let mut next_node = self.suspects_last(nodes, !patience.with_silence.is_zero());
@@ -270,10 +290,10 @@ impl Peers {
             }
             let are_silent = are_all_asked && attempts.iter().all(|attempt| attempt.is_silent);
             let is_settled = are_silent
-                && self.share_their_streams
-                && is_change_confirmed(&errors, attempts.len());
+                && (self.share_their_streams || witnesses == Witnesses::One)
+                && witnesses.confirm(&errors, attempts.len());
             if attempts.is_empty() || is_settled {
-                return Err(most_telling(errors));
+                return Err(most_telling(errors, witnesses));
             }
             if are_silent && !errors.is_empty() {
                 on_status(CallStatus::Exhausted(&errors));
@@ -602,8 +622,8 @@ fn is_change_confirmed(errors: &[CallError], unheard: usize) -> bool {
 }
 
 /// The error to report when every node has failed.
-fn most_telling(errors: Vec<CallError>) -> CallError {
-    let is_confirmed = is_change_confirmed(&errors, 0);
+fn most_telling(errors: Vec<CallError>, witnesses: Witnesses) -> CallError {
+    let is_confirmed = witnesses.confirm(&errors, 0);
     let rank = |error: &CallError| match error {
         _ if error.is_change() => 4,
         // The caller can act on this one, whatever has kept the other nodes from answering.
