@@ -122,6 +122,7 @@ impl<T: Clone + Send + Sync> TriggerSearch<'_, T> {
                 analysis: self.settings.analysis.clone(),
                 error_rules: self.settings.error_rules.clone(),
                 bytes_max: job.reply_bytes / 4,
+                counted_bytes: None,
             };
             let call = Call::ListTriggers(ListTriggers {
                 synopses,

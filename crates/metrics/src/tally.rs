@@ -93,9 +93,18 @@ impl Tally {
     }
 
     /// Adds an `encoded` tally with the same bounds.
-    pub fn add_encoded(&mut self, mut encoded: &[u8]) -> Result<(), DecodeError> {
+    pub fn add_encoded(&mut self, encoded: &[u8]) -> Result<(), DecodeError> {
+        self.add_encoded_within(encoded, usize::MAX).map(drop)
+    }
+
+    /// Adds series of an `encoded` tally until this one takes over `bytes_max`, and returns the encoding of the others.
+    pub fn add_encoded_within<'a>(
+        &mut self,
+        mut encoded: &'a [u8],
+        bytes_max: usize,
+    ) -> Result<&'a [u8], DecodeError> {
         const MALFORMED: DecodeError = DecodeError("tally of spans");
-        while !encoded.is_empty() {
+        while !encoded.is_empty() && self.bytes() <= bytes_max {
             let (key, sum_nanos, filled): (&[u8], u128, usize);
             ((key, sum_nanos, filled), encoded) =
                 postcard::take_from_bytes(encoded).map_err(|_| MALFORMED)?;
@@ -109,6 +118,6 @@ impl Tally {
                 *bucket = bucket.saturating_add(count);
             }
         }
-        Ok(())
+        Ok(encoded)
     }
 }

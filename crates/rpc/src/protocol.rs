@@ -264,6 +264,10 @@ pub struct Synopses {
     pub error_rules: Vec<Rule>,
     /// The reply takes no further record once it has about so many bytes.
     pub bytes_max: usize,
+    /// For counting: so many bytes of the first record's encoded tallies are left out, as an earlier reply had them. If it is
+    /// `None`, the reply ends only between two records.
+    #[serde(default)]
+    pub counted_bytes: Option<usize>,
 }
 
 etg_core::growable!(Synopses);
@@ -278,6 +282,13 @@ pub struct Counted {
     pub requests: Vec<(Place, RequestId)>,
     /// Where to go on, unless that was all.
     pub resume: Option<Place>,
+    /// The [`Synopses::counted_bytes`] that it has left out.
+    #[serde(default)]
+    pub skipped_bytes: usize,
+    /// If the sum has only a part of the last of `requests`: the [`Synopses::counted_bytes`] with which to ask for the rest.
+    /// `resume` lies beyond that record all the same.
+    #[serde(default)]
+    pub unfinished: Option<usize>,
 }
 
 etg_core::growable!(Counted);

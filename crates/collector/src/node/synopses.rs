@@ -10,6 +10,9 @@ use tokio::time::Instant;
 
 use super::Collector;
 
+/// A sum that is larger than a reply should be ends within a record, but not before it takes this much memory.
+const DIVIDED_SUM_BYTES_MIN: usize = 256 << 10;
+
 impl Collector {
     /// What the sampling policies will have assembled because of the block with this `index`.
     pub(super) fn triggered_in(index: &BlockIndex) -> Triggered {
@@ -17,6 +20,10 @@ impl Collector {
         let synopses = index.synopses(&(0..u32::MAX)).flat_map(|it| Synopsis::decode(it.1));
         synopses.for_each(|it| sum += it.triggered);
         sum
+    }
+
+    fn reply_bytes(&self, wanted: &Synopses) -> usize {
+        wanted.bytes_max.min(self.limits.reply_bytes)
     }
 
     /// Shows `take` each of the `wanted` synopses, for as long as the size that it returns fits a reply. Returns where to
@@ -28,7 +35,7 @@ impl Collector {
     ) -> Result<Option<Place>, CallError> {
         let (rules, started) =
             (etg_synopsis::rules(&wanted.error_rules, &wanted.analysis)?, Instant::now());
-        let (bytes_max, mut bytes) = (wanted.bytes_max.min(self.limits.reply_bytes), 0);
+        let (bytes_max, mut bytes) = (self.reply_bytes(wanted), 0);
         for (number, slice) in wanted.slices.iter().enumerate() {
             let place = |line| Place { slice: number as u32, line };
             let cached = match self
@@ -54,13 +61,28 @@ impl Collector {
     pub(super) async fn count_spans(&self, wanted: Synopses) -> Result<Answer, CallError> {
         let settings = wanted.analysis.span_metrics.as_ref().ok_or(DecodeError("request"))?;
         let (mut tally, mut requests) = (Tally::new(settings.bounds_nanos.len()), Vec::new());
+        let bytes_max = match wanted.counted_bytes {
+            Some(_) => self.reply_bytes(&wanted).max(DIVIDED_SUM_BYTES_MIN),
+            None => usize::MAX,
+        };
+        let skipped_bytes = wanted.counted_bytes.unwrap_or(0);
+        // A long record has several synopses. These are offsets into all their tallies, one after another.
+        let (mut to_skip, mut counted_bytes, mut is_unfinished) = (skipped_bytes, 0, false);
         let add = |place, synopsis: Synopsis| {
-            tally.add_encoded(synopsis.tally)?;
+            if requests.last().is_some_and(|(last, _)| *last != place) {
+                counted_bytes = 0;
+            }
+            let (skipped, encoded) = synopsis.tally.split_at(to_skip.min(synopsis.tally.len()));
+            to_skip -= skipped.len();
+            let rest = tally.add_encoded_within(encoded, bytes_max)?;
+            counted_bytes += synopsis.tally.len() - rest.len();
+            is_unfinished |= !rest.is_empty();
             requests.push((place, synopsis.request));
             Ok(tally.bytes() + size_of_val(&requests[..]))
         };
         let resume = self.visit_synopses(&wanted, add).await?;
-        Ok(Answer::Counted(Counted { tally: tally.encode().into(), requests, resume }))
+        let (tally, unfinished) = (tally.encode().into(), is_unfinished.then_some(counted_bytes));
+        Ok(Answer::Counted(Counted { tally, requests, resume, skipped_bytes, unfinished }))
     }
 
     pub(super) async fn list_triggers(&self, list: ListTriggers) -> Result<Answer, CallError> {

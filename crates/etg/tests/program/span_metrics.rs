@@ -6,6 +6,7 @@ use std::fs;
 use etg_harness::{Prometheus, free_address, start_otelcol};
 use etg_otlp::proto::common::v1::{KeyValue, any_value};
 use etg_otlp::proto::metrics::v1::{MetricsData, metric::Data, number_data_point};
+use etg_otlp::proto::trace::v1::{Span, span::SpanKind};
 use etg_reference::{Samples, Traffic, parse_samples};
 use etg_span::Format::OtlpProto;
 use prost::Message;
@@ -120,6 +121,25 @@ fn a_span_of_a_sampled_quarter_counts_four_times() {
         (Some(4.0), Some(20.0)),
         "{text}"
     );
+}
+
+/// The names of that request come to 11 MB, which is more than a reply between nodes can have.
+#[test]
+fn a_request_with_more_series_than_fit_a_reply_counts_once() {
+    let (world, sender) = (World::new(0), Sender::new());
+    let mut up = world.up_receiving(
+        &sender,
+        "--run-dir run --span-metrics-series 50000 --span-metrics-buckets 1s",
+    );
+    let named = |trace, name| Span { name, ..crate::hold::span(trace, 1, 0, SpanKind::Server) };
+    let queries = (1..=8_192).map(|it| named(it, format!("SELECT {it} {}", "x".repeat(1_400))));
+    let (queries, checkout) = (Vec::from_iter(queries), [named(10_000, "checkout".into())]);
+    for spans in [&checkout[..], &checkout, &queries, &queries, &[named(10_001, "last".into())]] {
+        sender.send(spans);
+    }
+    let calls = || Vec::from_iter(printed(&world).into_iter().filter(|it| it.0.contains("calls_")));
+    up.runs_until("the last span", || calls().iter().any(|it| it.0.contains("\"last\"")));
+    assert!(calls().into_iter().map(|it| it.1).eq([1.0; 8_194]));
 }
 
 #[test]

@@ -2,8 +2,12 @@
 //!
 //! A collector answers with one sum for all its blocks, and with the IDs of the requests in them. If some of those turn
 //! out to be copies, the sum is dropped, and the collector is asked again for just the others.
+//!
+//! One request can have more series than fit a reply. The sum then ends within that request, which is checked for being a copy
+//! only once. Its other series are asked for next.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 use etg_core::{DecodeError, NodeIncarnation, Plan};
@@ -35,11 +39,21 @@ pub struct Piece {
     pub indexed_by: NodeIncarnation,
     /// They are known to be no copies, and are among the ledger's requests already.
     pub is_checked: bool,
+    /// See [`Synopses::counted_bytes`]. It is 0 for all but the first piece of a queue.
+    pub counted_bytes: usize,
 }
 
 impl Piece {
     fn route(&self) -> Route<'_> {
         Route::Block(&self.slice.block, self.indexed_by)
+    }
+
+    /// Those of its records that are at these `lines`, and are known to be no copies.
+    fn originals(&self, lines: Range<u32>) -> Self {
+        let counted_bytes =
+            if lines.start == self.slice.lines.start { self.counted_bytes } else { 0 };
+        let slice = Slice { lines, ..self.slice };
+        Self { slice, indexed_by: self.indexed_by, is_checked: true, counted_bytes }
     }
 
     /// About how many spans it has.
@@ -130,6 +144,7 @@ impl Batch<'_> {
             analysis: settings.analysis.clone(),
             error_rules: settings.error_rules.clone(),
             bytes_max: self.replies_bytes / CALLS_AT_ONCE,
+            counted_bytes: Some(pieces[0].counted_bytes),
         });
         // Slow counting is no reason for another assembler to lead.
         let unwatched = Watchdog::default().step();
@@ -144,6 +159,7 @@ impl Batch<'_> {
         let has_progress =
             counted.resume != Some(Place { slice: 0, line: pieces[0].slice.lines.start });
         if !has_progress
+            || counted.skipped_bytes != pieces[0].counted_bytes
             || !counted.requests.iter().map(|it| &it.0).chain(&counted.resume).all(is_asked)
         {
             return Err(MALFORMED.into());
@@ -163,29 +179,38 @@ impl Batch<'_> {
         counted: Counted,
         tally: &Tally,
     ) -> Result<(), Setback> {
-        let (Counted { requests, resume, .. }, mut ledger) = (counted, self.ledger.lock().await);
+        let (Counted { requests, resume, unfinished, .. }, mut ledger) =
+            (counted, self.ledger.lock().await);
         let is_checked = |place: Place| pieces[place.slice as usize].is_checked;
         let unchecked =
             Vec::from_iter(requests.iter().filter(|it| !is_checked(it.0)).map(|it| it.1));
         let mut is_new = ledger.add_requests(self.store, self.plan, &unchecked).await?.into_iter();
         let places = requests.iter().map(|it| it.0);
-        let originals =
+        let mut originals =
             Vec::from_iter(places.filter(|&it| is_checked(it) || is_new.next() == Some(true)));
         let mut again = Vec::new();
         if originals.len() < requests.len() {
+            // A long record has a request for each of its pieces.
+            originals.dedup();
             for run in originals.chunk_by(|a, b| a.slice == b.slice && a.line + 1 == b.line) {
-                let mut piece = Piece { is_checked: true, ..pieces[run[0].slice as usize].clone() };
-                piece.slice.lines = run[0].line..run[0].line + run.len() as u32;
-                again.push(piece);
+                let Place { slice, line } = run[0];
+                again.push(pieces[slice as usize].originals(line..line + run.len() as u32));
             }
         } else if !self.is_ordered && ledger.totals.is_filled_by(tally) {
             return Err(Setback::Filled);
         } else {
             ledger.totals.add(tally);
+            if let Some((counted_bytes, &Place { slice, line })) = unfinished.zip(originals.last())
+            {
+                again.push(Piece {
+                    counted_bytes,
+                    ..pieces[slice as usize].originals(line..line + 1)
+                });
+            }
         }
         pieces.drain(..resume.map_or(asked, |it| it.slice as usize));
         if let Some(resume) = resume {
-            pieces[0].slice.lines.start = resume.line;
+            (pieces[0].slice.lines.start, pieces[0].counted_bytes) = (resume.line, 0);
         }
         again.into_iter().rev().for_each(|piece| pieces.push_front(piece));
         if ledger.requests.newest.len() >= NEWEST_REQUESTS_MAX {

@@ -203,7 +203,12 @@ impl Driver<'_> {
                 }
                 match gaps.has_lost(&block) || listing.is_stand_in && entry.is_blank() {
                     true => ledger.totals.uncounted_spans += block.counts.spans,
-                    false => pieces.push(Piece { slice, indexed_by, is_checked: false }),
+                    false => pieces.push(Piece {
+                        slice,
+                        indexed_by,
+                        is_checked: false,
+                        counted_bytes: 0,
+                    }),
                 }
             }
         }
