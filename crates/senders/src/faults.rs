@@ -5,7 +5,7 @@ use std::ops::Range;
 use etg_stream::{LogicalTime, Moment, StreamId};
 use serde::{Deserialize, Serialize};
 
-use super::backoff::BACKOFF_MILLIS_FIRST;
+use super::backoff::{BACKOFF_MILLIS_FIRST, Backoff};
 use super::losses::Loss;
 use super::outages::Outages;
 
@@ -80,8 +80,21 @@ pub struct Failure {
     pub has_grpc_senders: bool,
     /// When a receiver was accepting at its address again.
     pub back: Option<LogicalTime>,
+    /// A receiver at its address has failed again before all its senders had retried, and was away until this time at least. A sender
+    /// that rested throughout the return has met one long failure.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub relapsed_until: Option<LogicalTime>,
     /// When requests hung in it or were refused, if that has gone on for long enough to cost one.
     pub loss: Option<Loss>,
+}
+
+impl Failure {
+    /// By when all senders that it has held up `since` then have retried at its address, if a receiver is back there.
+    pub(super) fn retried_by(&self, since: LogicalTime) -> Option<LogicalTime> {
+        let back = self.back?.max(self.relapsed_until.unwrap_or_default());
+        let backoff = Backoff::of_senders(self.has_grpc_senders);
+        Some(back.plus(backoff.catch_up_millis(back.since(since))))
+    }
 }
 
 /// How a receiver has ceased to accept.
@@ -173,6 +186,7 @@ impl Cause {
             (Self::Failure(it), Self::Failure(known)) => {
                 it.address = it.address.or(known.address);
                 it.slot = it.slot.or(known.slot);
+                it.relapsed_until = known.relapsed_until;
                 it.loss = it.loss.iter().chain(&known.loss).cloned().reduce(|a, b| a.and(&b));
             }
             _ => {}
@@ -256,6 +270,42 @@ impl Faults {
     pub fn written_off_at(&self) -> Option<LogicalTime> {
         let last = self.recent.iter().rfind(|it| matches!(it.cause, Cause::WriteOff(_)));
         last.map(|it| it.during.start)
+    }
+
+    /// Records a `failure` that was found `during` this time. It prolongs the earlier ones at its address whose senders may not
+    /// have retried yet, unless their `patience_millis` is over. A full log does not, as it is pinned for them anyway.
+    pub fn record_failure(
+        &mut self,
+        during: Range<LogicalTime>,
+        failure: Failure,
+        patience_millis: u64,
+    ) {
+        let away_until = failure.back.unwrap_or(during.end);
+        for Fault { during: Range { start: since, .. }, cause } in &mut self.recent {
+            if let Cause::Failure(earlier) = cause
+                && earlier.address == failure.address
+                && earlier.slot.is_some()
+                && failure.how != How::LogFull
+                && (1..patience_millis).contains(&during.start.since(*since))
+                && earlier.retried_by(*since).is_none_or(|retried| during.start <= retried)
+            {
+                let until = away_until.min(since.plus(patience_millis));
+                earlier.relapsed_until = earlier.relapsed_until.max(Some(until));
+            }
+        }
+        self.record(during, Cause::Failure(failure));
+    }
+
+    /// The failures whose senders still have no receiver at that address at `time`, with their starts.
+    pub fn lasting_failures(
+        &self,
+        time: LogicalTime,
+    ) -> impl Iterator<Item = (LogicalTime, &Failure)> {
+        let failures = self.recent.iter().filter_map(|it| match &it.cause {
+            Cause::Failure(failure) => Some((it.during.start, failure)),
+            _ => None,
+        });
+        failures.filter(move |(_, it)| it.back.is_none() || it.relapsed_until >= Some(time))
     }
 
     /// The failures after which no receiver is back at that address, with their starts.

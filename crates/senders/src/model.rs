@@ -27,6 +27,8 @@ use super::retries::Retries;
 
 /// Beyond so many faults, those that are over are kept only as their outages.
 const FAULTS_MAX: usize = 32;
+/// That spares so many failures whose senders may still be stuck, the oldest first. The traces of any others are marked.
+const STUCK_FAILURES_MAX: usize = 32;
 /// Once a slow write is done, a sender's next request has entered within this time.
 const NEXT_REQUEST_MILLIS: u64 = 500;
 
@@ -99,23 +101,21 @@ impl SenderModel {
         !(self.leave_failed_receivers() || how == How::Stopped && self.is_balanced)
     }
 
+    /// Until when a sender may be stuck at a receiver that has had this `failure` `since` then.
+    fn stuck_until(&self, since: LogicalTime, failure: &Failure) -> LogicalTime {
+        let given_up = since.plus(self.patience_millis);
+        let end = failure.retried_by(since).map_or(given_up, |it| it.min(given_up));
+        if self.may_stay(failure.how) && failure.slot.is_some() { end } else { since }
+    }
+
     /// The receivers that have failed, or stopped without their senders leaving.
     pub fn lost_receivers(self, faults: &Faults) -> Vec<LostReceiver> {
         let stuck = |Fault { during, cause }: &Fault| {
             let Cause::Failure(failure) = cause else { return None };
-            let (since, backoff) = (during.start, Backoff::of_senders(failure.has_grpc_senders));
-            let caught_up =
-                |back: LogicalTime| back.plus(backoff.catch_up_millis(back.since(since)));
-            let end = failure
-                .back
-                .map(caught_up)
-                .into_iter()
-                .fold(since.plus(self.patience_millis), Ord::min);
-            let end = if self.may_stay(failure.how) { end } else { since };
             (failure.how == How::Failed || failure.how == How::Stopped && !self.follows_drains())
                 .then_some(LostReceiver {
                     slot: failure.slot?,
-                    stuck: since..end,
+                    stuck: during.start..self.stuck_until(during.start, failure),
                     back: failure.back,
                     fails_tries_at_once: failure.fails_tries_at_once,
                     is_slot_taken: failure.is_slot_taken,
@@ -135,7 +135,14 @@ impl SenderModel {
         let Faults { recent, earlier } = faults;
         let newest = recent.iter().map(|it| it.during.end).max().unwrap_or_default();
         let mut excess = recent.len().saturating_sub(FAULTS_MAX);
+        let mut stuck = 0;
         let is_settled = |it: &mut Fault| {
+            let is_stuck = matches!(&it.cause, Cause::Failure(failure)
+                if failure.back.is_some() && newest < self.stuck_until(it.during.start, failure));
+            stuck += usize::from(is_stuck);
+            if is_stuck && stuck <= STUCK_FAILURES_MAX && time <= newest {
+                return false;
+            }
             let is_open = matches!(it.cause, Cause::Failure(Failure { back: None, .. }));
             let is_excess = !is_open && excess > 0 && it.during.end < newest;
             excess -= usize::from(is_excess);

@@ -44,10 +44,11 @@ impl Receivers {
                     was_never_used: process.was_never_used(),
                     has_grpc_senders: process.saved.has_grpc_senders,
                     back,
+                    relapsed_until: None,
                     loss,
                 };
                 let until = if back.is_some() { since } else { times.answered };
-                faults.record(since..until, Cause::Failure(failure));
+                faults.record_failure(since..until, failure, times.patience_millis);
             };
             if let Some(heard) = heard {
                 record(heard.since, how(heard.is_log_full), None, heard.loss);
@@ -105,7 +106,7 @@ impl Receivers {
     /// only while it refuses requests or no other accepts one.
     pub(super) fn record_stranded(&self, times: CutTimes, faults: &mut Faults) {
         let is_lull = times.requested.since(self.shared.accepted_after) >= LULL_MILLIS_MIN;
-        let stranded = faults.open_failures().filter_map(|(since, failure)| {
+        let stranded = faults.lasting_failures(times.answered).filter_map(|(since, failure)| {
             let refused_at = self.known.get(&failure.process).map(|it| it.saved.refused_at);
             if refused_at.is_none() && times.requested.since(since) >= times.patience_millis {
                 return None;

@@ -1,7 +1,7 @@
 //! Senders that are turned away, stay away or get stuck, and what each declaration about them buys.
 
 use etg_sim::Fault::{
-    Crash, Overloaded, Pause, RepliesLost, SegmentsSlow, SenderCut, Shutdown, Vanish,
+    Crash, Overloaded, Pause, RepliesLost, SegmentsSlow, SenderCut, Shutdown, StoreAway, Vanish,
 };
 use etg_sim::Host::{Assembler, Collector, Receiver};
 use etg_sim::{Record, Role, Script, SdkSpan, Wholeness, seconds};
@@ -68,6 +68,38 @@ fn a_sender_that_stays_with_a_paused_receiver_for_over_five_minutes_loses_no_spa
     let script = (1..450).step_by(3).fold(collectors(2).senders(|it| it.stays = true), healthy);
     let script = of_a_patient_sender(script).fault(20.0..420.0, Pause(Receiver(0)));
     script.keeps_traces_whole().check();
+}
+
+/// The first sender has only the first receiver, while the second receiver takes a request every 3 s.
+fn beside_a_healthy_receiver() -> Script {
+    let healthy =
+        |it: Script, at: u32| it.sdk_trace(&[SdkSpan::new(Role::Server).enters(1, at.into())]);
+    (1..300).step_by(3).fold(collectors(2).senders(|it| it.stays = true), healthy)
+}
+
+/// Each return is too short for the sender, which rests, to notice.
+#[test]
+fn a_receiver_that_is_back_only_between_two_tries_costs_no_span() {
+    let root = SdkSpan::new(Role::Server).enters(1, 21.0);
+    let error = SdkSpan::new(Role::Internal).failed().child_of(0).enters(0, 21.0);
+    let script = of_a_patient_sender(beside_a_healthy_receiver()).sdk_trace(&[root, error]);
+    for fault in [Crash(Receiver(0)), Shutdown(Receiver(0)), StoreAway(vec![Receiver(0)])] {
+        for back in [36.0, 50.0, 70.0] {
+            let script = script.clone().fault(20.0..back, Crash(Receiver(0)));
+            script.fault(back + 2.0..230.0, fault.clone()).keeps_traces_whole().check();
+        }
+    }
+}
+
+/// Its error has entered before the first crash, and nothing announces its other span.
+#[test]
+fn a_trace_waits_for_its_sender_through_a_crash_loop_beside_a_healthy_receiver() {
+    let root = SdkSpan::new(Role::Server).failed().enters(0, 19.0);
+    let child = SdkSpan::new(Role::Internal).child_of(0).enters(0, 21.0);
+    let script = beside_a_healthy_receiver().connected_senders().sdk_trace(&[root, child]);
+    let crashes = (0..40).map(|it| 20.0 + 5.0 * f64::from(it));
+    let script = crashes.fold(script, |it, at| it.fault(at..at + 4.9, Crash(Receiver(0))));
+    script.true_clocks().keeps_traces_whole().check();
 }
 
 #[test]
