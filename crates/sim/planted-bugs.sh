@@ -788,6 +788,8 @@ plant backlog-is-charged-to-the-lookback 'overdraws_a_small_budget stops_a_log_o
 file=planner/src/receivers/full_log.rs
 plant full-log-is-not-pinned 'a_full_log_of_any_size stops_a_log_of_a_small_size a_full_log_loses_no' \
     'self.shared.written_off_until.is_none()' 'false'
+plant pin-never-expires once_no_retry_can_need_it 'self.full_beyond_patience_millis(outages) >= Some(needed_millis)' 'false'
+plant pin-expires-early for_as_long_as_a_retry_can_need_it 'outages.patience_millis()' 'outages.patience_millis() / 2'
 plant gap-unpins-nothing once_a_gap_is_accepted \
     'self.shared.interruption.take_if(|it| it.left.time < time).is_some()' 'false'
 
@@ -909,6 +911,9 @@ plant quick-retries-mark-traces with_quick_retries \
     'retry_millis.is_some()' 'false'
 plant slow-write-is-awaited-twice a_slow_write_is_waited_for_once \
     'rest_millis + NEXT_REQUEST_MILLIS' 'rest_millis + NEXT_REQUEST_MILLIS + millis'
+file=senders/src/faults.rs plant a-brief-return-ends-a-failure 'back_only_between_two_tries through_a_crash_loop_beside' \
+    'earlier.slot.is_some()' 'false'
+plant stuck-senders-are-forgotten through_a_crash_loop_beside 'stuck <= STUCK_FAILURES_MAX' 'false'
 plant patience-is-five-minutes over_five_minutes \
     'Some(self.patience_millis)' 'Some(300_000)'
 file=planner/src/waiting.rs

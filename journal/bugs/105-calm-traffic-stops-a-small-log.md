@@ -1,7 +1,7 @@
 # 105. Calm traffic can stop a log of a very small size
 
 **Status:** partly fixed
-**Known issue:** If a `--log-size`, or the log's disk, holds less than a reach and 4 s of the peak traffic (10 s by default), the intake stops without any fault. A burst or a fault that fills a larger log stops it too, until an operator acts. Nothing acknowledged is lost, and `etg status` says what to do. Raise the size, or give none.
+**Known issue:** If a `--log-size`, or the log's disk, holds less than a reach and 4 s of the peak traffic (10 s by default), the intake stops without any fault. A burst or a fault that fills a larger log stops it too, until an operator acts or [its pin expires](d7-full-log-outlasts-the-patience.md). Nothing acknowledged is lost, and `etg status` says what to do. Raise the size, or give none.
 
 **How it showed.** In 4 of 100 seeds whose log holds 12 to 60 s of their mean traffic. The frozen one has 70 kB, and gets 66 kB within 5 s.
 **Cause.** No block can be dropped before it is owned, which takes a reach, as an error of its traces may still come. So no design can take more than its size within a reach. After that, the block waited for a checkpoint of the tables, and for three windows that pass the news on. That took up to 4 s in a log that was too small for the lookback, and up to 12 s in one that just held it. Once a request is refused, the log is pinned for its retry, and a log so small then stops.

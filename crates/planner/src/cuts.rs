@@ -122,6 +122,8 @@ pub struct Found<'a> {
 pub struct Schedule {
     pub interval: Duration,
     pub reach_millis: Option<u64>,
+    /// The lookback or the hold, whichever is longer. No span is added to spans that had entered longer before it was due.
+    pub lookback_millis: u64,
     /// When the next held trace falls due.
     pub held_due: Option<LogicalTime>,
     /// Whether the producers may be OpenTelemetry Collectors, which back off for long after a request has timed out.
@@ -367,6 +369,8 @@ impl Cuts {
         let elapsed_millis = (now - std::mem::replace(&mut self.answered, now)).as_millis() as u64;
         let reach_millis = schedule.reach_millis.unwrap_or(0);
         let (answered, patience_millis) = (self.time, schedule.senders.patience_millis);
+        let needed_millis = schedule.lookback_millis + reach_millis;
+        self.receivers.expire_pin(needed_millis, &self.outages, &mut self.faults);
         let times = CutTimes {
             previous,
             requested,
@@ -489,6 +493,7 @@ mod tests {
             let schedule = Schedule {
                 interval: Duration::ZERO,
                 reach_millis: None,
+                lookback_millis: 0,
                 held_due: None,
                 is_otlp: false,
                 senders: SenderModel::default(),
@@ -511,6 +516,7 @@ mod tests {
         let schedule = Schedule {
             interval,
             reach_millis: Some(5_000),
+            lookback_millis: 0,
             held_due: None,
             is_otlp: false,
             senders: SenderModel::default(),

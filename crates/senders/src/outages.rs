@@ -250,7 +250,7 @@ impl Outages {
     }
 
     /// How long senders keep trying.
-    pub(crate) fn patience_millis(&self) -> u64 {
+    pub fn patience_millis(&self) -> u64 {
         self.patience_millis.unwrap_or(PATIENCE_MILLIS_UNNAMED)
     }
 

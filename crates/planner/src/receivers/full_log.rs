@@ -2,7 +2,7 @@
 
 use etg_core::{Backlog, LogRoom, ReceiverHealth, ReceiverReport, ReceiverState};
 use etg_senders::{Backoff, Cause, Faults, Outages};
-use etg_stream::LogicalTime;
+use etg_stream::{LogicalTime, Moment};
 
 use super::Receivers;
 use super::process::{CutTimes, Process};
@@ -145,6 +145,27 @@ impl Receivers {
             self.write_off(self.confirmed, faults);
             self.shared.budgets.clear();
             self.note_budget();
+        }
+    }
+
+    /// While the log has been full for longer than senders keep trying: by how much.
+    pub(super) fn full_beyond_patience_millis(&self, outages: &Outages) -> Option<u64> {
+        let stop = self.shared.interruption.filter(|_| self.is_log_pinned())?;
+        stop.seen_millis.checked_sub(outages.patience_millis())
+    }
+
+    /// Ends the pin of a stopped log once no request is left that can need it, and begins another for those that are left.
+    ///
+    /// A request can need what entered up to `needed_millis` before it was due, and is retried for at most the senders' patience.
+    /// When the log has taken nothing for both those times together, all that it has can go. The clock runs during the second,
+    /// so those blocks leave the lookback as they would in calm traffic.
+    pub fn expire_pin(&mut self, needed_millis: u64, outages: &Outages, faults: &mut Faults) {
+        let is_expired = self.full_beyond_patience_millis(outages) >= Some(needed_millis)
+            && self.full_since().is_some_and(|since| self.confirmed.since(since) >= needed_millis);
+        if let Some(stop) = self.shared.interruption.as_mut().filter(|_| is_expired) {
+            let now = Moment { time: self.now, at_millis: stop.left.at_millis + stop.seen_millis };
+            let time = faults.expire_break(now).plus(1);
+            (stop.left, stop.seen_millis) = (Moment { time, ..now }, 0);
         }
     }
 

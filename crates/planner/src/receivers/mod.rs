@@ -276,10 +276,11 @@ impl Receivers {
 
     /// The time at which the clock must stop for now.
     pub fn clock_limit(&self, outages: &Outages, reach_millis: u64) -> Option<LogicalTime> {
-        let open = self
-            .shared
-            .interruption
-            .filter(|it| it.back.is_none() && !self.has_receiver_with_more_room());
+        if self.has_receiver_with_more_room() || self.full_beyond_patience_millis(outages).is_some()
+        {
+            return None;
+        }
+        let open = self.shared.interruption.filter(|it| it.back.is_none());
         let drained = self.drained_at(outages, reach_millis).unwrap_or_default();
         let limit = open?.left.time.plus(SENDER_TIMEOUT_MILLIS);
         Some(if self.is_log_pinned() {
