@@ -77,7 +77,13 @@ impl Client {
     }
 
     async fn open(&self, name: &Path, options: GetOptions) -> Result<GetResult> {
-        self.hedging.request(Class::READ, |_| self.objects.get_opts(name, options.clone())).await
+        let get = |_| self.objects.get_opts(name, options.clone());
+        self.hedging.request(Class::READ, get).await.map_err(|error| match error {
+            Error::NotFound { source, .. } if is_bucket_away(&source.to_string()) => {
+                Error::Generic { store: "bucket", source }
+            }
+            error => error,
+        })
     }
 
     /// Has the body of `object` go on over a new request wherever it stalls.
@@ -155,6 +161,12 @@ impl Client {
         })
         .boxed()
     }
+}
+
+/// Whether the `answer` with the status 404 is about the whole bucket. A server says that while its volume is not mounted, so
+/// it shows nothing about the object. The first code is S3's and Google's, and the second Azure's.
+fn is_bucket_away(answer: &str) -> bool {
+    ["<Code>NoSuchBucket<", "<Code>ContainerNotFound<"].iter().any(|code| answer.contains(code))
 }
 
 async fn with_first_item<T: Send + 'static>(items: Items<T>) -> Result<(Option<T>, Items<T>)> {
