@@ -481,9 +481,9 @@ plant 44-provisional-gap-stays if_the_command_is_interrupted_and_run_again \
 plant 44-old-tables-are-kept whose_postings_were_saved \
     'self.store.delete_tables_beyond(WindowId(0)).await?' '()'
 plant 44-trimmed-log-passes set_aside_only_with_yes \
-    'self.check_streams_reach(tail.start).await' 'anyhow::Ok(())'
+    'self.what_streams_lack(tail.start).await?' 'None'
 plant 44-lost-segment-passes segment_is_lost_in_the_middle_of_the_log \
-    'lost.all(|it| it.end <= from.offset)' 'true'
+    'lost.filter(|it| it.end > from.offset)' 'lost.filter(|_| false)'
 plant 44-running-assembler-passes 'not_listed_again_beside_an_assembler beside_an_assembler_that_uses_tls' \
     'observer.without_collectors().finds_an_assembler().await' 'false'
 plant 44-old-stand-ins-are-kept stand_ins_that_a_rewind_makes_needed \
