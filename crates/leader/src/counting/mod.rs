@@ -140,11 +140,16 @@ impl Driver<'_> {
         is_ordered: &mut bool,
     ) -> Result<Arc<Plan>, Setback> {
         let (started, saved_streams) = (Instant::now(), ledger.until.streams.clone());
+        // The last plan that was counted, and when its checkpoint is due. No further plan may come before then.
+        let mut unsaved = None::<(Arc<Plan>, Instant)>;
         loop {
             let (planned_below, has_ended) = self.with_planner(|it| {
                 (it.stored_windows(), it.oldest_plan().is_some_and(Plan::has_ended))
             });
             let waiting = planned_below.0.saturating_sub(ledger.until.window.0);
+            if let Some((plan, _)) = unsaved.take_if(|it| waiting == 0 && it.1 <= Instant::now()) {
+                return Ok(plan);
+            }
             if waiting == 0
                 || waiting < BATCH_PLANS && !has_ended && started.elapsed() < SAVE_INTERVAL
             {
@@ -171,6 +176,7 @@ impl Driver<'_> {
             if started.elapsed() >= interval || plan.is_last() || !ledger.until.is_counting {
                 return Ok(plan);
             }
+            unsaved = Some((plan, started + interval));
         }
     }
 

@@ -70,3 +70,19 @@ fn the_series_that_come_first_get_the_room_whatever_fails() {
     }
     assert_eq!(names, ["0123456"; 3]);
 }
+
+/// Each leader dies before its first checkpoint, so the last finds a backlog of plans, and for some of these counts one whole
+/// batch. With a reach in lines, quiet streams make no further plan.
+#[test]
+fn a_backlog_of_plans_is_saved_although_the_streams_fall_quiet() {
+    for crashes in 2..10 {
+        let script = counting(Script::files(1).format("otlp-proto".parse().unwrap())).nodes(1, 1);
+        let spans = (0..250 * crashes - 200).map(|it| etg_sim::span(0, f64::from(it) / 100.0));
+        let script = spans.fold(script.ends_at(90.0), |it, span| it.trace(&[span]));
+        let crash = |it: Script, at| it.fault(at..at + 0.1, Fault::Crash(Host::Assembler(0)));
+        let record = (1..=crashes).map(|it| 2.5 * f64::from(it)).fold(script, crash).check();
+        let all = &record.span_metrics.last().unwrap().1;
+        let saved_at = record.span_metrics.iter().find(|it| it.1 == *all).unwrap().0;
+        assert!(saved_at < seconds(35.0), "after {crashes} crashes, only at {saved_at:?}");
+    }
+}
