@@ -79,3 +79,8 @@ fn a_declared_failover_keeps_its_bound_on_waits_while_its_queue_drains() {
     let script = (3..120).fold(script, |it, at| it.sdk_trace(&[error(at)])).true_clocks();
     script.waits_at_most(35.0).check();
 }
+
+#[test]
+fn a_collector_that_is_cut_off_for_a_moment_keeps_its_queue_awaited() {
+    overloaded(cluster(2)).fault(90.0..94.0, Fault::SenderCut(0)).check();
+}
