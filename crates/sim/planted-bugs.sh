@@ -233,7 +233,7 @@ plant plan-below-low-watermark-counts created_again_after_retention \
 
 file=store/src/part_writer.rs
 plant failed-page-counts whose_outcome_is_unknown \
-    'store.create(&name, &page).await' 'store.create(&name, &page).await.or(Ok::<_, StoreError>(true))'
+    'store.write_page(&name, &page).await' 'store.write_page(&name, &page).await.or(Ok::<_, StoreError>(()))'
 
 file=store/src/output.rs
 plant reader-skips-missing-part a_part_is_not_written \

@@ -665,7 +665,7 @@ plant 134-path-follows-the-query the_path_for_traces \
 suite=etg_rpc
 file=rpc/src/dispatch/peers.rs
 plant 151-silent-minority-is-awaited a_silent_minority \
-    'is_change_confirmed(&errors, attempts.len())' 'false'
+    'witnesses.confirm(&errors, attempts.len())' 'false'
 
 file=assembler/src/plan_log.rs
 suite=etg_assembler plant large-plans-are-read-one-by-one the_cache_has_room_for_none \
