@@ -60,10 +60,11 @@ impl Found<'_> {
     }
 }
 
-/// The newest series among `links`.
-fn newest_series(links: &BTreeSet<Link>) -> BTreeSet<Link> {
+/// The newest series among `links`, from its last increment back to its whole copy.
+fn newest_series(mut links: Vec<Link>) -> Vec<Link> {
+    links.sort_unstable();
     let mut whole = BTreeMap::new();
-    for &(window, follows) in links {
+    for (window, follows) in links {
         if follows.is_none_or(|it| whole.contains_key(&it)) {
             whole.entry(window).or_insert(follows);
         }
@@ -74,20 +75,24 @@ fn newest_series(links: &BTreeSet<Link>) -> BTreeSet<Link> {
 
 /// The copies of some rows.
 #[derive(Default)]
-struct Copies(BTreeMap<(TraceKey, TraceId), BTreeSet<Link>>);
+struct Copies(BTreeMap<(TraceKey, TraceId), Vec<Link>>);
 
 impl Copies {
     fn insert(&mut self, kept: &Kept, found: &Found) {
-        self.0.entry((found.key, kept.row.id)).or_default().insert(found.link());
+        self.0
+            .entry((found.key, kept.row.id))
+            .or_insert_with(|| Vec::with_capacity(1))
+            .push(found.link());
     }
 
     fn keep_newest_series(&mut self) {
-        self.0.values_mut().for_each(|links| *links = newest_series(links));
+        self.0.values_mut().for_each(|links| *links = newest_series(std::mem::take(links)));
     }
 
     /// Returns whether it had this copy. A file and a part may both have one, and it must be used only once.
     fn remove(&mut self, kept: &Kept, found: &Found) -> bool {
-        self.0.get_mut(&(found.key, kept.row.id)).is_some_and(|it| it.remove(&found.link()))
+        let links = self.0.get_mut(&(found.key, kept.row.id));
+        links.is_some_and(|links| links.extract_if(.., |it| *it == found.link()).count() > 0)
     }
 
     fn keys(&self) -> Vec<TraceKey> {
@@ -221,11 +226,11 @@ mod tests {
     #[test]
     fn the_newest_series_without_a_hole_counts_even_if_another_has_a_newer_whole_copy() {
         let links = |all: &[(u64, Option<u64>)]| {
-            BTreeSet::from_iter(all.iter().map(|it| (WindowId(it.0), it.1.map(WindowId))))
+            Vec::from_iter(all.iter().map(|it| (WindowId(it.0), it.1.map(WindowId))))
         };
         let found =
             links(&[(1, None), (3, Some(1)), (4, None), (5, Some(3)), (8, Some(7)), (9, Some(8))]);
-        assert_eq!(newest_series(&found), links(&[(1, None), (3, Some(1)), (5, Some(3))]));
-        assert_eq!(newest_series(&links(&[(8, Some(7))])), links(&[]));
+        assert_eq!(newest_series(found), links(&[(5, Some(3)), (3, Some(1)), (1, None)]));
+        assert_eq!(newest_series(links(&[(8, Some(7))])), links(&[]));
     }
 }
