@@ -3,6 +3,7 @@
 use std::fs;
 use std::io::Write;
 use std::net::TcpListener;
+use std::time::UNIX_EPOCH;
 
 use openssl::ssl::{SslAcceptor, SslFiletype, SslMethod};
 
@@ -23,12 +24,46 @@ fn a_secret_in_the_wrong_place_is_refused_and_not_shown() {
         ("cat --store s3://traces/errors", "AWS_ENDPOINT_URL_S3", &url, "holds credentials"),
         ("export otlp --store store", "OTEL_EXPORTER_OTLP_ENDPOINT", &url, "not in the URL"),
         ("export otlp --store store", "OTEL_EXPORTER_OTLP_ENDPOINT", &url[8..], "not in the URL"),
+        ("query", "ETG_NOTIFY_WEBHOOK", &format!("chat.example/{SECRET}"), "--notify-webhook"),
     ] {
         let refusal = world.etg_with(command, &[(variable, value)]).fails();
         assert!(refusal.contains(reason) && !refusal.contains(SECRET), "{refusal}");
     }
     let mut help = world.etg_with("export otlp --help", &[("OTEL_EXPORTER_OTLP_ENDPOINT", &url)]);
     assert!(!String::from_utf8(help.succeeds().stdout()).unwrap().contains(SECRET));
+}
+
+#[test]
+fn the_page_of_a_run_gets_every_destination_but_not_on_its_command_line() {
+    let (world, inbox) = (World::new(1), TcpListener::bind("127.0.0.1:0").unwrap());
+    let address = inbox.local_addr().unwrap();
+    let file = format!(
+        "notify-webhook = ['http://{address}/a/{SECRET}', 'http://{address}/b,c?key={SECRET}']\n\
+         notify-alertmanager = ['http://me:{SECRET}@{address}']"
+    );
+    fs::write(world.path("etg.toml"), file).unwrap();
+    let mut up = world.up_live("--collectors 1 --reach 0 --page 127.0.0.1:0 --config etg.toml");
+    let mut places =
+        Vec::from_iter(world.processes().iter().map(|it| format!("/proc/{it}/cmdline").into()));
+    assert!(places.len() > 1);
+    places.push(world.path("run/nodes.json"));
+    for text in places.iter().map(|path| fs::read_to_string(path).unwrap()) {
+        assert!(!text.contains(SECRET), "{text}");
+    }
+    // A failure that is new and frequent is an incident, of which each destination's ledger takes note.
+    let micros = UNIX_EPOCH.elapsed().unwrap().as_micros();
+    let line = |trace: u128, cause| {
+        let start = micros + trace.min(600) * 1_000_000;
+        format!("{trace:x}|{start}|1|0|5|pay|charge|h|error=1&exception.type={cause}\n")
+    };
+    world.append(
+        0,
+        String::from_iter((1..800).map(|it| line(it, if it < 600 { "Usual" } else { "New" }))),
+    );
+    up.runs_until("a ledger for each destination", || {
+        fs::read_dir(world.path("store/notifications")).is_ok_and(|it| it.count() >= 3)
+    });
+    assert!(!up.stderr().contains(SECRET));
 }
 
 #[test]

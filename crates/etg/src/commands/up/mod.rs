@@ -207,7 +207,7 @@ impl Args {
         self.assemblers.unwrap_or(wanted.max(collectors / 16).clamp(2, 16))
     }
 
-    /// The nodes to start, collectors first. Each command line is complete, so it can be run by
+    /// The nodes to start, collectors first. Each command line is complete but for secrets, so it can be run by
     /// hand.
     fn processes(&self, manifest: &Manifest, services: Services) -> Result<Vec<Process>> {
         let ports = |count| (0..count).map(|_| Port::reserve()).collect::<Result<Vec<_>>>();

@@ -191,7 +191,9 @@ impl Services<'_> {
             words.extend(endpoint.iter().flat_map(|url| ["--otlp-endpoint", url]));
             let alerts = self.flags.alerts.words();
             words.extend(inherited.for_page.iter().chain(&alerts).map(String::as_str));
-            processes.push(Process::new(Role::Query, 0, vec![port], &words)?);
+            let mut page = Process::new(Role::Query, 0, vec![port], &words)?;
+            page.variables = self.flags.alerts.variables();
+            processes.push(page);
         }
         if let Some(url) = &self.flags.forward_to {
             let name = export::forwarder_name(url);
