@@ -22,6 +22,8 @@ pub const VARIABLE: &str = "ETG_CONFIG";
 const SELF_CONTAINED: [&str; 2] = ["generate", "demo"];
 /// For `etg up` these flags are counts, whereas for the other commands they are lists of addresses.
 const NOT_FOR_UP: [&str; 2] = ["collectors", "assemblers"];
+/// At the top, this key is about the nodes' network. It must not also open the page, which shows every trace.
+const NOT_FOR_QUERY: &str = "no-tls";
 
 pub struct Config {
     table: Table,
@@ -144,6 +146,7 @@ impl Config {
             let is_meant = |key: &str| match names.first() {
                 _ if depth > 0 => true,
                 Some(&"up") => !NOT_FOR_UP.contains(&key),
+                Some(&"query") => key != NOT_FOR_QUERY,
                 Some(name) => !SELF_CONTAINED.contains(name),
                 None => false,
             };

@@ -177,3 +177,19 @@ fn behind_a_proxy_it_takes_any_name_and_still_demands_a_token_that_it_has() {
         assert_eq!(agent().get(url).header("host", "etg.example").call().unwrap().status(), status);
     }
 }
+
+#[test]
+fn only_the_pages_own_section_of_a_file_puts_it_behind_a_proxy() {
+    let world = World::new(1);
+    make_secrets(&world);
+    for (file, status) in [("[query]\nno-tls = true", 200), ("no-tls = true", 403)] {
+        fs::write(world.path("etg.toml"), file).unwrap();
+        let query = Query::start(&world, "--config etg.toml");
+        let reply = agent().get(&query.url).header("host", "etg.example").call().unwrap();
+        assert_eq!(reply.status(), status, "{file}");
+    }
+    assert!(Query::start(&world, &format!("--config etg.toml {SECURE}")).url.starts_with("https"));
+    let mut open =
+        world.etg("query --store store --index index --listen 0.0.0.0:0 --config etg.toml");
+    assert!(open.fails().contains("not on loopback"));
+}
