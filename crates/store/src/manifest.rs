@@ -5,6 +5,7 @@ use etg_span::{Format, Rules, Secret};
 use etg_stream::{BootTime, Offset, StreamId};
 use serde::{Deserialize, Serialize};
 
+use crate::settings_origin::SettingsOrigin;
 use crate::{Migrated, StoreError};
 
 /// Which streams a store belongs to, and the settings with which it began.
@@ -37,6 +38,9 @@ pub struct Manifest {
     /// The settings with which the store began. [`Store::settings_log`](crate::Store::settings_log) has
     /// the later ones, and each plan records those of its own window.
     pub settings: Settings,
+    /// Where those came from.
+    #[serde(default, skip_serializing_if = "SettingsOrigin::is_unknown")]
+    pub settings_origin: SettingsOrigin,
 }
 
 /// A topic as it was when a store was made from it.
@@ -91,6 +95,7 @@ impl Manifest {
             made_at: None,
             migrated: None,
             settings,
+            settings_origin: SettingsOrigin::Unknown,
         }
     }
 

@@ -2,9 +2,10 @@
 
 use etg_core::Settings;
 use object_store::path::Path;
+use serde::{Deserialize, Serialize};
 
 use crate::envelope::Envelope;
-use crate::{Manifest, Store, StoreError};
+use crate::{Manifest, SettingsOrigin, Store, StoreError};
 
 /// A file whose name is a number further beyond the revision in force is taken to be none of ours.
 const UNADOPTED_MAX: u64 = 1_000;
@@ -13,12 +14,35 @@ fn settings_name(revision: u64) -> Path {
     format!("settings/{revision:06}").into()
 }
 
+/// A revision as it is stored. Its origin is one more key among those of the settings, which a reader may ignore.
+#[derive(Serialize, Deserialize)]
+struct Entry {
+    #[serde(flatten)]
+    settings: Settings,
+    #[serde(default, skip_serializing_if = "SettingsOrigin::is_unknown")]
+    origin: SettingsOrigin,
+}
+
+fn entry(settings: &Settings, origin: SettingsOrigin) -> Envelope {
+    Envelope::of_json(&Entry { settings: settings.clone(), origin })
+}
+
 impl Store {
     /// All settings that were ever requested, by revision. The last are the current ones.
     pub async fn settings_log(&self, manifest: &Manifest) -> Result<Vec<Settings>, StoreError> {
-        let mut log = vec![manifest.settings.clone()];
-        while let Some(settings) = self.settings(log.len() as u64).await? {
-            log.push(settings);
+        Ok(self.settings_with_origins(manifest).await?.into_iter().map(|it| it.0).collect())
+    }
+
+    /// The [log of settings](Self::settings_log), with the origin of each revision.
+    pub async fn settings_with_origins(
+        &self,
+        manifest: &Manifest,
+    ) -> Result<Vec<(Settings, SettingsOrigin)>, StoreError> {
+        let mut log = vec![(manifest.settings.clone(), manifest.settings_origin.clone())];
+        while let Some(Entry { settings, origin }) =
+            self.get_as(&settings_name(log.len() as u64), |object| object.json()).await?
+        {
+            log.push((settings, origin));
         }
         Ok(log)
     }
@@ -41,7 +65,17 @@ impl Store {
         revision: u64,
         settings: &Settings,
     ) -> Result<bool, StoreError> {
-        self.create(&settings_name(revision), &Envelope::of_json(settings)).await
+        self.request_settings_from(SettingsOrigin::Unknown, revision, settings).await
+    }
+
+    /// As [`Self::request_settings`], for settings whose `origin` is known.
+    pub async fn request_settings_from(
+        &self,
+        origin: SettingsOrigin,
+        revision: u64,
+        settings: &Settings,
+    ) -> Result<bool, StoreError> {
+        self.create(&settings_name(revision), &entry(settings, origin)).await
     }
 
     /// The revisions that are damaged or missing, each with the best that can take its place: the settings of the newest plan if that
@@ -76,7 +110,7 @@ impl Store {
         revision: u64,
         settings: &Settings,
     ) -> Result<(), StoreError> {
-        self.replace(&settings_name(revision), &Envelope::of_json(settings)).await?;
+        self.replace(&settings_name(revision), &entry(settings, SettingsOrigin::Flags)).await?;
         self.make_durable(&settings_name(revision)).await
     }
 
