@@ -11,9 +11,9 @@ The store's settings have two writers: the chart's hook, and an operator with `e
 | Render the hook only if `lookup` shows other settings | Scaling is then safe, but a change of the hold still removes the rules. Argo CD has no `lookup` |
 | Merge the three, as `kubectl apply` does | Nodes accept a file only if the store has had its whole list of rules. After a merge it has not, and that check is what refuses a wrong `etg up` |
 | Store the file's settings, and then the merged ones | A window can be planned between the two, without the rule |
-| **Compare the three, and stop if a change would be undone** | Chosen. The hook mounts the live ConfigMap, so it needs no `lookup`. Helm prints the hook's log, which names what to add |
+| Compare the three, and stop if a change would be undone | Chosen at first. The hook mounts the live ConfigMap, so it needs no `lookup`. Helm prints the hook's log, which names what to add |
 
-A new declaration about the senders is left to `etg init`, which adds it and changes nothing else. So the first upgrade, which adds `balanced`, is not stopped by a rule.
+That took the live ConfigMap for what the store had last got, which is wrong after a failed upgrade. [The three are now merged](settings-one-by-one.md).
 
 ## Old values
 

@@ -6,9 +6,14 @@
 
 **Cause.** The hook of [bug 66](66-helm-upgrade.md) gave the store all of the chart's settings at every upgrade.
 
-**Fix.** The hook also mounts the configuration that is being replaced, and runs `etg reconfigure --previous`. If the settings in the two files are the same, the store keeps its own.
-If they differ, the hook fails rather than undo a change that neither file has. [The decision](../chart.md#settings-that-were-changed-by-hand) has the other options.
+**First fix.** The hook ran `etg reconfigure --previous`, which failed rather than undo a change that neither file had. But a rollback to the first release runs that release's hook, a plain `etg reconfigure`.
+And a rule that an upgrade had been made to list was removed by the rollback of that upgrade.
 
-**Cost.** An upgrade that changes a setting must also list the rules that were added by hand. A rollback to the first release runs that release's hook, which still removes them.
+**Fix.** With or without `--previous`, a file removes only what an earlier file has set. A rollback also keeps what was set by hand before an upgrade named it. See [the decision](../settings-one-by-one.md).
 
-**Tests.** `cargo test -p etg --test program previous_config::`, and `lab/kubernetes/check` on a real cluster.
+**Cost.** The chart has a third Job. Two tests and `lab/kubernetes/check` demanded the refusal. They now demand that the upgrade applies and the rule stays.
+
+**Tests.** `cargo test -p etg --test program -- previous_config:: named_settings::`
+
+**What remains.** Helm rolls back with the hook and the image of the earlier release, so the fix holds for rollbacks to releases that have it.
+Rolling back an upgrade that turned span metrics off does not bring back dimensions, buckets or a number of series that were set by hand.

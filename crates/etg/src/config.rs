@@ -8,13 +8,15 @@
 //! Functions here take `cli`, the definition of the whole command line, as an argument. That lets
 //! the commands use this module without depending on the list of all commands.
 
+use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail};
-use clap::{ArgMatches, Command, FromArgMatches};
+use clap::{ArgMatches, Args, Command, FromArgMatches};
 use toml::{Table, Value};
 
+use crate::flags::bounds::BoundsFlags;
 use crate::usage::in_one_line;
 
 pub const VARIABLE: &str = "ETG_CONFIG";
@@ -59,9 +61,25 @@ fn arguments(cli: &Command) -> Result<Vec<OsString>> {
     let given: Vec<_> = words.iter().map(|word| word.to_string_lossy().into_owned()).collect();
     let is_given =
         |flag: &String| given.iter().any(|word| name_of(command, word) == name_of(command, flag));
-    let added = config.flags(cli, &names)?.into_iter().filter(|flag| !is_given(flag));
+    // `etg reconfigure` must tell the settings that were typed from those of the file, so it reads the latter itself.
+    let settings = definition_of::<BoundsFlags>();
+    // These two flags make one setting, so typing either calls for the other.
+    let is_of_policies =
+        |word: &String| matches!(name_of(command, word), Some("policies" | "processor"));
+    let is_read_apart = |flag: &String| {
+        names == ["reconfigure"]
+            && name_of(&settings, flag).is_some()
+            && !(is_of_policies(flag) && given.iter().any(is_of_policies))
+    };
+    let added = config.flags(cli, &names)?.into_iter();
+    let added = added.filter(|flag| !is_given(flag) && !is_read_apart(flag));
     words.splice(end..end, added.map(OsString::from));
     Ok(words)
+}
+
+/// A command with just the flags of `T`.
+fn definition_of<T: Args>() -> Command {
+    T::augment_args(Command::new("etg").no_binary_name(true))
 }
 
 /// The current name of the flag of `command` that a word of the command line sets, if any.
@@ -94,6 +112,13 @@ pub fn path() -> Option<PathBuf> {
 impl Config {
     /// Reads the file, and checks that every key in it is a flag of some command.
     pub fn load(path: &Path, cli: &Command) -> Result<Self> {
+        let config = Self::read(path)?;
+        check_keys(&config.table, cli, "").with_context(|| format!("in {}", path.display()))?;
+        Ok(config)
+    }
+
+    /// Reads the file, whatever keys it has.
+    pub fn read(path: &Path) -> Result<Self> {
         let load = || {
             let text = std::fs::read_to_string(path)?;
             let table = text.parse().map_err(|error: toml::de::Error| {
@@ -101,7 +126,6 @@ impl Config {
                 // Do not quote the line, which might contain a secret.
                 anyhow!("line {}: {}", text[..start].split('\n').count(), error.message())
             })?;
-            check_keys(&table, cli, "")?;
             anyhow::Ok(Self { table })
         };
         load().with_context(|| format!("in {}", path.display()))
@@ -132,6 +156,15 @@ impl Config {
         subcommand_args(&self.matches(cli, &[name])?)
     }
 
+    /// The flags of `T` at the top of the file and in these `sections`, of which a later one overrides an earlier.
+    pub fn args_in<T: Args>(&self, sections: &[&str]) -> Result<T> {
+        let sections = sections.iter().filter_map(|&name| self.table.get(name)?.as_table());
+        let command = definition_of::<T>();
+        let flags = flags_of(&command, self.table.iter().chain(sections.flatten()))?;
+        let matches = command.try_get_matches_from(flags);
+        Ok(T::from_arg_matches(&matches.map_err(|error| anyhow!(in_one_line(&error)))?)?)
+    }
+
     /// The flags for the subcommand that `names` lead to.
     fn flags(&self, cli: &Command, names: &[&str]) -> Result<Vec<String>> {
         let Some(command) =
@@ -139,7 +172,7 @@ impl Config {
         else {
             return Ok(Vec::new());
         };
-        let mut settings = Table::new();
+        let mut keys = Vec::new();
         let mut section = Some(&self.table);
         for depth in 0..=names.len() {
             let Some(table) = section else { break };
@@ -150,18 +183,32 @@ impl Config {
                 Some(name) => !SELF_CONTAINED.contains(name),
                 None => false,
             };
-            let own = table.iter().filter(|(key, value)| !value.is_table() && is_meant(key));
-            settings.extend(own.filter_map(|(key, value)| {
-                Some((current_name(command, key)?.to_owned(), value.clone()))
-            }));
+            keys.extend(table.iter().filter(|(key, _)| is_meant(key)));
             section = names.get(depth).and_then(|&name| table.get(name)?.as_table());
         }
-        let mut flags = Vec::new();
-        for (key, value) in &settings {
+        flags_of(command, keys.into_iter())
+    }
+}
+
+/// Translates those of the `keys` that are flags of `command`. Of two for one flag, the later counts.
+fn flags_of<'a>(
+    command: &Command,
+    keys: impl Iterator<Item = (&'a String, &'a Value)>,
+) -> Result<Vec<String>> {
+    let keys = keys.filter(|(_, value)| !value.is_table());
+    let keys = keys.filter_map(|(key, value)| Some((current_name(command, key)?, value)));
+    let mut flags = Vec::new();
+    for (key, value) in BTreeMap::from_iter(keys) {
+        // For a flag that takes `=false`, leaving it out means something else.
+        let takes_false =
+            |flag: &clap::Arg| flag.get_long() == Some(key) && flag.is_require_equals_set();
+        if value.as_bool() == Some(false) && command.get_arguments().any(takes_false) {
+            flags.push(format!("--{key}=false"));
+        } else {
             push_flags(&mut flags, key, value).with_context(|| format!("key {key}"))?;
         }
-        Ok(flags)
     }
+    Ok(flags)
 }
 
 fn long_flags(command: &Command) -> Vec<&str> {

@@ -3,6 +3,7 @@
 //! - `cli` turns the arguments and the `config` file into a `Command`. `usage` reports mistakes in them.
 //! - `commands` has a module for each command, with its `Args` and a `run` function.
 //! - `flags` holds the flags that several commands share.
+//! - `settings` decides which of a store's settings a command changes.
 //! - `node` is what the processes of collectors and assemblers have in common.
 //! - `log` writes to standard error, and `terminal` to standard output.
 //! - `files` creates temporary files safely, and `allocator` tunes the allocator.
@@ -19,6 +20,7 @@ mod node;
 mod probes;
 mod reader_reports;
 mod report_calls;
+mod settings;
 mod terminal;
 mod usage;
 

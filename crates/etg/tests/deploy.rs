@@ -119,7 +119,9 @@ fn the_hook_compares_with_the_present_configuration_and_leaves_nothing_behind() 
     assert!(job.contains("--previous, /etc/etg/previous/etg.toml"));
     assert!(job.contains("{name: previous, configMap: {name: sale, optional: true}}"));
     assert!(job.contains("ttlSecondsAfterFinished"));
-    for hook in [job, object(&rendered, "ConfigMap", "sale-reconfigure")] {
+    let rollback = object(&rendered, "Job", "sale-rollback");
+    assert!(rollback.contains("hook: pre-rollback") && rollback.contains("etg.toml, --rollback]"));
+    for hook in [job, rollback, object(&rendered, "ConfigMap", "sale-reconfigure")] {
         assert!(hook.contains("hook-delete-policy: before-hook-creation,hook-succeeded"));
     }
 }

@@ -1,9 +1,9 @@
-{{/* A Job that Helm waits for. Takes a pod's context, with the `events` before which it runs and its `args`. */}}
+{{/* A Job that Helm waits for. Takes a pod's context, with the `events` before which it runs, its `args`, and a `name` if that is not its role. */}}
 {{- define "etg.hook" -}}
 apiVersion: batch/v1
 kind: Job
 metadata:
-  name: {{ include "etg.name" .root }}-{{ .role }}
+  name: {{ include "etg.name" .root }}-{{ .name | default .role }}
   labels: {{ include "etg.labels" . }}
   annotations:
     helm.sh/hook: {{ .events }}
@@ -43,6 +43,8 @@ data:
 {{ include "etg.hook" (merge (dict "role" "check" "events" "pre-install,pre-upgrade" "args" "--offline" "isFirst" true "callsNoNode" true) $context) }}
 ---
 # Nodes refuse settings that their store has never had, so it gets the new ones before any pod does.
-# The Job fails, and stops the upgrade, if that would undo a change that was made with `etg reconfigure`.
-{{ include "etg.hook" (merge (dict "events" "pre-upgrade,pre-rollback" "args" "--previous, /etc/etg/previous/etg.toml") $context) }}
+# Only the settings that the upgrade edits change, so those that were set with `etg reconfigure` stay.
+{{ include "etg.hook" (merge (dict "events" "pre-upgrade" "args" "--previous, /etc/etg/previous/etg.toml") $context) }}
+---
+{{ include "etg.hook" (merge (dict "name" "rollback" "events" "pre-rollback" "args" "--previous, /etc/etg/previous/etg.toml, --rollback") $context) }}
 {{- end }}

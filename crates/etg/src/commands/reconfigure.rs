@@ -5,17 +5,16 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use etg_core::{Plan, Revision, Settings};
-use etg_span::Rule;
 use etg_status::{NodeState, Observer, Role, Verdict};
 use etg_store::{Manifest, Store, StoredPlan};
 use tracing::info;
 
 use super::status::ClusterFlags;
-use super::{init, previous_config};
 use crate::flags::bounds::{self, BoundsFlags};
-use crate::flags::rules;
+use crate::flags::{Setting, Values, rules};
+use crate::settings::{Change, History, SettingsFile, Wanted};
 use crate::{log, terminal};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -26,7 +25,8 @@ const CUT_PATIENCE: Duration = Duration::from_secs(15);
 #[derive(clap::Args)]
 #[command(
     after_help = "Only the settings that are given change, and the defaults above do not apply. \
-    With a --config that names the streams, the store gets all of its settings, and the defaults for those that it leaves out."
+    Rules and silent peers that are given replace the present ones. If no setting is given, the store gets those of \
+    --config, and loses those that were taken out of that file."
 )]
 pub struct Args {
     #[command(flatten)]
@@ -36,51 +36,71 @@ pub struct Args {
     /// Forget all silent peers. Otherwise, those given with --silent-peer replace the present ones
     #[arg(long)]
     no_silent_peers: bool,
-    /// Also count spans with such a tag as errors, as in 'http.response.status_code>=500'. May be repeated. The
-    /// rules that are given replace the present ones
-    #[arg(long = "error-rule", value_name = "RULE")]
-    error_rules: Vec<Rule>,
     /// Remove all rules that were added with --error-rule
     #[arg(long)]
     no_error_rules: bool,
-    /// The configuration file that --config replaces. If their settings are the same, nothing changes. Otherwise the
-    /// command fails rather than undo a change that neither file has
+    /// The configuration file that --config replaces. Only the settings that were edited change, so what was set by hand stays
     #[arg(long, value_name = "FILE")]
     previous: Option<std::path::PathBuf>,
+    /// The step from --previous undoes an upgrade, so what was set by hand stays even if that upgrade has named it too
+    #[arg(long, requires = "previous")]
+    rollback: bool,
+}
+
+/// Where the new settings come from.
+struct Sources {
+    typed: Values,
+    file: Option<SettingsFile>,
+    /// The file of `--previous`, if it exists and is for the same store.
+    previous: Option<SettingsFile>,
 }
 
 impl Args {
-    fn apply(&self, manifest: &Manifest, current: &Settings) -> Result<Settings> {
-        let rules = match &self.error_rules[..] {
-            _ if self.no_error_rules => Vec::new(),
-            [] => current.error_rules.clone(),
-            given => given.to_vec(),
+    fn sources(&self) -> Result<Sources> {
+        let (mut typed, none) = (self.bounds.given()?, [(); 0]);
+        typed.set_if_given(Setting::ErrorRule, self.no_error_rules.then_some(none));
+        typed.set_if_given(Setting::SilentPeer, self.no_silent_peers.then_some(none));
+        let store = &self.cluster.store.location;
+        let previous = match &self.previous {
+            Some(path) if path.try_exists()? => Some(SettingsFile::read(path, store)?),
+            _ => None,
         };
-        let mut settings = self.bounds.apply(current, manifest.input, rules)?;
-        if let Some(hold) = settings.hold.as_mut().filter(|_| self.no_silent_peers) {
-            hold.silent_peers.clear();
-        }
-        if manifest.log.is_some() {
-            bounds::check_log_drains(&settings)?;
-        }
-        Ok(settings)
+        let previous = previous.filter(|it| it.described_store.as_ref() == Some(store));
+        Ok(Sources { typed, file: SettingsFile::configured(store)?, previous })
+    }
+
+    fn change(&self, sources: &Sources, history: &History, manifest: &Manifest) -> Result<Change> {
+        let Sources { typed, file, previous } = sources;
+        let change = match file {
+            _ if self.previous.is_some() => {
+                let wanted = |file: &SettingsFile| Wanted::new(&file.named, manifest);
+                let file = file.as_ref().filter(|it| it.described_store.is_some());
+                let file = wanted(file.context("--previous needs a --config with the streams")?)?;
+                let previous = previous.as_ref().map(wanted).transpose()?.map(|it| it.named);
+                Change::by_rollout(&file, previous, self.rollback, history)
+            }
+            Some(file) if typed.0.is_empty() => Change::by_file(file, history, manifest)?,
+            Some(file) => Change::by_news_in(file, history),
+            None => Change::by_flags(Values::default()),
+        };
+        Ok(Change { values: change.values.with(typed), ..change })
     }
 }
 
-pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
+pub async fn run(args: Args) -> Result<()> {
     log::start("reconfigure".into());
-    if let Some(previous) = &args.previous
-        && !previous_config::needs_change(previous, &args.cluster.store, cli).await?
-    {
-        return Ok(());
+    let sources = args.sources()?;
+    if args.previous.is_some() && args.cluster.store.try_open().await?.is_none() {
+        return terminal::print(
+            "there is no store yet, and it will be made with the settings of the file\n",
+        );
     }
     let (store, manifest) = args.cluster.store.open().await?;
-    let observer = args.cluster.observer(store.clone(), manifest.clone())?.without_collectors();
-    let configured = init::configured(cli)?.map(|manifest| manifest.settings);
-    let (revision, settings) = request(&args, configured.as_ref(), &store, &manifest).await?;
-    if revision == 0 {
+    let Some(Requested { revision, settings, observer }) =
+        request(&args, &sources, &store, &manifest).await?
+    else {
         return Ok(());
-    }
+    };
     terminal::print(&match await_plan(&store, &observer, revision).await? {
         Some(plan) => {
             describe_adoption(&*await_times(&store, plan, &settings).await?, revision, &settings)
@@ -91,41 +111,59 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
     })
 }
 
-/// Appends the changed settings to the log, unless they are its newest already. Returns them with
-/// their revision. If another command appends first, the flags are applied to its settings.
-///
-/// The flags change the `configured` settings if there are any, because nodes will ask for just those.
+/// A revision whose adoption is to be waited for.
+struct Requested {
+    revision: u64,
+    settings: Settings,
+    observer: Observer,
+}
+
+/// Appends the changed settings to the log, unless they are its newest already. If another command appends first, the change
+/// is worked out again from its settings.
 async fn request(
     args: &Args,
-    configured: Option<&Settings>,
+    sources: &Sources,
     store: &Store,
     manifest: &Manifest,
-) -> Result<(u64, Settings)> {
+) -> Result<Option<Requested>> {
+    let is_edited = (sources.previous.as_ref().zip(sources.file.as_ref()))
+        .is_some_and(|(previous, file)| previous.named != file.named);
     loop {
         let planned = store.latest_plan().await?.map_or(0, |plan| plan.revision.number);
-        let log = store.settings_log(manifest).await?;
-        let (revision, current) = (log.len() as u64, &log[log.len() - 1]);
+        let history = History::read(store, manifest).await?;
+        let (next, current) = (history.next_revision(), history.current());
         ensure!(
-            planned < revision,
-            "the store has lost revision {revision} of its settings; restore settings/ from a backup, or go on \
+            planned < next,
+            "the store has lost revision {next} of its settings; restore settings/ from a backup, or go on \
              without it with `etg accept-gap`"
         );
-        let wanted = args.apply(manifest, configured.unwrap_or(current))?;
-        rules::check(&wanted.error_rules, &current.error_rules, manifest.input)?;
-        let (old, new) = (bounds::all_flags(current), bounds::all_flags(&wanted));
-        if wanted == *current {
-            terminal::print(&format!("nothing changes; the settings are {old}\n"))?;
-            return Ok((revision - 1, wanted));
+        let change = args.change(sources, &history, manifest)?;
+        let settings = bounds::apply(&change.values, current, manifest.input)?;
+        if manifest.log.is_some() {
+            bounds::check_log_drains(&settings)?;
         }
-        log.iter().try_for_each(|earlier| wanted.check_can_follow(earlier))?;
-        ensure!(
-            !store.has_ended().await?,
-            "the streams have ended, so no window is left to change"
-        );
-        if store.request_settings(revision, &wanted).await? {
-            terminal::print(&format!("before: {old}\nafter:  {new}\n"))?;
-            return Ok((revision, wanted));
+        rules::check(&settings.error_rules, &current.error_rules, manifest.input)?;
+        let (is_same, has_ended) = (settings == *current, store.has_ended().await?);
+        if !is_same {
+            history.log.iter().try_for_each(|earlier| settings.check_can_follow(earlier))?;
+            ensure!(!has_ended, "the streams have ended, so no window is left to change");
         }
+        // An upgrade that changes no setting must go through even while the cluster is stuck.
+        let waits = !is_same || args.previous.is_none() || is_edited;
+        let observer = waits.then(|| args.cluster.observer(store.clone(), manifest.clone()));
+        let observer = observer.transpose()?.map(Observer::without_collectors);
+        let appends = !is_same || change.must_be_recorded && !has_ended;
+        if appends && !store.request_settings_from(change.origin, next, &settings).await? {
+            continue;
+        }
+        let (old, new) = (bounds::all_flags(current), bounds::all_flags(&settings));
+        terminal::print(&match is_same {
+            true => format!("nothing changes; the settings are {old}\n"),
+            false => format!("before: {old}\nafter:  {new}\n"),
+        })?;
+        let revision = if appends { next } else { next - 1 };
+        let observer = observer.filter(|_| revision > 0);
+        return Ok(observer.map(|observer| Requested { revision, settings, observer }));
     }
 }
 

@@ -1,14 +1,16 @@
-//! The flags for the reach, the lookback, the hold, the senders, the policies and the span metrics.
+//! The flags for the settings that a store records, and the way between them, [`Values`] and [`Settings`].
+
+use std::num::NonZeroU64;
 
 use anyhow::{Result, bail, ensure};
 use etg_core::{Analysis, Bounds, Distance, Hold, Settings};
-use etg_senders::SenderModel;
 use etg_span::{Format, Rule};
 
 use super::policies::{self, PolicyFlags};
 use super::senders::{self, SendersFlags};
 use super::span_metrics::{self, SpanMetricsFlags};
 use super::time::{format_millis as time, millis};
+use super::values::{Setting, Values};
 
 const REACH_LINES: u64 = 20_000;
 /// The default reach in time for span lines leaves half of the promised 10 s for recovering from faults.
@@ -58,94 +60,102 @@ pub struct BoundsFlags {
     /// is left out stays in the store. 0 is no limit [default: 0]
     #[arg(long, value_name = "SPANS")]
     export_limit: Option<u64>,
+    /// Also count spans with such a tag as errors, as in 'http.response.status_code>=500'. May be repeated
+    #[arg(long = "error-rule", value_name = "RULE")]
+    error_rules: Vec<Rule>,
 }
 
 impl BoundsFlags {
-    /// With the defaults for `input` in files, or in a topic or a log if `is_live`.
-    pub fn resolve(&self, is_live: bool, input: Format, rules: Vec<Rule>) -> Result<Settings> {
-        let bounds = self.bounds(is_live, input)?;
-        let defaults = Hold { millis: HOLD_MILLIS, silent_peers: Vec::new() };
-        let hold = self.hold(input, bounds, defaults);
-        let senders = self.senders.apply(SenderModel::default());
-        let analysis = self.analysis(Analysis::default(), input, bounds)?;
-        Ok(Settings { hold, senders, analysis, ..Settings::new(bounds, rules) })
-    }
-
-    /// With the `current` settings of a store in place of the defaults.
-    pub fn apply(&self, current: &Settings, input: Format, rules: Vec<Rule>) -> Result<Settings> {
-        let bounds = self.bounds_or(current.bounds.reach, |_| current.bounds.lookback)?;
-        let hold = self.hold(input, bounds, current.hold.clone().unwrap_or_default());
-        let senders = self.senders.apply(current.senders);
-        let analysis = self.analysis(current.analysis.clone(), input, bounds)?;
-        Ok(Settings { hold, senders, analysis, ..Settings::new(bounds, rules) })
-    }
-
-    fn analysis(&self, current: Analysis, input: Format, bounds: Bounds) -> Result<Analysis> {
-        let span_metrics = self.span_metrics.apply(current.span_metrics, input)?;
-        let export_limit = self.export_limit.or(current.export_limit).filter(|&it| it > 0);
-        anyhow::ensure!(
-            export_limit.is_none() || bounds.reach.millis.is_some(),
-            "--export-limit needs a reach in time; give --reach-time"
-        );
-        Ok(Analysis {
-            policies: self.policies.apply(
-                current.policies,
-                input,
-                bounds.reach.millis.is_some(),
-            )?,
-            span_metrics,
-            export_limit,
-        })
-    }
-
-    fn hold(&self, input: Format, bounds: Bounds, defaults: Hold) -> Option<Hold> {
-        let (is_otlp, is_in_time) = (input != Format::Lines, bounds.reach.lines.is_none());
-        let mut silent_peers = if self.silent_peers.is_empty() {
-            defaults.silent_peers
-        } else {
-            self.silent_peers.clone()
-        };
-        silent_peers.sort();
-        silent_peers.dedup();
-        (is_otlp && is_in_time)
-            .then(|| Hold { millis: self.hold.unwrap_or(defaults.millis), silent_peers })
-    }
-
-    fn bounds(&self, is_live: bool, input: Format) -> Result<Bounds> {
-        let (reach_millis, lookback_millis) = match input {
-            Format::Lines => (REACH_MILLIS, LOOKBACK_MILLIS),
-            _ => (OTLP_REACH_MILLIS, OTLP_LOOKBACK_MILLIS),
-        };
-        let reach =
-            if is_live { Distance::millis(reach_millis) } else { Distance::lines(REACH_LINES) };
-        self.bounds_or(reach, |reach| Some(Distance::millis(reach.max(lookback_millis))))
-    }
-
-    /// Without flags, the `reach` and the `lookback` that goes with a reach in time are these.
-    fn bounds_or(
-        &self,
-        reach: Distance,
-        lookback: impl Fn(u64) -> Option<Distance>,
-    ) -> Result<Bounds> {
-        let reach = match (self.reach, self.reach_time) {
+    /// The settings that the flags name.
+    pub fn given(&self) -> Result<Values> {
+        let mut values = Values::default();
+        match (self.reach, self.reach_time) {
             (Some(_), Some(_)) => {
                 bail!("the reach is either in lines or in time; give --reach or --reach-time")
             }
-            (None, None) => reach,
-            (lines, millis) => Distance { lines, millis },
-        };
-        let lookback = match (self.lookback, reach.millis) {
-            (Some(0), _) | (None, None) => None,
-            (None, Some(reach)) => lookback(reach),
-            (Some(_), None) => bail!("--lookback needs a reach in time; give --reach-time too"),
-            (Some(millis), Some(_)) => Some(Distance::millis(millis)),
-        };
-        ensure!(
-            lookback.is_none_or(|lookback| reach.millis <= lookback.millis),
-            "the lookback is shorter than the reach; give a longer one, or 0 for none"
-        );
-        Ok(Bounds { reach, lookback })
+            (None, None) => {}
+            (lines, millis) => values.set(Setting::Reach, Distance { lines, millis }),
+        }
+        let lookback = self.lookback.map(|it| (it > 0).then_some(Distance::millis(it)));
+        values.set_if_given(Setting::Lookback, lookback);
+        values.set_if_given(Setting::Hold, self.hold);
+        values.set_if_any(Setting::SilentPeer, &self.silent_peers);
+        values.set_if_any(Setting::ErrorRule, &self.error_rules);
+        self.senders.add_to(&mut values);
+        self.policies.add_to(&mut values)?;
+        self.span_metrics.add_to(&mut values);
+        values.set_if_given(Setting::ExportLimit, self.export_limit.map(NonZeroU64::new));
+        Ok(values)
     }
+}
+
+/// The value of each of the `settings`.
+pub fn values_of(settings: &Settings) -> Result<Values> {
+    let Settings { bounds, error_rules, hold, senders, analysis } = settings;
+    let mut values = Values::default();
+    values.set(Setting::Reach, bounds.reach);
+    values.set(Setting::Lookback, bounds.lookback);
+    values.set(Setting::Hold, hold.as_ref().map(|it| it.millis));
+    values.set(Setting::SilentPeer, hold.clone().unwrap_or_default().silent_peers);
+    values.set(Setting::ErrorRule, error_rules);
+    senders::split(*senders, &mut values);
+    policies::split(analysis.policies.as_deref(), &mut values)?;
+    span_metrics::split(analysis.span_metrics.as_ref(), &mut values);
+    values.set(Setting::ExportLimit, analysis.export_limit);
+    Ok(values)
+}
+
+/// The settings that are `given`, with the defaults for `input` in files, or in a topic or a log if `is_live`.
+pub fn resolve(given: &Values, is_live: bool, input: Format) -> Result<Settings> {
+    let (reach_millis, lookback_millis) = match input {
+        Format::Lines => (REACH_MILLIS, LOOKBACK_MILLIS),
+        _ => (OTLP_REACH_MILLIS, OTLP_LOOKBACK_MILLIS),
+    };
+    let reach = if is_live { Distance::millis(reach_millis) } else { Distance::lines(REACH_LINES) };
+    let reach = given.read::<Option<Distance>>(Setting::Reach)?.unwrap_or(reach);
+    let lookback = reach.millis.map(|it| Distance::millis(it.max(lookback_millis)));
+    let hold = Some(Hold { millis: HOLD_MILLIS, silent_peers: Vec::new() });
+    apply(given, &Settings { hold, ..Settings::new(Bounds { reach, lookback }, Vec::new()) }, input)
+}
+
+/// The `current` settings, with those that are `given` in their place. Fails if they do not fit together.
+pub fn apply(given: &Values, current: &Settings, input: Format) -> Result<Settings> {
+    let before = values_of(current)?;
+    let values = before.clone().with(given);
+    let (reach, lookback): (Distance, Option<Distance>) =
+        (values.read(Setting::Reach)?, values.read(Setting::Lookback)?);
+    let is_in_time = reach.millis.is_some();
+    ensure!(
+        is_in_time || lookback.is_none() || !given.names(Setting::Lookback),
+        "--lookback needs a reach in time; give --reach-time too"
+    );
+    let lookback = lookback.filter(|_| is_in_time);
+    ensure!(
+        lookback.is_none_or(|lookback| reach.millis <= lookback.millis),
+        "the lookback is shorter than the reach; give a longer one, or 0 for none"
+    );
+    let mut hold = Hold {
+        millis: values.read::<Option<u64>>(Setting::Hold)?.unwrap_or(0),
+        silent_peers: values.read(Setting::SilentPeer)?,
+    };
+    hold.silent_peers.sort();
+    let span_metrics = span_metrics::join(&values, input)?;
+    let export_limit: Option<u64> = values.read(Setting::ExportLimit)?;
+    ensure!(
+        export_limit.is_none() || is_in_time,
+        "--export-limit needs a reach in time; give --reach-time"
+    );
+    // A store may have its policies in another order than joining would give them.
+    let policies = match policies::SETTINGS.iter().all(|&it| values.get(it) == before.get(it)) {
+        true => current.analysis.policies.clone(),
+        false => policies::join(&values, input, is_in_time)?,
+    };
+    Ok(Settings {
+        hold: (input != Format::Lines && reach.lines.is_none()).then_some(hold),
+        senders: senders::join(&values)?,
+        analysis: Analysis { policies, span_metrics, export_limit },
+        ..Settings::new(Bounds { reach, lookback }, values.read(Setting::ErrorRule)?)
+    })
 }
 
 /// Fails if a log of requests could stay full for ever under `settings`. A full log takes no requests, so

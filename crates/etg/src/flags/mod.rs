@@ -13,11 +13,14 @@ mod store;
 mod streams;
 mod time;
 pub mod tls;
+mod values;
 
 pub use self::alerts::{AlertFlags, MuteFlag};
 pub use self::memory::{MEMORY_DEFAULT, memory_bytes, spare_memory};
 pub use self::redaction::RedactionFlags;
 pub use self::retention::RetentionFlags;
+pub use self::span_metrics::has_details as has_span_metrics_details;
 pub use self::store::StoreFlag;
 pub use self::streams::{EndFlags, KafkaConfigFlag, Source, StreamsFlags, log_location, open_log};
 pub use self::tls::TlsFlags;
+pub use self::values::{Setting, Values};

@@ -11,10 +11,14 @@ use serde_json::{Value, json};
 
 use super::senders::{MillisOrOff, millis_or_off};
 use super::time::format_millis;
+use super::values::{Setting, Values};
 
 /// The names of the policies that the two simple flags stand for.
 const SLOW: &str = "keep-slower-than";
 const PERCENT: &str = "keep-percent";
+/// The settings that share the one stored list of policies, in the order of that list.
+pub const SETTINGS: [Setting; 3] =
+    [Setting::Policies, Setting::KeepSlowerThan, Setting::KeepPercent];
 /// Every plan has the policies, and so do several calls for each window.
 const STORED_BYTES_MAX: usize = 64 << 10;
 /// A name or a meaning is cut off after this many characters.
@@ -23,7 +27,7 @@ const SHOWN_CHARS_MAX: usize = 2_000;
 #[derive(clap::Args)]
 pub struct PolicyFlags {
     /// Also keep the traces that the `tail_sampling` processor in this OpenTelemetry Collector's configuration would
-    /// keep. They are the class `sampled`. `none` removes all policies
+    /// keep. They are the class `sampled`. `none` removes all policies, also those of the two --keep flags
     #[arg(long, value_name = "FILE")]
     policies: Option<PathBuf>,
     /// The processor of --policies, if there are several, as in tail_sampling/prod
@@ -56,53 +60,72 @@ pub fn shown(text: &str) -> String {
 }
 
 impl PolicyFlags {
-    /// The `current` policies in their stored form, changed as the flags say. A file replaces them all, and each of the
-    /// simple flags only its own.
-    pub fn apply(
-        &self,
-        current: Option<String>,
-        input: Format,
-        has_table: bool,
-    ) -> Result<Option<String>> {
-        let stored = match &self.policies {
-            Some(path) if path == Path::new("none") => None,
-            Some(path) => Some(read(path, self.processor.as_deref())?.policies.stored().into()),
-            None => current,
-        };
-        let mut settings =
-            stored.map_or(Ok(json!({"policies": []})), |it| serde_json::from_str(&it))?;
-        let list =
-            settings["policies"].as_array_mut().context("the stored policies are no list")?;
+    /// Adds the settings that are given, in the form of [`split`].
+    pub fn add_to(&self, values: &mut Values) -> Result<()> {
+        match &self.policies {
+            Some(path) if path == Path::new("none") => split(None, values)?,
+            Some(path) => {
+                let (file, mut parts) = (read(path, self.processor.as_deref())?, Values::default());
+                split(Some(file.policies.stored()), &mut parts)?;
+                let is_named = |it| it == Setting::Policies || !parts.items(it).is_empty();
+                values.0.extend(parts.only(is_named).0);
+            }
+            None => {}
+        }
         // The stored form has every number as text.
         if let Some(millis) = self.keep_slower_than {
-            list.retain(|it| it["name"] != SLOW);
-            list.extend(millis.map(
+            let policy = millis.map(
                 |it| json!({"name": SLOW, "type": "latency", "latency": {"threshold_ms": it.to_string()}}),
-            ));
+            );
+            values.set(Setting::KeepSlowerThan, policy.as_slice());
         }
         if let Some(percent) = self.keep_percent {
-            list.retain(|it| it["name"] != PERCENT);
             let policy = json!({"name": PERCENT, "type": "probabilistic", "probabilistic": {"sampling_percentage": percent.to_string()}});
-            list.extend((percent > 0.0).then_some(policy));
+            values.set(Setting::KeepPercent, (percent > 0.0).then_some(policy).as_slice());
         }
-        if list.is_empty() {
-            return Ok(None);
-        }
-        ensure!(input != Format::Lines, "sampling policies need OTLP, and the input is lines");
-        let policies =
-            Policies::from_stored(&settings.to_string()).map_err(|why| anyhow!(shown(&why)))?;
-        if let Some(limited) = policies.list().iter().find(|it| it.has_limit() && !has_table) {
-            anyhow::bail!(
-                "the policy `{}` limits a rate, which needs a reach in time; give --reach-time",
-                shown(&limited.name)
-            );
-        }
-        ensure!(
-            policies.stored().len() <= STORED_BYTES_MAX,
-            "the policies take over {STORED_BYTES_MAX} bytes; replace long lists of values by patterns"
-        );
-        Ok(Some(policies.stored().into()))
+        Ok(())
     }
+}
+
+/// Adds the three settings in the `stored` policies. The value of a simple flag is the list of the policies that have
+/// its name, and that of `--policies` is all the rest.
+pub fn split(stored: Option<&str>, values: &mut Values) -> Result<()> {
+    let mut rest = stored.map_or(Ok(json!({"policies": []})), serde_json::from_str)?;
+    let list = list_in(&mut rest)?;
+    for (setting, name) in [(Setting::KeepSlowerThan, SLOW), (Setting::KeepPercent, PERCENT)] {
+        values.set(setting, Vec::from_iter(list.extract_if(.., |it| it["name"] == name)));
+    }
+    values.set(Setting::Policies, rest);
+    Ok(())
+}
+
+fn list_in(stored: &mut Value) -> Result<&mut Vec<Value>> {
+    stored["policies"].as_array_mut().context("the stored policies are no list")
+}
+
+/// The inverse of [`split`]. Fails for policies that cannot work.
+pub fn join(values: &Values, input: Format, has_table: bool) -> Result<Option<String>> {
+    let mut settings: Value = values.read(Setting::Policies)?;
+    let list = list_in(&mut settings)?;
+    list.extend_from_slice(values.items(Setting::KeepSlowerThan));
+    list.extend_from_slice(values.items(Setting::KeepPercent));
+    if list.is_empty() {
+        return Ok(None);
+    }
+    ensure!(input != Format::Lines, "sampling policies need OTLP, and the input is lines");
+    let policies =
+        Policies::from_stored(&settings.to_string()).map_err(|why| anyhow!(shown(&why)))?;
+    if let Some(limited) = policies.list().iter().find(|it| it.has_limit() && !has_table) {
+        anyhow::bail!(
+            "the policy `{}` limits a rate, which needs a reach in time; give --reach-time",
+            shown(&limited.name)
+        );
+    }
+    ensure!(
+        policies.stored().len() <= STORED_BYTES_MAX,
+        "the policies take over {STORED_BYTES_MAX} bytes; replace long lists of values by patterns"
+    );
+    Ok(Some(policies.stored().into()))
 }
 
 /// The flags that would produce the `stored` policies. A file is shown as the names of its policies, and a hash.

@@ -1,8 +1,10 @@
 //! The flags by which an operator declares what the senders do when a receiver fails.
 
+use anyhow::Result;
 use etg_senders::SenderModel;
 
 use super::time::{format_millis, millis};
+use super::values::{Setting, Values};
 
 /// Keeps clap from taking `off` for a flag without a value.
 pub type MillisOrOff = Option<u64>;
@@ -33,15 +35,31 @@ pub fn millis_or_off(text: &str) -> Result<MillisOrOff, String> {
 }
 
 impl SendersFlags {
-    /// The `current` declarations, with those that are given in their place.
-    pub fn apply(&self, current: SenderModel) -> SenderModel {
-        SenderModel {
-            is_balanced: self.balanced.unwrap_or(current.is_balanced),
-            failover_millis: self.failover.unwrap_or(current.failover_millis),
-            retry_millis: self.sender_retry.unwrap_or(current.retry_millis),
-            patience_millis: self.sender_patience.unwrap_or(current.patience_millis),
-        }
+    /// Adds the declarations that are given.
+    pub fn add_to(&self, values: &mut Values) {
+        values.set_if_given(Setting::Balanced, self.balanced);
+        values.set_if_given(Setting::Failover, self.failover);
+        values.set_if_given(Setting::SenderRetry, self.sender_retry);
+        values.set_if_given(Setting::SenderPatience, self.sender_patience);
     }
+}
+
+/// Adds each declaration of `model`.
+pub fn split(model: SenderModel, values: &mut Values) {
+    values.set(Setting::Balanced, model.is_balanced);
+    values.set(Setting::Failover, model.failover_millis);
+    values.set(Setting::SenderRetry, model.retry_millis);
+    values.set(Setting::SenderPatience, model.patience_millis);
+}
+
+/// The inverse of [`split`].
+pub fn join(values: &Values) -> Result<SenderModel> {
+    Ok(SenderModel {
+        is_balanced: values.read(Setting::Balanced)?,
+        failover_millis: values.read(Setting::Failover)?,
+        retry_millis: values.read(Setting::SenderRetry)?,
+        patience_millis: values.read(Setting::SenderPatience)?,
+    })
 }
 
 /// The flags that would produce `model`.

@@ -8,6 +8,8 @@ use etg_core::SpanMetrics;
 use etg_metrics::{Series, label_name};
 use etg_span::Format;
 
+use super::values::{Setting, Values};
+
 const BOUNDS_MAX: usize = 64;
 const DIMENSIONS_MAX: usize = 32;
 const SERIES_MAX: i64 = 100_000;
@@ -37,36 +39,54 @@ fn nanos(text: &str) -> Result<u64, &'static str> {
 }
 
 impl SpanMetricsFlags {
-    /// The `current` settings, with those that are given in their place. Any of the further flags turns counting on.
-    pub fn apply(
-        &self,
-        current: Option<SpanMetrics>,
-        input: Format,
-    ) -> Result<Option<SpanMetrics>> {
-        let (dimensions, buckets) = (&self.span_metrics_dimensions, &self.span_metrics_buckets);
-        let has_details =
-            dimensions.len() + buckets.len() > 0 || self.span_metrics_series.is_some();
-        if !self.span_metrics.unwrap_or(has_details || current.is_some()) {
-            return Ok(None);
-        }
-        ensure!(input != Format::Lines, "span metrics need OTLP, and the input is lines");
-        let mut settings = current.unwrap_or_default();
-        settings.series_max = self.span_metrics_series.unwrap_or(settings.series_max);
-        if !buckets.is_empty() {
-            ensure!(
-                buckets.len() <= BOUNDS_MAX,
-                "give at most {BOUNDS_MAX} --span-metrics-buckets"
-            );
-            settings.bounds_nanos = BTreeSet::from_iter(buckets).into_iter().copied().collect();
-        }
-        if !dimensions.is_empty() {
-            let given = dimensions.iter().filter(|it| !it.is_empty());
-            let given = BTreeSet::from_iter(given.map(|it| it.split_once('=').unwrap_or((it, ""))));
-            settings.dimensions = given.into_iter().map(|it| (it.0.into(), it.1.into())).collect();
-            check_labels(&settings.dimensions)?;
-        }
-        Ok(Some(settings))
+    /// Adds the settings that are given. Any of the further flags turns counting on.
+    pub fn add_to(&self, values: &mut Values) {
+        let dimensions = &self.span_metrics_dimensions;
+        let given = dimensions.iter().filter(|it| !it.is_empty());
+        let given = BTreeSet::from_iter(given.map(|it| it.split_once('=').unwrap_or((it, ""))));
+        values.set_if_given(Setting::SpanMetricsDimension, dimensions.first().and(Some(given)));
+        values.set_if_any(Setting::SpanMetricsBuckets, &self.span_metrics_buckets);
+        values.set_if_given(Setting::SpanMetricsSeries, self.span_metrics_series);
+        let has_details = Setting::SPAN_METRICS_DETAILS.iter().any(|&it| values.names(it));
+        values
+            .set_if_given(Setting::SpanMetrics, self.span_metrics.or(has_details.then_some(true)));
     }
+}
+
+/// Adds each of the `settings`. While counting is off, its details are the defaults.
+pub fn split(settings: Option<&SpanMetrics>, values: &mut Values) {
+    values.set(Setting::SpanMetrics, settings.is_some());
+    let settings = settings.cloned().unwrap_or_default();
+    values.set(Setting::SpanMetricsDimension, settings.dimensions);
+    values.set(Setting::SpanMetricsBuckets, settings.bounds_nanos);
+    values.set(Setting::SpanMetricsSeries, settings.series_max);
+}
+
+/// Whether the dimensions, the buckets or the number of series in `values` are not the defaults.
+pub fn has_details(values: &Values) -> bool {
+    let mut defaults = Values::default();
+    split(None, &mut defaults);
+    Setting::SPAN_METRICS_DETAILS.iter().any(|&it| values.get(it) != defaults.get(it))
+}
+
+/// The inverse of [`split`]. Fails for settings that cannot work.
+pub fn join(values: &Values, input: Format) -> Result<Option<SpanMetrics>> {
+    if !values.read::<bool>(Setting::SpanMetrics)? {
+        return Ok(None);
+    }
+    ensure!(input != Format::Lines, "span metrics need OTLP, and the input is lines");
+    let mut settings = SpanMetrics {
+        dimensions: values.read(Setting::SpanMetricsDimension)?,
+        bounds_nanos: values.read(Setting::SpanMetricsBuckets)?,
+        series_max: values.read(Setting::SpanMetricsSeries)?,
+    };
+    settings.dimensions.sort();
+    ensure!(
+        settings.bounds_nanos.len() <= BOUNDS_MAX,
+        "give at most {BOUNDS_MAX} --span-metrics-buckets"
+    );
+    check_labels(&settings.dimensions)?;
+    Ok(Some(settings))
 }
 
 /// Prometheus refuses a whole page on which one series has a label twice.

@@ -33,6 +33,7 @@ mod memory_receiving;
 mod migrate;
 mod misplaced;
 mod monitoring;
+mod named_settings;
 mod nodes;
 mod old_stores;
 mod one_sender;

@@ -35,12 +35,12 @@ fn an_upgrade_that_changes_no_setting_keeps_those_that_were_given_by_hand() {
 }
 
 #[test]
-fn an_upgrade_that_would_undo_them_is_refused_until_its_file_has_them() {
+fn an_upgrade_of_another_setting_keeps_them_whether_or_not_its_file_has_them() {
     let world = changed_by_hand();
-    let before = settings(&world);
-    let refusal = upgrade(&world, "old.toml", "hold = '2m'").fails();
-    assert!(refusal.contains("outcome=declined") && refusal.contains("bank.example"), "{refusal}");
-    assert_eq!(settings(&world), before);
+    upgrade(&world, "old.toml", "hold = '2m'").succeeds();
+    let after = settings(&world);
+    assert!(after.contains("--hold 2m") && after.contains(BY_HAND), "{after}");
+    world.etg("init --config new.toml").succeeds();
 
     let keys = "hold = '2m'\nerror-rule = ['outcome=declined']\nsilent-peer = ['bank.example:443']";
     upgrade(&world, "old.toml", keys).succeeds();
@@ -50,7 +50,7 @@ fn an_upgrade_that_would_undo_them_is_refused_until_its_file_has_them() {
 }
 
 #[test]
-fn a_new_declaration_about_the_senders_joins_them_unless_it_would_replace_one() {
+fn a_new_declaration_about_the_senders_joins_them_and_the_other_declarations() {
     let world = changed_by_hand();
     upgrade(&world, "old.toml", "balanced = true").succeeds();
     world.etg("init --config new.toml").succeeds();
@@ -61,8 +61,9 @@ fn a_new_declaration_about_the_senders_joins_them_unless_it_would_replace_one() 
     world.etg("reconfigure --store store --failover 10s").succeeds();
     upgrade(&world, "old.toml", "balanced = true").succeeds();
     assert!(settings(&world).contains("--failover 10s"));
-    let refusal = upgrade(&world, "old.toml", "balanced = true\nsender-retry = '3s'").fails();
-    assert!(refusal.contains("--failover 10s"), "{refusal}");
+    upgrade(&world, "old.toml", "balanced = true\nsender-retry = '3s'").succeeds();
+    let after = settings(&world);
+    assert!(after.contains("--balanced --failover 10s --sender-retry 3s"), "{after}");
 }
 
 #[test]
