@@ -49,6 +49,10 @@ pub enum Cause {
         how: How,
         /// Some of its senders used gRPC.
         has_grpc_senders: bool,
+        /// It is cut off from its senders, and no other receiver has accepted a request since. All may be cut off, as one without a
+        /// connection cannot tell. No declaration covers that.
+        #[serde(default)]
+        may_be_total: bool,
     },
     /// An operator has given up what a full log keeps for the requests that it refuses. The log was last found full at
     /// this time on a wall clock.
@@ -170,6 +174,7 @@ impl Cause {
             Self::Failure(it) => (2, it.process, it.how as u8),
             Self::Refusals(it) => (3, 0, it.has_failed.into()),
             Self::Break(it) => (4, 0, it.is_log_full.into()),
+            Self::Stranded { since, may_be_total: true, .. } => (5, since.0, u8::MAX),
             Self::Stranded { since, how, .. } => (5, since.0, *how as u8),
             Self::WriteOff(_) => (6, 0, 0),
             Self::StreamsAway(it) => (7, it.millis, it.has_failed.into()),

@@ -192,7 +192,9 @@ impl Derived<'_> {
             Cause::Failure(ref failure) => self.add_failure(during, failure),
             Cause::Refusals(refusals) => self.add_refusals(during, refusals),
             Cause::Break(it) => self.add_break(during, it),
-            Cause::Stranded { since, how, has_grpc_senders } if self.model.may_stay(how) => {
+            Cause::Stranded { since, how, has_grpc_senders, may_be_total }
+                if may_be_total || self.model.may_stay(how) =>
+            {
                 let rest_millis =
                     Backoff::of_senders(has_grpc_senders).catch_up_millis(end.since(since));
                 // A sender may have been between two tries when it began.

@@ -107,18 +107,23 @@ impl Receivers {
     pub(super) fn record_stranded(&self, times: CutTimes, faults: &mut Faults) {
         let is_lull = times.requested.since(self.shared.accepted_after) >= LULL_MILLIS_MIN;
         let stranded = faults.lasting_failures(times.answered).filter_map(|(since, failure)| {
-            let refused_at = self.known.get(&failure.process).map(|it| it.saved.refused_at);
+            let process = self.known.get(&failure.process);
+            let refused_at = process.map(|it| it.saved.refused_at);
             if refused_at.is_none() && times.requested.since(since) >= times.patience_millis {
                 return None;
             }
+            let is_another_reached =
+                since.plus(ReceiverReport::SILENCE_MILLIS_MAX) <= self.shared.accepted_after;
+            let state = process.and_then(|it| Some(it.report?.state));
             let is_relieved = failure.slot.is_none()
-                && since.plus(ReceiverReport::SILENCE_MILLIS_MAX) <= self.shared.accepted_after
+                && is_another_reached
                 && refused_at <= Some(self.shared.accepted_after);
             let start = if is_relieved { self.shared.accepted_after } else { since };
             let cause = Cause::Stranded {
                 since,
                 how: failure.how,
                 has_grpc_senders: failure.has_grpc_senders,
+                may_be_total: state == Some(ReceiverState::RepliesLost) && !is_another_reached,
             };
             (failure.how != How::LogFull && !failure.was_never_used && (is_lull || !is_relieved))
                 .then_some((start, cause))

@@ -976,3 +976,17 @@ fn a_receiver_takes_back_what_it_has_confirmed_when_a_sender_brings_a_queue_from
         assert!(rig.time.since(rig.confirmed) >= 30_000);
     }
 }
+
+/// The second receiver has no connection, so it cannot notice that it is cut off too.
+#[test]
+fn a_declared_failover_frees_the_log_only_once_another_receiver_is_reached() {
+    let mut rig = Rig::new(2);
+    rig.senders.failover_millis = Some(10_000);
+    let cut_at = rig.time;
+    rig.report(0).state = ReceiverState::RepliesLost;
+    rig.run(120_000);
+    assert!(rig.outages.stranded_since(rig.time, REACH_MILLIS) <= cut_at);
+    rig.report(1).accepted_requests += 1;
+    rig.run(60_000);
+    assert_eq!(rig.outages.stranded_since(rig.time, REACH_MILLIS), rig.time);
+}
