@@ -14,3 +14,4 @@ A new pin begins at once, for the requests that senders still have. Plans record
 **Cost.** A stop that nobody attends to lasts 65 minutes by default. Queues that are larger than the log stop it again.
 
 **Tests.** `cargo test -p etg-sim --test scripted a_stopped_log`: one shows that the pin expires, also through restarts, and one that it does not expire early.
+The planner's `a_full_log_is_pulled_and_then_holds_the_clock_and_every_release` demanded that the clock stands still for 400 s with a patience of 300 s, which is this bug. It now demands the same with a patience of 401 s.

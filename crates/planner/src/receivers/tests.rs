@@ -274,6 +274,7 @@ fn a_report_that_comes_late_does_not_hide_that_its_receiver_is_paused() {
 #[test]
 fn a_full_log_is_pulled_and_then_holds_the_clock_and_every_release() {
     let mut rig = Rig::new(2);
+    rig.senders.patience_millis = 401_000;
     rig.report(0).state = ReceiverState::LogFull;
     rig.run(400_000);
     assert!(rig.time < LogicalTime(57_000), "{:?}", rig.time);
