@@ -940,6 +940,9 @@ plant in2-no-sender-is-throttled a_collector_that_falls_behind \
 file=receive/src/sender_queues/faults.rs
 plant in3-no-fault-excuses-a-queue 'the_queue_of_a_time_without an_error_in_such_a_queue moves_with_its_queue while_its_queue_drains' \
     '(began..=retried_by).contains(&appeared)' 'false'
+file=receive/src/receiver.rs
+plant a-cut-ends-a-backlog keeps_its_queue_awaited \
+    'self.sender_queues.on_unanswered_probe(&connection.pace)' '()'
 file=planner/src/receivers/queues.rs
 plant in3-queue-dies-with-its-receiver moves_with_its_queue \
     'it.queued_millis > 0' 'false'

@@ -1,7 +1,6 @@
 # A short cut of a sender ends the wait for its queue
 
-**Status:** open
-**Known issue:** If a sender whose queue is being waited for is cut off from its healthy receiver for over 2 s, the traces of that queue come out partial and unmarked.
+**Status:** fixed
 
 **Found by** the simulator, after the fix of [IN2](in2-collector-falls-behind.md).
 
@@ -9,6 +8,8 @@
 
 **Cause.** A backlog ends 2 s after its sender has fallen silent, unless the receiver was in trouble. That keeps a sender from holding up the others by dying.
 
-**Fix.** None. The backlog could last while its connection answers no probe. But a sender whose machine is lost looks the same, and would then delay all traces for that much longer.
+**Fix.** The backlog lasts while its connection answers no probe, for at most 15 s. A longer cut still ends it.
 
-**Tests.** `queues::a_collector_that_is_cut_off_for_a_moment_keeps_its_queue_awaited`, which is a known failure.
+**Cost.** A sender whose machine is lost while it has a backlog looks the same, and delays all traces by 13 s more, once.
+
+**Tests.** `queues::a_collector_that_is_cut_off_for_a_moment_keeps_its_queue_awaited`.

@@ -225,7 +225,7 @@ pub async fn watch(receiver: &Receiver) -> Infallible {
             detector.appoint(id);
             let Some(counters) = counters(socket) else { continue };
             if were_silent.remove(&id).is_some() || counters.silent_for.is_some() {
-                evidence.on_probed(&connection.trail, counters.silent_for);
+                receiver.note_probe(&connection, counters.silent_for);
             }
             let last = detector.connections.get(&id).map_or(0, |it| it.0.bytes_received);
             if connection.is_appending() {

@@ -14,7 +14,7 @@
 //!
 //! 1. **While a sender has a backlog, the receiver confirms no time beyond what that sender has delivered.**
 //! 2. **It holds back no more time than `etg` owes that sender**, so a sender's own delays hold nobody up.
-//! 3. **A backlog ends when its sender falls silent**, unless the sender may be resting after trouble at this receiver.
+//! 3. **A backlog ends when its sender falls silent**, unless the sender may be cut off, or resting after trouble at this receiver.
 //!
 //! For example, acknowledgements take 2 s from 100 s on, and a Collector gets twice what it can send. At 160 s it delivers spans that ended at 130 s.
 //! So only the time up to 130 s counts towards any trace's reach.
@@ -69,7 +69,7 @@ struct Backlog {
     due_at: Instant,
     /// When they did come.
     advanced_at: Instant,
-    /// When its sender last sent a request.
+    /// When its sender last sent a request, or could not.
     heard_at: Instant,
     /// See [`Finding::Backlog`].
     owed: Duration,
@@ -168,6 +168,16 @@ impl SenderQueues {
     pub fn on_answer(&self, pace: &Pace, arrived_at: Instant, resources: &[ResourceId]) {
         self.state.lock().unwrap().senders.for_each_track(pace, resources, |track| {
             track.iter_mut().for_each(|it| it.on_answer(arrived_at, Instant::now()));
+        });
+    }
+
+    /// The connection with this `pace` answers no probe, so its sender may be cut off with its queue.
+    pub fn on_unanswered_probe(&self, pace: &Pace) {
+        let state = &mut *self.state.lock().unwrap();
+        state.senders.for_each_track(pace, &[], |track| {
+            if let Some(backlog) = track.as_ref().and_then(|it| state.backlogs.get_mut(&it.id)) {
+                backlog.heard_at = Instant::now();
+            }
         });
     }
 
