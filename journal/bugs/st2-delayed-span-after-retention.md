@@ -14,6 +14,7 @@
 
 **Cost.** By their formats, about 100 bytes for each trace and 16 for each span, over both copies, and at least 4 KiB for each part. With the defaults that is for 65 to 73 minutes. A further error in that time makes a late record, where it made a second, partial trace.
 A table whose checkpoint is lost has more pages to read.
+On a small disk the records can make retention delete traces early. With 25,000 failing spans a second on a disk of 64 MB, they grew by 0.4 MB a second until both gave way, and no request was refused in three minutes.
 
 **What remains.** Records expire by the logical clock, which stands still while a full disk refuses requests. So on a disk that stays short after traces have given way, the oldest are given up, with a warning (`leader/src/leftovers.rs`).
 A delayed span of such a trace is lost, and so is one that comes later than the patience after its deleted trace.
