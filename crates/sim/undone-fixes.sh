@@ -598,9 +598,9 @@ file=status/src/observer.rs
 plant 63-finished-store-has-lost-nothing the_status_of_a_finished_store_says \
     'stored.has_given_up' 'false'
 
-file=etg/src/commands/reconfigure.rs
+file=etg/src/settings/change.rs
 plant 65-absent-setting-is-kept what_is_taken_out_of_the_file \
-    'configured.unwrap_or(current)' 'current'
+    'history.last_file(&file.named)' 'Values::default()'
 
 file=otlp/src/weight.rs
 plant 135-estimate-stops-early deeply_nested_maps \
