@@ -19,6 +19,8 @@ An exporter that began after the sampled trace was deleted has not sent it, so i
 
 ## The limit
 
+This is the limit of versions 12 and 13. Version 14 keeps the level, and replaces the credit by [a timeline](bugs/po1-backlog-is-thinned.md).
+
 The assembler writes each trace as it decides on it, so the limit cannot see a whole window first.
 
 | Option | Judgement |

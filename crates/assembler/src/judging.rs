@@ -2,7 +2,7 @@
 
 use etg_core::{Export, OutputCounts, Plan, Shedding, TraceNotes};
 use etg_lsm::Arena;
-use etg_policy::{Demand, Evidence, Policies, Threshold};
+use etg_policy::{Arrival, Demand, Evidence, Policies, RateLimits, Threshold, Verdict};
 use etg_span::{Format, TraceId};
 use etg_synopsis::SpanScanner;
 
@@ -15,8 +15,10 @@ pub struct Judge<'a> {
     scanner: SpanScanner<'a>,
     /// The fields around the last span, with references for large ones.
     context: Option<[Vec<u8>; 3]>,
-    /// What the shard's traces have lately asked of the rate limits.
+    /// What the shard's traces have lately asked of the rate limits, in a window before version 14.
     pub demand: Demand,
+    /// The rate limits of a later window.
+    pub limits: Option<RateLimits>,
     shards: u32,
     /// The matches of each policy.
     counts: OutputCounts,
@@ -32,6 +34,7 @@ impl<'a> Judge<'a> {
             scanner: SpanScanner::new(policies, format),
             context: None,
             demand: Demand::default(),
+            limits: None,
             shards: plan.shards,
             counts: OutputCounts::default(),
             shed_traces: 0.0,
@@ -84,6 +87,22 @@ impl<'a> Judge<'a> {
         // Keys spread the traces evenly, so each shard gets an equal part of every limit.
         let window = Demand::HORIZON / self.shards;
         let verdict = self.policies.next_verdict(id.to_otlp(), evidence, &mut self.demand, window);
+        self.notes(verdict, evidence)
+    }
+
+    /// The same for a trace whose `arrival` is known.
+    pub fn verdict_at(
+        &mut self,
+        id: TraceId,
+        evidence: &Evidence,
+        arrival: &Arrival,
+    ) -> TraceNotes {
+        let Some(limits) = &mut self.limits else { return self.verdict(id, evidence) };
+        let verdict = limits.verdict(self.policies, id.to_otlp(), evidence, arrival);
+        self.notes(verdict, evidence)
+    }
+
+    fn notes(&mut self, verdict: Verdict, evidence: &Evidence) -> TraceNotes {
         verdict
             .kept_by
             .iter()

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use etg_stream::LogicalTime;
+use etg_stream::{LogicalTime, RealTime};
 use serde::{Deserialize, Serialize};
 
 use super::learned::{Answers, Verdicts};
@@ -51,6 +51,9 @@ pub struct TablePlan {
     /// Which sampled traces the window leaves out.
     #[serde(default, skip_serializing_if = "Shedding::is_none")]
     pub shedding: Shedding,
+    /// The time by which the limits on rates go. It is recorded from version 14 on, if there are policies or a limit on exports.
+    #[serde(default, skip_serializing_if = "RealTime::is_empty")]
+    pub real_time: RealTime,
     /// No span that this window or a later one owns was due to enter before this time.
     pub owed_from: LogicalTime,
     /// The lookback of a trace whose first error this window admits starts at this time.

@@ -54,8 +54,9 @@ impl Driver<'_> {
         let step = watchdog.step();
         let resume = || self.resume(latest.clone(), settings, pace, started, || step.refresh());
         let mut planner = retry(&on_failure, resume).await?;
+        let (boot_time, others) = (clocks.own(), clocks.others());
+        planner.on_boot_times(Instant::now().into_std(), boot_time, &others);
         if manifest.log.is_none() {
-            let (boot_time, others) = (clocks.own(), clocks.others());
             planner.watch_streams(
                 Instant::now().into_std(),
                 (boot_time, &others),

@@ -4,7 +4,8 @@
 //! without any may be time in which nothing could enter, as when a whole machine is paused with its
 //! senders. If that counted, the first cut after the pause would find every reach, hold and lookback used up.
 //!
-//! For the same reason it leaves out any time in which the planner's own process did not run.
+//! For the same reason it leaves out any time in which the planner's own process did not run. So it is no measure of a rate: see
+//! [`real_clock`](super::real_clock).
 
 use std::time::{Duration, Instant};
 

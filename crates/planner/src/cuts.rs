@@ -32,6 +32,7 @@ use etg_senders::{
 use etg_stream::{Cut, LogicalTime, StreamEnd, StreamId};
 
 use super::clock::Clock;
+use super::real_clock::RealClock;
 use super::receivers::{CutTimes, Receivers};
 use super::watch::Watch;
 
@@ -137,6 +138,7 @@ pub struct Schedule {
 #[derive(Debug)]
 pub struct Cuts {
     clock: Clock,
+    pub real_clock: RealClock,
     pending: VecDeque<Pending>,
     /// When the newest cut that is not provisional was answered, and its ends.
     kept: Option<(Instant, Vec<StreamEnd>)>,
@@ -179,6 +181,7 @@ impl Cuts {
         let covered_until = cuts.last().map_or(indexed_until, |cut| cut.covers_until);
         Self {
             clock: Clock::new(time, now),
+            real_clock: RealClock::resume(last, now),
             pending: cuts
                 .into_iter()
                 .map(|cut| Pending { cut, requested: None, is_provisional: false })
@@ -357,6 +360,9 @@ impl Cuts {
     pub fn forget_before(&mut self, time: LogicalTime, senders: SenderModel, reach_millis: u64) {
         senders.settle(&mut self.faults, time, reach_millis);
         self.outages.forget_before(time, reach_millis);
+        self.real_clock.real_time.forget_before(
+            self.outages.sent_at_the_earliest(time, reach_millis).minus(reach_millis),
+        );
     }
 
     /// Makes a cut of what was `found`, and schedules the next query.
@@ -364,6 +370,7 @@ impl Cuts {
         let query = self.query.take().expect("ends answer a query");
         let requested = query.requested_at;
         self.time = self.time_at(now);
+        self.real_clock.on_cut(now, self.time);
         self.end_outage(&query, now, &schedule);
         let previous = self.last_requested_at.replace(requested);
         let elapsed_millis = (now - std::mem::replace(&mut self.answered, now)).as_millis() as u64;

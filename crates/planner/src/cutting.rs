@@ -14,6 +14,11 @@ use super::watch::Watch;
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 impl Planner {
+    /// Tells it that it is `boot_time` on this machine, and that the clocks of `others` show at most these times. Call this before it is polled.
+    pub fn on_boot_times(&mut self, now: Instant, boot_time: BootTime, others: &[BootTime]) {
+        self.cuts.real_clock.on_boot_times(now, boot_time, others);
+    }
+
     /// Makes it count a gap in the cuts as an outage, unless collectors vouch for it. Call this before it is polled, unless its streams are a log
     /// of requests. It is `boot_time` on this machine, and the clocks of `others` show at most these times. Some planner was `heard`
     /// to have made a cut so long ago.

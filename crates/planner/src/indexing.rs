@@ -147,6 +147,9 @@ impl Planner {
     pub(super) fn on_indexed(&mut self, now: Instant, interval: Interval, outcome: IndexOutcome) {
         let (stream, index) = (interval.stream, interval.stream.index());
         self.requests_under_way -= 1;
+        if let IndexOutcome::Block(block, _) = &outcome {
+            self.cuts.real_clock.on_indexed(now, block.indexed_at_millis);
+        }
         match outcome {
             IndexOutcome::Block(_, Stop::OpenTransaction) => {
                 let reason = "a producer's transaction is open".into();

@@ -41,6 +41,7 @@ mod messages;
 mod pace;
 mod planning;
 mod progress;
+mod real_clock;
 mod receivers;
 mod reconfiguring;
 mod room;

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use etg_core::{Exposures, Needs, PartSummary, Plan, TablePlan, TableSummary, WindowId};
-use etg_stream::{LogicalTime, Position};
+use etg_stream::{LogicalTime, Position, RealTime};
 
 use super::history::History;
 use super::state::Planner;
@@ -84,6 +84,16 @@ impl Planner {
         )
     }
 
+    /// The [`TablePlan::real_time`] of the next window.
+    fn planned_real_time(&self) -> RealTime {
+        let analysis = &self.setup.settings.analysis;
+        let may_limit = analysis.policies.is_some() || analysis.export_limit.is_some();
+        match may_limit && self.version() >= etg_core::Version::V14 {
+            true => self.cuts.real_clock.real_time.clone(),
+            false => RealTime::default(),
+        }
+    }
+
     fn follows(&self) -> WindowId {
         match self.stored.as_deref() {
             Some(Plan { shards: 0, table: Some(table), .. }) => table.follows,
@@ -143,6 +153,7 @@ impl Planner {
             records_from: last.records_from,
             sampled_expired_below: last.sampled_expired_below,
             shedding: Default::default(),
+            real_time: self.planned_real_time(),
             owed_from,
             looks_back_from,
             searches_from,

@@ -22,6 +22,7 @@
 //! assert_eq!(policies.verdict(id, &evidence, &Shares::default()).kept_by, [0]);
 //! ```
 
+mod budget;
 mod condition;
 mod evidence;
 mod export_limit;
@@ -30,14 +31,17 @@ mod model;
 mod parse;
 mod policies;
 mod purpose;
+mod rate_limits;
 mod scanner;
 mod trigger;
 mod verdict;
 
+pub use self::budget::{Arrival, Terms};
 pub use self::evidence::Evidence;
-pub use self::export_limit::{Claims, ExportLimit, Failure, FailureKind};
+pub use self::export_limit::{Claims, ExportLimit, ExportLimitV13, Failure, FailureKind};
 pub use self::limit::{Demand, Shares};
 pub use self::parse::{Note, Parsed, Refusal, parse};
 pub use self::policies::{Policies, Policy};
+pub use self::rate_limits::RateLimits;
 pub use self::scanner::{Context, Scanner};
 pub use self::verdict::{Threshold, Verdict};

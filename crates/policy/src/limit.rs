@@ -1,4 +1,4 @@
-//! Rate limits without a clock.
+//! Rate limits as `etg policies` previews them, and as windows before version 14 apply them. Later ones have [`RateLimits`](crate::RateLimits).
 //!
 //! A limit lets a share of the traces through, chosen by a hash of their IDs. The share is the limit's budget for a
 //! window, divided by what the window's traces ask of it. Say a limit is 1,000 spans a second, and the traces that reach
@@ -61,6 +61,12 @@ pub struct Shares(Vec<u64>);
 const WHOLE: u64 = 1 << 32;
 
 impl Shares {
+    /// Sets the share of `limit`, from 0 to 1.
+    pub(crate) fn set(&mut self, limit: usize, share: f64) {
+        self.0.resize(self.0.len().max(limit + 1), WHOLE);
+        self.0[limit] = (share * WHOLE as f64) as u64;
+    }
+
     /// The share of `limit`, if that takes the trace with this `id`.
     pub(crate) fn admit(&self, limit: usize, id: [u8; 16]) -> Option<f64> {
         let share = self.0.get(limit).copied().unwrap_or(WHOLE);
@@ -81,11 +87,22 @@ impl Policies {
         demand: &mut Demand,
         passes: impl Fn(usize) -> bool,
     ) {
-        self.judge(id, trace, true, &mut |limit| {
-            let amount = if self.limits[limit].counts_bytes { trace.bytes } else { trace.spans };
+        self.reach_limits(id, trace, |limit, amount| {
             let [reached, passed] = places(limit);
             demand.add(reached, amount);
             demand.add(passed, if passes(limit) { amount } else { 0 });
+        });
+    }
+
+    /// Calls `reach` with each limit that a trace reaches, and with the spans or bytes that it asks of that.
+    pub(crate) fn reach_limits(
+        &self,
+        id: [u8; 16],
+        trace: &Evidence,
+        mut reach: impl FnMut(usize, u64),
+    ) {
+        self.judge(id, trace, true, &mut |limit| {
+            reach(limit, if self.limits[limit].counts_bytes { trace.bytes } else { trace.spans });
             Some(1.0)
         });
     }

@@ -363,6 +363,12 @@ impl Outages {
         written_off.map_or(due, |it| it.during.start.clamp(due.minus(self.patience_millis()), due))
     }
 
+    /// The earliest that a sender can have first tried to deliver a span, if it entered after `entered`.
+    pub fn sent_at_the_earliest(&self, entered: LogicalTime, reach_millis: u64) -> LogicalTime {
+        let due = self.due_at_the_earliest(entered, reach_millis);
+        self.first_sent(self.stranded_since(due, reach_millis))
+    }
+
     /// Whether senders may have given up on a span of `trace`.
     pub fn may_have_lost(&self, trace: &UnderWay) -> bool {
         self.losses.iter().any(|loss| loss.may_have_cost(trace))

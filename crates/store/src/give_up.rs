@@ -226,14 +226,9 @@ impl Store {
                     .filter(|it| it.map_or(true, |it| it.window() == window))
                     .try_for_each(|it| it.map(|it| records.push(file.kind, key, &it))),
             };
-            if !matches!(
-                file.kind,
-                IndexKind::Postings
-                    | IndexKind::Rows
-                    | IndexKind::Demand
-                    | IndexKind::ExportLimit
-                    | IndexKind::ExportClaims
-            ) && intact(folder.scan(file, take).await)?.is_none()
+            if !matches!(file.kind, IndexKind::Postings | IndexKind::Rows)
+                && !file.kind.is_of_a_limit()
+                && intact(folder.scan(file, take).await)?.is_none()
             {
                 return Ok(false);
             }

@@ -2,8 +2,10 @@
 //!
 //! A [`Cursor`] is a place in one stream. A [`Cut`] says where all streams ended at one [`LogicalTime`].
 
+mod real_time;
 mod stream;
 mod time;
 
+pub use real_time::RealTime;
 pub use stream::{Cursor, Framing, Interval, Offset, Position, Positions, StreamEnd, StreamId};
 pub use time::{BootTime, Cut, LogicalTime, Moment, Stops};

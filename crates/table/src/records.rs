@@ -32,13 +32,17 @@ pub enum IndexKind {
     Demand,
     /// What a shard's traces have lately asked of the limit on exports.
     ExportLimit,
-    /// What error traces claim of that limit, from version 13 on.
+    /// What error traces claim of that limit, in version 13.
     ExportClaims,
+    /// What a shard has spent of the policies' rate limits. From version 14 on, it replaces [`Self::Demand`].
+    RateBudgets,
+    /// What it has spent of the limit on exports. That replaces [`Self::ExportLimit`] and [`Self::ExportClaims`].
+    ExportBudget,
 }
 
 impl IndexKind {
     /// Those whose files are merged. Saved rows are large and short-lived, so theirs are not.
-    pub const MERGED: [Self; 8] = [
+    pub const MERGED: [Self; 10] = [
         Self::Postings,
         Self::Records,
         Self::LateSpans,
@@ -47,7 +51,21 @@ impl IndexKind {
         Self::Demand,
         Self::ExportLimit,
         Self::ExportClaims,
+        Self::RateBudgets,
+        Self::ExportBudget,
     ];
+
+    /// Whether it has the state of a limit, and nothing about any one trace.
+    pub fn is_of_a_limit(self) -> bool {
+        matches!(
+            self,
+            Self::Demand
+                | Self::ExportLimit
+                | Self::ExportClaims
+                | Self::RateBudgets
+                | Self::ExportBudget
+        )
+    }
 
     /// Appends `element` to a value.
     pub fn encode(element: &impl Serialize, value: &mut Vec<u8>) {

@@ -255,6 +255,8 @@ pub struct Findings {
     pub searched_from: Option<LogicalTime>,
     /// The time from the first start to the last.
     pub starts_millis: u64,
+    /// The last start, in milliseconds on its host's clock.
+    pub last_start_millis: u64,
     /// The first start that [is plausible](Origin::is_plausible_start), in milliseconds on its host's clock.
     pub began_at_millis: Option<u64>,
     /// One of them began before [`Origin::forgotten_until_millis`], so the trace may have had spans then.
@@ -686,6 +688,12 @@ impl Row {
         let began = self.pulled.oldest.as_ref().map(|it| it.start).unwrap_or_default();
         let under_way = began..self.pulled.newest.plus(window.reach());
         window.table.exposures.of_trace(self.pulled.routes(), under_way)
+    }
+
+    /// When a span of it may first have been sent that `entered` after this time.
+    pub fn first_sent(&self, window: &Window, entered: LogicalTime) -> LogicalTime {
+        let sent = window.plan.outages.sent_at_the_earliest(entered, window.reach());
+        self.exposures(window).map(|it| it.during.start).fold(sent, Ord::min)
     }
 
     /// Whether a span of it may have entered by this time.

@@ -73,18 +73,13 @@ impl<'a> Table<'a> {
             }
         }
         let counts = examiner.judge.as_ref().map(|it| it.counts()).unwrap_or_default();
-        let demand = examiner
-            .judge
-            .take()
-            .map(|it| it.demand)
-            .filter(|it| Some(it) != demand_before.as_ref());
-        let changed_demand = examiner.last_judged.zip(demand);
+        let limits =
+            examiner.judge.take().map(|it| (it.limits, it.demand)).zip(examiner.last_judged);
         let limiter = examiner.limiter.take();
         examiner.finish()?;
         part.add_counts(counts);
-        if let Some((key, demand)) = changed_demand {
-            self.states.demand =
-                Some(self.record_state(plan, (IndexKind::Demand, key), demand, part).await?);
+        if let Some((limits, key)) = limits {
+            self.record_rate_limits(plan, key, limits, demand_before, part).await?;
         }
         self.record_limit(plan, limiter, part).await?;
         drop(sorted);

@@ -23,6 +23,7 @@ use etg_table::{
     State, TRACE_BYTES_MAX, Window, held_bytes, late_span_key,
 };
 
+use super::arrival;
 use super::copies::SeenHashes;
 use super::exporting::Limiter;
 use super::indexes::{Additions, Indexes};
@@ -184,7 +185,7 @@ impl<'p, 'a> Examiner<'p, 'a> {
                 let is_large = findings.is_large;
                 let verdict = match seems_old && self.was_vetoed(key, kept).await? {
                     true => TraceNotes::default(),
-                    false => self.verdict(spans, key, (kept, origin), is_large).await?,
+                    false => self.verdict(spans, key, (kept, origin), &findings).await?,
                 };
                 // A trace that may have lost spans in some other way does not show that they never come.
                 // Nor does a sampled one, or a policy could cut the holds of error traces short.
@@ -273,13 +274,13 @@ impl<'p, 'a> Examiner<'p, 'a> {
         Ok(was_vetoed)
     }
 
-    /// What the sampling policies say of the trace of `kept`. Its spans are buffered, unless they `are_large`.
+    /// What the sampling policies say of the trace of `kept`. Its spans are buffered, unless they are large.
     async fn verdict(
         &mut self,
         spans: &Spans,
         key: TraceKey,
         (kept, origin): (&Kept, &Origin),
-        are_large: bool,
+        findings: &Findings,
     ) -> Result<TraceNotes, SpillError> {
         let Some(judge) = &mut self.judge else { return Ok(TraceNotes::default()) };
         let shedding = origin.shedding.max(self.window.table.shedding);
@@ -295,14 +296,20 @@ impl<'p, 'a> Examiner<'p, 'a> {
         self.buffered.iter().try_for_each(|it| add(spans.parse(&self.buffer[it.at..]).0))?;
         let (mut reader, mut seen, mut steps) =
             (SpanReader::new(spans, kept), SeenHashes::default(), 0);
-        while are_large && let Some(Stored { span, .. }) = reader.next()? {
+        while findings.is_large
+            && let Some(Stored { span, .. }) = reader.next()?
+        {
             if seen.insert(span.hash)? {
                 add(span)?;
             }
             yield_now_and_then(&mut steps).await;
         }
         self.last_judged = Some(key);
-        let notes = judge.verdict(kept.row.id, &sum);
+        let notes = judge.verdict_at(
+            kept.row.id,
+            &sum,
+            &arrival::of_trace(self.window, &kept.row, findings),
+        );
         Ok(if kept.row.class() == Class::Sampled {
             judge.allow_for(shedding, notes)
         } else {
@@ -322,8 +329,9 @@ impl<'p, 'a> Examiner<'p, 'a> {
         let export = if is_error { verdict.export.of_error() } else { verdict.export };
         let limiter = self.limiter.as_mut().filter(|_| is_error || !verdict.kept_by.is_empty());
         let (Some(limiter), Export::Sent(threshold)) = (limiter, export) else { return Ok(export) };
+        let arrival = arrival::of_trace(self.window, &kept.row, findings);
         if exported_in.is_some() {
-            limiter.spend(key, findings.spans.into());
+            limiter.spend(key, findings.spans.into(), &arrival);
             return Ok(export);
         }
         let buffered = self.buffered.iter().map(|it| spans.parse(&self.buffer[it.at..]).0);
@@ -337,7 +345,7 @@ impl<'p, 'a> Examiner<'p, 'a> {
             yield_now_and_then(&mut steps).await;
         }
         let failure = is_error.then(|| failure.unwrap_or_default());
-        Ok(limiter.admit((key, id), failure, findings.spans.into(), threshold))
+        Ok(limiter.admit((key, id), failure, (findings.spans.into(), &arrival), threshold))
     }
 
     /// Writes the trace of `kept` and the record of that, or only a record if it is sampled and no policy keeps it.
@@ -436,7 +444,7 @@ impl<'p, 'a> Examiner<'p, 'a> {
             self.write_large(spans, sorter, key).await?
         };
         if let (Some(limiter), Export::Sent(_), 1..) = (&mut self.limiter, export, new_spans) {
-            limiter.spend(key, new_spans);
+            limiter.spend(key, new_spans, &arrival::of_late_spans(self.window, &kept.row));
         }
         match kept.row.renewal(self.window.plan, new_spans > 0) {
             Some(record) => self.record_active((class, key), &record, export).await,

@@ -4,7 +4,7 @@
 //! limit records its state, so a table that is rebuilt goes on with the same.
 
 use etg_core::{Export, Plan, Version};
-use etg_policy::{ExportLimit, Failure, FailureKind, Threshold};
+use etg_policy::{Arrival, ExportLimit, ExportLimitV13, Failure, FailureKind, Threshold};
 use etg_rpc::protocol::CallError;
 use etg_span::otlp::json::{Reader, Value};
 use etg_span::otlp::{Facts, SpanFields};
@@ -12,13 +12,20 @@ use etg_span::{Format, Rules, TraceId, TraceKey};
 use etg_store::PartWriter;
 use etg_table::IndexKind;
 
+use super::Table;
+use super::arrival::terms_of;
 use super::spans::Span;
-use super::{Table, table_of};
+use super::states::limits_from;
 use crate::large_contexts;
+
+enum Limit {
+    Current(ExportLimit),
+    V13(ExportLimitV13),
+}
 
 /// The limit during one window.
 pub struct Limiter {
-    limit: ExportLimit,
+    limit: Limit,
     format: Format,
     rules: Rules,
     /// The key of the last trace that has changed the limit.
@@ -54,18 +61,26 @@ impl Limiter {
         &mut self,
         (key, id): (TraceKey, TraceId),
         failure: Option<Failure>,
-        spans: u64,
+        (spans, arrival): (u64, &Arrival),
         threshold: u64,
     ) -> Export {
         self.last_key = Some(key);
-        let admitted = self.limit.admit(id.to_otlp(), failure, spans);
+        let admitted = match &mut self.limit {
+            Limit::Current(limit) => {
+                limit.admit(id.to_otlp(), failure.map(|it| it.kind), spans, arrival)
+            }
+            Limit::V13(limit) => limit.admit(id.to_otlp(), failure, spans),
+        };
         admitted.map_or(Export::OverLimit, |it| Export::Sent(it.and(Threshold(threshold)).0))
     }
 
     /// Charges further `spans` of an exported trace with this `key`.
-    pub fn spend(&mut self, key: TraceKey, spans: u64) {
+    pub fn spend(&mut self, key: TraceKey, spans: u64, arrival: &Arrival) {
         self.last_key = Some(key);
-        self.limit.spend(spans);
+        match &mut self.limit {
+            Limit::Current(limit) => limit.spend(spans, arrival),
+            Limit::V13(limit) => limit.spend(spans),
+        }
     }
 }
 
@@ -73,22 +88,40 @@ impl<'a> Table<'a> {
     /// The limiter for the window of `plan`, if that has a limit.
     pub(super) async fn limiter(&mut self, plan: &Plan) -> Result<Option<Limiter>, CallError> {
         let Some(per_second) = plan.settings.analysis.export_limit else { return Ok(None) };
-        let table = table_of(plan);
-        let from = plan.first_plan_needed.max(table.records_from).max(table.sharding.since);
-        if self.states.export_limit.is_none() {
-            let (window, time, mut limit) =
-                self.newest_state::<ExportLimit>(IndexKind::ExportLimit, from..plan.window).await?;
+        let limit = if plan.version >= Version::V14 {
+            let (known, windows) =
+                (self.states.export_limit.take(), limits_from(plan)..plan.window);
+            let recorded = self.state_from(known, IndexKind::ExportBudget, windows).await?;
+            let mut limit = self.states.export_limit.insert(recorded).2.clone();
+            limit.begin_window(per_second as f64, terms_of(plan));
+            Limit::Current(limit)
+        } else {
+            Limit::V13(self.limit_v13(plan, per_second).await?)
+        };
+        let (format, rules) = (self.assembler.manifest.input, plan.rules_as_planned());
+        Ok(Some(Limiter { limit, format, rules, last_key: None }))
+    }
+
+    async fn limit_v13(
+        &mut self,
+        plan: &Plan,
+        per_second: u64,
+    ) -> Result<ExportLimitV13, CallError> {
+        let from = limits_from(plan);
+        if self.states.export_limit_v13.is_none() {
+            let (window, time, mut limit) = self
+                .newest_state::<ExportLimitV13>(IndexKind::ExportLimit, from..plan.window)
+                .await?;
             limit.claims =
                 Some(self.newest_state(IndexKind::ExportClaims, from..plan.window).await?.2);
-            self.states.export_limit = Some((window, time, limit));
+            self.states.export_limit_v13 = Some((window, time, limit));
         }
-        let recorded = self.states.export_limit.clone().filter(|it| it.0 >= from);
+        let recorded = self.states.export_limit_v13.clone().filter(|it| it.0 >= from);
         let (_, time, mut limit) = recorded.unwrap_or_default();
         limit.claims =
             (plan.version >= Version::V13).then(|| limit.claims.take().unwrap_or_default());
         limit.advance(plan.time.since(time), per_second as f64, plan.shards);
-        let (format, rules) = (self.assembler.manifest.input, plan.rules_as_planned());
-        Ok(Some(Limiter { limit, format, rules, last_key: None }))
+        Ok(limit)
     }
 
     /// Records what the window of `plan` has left of the limit, if it has used any.
@@ -98,12 +131,21 @@ impl<'a> Table<'a> {
         limiter: Option<Limiter>,
         part: &mut PartWriter<'a>,
     ) -> Result<(), CallError> {
-        if let Some(Limiter { limit, last_key: Some(key), .. }) = limiter {
-            if let Some(claims) = &limit.claims {
-                self.record_state(plan, (IndexKind::ExportClaims, key), claims, part).await?;
+        let Some(Limiter { limit, last_key: Some(key), .. }) = limiter else { return Ok(()) };
+        match limit {
+            Limit::Current(mut limit) => {
+                limit.end_window();
+                let index = (IndexKind::ExportBudget, key);
+                self.states.export_limit = Some(self.record_state(plan, index, limit, part).await?);
             }
-            let index = (IndexKind::ExportLimit, key);
-            self.states.export_limit = Some(self.record_state(plan, index, limit, part).await?);
+            Limit::V13(limit) => {
+                if let Some(claims) = &limit.claims {
+                    self.record_state(plan, (IndexKind::ExportClaims, key), claims, part).await?;
+                }
+                let index = (IndexKind::ExportLimit, key);
+                self.states.export_limit_v13 =
+                    Some(self.record_state(plan, index, limit, part).await?);
+            }
         }
         Ok(())
     }

@@ -13,6 +13,7 @@
 //! All that a table holds is bounded. `rows` overflow into a temporary database, `spans` into the temporary
 //! files of an `arena`, which `compacting` keeps short, and the `indexes` are in the store but for the last few seconds.
 
+mod arrival;
 mod background;
 mod compacting;
 mod copies;
@@ -172,6 +173,8 @@ struct Compaction {
 #[derive(Default)]
 struct States {
     demand: Option<Recorded<etg_policy::Demand>>,
+    export_limit_v13: Option<Recorded<etg_policy::ExportLimitV13>>,
+    rate_limits: Option<Recorded<etg_policy::RateLimits>>,
     export_limit: Option<Recorded<etg_policy::ExportLimit>>,
 }
 

@@ -1,12 +1,16 @@
 //! What the table does for the [verdicts](crate::judging) on its rows.
 
-use etg_core::{Export, Plan, WindowId};
-use etg_policy::Policies;
+use etg_core::{Export, Plan, Version, WindowId};
+use etg_policy::{Demand, Policies, RateLimits};
 use etg_rpc::protocol::CallError;
+use etg_span::TraceKey;
+use etg_store::PartWriter;
 use etg_table::IndexKind;
 
+use super::arrival::terms_of;
 use super::examining::Due;
 use super::pasts::PastLookup;
+use super::states::limits_from;
 use super::{Table, table_of};
 use crate::judging::Judge;
 
@@ -19,6 +23,15 @@ impl<'a> Table<'a> {
     ) -> Result<Judge<'p>, CallError> {
         let (mut judge, table) =
             (Judge::new(policies, plan, self.assembler.manifest.input), table_of(plan));
+        if plan.version >= Version::V14 {
+            let from = limits_from(plan).max(plan.revision.first_window);
+            let known = self.states.rate_limits.take();
+            let recorded =
+                self.state_from(known, IndexKind::RateBudgets, from..plan.window).await?;
+            let limits = self.states.rate_limits.insert(recorded).2.clone();
+            judge.limits.insert(limits).begin_window(policies, terms_of(plan));
+            return Ok(judge);
+        }
         let from = table.pending_from.max(table.sharding.since).max(plan.revision.first_window);
         if self.states.demand.is_none() {
             self.states.demand =
@@ -29,6 +42,27 @@ impl<'a> Table<'a> {
             judge.demand.fade(plan.time.since(*time));
         }
         Ok(judge)
+    }
+
+    /// Records a judge's rate limits, if the window of `plan` has changed them. It has judged a trace with this `key`.
+    pub(super) async fn record_rate_limits(
+        &mut self,
+        plan: &Plan,
+        key: TraceKey,
+        (limits, demand): (Option<RateLimits>, Demand),
+        demand_before: Option<Demand>,
+        part: &mut PartWriter<'a>,
+    ) -> Result<(), CallError> {
+        if let Some(mut limits) = limits
+            && limits.end_window()
+        {
+            let index = (IndexKind::RateBudgets, key);
+            self.states.rate_limits = Some(self.record_state(plan, index, limits, part).await?);
+        } else if Some(&demand) != demand_before.as_ref() {
+            let index = (IndexKind::Demand, key);
+            self.states.demand = Some(self.record_state(plan, index, demand, part).await?);
+        }
+        Ok(())
     }
 
     /// Finds out which traces of `batch` were output as sampled traces within the lookback.

@@ -304,7 +304,9 @@ fn kept_from(checkpoint: &TableCheckpoint, kind: IndexKind) -> WindowId {
         IndexKind::Records
         | IndexKind::LateSpans
         | IndexKind::ExportLimit
-        | IndexKind::ExportClaims => checkpoint.records_from,
+        | IndexKind::ExportClaims
+        | IndexKind::RateBudgets
+        | IndexKind::ExportBudget => checkpoint.records_from,
         IndexKind::SampledRecords => checkpoint.sampled_records_from,
         IndexKind::Rows | IndexKind::Triggers | IndexKind::Demand => checkpoint.rows_from,
     }

@@ -14,7 +14,13 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::indexes::Additions;
-use super::{Recorded, Table};
+use super::{Recorded, Table, table_of};
+
+/// The first window whose state of a limit counts in the window of `plan`. New shards begin afresh.
+pub fn limits_from(plan: &Plan) -> WindowId {
+    let table = table_of(plan);
+    plan.first_plan_needed.max(table.records_from).max(table.sharding.since)
+}
 
 impl<'a> Table<'a> {
     /// The newest state that one of `windows` has recorded in the index of this `kind`, or else the default.
@@ -32,6 +38,20 @@ impl<'a> Table<'a> {
             newest = recorded.fold(newest, |a, b| std::cmp::max_by_key(a, b, |it| it.0));
         }
         Ok(newest)
+    }
+
+    /// The same without a search, if the newest state of all is `known`.
+    pub(super) async fn state_from<T: Default + DeserializeOwned + Send + 'static>(
+        &mut self,
+        known: Option<Recorded<T>>,
+        kind: IndexKind,
+        windows: Range<WindowId>,
+    ) -> Result<Recorded<T>, CallError> {
+        match known {
+            Some(known) if known.0 >= windows.start => Ok(known),
+            Some(_) => Ok(Recorded::default()),
+            None => self.newest_state(kind, windows).await,
+        }
     }
 
     /// Records the `state` after the window of `plan`, under the `key` of one of its traces.

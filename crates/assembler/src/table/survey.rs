@@ -148,8 +148,10 @@ impl<'a> Survey<'a> {
             None => (Facts::of(self.format, span.bytes, None), None),
         };
         let Some(facts) = facts else {
-            return start_time(self.format, self.row.id, span.bytes)
-                .inspect(|_| self.findings.spans += 1);
+            let micros = start_time(self.format, self.row.id, span.bytes)?;
+            self.findings.spans += 1;
+            self.findings.last_start_millis = self.findings.last_start_millis.max(micros / 1_000);
+            return Some(micros);
         };
         Some(()).filter(|()| facts.trace_id == self.row.id)?;
         self.findings.spans += 1;
@@ -179,6 +181,7 @@ impl<'a> Survey<'a> {
         (*first, *last) = (nanos.min(*first), nanos.max(*last));
         let (first, last) = self.starts[1].or(self.starts[0]).unwrap_or_default();
         self.findings.starts_millis = (last - first) / 1_000_000;
+        self.findings.last_start_millis = last / 1_000_000;
     }
 
     #[inline]

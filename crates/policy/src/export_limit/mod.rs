@@ -1,194 +1,231 @@
-//! The limit on exported spans, without a clock.
+//! The limit on exported spans.
 //!
-//! A shard has a *credit* of spans, which the time of its windows refills and exported traces use up. Each kind of failure
-//! has a *demand*: its spans in about the last [`Demand::HORIZON`]. The credit sets a *level*, and a kind whose demand
-//! is above that is thinned out to it, by a hash of the trace IDs. So the credit settles where the kinds together take just
-//! what is refilled: the rare ones all that they have, and the others equal parts of the rest.
+//! A shard has a [budget](crate::budget), and all traces pass while they fit that. Beyond it, each kind of failure is thinned to
+//! the budget's level, by a hash of the trace IDs. So the credit settles where the kinds together take just the limit: the small
+//! ones all that they have, and the others equal parts of the rest.
 //!
 //! Say the limit is 1,000 spans a second, and three kinds have 50,000, 5,000 and 100. The credit falls until the level is
 //! 450 a second. Then 0.9% of the first kind are exported, 9% of the second, and all of the third.
 //!
-//! The level swings widely if the credit is only a few traces. So a kind that has few traces, and less than an equal share
-//! of the limit, passes whatever the level is, as far as its [`Claims`] go.
+//! The level falls far below that at the start of a flood, and at the end of each batch or backlog of it. So a [small](Kind::fill)
+//! kind passes whatever the level is, and may borrow for that.
 //!
-//! Sampled traces get only what the errors' demand leaves of the limit, and only from the upper half of the credit.
+//! Sampled traces get only what the errors leave of the limit.
 
-mod claims;
+mod choice;
 mod failure;
 #[cfg(test)]
 mod tests;
+mod v13;
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-pub use self::claims::Claims;
+use self::choice::choose;
 pub use self::failure::{Failure, FailureKind};
-use crate::{Demand, Threshold};
+pub use self::v13::{Claims, ExportLimitV13};
+use crate::Threshold;
+use crate::budget::{Arrival, BATCH_SECONDS, BURST_SECONDS, Budget, Offer, Pressure, Terms};
 
 /// However low the limit is, the credit can reach a few usual traces: so many spans in all, and so many in each shard.
 const CREDIT_MIN: f64 = 200.0;
 const SHARD_CREDIT_MIN: f64 = 50.0;
-/// A demand of up to so many spans is only a few traces, and says little. That part is averaged over so many horizons.
-const SPARSE_DEMAND: f32 = 60.0;
-const SPARSE_HORIZONS: f32 = 64.0;
-/// A kind is forgotten below this average, some minutes after its last trace.
-const DEMAND_MIN: f32 = 0.01;
-/// However large the debt is, this share of the credit counts towards the level.
-const UNOWED_SHARE_MIN: f64 = 1.0 / 8.0;
-/// Makes the limit's choice independent of every policy's.
-const SEED: u64 = 0x6578_706f_7274;
-/// A probability keeps so many bits after its first, so that many traces have the same, short threshold.
-const PROBABILITY_BITS: u32 = 3;
+/// A small kind may be so many traces ahead of its share, as rare failures also come in twos and threes.
+const TRACES_AT_ONCE: f64 = 5.0;
+/// No kind's bucket gets fuller than this, so the kind is small again soon after a flood.
+const FILL_MAX: f64 = 3.0;
+/// The smallest kinds pass up to a debt of so many [bursts](Offer::burst).
+const SMALL_DEBT_BURSTS: f64 = 2.0;
+/// A kind counts towards the shares for so long after its last trace.
+const IDLE_SECONDS_MAX: f32 = 300.0;
+/// What errors leave for sampled traces is averaged over so long.
+const LOAD_SECONDS: f64 = 30.0;
+/// A higher load of errors counts for no more. So a storm of any size keeps sampled traces out for only 7 s afterwards.
+const LOAD_MAX: f64 = 1.25;
+/// Errors that come unexpectedly get so much back of what sampled traces have spent.
+const YIELDED_SECONDS_MAX: f64 = 0.5;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-struct KindDemand {
-    recent: f32,
-    average: f32,
+/// What one kind of failure has lately asked for.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+struct Kind {
+    /// As a multiple of the limit.
+    rate: f32,
+    /// A leaky bucket, in seconds of the limit. All its traces fill it, and it drains at an equal share.
+    excess: f32,
+    idle_seconds: f32,
 }
 
-impl KindDemand {
-    fn demand(self) -> f64 {
-        (self.average + (self.recent - SPARSE_DEMAND).max(0.0)).into()
-    }
-
-    /// Adds a trace of so many `spans`, and returns the demand before it.
-    fn add(&mut self, spans: f32) -> f64 {
-        let before = self.demand();
-        self.recent += spans;
-        self.average = SPARSE_DEMAND.min(self.average + spans / SPARSE_HORIZONS);
-        before
+impl Kind {
+    /// Adds a trace of this `cost`, if an equal `share` is that part of the limit. Returns how full the bucket was before.
+    /// The kind is *small* below 1, which is a batch of its share and a few traces.
+    fn fill(&mut self, offer: &Offer, cost: f64, share: f64) -> f64 {
+        let (capacity, before) = (
+            share * offer.length().min(BATCH_SECONDS) + TRACES_AT_ONCE * cost,
+            f64::from(self.excess),
+        );
+        let rate = offer.rate_of(cost, BATCH_SECONDS);
+        let excess = (before + rate * BATCH_SECONDS).min(before.max(FILL_MAX * capacity)) as f32;
+        *self = Self { rate: self.rate + rate as f32, excess, idle_seconds: 0.0 };
+        before / capacity
     }
 }
 
-/// One shard's part of the limit. All amounts are in spans.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+/// One shard's part of the limit, from version 14 on.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ExportLimit {
-    credit_max: f64,
-    /// How far the credit is below its maximum.
-    spent: f64,
-    /// No trace takes more than half of the credit at once. The rest is owed, and paid with half of each refill, so
-    /// that small traces still pass after a giant.
-    debt: f64,
-    demand_by_kind: BTreeMap<FailureKind, KindDemand>,
-    /// Each kind could have this demand without exceeding the limit, and the averages of all leave this fraction of it.
-    equal_share: f64,
-    unclaimed: f64,
-    error_demand: f64,
-    sampled_demand: f64,
-    /// They are stored apart, as windows before version 13 have none.
+    budget: Budget,
+    kinds: BTreeMap<FailureKind, Kind>,
+    /// That of the error traces, and that of all traces.
+    error_pressure: Pressure,
+    total_pressure: Pressure,
+    /// What error traces and sampled traces have lately asked for, as multiples of the limit.
+    error_load: f64,
+    sampled_rate: f64,
+    /// What sampled traces have lately spent, up to [`YIELDED_SECONDS_MAX`]. Errors have that much more room.
+    sampled_seconds: f64,
+    /// By their load, error traces that cost so many seconds are about to come, as in their senders' next batch.
+    expected_seconds: f64,
+    /// The length of the backlog that is being judged, and what is left of the debt for earlier ones. Small kinds may owe that much more.
+    backlog_seconds: f64,
+    lent_seconds: f64,
+    /// The sum of the kinds' rates, and that of their squares.
+    rate_sums: [f64; 2],
+    /// The shard's part of the limit, in spans a second.
     #[serde(skip)]
-    pub claims: Option<Claims>,
+    per_second: f64,
+    #[serde(skip)]
+    credit_seconds_min: f64,
 }
 
 impl ExportLimit {
-    /// Lets so many milliseconds pass, under a limit of so many spans `per_second`. Keys spread the traces evenly, so
-    /// each of the `shards` gets an equal part.
-    pub fn advance(&mut self, millis: u64, per_second: f64, shards: u32) {
-        let all_credit = CREDIT_MIN.max(per_second * Demand::HORIZON.as_secs_f64());
-        self.credit_max = SHARD_CREDIT_MIN.max(all_credit / f64::from(shards));
-        let refill = per_second / f64::from(shards) * millis as f64 / 1_000.0;
-        let for_credit = self.spent.min(refill - self.debt.min(refill / 2.0));
-        self.spent = (self.spent - for_credit).min(self.credit_max);
-        self.debt = (self.debt - (refill - for_credit)).max(0.0);
-
-        let (kept, all) = Demand::left_after(millis);
-        let left = kept as f64 / all as f64;
-        self.error_demand *= left;
-        self.sampled_demand *= left;
-        self.demand_by_kind.retain(|_, demand| {
-            demand.recent *= left as f32;
-            demand.average *= 1.0 - (1.0 - left as f32) / SPARSE_HORIZONS;
-            demand.average >= DEMAND_MIN
-        });
-        let budget = per_second * Demand::HORIZON.as_secs_f64() / f64::from(shards);
-        self.equal_share = budget / (self.demand_by_kind.len() + 1) as f64;
-        let claimed: f32 = self.demand_by_kind.values().map(|it| it.average).sum();
-        self.unclaimed = 1.0 - f64::from(claimed) / budget;
-        let (rate, share) = (per_second / f64::from(shards), self.rare_rate());
-        self.claims.iter_mut().for_each(|it| it.advance(millis, rate, share));
+    /// Begins a window with a limit of so many spans `per_second`, which is above 0.
+    pub fn begin_window(&mut self, per_second: f64, terms: Terms) {
+        let shards = f64::from(terms.shards);
+        self.budget.begin_window(terms);
+        self.per_second = per_second / shards;
+        self.credit_seconds_min = SHARD_CREDIT_MIN.max(CREDIT_MIN / shards) / self.per_second;
     }
 
-    /// A kind is rare below so many spans a second.
-    fn rare_rate(&self) -> f64 {
-        self.equal_share.min(SPARSE_DEMAND.into()) / Demand::HORIZON.as_secs_f64()
+    /// Ends the window.
+    pub fn end_window(&mut self) {
+        self.budget.end_window();
     }
 
-    /// If a trace of this `size` is rare, returns the debt below which it passes. When many kinds begin at once, all seem rare.
-    /// The rarest may then owe the most.
-    fn debt_max_if_rare(&mut self, failure: Failure, size: f64) -> Option<f64> {
-        let known = self.demand_by_kind.get(&failure.kind).copied().unwrap_or_default();
-        let (max, share, rate) = (self.credit_max, self.equal_share, self.rare_rate());
-        let is_small = |demand: f64| demand < share.min(SPARSE_DEMAND.into());
-        let Some(claims) = &mut self.claims else {
-            let is_rare = f64::from(known.recent) < size.max(share) && is_small(known.demand());
-            return is_rare.then(|| max * (4.0 - 3.0 * known.demand() / share));
-        };
-        let (fill, spread_seconds) = claims.note(failure, size, rate);
-        // The average has not faded in the time of a backlog.
-        let unfaded =
-            1.0 + spread_seconds / Demand::HORIZON.as_secs_f64() / f64::from(SPARSE_HORIZONS);
-        let is_rare = fill < 1.0 && is_small(f64::from(known.average) / unfaded);
-        is_rare.then(|| max * (4.0 - 3.0 * fill) + claims.backlog_spans())
-    }
-
-    /// Decides on the trace `id`, which is sampled if it has no `failure`. Returns the threshold by which it was chosen,
+    /// Decides on the trace `id`, which is sampled if it has no `kind` of failure. Returns the threshold by which it was chosen,
     /// or `None` if it is left out.
     pub fn admit(
         &mut self,
         id: [u8; 16],
-        failure: Option<Failure>,
+        kind: Option<FailureKind>,
         spans: u64,
+        arrival: &Arrival,
     ) -> Option<Threshold> {
-        let (max, size) = (self.credit_max, spans as f64);
-        let fill = 2.0 * self.credit() / max * (1.0 - self.debt / max).max(UNOWED_SHARE_MIN);
-        let rare = failure.and_then(|it| Some((it.kind, self.debt_max_if_rare(it, size)?)));
-        let (level, demand) = match failure {
-            Some(Failure { kind, .. }) => {
-                let demand = self.demand_by_kind.entry(kind).or_default().add(size as f32);
-                self.error_demand += size;
-                self.claims.iter_mut().for_each(|it| it.add_load(size));
-                (max * fill * fill * fill, demand)
-            }
-            None => {
-                let unclaimed = self.claims.as_ref().map_or(self.unclaimed, Claims::unclaimed);
-                let demand = &mut self.sampled_demand;
-                let room = (max - self.error_demand).min(max * unclaimed).max(0.0);
-                (room * 2.0 * (fill - 1.0), std::mem::replace(demand, *demand + size))
-            }
+        let (offer, cost) =
+            (self.budget.offer(arrival, self.credit_seconds_min), spans as f64 / self.per_second);
+        self.fade(&offer);
+        self.total_pressure.add(&offer, cost);
+        let (probability, debt_max) = match kind {
+            Some(kind) => self.terms_for_error(kind, &offer, cost),
+            None => (self.probability_for_sampled(&offer, cost), offer.reserve),
         };
-        let probability = if rare.is_some() || level > demand {
-            1.0
-        } else {
-            shortened(level / demand.max(DEMAND_MIN.into()))
-        };
-        let draw = xxh3_64_with_seed(&id, SEED) as u32;
-        let is_chosen = f64::from(draw) < probability * (1u64 << 32) as f64;
-        let debt_max = rare.map_or(max, |it| it.1);
-        let is_affordable = size <= self.credit() / 2.0 || self.debt < debt_max;
-        (is_chosen && is_affordable).then(|| {
-            if let (Some((kind, _)), Some(claims)) = (rare, &mut self.claims) {
-                claims.take(kind, size);
-            }
-            self.spend(spans);
-            Threshold::of(probability)
-        })
+        let threshold = choose(id, probability).filter(|_| offer.affords(cost, debt_max))?;
+        self.budget.spend(&offer, cost);
+        if kind.is_none() {
+            self.sampled_seconds = YIELDED_SECONDS_MAX.min(self.sampled_seconds + cost);
+        }
+        Some(threshold)
     }
 
     /// Charges spans that are exported in any case, because they belong to a trace that was.
-    pub fn spend(&mut self, spans: u64) {
-        let paid = (spans as f64).min(self.credit() / 2.0);
-        self.spent += paid;
-        self.debt += spans as f64 - paid;
+    pub fn spend(&mut self, spans: u64, arrival: &Arrival) {
+        let offer = self.budget.offer(arrival, self.credit_seconds_min);
+        self.fade(&offer);
+        self.budget.spend(&offer, spans as f64 / self.per_second);
     }
 
-    fn credit(&self) -> f64 {
-        self.credit_max - self.spent
+    /// The part of the limit that each kind could have. One more part is kept for a kind that is yet to come.
+    fn equal_share(&self) -> f64 {
+        1.0 / (self.kinds.len() + 1) as f64
     }
-}
 
-fn shortened(probability: f64) -> f64 {
-    let dropped_bits = f64::MANTISSA_DIGITS - 1 - PROBABILITY_BITS;
-    f64::from_bits(probability.to_bits() >> dropped_bits << dropped_bits)
+    /// About how many kinds make up most of the errors. They divide the level, so that the credit settles at half however many they are.
+    fn large_kinds(&self) -> f64 {
+        let [sum, squares] = self.rate_sums;
+        if squares > 0.0 { (sum * sum / squares).max(1.0) } else { 1.0 }
+    }
+
+    /// The part of the limit that errors ask for. A rise counts sooner than a fall.
+    fn load(&self) -> f64 {
+        self.error_load.max(self.error_pressure.settled_rate)
+    }
+
+    /// Lets the time pass by which the trace of `offer` is later than all before it.
+    fn fade(&mut self, offer: &Offer) {
+        if offer.elapsed == 0.0 {
+            return;
+        }
+        // No trace has come in the time before this one's period. A backlog fills and drains the buckets as one batch does.
+        let idle = (offer.elapsed - offer.length()).max(0.0);
+        let drained = (idle + (offer.elapsed - idle).min(BATCH_SECONDS)) * self.equal_share();
+        let left = offer.left(BATCH_SECONDS);
+        self.kinds.retain(|_, kind| {
+            kind.rate *= left as f32;
+            kind.excess = (kind.excess - drained as f32).max(0.0);
+            kind.idle_seconds += offer.elapsed as f32;
+            kind.idle_seconds < IDLE_SECONDS_MAX
+        });
+        self.error_pressure.fade(offer);
+        self.total_pressure.fade(offer);
+        self.sampled_rate *= left;
+        self.sampled_seconds *= left;
+        let load = self.load() * (1.0 - idle / LOAD_SECONDS).max(0.0);
+        self.expected_seconds =
+            (self.expected_seconds + load * offer.elapsed).min(load * offer.length());
+        self.error_load *= offer.left(LOAD_SECONDS);
+        self.lent_seconds =
+            self.lent_seconds.max(std::mem::take(&mut self.backlog_seconds)).min(offer.debt);
+        let rates = self.kinds.values().map(|it| f64::from(it.rate));
+        self.rate_sums = rates.fold([0.0; 2], |[sum, squares], it| [sum + it, squares + it * it]);
+    }
+
+    /// The probability for an error trace of this `cost`, and the debt below which it passes.
+    fn terms_for_error(&mut self, kind: FailureKind, offer: &Offer, cost: f64) -> (f64, f64) {
+        self.error_pressure.add(offer, cost);
+        self.error_load = LOAD_MAX.min(self.error_load + offer.rate_of(cost, LOAD_SECONDS));
+        self.expected_seconds = (self.expected_seconds - cost).max(0.0);
+        let rate = f64::from(self.kinds.entry(kind).or_default().rate);
+        let share = self.equal_share();
+        let fill = self.kinds.entry(kind).or_default().fill(offer, cost, share);
+        let (after, [sum, squares]) = (f64::from(self.kinds[&kind].rate), self.rate_sums);
+        self.rate_sums = [sum + after - rate, squares + after * after - rate * rate];
+        self.backlog_seconds = self.backlog_seconds.max(offer.spread - BATCH_SECONDS);
+        // When many kinds begin at once, all seem small. The smallest may then owe the most.
+        let rate_max = share + TRACES_AT_ONCE / 2.0 * offer.rate_of(cost, BATCH_SECONDS);
+        let lent = ((offer.spread - BATCH_SECONDS) * (1.0 - fill) * (1.0 - rate / rate_max))
+            .max(self.lent_seconds);
+        let debt_max = SMALL_DEBT_BURSTS * offer.burst() * (1.0 - fill) + lent;
+        if fill < 1.0 && offer.affords(cost, debt_max) {
+            return (1.0, debt_max);
+        }
+        let fits = offer.room() + self.sampled_seconds > 0.0;
+        let level = offer.level() / self.large_kinds();
+        (
+            self.error_pressure.probability(offer, fits, level, rate),
+            offer.reserve + offer.burst() / 2.0,
+        )
+    }
+
+    /// Sampled traces have only the credit above most of the reserve, and above what errors are expected to need.
+    fn probability_for_sampled(&mut self, offer: &Offer, cost: f64) -> f64 {
+        let for_errors = (offer.reserve - BURST_SECONDS / 2.0).min(offer.credit_max() / 2.0);
+        let kept = for_errors.max(BURST_SECONDS / 2.0) + self.expected_seconds;
+        let (spare, rate) = (offer.unowed() - kept, self.sampled_rate);
+        self.sampled_rate += offer.rate_of(cost, BATCH_SECONDS);
+        if spare <= 0.0 || self.error_pressure.is_tight(offer) {
+            return self.total_pressure.probability(offer, false, 0.0, rate);
+        }
+        let level = (1.0 - self.load()) * 4.0 * spare / (offer.credit_max() - kept);
+        self.total_pressure.probability(offer, true, level, rate)
+    }
 }

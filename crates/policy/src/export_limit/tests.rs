@@ -1,14 +1,50 @@
 use std::ops::Range;
 
-use xxhash_rust::xxh3::xxh3_128;
+use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128};
 
 use super::*;
 
 const SECONDS: u64 = 120;
 const WINDOW_MILLIS: u64 = 400;
 
-fn new_limit() -> ExportLimit {
-    ExportLimit { claims: Some(Claims::default()), ..ExportLimit::default() }
+/// One shard's limit, of either version.
+trait Limit {
+    /// Begins the next window, which has the traces of so many `millis`.
+    fn advance(&mut self, millis: u64, per_second: f64, shards: u32);
+    fn admit(&mut self, id: [u8; 16], failure: Option<Failure>, spans: u64) -> Option<Threshold>;
+}
+
+/// A limit, and the real times in which the traces of its window have come in.
+#[derive(Clone, Default)]
+struct Timed(ExportLimit, Range<u64>);
+
+impl Limit for Timed {
+    fn advance(&mut self, millis: u64, per_second: f64, shards: u32) {
+        self.1 = self.1.end..self.1.end + millis;
+        self.0.end_window();
+        self.0.begin_window(
+            per_second,
+            Terms { shards, reach_millis: 6_000, now_millis: self.1.end },
+        );
+    }
+
+    fn admit(&mut self, id: [u8; 16], failure: Option<Failure>, spans: u64) -> Option<Threshold> {
+        self.0.admit(id, failure.map(|it| it.kind), spans, &Arrival::within(self.1.clone()))
+    }
+}
+
+impl Limit for ExportLimitV13 {
+    fn advance(&mut self, millis: u64, per_second: f64, shards: u32) {
+        self.advance(millis, per_second, shards);
+    }
+
+    fn admit(&mut self, id: [u8; 16], failure: Option<Failure>, spans: u64) -> Option<Threshold> {
+        self.admit(id, failure, spans)
+    }
+}
+
+fn new_limit() -> Timed {
+    Timed::default()
 }
 
 fn failure(kind: u16, millis: u64) -> Failure {
@@ -137,7 +173,9 @@ fn a_giant_is_paid_for_and_does_not_keep_small_traces_out() {
     let mut limit = new_limit();
     limit.advance(0, 1_000.0, 1);
     let mut admits = |millis, kind, spans| {
+        // That time is calm, and the trace comes at its end.
         limit.advance(millis, 1_000.0, 1);
+        limit.advance(0, 1_000.0, 1);
         limit.admit([7; 16], Some(failure(kind, 0)), spans).is_some()
     };
     assert!(admits(0, 0, 100_000) && admits(0, 1, 20));
@@ -152,10 +190,10 @@ fn ids_in_a_name_make_no_further_kind() {
 }
 
 /// The shards of a store with a limit of 250 spans a second, and traces of 12 spans.
-struct Cluster(Vec<ExportLimit>);
+struct Cluster<L>(Vec<L>);
 
-impl Cluster {
-    /// One window, after so many `millis` on the logical clock. It has what the `sources` make in some `period`. Each has a kind, and
+impl<L: Limit> Cluster<L> {
+    /// One window, after so many `millis`. It has what the `sources` make in some `period`. Each has a kind, and
     /// a trace every so many milliseconds. Returns how many traces of each were offered, and how many have passed.
     fn window(
         &mut self,
@@ -205,19 +243,16 @@ fn a_rare_kind_passes_in_a_backlog_for_which_the_clock_has_stood_still() {
         [(2_500, 60, 22), (2_500, 0, 22), (500, 60, 60), (2_500, 600, 100)]
             .map(|(every, before, gap)| (shards, every, before, gap))
     }) {
-        let (mut cluster, mut sources) =
-            (Cluster(vec![new_limit(); shards]), rare_among_many(every));
-        // Each shard judges alone, and the fewer traces it sees, the further below an equal share a kind must be.
-        sources[0].1 *= shards.div_ceil(3) as u64;
+        let (mut cluster, sources) = (Cluster(vec![new_limit(); shards]), rare_among_many(every));
         if before > 0 {
             cluster.live(0..before, &sources);
         }
         let end = before + gap;
-        let backlog = cluster.window(2_000, before * 1_000..end * 1_000, &sources);
+        let backlog = cluster.window(gap * 1_000, before * 1_000..end * 1_000, &sources);
         let after = cluster.live(end..end + 60, &sources);
         let case = format!("{shards} shards, {every} ms, {before} s, {gap} s");
         assert_eq!((backlog[0].1, after[0].1), (backlog[0].0, after[0].0), "{case}");
-        assert!(passed_spans(&backlog) <= 250 * (gap + 10), "{case}");
+        assert!(passed_spans(&backlog) <= 250 * (gap + 10), "{case}: {}", passed_spans(&backlog));
     }
 }
 
@@ -240,10 +275,62 @@ fn sampled_traces_pass_again_soon_after_a_storm_of_errors() {
     }
 }
 
+#[test]
+fn traffic_below_the_limit_passes_whole_in_a_backlog_of_any_length() {
+    for (shards, gap) in [(1, 10), (1, 600), (3, 60), (8, 60)] {
+        let mut cluster = Cluster(vec![new_limit(); shards]);
+        // That is 80% of the limit on one shard, and 60% on several, whose parts of the traffic differ by chance.
+        let every = if shards == 1 { 120 } else { 160 };
+        let sources = [(Some(0), every), (None, every)];
+        cluster.live(0..30, &sources);
+        let backlog = cluster.window(gap * 1_000, 30_000..(30 + gap) * 1_000, &sources);
+        let counts = [backlog, cluster.live(30 + gap..60 + gap, &sources)].concat();
+        assert!(
+            counts.iter().all(|it| it.0 == it.1),
+            "{counts:?} on {shards} shards after {gap} s"
+        );
+    }
+}
+
+impl Cluster<Timed> {
+    /// A window with the batch of 5 s that senders deliver at this `second`.
+    fn batch(&mut self, second: u64, sources: &[(Option<u16>, u64)]) -> Vec<(u64, u64)> {
+        self.window(5_000 - WINDOW_MILLIS, 0..0, sources);
+        self.window(WINDOW_MILLIS, (second - 5) * 1_000..second * 1_000, sources)
+    }
+}
+
+#[test]
+fn a_storm_in_batches_gets_the_limit_and_small_kinds_pass_beside_it() {
+    let sources = [(Some(0), 1), (Some(1), 10), (Some(2), 500), (Some(3), 500), (None, 50)];
+    let (mut cluster, mut passed) = (Cluster(vec![new_limit()]), [0.0; 5]);
+    for second in (5..=300).step_by(5) {
+        let counts = cluster.batch(second, &sources);
+        assert!(counts[2..4].iter().all(|it| it.0 == it.1), "{counts:?} at {second} s");
+        passed.iter_mut().zip(counts).for_each(|(sum, it)| *sum += it.1 as f64 * 12.0 / 300.0);
+    }
+    assert_near(passed.iter().sum(), 250.0, 0.03);
+    assert_near(passed[0], passed[1], 0.15);
+    assert!(passed[4] < 1.0, "{passed:?}");
+}
+
+#[test]
+fn a_small_kind_passes_in_the_backlog_of_a_storm_and_the_limit_holds() {
+    for before in [0, 60] {
+        let (mut cluster, sources) = (Cluster(vec![new_limit()]), [(Some(0), 5), (Some(1), 250)]);
+        cluster.live(0..before + 2, &sources[..usize::from(before > 0) * 2]);
+        let backlog = cluster.window(60_000, 0..60_000, &sources);
+        let after = cluster.live(60..120, &sources);
+        assert_eq!((backlog[1].1, after[1].1), (240, 240));
+        assert!(passed_spans(&backlog) <= 250 * 80, "{backlog:?}");
+        assert_near(passed_spans(&[backlog, after].concat()) as f64, 250.0 * 120.0, 0.05);
+    }
+}
+
 /// A part that is made again must have the same digest.
 #[test]
 fn without_claims_it_decides_as_version_12_did() {
-    let mut cluster = Cluster(vec![ExportLimit::default(); 3]);
+    let mut cluster = Cluster(vec![ExportLimitV13::default(); 3]);
     let sources = [rare_among_many(3_500), vec![(None, 100)]].concat();
     cluster.live(0..60, &sources);
     cluster.window(2_000, 60_000..80_000, &sources);

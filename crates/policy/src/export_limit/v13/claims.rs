@@ -17,8 +17,8 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::failure::{Failure, FailureKind};
 use crate::Demand;
+use crate::export_limit::failure::{Failure, FailureKind};
 
 /// A bucket holds at least so many traces, as rare failures also come in twos and threes.
 const TRACES_AT_ONCE: f64 = 4.0;
