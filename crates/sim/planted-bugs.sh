@@ -971,8 +971,8 @@ file=assembler/src/table/triggering.rs plant 780-row-gets-a-dropped-trigger trig
     'it.since <= trigger.since' '{ _ = it; true }'
 file=planner/src/planning.rs plant 982-nothing-is-shed ask_for_too_much 'self.shedding(now)' 'Default::default()'
 file=planner/src/shedding.rs plant a-backlog-is-shed a_backlog_sheds_nothing \
-    'self.rates(LOAD_MILLIS)' \
-    'if self.unplanned.spans > 200 { return Shedding::keeping(0.5) } else { self.rates(LOAD_MILLIS) }'
+    'self.real_rates()' \
+    'if self.unplanned.spans > 200 { return Shedding::keeping(0.5) } else { self.real_rates() }'
 file=store/src/sweep.rs plant sampled-records-go-too-early sampled_traces_expire_alone \
     'records_from.min(low_watermark.records_from)' 'records_from.max(low_watermark.window)'
 file=leader/src/counting/batch.rs
@@ -984,7 +984,11 @@ file=leader/src/counting/ledger.rs plant 984-requests-are-forgotten-early a_quar
 file=log/src/pipeline.rs plant 622-hung-write-fails has_hung_in_a_pause_does_not \
     'health.resumed_at() <= Some(began + PAUSE_MIN)' 'true'
 file=assembler/src/table/exporting.rs
-plant the-limit-on-exports-is-forgotten the_limit_on_exports_holds 'it.0 >= from' 'false'
+plant the-limit-on-exports-is-forgotten the_limit_on_exports_holds 'limits_from(plan)..plan.window' 'plan.window..plan.window'
+file=planner/src/real_clock.rs plant a-pause-takes-no-real-time 'limits::after_a_pause limits::after_a_crash limits::a_composite log_of_requests_is_not_shed' \
+    'millis >= PAUSE_MILLIS_MIN' 'millis == u64::MAX - PAUSE_MILLIS_MIN'
+file=planner/src/real_clock.rs plant a-takeover-takes-no-real-time 'limits::after_a_stop limits::after_a_reboot' \
+    'real_millis.saturating_sub(self.read(now))' 'real_millis.saturating_sub(self.read(now)).min(1)'
 
 # For how long a released trace gains late spans.
 file=planner/src/horizons.rs

@@ -9,7 +9,10 @@
 //! |---|---|---|---|---|
 //! | Shards, if there are threads for them | 1 | 3 | 8 | 48 |
 
+use std::ops::Range;
+
 use etg_core::{Counts, Sharding, TablePlan};
+use etg_stream::LogicalTime;
 
 use super::history::History;
 use super::state::Planner;
@@ -25,6 +28,11 @@ pub(super) const LOAD_MILLIS: u64 = 5_000;
 const LASTING_MILLIS: u64 = 30_000;
 /// Shards that are no longer needed stay for this long.
 const SPARE_MILLIS: u64 = 3_600_000;
+
+/// The spans and the error spans in a second, if there are these `counts` in so many `millis`.
+pub(super) fn per_second(counts: Counts, millis: u64) -> (u64, u64) {
+    [counts.spans, counts.errors].map(|it| it.saturating_mul(1_000) / millis).into()
+}
 
 impl Planner {
     /// The number of shards in force.
@@ -46,21 +54,23 @@ impl Planner {
         })
     }
 
-    /// The spans and the error spans that have entered in a second, over the last `period_millis`.
+    /// The spans and the error spans that have entered in a logical second, over the last `period_millis`. So a backlog counts as load.
     pub(super) fn rates(&self, period_millis: u64) -> (u64, u64) {
+        let (counts, entered) = self.lately_entered(period_millis);
+        per_second(counts, entered.end.since(entered.start).max(period_millis))
+    }
+
+    /// What the blocks of the last `period_millis` have, and the time in which they have entered.
+    pub(super) fn lately_entered(&self, period_millis: u64) -> (Counts, Range<LogicalTime>) {
         let windows = self.windows();
         let start = windows.entered_before(self.cuts.indexed_until.logical.minus(period_millis));
         let end = Vec::from_iter(self.histories.iter().map(History::end));
-        let Counts { spans, errors, .. } = windows.estimate(&start, &end);
         // After a gap in the cuts, one block has the traffic of all that time.
         // And while one stream is slow to be indexed, the others have blocks from beyond that time.
         let newest =
             self.histories.iter().filter_map(|it| Some(it.at(it.end().back(1))?.entered.end));
-        let millis = newest
-            .fold(self.cuts.indexed_until.logical, Ord::max)
-            .since(windows.earliest_entry(&start));
-        let rate = |count: u64| count.saturating_mul(1000) / millis.max(period_millis);
-        (rate(spans), rate(errors))
+        let newest = newest.fold(self.cuts.indexed_until.logical, Ord::max);
+        (windows.estimate(&start, &end), windows.earliest_entry(&start)..newest)
     }
 
     /// The load over the last `period_millis`, in spans a second.

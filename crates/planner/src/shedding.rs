@@ -21,14 +21,17 @@
 //!
 //! # Invariants
 //!
-//! 1. **Only a lasting rate begins shedding.** A backlog does not, nor do senders that catch up after a fault.
+//! 1. **Only a lasting rate begins shedding.** It is measured in [real time](etg_stream::RealTime), so a backlog does not, nor do senders
+//!    that catch up after a fault.
 //! 2. **The share is in the plan,** so a window that is made twice keeps the same traces.
 
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use etg_core::{Counts, Plan, Shedding, Triggered};
+use etg_stream::LogicalTime;
 
-use super::sharding::LOAD_MILLIS;
+use super::sharding::{LOAD_MILLIS, per_second};
 use super::state::Planner;
 
 /// Assemblers can do at most about so many times the assured load.
@@ -84,15 +87,16 @@ impl Planner {
         let Some(last) = last.filter(|_| self.setup.pace.may_shed) else {
             return Shedding::default();
         };
-        let (spans, errors) = self.rates(LOAD_MILLIS);
+        let (spans, errors) = self.real_rates();
         let on_average = self.assured_share(spans, errors);
         let is_light = on_average >= 1.0 || self.is_below_shed_min(spans);
         let (kept, lateness) = (self.kept_share(), self.lateness(now));
         let share = if kept == 1.0 {
+            let is_late = lateness > 1.0 && !self.is_working_off_a_fault();
             let assured = self.assured_share(self.lasting_rate(), errors);
             let is_far_too_much =
-                assured * HEADROOM < 1.0 && (!self.has_outgrown_shedding || lateness > 1.0);
-            let is_too_much = is_far_too_much || assured < 1.0 && lateness > 1.0;
+                assured * HEADROOM < 1.0 && (!self.has_outgrown_shedding || is_late);
+            let is_too_much = is_far_too_much || assured < 1.0 && is_late;
             if is_too_much && !is_light && !self.may_senders_be_catching_up() {
                 assured * FIRST
             } else {
@@ -145,14 +149,38 @@ impl Planner {
         ))
     }
 
+    /// The real time in which the spans were due that have `entered` in this logical time.
+    fn real_millis(&self, entered: Range<LogicalTime>) -> u64 {
+        let due = self.cuts.outages.due_at_the_earliest(entered.start, self.reach_millis());
+        let real_time = &self.cuts.real_clock.real_time;
+        real_time.millis_at(entered.end).saturating_sub(real_time.millis_at(due))
+    }
+
+    /// The spans and the error spans that senders have lately made in a real second.
+    fn real_rates(&self) -> (u64, u64) {
+        let (counts, entered) = self.lately_entered(LOAD_MILLIS);
+        per_second(counts, self.real_millis(entered).max(LOAD_MILLIS))
+    }
+
+    /// Whether the unfinished windows still have spans that a pause or an outage has piled up. They are then late at any load.
+    fn is_working_off_a_fault(&self) -> bool {
+        let Some(oldest) = self.oldest_plan().and_then(|it| it.table.as_ref()) else {
+            return false;
+        };
+        let (from, now) = (oldest.owed_from, self.cuts.indexed_until.logical);
+        self.cuts.outages.over_at(self.reach_millis()) > Some(from)
+            || self.real_millis(from..now) > now.since(from) + OPEN_MAX.as_millis() as u64
+    }
+
     /// The spans that have entered in the last second that is indexed, or in the one before if those are fewer.
     fn lasting_rate(&self) -> u64 {
         let (windows, now) = (self.windows(), self.cuts.indexed_until.logical);
         let [first, middle, last] =
             [2_000, 1_000, 0].map(|millis| windows.entered_before(now.minus(millis)));
         let rate = |start: &[_], end: &[_]| {
-            let millis = windows.earliest_entry(end).since(windows.earliest_entry(start));
-            windows.estimate(start, end).spans.saturating_mul(1_000) / millis.max(500)
+            let millis =
+                self.real_millis(windows.earliest_entry(start)..windows.earliest_entry(end));
+            per_second(windows.estimate(start, end), millis.max(500)).0
         };
         rate(&first, &middle).min(rate(&middle, &last))
     }

@@ -229,6 +229,26 @@ fn a_backlog_sheds_nothing() {
     assert_eq!((counts.sampled_traces, counts.shed_traces, counts.by_policy.0[0]), (900, 0, 939));
 }
 
+/// The logical clock leaves out most of these faults, and a log of requests has no outage by them.
+#[test]
+fn the_backlog_in_a_log_of_requests_is_not_shed() {
+    let nodes = [Host::Assembler, Host::Collector];
+    for (node, fault) in
+        nodes.into_iter().flat_map(|it| [Fault::Pause, Fault::Crash].map(|fault| (it, fault)))
+    {
+        let script = shedding(Script::receivers(1).nodes(2, 2)).layout(|it| {
+            it.analysis.policies = Some(stored_policies(&[ALL]));
+            let least = etg_core::Triggered { traces: 40, spans: 40 };
+            (it.pace.shard_spans_per_second, it.pace.shed_min) = (30, least);
+        });
+        let script =
+            (0..1_200).fold(script, |it, n| it.sdk_trace(&[at(1.0 + f64::from(n / 4) / 5.0)]));
+        let record =
+            script.true_clocks().fault_of_each(8.0..50.0, fault, &[0, 1].map(node)).check();
+        assert_eq!(record.sampled.len(), 1_200, "{:?}", fault(node(0)));
+    }
+}
+
 #[test]
 fn the_limit_on_exports_holds_through_restarts_and_late_records_follow_their_traces() {
     let script = sampling(&[ALL]).layout(|it| it.analysis.export_limit = Some(10));
