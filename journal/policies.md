@@ -57,7 +57,7 @@ The policies hardly matter, so the cost is that of reading the span a second tim
 ## In the engine
 
 1. A record's synopsis names the traces that have a trigger in it. Each shard asks the collectors for its own (`ListTriggers`), after it has admitted the window's errors.
-2. While a duration is a trigger, the reply also has the times of every trace in every record, in about 9 bytes each. The shard compares those over the `decision_wait`.
+2. While a duration is a trigger, the reply also has the times of every trace in every record, in about 9 bytes each. The shard compares those over the `decision_wait`, and [once in a reach over the lookback](bugs/po4-slow-trace-of-short-spans.md).
 3. A trigger makes a sampled row. An error replaces that by the very row that it would have had without policies.
 4. At release, the evidence of the distinct spans gives the verdict. A trace that no policy keeps leaves only a record.
 5. With a reach in lines there are no rows. The first window that owns a span of a triggered trace judges it.

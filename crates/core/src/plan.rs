@@ -258,6 +258,7 @@ impl Plan {
         shardings.all(|it| (1..=u16::MAX.into()).contains(&it.count) && it.since <= self.window)
             && (self.shards == 0 || self.shards == sharding.count)
             && follows <= self.window
+            && table.compares.as_ref().is_none_or(|it| it.end <= self.window.next())
             && self.are_window_horizons_in_order(table)
     }
 

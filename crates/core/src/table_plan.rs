@@ -31,6 +31,10 @@ pub struct TablePlan {
     /// be owned that their rows would not fit the assemblers' memory, as in a backlog. Each is then taken in
     /// shortly before it is owned.
     pub admits: Range<WindowId>,
+    /// To find slow traces of short spans, the window compares the times that these plans list with those of the whole lookback. That
+    /// is costly, so it is put off until one of their blocks is owned. Set from version 14 on, if there are policies.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub compares: Option<Range<WindowId>>,
     /// No earlier plan lists the first error of a trace that is not released yet.
     pub pending_from: WindowId,
     /// No earlier plan lists a block that this window or a later one owns.

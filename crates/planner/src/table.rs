@@ -145,6 +145,7 @@ impl Planner {
             sharding,
             earlier_sharding,
             follows: self.follows(),
+            compares: self.compares(windows, end, admits.end),
             admits,
             pending_from: needs.window.min(window),
             unowned_from: windows.first_plan_listing(&start).unwrap_or(window),
@@ -222,6 +223,30 @@ impl Planner {
             self.rows_in(it) <= self.admitted_errors_max()
         });
         from..from.max(fitting.max(windows.last_plan_listing(end)).next())
+    }
+
+    /// The [`TablePlan::compares`] of the next window, which owns up to `end`, and admits the plans below `admitted_below`.
+    fn compares(
+        &self,
+        windows: &Windows,
+        end: &[Position],
+        admitted_below: WindowId,
+    ) -> Option<Range<WindowId>> {
+        self.setup
+            .settings
+            .analysis
+            .policies
+            .as_ref()
+            .filter(|_| self.version() >= etg_core::Version::V14)?;
+        let start = windows.start();
+        let last = self.last_table_plan().and_then(|it| it.compares.as_ref());
+        let from = last
+            .map(|it| it.end)
+            .max(windows.first_plan_listing(&start))
+            .unwrap_or(admitted_below)
+            .min(admitted_below);
+        let is_due = end != start && windows.last_plan_listing(end) >= from;
+        Some(from..if is_due { admitted_below } else { from })
     }
 
     /// Whether finished windows are kept repairable only until a plan says that they have left nothing to save.

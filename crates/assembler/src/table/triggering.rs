@@ -5,6 +5,9 @@
 //! place of its first error. If an error comes after all, that replaces the row by one of its own, so an error trace is the
 //! same with and without policies.
 //!
+//! A slow trace may consist of short spans. So the times of each admitted plan are compared with those of the `decision_wait` before it,
+//! which finds most such traces early. About once in a reach, those of all admitted plans are also compared with the whole lookback.
+//!
 //! Each new row is recorded as a [`Trigger`], in the part and in the indexes. A takeover reads those, and need not ask the
 //! collectors for old triggers.
 
@@ -54,6 +57,47 @@ impl TriggerSink<Entered> for RowMaker<'_, '_> {
     }
 }
 
+impl RowMaker<'_, '_> {
+    /// Finds the traces in the plans that the window [compares](etg_core::TablePlan::compares) that are slow by their spans
+    /// in the whole lookback.
+    async fn compare_with_lookback(
+        &mut self,
+        times: &mut RecentTimes,
+        fetcher: &Fetcher<'_>,
+    ) -> Result<(), CallError> {
+        let (plan, assembler) = (self.plan, self.table.assembler);
+        let Some(Range { start, end }) = table_of(plan).compares else { return Ok(()) };
+        let windows = (start.max(plan.first_plan_needed).0..end.0).map(WindowId);
+        let listings: Vec<_> = assembler.plans.outlines(windows).try_collect().await?;
+        for alike in listings.chunk_by(|a, b| a.plan.settings == b.plan.settings) {
+            let searches = alike.iter().filter_map(|it| self.table.search_of(plan, fetcher, it));
+            let Some(search) = searches.reduce(TriggerSearch::and) else { continue };
+            if search.slow_from_millis()?.is_none() {
+                continue;
+            }
+            let mut own = Vec::new();
+            for listing in alike {
+                self.table.fetch_times(plan, listing, times, fetcher).await?;
+                own.extend(&times.listed[&listing.plan.window].extents);
+            }
+            let before = (table_of(plan).searches_from, alike[0].plan.window);
+            let earlier = self.table.earlier_times(plan, before, times, fetcher).await?;
+            search
+                .find_slow(&mut times.arena, (&own, &earlier), assembler.limits.set_bytes, self)
+                .await?;
+        }
+        Ok(())
+    }
+}
+
+/// The time that lies the policies' `decision_wait` before the blocks of `listing`.
+fn decision_wait_start(listing: &Listing) -> Result<LogicalTime, CallError> {
+    let analyser = Analyser::of(&listing.plan.settings.analysis)?;
+    let wait_millis = analyser.policies().map_or(0, |it| it.decision_wait().as_millis() as u64);
+    let entered = listing.blocks.iter().map(|it| it.entered.start).min();
+    Ok(entered.unwrap_or_default().minus(wait_millis))
+}
+
 impl<'a> Table<'a> {
     /// Makes rows for the triggers that the window of `plan` admits, and sheds rows whose first trigger is in the `owned` blocks.
     pub(super) async fn add_triggers(
@@ -80,8 +124,11 @@ impl<'a> Table<'a> {
             // They are noted first, or forgetting older times could take them along.
             times.insert(&listing, own.clone());
             if !own.is_empty() {
-                let earlier =
-                    maker.table.earlier_times(plan, &listing, &mut times, &fetcher).await?;
+                let from = decision_wait_start(&listing)?;
+                let earlier = maker
+                    .table
+                    .earlier_times(plan, (from, listing.plan.window), &mut times, &fetcher)
+                    .await?;
                 search
                     .find_slow(
                         &mut times.arena,
@@ -92,6 +139,7 @@ impl<'a> Table<'a> {
                     .await?;
             }
         }
+        maker.compare_with_lookback(&mut times, &fetcher).await?;
         let waiting = maker.waiting;
         times.forget_before(plan.first_plan_needed);
         self.recent_times = Some(times);
@@ -144,38 +192,50 @@ impl<'a> Table<'a> {
         })
     }
 
-    /// The times in the blocks that entered within the `decision_wait` before those of `listing`, as far as the window of
-    /// `plan` can still read them. They are fetched again if `times` lacks them, as after a takeover.
-    async fn earlier_times(
+    /// Fetches the times of `listing` again if `times` lacks them, as after a takeover.
+    async fn fetch_times(
         &mut self,
         plan: &Plan,
         listing: &Listing,
         times: &mut RecentTimes,
         fetcher: &Fetcher<'_>,
+    ) -> Result<(), CallError> {
+        if !times.listed.contains_key(&listing.plan.window) {
+            let extents = match self.search_of(plan, fetcher, listing) {
+                Some(search) => search.list(&mut times.arena, &mut Ignored).await?,
+                None => Vec::new(),
+            };
+            times.insert(listing, extents);
+        }
+        Ok(())
+    }
+
+    /// The times in the blocks that entered `from` then on and that the plans `below` this one list, as far as the window of
+    /// `plan` can still read them.
+    async fn earlier_times(
+        &mut self,
+        plan: &Plan,
+        (from, below): (LogicalTime, WindowId),
+        times: &mut RecentTimes,
+        fetcher: &Fetcher<'_>,
     ) -> Result<Vec<Extent>, CallError> {
-        let analyser = Analyser::of(&listing.plan.settings.analysis)?;
-        let wait_millis = analyser.policies().map_or(0, |it| it.decision_wait().as_millis() as u64);
-        let from = listing
-            .blocks
-            .iter()
-            .map(|it| it.entered.start)
-            .min()
-            .unwrap_or_default()
-            .minus(wait_millis);
-        let mut earlier = Vec::new();
-        for window in (plan.first_plan_needed.0..listing.plan.window.0).rev().map(WindowId) {
+        let windows = (plan.first_plan_needed.0..below.0).rev().map(WindowId);
+        let lacking = Vec::from_iter(windows.clone().filter(|it| !times.listed.contains_key(it)));
+        let (mut lacking, mut earlier) =
+            (self.assembler.plans.outlines(lacking.into_iter()), Vec::new());
+        for window in windows {
             if !times.listed.contains_key(&window) {
-                let listing = self.assembler.plans.outline(window).await?;
-                let search = self.search_of(plan, fetcher, &listing);
-                let extents = match search {
-                    _ if !ListedTimes::new(&listing, Vec::new()).counts(from, plan) => break,
-                    Some(search) => search.list(&mut times.arena, &mut Ignored).await?,
-                    None => Vec::new(),
-                };
-                times.insert(&listing, extents);
+                let listing = lacking.try_next().await?.expect("it has all that are lacking");
+                if !ListedTimes::new(&listing, Vec::new()).counts(from, plan) {
+                    break;
+                }
+                self.fetch_times(plan, &listing, times, fetcher).await?;
             }
             if !times.listed[&window].counts(from, plan) {
-                times.forget_before(window);
+                let table = table_of(plan);
+                if table.compares.is_none() || from <= table.searches_from {
+                    times.forget_before(window);
+                }
                 break;
             }
             earlier.extend(&times.listed[&window].extents);

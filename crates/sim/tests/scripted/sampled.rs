@@ -29,6 +29,19 @@ fn with_all_restarted(script: Script, at: f64) -> Script {
     hosts.into_iter().fold(script, |it, host| it.fault(at..at + 0.5, Fault::Crash(host)))
 }
 
+/// A message waits in a queue, and a job makes many short calls. Neither shows within 30 s that it is slow.
+#[test]
+fn a_slow_trace_is_found_as_far_back_as_the_lookback() {
+    let job = Vec::from_iter((0..7).map(|it| at(1.0 + 10.0 * f64::from(it))));
+    for restart in [45.0, 245.0, 252.0, 255.5, 280.0] {
+        let script = sampling(&["{name: slow, type: latency, latency: {threshold_ms: 60000}}"])
+            .sdk_trace(&job)
+            .sdk_trace(&[at(1.0), at(250.0).child_of(0)]);
+        let record = with_all_restarted(script.true_clocks().ends_at(290.0), restart).check();
+        assert_eq!(sampled(&record), [(false, 7), (false, 2)], "{restart}");
+    }
+}
+
 #[test]
 fn a_slow_trace_of_short_spans_is_kept_whole_whenever_all_nodes_restart() {
     for restart in [2.0, 8.5, 10.5, 13.0, 14.5, 16.0, 25.0] {
