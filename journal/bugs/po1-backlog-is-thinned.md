@@ -11,6 +11,7 @@
 
 **Fix.** Plans record the real time that the logical clock has left out (`RealTime`). A takeover is measured by the boot clock, or else by the collectors' wall clocks. Every limit now has one `Budget`: a timeline of which each
 trace spends a piece, in the real time in which it entered or a fault kept it out, or in the 5 s before. Unspent time does not expire, so it does not matter when the trace is released. A backlog from before the store began goes by its spans' own times.
+A trace that is old by its host's clock may also use the unspent time of then. Without that, 1,449 of 2,800 passed after the senders were cut off for 40 s.
 The budget keeps a debt, so a rate limit now also holds for large traces (PO13).
 
 | Option | Judgement |
@@ -24,12 +25,13 @@ The budget keeps a debt, so a rate limit now also holds for large traces (PO13).
 
 **Cost.** After a calm, about 7 s of a limit can pass at once instead of 2 s, since the first batch of 5 s looks like any burst. A backlog reaches the backend as fast as that accepts it. In a storm's backlog, small kinds borrow their share on top
 of the limit, and later seconds repay that. If the streams were wholly idle before a takeover, the first block after it gets that idle time too.
+A flood from a host whose clock is behind, by up to 15 minutes, can once use what was unspent in that time, and so get twice the limit for that long.
 
 **Tests.** The simulator's `limits::` sends four fifths and twice the limit through each fault, and counts what its own reader finds. Its first eight cases failed before. Unit tests in `export_limit` and `rate_limits` have the batches.
 
 **What remains.**
 
 - Each shard has an equal part of a limit. Traffic close to the limit is thinned where a shard's part is only a few traces, or where the traces fall unevenly.
-- A backlog that a producer has piled up by itself, with no fault that `etg` has seen, is a surge.
+- A backlog whose cause `etg` has not seen is a surge as far as it is over 15 minutes old, or its hosts' clocks are ahead.
 - If all machines have rebooted and a collector's wall clock has lost part of that time without going back, the backlog gets that much less.
 - A change of the shards forgets what was spent.

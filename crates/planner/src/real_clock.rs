@@ -43,6 +43,8 @@ impl RealClock {
         let (time, table) =
             (last.map(|it| it.time).unwrap_or_default(), last.and_then(|it| it.table.as_ref()));
         let real_time = table.map(|it| it.real_time.clone()).unwrap_or_default();
+        // What has entered before the first cut goes by its own times.
+        let table = table.filter(|_| last.is_some_and(|it| it.indexed_until > LogicalTime(0)));
         let takeover = table.map(|it| Takeover { time, indexed_at_millis: it.indexed_at_millis });
         Self { origin: (real_time.millis_at(time), now), real_time, boot_time: None, takeover }
     }

@@ -156,6 +156,8 @@ pub struct Origin {
     pub forgotten_until_millis: u64,
     /// That plan's [`TablePlan::indexed_at_millis`].
     pub indexed_at_millis: u64,
+    /// That plan's [`Plan::time`].
+    pub planned_at: LogicalTime,
     /// That plan's [`TablePlan::shedding`].
     pub shedding: etg_core::Shedding,
 }
@@ -255,8 +257,8 @@ pub struct Findings {
     pub searched_from: Option<LogicalTime>,
     /// The time from the first start to the last.
     pub starts_millis: u64,
-    /// The last start, in milliseconds on its host's clock.
-    pub last_start_millis: u64,
+    /// The last end, or of lines the last start, in milliseconds on its host's clock.
+    pub last_end_millis: u64,
     /// The first start that [is plausible](Origin::is_plausible_start), in milliseconds on its host's clock.
     pub began_at_millis: Option<u64>,
     /// One of them began before [`Origin::forgotten_until_millis`], so the trace may have had spans then.

@@ -16,6 +16,7 @@ const REACH: u64 = 6;
 const HOLD: u64 = 60;
 const LOOKBACK: u64 = 300;
 const QUIET: Findings = Findings {
+    last_end_millis: 0,
     is_as_old_as_expired_postings: false,
     spans: 1,
     is_large: false,
@@ -309,6 +310,7 @@ fn no_span_began_before_a_lookback_that_goes_back_to_the_start_of_the_store() {
             needs,
             forgotten_until_millis: 0,
             indexed_at_millis: 0,
+            planned_at: LogicalTime(0),
         };
         scene.row(&[]).began_before_lookback(&scene.window(), &origin, entered(2).end, 100)
     };
@@ -361,6 +363,7 @@ fn a_start_just_after_its_indexing_is_plausible() {
         needs,
         forgotten_until_millis: 0,
         indexed_at_millis: 100_000,
+        planned_at: LogicalTime(0),
     };
     assert!(origin.is_plausible_start(100_002) && !origin.is_plausible_start(110_000));
 }

@@ -12,7 +12,7 @@ use etg_core::{
 use etg_hold::{Examined, LateAnswers, SpanFacts};
 use etg_index::EntryHash;
 use etg_lsm::Extent;
-use etg_policy::Evidence;
+use etg_policy::{Arrival, Evidence};
 use etg_rpc::protocol::CallError;
 use etg_span::otlp::write_item;
 use etg_span::{Format, TraceId, TraceKey};
@@ -183,9 +183,10 @@ impl<'p, 'a> Examiner<'p, 'a> {
                     doubts = expired.doubts(window, &findings);
                 }
                 let is_large = findings.is_large;
+                let arrival = arrival::of_trace(window, &kept.row, origin, &findings);
                 let verdict = match seems_old && self.was_vetoed(key, kept).await? {
                     true => TraceNotes::default(),
-                    false => self.verdict(spans, key, (kept, origin), &findings).await?,
+                    false => self.verdict(spans, key, (kept, origin, &arrival), is_large).await?,
                 };
                 // A trace that may have lost spans in some other way does not show that they never come.
                 // Nor does a sampled one, or a policy could cut the holds of error traces short.
@@ -202,7 +203,8 @@ impl<'p, 'a> Examiner<'p, 'a> {
                 for (signature, sighting) in sightings.into_iter().filter(|_| is_telling) {
                     tallies.add_sighting(signature, sighting);
                 }
-                let export = self.export(spans, (due, kept), &findings, &verdict).await?;
+                let export =
+                    self.export(spans, (due, kept), (&findings, &arrival), &verdict).await?;
                 let notes = TraceNotes {
                     is_open_ended,
                     supersedes: was_sampled,
@@ -274,13 +276,13 @@ impl<'p, 'a> Examiner<'p, 'a> {
         Ok(was_vetoed)
     }
 
-    /// What the sampling policies say of the trace of `kept`. Its spans are buffered, unless they are large.
+    /// What the sampling policies say of the trace of `kept`. Its spans are buffered, unless they `are_large`.
     async fn verdict(
         &mut self,
         spans: &Spans,
         key: TraceKey,
-        (kept, origin): (&Kept, &Origin),
-        findings: &Findings,
+        (kept, origin, arrival): (&Kept, &Origin, &Arrival),
+        are_large: bool,
     ) -> Result<TraceNotes, SpillError> {
         let Some(judge) = &mut self.judge else { return Ok(TraceNotes::default()) };
         let shedding = origin.shedding.max(self.window.table.shedding);
@@ -296,20 +298,14 @@ impl<'p, 'a> Examiner<'p, 'a> {
         self.buffered.iter().try_for_each(|it| add(spans.parse(&self.buffer[it.at..]).0))?;
         let (mut reader, mut seen, mut steps) =
             (SpanReader::new(spans, kept), SeenHashes::default(), 0);
-        while findings.is_large
-            && let Some(Stored { span, .. }) = reader.next()?
-        {
+        while are_large && let Some(Stored { span, .. }) = reader.next()? {
             if seen.insert(span.hash)? {
                 add(span)?;
             }
             yield_now_and_then(&mut steps).await;
         }
         self.last_judged = Some(key);
-        let notes = judge.verdict_at(
-            kept.row.id,
-            &sum,
-            &arrival::of_trace(self.window, &kept.row, findings),
-        );
+        let notes = judge.verdict_at(kept.row.id, &sum, arrival);
         Ok(if kept.row.class() == Class::Sampled {
             judge.allow_for(shedding, notes)
         } else {
@@ -322,16 +318,15 @@ impl<'p, 'a> Examiner<'p, 'a> {
         &mut self,
         spans: &Spans,
         (Due { key, id, exported_in, .. }, kept): (Due, &Kept),
-        findings: &Findings,
+        (findings, arrival): (&Findings, &Arrival),
         verdict: &TraceNotes,
     ) -> Result<Export, SpillError> {
         let is_error = kept.row.class() == Class::Error;
         let export = if is_error { verdict.export.of_error() } else { verdict.export };
         let limiter = self.limiter.as_mut().filter(|_| is_error || !verdict.kept_by.is_empty());
         let (Some(limiter), Export::Sent(threshold)) = (limiter, export) else { return Ok(export) };
-        let arrival = arrival::of_trace(self.window, &kept.row, findings);
         if exported_in.is_some() {
-            limiter.spend(key, findings.spans.into(), &arrival);
+            limiter.spend(key, findings.spans.into(), arrival);
             return Ok(export);
         }
         let buffered = self.buffered.iter().map(|it| spans.parse(&self.buffer[it.at..]).0);
@@ -345,7 +340,7 @@ impl<'p, 'a> Examiner<'p, 'a> {
             yield_now_and_then(&mut steps).await;
         }
         let failure = is_error.then(|| failure.unwrap_or_default());
-        Ok(limiter.admit((key, id), failure, (findings.spans.into(), &arrival), threshold))
+        Ok(limiter.admit((key, id), failure, (findings.spans.into(), arrival), threshold))
     }
 
     /// Writes the trace of `kept` and the record of that, or only a record if it is sampled and no policy keeps it.

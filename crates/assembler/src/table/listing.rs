@@ -182,6 +182,7 @@ impl<'a> Table<'a> {
 
             forgotten_until_millis: table.forgotten_until_millis,
             indexed_at_millis: table.indexed_at_millis,
+            planned_at: admitted_by.time,
             shedding: table.shedding,
         };
         self.origins.entry(admitted_by.window).or_insert((origin, 0)).1 += 1;

@@ -150,7 +150,7 @@ impl<'a> Survey<'a> {
         let Some(facts) = facts else {
             let micros = start_time(self.format, self.row.id, span.bytes)?;
             self.findings.spans += 1;
-            self.findings.last_start_millis = self.findings.last_start_millis.max(micros / 1_000);
+            self.findings.last_end_millis = self.findings.last_end_millis.max(micros / 1_000);
             return Some(micros);
         };
         Some(()).filter(|()| facts.trace_id == self.row.id)?;
@@ -168,6 +168,8 @@ impl<'a> Survey<'a> {
         let has_start = takes_any_time || is_possible_time(facts.start_nanos);
         self.add_start(facts.start_nanos, has_start);
         let length = if has_length { facts.end_nanos.saturating_sub(facts.start_nanos) } else { 0 };
+        let end_millis = facts.start_nanos.saturating_add(length) / 1_000_000;
+        self.findings.last_end_millis = self.findings.last_end_millis.max(end_millis);
         self.add_length(span.hash, length.div_ceil(1_000_000));
         if has_start && facts.start_nanos > 0 {
             self.add_age(span.bytes, facts);
@@ -181,7 +183,6 @@ impl<'a> Survey<'a> {
         (*first, *last) = (nanos.min(*first), nanos.max(*last));
         let (first, last) = self.starts[1].or(self.starts[0]).unwrap_or_default();
         self.findings.starts_millis = (last - first) / 1_000_000;
-        self.findings.last_start_millis = last / 1_000_000;
     }
 
     #[inline]

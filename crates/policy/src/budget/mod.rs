@@ -20,12 +20,14 @@
 //! 3. **No trace takes over half of its credit.** The rest is *debt*, which at least half of all later time repays. So small traces
 //!    still pass after a giant, and the level is never 0 for a flood.
 
+mod arrival;
 mod intervals;
 
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::arrival::Arrival;
 use self::intervals::Intervals;
 
 /// SDKs send a batch this often. Rates are averaged over about so long.
@@ -38,8 +40,6 @@ const UNOWED_SHARE_MIN: f64 = 1.0 / 8.0;
 const FILL_MIN: f64 = 0.2;
 /// So many spent intervals are carried from one window to the next. The others, which are short and old, can be spent again.
 const REMEMBERED_MAX: usize = 16;
-/// The times from before a store's start lie this far below those of its own clock.
-const BEFORE_START_NANOS: i64 = 1 << 62;
 
 fn nanos(seconds: f64) -> i64 {
     (seconds * 1e9).ceil() as i64
@@ -47,27 +47,6 @@ fn nanos(seconds: f64) -> i64 {
 
 fn seconds(times: Range<i64>) -> f64 {
     times.end.saturating_sub(times.start) as f64 / 1e9
-}
-
-/// When a trace has come in, or would have but for a fault.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Arrival(Range<i64>);
-
-impl Arrival {
-    /// It was at one of these real times, in milliseconds since the store began.
-    pub fn within(millis: Range<u64>) -> Self {
-        let nanos =
-            |millis: u64| millis.min(BEFORE_START_NANOS as u64 / 2_000_000) as i64 * 1_000_000;
-        Self(nanos(millis.start.min(millis.end))..nanos(millis.end))
-    }
-
-    /// It was in its stream before the store began, so only its own start tells, in milliseconds on its host's clock.
-    pub fn before_start(start_millis: u64) -> Self {
-        let nanos =
-            (start_millis / 1_000).saturating_mul(1_000_000_000).min(BEFORE_START_NANOS as u64 - 1);
-        let time = nanos as i64 - BEFORE_START_NANOS;
-        Self(time - 1_000_000_000..time)
-    }
 }
 
 /// What a window tells each limit before its first trace.
@@ -107,6 +86,8 @@ struct Window {
 #[derive(Clone, Debug)]
 pub struct Offer {
     period: Range<i64>,
+    /// The period is the one to which the trace is dated.
+    pub is_dated: bool,
     pub reserve: f64,
     pub credit: f64,
     pub debt: f64,
@@ -119,7 +100,7 @@ pub struct Offer {
 impl Budget {
     pub fn begin_window(&mut self, terms: Terms) {
         // After a rewind of the store, the clock may show an earlier time than it has.
-        if self.newest > Some(Arrival::within(0..terms.now_millis).0.end) {
+        if self.newest > Some(Arrival::within(0..terms.now_millis).entered.end) {
             *self = Self::default();
         }
         let batch_nanos = nanos(BATCH_SECONDS.min(terms.reach_millis as f64 / 1_000.0));
@@ -144,14 +125,23 @@ impl Budget {
 
     /// What there is for a trace with this `arrival`. Its period and its reserve together are at least `seconds_min`.
     ///
-    /// It gets the newest period instead if that is better and is next in line anyway, or if later traces have left it nothing.
+    /// If it is [dated](Arrival::dated) before that period, it gets that time while most of its credit is left. It gets the newest period
+    /// instead of its own if that is better and is next in line anyway, or if later traces have left it nothing.
     pub fn offer(&mut self, arrival: &Arrival, seconds_min: f64) -> Offer {
-        let period = self.period_of(arrival.0.clone());
+        let period = self.period_of(arrival.entered.clone());
         let elapsed = self.advance(period.end);
-        self.window.covered_nanos += self.window.covered.cover(period.clone());
+        let dated = arrival.dated.clone().filter(|it| it.end <= period.start);
+        let dated = dated.map(|it| self.offer_in(self.period_of(it), seconds_min));
+        for times in dated.iter().map(|it| &it.period).chain([&period]) {
+            self.window.covered_nanos += self.window.covered.cover(times.clone());
+        }
         let spread = seconds(0..self.window.covered_nanos)
             .min(seconds(period.clone()) + self.window.elapsed_seconds)
             .max(BATCH_SECONDS);
+        if let Some(dated) = dated.filter(|it| it.unowed() > it.reserve.max(it.credit_max() / 2.0))
+        {
+            return Offer { elapsed, spread, is_dated: true, ..dated };
+        }
         let [own, newest] = [period, self.newest_period()].map(|it| self.offer_in(it, seconds_min));
         let is_next_in_line = self.spent.first_free(own.period.start) >= newest.period.start;
         let takes_newest = newest.credit > own.credit && (is_next_in_line || own.credit == 0.0);
@@ -167,6 +157,7 @@ impl Budget {
         let credit = (seconds(self.spent.first_free(period.start)..period.end) + reserve).max(0.0);
         Offer {
             period,
+            is_dated: false,
             reserve,
             credit,
             debt: self.debt_seconds,

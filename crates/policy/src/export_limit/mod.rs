@@ -219,7 +219,8 @@ impl ExportLimit {
     /// Sampled traces have only the credit above most of the reserve, and above what errors are expected to need.
     fn probability_for_sampled(&mut self, offer: &Offer, cost: f64) -> f64 {
         let for_errors = (offer.reserve - BURST_SECONDS / 2.0).min(offer.credit_max() / 2.0);
-        let kept = for_errors.max(BURST_SECONDS / 2.0) + self.expected_seconds;
+        let kept = for_errors.max(BURST_SECONDS / 2.0)
+            + if offer.is_dated { 0.0 } else { self.expected_seconds };
         let (spare, rate) = (offer.unowed() - kept, self.sampled_rate);
         self.sampled_rate += offer.rate_of(cost, BATCH_SECONDS);
         if spare <= 0.0 || self.error_pressure.is_tight(offer) {
