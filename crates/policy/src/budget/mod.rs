@@ -168,6 +168,8 @@ impl Budget {
 
     /// Moves the newest period on to end at `time`, if that is later, and repays debt. Returns by how many seconds.
     fn advance(&mut self, time: i64) -> f64 {
+        // The store's start follows the backlog from before it at once, so no debt is forgiven there.
+        self.newest = self.newest.map(|it| if time >= 0 { it.max(0) } else { it });
         let (from, elapsed) =
             (self.newest_period().start, seconds(self.newest.unwrap_or(time)..time));
         self.newest = self.newest.max(Some(time));
