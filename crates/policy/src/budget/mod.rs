@@ -142,7 +142,12 @@ impl Budget {
         {
             return Offer { elapsed, spread, is_dated: true, ..dated };
         }
-        let [own, newest] = [period, self.newest_period()].map(|it| self.offer_in(it, seconds_min));
+        // A shorter period than the trace's own would get a larger reserve.
+        let newest = self.newest_period();
+        let vague_nanos = (arrival.entered.end - arrival.entered.start).min(nanos(BURST_SECONDS));
+        let newest =
+            self.period_of((newest.end - vague_nanos).max(arrival.entered.start)..newest.end);
+        let [own, newest] = [period, newest].map(|it| self.offer_in(it, seconds_min));
         let is_next_in_line = self.spent.first_free(own.period.start) >= newest.period.start;
         let takes_newest = newest.credit > own.credit && (is_next_in_line || own.credit == 0.0);
         Offer { elapsed, spread, ..if takes_newest { newest } else { own } }
