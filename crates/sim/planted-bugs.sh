@@ -985,10 +985,11 @@ file=log/src/pipeline.rs plant 622-hung-write-fails has_hung_in_a_pause_does_not
     'health.resumed_at() <= Some(began + PAUSE_MIN)' 'true'
 file=assembler/src/table/exporting.rs
 plant the-limit-on-exports-is-forgotten the_limit_on_exports_holds 'limits_from(plan)..plan.window' 'plan.window..plan.window'
-file=planner/src/real_clock.rs plant a-pause-takes-no-real-time 'limits::after_a_pause limits::after_a_crash limits::a_composite log_of_requests_is_not_shed' \
-    'millis >= PAUSE_MILLIS_MIN' 'millis == u64::MAX - PAUSE_MILLIS_MIN'
-file=planner/src/real_clock.rs plant a-takeover-takes-no-real-time 'limits::after_a_stop limits::after_a_reboot' \
-    'real_millis.saturating_sub(self.read(now))' 'real_millis.saturating_sub(self.read(now)).min(1)'
+file=policy/src/budget/mod.rs plant a-budget-is-never-spent limits:: 'cost.min(offer.payable())' '{ if cost > 0.0 { return } offer.payable() }'
+file=planner/src/real_clock.rs plant a-pause-takes-no-real-time log_of_requests_is_not_shed 'millis >= PAUSE_MILLIS_MIN' 'false'
+file=planner/src/shedding.rs plant shedding-is-the-default lose_no_trace_by_default 'self.setup.pace.may_shed' 'true'
+file=assembler/src/table/triggering.rs plant times-are-not-compared-with-the-lookback as_far_back_as_the_lookback \
+    'search.slow_from_millis()?.is_none()' 'true'
 
 # For how long a released trace gains late spans.
 file=planner/src/horizons.rs
