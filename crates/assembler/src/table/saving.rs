@@ -14,6 +14,7 @@ use etg_rpc::protocol::CallError;
 use etg_span::{Shard, TraceKey};
 use etg_store::{KeyRange, SortedFile, TableCheckpoint};
 use etg_table::IndexKind;
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::indexes::{Additions, File, Indexes, Place, RowsSaved};
@@ -25,6 +26,8 @@ const FILE_BYTES_MAX: usize = 4 << 20;
 const READS_AT_ONCE: usize = 16;
 /// So many new files are being stored while the next is merged.
 const WRITES_AT_ONCE: usize = 2;
+/// No more inherited files than this are copied at once, however small they are.
+const COPIES_AT_ONCE: usize = 32;
 
 /// The making of one checkpoint.
 pub struct Saver<'a> {
@@ -105,11 +108,8 @@ impl Saver<'_> {
         }
         let (mut stored, unsaved): (Vec<_>, Vec<_>) =
             files.into_iter().partition(|it| is_stored(it));
-        let (stored_before, batches) = (stored.len(), self.batches(unsaved));
-        for batch in batches {
-            let SortedFile { keys, level, .. } = batch[0].about;
-            stored.extend(self.merge(&batch, (keys, level), next.number).await?);
-        }
+        let stored_before = stored.len();
+        stored.extend(self.store(unsaved, next.number).await?);
         let merges_max = IndexKind::MERGED.len() + (stored.len() - stored_before) / 4;
         for group in self.groups(&stored, &next).into_iter().take(merges_max) {
             let SortedFile { keys, level, .. } = group[0].about;
@@ -177,6 +177,36 @@ impl Saver<'_> {
         state.unknown_before = state.unknown_before.max(checkpoint.unknown_before);
         state.postings_from = checkpoint.postings_from;
         (state.stored_below, state.checkpoint) = (checkpoint.below, checkpoint);
+    }
+
+    /// Stores the `unsaved` files for the checkpoint of this `number`.
+    ///
+    /// After a change of the shards, hundreds of small files are inherited, and the log is not trimmed until all are copied. So
+    /// as many of those are copied at once as would make one full file.
+    async fn store(
+        &self,
+        unsaved: Vec<Arc<File>>,
+        number: u64,
+    ) -> Result<Vec<Arc<File>>, CallError> {
+        let (batches, mut stored) = (self.batches(unsaved), Vec::new());
+        let mut rest = &batches[..];
+        while !rest.is_empty() {
+            let mut bytes = 0;
+            let fits = |batch: &&Vec<Arc<File>>| {
+                bytes += batch[0].about.index.end as usize;
+                matches!(batch[0].place, Place::Inherited(..))
+                    && bytes <= file_bytes(self.assembler)
+            };
+            let count = rest.iter().take(COPIES_AT_ONCE).take_while(fits).count().max(1);
+            let at_once = rest.split_off(..count).expect("it has so many");
+            let merges = Vec::from_iter(
+                at_once
+                    .iter()
+                    .map(|it| self.merge(it, (it[0].about.keys, it[0].about.level), number)),
+            );
+            stored.extend(try_join_all(merges).await?.into_iter().flatten());
+        }
+        Ok(stored)
     }
 
     /// Divides the files that are not stored yet into batches that are each merged into stored ones.
