@@ -149,14 +149,8 @@ impl Store {
         let (content, notes) = content.unwrap_or_default();
         let mut own_page = Content::default().preceded_by(attachment_frame(&notes));
         own_page.push(&content);
-        Ok(Placeholder {
-            loss,
-            summary,
-            window,
-            shard,
-            object: Envelope::new(&header, own_page),
-            pages,
-        })
+        let object = Envelope::new(&header, own_page);
+        Ok(Placeholder { loss, summary, window, shard, object, pages })
     }
 
     /// Makes `header` list the intact pages of records and saved rows that have the part's name, and notes in `records`
