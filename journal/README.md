@@ -26,6 +26,7 @@ was doing other work too. Every answer was right.
 - [Late spans](late-spans.md): lateness follows from the plan like all else, and the horizon is 30 s by default.
 - [When a real trace is over](when-a-real-trace-is-over.md): when nothing has arrived for 6 s and no span is awaited. Modelled on real SDKs.
 - [Changing the settings](reconfigure.md): a log of requests in the store, and the larger of old and new until the old has passed.
+- [Settings one by one](settings-one-by-one.md): a command changes only the settings that it names.
 - [What a trace is called](what-a-trace-is-called.md): learning decides only how long it waits. Proxies, delayed jobs, open ends that were excused, and why learning is not made faster.
 - [Whole traces, measured](whole-traces-measured.md): the real program on real SDKs, beside `tail_sampling`, and what holding costs.
 - [Where to hold a trace](where-to-hold.md): in the assemblers, as a list that each window hands on to the next. The next entry replaces it.

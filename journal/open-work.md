@@ -1,16 +1,16 @@
 # What is open
 
-In the order of harm. The [list of bugs](bugs/README.md) has each bug's cause and test.
+In the order of harm, beyond the [known issues](../docs/known-issues.md), which name each open bug's test. The [list of bugs](bugs/README.md) has the causes.
 
-1. **Wrong answers.** After the loss of a zone at 2M spans/s, one trace in 1.1 million had spans in a late record (1201). It is not traced, and only a benchmark shows it. Beside damaged tables, a mark can be left out (1105).
+1. **Wrong answers.** After the loss of a zone at 2M spans/s, one trace in 1.1 million had spans in a late record (1201). Its probable cause is [fixed](bugs/in3-queue-outlasts-its-fault.md), but that benchmark was not run again. Beside damaged tables, a mark can be left out (1105).
    The outside check's `partitions-gained` once had one wrong trace of 22, which was not explained ([the whole run](check-of-everything.md)).
    Three forms of input are read differently without a word: spaces after a line's last tag, lines that end in a lone carriage return, and policies in another Unicode normal form.
-2. **Stops.** A disk that cannot hold the senders' queues stops until an operator acts (902, 105). In one seed, damaged tables are rebuilt again and again (1106).
+2. **Stops.** A disk that cannot hold the senders' queues stops until an operator acts or those senders give up (902, 105).
 3. **The target is not met.** [At 12M](twelve-million.md), waits were 73 s when calm and over 100 s in the incident. That was not run again. A long incident falls ever further behind (1200). Its fix was undone, and with it a common bound on replies that are fetched ahead. The next figures were taken with that fix.
    [At 2M](long-incident.md#at-2m-spanss), the burst waits 10.9 s, timeouts 11.4 s, late errors 28 s and a lost zone 53 s. The sale waits 9.7 to 11.2 s, against 9.3 to 9.6 s on another day, so it may have regressed.
    [Every aim for CPU and cost](inflating-twice.md) is missed. Bugs 35, 36, 70, 76 and 181 remain. The ramp and an hour's soak were not measured.
 4. **Long waits after faults.** Bugs 1241, 1244, 1104, 1086 and 1181. The model of the senders has about 2,500 lines, against 1,802 before it.
-5. **Policies and readers.** `always_sample` delays error traces below 1M spans/s, and is shed above that (982). An export to one Kafka broker reaches 290,000 of the 385,000 spans/s that a burst needs.
+5. **Policies and readers.** `always_sample` delays error traces unless `--shed` is given (982). An export to one Kafka broker reaches 290,000 of the 385,000 spans/s that a burst needs.
    While the page's index of sampled traces lags, a trace that has failed since can be listed twice. The hour without a fault raised two alerts of slowness, on an overloaded machine.
 6. **Checks.** In `shares-backend-away`, retention stays pinned for 40 s, which is not traced. No commit has had 20,000 seeds. [Twenty planted bugs survive](fresh-seeds.md#planted-bugs-that-survive). `lab/checks/run` has never exited with 0. Seed 148091200000 gives a needless `delivered_late`, and is not frozen.
    The readers of `etg migrate`, the page's index files and saved tables were not fuzzed. Unsigned bodies were not tried on a bucket with TLS, and `etg migrate` has not met Kafka.

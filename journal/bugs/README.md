@@ -1,7 +1,7 @@
 # Bugs
 
 One entry for each bug of commit bfd119b, and for each that was found since: how it showed, what caused it, how it was fixed, what that cost, and which test shows it.
-Numbers 1 to 77 are in order of harm: lost data, partial or doubled traces, stalls and security, false statements, and waits. Higher numbers are in the order of their finding.
+Numbers 1 to 77 are in order of harm: lost data, partial or doubled traces, stalls and security, false statements, and waits. Higher numbers are in the order of their finding. IDs with letters are those of [the checks](../../lab/checks/README.md).
 Those that are not fixed are the [known issues](../../docs/known-issues.md).
 
 | | Bug | Status |
@@ -232,10 +232,6 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md).
 | 621 | [Waits chain after receiver faults that no planner saw](621-waits-chain-after-an-unwatched-fault.md) | fixed |
 | 622 | [Traces wait long for senders that have moved on](622-long-waits-for-senders-that-have-moved.md) | fixed |
 | 620 | [A root that is sent again hides that its trace began before the lookback](620-copy-hides-the-lookback.md) | fixed |
-| 621 | [Waits chain after receiver faults that no planner saw](621-waits-chain-after-an-unwatched-fault.md) | fixed |
-| 650 | [Refusals in the first 2 s after a long failure are not waited for](650-refusals-just-after-a-failure.md) | fixed |
-| 651 | [A refusal after a long outage is not waited for long enough](651-refusal-after-a-long-outage.md) | fixed |
-| 652 | [A webhook is sometimes not told that an incident has ended](652-resolution-is-not-told.md) | fixed |
 | 650 | [Refusals in the first 2 s after a long failure are not waited for](650-refusals-just-after-a-failure.md) | fixed |
 | 651 | [A refusal after a long outage is not waited for long enough](651-refusal-after-a-long-outage.md) | fixed |
 | 652 | [A webhook is sometimes not told that an incident has ended](652-resolution-is-not-told.md) | fixed |
@@ -249,7 +245,6 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md).
 | 1040 | [Settings that came with an upgrade were never applied](1040-older-leader-drops-new-settings.md) | fixed |
 | 871 | [With `--shares`, other records lie between the pieces of a trace in Kafka](871-shares-interleave-pieces.md) | fixed |
 | 872 | [On a bucket with a long tail, a surge or a slow request passes the 10 s](872-waits-on-a-long-tail.md) | open |
-| 780 | [Seeds that fail with policies](780-seeds-that-fail-with-policies.md) | fixed |
 | 920 | [Acknowledgements that are never slow enough to be a fault throttle a Collector, and its spans come late](920-slow-acknowledgements-throttle-a-collector.md) | fixed |
 | 921 | [A write that has failed but landed is neither read nor trimmed](921-failed-write-stays-in-the-log.md) | fixed |
 | 960 | [A slow assembler keeps its shard, or keeps getting it back](960-slow-assembler-keeps-its-shard.md) | fixed |
@@ -265,7 +260,7 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md).
 | 1103 | [Span metrics wait for good for records that were given up](1103-counting-waits-for-a-gap.md) | fixed |
 | 1104 | [Two fresh seeds pass their limits on time](1104-two-delays-in-fresh-seeds.md) | open |
 | 1105 | [A part that is made again has another digest](1105-part-differs-after-a-stall.md) | open |
-| 1106 | [Output stands still while damaged tables are rebuilt again and again](1106-table-is-rebuilt-again-and-again.md) | open |
+| 1106 | [Output stands still while damaged tables are rebuilt again and again](1106-table-is-rebuilt-again-and-again.md) | fixed |
 | 1020 | [No trace opened on the page while the store was down](1020-no-trace-opens-without-the-store.md) | fixed |
 | 1021 | [A trace whose part was given up stayed on the page's lists](1021-given-up-trace-stays-listed.md) | fixed |
 | 1022 | [The index could pass its size beside a long search](1022-search-pins-deleted-segments.md) | fixed |
@@ -293,8 +288,6 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md).
 | 1060 | [A conflict passed for a written report, and its receiver was forgotten](1060-conflict-passes-for-a-report.md) | fixed |
 | 1240 | [A record that is still being written passes for torn, and the cluster halts](1240-unfinished-record-passes-for-torn.md) | fixed |
 | 1241 | [One failed receiver can make traces wait over 35 s, while the status says that all flows](1241-one-receiver-costs-over-35-seconds.md) | partly fixed |
-| 1240 | [A record that is still being written passes for torn, and the cluster halts](1240-unfinished-record-passes-for-torn.md) | open |
-| 1241 | [One failed receiver can make traces wait over 35 s, while the status says that all flows](1241-one-receiver-costs-over-35-seconds.md) | open |
 | 1242 | [An exporter that was paused reports a loss that never happened](1242-false-loss-after-raising-shares.md) | fixed |
 | 1243 | [A trace that has lost spans to the lookback can wait over 10 s](1243-trace-beyond-the-lookback-waits.md) | open |
 | 1244 | [Faults of workers in quick succession make traces wait up to 22 s on a slow bucket](1244-faults-in-succession-on-a-slow-bucket.md) | open |
@@ -302,3 +295,51 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md).
 | 1201 | [After the loss of a zone in an incident, a trace had late spans](1201-late-spans-after-a-lost-zone.md) | open |
 | 1180 | [The chart's page refused requests in a rolling update](1180-page-refuses-in-a-rolling-update.md) | fixed |
 | 1181 | [Traces take up to 13.5 s to reach the backend while Helm changes the settings](1181-backend-waits-in-a-helm-upgrade.md) | open |
+| AS1 | [On quiet streams, late spans are dropped within a lookback of the output](as1-watch-ends-early.md) | fixed |
+| AS2 | [A delayed late span does not renew the watch](as2-delayed-span-does-not-renew.md) | fixed |
+| AS11 | [Traces that keep gaining late spans cost more with every window](as11-renewals-pile-up.md) | partly fixed |
+| CO1 | [Two exporters to one host share a checkpoint, and both tenants lose traces](co1-two-targets-one-name.md) | fixed |
+| CO2 | [After a pause, spans that were set aside are never sent again](co2-set-aside-unseen.md) | fixed |
+| CO3 | [One lost broker makes the Kafka exporter write every trace twice](co3-checkpoints-on-one-disk.md) | fixed |
+| CO4 | [`etg cat --class all --from` skips traces, or prints them partial](co4-cat-resumes-too-late.md) | fixed |
+| CO7 | [One span that is "too large" throttles the exporter for good](co7-one-large-value.md) | fixed |
+| CO10 | [An undivided exporter that was paused reports a loss that never happened](co10-checkpoint-put-back.md) | fixed |
+| CO16 | [A rolling update to `--interleave` loses a quarter of all later traces](co16-division-overwritten.md) | fixed |
+|  | [A short cut of a sender ends the wait for its queue](cut-ends-the-wait-for-a-queue.md) | fixed |
+| D4 | [With a policy, `etg repair` refuses a sound part](d4-digest-covers-saved-rows.md) | fixed |
+| D7 | [A full log stays stopped when nothing can need it](d7-full-log-outlasts-the-patience.md) | fixed |
+| F6 | [A gRPC backend that compresses its replies gets the same traces for ever](f6-compressed-replies.md) | fixed |
+| IN1 and IN14 | [A receiver's crash loop costs acknowledged spans](in1-crash-loop-costs-spans.md) | fixed |
+| IN2 | [A Collector on HTTP/1 falls behind unseen](in2-collector-falls-behind.md) | fixed |
+| IN3, D2 | [A queue that a fault has caused is not waited for](in3-queue-outlasts-its-fault.md) | fixed |
+| IN9, D5 | [One wrong end time hides a sender's queue](in9-wrong-end-hides-a-queue.md) | fixed |
+| IN15 and AS3 | [A collector that started with a slow clock drops delayed spans](in15-slow-clock-drops-delayed-spans.md) | fixed |
+| NC3 | [An idle receiver hides that all are cut off](nc3-idle-receiver-hides-a-cut.md) | partly fixed |
+| NK4 | [A bucket that is away for a moment is taken for lost objects](nk4-absent-bucket-taken-for-a-loss.md) | fixed |
+| NK5 | [Span metrics stay behind while the streams are quiet](nk5-counted-spans-are-not-saved.md) | fixed |
+| NT2 | [A repair deleted a page that it could not rebuild](nt2-repair-deletes-a-page.md) | fixed |
+| NT9 | [`etg accept-gap` gave up sampled traces without saying so](nt9-unsaid-loss-of-sampled-traces.md) | fixed |
+| NT12 | [After a restore beside running nodes, `etg accept-gap` gave up traces that the log had](nt12-hole-vetoes-a-rewind.md) | fixed |
+| O1, F2 and F12 | [An answer that is not understood counts as a delivery](o1-answer-not-understood.md) | fixed |
+| O11 | [The Kafka exporter creates a missing topic](o11-topic-created-unasked.md) | fixed |
+| OP1 | [`etg migrate` lost held traces whose spans a short log had dropped](op1-migration-loses-held-traces.md) | fixed |
+| OP2 | [`etg migrate` judged the old lookback by today's rules](op2-migration-judges-anew.md) | fixed |
+| OP3 = PO7 | [`etg reconfigure --policies FILE` removes `--keep-slower-than` and `--keep-percent`](op3-policies-remove-simple-flags.md) | fixed |
+| OP4 and SH2 | [Beside a configuration file, `etg reconfigure` resets every other setting](op4-file-resets-settings.md) | fixed |
+| OP5 | [`etg accept-gap` destroyed a part because it had no room to rebuild it](op5-own-failure-taken-for-a-loss.md) | fixed |
+| OP6 | [A file's `no-tls` for the nodes also opens the page](op6-no-tls-opens-the-page.md) | fixed |
+| OP7 | [A migrated store did not know the folder of its files](op7-migrated-store-lacks-its-folder.md) | fixed |
+| OP8 | [A restart undoes a change of the declarations about senders](op8-restart-undoes-declaration.md) | fixed |
+| OP9 | [With retention, `etg repair` refuses a part whose streams are whole](op9-repair-after-retention.md) | fixed |
+| OP12 | [`etg migrate` dropped a change of settings that was not in force yet](op12-migration-drops-a-change.md) | fixed |
+| OP13 | [`etg migrate` forgot that traces were given up](op13-migration-forgets-a-loss.md) | fixed |
+| PO1, PO3 | [A limit on a rate thins the backlog after a fault](po1-backlog-is-thinned.md) | fixed |
+| PO2 | [A backlog is shed](po2-backlog-is-shed.md) | fixed |
+| PO4 | [`--keep-slower-than` misses slow traces of short spans](po4-slow-trace-of-short-spans.md) | fixed |
+| PO15 | [One request stops the span metrics, and then the intake](po15-one-request-stops-the-counting.md) | fixed |
+| QU6 | [`etg up` puts the secrets of notifications on its page's command line](qu6-secrets-on-a-command-line.md) | fixed |
+| SH1 and SH7 | [The chart's Job mistakes which settings the store has got from Helm](sh1-rollback-keeps-failed-upgrade.md) | fixed |
+| SH6 | [`span-metrics = false` does nothing beside a dimension](sh6-false-in-a-file.md) | fixed |
+| ST1 | [Stale copies of held traces fill the disk, and other traces are deleted for them](st1-stale-copies-fill-the-disk.md) | fixed |
+| ST2 | [A delayed span is dropped once a burst has pushed its trace out of the store](st2-delayed-span-after-retention.md) | fixed |
+| US3 | [`etg cat --checkpoint` in a pipe skips traces after Ctrl-C](us3-checkpoint-ahead-of-a-pipe.md) | fixed |
