@@ -10,6 +10,7 @@ pub mod line;
 mod malformed;
 pub mod otlp;
 mod rule;
+mod rule_advice;
 mod rules;
 pub mod skim;
 mod sort_key;

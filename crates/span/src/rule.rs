@@ -7,10 +7,12 @@ use std::cmp::Ordering;
 use std::str::FromStr;
 
 use derive_more::Display;
+use etg_conventions::Key;
 use serde_with::{DeserializeFromStr, SerializeDisplay};
 
 use crate::Format;
 use crate::attribute::{Attribute, AttributeTest, ValueTest, parse_i64};
+use crate::rule_advice::{corrected_pattern, pattern_for, status_class, unquoted};
 
 /// Names for what is no attribute of a span, in any format and in OTLP alone.
 const SPAN_FIELDS: [&str; 6] =
@@ -115,6 +117,14 @@ pub enum RuleError {
         "values have no wildcards, lists or ranges; write '{0}', or put the value in double quotes if it is meant literally"
     )]
     Value(String),
+    /// A regular expression with what only a plain value or a list could mean.
+    #[error(
+        "a regular expression has no classes such as 5xx, ranges or commas; write '{0}', or put it in double quotes if it is meant as it stands"
+    )]
+    NoPattern(String),
+    /// A test of a status code that no status passes, or that every status passes because it is negated.
+    #[error("it names no {0}. If spans do have such a value, put it in double quotes")]
+    NoStatus(&'static str),
 }
 
 impl FromStr for Rule {
@@ -146,8 +156,7 @@ impl Rule {
     /// What the rule tests. A stored rule whose value makes no sense compares that as plain text.
     pub(crate) fn test(&self) -> AttributeTest {
         let literal = |_| self.negated_if_asked(ValueTest::Is(self.value.clone()));
-        let key = self.key.trim();
-        AttributeTest::new(unquoted(key).unwrap_or(key), self.value_test().unwrap_or_else(literal))
+        AttributeTest::new(self.name(), self.value_test().unwrap_or_else(literal))
     }
 
     pub(crate) fn written_key(&self) -> &[u8] {
@@ -200,11 +209,46 @@ impl Rule {
             if joints[..if is_pattern { 2 } else { joints.len() }].iter().any(has_next_test) {
                 return Err(RuleError::Several);
             }
-            if let Some(pattern) = pattern_for(value).filter(|_| ["=", "!="].contains(&operator)) {
-                return Err(RuleError::Value(format!("{key}{}~{pattern}", &operator[..1])));
-            }
+            let advised = |pattern| format!("{key}{}~{pattern}", &operator[..1]);
+            let is_rpc_status = Key::of(self.name().as_bytes()) == Some(Key::RpcStatus);
+            let refusal = match operator {
+                "=" | "!=" => pattern_for(value, is_rpc_status).map(advised).map(RuleError::Value),
+                "=~" | "!~" => corrected_pattern(value).map(advised).map(RuleError::NoPattern),
+                _ => None,
+            };
+            refusal.map_or_else(|| self.check_status(), Err)?;
         }
         self.value_test().map(drop)
+    }
+
+    /// Fails if the key is that of a status code, whose values are known, and the rule names none of them.
+    fn check_status(&self) -> Result<(), RuleError> {
+        let (operator, value) = self.operator_and_value();
+        // Browsers and proxies write 0, -1 or nothing if there was no response.
+        let is_plain = value.is_empty() || Attribute::Text(value.as_bytes()).number().is_some();
+        let (mut codes, kind) = match self.name() {
+            "rpc.grpc.status_code" | "grpc.status_code" => {
+                (0..17, "gRPC status, such as 14 or UNAVAILABLE")
+            }
+            _ if is_plain && !operator.ends_with('~') => return Ok(()),
+            name if Key::of(name.as_bytes()) == Some(Key::HttpStatus) => {
+                (100..1000, "HTTP status, such as 503 or 5xx")
+            }
+            _ => return Ok(()),
+        };
+        let named = match self.value_test()? {
+            ValueTest::Not(test) => *test,
+            test => test,
+        };
+        let named = AttributeTest::new(self.name(), named);
+        let names_one = codes.any(|code| named.passes(Attribute::Integer(code)));
+        if names_one { Ok(()) } else { Err(RuleError::NoStatus(kind)) }
+    }
+
+    /// The key without spaces and quotes.
+    fn name(&self) -> &str {
+        let key = self.key.trim();
+        unquoted(key).unwrap_or(key)
     }
 
     /// The operator in its usual spelling, and the value without the spaces around it.
@@ -242,7 +286,12 @@ impl Rule {
                 ValueTest::pattern(value).and_then(whole).map_err(RuleError::Pattern)?
             }
             _ => match status_class(written) {
-                Some(class) => ValueTest::Any(vec![ValueTest::Is(value.into()), class]),
+                Some((first, last)) => {
+                    let below = ValueTest::Compares(&[Ordering::Less], i64::from(last + 1).into());
+                    let class =
+                        ValueTest::All(vec![ValueTest::at_least(i64::from(first).into()), below]);
+                    ValueTest::Any(vec![ValueTest::Is(value.into()), class])
+                }
                 None => ValueTest::Is(value.into()),
             },
         }))
@@ -251,52 +300,6 @@ impl Rule {
     fn negated_if_asked(&self, test: ValueTest) -> ValueTest {
         let is_negated = matches!(self.operator, Operator::IsNot | Operator::Unlike);
         if is_negated { ValueTest::Not(test.into()) } else { test }
-    }
-}
-
-/// What stands between the quotes, if `text` is one quoted string.
-fn unquoted(text: &str) -> Option<&str> {
-    ['"', '\''].into_iter().find_map(|quote| {
-        text.strip_prefix(quote)?.strip_suffix(quote).filter(|inner| !inner.contains(quote))
-    })
-}
-
-/// The numbers that `5xx` or `50x` stands for.
-fn status_class(text: &str) -> Option<ValueTest> {
-    let digits = text.trim_end_matches(['x', 'X']);
-    let first = digits.parse::<u8>().ok().filter(|_| text.len() == 3 && digits.len() < 3)?;
-    let size = if digits.len() == 1 { 100 } else { 10 };
-    let first = i64::from(first) * size;
-    Some(ValueTest::All(vec![
-        ValueTest::at_least(first.into()),
-        ValueTest::Compares(&[Ordering::Less], (first + size).into()),
-    ]))
-}
-
-/// The regular expression for a `value` that looks like a wildcard, a list or a range of HTTP statuses.
-fn pattern_for(value: &str) -> Option<String> {
-    let is_status =
-        |text: &&str| text.len() == 3 && (100..600).contains(&text.parse().unwrap_or(0));
-    if let Some((low, high)) = value.split_once("..").or_else(|| value.split_once('-'))
-        && [low, high].iter().all(is_status)
-        && low < high
-    {
-        let is_whole_classes = low.ends_with("00") && high.ends_with("99");
-        let each = (low.parse::<u16>().ok()?..=high.parse().ok()?).map(|it| it.to_string());
-        let classes = format!("[{}-{}]..", &low[..1], &high[..1]);
-        return Some(if is_whole_classes { classes } else { Vec::from_iter(each).join("|") });
-    }
-    let list = value.trim_matches(['(', ')', '[', ']']).replace(" or ", ",").replace("||", ",");
-    let words =
-        Vec::from_iter(list.split([',', '|']).map(|it| it.trim().trim_matches(['"', '\''])));
-    let is_list =
-        words.len() > 1 && words.iter().all(|word| !word.is_empty() && !word.contains(' '));
-    let wildcard = |text: &str| {
-        Vec::from_iter(text.replace(".*", "*").split('*').map(regex::escape)).join(".*")
-    };
-    match is_list {
-        true => Some(Vec::from_iter(words.into_iter().map(wildcard)).join("|")),
-        false => value.contains('*').then(|| wildcard(value)),
     }
 }
 
@@ -327,6 +330,103 @@ mod tests {
         assert!(stored.map(|text| text.parse::<Rule>().unwrap()).is_sorted());
     }
 
+    /// The rule that the refusal of `text` advises, which must be accepted itself.
+    fn advised(text: &str) -> Rule {
+        let refusal = refusal(text).unwrap_or_else(|| panic!("{text} is accepted"));
+        let advice = refusal.split_once("write '").and_then(|it| it.1.split_once('\''));
+        let advice = advice.unwrap_or_else(|| panic!("{text}: {refusal}")).0;
+        assert_eq!(self::refusal(advice), None, "{text} became {advice}");
+        advice.parse().unwrap()
+    }
+
+    #[test]
+    fn the_advised_rule_matches_just_the_numbers_that_the_refused_one_names() {
+        for (values, meant) in [
+            (
+                &["4xx,5xx", "4XX | 5XX", "4xx-5xx", "4xx/5xx", "~4xx|5xx", "~(4xx|5xx)"][..],
+                &[(400, 599)][..],
+            ),
+            (
+                &[
+                    "500-600",
+                    "500 - 600",
+                    "500..600",
+                    "500..=600",
+                    "[500 TO 600]",
+                    "500–600",
+                    "~500-600",
+                ],
+                &[(500, 600)],
+            ),
+            (
+                &["500 OR 503", "500 503", "500;503", "{500, 503}", "'500' Or '503'", "~500,503"],
+                &[(500, 500), (503, 503)],
+            ),
+            (&["429,50x,520-527", "429, 50x, or 520-527"], &[(429, 429), (500, 509), (520, 527)]),
+            (&["0-1234"], &[(0, 1234)]),
+        ] {
+            for (value, operator) in values.iter().flat_map(|it| [(it, "="), (it, "!=")]) {
+                let rule = advised(&format!("code{operator}{value}"));
+                let test = rule.test();
+                for number in 0..6_000 {
+                    let is_named = meant.iter().any(|it| (it.0..=it.1).contains(&number));
+                    let passes = test.passes(Attribute::Integer(number));
+                    assert_eq!(
+                        passes,
+                        is_named == (operator == "="),
+                        "{value} as {rule}: {number}"
+                    );
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn the_advised_rule_matches_the_texts_that_the_refused_one_names() {
+        for (text, meant, other) in [
+            ("class=4xx,5xx", "5xx", "2xx"),
+            ("a=500-599", "503", "5ms"),
+            ("a=*timeout*", "read:\ntimeout\n", "time"),
+            ("a=can't*", "can't pay", "cant"),
+            (r#"a="no card","b*""#, "no card", "bc"),
+            ("a=x OR y", "y", "x OR y"),
+            ("a=f(),g()", "g()", "g"),
+            ("rpc.grpc.status_code=unavailable,NotFound", "5", "4"),
+            ("rpc.grpc.status_code=13-15", "UNAVAILABLE", "OK"),
+            ("duration>2000", "2001", "2000"),
+        ] {
+            let rule = advised(text);
+            let passes =
+                [meant, other].map(|it| rule.test().passes(Attribute::Text(it.as_bytes())));
+            assert_eq!(passes, [true, false], "{text} as {rule}");
+        }
+    }
+
+    #[test]
+    fn a_rule_that_names_no_status_is_refused_but_still_opens() {
+        let http = [
+            "=50?",
+            "=500+",
+            "=>=500",
+            "=!200",
+            "!=OK",
+            "=~^5",
+            "=~/5../",
+            "=~[500-599]",
+            "=599-500",
+        ];
+        let grpc = ["=UNAVAILBLE", "=5xx", ">=500", "=~deadline"];
+        let http = http.iter().map(|it| format!("http.status_code{it}"));
+        for text in http.chain(grpc.map(|it| format!("rpc.grpc.status_code{it}"))) {
+            assert!(text.parse::<Rule>().is_ok() && refusal(&text).is_some(), "{text}");
+        }
+        for test in
+            ["=0", "=-1", "!=200", "=5xx", "<100", "=~5..|429", "=~500|503", r#"="none""#, "!="]
+        {
+            assert_eq!(refusal(&format!("http.status_code{test}")), None, "{test}");
+        }
+    }
+
     #[test]
     fn a_rule_that_would_miss_is_refused_with_what_to_write() {
         for (text, advice) in [
@@ -339,11 +439,11 @@ mod tests {
             ("a>=500 and a<600", "one attribute"),
             ("a=b,c=d", "one attribute"),
             ("a=~b.* or c=d", "one attribute"),
-            ("a=b.c*", r"'a=~b\.c.*'"),
+            ("a=b.c*", r"'a=~(?s)b\.c.*'"),
             ("a!=500,503", "'a!~500|503'"),
             ("a=[x, y]", "'a=~x|y'"),
             ("a=x or y", "'a=~x|y'"),
-            ("a=500-599", "'a=~[5-5]..'"),
+            ("a=500-599", "'a=~5[0-9]{2}'"),
             ("a=502..504", "'a=~502|503|504'"),
             (r#"attributes["a"]=="b""#, "key alone"),
             ("not a=b", "key alone"),
