@@ -5,6 +5,7 @@
 
 pub mod attribute;
 mod format;
+pub mod go_pattern;
 mod id;
 pub mod line;
 mod malformed;
