@@ -88,7 +88,7 @@ impl Counter {
                 .or(of_resource[place])
                 .unwrap_or(Attribute::Text(default.as_bytes()));
             // To Prometheus, an empty label is no label, so it must not make a series of its own.
-            if !matches!(value, Attribute::Text([]) | Attribute::Other) {
+            if !matches!(value, Attribute::Text([]) | Attribute::Other(_)) {
                 key.push(SEPARATOR);
                 key.extend_from_slice(name.as_bytes());
                 key.push(SEPARATOR);

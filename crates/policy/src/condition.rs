@@ -1,14 +1,31 @@
 //! Conditions on one span. Attribute policies, `status_code` and OTTL all become these.
 
-use etg_span::attribute::{AttributeTest, ValueTest};
+use std::collections::BTreeMap;
 
+use etg_span::attribute::{AttributeTest, ValueTest, problem_of};
+use etg_span::go_pattern::GoPattern;
+
+use crate::dialect::{Argument, Check, Dialect};
 use crate::evidence::CONDITIONS_MAX;
 
-/// A compiled pattern takes some kilobytes, and at worst a megabyte.
+/// A compiled pattern takes some kilobytes, unless it repeats a large class. More patterns are refused.
 const PATTERNS_MAX: usize = 1_000;
+/// Each `\pL` of a repetition takes about 50 kB, so this allows a name of some 200 letters. A larger pattern is refused.
+const PATTERN_BYTES_MAX: usize = 10 << 20;
 
+/// A condition holds, does not hold, or *fails*. As in OTTL, parts are tested from left to right until the result is known, and a
+/// part that fails makes all around it fail, also a negation. A span does not meet a condition that fails.
 #[derive(Clone, Debug)]
 pub enum Condition {
+    /// `true` or `false`, as it was written.
+    Literal(bool),
+    /// A function's result. It fails where it does not hold and `fails` does.
+    Call {
+        holds: Box<Self>,
+        fails: Box<Self>,
+    },
+    /// The inner condition, with this result where that fails.
+    OnFailure(bool, Box<Self>),
     /// An attribute of the span passes.
     OfSpan(KeyedTest),
     /// An attribute of the event passes. This occurs only within [`Self::SomeEvent`].
@@ -26,13 +43,28 @@ pub enum Condition {
 }
 
 impl Condition {
+    pub fn negated_if(self, is_negated: bool) -> Self {
+        match self {
+            _ if !is_negated => self,
+            Self::Literal(truth) => Self::Literal(!truth),
+            _ => Self::Not(self.into()),
+        }
+    }
+
     /// Whether it looks at the span's resource or scope.
     pub fn reads_context(&self) -> bool {
         match self {
             Self::OfResource(_) | Self::Field(Field::ScopeName, _) => true,
-            Self::SomeEvent(inner) | Self::Not(inner) => inner.reads_context(),
+            Self::SomeEvent(inner)
+            | Self::Not(inner)
+            | Self::OnFailure(_, inner)
+            | Self::Call { holds: inner, .. } => inner.reads_context(),
             Self::All(parts) | Self::Any(parts) => parts.iter().any(Self::reads_context),
-            Self::OfSpan(_) | Self::OfEvent(_) | Self::Field(..) | Self::TraceState(..) => false,
+            Self::Literal(_)
+            | Self::OfSpan(_)
+            | Self::OfEvent(_)
+            | Self::Field(..)
+            | Self::TraceState(..) => false,
         }
     }
 }
@@ -68,9 +100,42 @@ pub struct Conditions {
     /// Each key with its slot.
     pub keys: Vec<(String, usize)>,
     patterns: usize,
+    /// All calls with the same attribute of the resource share these tests, so that each call counts as about one.
+    arguments: BTreeMap<(String, Argument), Condition>,
+    dialect: Dialect,
+    /// Whether any condition is read as only [`Dialect::Collector`] does.
+    pub needs_dialect: bool,
 }
 
 impl Conditions {
+    pub fn new(dialect: Dialect) -> Self {
+        Self { dialect, ..Self::default() }
+    }
+
+    /// Whether the dialect is the Collector's. Ask only where that makes a difference.
+    pub fn follow_collector(&mut self) -> bool {
+        self.needs_dialect = self.dialect == Dialect::Collector;
+        self.needs_dialect
+    }
+
+    /// The test that a value is `text`, or the number or truth that this spells.
+    pub fn equal_to(&mut self, text: &str) -> ValueTest {
+        let test = ValueTest::Is(text.into());
+        match text.parse::<i64>().is_ok() && self.follow_collector() {
+            true => ValueTest::All(vec![test, Check::IsNoDecimalString.into()]),
+            false => test,
+        }
+    }
+
+    /// The condition that an attribute of the span's resource is such an `argument`.
+    pub fn argument_of_resource(&mut self, key: &str, argument: Argument) -> Condition {
+        let known = self.arguments.get(&(key.into(), argument)).cloned();
+        let condition =
+            known.unwrap_or_else(|| self.of_resource(key, Check::Argument(argument).into()));
+        self.arguments.insert((key.into(), argument), condition.clone());
+        condition
+    }
+
     pub fn keyed(&mut self, key: &str, test: ValueTest) -> KeyedTest {
         let test = AttributeTest::new(key, test);
         let slot = self.slot(key.as_bytes()).unwrap_or_else(|| {
@@ -93,14 +158,23 @@ impl Conditions {
         Condition::OfResource(self.of_resources.len() - 1)
     }
 
-    /// Compiles a regular expression, or says what is wrong with it.
-    pub fn pattern(&mut self, pattern: &str) -> Result<ValueTest, String> {
+    /// Compiles a regular expression for this kind of `check`, or says what is wrong with it.
+    pub fn pattern(
+        &mut self,
+        pattern: &str,
+        check: fn(GoPattern) -> Check,
+    ) -> Result<ValueTest, String> {
         self.patterns += 1;
         if self.patterns > PATTERNS_MAX {
             return Err(format!("there are over {PATTERNS_MAX} patterns; join some with `|`"));
         }
-        ValueTest::pattern(pattern)
-            .map_err(|problem| format!("the pattern `{pattern}` is invalid: {problem}"))
+        let test = match self.follow_collector() {
+            true => GoPattern::new(pattern, PATTERN_BYTES_MAX)
+                .map(|it| check(it).into())
+                .map_err(problem_of),
+            false => ValueTest::pattern(pattern),
+        };
+        test.map_err(|problem| format!("the pattern `{pattern}` is invalid: {problem}"))
     }
 
     /// Adds a condition, and returns its number, unless there are too many.

@@ -24,6 +24,7 @@
 
 mod budget;
 mod condition;
+mod dialect;
 mod evidence;
 mod export_limit;
 mod limit;
@@ -32,15 +33,17 @@ mod parse;
 mod policies;
 mod purpose;
 mod rate_limits;
+mod rendering;
 mod scanner;
 mod trigger;
 mod verdict;
 
 pub use self::budget::{Arrival, Terms};
+pub use self::dialect::Dialect;
 pub use self::evidence::Evidence;
 pub use self::export_limit::{Claims, ExportLimit, ExportLimitV13, Failure, FailureKind};
 pub use self::limit::{Demand, Shares};
-pub use self::parse::{Note, Parsed, Refusal, parse};
+pub use self::parse::{Note, Parsed, Refusal, parse, without_dialect};
 pub use self::policies::{Policies, Policy};
 pub use self::rate_limits::RateLimits;
 pub use self::scanner::{Context, Scanner};

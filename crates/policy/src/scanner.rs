@@ -1,4 +1,4 @@
-//! Gathers the evidence of spans in protobuf, in one pass over each and without allocating.
+//! Gathers the evidence of spans in protobuf, in one pass over each.
 
 use etg_span::attribute::Attribute;
 use etg_span::otlp::protobuf::Fields;
@@ -92,8 +92,13 @@ impl<'a> Scanner<'a> {
             }
         })?;
         let id = span.trace_id;
-        let met =
-            Bits::of(self.policies.conditions.of_spans.iter().map(|it| self.meets(it, &span, &[])));
+        let met = Bits::of(
+            self.policies
+                .conditions
+                .of_spans
+                .iter()
+                .map(|it| self.meets(it, &span, &[]) == Some(true)),
+        );
         let start_nanos = if span.start_nanos == 0 { u64::MAX } else { span.start_nanos };
         Some((
             id,
@@ -125,9 +130,13 @@ impl<'a> Scanner<'a> {
         self.attributes.iter().any(|&(slot, value)| slot == keyed.slot && keyed.test.passes(value))
     }
 
-    /// `event` is the `Event` that is being tested, if any.
-    fn meets(&self, condition: &Condition, span: &SpanFields<'a>, event: &'a [u8]) -> bool {
-        match condition {
+    /// `event` is the `Event` that is being tested, if any. Returns `None` if the condition fails.
+    fn meets(&self, condition: &Condition, span: &SpanFields<'a>, event: &'a [u8]) -> Option<bool> {
+        let meets = |inner: &Condition| self.meets(inner, span, event);
+        Some(match condition {
+            Condition::Literal(truth) => *truth,
+            Condition::Call { holds, fails } => meets(holds)? || meets(fails).filter(|fails| !fails)?,
+            Condition::OnFailure(result, inner) => meets(inner).unwrap_or(*result),
             Condition::OfSpan(keyed) => self.has(keyed),
             Condition::OfResource(number) => self.resource.has(*number),
             Condition::OfEvent(keyed) => Fields(event).all(number::EVENT_ATTRIBUTE)
@@ -135,16 +144,16 @@ impl<'a> Scanner<'a> {
                 .any(|(slot, value)| slot == keyed.slot && keyed.test.passes(value)),
             Condition::Field(field, test) => test.passes(self.value(*field, span, event)),
             Condition::SomeEvent(inner) => {
-                span.events().any(|event| self.meets(inner, span, event))
+                has(true, span.events().map(|event| self.meets(inner, span, event)))?
             }
             Condition::TraceState(key, values) => span.trace_state.split(|&byte| byte == b',').any(|member| {
                 let rest = member.trim_ascii().strip_prefix(key.as_bytes());
                 matches!(rest, Some([b'=', found @ ..]) if values.iter().any(|it| it.as_bytes() == found))
             }),
-            Condition::Not(inner) => !self.meets(inner, span, event),
-            Condition::All(parts) => parts.iter().all(|part| self.meets(part, span, event)),
-            Condition::Any(parts) => parts.iter().any(|part| self.meets(part, span, event)),
-        }
+            Condition::Not(inner) => !meets(inner)?,
+            Condition::All(parts) => !has(false, parts.iter().map(meets))?,
+            Condition::Any(parts) => has(true, parts.iter().map(meets))?,
+        })
     }
 
     #[inline(always)]
@@ -165,4 +174,9 @@ impl<'a> Scanner<'a> {
             }
         }
     }
+}
+
+/// Whether one of the `results` is the `wanted` one, or `None` if a failure comes before it.
+fn has(wanted: bool, mut results: impl Iterator<Item = Option<bool>>) -> Option<bool> {
+    results.find(|&it| it != Some(!wanted)).map_or(Some(false), |found| found.map(|_| true))
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use etg_policy::{Demand, Evidence, Parsed, Policies, Refusal, Scanner, Shares};
+use etg_policy::{Demand, Dialect, Evidence, Parsed, Policies, Refusal, Scanner, Shares};
 use serde_json::{Value, json};
 
 fn read(text: &str) -> Result<Parsed, Refusal> {
@@ -216,4 +216,32 @@ fn limits_hold_in_a_window_however_it_is_divided_among_shards() {
         Vec::from_iter(policies.list().iter().map(|it| it.needs_every_trace())),
         [false, true]
     );
+}
+
+#[test]
+fn policies_that_version_13_has_stored_keep_their_meaning() {
+    let array = json!({"arrayValue": {"values": [{"stringValue": "on"}]}});
+    let span =
+        json!({"name": "é", "endTimeUnixNano": "9", "attributes": [{"key": "a", "value": array}]});
+    for (condition, held_then) in [
+        (r#"not HasPrefix(attributes["route"], "/api")"#, true),
+        (r#"IsMatch(attributes["a"], "on")"#, false),
+        (r#"IsMatch(name, "\\w")"#, true),
+        ("end_time - start_time > 1", true),
+    ] {
+        let policy =
+            json!({"name": "x", "ottl_condition": {"span": [condition]}, "type": "ottl_condition"});
+        let then = json!({"policies": [policy]}).to_string();
+        let now = Policies::from_stored_in(&then, Dialect::Collector).unwrap();
+        assert_eq!(Policies::from_stored_in(now.stored(), Dialect::First).unwrap().stored(), then);
+        for (stored, holds) in [(&*then, held_then), (now.stored(), !held_then)] {
+            let policies = Policies::from_stored(stored).unwrap();
+            assert_eq!(policies.stored(), stored);
+            assert_eq!(
+                policies.is_triggered([1; 16], &evidence(&policies, span.clone())),
+                holds,
+                "{stored}"
+            );
+        }
+    }
 }

@@ -7,13 +7,14 @@
 //! - A gRPC status is the same as a number or a name: 14 and `UNAVAILABLE`.
 
 use std::cmp::Ordering;
+use std::sync::Arc;
 
 use etg_conventions::{GrpcStatus, Key, Value};
 use regex::bytes::{Regex, RegexBuilder};
 
 use crate::line::parse_u64;
 
-/// The most memory that one compiled pattern may take.
+/// The most memory that one compiled pattern may take. A larger one is refused.
 const PATTERN_BYTES_MAX: usize = 1 << 20;
 /// Any double can be written in fewer characters.
 const DECIMAL_BYTES_MAX: usize = 64;
@@ -26,8 +27,18 @@ pub enum Attribute<'a> {
     Bool(bool),
     Integer(i64),
     Double(f64),
-    /// An array, a map or bytes.
-    Other,
+    Other(Composite<'a>),
+}
+
+/// A value that is no string, number or truth.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Composite<'a> {
+    /// An encoded `ArrayValue`.
+    Array(&'a [u8]),
+    /// An encoded `KeyValueList`.
+    Map(&'a [u8]),
+    /// The bytes themselves.
+    Bytes(&'a [u8]),
 }
 
 impl Attribute<'_> {
@@ -43,7 +54,7 @@ impl Attribute<'_> {
                     && text.contains(&b'.');
                 is_decimal.then(|| Value::Text(text).number().map(Value::from))?
             }),
-            Self::Bool(_) | Self::Other => None,
+            Self::Bool(_) | Self::Other(_) => None,
         }
     }
 
@@ -55,7 +66,7 @@ impl Attribute<'_> {
             Self::Bool(truth) => test(if truth { b"true" } else { b"false" }),
             Self::Integer(integer) => test(itoa::Buffer::new().format(integer).as_bytes()),
             Self::Double(double) => test(double.to_string().as_bytes()),
-            Self::Other => false,
+            Self::Other(_) => false,
         }
     }
 }
@@ -65,6 +76,12 @@ pub(crate) fn parse_i64(text: &[u8]) -> Option<i64> {
         Some(digits) => 0i64.checked_sub_unsigned(parse_u64(digits)?),
         None => parse_u64(text)?.try_into().ok(),
     }
+}
+
+/// A test of a value that another crate defines.
+pub trait Predicate: std::fmt::Debug + Send + Sync {
+    /// Whether `value` passes.
+    fn holds(&self, value: Attribute<'_>) -> bool;
 }
 
 /// A test of a value.
@@ -79,6 +96,8 @@ pub enum ValueTest {
     Compares(&'static [Ordering], Value<'static>),
     /// The pattern is found in it.
     Matches(Regex),
+    /// The predicate holds for it.
+    Satisfies(Arc<dyn Predicate>),
     /// It fails the inner test, and is no array, map or bytes.
     Not(Box<Self>),
     /// It passes one of these.
@@ -108,10 +127,7 @@ impl ValueTest {
     pub fn pattern(pattern: &str) -> Result<Self, String> {
         let compiled =
             RegexBuilder::new(&escape_braces(pattern)).size_limit(PATTERN_BYTES_MAX).build();
-        compiled.map(Self::Matches).map_err(|error| {
-            let text = error.to_string();
-            text.lines().last().unwrap_or_default().trim_start_matches("error: ").into()
-        })
+        compiled.map(Self::Matches).map_err(problem_of)
     }
 
     /// Whether `value` passes.
@@ -124,7 +140,8 @@ impl ValueTest {
                 .and_then(|it| it.compare(*bound))
                 .is_some_and(|it| ways.contains(&it)),
             Self::Matches(pattern) => value.as_text(|text| pattern.is_match(text)),
-            Self::Not(test) => value != Attribute::Other && !test.passes(value),
+            Self::Satisfies(predicate) => predicate.holds(value),
+            Self::Not(test) => !matches!(value, Attribute::Other(_)) && !test.passes(value),
             Self::Any(tests) => tests.iter().any(|test| test.passes(value)),
             Self::All(tests) => tests.iter().all(|test| test.passes(value)),
         }
@@ -137,7 +154,7 @@ impl ValueTest {
             Self::Not(test) => !test.passes_as(value, status),
             Self::Any(tests) => tests.iter().any(|test| test.passes_as(value, status)),
             Self::All(tests) => tests.iter().all(|test| test.passes_as(value, status)),
-            Self::Exists | Self::Compares(..) | Self::Matches(_) => {
+            Self::Exists | Self::Compares(..) | Self::Matches(_) | Self::Satisfies(_) => {
                 let name = Attribute::Text(status.name().as_bytes());
                 [value, Attribute::Integer(status.number()), name]
                     .into_iter()
@@ -145,6 +162,11 @@ impl ValueTest {
             }
         }
     }
+}
+
+/// A phrase that says what is wrong with a pattern.
+pub fn problem_of(error: regex::Error) -> String {
+    error.to_string().lines().last().unwrap_or_default().trim_start_matches("error: ").into()
 }
 
 fn is(value: Attribute<'_>, wanted: &[u8]) -> bool {

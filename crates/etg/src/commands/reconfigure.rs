@@ -13,7 +13,7 @@ use tracing::info;
 
 use super::status::ClusterFlags;
 use crate::flags::bounds::{self, BoundsFlags};
-use crate::flags::{Setting, Values, rules};
+use crate::flags::{Setting, Values, policies, rules};
 use crate::settings::{Change, History, SettingsFile, Wanted};
 use crate::{log, terminal};
 
@@ -139,6 +139,7 @@ async fn request(
         );
         let change = args.change(sources, &history, manifest)?;
         let settings = bounds::apply(&change.values, current, manifest.input)?;
+        let settings = policies::for_version(settings, manifest.version)?;
         if manifest.log.is_some() {
             bounds::check_log_drains(&settings)?;
         }

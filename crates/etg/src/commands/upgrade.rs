@@ -8,13 +8,13 @@ use etg_rpc::Node;
 use etg_rpc::grpc::{CallLimits, Credentials, Remote};
 use etg_rpc::protocol::{Answer, Call};
 use etg_status::{Addresses, ClusterInfo};
-use etg_store::{Manifest, ReaderKind, ReaderReport, Store};
+use etg_store::{Manifest, ReaderKind, ReaderReport, SettingsOrigin, Store};
 use futures::future::join_all;
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 use super::status::ClusterFlags;
-use crate::flags::{Source, open_log};
+use crate::flags::{Source, open_log, policies};
 use crate::terminal::say;
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -37,7 +37,7 @@ pub async fn run(args: Args) -> Result<()> {
     let version = manifest.version;
     if version == newest {
         say!("the store has version {newest} already");
-        return Ok(());
+        return restate_policies(&store, &manifest).await;
     }
     if !args.force {
         let obstacles = obstacles(&args, &store, &manifest).await?.join("; ");
@@ -45,7 +45,25 @@ pub async fn run(args: Args) -> Result<()> {
     }
     store.raise_version(newest).await?;
     say!("the store had version {version}, and now has version {newest}");
-    Ok(())
+    restate_policies(&store, &manifest).await
+}
+
+/// Adds a revision of the settings if the newest version reads the store's policies in another way. Earlier windows keep theirs.
+async fn restate_policies(store: &Store, manifest: &Manifest) -> Result<()> {
+    loop {
+        let log = store.settings_log(manifest).await?;
+        let current = &log[log.len() - 1];
+        let restated = policies::for_version(current.clone(), Version::NEWEST)?;
+        if restated == *current || store.has_ended().await? {
+            return Ok(());
+        }
+        if store.request_settings_from(SettingsOrigin::Flags, log.len() as u64, &restated).await? {
+            say!(
+                "the conditions and patterns of its policies now mean what they do in the Collector"
+            );
+            return Ok(());
+        }
+    }
 }
 
 /// A clause about each node and reader that may be running a release which does not know the newest version.

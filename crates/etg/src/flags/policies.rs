@@ -4,7 +4,8 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use etg_policy::{Parsed, Policies};
+use etg_core::{Settings, Version};
+use etg_policy::{Dialect, Parsed, Policies, without_dialect};
 use etg_span::Format;
 use etg_status::words::sanitize;
 use serde_json::{Value, json};
@@ -88,9 +89,10 @@ impl PolicyFlags {
 }
 
 /// Adds the three settings in the `stored` policies. The value of a simple flag is the list of the policies that have
-/// its name, and that of `--policies` is all the rest.
+/// its name, and that of `--policies` is all the rest. The dialect is no setting, as it follows from the store's version.
 pub fn split(stored: Option<&str>, values: &mut Values) -> Result<()> {
-    let mut rest = stored.map_or(Ok(json!({"policies": []})), serde_json::from_str)?;
+    let stored = stored.map(without_dialect);
+    let mut rest = stored.as_deref().map_or(Ok(json!({"policies": []})), serde_json::from_str)?;
     let list = list_in(&mut rest)?;
     for (setting, name) in [(Setting::KeepSlowerThan, SLOW), (Setting::KeepPercent, PERCENT)] {
         values.set(setting, Vec::from_iter(list.extract_if(.., |it| it["name"] == name)));
@@ -103,7 +105,7 @@ fn list_in(stored: &mut Value) -> Result<&mut Vec<Value>> {
     stored["policies"].as_array_mut().context("the stored policies are no list")
 }
 
-/// The inverse of [`split`]. Fails for policies that cannot work.
+/// The inverse of [`split`], in the dialect of a new store. Fails for policies that cannot work.
 pub fn join(values: &Values, input: Format, has_table: bool) -> Result<Option<String>> {
     let mut settings: Value = values.read(Setting::Policies)?;
     let list = list_in(&mut settings)?;
@@ -113,8 +115,8 @@ pub fn join(values: &Values, input: Format, has_table: bool) -> Result<Option<St
         return Ok(None);
     }
     ensure!(input != Format::Lines, "sampling policies need OTLP, and the input is lines");
-    let policies =
-        Policies::from_stored(&settings.to_string()).map_err(|why| anyhow!(shown(&why)))?;
+    let policies = Policies::from_stored_in(&settings.to_string(), Dialect::Collector)
+        .map_err(|why| anyhow!(shown(&why)))?;
     if let Some(limited) = policies.list().iter().find(|it| it.has_limit() && !has_table) {
         anyhow::bail!(
             "the policy `{}` limits a rate, which needs a reach in time; give --reach-time",
@@ -128,9 +130,27 @@ pub fn join(values: &Values, input: Format, has_table: bool) -> Result<Option<St
     Ok(Some(policies.stored().into()))
 }
 
+/// These `settings`, with their policies in the dialect of a store that has this `version`.
+pub fn for_version(mut settings: Settings, version: Version) -> Result<Settings> {
+    if let Some(stored) = &mut settings.analysis.policies {
+        let (dialect, advice) = match version >= Version::V14 {
+            true => (Dialect::Collector, "give other --policies to `etg reconfigure`"),
+            false => (Dialect::First, "run `etg upgrade` first"),
+        };
+        let policies = Policies::from_stored_in(stored, dialect).map_err(|why| {
+            anyhow!(
+                "a store of version {version} cannot take these policies ({}); {advice}",
+                shown(&why)
+            )
+        })?;
+        *stored = policies.stored().into();
+    }
+    Ok(settings)
+}
+
 /// The flags that would produce the `stored` policies. A file is shown as the names of its policies, and a hash.
 pub fn flags(stored: &str) -> Vec<String> {
-    let mut settings = serde_json::from_str::<Value>(stored).unwrap_or_default();
+    let mut settings = serde_json::from_str::<Value>(&without_dialect(stored)).unwrap_or_default();
     let number = |value: &Value| value.as_str()?.parse::<f64>().ok();
     let (mut flags, mut names) = (Vec::new(), Vec::new());
     if let Some(list) = settings["policies"].as_array_mut() {

@@ -336,6 +336,34 @@ fn sampled_traces_and_span_metrics_are_repaired_and_resumed_before_an_upgrade_an
 }
 
 #[test]
+fn policies_get_the_collectors_meaning_with_an_upgrade_and_not_before() {
+    let world = unpack(13, "requests");
+    let reconfigure = |pattern: &str| {
+        let test = format!("{{key: a, values: ['{pattern}'], enabled_regex_matching: true}}");
+        let file =
+            format!("policies: [{{name: a, type: string_attribute, string_attribute: {test}}}]");
+        fs::write(world.path("policies.yaml"), file).unwrap();
+        world.etg("reconfigure --store store --policies policies.yaml")
+    };
+    let has_new_meaning = || {
+        let mut init =
+            world.etg(&format!("init --store store --request-log {LONG} --policies policies.yaml"));
+        assert!(!init.succeeds().stderr().contains("reconfigured"));
+        let mut log = with_store(&world, async |store| {
+            store.settings_log(&store.manifest().await.unwrap().unwrap()).await.unwrap()
+        });
+        let stored = log.pop().unwrap().analysis.policies.unwrap();
+        stored != etg_policy::without_dialect(&stored)
+    };
+    assert!(reconfigure(r"[\w-.]").fails().contains("etg upgrade"));
+    reconfigure(r"\w").succeeds();
+    assert!(!has_new_meaning());
+    world.etg("upgrade --store store --force").succeeds();
+    assert!(has_new_meaning());
+    reconfigure(r"[\w-.]").succeeds();
+}
+
+#[test]
 fn an_upgrade_waits_for_receivers_exporters_and_pages() {
     for version in VERSIONS {
         let world = unpack(version, "requests");

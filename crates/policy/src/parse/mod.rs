@@ -7,6 +7,7 @@ mod policy;
 mod variables;
 mod yaml;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use etg_span::attribute::KeyFilter;
@@ -15,8 +16,8 @@ pub use self::node::Refusal;
 use self::node::{Node, Result};
 use self::policy::Builder;
 pub use self::policy::Note;
-use crate::Policies;
 use crate::condition::Condition;
+use crate::{Dialect, Policies};
 
 /// The processor's settings that bear on which traces are kept.
 const SETTINGS: [&str; 3] = ["policies", "decision_wait", "sample_on_first_match"];
@@ -33,6 +34,8 @@ const TUNING: [&str; 10] = [
     "tail_storage",
     "sampling_strategy",
 ];
+/// The entry by which a stored form says that it is in [`Dialect::Collector`].
+const DIALECT: (&str, &str) = ("dialect", "collector");
 const DECISION_WAIT_DEFAULT: Duration = Duration::from_secs(30);
 
 /// What a configuration says.
@@ -62,7 +65,8 @@ pub fn parse(
         Some((name, settings.get(key)?.clone()))
     });
     let kept = Node { line: settings.line, content: node::Content::Map(kept.collect()) };
-    let (policies, mut notes) = build(&variables::resolved(&kept, environment)?)?;
+    let (policies, mut notes) =
+        build(&variables::resolved(&kept, environment)?, Dialect::Collector)?;
     let mut note = |text| notes.push(Note { line: settings.line, text });
     let unused = Vec::from_iter(TUNING.into_iter().filter(|key| settings.get(key).is_some()));
     if !unused.is_empty() {
@@ -83,10 +87,13 @@ pub fn parse(
 }
 
 /// `settings` has no variables left.
-fn build(settings: &Node) -> Result<(Policies, Vec<Note>)> {
-    let mut builder = Builder::default();
+fn build(settings: &Node, dialect: Dialect) -> Result<(Policies, Vec<Note>)> {
+    let mut builder = Builder::new(dialect);
     let list = builder.policies(settings)?;
     let Builder { conditions, limits, notes, .. } = builder;
+    let mut source = BTreeMap::from_iter(settings.entries().map(|(key, it)| (key, it.to_json())));
+    source.remove(DIALECT.0);
+    source.extend(conditions.needs_dialect.then(|| (DIALECT.0, DIALECT.1.into())));
     let policies = Policies {
         list,
         filter: KeyFilter::new(conditions.keys.iter().map(|(key, _)| key.as_bytes())),
@@ -95,15 +102,32 @@ fn build(settings: &Node) -> Result<(Policies, Vec<Note>)> {
         limits,
         stops_at_first_match: settings.flag("sample_on_first_match")?,
         decision_wait: settings.duration("decision_wait")?.unwrap_or(DECISION_WAIT_DEFAULT),
-        source: settings.to_json().to_string(),
+        source: serde_json::Value::from_iter(source).to_string(),
     };
     Ok((policies, notes))
+}
+
+/// A `stored` form without the entry that names its dialect. A file of policies gives the same in every version of a store.
+pub fn without_dialect(stored: &str) -> String {
+    stored.replacen(&format!("{:?}:{:?},", DIALECT.0, DIALECT.1), "", 1)
 }
 
 impl Policies {
     /// The policies that have this [stored form](Self::stored), or why there are none.
     pub fn from_stored(stored: &str) -> std::result::Result<Self, String> {
-        let json = serde_json::from_str(stored).map_err(|error| error.to_string())?;
-        Ok(build(&Node::from_json(&json)).map_err(|refusal| refusal.to_string())?.0)
+        Self::read(stored, None)
+    }
+
+    /// The same, but in this `dialect`, whichever they were stored in.
+    pub fn from_stored_in(stored: &str, dialect: Dialect) -> std::result::Result<Self, String> {
+        Self::read(stored, Some(dialect))
+    }
+
+    fn read(stored: &str, dialect: Option<Dialect>) -> std::result::Result<Self, String> {
+        let json: serde_json::Value =
+            serde_json::from_str(stored).map_err(|error| error.to_string())?;
+        let own = if json[DIALECT.0] == DIALECT.1 { Dialect::Collector } else { Dialect::First };
+        let built = build(&Node::from_json(&json), dialect.unwrap_or(own));
+        Ok(built.map_err(|refusal| refusal.to_string())?.0)
     }
 }

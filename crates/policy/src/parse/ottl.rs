@@ -17,6 +17,7 @@ use etg_span::attribute::ValueTest;
 use regex::Regex;
 
 use crate::condition::{Condition, Conditions, Field};
+use crate::dialect::{Argument, Check};
 
 const DEPTH_MAX: usize = 32;
 const ENUMS: [(&str, i64); 9] = [
@@ -39,15 +40,27 @@ const ORDERINGS: [(&str, &[Ordering], &[Ordering]); 4] = [
 ];
 const WORKAROUND: &str =
     "have a `transform` processor set an attribute where the condition holds, and test that";
+const UNLIKE_TYPES: &str = "as in the Collector, values of different types are never equal, less or greater; compare \
+    `end_time - start_time` with a `Duration(\"1s\")`, a name with a string, and a kind or a code with a number";
 
 type Result<T> = std::result::Result<T, String>;
 
 /// Where a value comes from.
+#[derive(Clone)]
 enum Path {
     Span(String),
     Event(String),
     Resource(String),
-    Field(Field),
+    Field(Field, Type),
+}
+
+/// The type of a field or a constant. In OTTL, values of different types are never equal, and have no order.
+#[derive(Clone, Copy, PartialEq)]
+enum Type {
+    Text,
+    Number,
+    Duration,
+    Bool,
 }
 
 enum Operand {
@@ -57,21 +70,46 @@ enum Operand {
     Nil,
     Bool(bool),
     Text(String),
-    Number(Value<'static>),
+    /// A duration is in nanoseconds.
+    Number(Value<'static>, Type),
 }
 
-/// Parses a condition on a span, or on one of its events.
-pub fn parse(text: &str, is_of_event: bool, conditions: &mut Conditions) -> Result<Condition> {
+impl Operand {
+    fn constant_type(&self) -> Option<Type> {
+        match self {
+            Self::Bool(_) => Some(Type::Bool),
+            Self::Text(_) => Some(Type::Text),
+            Self::Number(_, of) => Some(*of),
+            Self::Path(_) | Self::Truth(_) | Self::Nil => None,
+        }
+    }
+
+    /// Whether this is a path whose value cannot have the type of `constant`. An attribute may be anything but a duration.
+    fn is_unlike(&self, constant: &Self) -> bool {
+        match (self, constant.constant_type()) {
+            (Self::Path(Path::Field(_, own)), Some(other)) => *own != other,
+            (Self::Path(_), other) => other == Some(Type::Duration),
+            _ => false,
+        }
+    }
+}
+
+/// Parses a condition on a span, or on one of its events. Adds to `notes` what its user may not expect.
+pub fn parse(
+    text: &str,
+    is_of_event: bool,
+    conditions: &mut Conditions,
+    notes: &mut Vec<&'static str>,
+) -> Result<Condition> {
     static TOKEN: LazyLock<Regex> = LazyLock::new(|| {
         let token = r#"(?s)"(\\.|[^\\"])*"|[-+]?[0-9]*\.?[0-9][0-9A-Za-z]*|[A-Za-z][0-9A-Za-z_.]*|[=!<>]=|\S"#;
         Regex::new(token).expect("the pattern is valid")
     });
     let tokens = Vec::from_iter(TOKEN.find_iter(text).map(|it| it.as_str()));
-    let mut parser = Parser { tokens: &tokens, is_of_event, conditions, depth: 0 };
+    let mut parser = Parser { tokens: &tokens, is_of_event, conditions, notes, depth: 0 };
     let condition = parser.condition()?;
     match parser.tokens.first() {
         Some(token) => Err(format!("`{token}` is not supported here; {WORKAROUND}")),
-        None if is_of_event => Ok(Condition::SomeEvent(condition.into())),
         None => Ok(condition),
     }
 }
@@ -80,6 +118,7 @@ struct Parser<'a> {
     tokens: &'a [&'a str],
     is_of_event: bool,
     conditions: &'a mut Conditions,
+    notes: &'a mut Vec<&'static str>,
     depth: usize,
 }
 
@@ -111,7 +150,19 @@ impl<'a> Parser<'a> {
         while self.take(joint) {
             parts.push(part(self)?);
         }
-        Ok(if parts.len() == 1 { parts.remove(0) } else { join(parts) })
+        // OTTL settles literals before it runs, so `f() or true` holds even where `f` fails.
+        let decisive = joint == "or";
+        let is_literal =
+            |it: &Condition, wanted| matches!(*it, Condition::Literal(truth) if truth == wanted);
+        if parts.iter().any(|it| is_literal(it, decisive)) && self.conditions.follow_collector() {
+            return Ok(Condition::Literal(decisive));
+        }
+        parts.retain(|it| !is_literal(it, !decisive));
+        Ok(if parts.len() > 1 {
+            join(parts)
+        } else {
+            parts.pop().unwrap_or(Condition::Literal(!decisive))
+        })
     }
 
     fn factor(&mut self) -> Result<Condition> {
@@ -119,7 +170,7 @@ impl<'a> Parser<'a> {
         let condition = if self.depth > DEPTH_MAX {
             return Err(format!("it is nested over {DEPTH_MAX} deep"));
         } else if self.take("not") {
-            Condition::Not(self.factor()?.into())
+            self.factor()?.negated_if(true)
         } else if self.take("(") {
             self.condition().and_then(|inner| self.expect(")").map(|()| inner))?
         } else {
@@ -136,9 +187,7 @@ impl<'a> Parser<'a> {
         else {
             return match left {
                 Operand::Truth(condition) => Ok(condition),
-                Operand::Bool(truth) => {
-                    Ok(if truth { Condition::All(Vec::new()) } else { Condition::Any(Vec::new()) })
-                }
+                Operand::Bool(truth) => Ok(Condition::Literal(truth)),
                 _ => Err("compare the value with one of == != > >= < <=".into()),
             };
         };
@@ -148,23 +197,39 @@ impl<'a> Parser<'a> {
             .iter()
             .find(|it| it.0 == operator)
             .map(|it| if is_swapped { it.2 } else { it.1 });
-        let negated_if =
-            |is_negated, it: Condition| if is_negated { Condition::Not(it.into()) } else { it };
-        let holds = match (if is_swapped { (right, left) } else { (left, right) }, ordering) {
-            ((Operand::Path(path), Operand::Number(bound)), ways) => {
-                self.test(path, ValueTest::Compares(ways.unwrap_or(&[Equal]), bound))
+        let sides = if is_swapped { (right, left) } else { (left, right) };
+        if sides.0.is_unlike(&sides.1) && self.conditions.follow_collector() {
+            self.notes.push(UNLIKE_TYPES);
+            return Ok(Condition::Any(Vec::new()).negated_if(operator == "!="));
+        }
+        let holds = match (sides, ordering) {
+            ((Operand::Path(path), Operand::Number(bound, _)), ways) => {
+                let mut test = ValueTest::Compares(ways.unwrap_or(&[Equal]), bound);
+                if let Some(ways) = ways
+                    && !matches!(path, Path::Field(..))
+                    && self.conditions.follow_collector()
+                {
+                    test = ValueTest::Any(vec![test, Check::IsInfinite(ways).into()]);
+                }
+                self.test(path, test)
             }
             ((Operand::Path(path), Operand::Text(text)), None) => {
-                self.test(path, ValueTest::Is(text))
+                let test = self.conditions.equal_to(&text);
+                self.test(path, test)
             }
             ((Operand::Path(path), Operand::Bool(truth)), None) => {
                 self.test(path, ValueTest::Is(truth.to_string()))
             }
             ((Operand::Path(path), Operand::Nil), None) => {
-                negated_if(true, self.test(path, ValueTest::Exists))
+                let exists = if self.conditions.follow_collector() {
+                    Check::IsNotNil.into()
+                } else {
+                    ValueTest::Exists
+                };
+                self.test(path, exists).negated_if(true)
             }
             ((Operand::Truth(condition), Operand::Bool(truth)), None) => {
-                negated_if(!truth, condition)
+                condition.negated_if(!truth)
             }
             (_, Some(_)) => {
                 return Err(format!(
@@ -177,7 +242,7 @@ impl<'a> Parser<'a> {
                 ));
             }
         };
-        Ok(negated_if(operator == "!=", holds))
+        Ok(holds.negated_if(operator == "!="))
     }
 
     fn test(&mut self, path: Path, test: ValueTest) -> Condition {
@@ -185,7 +250,7 @@ impl<'a> Parser<'a> {
             Path::Span(key) => Condition::OfSpan(self.conditions.keyed(&key, test)),
             Path::Event(key) => Condition::OfEvent(self.conditions.keyed(&key, test)),
             Path::Resource(key) => self.conditions.of_resource(&key, test),
-            Path::Field(field) => Condition::Field(field, test),
+            Path::Field(field, _) => Condition::Field(field, test),
         }
     }
 
@@ -201,7 +266,7 @@ impl<'a> Parser<'a> {
             .or(token.parse().ok())
             .map(Value::from);
         match (token, constant.or_else(|| Value::from(token).number().map(Value::from))) {
-            (_, Some(number)) => Ok(Operand::Number(number)),
+            (_, Some(number)) => Ok(Operand::Number(number, Type::Number)),
             ("nil", _) => Ok(Operand::Nil),
             ("true" | "false", _) => Ok(Operand::Bool(token == "true")),
             ("'", _) => Err("OTTL's strings need double quotes".into()),
@@ -228,23 +293,46 @@ impl<'a> Parser<'a> {
             "Duration" => {
                 let duration = humantime::parse_duration(&self.string()?)
                     .map_err(|error| error.to_string())?;
-                Ok(Operand::Number(i64::try_from(duration.as_nanos()).unwrap_or(i64::MAX).into()))
+                Ok(Operand::Number(
+                    i64::try_from(duration.as_nanos()).unwrap_or(i64::MAX).into(),
+                    Type::Duration,
+                ))
             }
             "IsMatch" | "HasPrefix" | "HasSuffix" => {
                 let path = self.next().and_then(|token| self.path(token))?;
                 let text = self.expect(",").and_then(|()| self.string())?;
-                let pattern = match name {
-                    "HasPrefix" => format!("^{}", regex::escape(&text)),
-                    "HasSuffix" => format!("{}$", regex::escape(&text)),
-                    _ => text,
-                };
-                let test = self.conditions.pattern(&pattern)?;
-                Ok(Operand::Truth(self.test(path, test)))
+                self.search(name, path, text).map(Operand::Truth)
             }
             _ => Err(format!(
                 "the function `{name}` is not supported, only IsMatch, HasPrefix, HasSuffix, IsRootSpan and Duration are; {WORKAROUND}"
             )),
         }
+    }
+
+    /// A call of the function `name`, which looks for `text` in the value at `path`.
+    fn search(&mut self, name: &str, path: Path, text: String) -> Result<Condition> {
+        let (pattern, argument) = match name {
+            "HasPrefix" => (format!("^{}", regex::escape(&text)), Argument::IsScalar),
+            "HasSuffix" => (format!("{}$", regex::escape(&text)), Argument::IsScalar),
+            _ => (text, Argument::HasNoText),
+        };
+        let needs_scalar = argument == Argument::IsScalar;
+        let check = if needs_scalar { Check::ScalarMatches } else { Check::TextMatches };
+        let test = self.conditions.pattern(&pattern, check)?;
+        let mut holds = self.test(path.clone(), test);
+        if !self.conditions.follow_collector() {
+            return Ok(holds);
+        }
+        let is_such = match path {
+            Path::Resource(key) => self.conditions.argument_of_resource(&key, argument),
+            // Only an attribute's number stands for its text.
+            Path::Field(_, of) if needs_scalar && of != Type::Text => {
+                holds = Condition::Literal(false);
+                Condition::Literal(false)
+            }
+            _ => self.test(path, Check::Argument(argument).into()),
+        };
+        Ok(Condition::Call { holds: holds.into(), fails: is_such.negated_if(needs_scalar).into() })
     }
 
     fn path(&mut self, token: &str) -> Result<Path> {
@@ -256,15 +344,21 @@ impl<'a> Parser<'a> {
             ("span", "attributes") => Path::Span(self.key()?),
             ("spanevent", "attributes") => Path::Event(self.key()?),
             ("resource", "attributes") => Path::Resource(self.key()?),
-            ("span", "name") => Path::Field(Field::Name),
-            ("span", "kind") => Path::Field(Field::Kind),
-            ("span", "status.code") => Path::Field(Field::StatusCode),
-            ("span", "status.message") => Path::Field(Field::StatusMessage),
-            ("spanevent", "name") => Path::Field(Field::EventName),
-            ("scope" | "instrumentation_scope", "name") => Path::Field(Field::ScopeName),
-            ("span", "end_time" | "end_time_unix_nano") if self.take("-") => self
-                .expect(&token.replace("end_", "start_"))
-                .map(|()| Path::Field(Field::DurationNanos))?,
+            ("span", "name") => Path::Field(Field::Name, Type::Text),
+            ("span", "kind") => Path::Field(Field::Kind, Type::Number),
+            ("span", "status.code") => Path::Field(Field::StatusCode, Type::Number),
+            ("span", "status.message") => Path::Field(Field::StatusMessage, Type::Text),
+            ("spanevent", "name") => Path::Field(Field::EventName, Type::Text),
+            ("scope" | "instrumentation_scope", "name") => {
+                Path::Field(Field::ScopeName, Type::Text)
+            }
+            ("span", "end_time" | "end_time_unix_nano") if self.take("-") => {
+                self.expect(&token.replace("end_", "start_"))?;
+                Path::Field(
+                    Field::DurationNanos,
+                    if rest == "end_time" { Type::Duration } else { Type::Number },
+                )
+            }
             _ => return Err(format!("`{token}` is not supported; {WORKAROUND}")),
         })
     }

@@ -9,6 +9,7 @@ use super::node::{Content, Node, Result, advice};
 use super::ottl;
 use crate::Policy;
 use crate::condition::{Condition, Conditions, Field};
+use crate::dialect::{Check, Dialect};
 use crate::evidence::CONDITIONS_MAX;
 use crate::model::{Draw, Limit, Test};
 use crate::trigger::Trigger;
@@ -73,9 +74,16 @@ pub struct Builder {
     pub notes: Vec<Note>,
     /// The conditions that ask for an error alone.
     rare: BTreeSet<usize>,
+    /// Whether the policy that is being read lies within a `drop`, and within an odd number of `not`s.
+    drops: bool,
+    is_negated: bool,
 }
 
 impl Builder {
+    pub fn new(dialect: Dialect) -> Self {
+        Self { conditions: Conditions::new(dialect), ..Self::default() }
+    }
+
     pub fn policies(&mut self, settings: &Node) -> Result<Vec<Policy>> {
         let mut list = Vec::<Policy>::new();
         for node in non_empty(settings.list("policies")?, settings, "policies")? {
@@ -83,11 +91,12 @@ impl Builder {
             if list.iter().any(|it| it.name == name) {
                 return Err(node.refusal(format!("two policies are named `{name}`; rename one")));
             }
+            let drops = node.get("type").and_then(Node::as_text) == Some("drop");
+            self.drops = drops;
             let (test, meaning) = self.policy(node).map_err(|mut refusal| {
                 refusal.problem.insert_str(0, &format!("policy `{name}`: "));
                 refusal
             })?;
-            let drops = node.text("type")? == Some("drop");
             if matches!(test, Test::Not(_)) && node.text("type")? != Some("not") {
                 self.note(node, "an inverted policy keeps every trace without a match, and vetoes nothing; to leave traces out, use `drop`");
             }
@@ -202,19 +211,24 @@ impl Builder {
         let mut tests = Vec::new();
         for &(value, node) in non_empty(&values, block, "values")? {
             if are_patterns {
-                tests
-                    .push(self.conditions.pattern(value).map_err(|problem| node.refusal(problem))?);
+                let test = self.conditions.pattern(value, Check::ScalarMatches);
+                tests.push(test.map_err(|problem| node.refusal(problem))?);
                 continue;
             } else if value.contains(".*") || value.contains(".+") || value.starts_with('^') {
                 self.note(node, format!("{value:?} is compared as it stands; for a pattern, set `enabled_regex_matching`"));
             }
-            tests.push(ValueTest::Is(value.into()));
+            tests.push(self.conditions.equal_to(value));
         }
         let not_empty = ValueTest::Not(ValueTest::Is(String::new()).into());
         let values = joined(values.iter().map(|it| format!("{:?}", it.0)), " or ");
         let words =
             format!("{} {values}", if are_patterns { "contains the pattern" } else { "is" });
-        self.attribute(block, ValueTest::All(vec![any_of(tests), not_empty]), &words)
+        let any = any_of(tests);
+        let of_span = ValueTest::All(vec![any.clone(), not_empty]);
+        // The Collector passes over an empty string in a span, but searches that of a resource.
+        let of_resource =
+            if are_patterns && self.conditions.follow_collector() { any } else { of_span.clone() };
+        self.attribute(block, [of_span, of_resource], &words)
     }
 
     fn numeric_attribute(&mut self, block: &Node) -> Result<Reading> {
@@ -230,21 +244,28 @@ impl Builder {
                 (0, _) => (at_most, format!("is at most {max}")),
                 _ => (ValueTest::All(vec![at_least, at_most]), format!("is from {min} to {max}")),
             };
-        self.attribute(block, test, &words)
+        self.attribute(block, [test.clone(), test], &words)
     }
 
     fn boolean_attribute(&mut self, block: &Node) -> Result<Reading> {
         let value = block.flag("value")?;
-        self.attribute(block, ValueTest::Is(value.to_string()), &format!("is {value}"))
+        let test = ValueTest::Is(value.to_string());
+        self.attribute(block, [test.clone(), test], &format!("is {value}"))
     }
 
-    /// The test that the attribute `key` of some span or resource passes `test`, or that of none if it is inverted.
-    fn attribute(&mut self, block: &Node, test: ValueTest, words: &str) -> Result<Reading> {
+    /// The test that the attribute `key` of some span or resource passes its test, or that of none if it is inverted.
+    fn attribute(
+        &mut self,
+        block: &Node,
+        [of_span, of_resource]: [ValueTest; 2],
+        words: &str,
+    ) -> Result<Reading> {
         let key = block.required_text("key")?;
-        let of_span = self.conditions.keyed(key, test.clone());
+        let of_span = self.conditions.keyed(key, of_span);
         let others = joined(of_span.test.keys().filter(|it| *it != key).map(String::from), ", ");
         let key_words = if others.is_empty() { key.into() } else { format!("{key} (or {others})") };
-        let either = vec![self.conditions.of_resource(key, test), Condition::OfSpan(of_span)];
+        let either =
+            vec![self.conditions.of_resource(key, of_resource), Condition::OfSpan(of_span)];
         let test = self.some_span(block, Condition::Any(either))?;
         Ok(match block.flag("invert_match")? {
             true => (Test::Not(test.into()), format!("no {key_words} {words}")),
@@ -266,25 +287,60 @@ impl Builder {
     }
 
     fn ottl_condition(&mut self, block: &Node) -> Result<Reading> {
-        let (mut conditions, mut words) = (Vec::new(), Vec::new());
-        for (key, subject) in [("span", "a span"), ("spanevent", "an event")] {
+        let mode = block.get("error_mode").and_then(Node::as_text).unwrap_or_default();
+        let propagates =
+            mode.eq_ignore_ascii_case("propagate") && self.conditions.follow_collector();
+        let (mut conditions, mut of_events, mut words) = (Vec::new(), Vec::new(), Vec::new());
+        for (key, subject, list) in
+            [("span", "a span", &mut conditions), ("spanevent", "an event", &mut of_events)]
+        {
             for item in block.list(key)? {
                 let text =
                     item.as_text().ok_or_else(|| item.refusal("put this condition in quotes"))?;
-                let condition = ottl::parse(text, key == "spanevent", &mut self.conditions);
-                conditions.push(
-                    condition.map_err(|problem| {
-                        item.refusal(format!("in `{}`: {problem}", text.trim()))
-                    })?,
-                );
+                let mut notes = Vec::new();
+                let condition =
+                    ottl::parse(text, key == "spanevent", &mut self.conditions, &mut notes)
+                        .map_err(|problem| {
+                            item.refusal(format!("in `{}`: {problem}", text.trim()))
+                        })?;
+                notes.into_iter().for_each(|it| self.note(item, it));
+                list.push(if propagates {
+                    condition
+                } else {
+                    Condition::OnFailure(false, condition.into())
+                });
                 words.push(format!(
                     "{subject} has {}",
                     Vec::from_iter(text.split_whitespace()).join(" ")
                 ));
             }
         }
+        if !of_events.is_empty() {
+            conditions.push(Condition::SomeEvent(Condition::Any(of_events).into()));
+        }
         non_empty(&conditions, block, "span")?;
-        Ok((self.some_span(block, Condition::Any(conditions))?, words.join(", or ")))
+        let any = Condition::Any(conditions);
+        let test =
+            if propagates { self.propagating(block, any) } else { self.some_span(block, any) };
+        Ok((test?, words.join(", or ")))
+    }
+
+    /// The test for a `condition` with `error_mode: propagate`.
+    ///
+    /// The Collector stops at the first span for which the condition holds or fails. If it fails, the whole policy neither keeps nor
+    /// drops the trace. So for a trace with spans of both kinds, the verdict depends on their order of arrival. Here a trace is
+    /// kept if it would be in some order.
+    fn propagating(&mut self, block: &Node, condition: Condition) -> Result<Test> {
+        if self.is_negated {
+            return self.some_span(block, Condition::OnFailure(true, condition.into()));
+        }
+        let holds = self.some_span(block, condition.clone())?;
+        if !self.drops {
+            return Ok(holds);
+        }
+        let never_holds = Condition::All(vec![condition, Condition::Literal(false)]);
+        let fails = self.some_span(block, Condition::OnFailure(true, never_holds.into()))?;
+        Ok(Test::All(vec![holds, Test::Not(fails.into())]))
     }
 
     /// `unit` is `spans` or `bytes`.
@@ -318,7 +374,9 @@ impl Builder {
         let inner = block
             .get("not_sub_policy")
             .ok_or_else(|| block.refusal("`not_sub_policy` is missing; add it"))?;
+        self.is_negated ^= true;
         let (test, words) = self.sub_policy(inner)?;
+        self.is_negated ^= true;
         Ok((Test::Not(test.into()), format!("not ({words})")))
     }
 

@@ -25,7 +25,7 @@ pub use self::service::service_hash;
 pub use self::span_fields::{SpanFields, resource_attributes};
 pub use self::visitor::{BadSpan, Visitor};
 pub use self::visitor::{Facts, Level, Operation};
-pub use self::walk_protobuf::key_and_value;
+pub use self::walk_protobuf::{any_value, key_and_value};
 pub use crate::format::{EXPANDED_BYTES_MAX, OTLP_RECORD_BYTES_MAX as RECORD_BYTES_MAX};
 
 /// In a file, a record of over [`RECORD_BYTES_MAX`] is read in pieces, up to this size with its framing.

@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use super::protobuf::{Fields, Value};
 use super::visitor::{BadSpan, Facts, Level, Operation, STATUS_CODE_ERROR, Visitor};
-use crate::attribute::Attribute;
+use crate::attribute::{Attribute, Composite};
 use crate::{Rules, TraceId};
 
 pub(super) const SPAN_TRACE_ID: u32 = 1;
@@ -187,21 +187,31 @@ pub fn key_and_value(pair: &[u8]) -> Option<(&[u8], Attribute<'_>)> {
     while !fields.0.is_empty() {
         match fields.read()? {
             (KEY, Value::Bytes(bytes)) => key = bytes,
-            (VALUE, Value::Bytes(any_value)) => {
-                let mut choices = Fields(any_value);
-                while !choices.0.is_empty() {
-                    value = match choices.read()? {
-                        (1, Value::Bytes(text)) => Some(Attribute::Text(text)),
-                        (2, Value::Varint(truth)) => Some(Attribute::Bool(truth != 0)),
-                        (3, Value::Varint(number)) => Some(Attribute::Integer(number as i64)),
-                        (4, Value::Fixed64(bits)) => Some(Attribute::Double(f64::from_bits(bits))),
-                        (5..=7, Value::Bytes(_)) => Some(Attribute::Other),
-                        _ => value,
-                    };
-                }
-            }
+            (VALUE, Value::Bytes(message)) => value = any_value(message, value)?,
             _ => {}
         }
     }
     Some((key, value?))
+}
+
+/// Decodes an `AnyValue` message, unless it is malformed. An empty one leaves `value` as it is.
+#[inline(always)]
+pub fn any_value<'a>(
+    message: &'a [u8],
+    mut value: Option<Attribute<'a>>,
+) -> Option<Option<Attribute<'a>>> {
+    let mut choices = Fields(message);
+    while !choices.0.is_empty() {
+        value = Some(match choices.read()? {
+            (1, Value::Bytes(text)) => Attribute::Text(text),
+            (2, Value::Varint(truth)) => Attribute::Bool(truth != 0),
+            (3, Value::Varint(number)) => Attribute::Integer(number as i64),
+            (4, Value::Fixed64(bits)) => Attribute::Double(f64::from_bits(bits)),
+            (5, Value::Bytes(items)) => Attribute::Other(Composite::Array(items)),
+            (6, Value::Bytes(pairs)) => Attribute::Other(Composite::Map(pairs)),
+            (7, Value::Bytes(bytes)) => Attribute::Other(Composite::Bytes(bytes)),
+            _ => continue,
+        });
+    }
+    Some(value)
 }

@@ -11,6 +11,7 @@ use etg_otlp::proto::metrics::v1::{MetricsData, metric, number_data_point};
 use etg_otlp::proto::trace::v1::Span;
 use etg_reference::{Samples, parse_samples};
 use etg_span::Format::OtlpProto;
+use etg_span::otlp::{Level, SpanFields};
 use prost::Message;
 use serde_json::{Value, json};
 
@@ -26,7 +27,7 @@ type Kept = BTreeMap<String, String>;
 /// The spans at a backend, by their trace and in the order of their IDs.
 type Delivered = BTreeMap<String, Vec<Span>>;
 
-fn policy(kind: &str, settings: Value) -> Value {
+pub(super) fn policy(kind: &str, settings: Value) -> Value {
     json!({"name": kind, "type": kind, kind: settings})
 }
 
@@ -122,7 +123,7 @@ fn enrich(span: &mut Span) {
 /// Runs each processor in a pipeline of its own. `files` gives the file of each by its name.
 ///
 /// No trace is decided before the Collector is stopped, so the result does not depend on the speed of the machine.
-fn run_collector(world: &World, files: &BTreeMap<String, String>, request: &[u8]) {
+pub(super) fn run_collector(world: &World, files: &BTreeMap<String, String>, request: &[u8]) {
     let port = free_port().unwrap();
     let http = json!({"endpoint": format!("127.0.0.1:{port}"), "max_request_body_size": 1 << 30});
     let mut config = json!({"receivers": {"otlp": {"protocols": {"http": http}}}, "service": {"telemetry": {"metrics": {"level": "none"}}}});
@@ -209,7 +210,7 @@ fn counted_by_collector(world: &World) -> Option<Samples> {
     Some(samples).filter(|it| !it.is_empty())
 }
 
-fn record(request: &[u8]) -> Vec<u8> {
+pub(super) fn record(request: &[u8]) -> Vec<u8> {
     [&(request.len() as u32).to_be_bytes(), request].concat()
 }
 
@@ -258,18 +259,21 @@ fn run_etg(file: &str, request: &[u8]) -> (Delivered, Samples) {
     (delivered(backend.calls().into_iter().map(|it| it.request)), samples)
 }
 
-fn kept_by_collector(world: &World, name: &str) -> Kept {
+pub(super) fn kept_by_collector(world: &World, name: &str) -> Kept {
     let mut kept = Kept::new();
-    for request in sent_by_collector(world, name) {
-        let span = &request.resource_spans[0].scope_spans[0].spans[0];
-        let threshold =
-            span.trace_state.split([',', ';', '=']).find_map(|it| it.strip_prefix("th:"));
-        kept.insert(const_hex::encode(&span.trace_id), threshold.unwrap_or("none").into());
+    let records = fs::read(world.path(format!("{name}.out"))).unwrap();
+    // The requests are not decoded, as their text need not be UTF-8.
+    for request in OtlpProto.items(&records) {
+        let span = Level::ALL.iter().fold(request, |it, level| level.children(it).next().unwrap());
+        let span = SpanFields::read(span, drop).unwrap();
+        let state = str::from_utf8(span.trace_state).unwrap();
+        let threshold = state.split([',', ';', '=']).find_map(|it| it.strip_prefix("th:"));
+        kept.insert(const_hex::encode(span.trace_id), threshold.unwrap_or("none").into());
     }
     kept
 }
 
-fn kept_by_etg(world: &World, file: &str) -> Kept {
+pub(super) fn kept_by_etg(world: &World, file: &str) -> Kept {
     let lines = world.etg(&format!("policies {file} traffic --kept")).succeeds().stdout();
     let traces =
         serde_json::Deserializer::from_slice(&lines).into_iter::<Value>().map(Result::unwrap);

@@ -1,6 +1,7 @@
 //! `etg policies`.
 
 mod collector;
+mod generated;
 
 use std::fs;
 
