@@ -19,6 +19,9 @@ const ENVOY_TIMEOUTS: [&[u8]; 4] = [b"UT", b"SI", b"UMSDR", b"DT"];
 /// Envoy's flags for a client that has closed its connection, or reset its stream.
 const ENVOY_CANCELLATIONS: [&[u8]; 2] = [b"DC", b"DR"];
 
+/// What [`Key::Ending`] may list.
+const WORDS: [&str; 5] = ["timeout", "cancelled", "by_proxy", "unanswered", "unavailable"];
+
 /// What the attributes of one span say about the end of its request.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Ending {
@@ -28,6 +31,9 @@ pub struct Ending {
     names_timeout: bool,
     names_cancellation: bool,
     is_by_proxy: bool,
+    /// These two stand for a status that was redacted.
+    had_proxy_status: bool,
+    was_unavailable: bool,
 }
 
 impl Ending {
@@ -53,8 +59,33 @@ impl Ending {
             (Key::TerminationState, Value::Text(&[side, b'H' | b'D' | b'L', ..])) => {
                 self.read_proxy(matches!(side, b's' | b'c'), side == b'C');
             }
+            (Key::Ending, Value::Text(words)) => {
+                let [timeout, cancelled, by_proxy, unanswered, unavailable] =
+                    WORDS.map(|word| has_one_of(words, &[word]));
+                self.names_timeout |= timeout;
+                self.names_cancellation |= cancelled;
+                self.is_by_proxy |= by_proxy;
+                self.had_proxy_status |= unanswered;
+                self.was_unavailable |= unavailable;
+            }
             _ => {}
         }
+    }
+
+    /// The value of [`Key::Ending`] for a span with this status `message`. It has each sign that a callee may still be at work,
+    /// and nothing else. For most spans it is empty.
+    pub fn in_words(&self, message: &[u8]) -> String {
+        let has = |status| self.grpc_status == Some(status);
+        let signs = [
+            self.names_timeout
+                || has(GrpcStatus::DeadlineExceeded)
+                || self.is_unavailable_by_timeout(message),
+            self.names_cancellation || has(GrpcStatus::Cancelled),
+            self.is_by_proxy,
+            self.has_proxy_status(),
+            self.is_unavailable(),
+        ];
+        Vec::from_iter(WORDS.into_iter().zip(signs).filter(|it| it.1).map(|it| it.0)).join(",")
     }
 
     fn read_proxy(&mut self, is_timeout: bool, is_cancelled: bool) {
@@ -94,7 +125,7 @@ impl Ending {
 
     /// Whether it has an HTTP status by which a proxy says that it, or its client, has stopped waiting.
     pub fn has_proxy_status(&self) -> bool {
-        matches!(self.http_status, Some(499 | 504 | 524))
+        self.had_proxy_status || matches!(self.http_status, Some(499 | 504 | 524))
     }
 
     /// Whether more than an HTTP status says that it has timed out or was cancelled. Any server may send such a status.
@@ -112,7 +143,8 @@ impl Ending {
     /// Whether its status is one that a proxy or the caller's library gives in the place of a callee that has failed.
     /// Some proxies report a timeout so: Apache with 502, Varnish with 503, and most with `UNAVAILABLE` for gRPC.
     pub fn is_unavailable(&self) -> bool {
-        self.grpc_status == Some(GrpcStatus::Unavailable)
+        self.was_unavailable
+            || self.grpc_status == Some(GrpcStatus::Unavailable)
             || matches!(self.http_status, Some(502 | 503))
     }
 

@@ -10,6 +10,8 @@ macro_rules! keys {
         }
 
         impl Key {
+            pub(crate) const ALL: &[Self] = &[$(Self::$key),*];
+
             /// The meaning of the attribute with this `name`, if the table has it.
             #[inline]
             pub fn of(name: &[u8]) -> Option<Self> {
@@ -87,6 +89,8 @@ keys! {
     ResponseFlags: b"response_flags",
     /// Why HAProxy has ended a request: two letters such as `sH`.
     TerminationState: b"haproxy.termination_state",
+    /// What a span said about the end of its request before it was redacted, [in words](crate::Ending::in_words).
+    Ending: b"etg.ending",
 }
 
 const fn text(name: &'static [u8]) -> &'static str {

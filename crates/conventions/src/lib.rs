@@ -5,6 +5,7 @@
 //! attribute asks this crate, so that all parts of the program read a span alike.
 //!
 //! - A [`Key`] is one meaning, with all the names that have it. [`synonyms`] lists them for a name that a user gives.
+//! - [`names_of_the_same_data`] also has the names that redaction must treat alike, although they differ in meaning.
 //! - A [`Value`] reads a number in any of its forms.
 //! - A [`GrpcStatus`] is known by its number or its name.
 //! - An [`Ending`] adds up the attributes that say how a request ended, including a proxy's word that it has timed out.
@@ -26,11 +27,13 @@
 mod ending;
 mod grpc;
 mod key;
+mod renamed;
 mod times;
 mod value;
 
 pub use ending::Ending;
 pub use grpc::GrpcStatus;
 pub use key::{Key, synonyms};
+pub use renamed::{is_header, names_of_the_same_data, with_other_prefixes};
 pub use times::{duration_nanos, is_possible_time};
 pub use value::Value;

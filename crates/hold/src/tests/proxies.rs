@@ -25,7 +25,7 @@ fn upstream(number: u64) -> [OpenEnd; 1] {
 
 #[test]
 fn a_proxys_own_way_of_reporting_a_timeout_counts_as_abandoning() {
-    let ways: [Attributes; 7] = [
+    let ways: [Attributes; 9] = [
         &[status("200"), ("grpc.status_code", text("14")), ("response_flags", text("UT"))],
         &[status("503"), ("response_flags", text("URX,UT"))],
         &[status("408"), ("response_flags", text("SI"))],
@@ -33,6 +33,12 @@ fn a_proxys_own_way_of_reporting_a_timeout_counts_as_abandoning() {
         &[("http.response.status_code", Value::Double(504.0))],
         &[status("524")],
         &[status("499")],
+        &[status("****"), ("etg.ending", text("unanswered"))],
+        &[
+            status("200"),
+            ("response_flags", text("****")),
+            ("etg.ending", text("timeout,by_proxy")),
+        ],
     ];
     for attributes in ways {
         assert_eq!(awaited(&[failed_call(attributes)]), callee(1), "{attributes:?}");

@@ -1,0 +1,72 @@
+//! Keeps redaction from hiding that a span has failed or timed out.
+//!
+//! A span that no longer fails would lose its trace, and one that no longer shows a timeout would have its trace released before
+//! the callee's spans have come. The values that say so are replaced like any other. The span then gets an attribute that has the
+//! conclusion alone: `error=true`, or [`Key::Ending`].
+
+use etg_conventions::{Ending, Key};
+use etg_span::attribute::Attribute;
+use etg_span::otlp::protobuf::Fields;
+use etg_span::otlp::{Facts, SpanFields, key_and_value};
+use etg_span::{Format, Rules};
+
+/// This attribute makes its span an error, so it is never chosen by its key.
+pub const ERROR_KEY: &str = "error";
+/// The number of the field in a `KeyValue`.
+pub const VALUE: u32 = 2;
+/// The statuses of HTTP, gRPC and JSON-RPC.
+const STATUS_CODES: std::ops::Range<i64> = -32_768..1_000;
+
+/// Whether an encoded `KeyValue` is the flag `error`, or a status code that was sent as a number. Patterns do not search
+/// these, which hold no secret, so that one for digits leaves policies and span metrics their statuses.
+pub fn is_flag_or_status(pair: &[u8]) -> bool {
+    // A decoder ignores all but the last value, but the others would be stored too.
+    let has_one_value = || Fields(pair).all(VALUE).flat_map(|it| Fields(it).intact()).count() == 1;
+    let is_one = match key_and_value(pair) {
+        Some((key, Attribute::Bool(_) | Attribute::Text(b"1" | b"true"))) => {
+            key == ERROR_KEY.as_bytes()
+        }
+        Some((key, number @ (Attribute::Integer(_) | Attribute::Double(_)))) => {
+            matches!(Key::of(key), Some(Key::HttpStatus | Key::RpcStatus))
+                && number
+                    .number()
+                    .and_then(|it| it.integer())
+                    .is_some_and(|it| STATUS_CODES.contains(&it))
+        }
+        _ => false,
+    };
+    is_one && has_one_value()
+}
+
+/// The keys and values to add to the `redacted` form of the span that was `sent`.
+pub fn hidden(sent: &[u8], redacted: &[u8], rules: &Rules) -> Vec<(&'static str, String)> {
+    let mut attributes = Vec::new();
+    if sent == redacted {
+        return attributes;
+    }
+    let fails =
+        |span| Facts::of(Format::OtlpProto, span, Some(rules)).is_some_and(|it| it.is_error);
+    if fails(sent) && !fails(redacted) {
+        attributes.push((ERROR_KEY, "true".into()));
+    }
+    let words = ending_in_words(sent);
+    if !words.is_empty() && words != ending_in_words(redacted) {
+        attributes.push((Key::Ending.names()[0], words));
+    }
+    attributes
+}
+
+fn ending_in_words(span: &[u8]) -> String {
+    let mut ending = Ending::default();
+    let meaning = |pair| {
+        let (name, value) = key_and_value(pair)?;
+        let key = Key::of(name)?;
+        Some((key, if let Attribute::Text(text) = value { text.into() } else { value.number()? }))
+    };
+    let fields = SpanFields::read(span, |pair| {
+        if let Some((key, value)) = meaning(pair) {
+            ending.read(key, value);
+        }
+    });
+    ending.in_words(fields.unwrap_or_default().status_message)
+}
