@@ -99,7 +99,7 @@ impl<'store> PartMaker<'_, 'store> {
     async fn survey(&mut self) -> Result<u64, CallError> {
         let Puller { plans, plan, gaps, .. } = self.puller;
         let (mut candidates, mut is_near_gap, mut listings) =
-            (0, gaps.are_near(plan), plans.blocks(plan));
+            (0, gaps.are_near(plan) || plan.owns_reopened(), plans.blocks(plan));
         while let Some(listing) = listings.next().await? {
             for entry in &listing.blocks {
                 let block = &entry.indexed.block;

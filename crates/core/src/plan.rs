@@ -97,6 +97,10 @@ pub struct StreamPlan {
     pub indexed: Cursor,
     /// What the stream holds up to `indexed`.
     pub totals: Counts,
+    /// With a reach in lines: positions that earlier windows have taken for absent, as the stream had ended before them and
+    /// was opened again only later. It is set until all are owned, and only from version 14 on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reopened: Option<Positions>,
 }
 
 /// The start of a block, by both of a stream's ways of addressing.
@@ -154,6 +158,13 @@ impl Plan {
     /// Whether every stream has ended, and is indexed.
     pub fn has_ended(&self) -> bool {
         self.streams.iter().all(|it| it.indexed.has_ended())
+    }
+
+    /// Whether the window owns a [reopened](StreamPlan::reopened) position, whose trace may have spans before what is read.
+    pub fn owns_reopened(&self) -> bool {
+        self.streams.iter().any(|StreamPlan { owned, reopened, .. }| {
+            reopened.as_ref().is_some_and(|it| it.start.max(owned.start) < it.end.min(owned.end))
+        })
     }
 
     /// False only if neither this window nor an earlier one has had sampling policies.
@@ -289,7 +300,7 @@ impl Plan {
 
     fn are_cuts_plausible(&self) -> bool {
         let is_sound = |cut: &Cut| {
-            let is_possible = |end: &StreamEnd| !end.is_final && end.offset <= i64::MAX as u64;
+            let is_possible = |end: &StreamEnd| !end.is_final && end.is_possible();
             [self.indexed_until, cut.covers_until, cut.answered_at, self.time].is_sorted()
                 && cut.ends.len() <= self.streams.len()
                 && cut.ends.iter().all(is_possible)

@@ -49,7 +49,8 @@ impl Evidence {
             _ if plan.early.is_empty() => return Self::NONE,
             _ => Self::ERROR_AHEAD,
         };
-        kind | Self::ERROR_SEEN_EARLIER.only_if(position < plan.early_read_end)
+        let was_absent = ranges.reopened.as_ref().is_some_and(|it| it.contains(&position));
+        kind | Self::ERROR_SEEN_EARLIER.only_if(position < plan.early_read_end && !was_absent)
     }
 
     /// What any span at `position` means to the window of `plan`.

@@ -10,6 +10,7 @@ mod assignment;
 mod clocks;
 mod counting;
 mod driver;
+mod ended_streams;
 mod event_loop;
 mod gaps;
 mod halt;

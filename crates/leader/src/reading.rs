@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use etg_core::{Availability, BlockEntry, Capacity, IndexOutcome, IndexRequest, Plan, Stop};
+use etg_core::{
+    Availability, BlockEntry, Capacity, IndexOutcome, IndexRequest, Plan, ReceiverReport, Stop,
+};
 use etg_index::Filter;
 use etg_planner::{Cause, Event, Task};
 use etg_rpc::protocol::{Answer, Call, CallError, Index};
@@ -34,23 +36,49 @@ const STREAMS_MAX: u32 = 100_000;
 const HINTED_MAX: usize = 128 << 10;
 
 impl Driver<'_> {
-    /// Asks one collector of each group of streams, and again for whatever that leaves open.
-    pub async fn query_ends(&self, mut streams: Vec<StreamId>, mut known: usize) -> Performed {
-        let (query, started, mut found) = (self.next_query(), Instant::now(), Vec::new());
-        let mut reports = Vec::new();
+    /// Tells the planner where the open `streams` end, and all else that it needs for a cut.
+    pub async fn query_ends(&self, streams: Vec<StreamId>, known: usize) -> Performed {
+        let (query, started) = (self.next_query(), Instant::now());
+        let (mut found, reports) = self.find_ends(streams, known, query).await?;
+        self.check_growth(&found)?;
+        if started.elapsed() >= SLOW_QUERY_MIN {
+            *self.slow_query.lock().unwrap() = Some((query, Instant::now()));
+        }
+        // Collectors that were out of reach at the start may know more.
+        if started.elapsed() >= self.collectors.peers.silence() {
+            self.look_for_earlier_planner().await;
+        }
+        self.account_for_gap(&found).await;
+        self.handle(Event::Ends(found, reports));
+        Ok(None)
+    }
+
+    /// Asks one collector of each group of streams, and again for whatever that leaves open. Streams that have ended are asked
+    /// about only once, and after the others, so that none is missed that grew before those did.
+    async fn find_ends(
+        &self,
+        mut streams: Vec<StreamId>,
+        mut known: usize,
+        query: u64,
+    ) -> Result<(Vec<(StreamId, StreamEnd)>, Vec<ReceiverReport>), Halt> {
+        let (mut found, mut reports) = (Vec::new(), Vec::new());
+        let ended = self.with_planner(|planner| planner.ended_streams());
+        let mut unasked = ended.clone();
         while !streams.is_empty() {
-            let mut groups = BTreeMap::<_, Vec<_>>::new();
-            for stream in streams.drain(..) {
-                groups.entry(self.collectors.group(stream)).or_default().push(stream);
+            let mut groups = self.collectors.in_groups(&std::mem::take(&mut streams));
+            for group in &mut groups {
+                let number = self.collectors.group(group[0]);
+                group.extend(unasked.extract_if(.., |it| self.collectors.group(*it) == number));
             }
             let answers =
-                try_join_all(groups.values().map(|group| self.ends_of(group, query))).await?;
-            for (group, answer) in groups.into_values().zip(answers) {
+                try_join_all(groups.iter().map(|group| self.ends_of(group, query))).await?;
+            for (group, answer) in groups.into_iter().zip(answers) {
                 let Ends { stream_count, ends, receivers } = answer;
                 reports = receivers;
                 for (stream, end) in group.into_iter().zip(ends) {
                     match end {
                         Ok(end) => found.push((stream, end)),
+                        Err(_) if ended.contains(&stream) => {}
                         Err(_) => streams.push(stream),
                     }
                 }
@@ -63,16 +91,8 @@ impl Driver<'_> {
                 }
             }
         }
-        if started.elapsed() >= SLOW_QUERY_MIN {
-            *self.slow_query.lock().unwrap() = Some((query, Instant::now()));
-        }
-        // Collectors that were out of reach at the start may know more.
-        if started.elapsed() >= self.collectors.peers.silence() {
-            self.look_for_earlier_planner().await;
-        }
-        self.account_for_gap(&found).await;
-        self.handle(Event::Ends(found, reports));
-        Ok(None)
+        found.extend(self.look_at_ended(&unasked).await);
+        Ok((found, reports))
     }
 
     /// If the store has had no plan, asks the collectors whether it has had a planner all the same.
@@ -116,12 +136,11 @@ impl Driver<'_> {
         let (call, step) = (Call::Ends(streams.to_vec()), self.assembler.watchdog.step());
         let (route, on_delay) = (Route::Ends(streams[0], query), self.on_delay(Task::QueryEnds));
         let is_sound = |Ends { stream_count, ends, receivers }: &Ends| {
-            let is_possible = |end: &StreamEnd| end.offset <= i64::MAX as u64;
             *stream_count <= STREAMS_MAX
                 && (receivers.is_empty() || self.assembler.manifest.log.is_some())
                 && ends.len() == streams.len()
                 && ends.iter().any(Result::is_ok)
-                && ends.iter().flatten().all(is_possible)
+                && ends.iter().flatten().all(StreamEnd::is_possible)
         };
         let on_errors = |errors: &[CallError]| {
             if errors.iter().any(CallError::is_outage) {

@@ -81,6 +81,7 @@ impl<'a> Windows<'a> {
         revision: Revision,
     ) -> Result<StoredPlan> {
         let streams = handover.cursors.iter().map(|&(position, indexed)| StreamPlan {
+            reopened: None,
             owned: position..position,
             read: position..position,
             needed_from: RestartPoint { position, offset: indexed.offset },

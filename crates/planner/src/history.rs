@@ -76,6 +76,8 @@ pub struct History {
     pub owned_until: Position,
     /// The last window's read range.
     pub read: Positions,
+    /// See [`StreamPlan::reopened`].
+    pub reopened: Option<Positions>,
 }
 
 impl History {
@@ -87,6 +89,7 @@ impl History {
             totals: last.totals,
             owned_until: last.owned.end,
             read: last.read.clone(),
+            reopened: last.reopened.clone(),
         }
     }
 
@@ -98,6 +101,11 @@ impl History {
     /// Whether some window has yet to own a position of this stream.
     pub fn has_more(&self) -> bool {
         !self.cursor.has_ended() || self.owned_until < self.end()
+    }
+
+    /// [`Self::reopened`], if some window has yet to own one of those positions.
+    pub fn unowned_reopened(&self) -> Option<Positions> {
+        self.reopened.clone().filter(|it| self.owned_until < it.end && self.has_more())
     }
 
     /// Remembers the next block, within a bound of `summaries_max`. Older blocks are merged to keep

@@ -44,6 +44,7 @@ mod progress;
 mod real_clock;
 mod receivers;
 mod reconfiguring;
+mod reopening;
 mod room;
 mod sharding;
 mod shedding;

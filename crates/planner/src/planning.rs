@@ -211,6 +211,8 @@ impl Planner {
 
         let early_start = self.stored.as_ref().map_or(Position(0), |last| last.early.end);
         let outputs_early = is_watermark_slow && windows.estimate(end, &read_end).errors > 0;
+        // Later windows could not tell that an error at a reopened position was output early.
+        let outputs_early = outputs_early && plan.streams.iter().all(|it| it.reopened.is_none());
         let early_end = windows.watermark_by_lines().filter(|_| outputs_early);
         plan.early = early_start..early_end.unwrap_or_default().max(early_start);
         plan.early_read_end = self.stored.as_deref().map_or(Position(0), early_read_end_after);
@@ -300,7 +302,8 @@ impl Planner {
             let needed_from = history.restart_point(read.start);
             let uncounted_from = self.uncounted_from(stream).unwrap_or(needed_from);
             let needed_from = needed_from.min(uncounted_from).max(released);
-            StreamPlan { owned, read, needed_from, indexed: history.cursor, totals: history.totals }
+            let (indexed, reopened) = (history.cursor, history.unowned_reopened());
+            StreamPlan { owned, read, needed_from, indexed, totals: history.totals, reopened }
         };
         let streams = self.histories.iter().zip(ranges(read_start, read_end)).enumerate();
         let has_reach_in_time = self.setup.settings.bounds.reach.millis.is_some();

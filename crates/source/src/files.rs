@@ -114,7 +114,7 @@ impl Files {
             return Err(Change::Replaced.into());
         }
         let mut size = reader.file.metadata()?.len();
-        if from.has_ended() && size > from.offset {
+        if from.has_ended() && size > from.offset && self.has_ended(self.path(stream)?)? {
             return Err(Change::GrownAfterEnd.into());
         }
         for _ in 0..CATCH_UP_LOOKS {

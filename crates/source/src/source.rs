@@ -265,6 +265,10 @@ impl Change {
             }
             Self::Torn(_) => format!("{self}; to go on without that record, run `etg accept-gap`"),
             Self::NewFile(_) => format!("{self}; move that file away, or start a new store"),
+            Self::GrownAfterEnd => format!(
+                "{self}; to read on, remove its `.done` file and run with --follow, or if all streams have \
+                ended, start a new store"
+            ),
             Self::Shrunk | Self::Replaced if is_slot => {
                 "has a damaged or missing segment; restore \
                 it, or run `etg accept-gap` to go on without it"

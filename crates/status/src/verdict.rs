@@ -255,7 +255,7 @@ impl Situation<'_> {
             format!("Stream {name} has been silent")
         };
         Condition::SilentStream
-            .because(format!("{subject} for {silence} at position {position}; {until}, or ends. Restart its producer, or end it."))
+            .because(format!("{subject} for {silence} at position {position}; {until}, or ends. Restart its producer, or end it with {name}.done, and remove that file before the producer writes again. Once all streams have ended, the store is finished for good."))
     }
 
     /// Names the streams that are in `state`, as in `stream a.log and 3 more`.

@@ -410,7 +410,7 @@ impl LostRun {
             let owned = next.table.as_ref().map_or(Position(0), |_| next_stream.owned.start);
             let owned = owned.min(position)..owned.min(position);
             let totals = Counts { positions: position.0, ..Counts::default() };
-            StreamPlan { read: owned.clone(), owned, indexed, totals, ..*next_stream }
+            StreamPlan { read: owned.clone(), owned, indexed, totals, ..next_stream.clone() }
         };
         let mut plan = Plan {
             window,

@@ -71,6 +71,11 @@ impl StreamEnd {
     pub fn at(offset: Offset) -> Self {
         Self { offset, is_final: false }
     }
+
+    /// Whether any source can have such an end. One that passes is safe to compute with.
+    pub fn is_possible(&self) -> bool {
+        self.offset <= i64::MAX as u64
+    }
 }
 
 /// All that is needed to go on reading from some point in a stream.

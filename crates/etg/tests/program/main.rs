@@ -50,6 +50,7 @@ mod receiver_faults;
 mod reconfigure;
 mod redaction;
 mod refusals;
+mod reopened;
 mod repair;
 mod replaced;
 mod report_calls;

@@ -30,8 +30,8 @@ const FAILURE_KEPT: Duration = Duration::from_secs(10);
 pub struct Collectors {
     /// The collectors' health, and the calls to them.
     pub peers: Peers,
-    placement: Placement,
-    manifest: Arc<Manifest>,
+    pub(super) placement: Placement,
+    pub(super) manifest: Arc<Manifest>,
     /// When the source was last found unavailable, and why.
     last_failure: Mutex<Option<(Instant, String)>>,
 }
@@ -158,6 +158,15 @@ impl Collectors {
     /// Streams of one group can be read by the same collectors.
     pub fn group(&self, stream: StreamId) -> usize {
         self.placement.group(stream)
+    }
+
+    /// `streams`, divided into their groups.
+    pub fn in_groups(&self, streams: &[StreamId]) -> Vec<Vec<StreamId>> {
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        for &stream in streams {
+            groups.entry(self.group(stream)).or_default().push(stream);
+        }
+        groups.into_values().collect()
     }
 
     /// Requests with the same destination can share a call. It is the collector that would be asked

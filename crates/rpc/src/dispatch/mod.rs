@@ -4,6 +4,7 @@
 //! tracks the health of nodes and makes hedged requests. [`Collectors`] puts the two together.
 
 mod collectors;
+mod copies;
 mod lost_source;
 mod peers;
 mod placement;

@@ -145,7 +145,7 @@ pub async fn run(mut args: Args) -> Result<ExitCode> {
     supervisor.stop_all().await;
     match outcome? {
         Outcome::Done => {
-            // Nothing reads a stream after its end, so check once more that none has grown since.
+            // No node looks at the streams once all have ended, so check once more that none has grown since.
             if args.end.follow && !manifest.has_record_offsets() {
                 init::run(&args.init).await?;
             }

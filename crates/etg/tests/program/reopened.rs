@@ -1,0 +1,80 @@
+//! A stream that was ended, and whose producer comes back.
+
+use std::fs;
+
+use crate::harness::{Process, World, count_traces, padding, span};
+
+const BY_LINES: &str = "--collectors 2 --reach 10";
+const BY_TIME: &str = "--collectors 2 --reach-time 2s";
+
+/// A cluster that has output a trace after the second of its two streams has ended.
+fn with_an_ended_stream(flags: &str) -> (World, Process) {
+    let world = World::new(2);
+    world.append(0, span("a", 1, "op", "error=1") + &padding(19));
+    world.append(1, padding(20));
+    world.end_stream(1);
+    let mut up = world.up_live(flags);
+    world.await_traces(&mut up, 1);
+    (world, up)
+}
+
+/// Adds a trace that fails in the second stream.
+fn write_on(world: &World) {
+    world.append(1, span("b", 1, "op", "error=1") + &padding(19));
+    world.append(0, span("b", 2, "op", "") + &padding(19));
+}
+
+fn remove_marker(world: &World) {
+    fs::remove_file(world.stream(1).with_added_extension("done")).unwrap();
+}
+
+#[test]
+fn growth_after_the_end_halts_the_work_until_the_marker_is_removed() {
+    for flags in [BY_LINES, BY_TIME] {
+        let (world, mut up) = with_an_ended_stream(flags);
+        write_on(&world);
+        for stderr in [up.fails(), world.up(&format!("--follow {flags}")).fails()] {
+            assert!(stderr.contains("s01.log has grown after its end"), "{stderr}");
+            assert!(stderr.contains("`.done` file"), "{stderr}");
+        }
+        world.await_condition("halted");
+
+        remove_marker(&world);
+        let mut up = world.up_live(flags);
+        world.await_traces(&mut up, 2);
+        world.finish(&mut up);
+    }
+}
+
+#[test]
+fn a_stream_whose_marker_was_removed_is_read_on_without_a_restart() {
+    let (world, mut up) = with_an_ended_stream(BY_LINES);
+    remove_marker(&world);
+    write_on(&world);
+    world.await_traces(&mut up, 2);
+    world.finish(&mut up);
+    assert!(!world.etg("cat --store store").succeeds().stderr().contains("possibly incomplete"));
+}
+
+#[test]
+fn errors_at_positions_that_the_windows_have_passed_are_output_with_a_mark() {
+    let (world, mut up) = with_an_ended_stream(BY_LINES);
+    // Only its first span is a reach behind, so this trace is output early.
+    let early = span("c", 1, "op", "") + &padding(4) + &span("c", 2, "op", "error=1");
+    world.append(0, padding(69) + &early + &padding(5));
+    world.await_traces(&mut up, 2);
+
+    remove_marker(&world);
+    world.append(1, span("b", 1, "op", "error=1") + &padding(19));
+    world.await_traces(&mut up, 3);
+    world.kill_everything();
+    world.append(1, span("d", 1, "op", "error=1") + &padding(79));
+    world.append(0, padding(20));
+    let mut up = world.up_live(BY_LINES);
+    assert_eq!(count_traces(&world.finish(&mut up)), 4);
+    let marks = world.etg("cat --store store").succeeds().stderr();
+    for (trace, is_marked) in [("a", false), ("b", true), ("d", true)] {
+        let mark = format!("trace {trace} is possibly incomplete");
+        assert_eq!(marks.contains(&mark), is_marked, "{marks}");
+    }
+}

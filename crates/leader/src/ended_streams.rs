@@ -1,0 +1,43 @@
+//! Checks at each cut that the streams which have ended have not grown, so that nothing in them is skipped.
+
+use etg_source::Change;
+use etg_stream::{StreamEnd, StreamId};
+use futures::future::join_all;
+use tracing::warn;
+
+use super::driver::Driver;
+use super::halt::Halt;
+
+impl Driver<'_> {
+    /// The present ends of `ended` streams, as far as a collector tells them promptly. Their machine may be gone for good.
+    pub async fn look_at_ended(&self, ended: &[StreamId]) -> Vec<(StreamId, StreamEnd)> {
+        let groups = self.collectors.in_groups(ended);
+        join_all(groups.iter().map(|group| self.collectors.ends_if_prompt(group))).await.concat()
+    }
+
+    /// Halts if a stream is `found` to have grown after its end, unless the planner can open it again.
+    pub fn check_growth(&self, found: &[(StreamId, StreamEnd)]) -> Result<(), Halt> {
+        let manifest = &self.assembler.manifest;
+        let (grown, can_reopen) = self.with_planner(|planner| {
+            let grown = found.iter().filter(|it| planner.is_past_final_end(it.0, it.1));
+            (Vec::from_iter(grown), planner.can_reopen())
+        });
+        for &(stream, end) in grown {
+            let (name, change) = (manifest.stream_name(stream), Change::GrownAfterEnd);
+            let problem = match end.is_final {
+                // A run that stops at the end of a topic is meant to leave out what comes later.
+                true if manifest.has_record_offsets() => continue,
+                true => change.with_remedy(false),
+                false if !can_reopen => format!("{change}; to read on, run `etg upgrade`"),
+                false => {
+                    warn!(
+                        "stream {name} {change}, and is open again; traces that were output meanwhile lack its spans"
+                    );
+                    continue;
+                }
+            };
+            return Err(Halt::StreamChanged(format!("stream {name} {problem}")));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,60 @@
+//! Reads on in a stream that had ended, once it has grown and its source no longer calls it final.
+//!
+//! That happens when an operator ends a silent file, its producer comes back, and the `.done` file is removed. It also
+//! happens to the partitions that a run with `--stop-at-end` had ended before it was interrupted.
+//!
+//! With a reach in time nothing more is needed: the new spans have just entered, and those of traces that are out become late
+//! records. With a reach in lines, windows may have passed positions that the stream gets only now. For example, it ended at 20,
+//! the reach is 10, and windows have owned the others up to 90. Its positions 20 to 100 are then
+//! [`reopened`](etg_core::StreamPlan::reopened): their errors are still output, but the other streams are not read so far back again.
+
+use etg_core::Version;
+use etg_stream::{Framing, Position, StreamEnd, StreamId};
+
+use super::state::Planner;
+
+impl Planner {
+    /// The streams that have ended. No cut waits for their ends, but [`Event::Ends`](super::Event::Ends) should have them.
+    pub fn ended_streams(&self) -> Vec<StreamId> {
+        let ended = (0..).map(StreamId).zip(&self.ends).filter(|(_, end)| end.furthest.is_final);
+        ended.map(|(stream, _)| stream).collect()
+    }
+
+    /// Whether `stream` has ended before `end`.
+    pub fn is_past_final_end(&self, stream: StreamId, end: StreamEnd) -> bool {
+        let known = self.ends.get(stream.index()).map(|it| it.furthest);
+        known.is_some_and(|known| known.is_final && known.offset < end.offset)
+    }
+
+    /// Whether the store's version lets a stream be opened again.
+    pub fn can_reopen(&self) -> bool {
+        self.version() >= Version::V14 || self.setup.settings.bounds.reach.lines.is_none()
+    }
+
+    /// Opens `stream` again if it is indexed up to an end that it has outgrown. This must follow each change of either, as no
+    /// plan may take the stream for ended in between.
+    pub(super) fn reopen_if_grown(&mut self, stream: StreamId) {
+        let cursor = self.histories[stream.index()].cursor;
+        if !cursor.has_ended() || self.ends[stream.index()].furthest.offset <= cursor.offset {
+            return;
+        }
+        let passed_until = self.passed_until();
+        let history = &mut self.histories[stream.index()];
+        (history.cursor.framing, self.unplanned.has_moved) = (Framing::LineStart, true);
+        if history.end() < passed_until {
+            let earlier = history.unowned_reopened().unwrap_or(history.end()..passed_until);
+            history.reopened = Some(earlier.start..earlier.end.max(passed_until));
+        }
+    }
+
+    /// With a reach in lines, the windows so far have relied on having every span below this position.
+    fn passed_until(&self) -> Position {
+        let Some(plan) = self.storing.as_ref().map(|it| &it.0).or(self.stored.as_ref()) else {
+            return Position(0);
+        };
+        let decided_until =
+            plan.streams.iter().map(|it| it.owned.end).fold(plan.early.end, Ord::max);
+        let reach = plan.settings.bounds.reach.lines.filter(|_| decided_until > Position(0));
+        reach.map_or(Position(0), |reach| plan.early_read_end.max(decided_until + reach))
+    }
+}
