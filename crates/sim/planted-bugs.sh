@@ -195,6 +195,18 @@ plant slow-source-makes-the-leader-stuck 'losing_one_broker a_hung_broker' \
 plant one-collector-is-asked-for-ends a_copy_that_stops_growing \
     'query % Route::ENDS_TURNS' '0'
 
+file=rpc/src/dispatch/copies.rs
+plant copies-are-not-compared 'only_a_copy_that_lags a_lone_trace_on_quiet the_copy_of_every_collector' \
+    'readers.len() < 2' 'true'
+
+file=planner/src/copy_lag.rs
+plant lag-falls-without-evidence the_lag_of_copies_is_remembered \
+    'are_all_seen && self.peaks.len() > 1' 'self.peaks.len() > 1'
+
+file=leader/src/copies.rs
+plant broken-copy-is-awaited a_copy_that_stands_still \
+    'since.elapsed() >= STANDSTILL_MAX' 'false'
+
 file=leader/src/event_loop.rs
 plant adopt-only-the-latest 'assembler_dies_at_each_step planner_dies_at_each_step' \
     'latest.finished_below.0..latest.window.0' 'latest.window.0..latest.window.0'

@@ -124,7 +124,8 @@ impl Assembler {
     /// Connects to every collector ahead of need, or the first part would wait for hundreds of
     /// handshakes. Each assembler starts elsewhere in the list, by its `id`.
     pub async fn connect_to_collectors(&self, id: usize) -> std::convert::Infallible {
-        self.collectors().peers.connect(id).await;
+        let collectors = self.collectors();
+        collectors.peers.connect(id, collectors.must_compare_copies()).await;
         std::future::pending().await
     }
 

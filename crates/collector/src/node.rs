@@ -18,8 +18,8 @@ use etg_core::{
 };
 use etg_index::{Filter, ShardOf};
 use etg_rpc::protocol::{
-    Answer, Call, CallError, Health, Index, ListEntries, ListKeys, ListSpans, Node, Place, Pull,
-    Slice,
+    Answer, Call, CallError, CopyId, Health, Index, ListEntries, ListKeys, ListSpans, Node, Place,
+    Pull, Slice,
 };
 use etg_source::{BlockReader, CachedBlock, NewBlock, Source, SourceError};
 use etg_span::{Format, Rules, Shard};
@@ -84,6 +84,7 @@ pub struct Collector {
     /// When it last lacked a block whose keys or entries were asked for.
     listing_missed_at: Mutex<Option<Instant>>,
     pings: SharedPings,
+    copy: CopyId,
 }
 
 impl Collector {
@@ -113,7 +114,14 @@ impl Collector {
             blocks_served,
             listing_missed_at: Mutex::default(),
             pings: SharedPings::default(),
+            copy: CopyId::default(),
         }
+    }
+
+    /// Says which `copy` of the files its source is.
+    #[must_use]
+    pub fn of_copy(self, copy: CopyId) -> Self {
+        Self { copy, ..self }
     }
 
     /// Watches the streams for outages, also while no planner asks for their ends. Run it beside the calls.
@@ -493,6 +501,7 @@ impl Node for Collector {
                 incarnation: self.incarnation,
                 newest_version: etg_core::Version::NEWEST,
                 first_query_age: self.first_query_at.get().map(Instant::elapsed),
+                copy: self.copy,
                 ..Health::default()
             })),
             Call::Ping(limit) => ping(limit, |_| self.reader.source().ping()).await,

@@ -1,7 +1,7 @@
 //! The driver performs the planner's actions, and tells it what has come of them. It decides nothing
 //! itself but which node gets each call. This is what all of its actions share.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -9,8 +9,10 @@ use std::time::Duration;
 use etg_assembler::Assembler;
 use etg_core::{Gaps, IndexRequest};
 use etg_planner::{Event, Failure, Planner, Task};
+use etg_rpc::protocol::CopyId;
 use etg_rpc::{Collectors, Peers, Throttle};
 use etg_store::StoreError;
+use etg_stream::{Offset, StreamId};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
@@ -47,6 +49,9 @@ pub struct Driver<'a> {
     pub queries: AtomicU64,
     /// The number of the last query for the streams' ends that was slow, and when it was answered.
     pub slow_query: Mutex<Option<(u64, Instant)>>,
+    /// The length of each copy of a file that is behind another, and since when it has had that.
+    pub short_copies: Mutex<BTreeMap<(CopyId, StreamId), (Offset, Instant)>>,
+    pub broken_copy_reports: Throttle,
     /// The newest requests for the slots of a log, each with its turn among those of all slots.
     pub turns: Mutex<VecDeque<(IndexRequest, u64)>>,
     /// When the last look at the log of settings began that was answered.
@@ -82,6 +87,8 @@ impl<'a> Driver<'a> {
             fresh: Mutex::default(),
             queries: AtomicU64::new(0),
             slow_query: Mutex::default(),
+            short_copies: Mutex::default(),
+            broken_copy_reports: Throttle::new(1, Duration::from_secs(60)),
             // The planner reads the settings when it resumes, which is after this.
             settings_read_at: Mutex::new(Instant::now()),
             revision_in_doubt: Mutex::default(),

@@ -8,6 +8,7 @@
 
 mod assignment;
 mod clocks;
+mod copies;
 mod counting;
 mod driver;
 mod ended_streams;

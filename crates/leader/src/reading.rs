@@ -14,7 +14,7 @@ use etg_rpc::protocol::{Answer, Call, CallError, Index};
 use etg_rpc::{Route, Witnesses};
 use etg_source::{Ends, SourceError};
 use etg_stream::{Interval, StreamEnd, StreamId};
-use futures::future::try_join_all;
+use futures::future::{join, try_join_all};
 use tokio::time::{Instant, sleep};
 use tracing::info;
 
@@ -39,8 +39,13 @@ impl Driver<'_> {
     /// Tells the planner where the open `streams` end, and all else that it needs for a cut.
     pub async fn query_ends(&self, streams: Vec<StreamId>, known: usize) -> Performed {
         let (query, started) = (self.next_query(), Instant::now());
-        let (mut found, reports) = self.find_ends(streams, known, query).await?;
+        let (found, survey) =
+            join(self.find_ends(streams.clone(), known, query), self.survey_copies(&streams)).await;
+        let (mut found, reports) = found?;
         self.check_growth(&found)?;
+        if let Some(survey) = survey {
+            self.handle(Event::Compared(self.compare_copies(survey, &mut found)));
+        }
         if started.elapsed() >= SLOW_QUERY_MIN {
             *self.slow_query.lock().unwrap() = Some((query, Instant::now()));
         }

@@ -12,7 +12,7 @@
 //!
 //! With a log of requests, a cut claims a little less: it covers only the time that all receivers have
 //! confirmed. A span that a failing receiver has yet to write then holds its trace back, like one that
-//! is not yet indexed.
+//! is not yet indexed. So does a span that some [copy of a file](super::copy_lag) has yet to get.
 //!
 //! Any cut may be dropped before that, as happens when a long backlog piles them up. Its blocks then
 //! count as lying between the neighbouring cuts, which makes their times vaguer but never wrong.
@@ -32,6 +32,7 @@ use etg_senders::{
 use etg_stream::{Cut, LogicalTime, StreamEnd, StreamId};
 
 use super::clock::Clock;
+use super::copy_lag::CopyLag;
 use super::real_clock::RealClock;
 use super::receivers::{CutTimes, Receivers};
 use super::watch::Watch;
@@ -168,6 +169,7 @@ pub struct Cuts {
     pub receivers: Receivers,
     /// Set if the reach is in time, and the streams are no log of requests.
     pub watch: Option<Watch>,
+    pub copy_lag: CopyLag,
 }
 
 impl Cuts {
@@ -202,6 +204,7 @@ impl Cuts {
             source_outage_end: None,
             receivers: Receivers::resume(&receivers, covered_until, time),
             watch: None,
+            copy_lag: last.map(CopyLag::resume).unwrap_or_default(),
         }
     }
 
@@ -386,8 +389,14 @@ impl Cuts {
             patience_millis,
             reach_millis,
         };
+        let covered_before = self.covered_until;
         self.covered_until =
             self.receivers.observe(found.reports, times, &mut self.faults, &self.outages);
+        self.copy_lag.on_cut(self.time, found.is_new.then_some(&found.ends), reach_millis);
+        if let lag_millis @ 1.. = self.copy_lag.millis() {
+            let copied_until = LogicalTime(self.covered_until.0.saturating_sub(lag_millis));
+            self.covered_until = copied_until.max(covered_before);
+        }
         self.derive_outages(schedule.senders, reach_millis);
         self.outages.stops.record(self.time, self.clock.held_millis(now));
         self.clock.run_on(now, self.receivers.clock_limit(&self.outages, reach_millis));
@@ -482,6 +491,7 @@ impl Cuts {
     pub fn limit(&mut self, stream: StreamId, end: StreamEnd) {
         let claimed = self.pending.iter_mut().filter_map(|it| it.cut.ends.get_mut(stream.index()));
         claimed.for_each(|claimed| *claimed = end.min(*claimed));
+        self.copy_lag.limit(stream, end.offset);
     }
 }
 

@@ -8,6 +8,7 @@
 //!    reads no span, so it goes on however far behind indexing is. Cuts are the only source of time
 //!    (`clock`). With a log of requests, each also shows whether senders could deliver (`receivers`).
 //!    With other streams, collectors say whether a gap in the cuts has hidden an outage (`watch`).
+//!    Copies of files that lag hold time back (`copy_lag`).
 //! 2. **Index** (`intervals`). Collectors index what lies between one cut and the next, in immutable
 //!    blocks. The planner adds up their counts, which gives each block its positions (`history`).
 //! 3. **Plan** (`windows`). The watermark is the point up to which every trace is known to be whole.
@@ -28,6 +29,7 @@
 
 mod backpressure;
 mod clock;
+mod copy_lag;
 mod cuts;
 mod cutting;
 mod exposing;
@@ -56,6 +58,7 @@ mod wall_clocks;
 mod watch;
 mod windows;
 
+pub use copy_lag::Copies;
 pub use exposing::{SendersProgress, StuckSenders};
 pub use messages::{Action, Cause, Event, Failure, Task, Wait};
 pub use pace::Pace;

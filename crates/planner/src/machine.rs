@@ -49,6 +49,7 @@ impl Planner {
         match event {
             Event::Ends(ends, reports) => self.on_ends(now, &ends, &reports),
             Event::Watched { until, availability } => self.cuts.on_watched(until, availability),
+            Event::Compared(copies) => self.cuts.copy_lag.found = Some(copies),
             Event::Indexed(interval, outcome) => self.on_indexed(now, interval, outcome),
             Event::Capacity(capacity) => self.capacity = capacity,
             Event::PlanCreated { bytes } => self.on_plan_created(now, bytes),

@@ -10,6 +10,8 @@ use etg_core::{
 use etg_stream::{Interval, LogicalTime, StreamEnd, StreamId};
 use serde::{Deserialize, Serialize};
 
+use super::copy_lag::Copies;
+
 /// Something for the driver to do. Any number of actions may be under way at once.
 #[derive(Debug)]
 pub enum Action {
@@ -56,6 +58,8 @@ pub enum Event {
         /// What collectors have seen in the [gap](super::Planner::gap_in_cuts). It is steady if there was none.
         availability: Availability,
     },
+    /// Precedes [`Event::Ends`], if the streams are files and the reach is in time.
+    Compared(Copies),
     /// The answer to the [`IndexRequest`] for this interval.
     Indexed(Interval, IndexOutcome),
     /// The latest estimate of what all collectors together can keep.

@@ -328,6 +328,7 @@ impl Planner {
             outages: self.cuts.outages.clone(),
             receivers: self.cuts.receivers.saved(),
             pending_cuts: if has_reach_in_time { self.cuts.saved() } else { Vec::new() },
+            copy_lag_millis: Some(self.cuts.copy_lag.millis()).filter(|&it| it > 0),
             finished_below: self.open_windows.front().map_or(window, |open| open.plan.window),
             part_summaries: self.finished_parts.clone(),
             quiet_windows: self.quiet_windows,

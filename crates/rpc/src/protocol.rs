@@ -384,8 +384,15 @@ pub struct Health {
     /// If it is an assembler: what its machine's clock shows. By that, a successor can tell the age of its plans' cuts.
     #[serde(default)]
     pub clock: Option<BootTime>,
+    /// If it is a collector of files: which copy of them it reads.
+    #[serde(default)]
+    pub copy: CopyId,
 }
 etg_core::growable!(Health);
+
+/// Tells copies of the files apart. Collectors have the same if they read one folder on one machine.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct CopyId(pub u64);
 
 impl Health {
     /// Whether the node should be given new work, or be left to lead.

@@ -1,16 +1,19 @@
 //! `etg collector`: one collector in one process.
 
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Result;
 use etg_collector::{Collector, CollectorLimits};
+use etg_rpc::protocol::CopyId;
 use etg_status::{Monitor, Role};
 use tokio::time::timeout;
 
 use super::init;
 use crate::flags::{EndFlags, Source, StreamsFlags};
 use crate::node::following::{OnUnresponsive, Run};
-use crate::node::{NodeFlags, supervised, terminated};
+use crate::node::{NodeFlags, boot_time, supervised, terminated};
 use crate::report_calls;
 
 #[derive(clap::Args)]
@@ -59,6 +62,10 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
     };
     let limits = CollectorLimits::for_store(args.node.memory, &manifest);
     let collector = Collector::new(source, &manifest, limits, etg_status::now_millis);
+    let collector = match &args.streams.source {
+        Some(Source::Folder(folder)) => collector.of_copy(copy_in(folder)),
+        _ => collector,
+    };
     let (collector, terminated) = (Arc::new(collector), terminated(&monitor)?);
     let leave = async {
         terminated.await;
@@ -69,4 +76,12 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
         () = leave => Ok(()),
         never = collector.watch_streams() => match never {},
     }
+}
+
+/// Identifies `folder` on this machine. Its path would not, as containers can have different volumes at the same one. A folder
+/// that is not there yet counts as a copy of its own.
+fn copy_in(folder: &Path) -> CopyId {
+    let Ok(metadata) = folder.metadata() else { return CopyId(fastrand::u64(..)) };
+    let identity = [boot_time::now().boot, metadata.dev(), metadata.ino()].map(u64::to_le_bytes);
+    CopyId(xxhash_rust::xxh3::xxh3_64(identity.as_flattened()))
 }

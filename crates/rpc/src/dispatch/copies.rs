@@ -1,12 +1,46 @@
-//! Queries for the ends of files that no cut depends on.
+//! Queries for the ends of files that no cut depends on: those of further copies, and of streams that have ended.
+//!
+//! Each collector names the [copy](CopyId) that it reads in its answers to probes, and one collector is asked for each copy.
+//! So collectors that share a folder get no further call, however many they are. Nor does a suspect.
+
+use std::collections::BTreeMap;
 
 use etg_stream::{StreamEnd, StreamId};
+use futures::future::join_all;
 use tokio::time::timeout;
 
 use super::collectors::Collectors;
-use crate::protocol::{Answer, Call, CallError};
+use crate::protocol::{Answer, Call, CallError, CopyId};
 
 impl Collectors {
+    /// Whether the streams are files, and the reach is in time. With a reach in lines it does not matter when a copy gets a span.
+    pub fn must_compare_copies(&self) -> bool {
+        !self.peers.share_their_streams && self.manifest.settings.bounds.reach.millis.is_some()
+    }
+
+    /// Where each copy of `streams` ends, if there are several, and whether none is missing. The streams are of one group.
+    pub async fn ends_of_copies(
+        &self,
+        streams: &[StreamId],
+    ) -> (Vec<(CopyId, StreamId, StreamEnd)>, bool) {
+        let mut readers = BTreeMap::<_, Vec<usize>>::new();
+        for &node in self.placement.readers(streams[0]) {
+            readers.entry(self.peers.copy_of(node)).or_default().push(node);
+        }
+        let are_all_known = readers.remove(&None).is_none();
+        if readers.len() < 2 {
+            return (Vec::new(), are_all_known);
+        }
+        let copies = readers.iter().filter_map(|(&copy, nodes)| Some((copy?, nodes)));
+        let asked = copies.map(|(copy, nodes)| async move {
+            let ends = self.ends_from_one_of(nodes, streams).await;
+            Vec::from_iter(ends.into_iter().map(|(stream, end)| (copy, stream, end)))
+        });
+        let ends = join_all(Vec::from_iter(asked)).await.concat();
+        let are_all_seen = are_all_known && ends.len() == readers.len() * streams.len();
+        (ends, are_all_seen)
+    }
+
     /// The ends of `streams`, which are of one group, as far as one collector tells them promptly.
     pub async fn ends_if_prompt(&self, streams: &[StreamId]) -> Vec<(StreamId, StreamEnd)> {
         self.ends_from_one_of(self.placement.readers(streams[0]), streams).await

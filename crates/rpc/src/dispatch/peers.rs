@@ -31,7 +31,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{info, warn};
 
-use crate::protocol::{Answer, Call, CallError, Health, Node};
+use crate::protocol::{Answer, Call, CallError, CopyId, Health, Node};
 use crate::slowest::Slowest;
 use crate::throttle::Throttle;
 use crate::watchdog::Watchdog;
@@ -104,6 +104,8 @@ struct NodeState {
     logged_reason: u64,
     /// When it last answered a probe, and how.
     probed: Option<(Instant, Health)>,
+    /// The copy of the files that it has named last.
+    copy: Option<CopyId>,
 }
 
 /// What a caller is told while its call is not answered yet.
@@ -193,6 +195,7 @@ impl Peers {
             has_lost_source: false,
             logged_reason: 0,
             probed: None,
+            copy: None,
         };
         Self {
             role,
@@ -474,6 +477,7 @@ impl Peers {
         self.record_latency(started);
         *self.unanswered_since.lock().unwrap() = None;
         self.states.lock().unwrap()[node].incarnation = health.incarnation;
+        self.states.lock().unwrap()[node].copy = Some(health.copy);
         health.stuck_for.take_if(|it| *it <= self.watchdog.stalled_lately() * STUCK_FACTOR);
         self.states.lock().unwrap()[node].probed = Some((Instant::now(), health));
         Some(health)
@@ -503,20 +507,24 @@ impl Peers {
     }
 
     /// Returns once each node has answered a probe, which leaves a connection to it. Callers start at
-    /// different places in the list, by their `id`. Nodes that do not answer are tried ever more seldom.
-    pub async fn connect(&self, id: usize) {
+    /// different places in the list, by their `id`. Nodes that do not answer are tried ever more seldom, unless
+    /// the caller `needs_copies`, which their answers name.
+    pub async fn connect(&self, id: usize, needs_copies: bool) {
         let mut unconnected = Vec::from_iter(0..self.count());
         unconnected.rotate_left(id * CONNECTS_AT_ONCE % self.count());
         let mut backoff = SUSPECT_PROBE_INTERVAL;
         while !unconnected.is_empty() {
             let tries = stream::iter(unconnected).map(|node| async move {
                 let answer = timeout(CONNECT_TIMEOUT, self.nodes[node].call(PROBE)).await;
+                if let Ok(Ok(Answer::Health(health))) = &answer {
+                    self.states.lock().unwrap()[node].copy = Some(health.copy);
+                }
                 (!matches!(answer, Ok(Ok(_)))).then_some(node)
             });
             let tries = tries.buffer_unordered(CONNECTS_AT_ONCE);
             unconnected = tries.filter_map(std::future::ready).collect().await;
             sleep(backoff).await;
-            backoff = (backoff * 2).min(BACKOFF_MAX);
+            backoff = if needs_copies { backoff } else { (backoff * 2).min(BACKOFF_MAX) };
         }
     }
 
@@ -561,6 +569,11 @@ impl Peers {
     /// Whether a call to `node` has been slow since this was last asked.
     pub(super) fn take_slow(&self, node: usize) -> bool {
         std::mem::take(&mut self.states.lock().unwrap()[node].is_slow)
+    }
+
+    /// The copy of the files that `node` has named when it last answered a probe.
+    pub(super) fn copy_of(&self, node: usize) -> Option<CopyId> {
+        self.states.lock().unwrap()[node].copy
     }
 
     pub(super) fn node(&self, node: usize) -> &dyn Node {

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use async_trait::async_trait;
+use etg_rpc::protocol::CopyId;
 use etg_source::{
     Change, Ends, Filled, More, Reader, Readers, Source, SourceError, TAIL_CHECKSUM_BYTES,
 };
@@ -23,6 +24,13 @@ pub struct Files {
     pub sim: Arc<Sim>,
     pub host: Host,
     pub unpaid_bytes: Arc<AtomicU64>,
+}
+
+/// A collector has a copy of its own if that ever lags. The others share a folder.
+pub fn copy_of(sim: &Sim, host: Host) -> CopyId {
+    let lags = |fault: &Fault| matches!(*fault, Fault::CopyLags(of, _) | Fault::CopyTrails(of, ..) if of == host);
+    let episode = sim.scenario.episodes.iter().position(|it| lags(&it.fault));
+    CopyId(episode.map_or(0, |place| place as u64 + 1))
 }
 
 struct FileReader<'a> {
@@ -43,6 +51,11 @@ impl Files {
             return Err(io::Error::from(io::ErrorKind::ConnectionRefused).into());
         }
         let copied_at = sim.since(&Fault::CopyLags(*host, stream)).unwrap_or(sim.now());
+        let delay = sim.find(|fault, _| match *fault {
+            Fault::CopyTrails(of, copy, delay) if (of, copy) == (*host, stream) => Some(delay),
+            _ => None,
+        });
+        let copied_at = copied_at.saturating_sub(delay.unwrap_or_default());
         Ok(sim.scenario.world.streams[stream].file_end(copied_at))
     }
 
