@@ -168,10 +168,10 @@ plant answers-earn-no-hedges second_mass_failure \
     'self.hedges.credit(HEDGES_PER_ANSWER)' '()'
 plant silent-copy-is-outvoted two_short_copies \
     'self.share_their_streams' 'true'
-plant one-copy-halts-all one_short_copy \
-    'changed > unheard + errors.iter().filter(has_not_looked).count()' 'changed > 0'
-plant leaving-collector-is-no-witness other_collector_is_shutting_down \
-    'matches!(error, CallError::Unreachable(_) | CallError::Declined(_) | CallError::TimedOut)' 'matches!(error, CallError::Unreachable(_))'
+plant one-copy-halts-all 'one_short_copy other_collector_is_shutting_down' \
+    'if is_final { Err(error.clone()) } else { Ok(()) }' 'if is_final || error.is_change() { Err(error.clone()) } else { Ok(()) }'
+plant short-copies-are-a-majority do_not_outvote \
+    'is_proven || errors.iter().all(CallError::is_change)' 'true'
 plant restart-goes-unnoticed a_restarted_collector \
     '*known == incarnation' 'true'
 plant short-copy-is-not-reported is_taken_back \

@@ -310,7 +310,7 @@ impl BlockReader {
         self.make_room_for_fetch();
         let reader = open_one(&*self.source, &interval, block.counts.bytes as usize).await;
         let (mut reader, mut tools) =
-            (reader.map_err(shrunk_if_short)?, self.tools(rules, &mut turn.0));
+            (reader.map_err(changed_if_short)?, self.tools(rules, &mut turn.0));
         if long_records::may_be_one(&block)
             && let Found::Record(mut cached) =
                 long_records::index(&*self.source, interval[0], &tools).await?
@@ -391,7 +391,7 @@ impl BlockReader {
                 .copy_remote(copies, &mut *reader, self.cache.as_ref().unwrap_or(&no_cache), out)
                 .await
         };
-        copy.await.map_err(shrunk_if_short).map(|()| self.source.is_remote())
+        copy.await.map_err(changed_if_short).map(|()| self.source.is_remote())
     }
 
     /// Notes that the spans of these traces are likely to be pulled, and no others.
@@ -480,7 +480,7 @@ impl BlockReader {
         if is_held {
             return Ok((group.iter().filter_map(held).collect(), false));
         }
-        Ok((self.read_records(block, group, wanted).await.map_err(shrunk_if_short)?, true))
+        Ok((self.read_records(block, group, wanted).await.map_err(changed_if_short)?, true))
     }
 
     /// A server sends whole batches, so what comes with the wanted records is kept for the next pull.
@@ -566,7 +566,7 @@ impl BlockReader {
     }
 }
 
-/// A stream that does not reach the end of a block that was once read has shrunk.
-fn shrunk_if_short(error: SourceError) -> SourceError {
-    if error == SourceError::BeyondEnd { Change::Shrunk.into() } else { error }
+/// The end of a block that was once read cannot be taken back, as that of a new interval can.
+fn changed_if_short(error: SourceError) -> SourceError {
+    if error == SourceError::BeyondEnd { Change::Short.into() } else { error }
 }

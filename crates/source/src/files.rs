@@ -6,6 +6,7 @@ use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Component, Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -30,6 +31,8 @@ pub struct Files {
     folder: PathBuf,
     names: HashSet<OsString>,
     paths: Vec<Option<PathBuf>>,
+    /// The greatest length that each file was seen to have. Only that tells a truncated file from a copy that is behind.
+    longest: Vec<AtomicU64>,
     follow: bool,
 }
 
@@ -58,7 +61,9 @@ impl Files {
         };
         let path = |name| Some(name).filter(is_within).map(|name| folder.join(name));
         let paths = names.iter().map(path).collect();
-        Self { folder: folder.into(), names: names.iter().map(Into::into).collect(), paths, follow }
+        let longest = names.iter().map(|_| AtomicU64::new(0)).collect();
+        let names = names.iter().map(Into::into).collect();
+        Self { folder: folder.into(), names, paths, longest, follow }
     }
 
     /// Whether none of the streams will grow again.
@@ -100,7 +105,9 @@ impl Files {
         let path = self.path(stream)?;
         // The marker first, as a size that was taken before it could miss the last write.
         let is_final = self.has_ended(path)?;
-        Ok(StreamEnd { offset: fs::metadata(path)?.len(), is_final })
+        let offset = fs::metadata(path)?.len();
+        self.longest[stream.index()].fetch_max(offset, Relaxed);
+        Ok(StreamEnd { offset, is_final })
     }
 
     async fn reader(&self, interval: &Interval) -> Result<Box<dyn Reader>, SourceError> {
@@ -110,10 +117,14 @@ impl Files {
             next: from.offset,
             end: until.offset,
         };
+        let mut size = reader.file.metadata()?.len();
+        let longest = self.longest[stream.index()].fetch_max(size, Relaxed);
+        if size < from.offset {
+            return Err(if size < longest { Change::Shrunk } else { Change::Short }.into());
+        }
         if reader.cursor(0)?.check != from.check {
             return Err(Change::Replaced.into());
         }
-        let mut size = reader.file.metadata()?.len();
         if from.has_ended() && size > from.offset && self.has_ended(self.path(stream)?)? {
             return Err(Change::GrownAfterEnd.into());
         }

@@ -253,6 +253,9 @@ pub enum Change {
     /// The folder has gained a stream with this name.
     #[error("has a new file {0} beside it, but the streams of a store are fixed when it is made")]
     NewFile(String),
+    /// This copy of a file lacks bytes that some node has read. Unlike with [`Self::Shrunk`], this node has never seen it have them.
+    #[error("has shrunk, or is a copy that is behind the one that was read")]
+    Short,
 }
 
 impl Change {
@@ -269,6 +272,9 @@ impl Change {
                 "{self}; to read on, remove its `.done` file and run with --follow, or if all streams have \
                 ended, start a new store"
             ),
+            Self::Short => {
+                format!("{self}; restore the stream, let the copy catch up, or start a new store")
+            }
             Self::Shrunk | Self::Replaced if is_slot => {
                 "has a damaged or missing segment; restore \
                 it, or run `etg accept-gap` to go on without it"

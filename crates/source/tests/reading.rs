@@ -138,6 +138,16 @@ fn a_changed_stream_is_noticed() {
 }
 
 #[test]
+fn a_copy_that_was_never_longer_is_not_said_to_have_shrunk() {
+    let (fresh, lagging) = (Rig::new(), Rig::new());
+    fresh.append("a.log", b"a|1|||||||\n");
+    lagging.append("a.log", b"a|1");
+    let end = fresh.index(Default::default(), 100).0;
+    let checked = check_cursor(lagging.reader.source(), STREAM, end).now_or_never().unwrap();
+    assert_eq!(checked, Err(Change::Short.into()));
+}
+
+#[test]
 fn no_name_leads_out_of_the_folder() {
     let dir = tempfile::tempdir().unwrap();
     let (streams, private) = (dir.path().join("streams"), dir.path().join("private.log"));

@@ -23,7 +23,7 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use etg_source::SourceError;
+use etg_source::{Change, SourceError};
 use futures::future::join_all;
 use futures::stream::{self, AbortHandle, BoxStream, SelectAll};
 use futures::{FutureExt, StreamExt};
@@ -634,8 +634,28 @@ fn is_change_confirmed(errors: &[CallError], unheard: usize) -> bool {
     changed > unheard + errors.iter().filter(has_not_looked).count()
 }
 
+/// Takes copies that are [short](Change::Short) for copies that are behind, however many they are, if some node could not look at
+/// its own and none has seen the stream change. That node may have the rest, and the others may yet get it.
+fn excuse_short_copies(errors: &mut [CallError]) {
+    let short_stream = |error: &CallError| match *error {
+        CallError::Source(stream, SourceError::Changed(Change::Short)) => Some(stream),
+        _ => None,
+    };
+    let is_proven = errors.iter().any(|it| it.is_change() && short_stream(it).is_none());
+    if is_proven || errors.iter().all(CallError::is_change) {
+        return;
+    }
+    for error in errors {
+        if let Some(stream) = short_stream(error) {
+            let reason = "the copies within reach are shorter than what was read of it";
+            *error = CallError::Source(stream, SourceError::Unavailable(reason.into()));
+        }
+    }
+}
+
 /// The error to report when every node has failed.
-fn most_telling(errors: Vec<CallError>, witnesses: Witnesses) -> CallError {
+fn most_telling(mut errors: Vec<CallError>, witnesses: Witnesses) -> CallError {
+    excuse_short_copies(&mut errors);
     let is_confirmed = witnesses.confirm(&errors, 0);
     let rank = |error: &CallError| match error {
         _ if error.is_change() => 4,

@@ -100,7 +100,7 @@ impl FileReader<'_> {
     fn read_at(&self, offset: Offset, length: usize) -> Result<&[u8], SourceError> {
         self.files.unpaid_bytes.fetch_add(length as u64, Relaxed);
         self.files.sim.state().record.bytes_read += length as u64;
-        Ok(self.bytes.get(offset as usize..offset as usize + length).ok_or(Change::Shrunk)?)
+        Ok(self.bytes.get(offset as usize..offset as usize + length).ok_or(Change::Short)?)
     }
 }
 

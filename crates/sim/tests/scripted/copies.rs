@@ -51,6 +51,12 @@ fn the_lag_of_copies_is_remembered_while_one_is_out_of_reach() {
 }
 
 #[test]
+fn copies_that_are_behind_do_not_outvote_the_collector_that_had_more() {
+    let script = behind(pairs(3), &[(1, 0), (1, 1), (2, 0), (2, 1)]);
+    script.fault(20.0.., Crash(Collector(0))).check();
+}
+
+#[test]
 fn a_copy_that_stands_still_or_has_caught_up_ceases_to_delay_traces() {
     for until in [10.0, 120.0] {
         let script = Script::files(1).nodes(2, 1).reach_seconds(1.0).trickle(0.5..70.0);
