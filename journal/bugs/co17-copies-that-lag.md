@@ -25,3 +25,5 @@
 - A copy that stands still for over 30 s counts as 30 s behind.
 
 **Tests.** `copies::` in the simulator's scripted tests.
+
+A first version learned the copies in a probe loop of its own. That repeated the probes by which an assembler connects, and with it `leadership::a_store_that_is_slow_for_all_assemblers_changes_no_leader` saw a second leader. Why a few more probes had that effect was not traced.
