@@ -105,3 +105,28 @@ fn what_the_reader_of_a_pipe_or_a_socket_has_not_taken_is_printed_again() {
         assert_eq!(traces.len() + again.lines().count(), 30, "in a {name}");
     }
 }
+
+#[test]
+fn a_file_that_is_saved_among_error_traces_makes_no_release_skip_one() {
+    let world = world_with_a_mixed_part();
+    let all = cat(&world, "--class all").0;
+    let (reader, writer) = std::io::pipe().unwrap();
+    let mut first = Command::new(env!("CARGO_BIN_EXE_etg"));
+    first.args("cat --store store --format otlp-json --class all --checkpoint place".split(' '));
+    first.current_dir(world.path("")).stdout(writer);
+    let mut first = etg_harness::Process::spawn("etg cat", &mut first).unwrap();
+    // The portions at most double, so two or three traces are saved by the time the fourth begins.
+    let mut reader = BufReader::with_capacity(1, reader);
+    assert_eq!((&mut reader).lines().take(3).count(), 3);
+    assert!(!reader.fill_buf().unwrap().is_empty());
+    drop(reader);
+    wait_for("it to exit", || first.try_exit().unwrap());
+
+    let saved: Value = serde_json::from_slice(&fs::read(world.path("place")).unwrap()).unwrap();
+    let understood =
+        json!({"store": saved["store"], "plan": saved["plan"], "checkpoint": saved["checkpoint"]});
+    fs::write(world.path("earlier"), understood.to_string()).unwrap();
+    let rest = cat(&world, "--class all --checkpoint place").0;
+    assert!(rest == all[2..] || rest == all[3..], "{saved} {rest:?}");
+    assert!(cat(&world, "--class all --checkpoint earlier").0.ends_with(&rest), "{saved}");
+}

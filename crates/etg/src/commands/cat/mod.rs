@@ -169,7 +169,8 @@ impl Cat<'_> {
         let converter = || Converter::new(args.selection.criteria(), manifest, style());
         let mut out = ParallelPrinter::start(converter, sink)?;
         let printing = async {
-            let copied = args.selection.copy(&mut traces, from, args.follow, &mut out).await;
+            let reader = (&mut traces, self.sections());
+            let copied = args.selection.copy(reader, from, args.follow, &mut out).await;
             // The traces before an error are printed too.
             copied.and(out.finish().await.map_err(Into::into))
         };

@@ -21,11 +21,24 @@ pub struct CheckpointFile {
     /// out of the checkpoints among its error traces.
     #[serde(default)]
     counts_late_spans: bool,
+    /// So many spans after `checkpoint` were printed too.
+    #[serde(default)]
+    further_spans: u64,
 }
 
 impl CheckpointFile {
     pub fn new(history: History, checkpoint: Checkpoint) -> Self {
-        Self { history, checkpoint, counts_late_spans: true }
+        Self { history, checkpoint, counts_late_spans: true, further_spans: 0 }
+    }
+
+    /// The file of a reader of these `sections` that has printed all before `at`. Where an earlier release would count
+    /// differently and skip traces, it finds the start of the part instead.
+    pub fn after(history: History, at: Checkpoint, sections: Sections) -> Self {
+        let is_ambiguous =
+            sections == Sections::BothClasses && at.spans < Section::Sampled.first_span();
+        let further_spans = if is_ambiguous { at.spans } else { 0 };
+        let checkpoint = Checkpoint { spans: at.spans - further_spans, ..at };
+        Self { further_spans, ..Self::new(history, checkpoint) }
     }
 
     pub async fn load(path: &Path, store: &Store, manifest: &Manifest) -> Result<Option<Self>> {
@@ -57,6 +70,7 @@ impl CheckpointFile {
         sections: Sections,
     ) -> Result<Checkpoint, StoreError> {
         let mut at = self.checkpoint;
+        at.spans = at.spans.saturating_add(self.further_spans);
         let mut lacks_late_spans = !self.counts_late_spans && sections == Sections::BothClasses;
         let mut part =
             Traces::of_part(store.clone(), manifest.input, Checkpoint { spans: 0, ..at })

@@ -121,7 +121,7 @@ impl Selection {
     /// taken from a pipe.
     pub async fn copy(
         &self,
-        traces: &mut Traces,
+        (traces, sections): (&mut Traces, Sections),
         mut at: Checkpoint,
         follow: bool,
         out: &mut ParallelPrinter<impl Style>,
@@ -168,7 +168,7 @@ impl Selection {
                 }
                 if let Some(path) = self.checkpoint.as_ref().filter(|_| saved.0 != Some(at)) {
                     let history = traces.output().history();
-                    let save = CheckpointFile::new(history, at).save(path);
+                    let save = CheckpointFile::after(history, at, sections).save(path);
                     save.with_context(|| format!("cannot write {}", path.display()))?;
                 }
                 saved = (Some(at), Instant::now());
