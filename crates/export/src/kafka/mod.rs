@@ -283,6 +283,16 @@ impl Exporter<'_> {
                 dividing::beginning((&self.settings, destination), (source, session), first).await?
             }
         };
+        let mut last_records = stored.map(|it| it.last_records).unwrap_or_default();
+        // The traces before this checkpoint may have been committed by an earlier release, or under another name.
+        if last_records.is_empty() && found.is_some() {
+            match receipt::read_last_records(&self.settings) {
+                Ok(records) => last_records = records,
+                Err(failure) => info!(
+                    "the checkpoint's copy in the store is of use only after the next trace: {failure}"
+                ),
+            }
+        }
         match progress.position.checked(&self.job.source).await {
             Err(error @ StoreError::Diverged(_)) => Err(ExportError::Refused(format!(
                 "{error}; to send all that it has now, of which {} may have some already, give \
@@ -293,7 +303,7 @@ impl Exporter<'_> {
             checked => Ok(Some(Receipt {
                 destination,
                 progress: Progress { position: checked?, ..progress },
-                last_records: stored.map(|it| it.last_records).unwrap_or_default(),
+                last_records,
             })),
         }
     }

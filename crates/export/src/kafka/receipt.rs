@@ -8,6 +8,7 @@
 //! of the traces still has the last record that was committed to each partition.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use rdkafka::consumer::{BaseConsumer, Consumer};
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
@@ -76,15 +77,63 @@ pub fn reconcile(
     }
 }
 
-/// Whether each of these `records` is committed in the topic of the traces, or has been deleted by its retention.
-fn has_records(settings: &Settings, records: &BTreeMap<i32, LastRecord>) -> Result<bool, Failure> {
-    let Settings { ref client, ref topic, timeout, .. } = *settings;
+/// A consumer of all records, and one of those that are committed.
+fn consumers(Settings { client, .. }: &Settings) -> Result<(BaseConsumer, BaseConsumer), Failure> {
     let [all, committed] = ["read_uncommitted", "read_committed"].map(|isolation| {
         consumer_config(client, isolation)
             .set("enable.partition.eof", "true")
             .create::<BaseConsumer>()
     });
-    let (all, committed) = (all?, committed?);
+    Ok((all?, committed?))
+}
+
+/// The last committed record in each partition of the topic of the traces, whoever wrote it. A log loses records only from
+/// its end, so each vouches for all before it.
+pub fn read_last_records(settings: &Settings) -> Result<BTreeMap<i32, LastRecord>, Failure> {
+    let Settings { ref topic, timeout, .. } = *settings;
+    let ((all, committed), mut records) = (consumers(settings)?, BTreeMap::new());
+    let metadata = all.fetch_metadata(Some(topic), timeout)?;
+    for partition in metadata.topics().iter().flat_map(|it| it.partitions()).map(|it| it.id()) {
+        let (first, end) = all.fetch_watermarks(topic, partition, timeout)?;
+        if committed.fetch_watermarks(topic, partition, timeout)?.1 < end {
+            return Err(Failure::NotReady("a transaction is still open".into()));
+        }
+        // Transactions' markers and aborted records have offsets too, so the search widens.
+        let mut from = end;
+        while from > first && !records.contains_key(&partition) {
+            from = first.max(from - 2 - 4 * (end - from));
+            seek(&committed, topic, partition, from)?;
+            while let Some(record) = next_record(&committed, timeout)? {
+                records.insert(partition, record);
+                if record.offset + 2 >= end {
+                    break;
+                }
+            }
+        }
+    }
+    Ok(records)
+}
+
+fn seek(consumer: &BaseConsumer, topic: &str, partition: i32, offset: i64) -> Result<(), Failure> {
+    let mut place = TopicPartitionList::new();
+    place.add_partition_offset(topic, partition, Offset::Offset(offset))?;
+    Ok(consumer.assign(&place)?)
+}
+
+/// Returns `None` at the end of the partition.
+fn next_record(consumer: &BaseConsumer, timeout: Duration) -> Result<Option<LastRecord>, Failure> {
+    match consumer.poll(timeout) {
+        Some(Ok(found)) => Ok(Some(LastRecord::of(&found))),
+        Some(Err(KafkaError::PartitionEOF(_))) => Ok(None),
+        Some(Err(error)) => Err(error.into()),
+        None => Err(Failure::NotReady("a fetch has timed out".into())),
+    }
+}
+
+/// Whether each of these `records` is committed in the topic of the traces, or has been deleted by its retention.
+fn has_records(settings: &Settings, records: &BTreeMap<i32, LastRecord>) -> Result<bool, Failure> {
+    let Settings { ref topic, timeout, .. } = *settings;
+    let (all, committed) = consumers(settings)?;
     for (&partition, record) in records {
         let (first, end) = match all.fetch_watermarks(topic, partition, timeout) {
             Err(KafkaError::MetadataFetch(RDKafkaErrorCode::UnknownPartition)) => (0, 0),
@@ -97,14 +146,9 @@ fn has_records(settings: &Settings, records: &BTreeMap<i32, LastRecord>) -> Resu
         } else if record.offset >= committed.fetch_watermarks(topic, partition, timeout)?.1 {
             return Err(Failure::NotReady("a transaction is still open".into()));
         }
-        let mut place = TopicPartitionList::new();
-        place.add_partition_offset(topic, partition, Offset::Offset(record.offset))?;
-        committed.assign(&place)?;
-        match committed.poll(timeout) {
-            Some(Ok(found)) if LastRecord::of(&found) == *record => {}
-            Some(Ok(_) | Err(KafkaError::PartitionEOF(_))) => return Ok(false),
-            Some(Err(error)) => return Err(error.into()),
-            None => return Err(Failure::NotReady("a fetch has timed out".into())),
+        seek(&committed, topic, partition, record.offset)?;
+        if next_record(&committed, timeout)? != Some(*record) {
+            return Ok(false);
         }
     }
     Ok(true)

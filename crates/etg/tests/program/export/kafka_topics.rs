@@ -90,3 +90,16 @@ fn traces_are_sent_again_only_if_they_are_lost_too_or_the_checkpoint_topic_is_de
     run(2);
     assert_eq!(topic::read_committed(&brokers, "traces").len(), 2 * stored_traces(&world).len());
 }
+
+#[test]
+fn a_checkpoint_without_a_receipt_gets_one_before_any_new_trace() {
+    let (world, mut kafka) = (finished_world(), kafka_with(&["traces"], &[]));
+    let brokers = kafka.bootstrap();
+    let run = || _ = export(&world, &brokers, "traces", "--format lines --takeover 1s").succeeds();
+    run();
+    fs::remove_dir_all(world.path("store/exports/kafka_traces")).unwrap();
+    run();
+    lose_logs(&mut kafka, "traces-bookmarks");
+    run();
+    assert_lines_once(&world, &kafka, "traces");
+}
