@@ -60,13 +60,9 @@ impl Claim {
 
     /// Fails if any [look](Self::refresh) has found the name taken.
     pub fn check(&self) -> Result<(), ExportError> {
-        match self.is_displaced.load(Relaxed) {
-            false => Ok(()),
-            true => Err(ExportError::Refused(format!(
-                "an exporter with another target has taken over the checkpoint of {}; unless it \
-                 replaces this one, give each of them a --name of its own",
-                self.name
-            ))),
+        match self.target.get().filter(|_| self.is_displaced.load(Relaxed)) {
+            None => Ok(()),
+            Some(&target) => Err(ExportError::Displaced { name: self.name.clone(), target }),
         }
     }
 }

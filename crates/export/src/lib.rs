@@ -44,4 +44,15 @@ pub enum ExportError {
     /// The settings are invalid, or the target refuses the export permanently.
     #[error("{0}")]
     Refused(String),
+    /// The exporter's name has come to stand for another target.
+    #[error(
+        "an exporter with another target has taken over the checkpoint of {name}; unless it \
+         replaces this one, give each of them a --name of its own"
+    )]
+    Displaced {
+        /// The name that it has lost.
+        name: etg_store::ExporterName,
+        /// A hash of its own target.
+        target: u32,
+    },
 }

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use bytesize::ByteSize;
 use clap::{Args, FromArgMatches};
 use etg_export::otlp::Variable;
-use etg_export::{Health, kafka, otlp};
+use etg_export::{ExportError, Health, kafka, otlp};
 use etg_kafka::Address;
 use etg_span::Format;
 use etg_store::{ExporterName, Manifest, ReaderKind, Share, Store};
@@ -200,7 +200,8 @@ async fn to_kafka(args: KafkaArgs) -> Result<()> {
         args.format != Format::Lines || manifest.input == Format::Lines,
         "this store holds OTLP, which lines cannot carry; choose --format otlp-proto or otlp-json"
     );
-    let settings = kafka::Settings {
+    let is_name_chosen = args.name.is_some();
+    let mut settings = kafka::Settings {
         client,
         checkpoints_topic: args.checkpoints_topic.unwrap_or_else(|| format!("{topic}-bookmarks")),
         name: args.name.unwrap_or_else(|| topic.clone()),
@@ -212,8 +213,24 @@ async fn to_kafka(args: KafkaArgs) -> Result<()> {
         takeover: args.takeover,
         timeout: args.timeout,
     };
-    let (reporting, health) = report_on(&args.store, ExporterName::Kafka(settings.name.clone()))?;
-    reporting.finish(kafka::run(&store, &manifest, settings, &health).await.map_err(Into::into))
+    if !is_name_chosen {
+        settings.name = kafka::default_name(&store, &settings).await?;
+    }
+    loop {
+        let (reporting, health) =
+            report_on(&args.store, ExporterName::Kafka(settings.name.clone()))?;
+        match kafka::run(&store, &manifest, settings.clone(), &health).await {
+            Err(ExportError::Displaced { name, target }) if !is_name_chosen => {
+                settings.name = kafka::name_apart(&settings.topic, target);
+                let own = ExporterName::Kafka(settings.name.clone());
+                tracing::warn!(
+                    "an exporter with another target has taken the name {name}; going on as {own}"
+                );
+                reporting.finish(Ok(()))?;
+            }
+            exported => return reporting.finish(exported.map_err(Into::into)),
+        }
+    }
 }
 
 /// Starts to tell `etg status` how the exporter called `name` is doing.

@@ -14,6 +14,7 @@
 mod checkpoints;
 mod dividing;
 mod failure;
+mod naming;
 mod partitions;
 mod pin;
 mod receipt;
@@ -34,6 +35,7 @@ use tracing::{info, warn};
 
 use self::checkpoints::{Checkpoints, Committed, Progress};
 use self::failure::Failure;
+pub use self::naming::{default_name, name_apart};
 use self::partitions::Partitions;
 use self::pin::Pin;
 use self::receipt::{Destination, Receipt};

@@ -32,7 +32,8 @@ pub struct Topics<'a> {
 impl<'a> Topics<'a> {
     /// Fails unless the topic of the traces exists.
     pub fn look(settings: &'a Settings) -> Result<Self, Failure> {
-        let admin: AdminClient<DefaultClientContext> = settings.client.create()?;
+        let admin: AdminClient<DefaultClientContext> =
+            settings.client.clone().set("allow.auto.create.topics", "false").create()?;
         let shape = |topic: &str| {
             let metadata = admin.inner().fetch_metadata(Some(topic), settings.timeout)?;
             let partitions = || metadata.topics().iter().flat_map(|it| it.partitions());

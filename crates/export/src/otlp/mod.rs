@@ -15,6 +15,7 @@ mod http;
 mod in_flight;
 mod metrics;
 mod outcome;
+mod probe;
 mod progress;
 mod rejections;
 mod request;
@@ -158,9 +159,14 @@ async fn claim(
     let holder = retry_while_unavailable(async || claim.holder().await).await?;
     let begun =
         retry_while_unavailable(async || Progress::targets_begun(store, &claim.name).await).await?;
-    let is_held_by_another = holder.is_some_and(|it| it != identity);
-    if begun.iter().any(|&it| it != fingerprint || is_held_by_another) {
+    // An earlier release moves the checkpoints to a new target and leaves the holder. So the holder counts only for what
+    // the checkpoints cannot tell.
+    let has_another_query = holder.is_some_and(|it| target.differs_only_by_query(it, manifest.id));
+    if begun.iter().any(|&it| it != fingerprint || has_another_query) {
         settings.allow_takeover()?;
+    }
+    if holder.is_some_and(|it| it != identity) {
+        probe::await_admission(Client::new(target)?).await?;
     }
     retry_while_unavailable(async || claim.take(identity).await).await?;
     Ok(claim)

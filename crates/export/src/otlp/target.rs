@@ -52,10 +52,16 @@ impl Target {
     }
 
     /// The [fingerprint](Self::fingerprint) together with the URL's query. The fingerprint lacks a query that follows no
-    /// path, and cannot change, as checkpoints are stored with it.
+    /// path, and cannot change, as checkpoints are stored with it. The query changes only the lower half.
     pub(super) fn identity(&self, salt: u64) -> u32 {
         let query = self.endpoint.split_once('?').unwrap_or_default().1;
-        xxhash_rust::xxh3::xxh3_64_with_seed(query.as_bytes(), self.fingerprint(salt).into()) as u32
+        let hash = xxhash_rust::xxh3::xxh3_64_with_seed(query.as_bytes(), salt);
+        self.fingerprint(salt) ^ u32::from(hash as u16)
+    }
+
+    /// Whether `other` is the [identity](Self::identity) of a target with this fingerprint and another query.
+    pub(super) fn differs_only_by_query(&self, other: u32, salt: u64) -> bool {
+        (1..=u16::MAX.into()).contains(&(other ^ self.identity(salt)))
     }
 }
 

@@ -146,3 +146,67 @@ fn an_exporter_that_wakes_sends_what_another_has_set_aside_in_place_of_its_own()
     sleeper.signal(Signal::CONT);
     sleeper.runs_until("all traces", || receiver.taken().len() as u64 == 3 + producer.traces);
 }
+
+fn export_with_token(world: &World, receiver: &Receiver, token: &str, flags: &str) -> Process {
+    let command =
+        format!("export otlp --store store --to http://127.0.0.1:{} {flags}", receiver.port);
+    world.etg_with(&command, &[("OTEL_EXPORTER_OTLP_HEADERS", &format!("token={token}"))])
+}
+
+#[test]
+fn a_copy_whose_token_is_refused_displaces_nobody() {
+    let world = World::new(1);
+    let [accepting, refusing] =
+        [Answer::Accept, Answer::Unauthenticated].map(|it| Receiver::start(move |_, _| it));
+    let mut up = world.up_live(IN_TIME);
+    let mut healthy = export_with_token(&world, &accepting, "good", "--name same");
+    await_log(&healthy, "exporting as");
+    healthy.signal(Signal::STOP);
+    Producer { world: &world, traces: 0 }.add(10);
+    world.end_streams();
+    up.succeeds();
+    assert!(
+        export_with_token(&world, &refusing, "god", "--name same").fails().contains("a bad token")
+    );
+    healthy.signal(Signal::CONT);
+    healthy.succeeds();
+    assert_same(&accepting.taken(), &stored_span_ids(&world));
+}
+
+#[test]
+fn a_token_that_an_earlier_release_has_replaced_needs_no_name() {
+    let (world, receiver) = (finished_world(), Receiver::start(|_, _| Answer::Accept));
+    let name = format!("127.0.0.1-{}", receiver.port);
+    export_with_token(&world, &receiver, "1", "").succeeds();
+    // An earlier release leaves this object as it is.
+    let path = world.path(&format!("store/exports/{name}/target"));
+    let holder = fs::read(&path).unwrap();
+    export_with_token(&world, &receiver, "2", &format!("--name {name}")).succeeds();
+    fs::write(path, holder).unwrap();
+    export_with_token(&world, &receiver, "2", "").succeeds();
+    assert!(export_with_token(&world, &receiver, "1", "").fails().contains("another URL"));
+}
+
+#[test]
+fn kafka_exporters_without_names_both_go_on_when_their_targets_differ() {
+    let (world, kafka) = (World::new(1), kafka::kafka_with(&["traces"], &[]));
+    let (mut up, brokers) = (world.up_live(IN_TIME), kafka.bootstrap());
+    let export = |checkpoints| {
+        let flags = format!("--format lines --shares 2 --checkpoints-topic {checkpoints}");
+        kafka::export(&world, &brokers, "traces", &flags)
+    };
+    let (mut first, mut producer) = (export("a"), Producer { world: &world, traces: 0 });
+    producer.until_logged(&mut first, "exporting to", 2);
+    let mut second = export("b");
+    producer.until_logged(&mut first, "going on as", 1);
+    world.end_streams();
+    up.succeeds();
+    first.succeeds();
+    second.succeeds();
+    assert_eq!(topic::read_committed(&brokers, "traces").len() as u64, 2 * producer.traces);
+
+    let holder = || fs::read(world.path("store/exports/kafka_traces/target")).unwrap();
+    let before = holder();
+    export("a").succeeds();
+    assert_eq!(holder(), before);
+}
