@@ -21,6 +21,6 @@ The copy of the checkpoint in the store now names the last record in each partit
 **Cost.** The copy has about 40 bytes for each partition. Going on from it takes the right to read the traces' topic. A checkpoint topic that is deleted and made again by hand, unseen by any exporter, no longer has everything sent again.
 
 **Not covered.** An existing topic with one replica only gets a warning, and the export still stands still while its broker is down. If the exporter is killed along with that broker's disk, about a second of traces is repeated, or 10 s on a bucket. So is a last commit that got no answer.
-An export that has written no trace since it ran under 57fcce70 has no last records, and still starts over.
+See also [NE8](ne8-no-receipt-after-an-upgrade.md) and [NE9](ne9-checkpoint-topic-made-anew.md).
 
 **Tests.** `export::kafka_topics`.
