@@ -179,7 +179,7 @@ fn a_token_that_an_earlier_release_has_replaced_needs_no_name() {
     let name = format!("127.0.0.1-{}", receiver.port);
     export_with_token(&world, &receiver, "1", "").succeeds();
     // An earlier release leaves this object as it is.
-    let path = world.path(&format!("store/exports/{name}/target"));
+    let path = world.path(format!("store/exports/{name}/target"));
     let holder = fs::read(&path).unwrap();
     export_with_token(&world, &receiver, "2", &format!("--name {name}")).succeeds();
     fs::write(path, holder).unwrap();

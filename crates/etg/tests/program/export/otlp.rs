@@ -283,7 +283,10 @@ fn an_export_with_another_token_does_not_take_the_first_ones_checkpoint_unasked(
     // This is how a token is replaced.
     export("key=b", &own_name).succeeds();
     export("key=b", "").succeeds();
-    assert_eq!(receiver.calls().len(), calls);
+    // The only further request is the one that has tried the new token.
+    let further = receiver.calls().split_off(calls);
+    assert_eq!(further.len(), 1);
+    assert!(span_ids([further[0].request.clone()]).is_empty());
 }
 
 fn forward(world: &World, receiver: &Receiver) -> Process {
