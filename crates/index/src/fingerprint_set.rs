@@ -22,6 +22,7 @@ pub struct FingerprintSet {
     bits: u32,
     words: Vec<u64>,
     listed: Option<Vec<Fingerprint>>,
+    may_list: bool,
 }
 
 impl FingerprintSet {
@@ -31,12 +32,12 @@ impl FingerprintSet {
         const SPAN_BYTES: u64 = 512;
         let words = expected.min((bytes_max / size_of::<u64>()) as u64).max(1) as usize;
         let bits = Filter::bits_for(expected.saturating_mul(SPAN_BYTES));
-        Self { bits, words: vec![0; words], listed: Some(Vec::new()) }
+        Self { bits, words: vec![0; words], listed: Some(Vec::new()), may_list: true }
     }
 
     /// This set, without the list of its members.
     pub fn unlisted(self) -> Self {
-        Self { listed: None, ..self }
+        Self { listed: None, may_list: false, ..self }
     }
 
     /// Adds a fingerprint.
@@ -49,10 +50,10 @@ impl FingerprintSet {
         }
     }
 
-    /// Removes all fingerprints.
+    /// Removes all fingerprints. A set that is [unlisted](Self::unlisted) stays so.
     pub fn clear(&mut self) {
         self.words.fill(0);
-        self.listed = Some(Vec::new());
+        self.listed = self.may_list.then(Vec::new);
     }
 
     /// False only if `fingerprint` was never inserted.

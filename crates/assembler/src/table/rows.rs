@@ -340,7 +340,8 @@ impl Overflow {
         Ok(Self {
             database,
             count: 0,
-            filter: FingerprintSet::new(u32::MAX.into(), filter_bytes),
+            // A list of its members would grow to 512 KiB in every table, however little memory that has.
+            filter: FingerprintSet::new(u32::MAX.into(), filter_bytes).unlisted(),
             filtered: (0, filter_bytes),
         })
     }
@@ -430,6 +431,23 @@ mod tests {
             TraceKey((number / 2 + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15)),
             TraceId::new(number.into(), 32),
         )
+    }
+
+    #[test]
+    fn the_filter_does_not_grow_as_rows_pass_through_the_database() {
+        let (mut rows, block) = (Rows::default(), BlockId::new(WindowId(1), 0));
+        rows.set_memory(8 << 10);
+        // So many keys crowd the filter, which is therefore made anew on the way.
+        for number in 0..4_000 {
+            let (key, id) = trace(number);
+            let row = Row::pending(id, block.window(), block, &(LogicalTime(0)..LogicalTime(1)));
+            rows.insert(key, Kept::new(row)).unwrap();
+            if let Some((key, id)) = number.checked_sub(100).map(trace) {
+                assert!(rows.remove(key, id).unwrap().is_some());
+                let listed = rows.overflow.as_ref().unwrap().filter.listed();
+                assert_eq!(listed.map_or(0, size_of_val), 0, "these bytes count towards no limit");
+            }
+        }
     }
 
     proptest! {
