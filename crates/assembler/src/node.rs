@@ -216,6 +216,7 @@ impl Assembler {
         drop(self.calls.write().await);
     }
 
+    /// Hundreds of these calls may wait for their tables, so the large futures in it are boxed, and freed before the wait.
     async fn assemble(
         &self,
         window: WindowId,
@@ -224,10 +225,10 @@ impl Assembler {
     ) -> Result<(PartSummary, Tallies), CallError> {
         let _call = self.calls.read().await;
         if self.manifest.settings.bounds.reach.millis.is_none() {
-            return self.assemble_by_window_rule(window, shard).await;
+            return Box::pin(self.assemble_by_window_rule(window, shard)).await;
         }
         let published = enclosure.as_ref().and_then(|it| it.published.clone());
-        let inputs = self.watchdog.during(self.inputs_of_step(window, shard, enclosure));
+        let inputs = self.watchdog.during(Box::pin(self.inputs_of_step(window, shard, enclosure)));
         let (plan, shard, gaps) = self.stages.time("read_plan", inputs).await?;
         self.tables.request(plan, shard, gaps, published).await
     }
@@ -261,6 +262,10 @@ impl Assembler {
             if range.end - range.start <= PREFETCHED_BYTES_MAX {
                 self.store.prefetch_errors(&mut plan, range).await;
             }
+        }
+        // The call may wait in a queue, beside those for all other shards of its window.
+        if let Some(listing) = self.plans.cached(window) {
+            plan.share_memory_with(&listing.plan);
         }
         Ok((plan, shard, gaps))
     }

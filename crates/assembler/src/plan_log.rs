@@ -311,7 +311,8 @@ impl PlanLog {
         self.cached(plan.window).filter(is_as_good).map_or_else(|| self.insert(plan), Ok)
     }
 
-    fn cached(&self, window: WindowId) -> Option<Arc<Listing>> {
+    /// The listing of `window`, if the cache has it.
+    pub(crate) fn cached(&self, window: WindowId) -> Option<Arc<Listing>> {
         self.cache.lock().unwrap().plans.get(&window).map(|(listing, _)| listing.clone())
     }
 

@@ -95,16 +95,8 @@ impl Driver<'_> {
     fn enclosures(&self, window: WindowId) -> Option<Vec<Enclosure>> {
         let (plan, gaps) = self.fresh.lock().unwrap().take_if(|it| it.0.window == window)?;
         let listing = self.assembler.plans.listing_of(plan.clone()).ok()?;
-        let excerpt = |shard| plan.excerpt(listing.groups.as_ref(), shard, Enclosure::BYTES_MAX);
-        Some(
-            plan.shards()
-                .map(|it| Enclosure {
-                    plan: excerpt(it).unwrap_or_default(),
-                    gaps,
-                    published: None,
-                })
-                .collect(),
-        )
+        let excerpts = plan.excerpts(listing.groups.as_ref(), Enclosure::BYTES_MAX);
+        Some(excerpts.into_iter().map(|plan| Enclosure { plan, gaps, published: None }).collect())
     }
 
     /// The tasks that have the parts of a window written.

@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use etg_core::{BlockEntry, Plan, WindowId};
-use etg_span::Shard;
 use etg_stream::Position;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -88,22 +87,30 @@ impl StoredPlan {
         Some(Self { fetched: excerpt.errors, ..Self::of_tail(window, excerpt.tail)? })
     }
 
-    /// What `shard` needs of this plan, which has these `groups`, as far as that fits `bytes_max`.
-    pub fn excerpt(
-        &self,
-        groups: Option<&ErrorGroups>,
-        shard: Shard,
-        bytes_max: usize,
-    ) -> Option<PlanExcerpt> {
+    /// What each shard needs of this plan, which has these `groups`, as far as that fits `bytes_max`. The excerpts share one
+    /// copy of the outline. They are empty if even that does not fit.
+    pub fn excerpts(&self, groups: Option<&ErrorGroups>, bytes_max: usize) -> Vec<PlanExcerpt> {
         let (_, object_bytes, outline_start) = self.object;
         // A call may wait for long, and must not keep the whole object in memory.
         let apart = |bytes: Bytes| Bytes::copy_from_slice(&bytes);
-        let tail = self.fetched_bytes(outline_start..object_bytes)?;
-        let left_bytes = bytes_max.checked_sub(tail.len())?;
-        let range = groups.map(|it| it.bytes_of(&it.of(shard, self.shards)));
-        let errors = range.filter(|it| it.end - it.start <= left_bytes as u64);
-        let errors = errors.and_then(|it| Some((apart(self.fetched_bytes(it.clone())?), it.start)));
-        Some(PlanExcerpt { tail: apart(tail), errors: errors.unwrap_or_default() })
+        let tail = self.fetched_bytes(outline_start..object_bytes);
+        let tail = tail.filter(|it| it.len() <= bytes_max).map(apart);
+        let excerpt = |shard| {
+            let tail = tail.clone()?;
+            let range = groups.map(|it| it.bytes_of(&it.of(shard, self.shards)));
+            let errors = range.filter(|it| it.end - it.start <= (bytes_max - tail.len()) as u64);
+            let errors =
+                errors.and_then(|it| Some((apart(self.fetched_bytes(it.clone())?), it.start)));
+            Some(PlanExcerpt { tail, errors: errors.unwrap_or_default() })
+        };
+        self.shards().map(|shard| excerpt(shard).unwrap_or_default()).collect()
+    }
+
+    /// Frees its own copy of the decoded plan, if `plan` is equal to that.
+    pub fn share_memory_with(&mut self, plan: &Arc<Plan>) {
+        if self.plan == *plan {
+            self.plan = plan.clone();
+        }
     }
 
     /// That `range` of its object, if it is at hand.

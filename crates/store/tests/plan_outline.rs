@@ -82,7 +82,7 @@ async fn an_excerpt_has_the_errors_of_its_shard_only_if_they_fit() {
         (whole.clone().into_outline().unwrap().1.unwrap(), whole.shards().nth(3).unwrap());
     let range = groups.bytes_of(&groups.of(shard, SHARDS));
     for (bytes_max, fits) in [(10_000, false), (200_000, true)] {
-        let excerpt = whole.excerpt(Some(&groups), shard, bytes_max).unwrap();
+        let excerpt = whole.excerpts(Some(&groups), bytes_max).remove(shard.index() as usize);
         let plan = StoredPlan::of_excerpt(WINDOW, excerpt).unwrap();
         assert_eq!((plan.shared(), plan.bytes()), (whole.shared(), whole.bytes()));
         assert_eq!(

@@ -345,7 +345,7 @@ impl<'a> Sampler<'a> {
                 thinning,
             });
             (sampler.plan, sampler.thinning) = (plan, thinning);
-            sampler.pull(assembler, wanted).await;
+            Box::pin(sampler.pull(assembler, wanted)).await;
             sampler.tally();
         }
         std::future::pending().await
@@ -362,7 +362,7 @@ impl<'a> Sampler<'a> {
             let (format, own) = (assembler.manifest.input, std::sync::Mutex::default());
             let (traces, entries, thinning) = Default::default();
             let mut sampler = Sampler { format, sample: &own, traces, entries, plan, thinning };
-            sampler.pull(assembler, wanted).await;
+            Box::pin(sampler.pull(assembler, wanted)).await;
             sampler.tally();
             let Sample { tallies: mut found, failed, .. } =
                 std::mem::take(&mut *own.lock().unwrap());

@@ -12,6 +12,9 @@
 //!
 //! A shard's *standby* takes the same steps once the parts are published. It compares their digests and adopts their checkpoints,
 //! and writes nothing. So its table is ready when it is asked for a part.
+//!
+//! An assembler that stands in for others has dozens of workers, of which few step at once. So the large futures are boxed, and
+//! take memory only while they run.
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
@@ -116,7 +119,7 @@ impl Sampling {
         if let Ok(permit) = self.rare.try_reserve()
             && let looks = table.rare.next_batch()
             && !looks.is_empty()
-            && let Ok(wanted) = table.find_rare(plan, &looks).await
+            && let Ok(wanted) = Box::pin(table.find_rare(plan, &looks)).await
         {
             if wanted.keys() == 0 {
                 return looks.into_iter().for_each(|it| table.rare.end(it, Outcome::Done));
@@ -279,11 +282,11 @@ impl Worker {
                 let step = async {
                     if is_new {
                         table.background = background.clone();
-                        assembler.stages.time("takeover", table.rebuild(&newest)).await?;
+                        assembler.stages.time("takeover", Box::pin(table.rebuild(&newest))).await?;
                     }
                     sampling.report_to(table);
                     let stage = if table.is_standby { "standby" } else { "step" };
-                    assembler.stages.time(stage, table.step(plan)).await
+                    assembler.stages.time(stage, Box::pin(table.step(plan))).await
                 };
                 let part = step.await.inspect_err(|_| note_damage(&table.indexes, damaged_in))?;
                 drop(permit);
@@ -366,7 +369,8 @@ impl Worker {
             if !saver.is_due() {
                 continue;
             }
-            let saved = if is_standby { saver.follow().await } else { saver.save().await };
+            let saved =
+                if is_standby { saver.follow().await } else { Box::pin(saver.save()).await };
             match saved {
                 Ok(()) => earlier = Some(plan.clone()),
                 Err(error) if indexes.damaged_in.get().is_some() => {
