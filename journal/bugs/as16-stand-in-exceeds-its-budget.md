@@ -1,0 +1,35 @@
+# AS16. An assembler that stands in for many others exceeds its budget
+
+**Status:** reduced by about 10 MiB, which is enough for the test with sixteen assemblers. Open for dozens in a backlog.
+
+**Found by** an independent check of the assembly, and by `hold::an_assembler_that_stands_in_for_fifteen_keeps_the_smallest_budget`, which failed now and then on a busy machine.
+
+**How it showed.** With a budget of 64MiB, the only assembler left of 48 took over 90 MiB in a backlog. The test's assembler stayed within about 2 MiB of its budget, on either side.
+
+**Cause.** Several things grow with the number of shards and count towards no limit. heaptrack showed these at the heap's peak:
+
+| What | The test's traffic, 16 shards | The backlog, 48 shards |
+|---|---|---|
+| A list of keys beside each table's filter of spilled rows, which nothing read | 8.0 MiB | 5.1 MiB |
+| The leader's excerpts of plans, each with a copy of the outline | 0.3 MiB | 13.6 MiB |
+| The futures of calls that wait for their tables | 2.8 MiB | 2.7 MiB |
+| The summaries of parts in decoded plans, of which each waiting call had its own | 1.7 MiB | under 0.4 MiB |
+| The futures of the workers | 1.5 MiB | 4.5 MiB |
+| The whole heap | 33 MiB | 62 MiB |
+
+Replies that are fetched ahead were a wrong guess. An assembler with so many tables does not prefetch them.
+
+**Fix.** The filter keeps no list. A window's excerpts share one outline, and its calls share the cached plan. The large futures of calls and workers are boxed, so they take memory only while they run.
+
+| Peak resident memory, in MiB | Before | After |
+|---|---|---|
+| The test, six runs side by side | 61.8, 62.8, 63.2, 63.6, 64.0, 64.4 (failed) | 52.9, 53.2, 53.2, 53.3, 53.7, 53.7 |
+| The backlog with 48 | 96.2 | 79.1, 85.6 |
+
+The changes were measured together, in the build that the tests use.
+
+**Cost.** A few allocations for each step, and a comparison of two plans for each call. It was not timed.
+
+**What remains.** The backlog with 48 still exceeds the budget, and one with 24 took 73 MiB. With 48, the first profile also had SQLite's connections (4.2 MiB), the leader's waiting calls (5 MiB), each table's listed blocks (3.5 MiB) and its groups of holds (2 MiB). None of those is divided among the tables. The program's resident code took another 15 to 30 MiB. A whole fix must bound the tables that are open at once, and the open windows by the number of shards.
+
+**Tests.** `the_filter_does_not_grow_as_rows_pass_through_the_database` fails without the fix. Only the test of the program above covers the other changes.
