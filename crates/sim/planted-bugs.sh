@@ -775,7 +775,7 @@ plant only-the-first-group-is-read find_their_errors_in_the_groups \
 
 file=leader/src/writing.rs
 plant no-plan-is-enclosed healthy_assemblers_read_no_plan \
-    'plan.excerpt(listing.groups.as_ref(), shard, Enclosure::BYTES_MAX)' 'plan.excerpt(listing.groups.as_ref(), shard, 0)'
+    'plan.excerpts(listing.groups.as_ref(), Enclosure::BYTES_MAX)' 'plan.excerpts(listing.groups.as_ref(), 0)'
 
 file=leader/src/assignment.rs
 plant shard-is-never-handed-back a_stand_in_goes_on_while \
