@@ -134,15 +134,17 @@ impl SenderQueues {
         let lag_millis = state.lag_millis(now, ended_millis);
         let sample = Sample { arrived_at: now, ended_millis, lag_millis };
         state.senders.link(pace, resources, now);
-        let mut expected_millis = None;
+        let (mut expected_millis, mut recovered_millis) = (None, None);
         state.senders.for_each_track(pace, resources, |track| {
             expected_millis = expected_millis.or_else(|| track.as_ref()?.usual_lag_millis());
+            recovered_millis = recovered_millis.or_else(|| track.as_ref()?.recovered_lag_millis());
         });
         let surroundings = Surroundings {
             saturation: &state.saturation,
             faults: &state.faults,
             prompt_millis: state.prompt_millis,
             expected_millis,
+            recovered_millis,
             patience: state.patience,
         };
         state.senders.for_each_track(pace, resources, |track| {

@@ -358,3 +358,18 @@ async fn a_faults_queue_is_awaited_even_if_it_drains_at_under_one_request_a_seco
     let outcome = rig.run(30).await;
     assert!(outcome.missed_millis == 0 && outcome.held_millis_last > 30_000, "{outcome:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_connection_that_opens_long_after_a_fault_does_not_end_the_wait_for_its_queue() {
+    for mut rig in rigs(Habits { requests_per_second: 40, ..COLLECTOR }) {
+        rig.run(10).await;
+        rig.restart(60).await;
+        rig.run(7).await;
+        // The dead process's report would excuse new connections for longer.
+        rig.reports.clear();
+        rig.assert_awaited(130).await;
+        rig.receivers.iter_mut().for_each(|it| it.idle.clear());
+        rig.assert_awaited(120).await;
+        rig.assert_not_awaited(10).await;
+    }
+}

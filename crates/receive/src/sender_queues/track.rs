@@ -45,6 +45,8 @@ pub struct Surroundings<'a> {
     pub prompt_millis: Option<i64>,
     /// The usual lag of some track of the request, if one is known.
     pub expected_millis: Option<i64>,
+    /// The same, but only of a track that has followed a fault's queue to its end.
+    pub recovered_millis: Option<i64>,
     /// For how long senders keep trying.
     pub patience: Duration,
 }
@@ -83,7 +85,9 @@ pub struct Track {
     debt: Duration,
     recovery: Option<Recovery>,
     is_usual_lag_known: bool,
-    /// The first [`Surroundings::expected_millis`]. Until its usual lag is known, this is a better guess than a right clock.
+    /// Whether the last recovery that has ended was excused.
+    has_recovered: bool,
+    /// The first usual lag that it has adopted from its [`Surroundings`]. Until its own is known, this is a better guess than a right clock.
     expected_millis: Option<i64>,
     /// Since when its lag has been higher than the debts explain.
     unexplained_since: Option<Instant>,
@@ -108,6 +112,7 @@ impl Track {
             debt: Duration::ZERO,
             recovery: None,
             is_usual_lag_known: false,
+            has_recovered: false,
             expected_millis: None,
             unexplained_since: None,
             needs_excuse: false,
@@ -127,7 +132,11 @@ impl Track {
         let has_advanced = self.lag.add(sample, surroundings.prompt_millis);
         self.judge_excess(now, surroundings);
 
-        self.expected_millis = self.expected_millis.or(surroundings.expected_millis);
+        let is_excused = self.recovery.as_ref().is_some_and(Recovery::is_excused);
+        // A track that began too late for the fault to excuse it takes this very queue's lag for usual.
+        let offered_millis =
+            if is_excused { surroundings.recovered_millis } else { surroundings.expected_millis };
+        self.expected_millis = self.expected_millis.or(offered_millis);
         let expected_millis = self
             .expected_millis
             .or(surroundings.prompt_millis)
@@ -135,7 +144,6 @@ impl Track {
         let base_millis =
             self.recovery.as_ref().map(|it| it.base_millis(&self.lag, expected_millis));
         let recovering = base_millis.and_then(|it| self.lag.queued_for(it, was_behind));
-        let is_excused = self.recovery.as_ref().is_some_and(Recovery::is_excused);
         self.needs_excuse = recovering.is_some() && has_advanced && !is_excused;
         let by_fault = recovering.filter(|_| is_excused);
 
@@ -161,6 +169,10 @@ impl Track {
 
     pub fn usual_lag_millis(&self) -> Option<i64> {
         self.is_usual_lag_known.then(|| self.lag.usual_millis())
+    }
+
+    pub fn recovered_lag_millis(&self) -> Option<i64> {
+        self.usual_lag_millis().filter(|_| self.has_recovered)
     }
 
     /// When it last sent a request or got an answer.
@@ -220,8 +232,9 @@ impl Track {
         };
         recovery.follow(&self.lag, surroundings.faults, now);
         if recovery.is_over(now, surroundings.patience, now - self.unblocked_at >= BLOCKED_MIN) {
+            self.has_recovered = recovery.is_excused();
             // What is left of the queue stays because the acknowledgements allow no more.
-            if recovery.is_excused() && self.is_throttled() {
+            if self.has_recovered && self.is_throttled() {
                 self.debt = self.debt.max(Duration::from_millis(excess_millis.max(0) as u64));
             }
             self.lag.settle(explained_millis.max(millis(self.debt)));
