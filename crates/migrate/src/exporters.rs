@@ -17,7 +17,7 @@ pub async fn copy_checkpoints(
     for (name, checkpoint) in old.export_checkpoints().await? {
         let position =
             json!({"checkpoint": windows.translate(checkpoint), "history": History::new(manifest)});
-        // The form of version 10, which every release reads. With no span read, it fits the first target that has its name.
+        // The form of version 10, which every release reads. Its target is unknown, so an exporter goes on from it only with `--name`.
         let progress = json!({"position": position, "target": 0, "spans_read": 0, "backlog": [], "has_losses": false});
         let exporter = ExporterName::Otlp(name);
         let (mut log, _) = CheckpointLog::open::<()>(store, exporter.folder()).await?;

@@ -122,10 +122,11 @@ pub async fn register(
     settings: &Settings,
 ) -> Result<(), StoreError> {
     let name = ExporterName::Otlp(settings.name.clone());
-    let mut registration = Registration::open(store, &name, Share::WHOLE).await?;
+    let mut registration = Registration::<Progress>::open(store, &name, Share::WHOLE).await?;
     let progress = match registration.saved.clone() {
-        Some(saved) => saved,
-        None => Progress::first(store, manifest, settings.target.fingerprint(manifest.id)).await?,
+        // Only a name that the user has chosen says that a migrated checkpoint is this export's.
+        Some(saved) if settings.is_name_chosen || !saved.is_migrated() => saved,
+        _ => Progress::first(store, manifest, settings.target.fingerprint(manifest.id)).await?,
     };
     registration.register(&progress).await
 }

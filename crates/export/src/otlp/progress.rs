@@ -35,6 +35,11 @@ impl Progress {
         Ok(Self { target, position, spans_read: 0, backlog: Backlog::default(), has_losses: false })
     }
 
+    /// Whether it is as `etg migrate` wrote it. The old store did not record who has got the spans before its position.
+    pub fn is_migrated(&self) -> bool {
+        (self.target, self.spans_read) == (0, 0)
+    }
+
     /// The targets to which the shares of the export `name` have sent anything of this store. A first attempt with a wrong
     /// token or path has only registered, and does not count.
     pub async fn targets_begun(store: &Store, name: &ExporterName) -> Result<Vec<u32>, StoreError> {
