@@ -92,7 +92,7 @@ impl<'a> Windows<'a> {
                 ..Counts::default()
             },
         });
-        let plan = Plan {
+        let mut plan = Plan {
             settings,
             revision,
             streams: streams.collect(),
@@ -100,6 +100,12 @@ impl<'a> Windows<'a> {
             early_read_end: handover.early_read_end,
             ..self.next_plan()
         };
+        if let Some(table) = &mut plan.table
+            && plan.settings.bounds.lookback.is_some()
+        {
+            // Time begins anew, so every copied trace that has a record is watched for the first lookback.
+            table.watched = table.watched.or_at(table.records_from);
+        }
         let plan = self.store_plan(plan).await?;
         if handover.has_ended {
             self.store.end(plan.window, &[]).await?;

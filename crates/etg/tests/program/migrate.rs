@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::process::Command;
+use std::time::{Duration, UNIX_EPOCH};
 
 use etg_otlp::proto::common::v1::any_value::Value;
 use etg_otlp::proto::common::v1::{AnyValue, KeyValue};
@@ -10,7 +11,7 @@ use etg_otlp::proto::trace::v1::span::SpanKind;
 
 use crate::export::receiver::{Answer, Receiver};
 use crate::gaps::flip_a_bit;
-use crate::harness::World;
+use crate::harness::{Sender, World};
 use crate::hold::{callee, cat, exception, failed, span};
 use crate::old_stores::{LONG, begins_as_then, marked, printed_then, resume, unpack};
 use crate::query::Query;
@@ -260,4 +261,38 @@ fn an_exporter_sends_only_what_the_old_one_had_not() {
         // Trace 2 has had a late span since.
         assert_eq!(Vec::from_iter(sent), [2, 4, 5, 6, 10, 11, 12, 13, 30, 31], "{version}");
     }
+}
+
+/// The old exporter may have served another tenant of the host.
+#[test]
+fn an_exporter_without_a_name_takes_no_old_checkpoint() {
+    let (world, backend) = (with_old_store(5, "requests"), Receiver::start(|_, _| Answer::Accept));
+    let by_default = world.path(format!("old/exports/127.0.0.1-{}", backend.port));
+    fs::rename(world.path("old/exports/backend"), by_default).unwrap();
+    world.etg(MIGRATE).succeeds();
+    resume(&world, LONG, &[callee(10)]);
+    let to = format!("--to http://127.0.0.1:{}", backend.port);
+    world.etg(&format!("export otlp --store store {to}")).succeeds();
+    assert_eq!(fs::read_dir(world.path("store/exports")).unwrap().count(), 1);
+    let sent = backend.taken().into_keys().map(|id| u64::from_str_radix(&id, 16).unwrap());
+    assert_eq!(Vec::from_iter(sent), Vec::from_iter(sizes(&world, "").iter().map(|it| it.0)));
+}
+
+#[test]
+fn a_trace_whose_error_a_short_log_has_dropped_still_gets_late_spans() {
+    let world = migrated(5, "dropped");
+    // A span that has ended long ago counts as delayed, and is found even if its trace is not watched.
+    let end = UNIX_EPOCH.elapsed().unwrap() + Duration::from_secs(60);
+    let late =
+        Span { end_time_unix_nano: end.as_nanos() as u64, ..span(1, 2, 1, SpanKind::Internal) };
+    // `resume` would send a copy of the error, which has the trace watched again.
+    let sender = Sender::new();
+    let mut receiver =
+        world.etg(&format!("receiver --store store --listen-otlp {}", sender.address));
+    sender.send(&[late]);
+    receiver.signal(etg_harness::Signal::TERM);
+    receiver.succeeds();
+    let nodes = "--run-dir run --collectors 1 --assemblers 1";
+    world.etg(&format!("up --store store --request-log --stop-at-end {nodes} {LONG}")).succeeds();
+    assert_eq!(cat(&world, "--late").0, ["1:2"]);
 }
