@@ -281,16 +281,8 @@ impl<'a> Repair<'a> {
         'a: 'b,
     {
         let mut made = self.assembler.prepare(plan.clone(), shard, gaps).await;
-        if let (Ok(part), Some(digest)) = (&mut made, digest)
-            && plan.may_sample()
-        {
-            let is_log_short = plan.table.as_ref().is_some_and(|it| it.kept_millis.is_some());
-            if self.assembler.store.has_sampled_expired(plan.window).await? {
-                part.confirm_without_sampled(digest).await?;
-            } else if plan.version == Version::V13 && is_log_short {
-                // Such a digest may cover the rows that the first writer happened to save.
-                part.confirm_by_errors(digest);
-            }
+        if let Ok(part) = &mut made {
+            self.confirm_by_errors(plan, part, digest).await?;
         }
         let (error, confirming) = match made {
             Ok(part) if digest.map_or(!part.is_degraded(), |it| it == part.digest()) => {
@@ -307,7 +299,12 @@ impl<'a> Repair<'a> {
             },
         };
         let guesses = Some((guesses, &self.assembler.store));
-        match self.assembler.prepare_from_rebuilt_table(plan.clone(), shard, gaps, guesses).await {
+        let mut guessed =
+            self.assembler.prepare_from_rebuilt_table(plan.clone(), shard, gaps, guesses).await;
+        if let Ok(part) = &mut guessed {
+            self.confirm_by_errors(plan, part, digest).await?;
+        }
+        match guessed {
             Ok(part)
                 if part.digest() == confirming && (digest.is_some() || !part.is_degraded()) =>
             {
@@ -319,6 +316,24 @@ impl<'a> Repair<'a> {
                 failure => Err(failure),
             },
         }
+    }
+
+    /// If the `digest` covers something that cannot be made again, has `part` take it provided that its error traces match.
+    async fn confirm_by_errors(
+        self,
+        plan: &Plan,
+        part: &mut PartWriter<'_>,
+        digest: Option<u64>,
+    ) -> Result<(), StoreError> {
+        let Some(digest) = digest.filter(|_| plan.may_sample()) else { return Ok(()) };
+        let is_log_short = plan.table.as_ref().is_some_and(|it| it.kept_millis.is_some());
+        if self.assembler.store.has_sampled_expired(plan.window).await? {
+            part.confirm_without_sampled(digest).await?;
+        } else if plan.version == Version::V13 && is_log_short {
+            // Such a digest may cover the rows that the first writer happened to save.
+            part.confirm_by_errors(digest);
+        }
+        Ok(())
     }
 
     /// Makes a part that cannot be rebuilt as well as the streams allow, in memory, for the sake of its records.
