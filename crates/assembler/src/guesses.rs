@@ -4,7 +4,7 @@
 //! has dropped. If either is lost, the part cannot be derived, but it can often be guessed, and its digest then shows
 //! whether the guess is right. A table that works from [`Guesses`] assumes two things:
 //!
-//! - A lost part had the records in those of its pages that are left. If none is, it had those that it gets when it is made
+//! - A lost part had the records in those of its pages that are intact. If none is, it had those that it gets when it is made
 //!   again without the spans that are given up.
 //! - No trace had a span in a dropped block whose postings are lost.
 //!

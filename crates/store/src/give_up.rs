@@ -311,14 +311,15 @@ impl Store {
             self.create(&page_name(window, shard, RECORDS, page.checksum()), page).await?;
         }
         let name = part_name(window, shard);
-        if self.create(&name, &object).await? {
-            return Ok(true);
+        if !self.create(&name, &object).await? {
+            if self.is_intact(plan, shard).await? {
+                return Ok(false);
+            }
+            self.replace(&name, &object).await?;
+            self.make_durable(&name).await?;
         }
-        if self.is_intact(plan, shard).await? {
-            return Ok(false);
-        }
-        self.replace(&name, &object).await?;
-        self.make_durable(&name).await.map(|()| true)
+        // Once the part has expired its records are found by their names, and a damaged page would stop that reader.
+        self.discard_pages(window, shard).await.map(|()| true)
     }
 
     /// Records that a placeholder has cost traces, which otherwise only a reading of all parts would show.

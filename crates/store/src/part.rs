@@ -658,7 +658,7 @@ impl Store {
         }
     }
 
-    /// Deletes the damaged pages that a part no longer lists, now that it is rebuilt.
+    /// Deletes the damaged pages that a part no longer lists, now that it is rebuilt or given up.
     pub async fn discard_pages(&self, window: WindowId, shard: Shard) -> Result<(), StoreError> {
         // Find the pages by name, because a damaged part's header can no longer list them.
         let part = part_name(window, shard);

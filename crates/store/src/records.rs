@@ -164,6 +164,18 @@ impl RecordPages<'_> {
         self.unread.len() == 0
     }
 
+    /// These pages without the damaged ones, for a reader that can do without pages that are missing. A repair leaves a
+    /// damaged page in place until it has rebuilt it, so a listing finds those too.
+    pub async fn without_damaged(self) -> Result<Self, StoreError> {
+        let mut intact = Vec::new();
+        for page in self.unread {
+            if !self.store.is_damaged(&page.0).await? {
+                intact.push(page);
+            }
+        }
+        Ok(Self { store: self.store, unread: intact.into_iter() })
+    }
+
     /// The next page.
     pub async fn next(&mut self) -> Result<Option<RecordPage>, StoreError> {
         for (name, checksum) in self.unread.by_ref() {

@@ -379,6 +379,7 @@ async fn guess_records<'a>(
     shard: Shard,
 ) -> Result<RecordPages<'a>, StoreError> {
     let left = store.list_records(window..window.next(), window).await?.of(store, window, shard);
+    let left = left.without_damaged().await?;
     match guesses.store_of(window, shard).filter(|_| left.is_empty()) {
         Some(guessed) => guessed.records(window, shard).await,
         None => Ok(left),

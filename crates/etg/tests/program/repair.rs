@@ -10,13 +10,30 @@ use crate::old_stores::{lose_parts, unpack};
 #[test]
 fn a_part_that_cannot_be_rebuilt_does_not_block_the_later_ones_although_the_tables_are_lost() {
     let world = unpack(10, "gap");
-    fs::remove_dir_all(world.path("store/tables")).unwrap();
     lose_parts(&world, 0);
+    assert_later_parts_are_rebuilt_without_tables(&world);
+}
+
+#[test]
+fn damaged_pages_cost_no_more_parts_than_missing_ones_and_go_with_those_that_are_given_up() {
+    let world = unpack(10, "gap");
+    let mut pages = world.stored("page");
+    lose_parts(&world, 0);
+    pages.retain(|it| !it.exists());
+    assert!(!pages.is_empty());
+    pages.iter().for_each(|it| fs::write(it, "damaged").unwrap());
+    assert_later_parts_are_rebuilt_without_tables(&world);
+    assert!(world.stored("page").iter().all(|it| fs::read(it).unwrap() != b"damaged"));
+}
+
+#[track_caller]
+fn assert_later_parts_are_rebuilt_without_tables(world: &World) {
+    fs::remove_dir_all(world.path("store/tables")).unwrap();
     world.etg("repair --store store").fails();
     world.etg("accept-gap --store store --yes").succeeds();
     // Traces 1 and 2 were output before the segment was lost. Trace 4 shares its part with a late record of trace 1,
     // whose first error was in that segment.
-    assert_eq!(cat(&world, "").0, ["3:1", "5:1"]);
+    assert_eq!(cat(world, "").0, ["3:1", "5:1"]);
 }
 
 #[test]
