@@ -4,8 +4,9 @@
 //! them, or those of a burst would push out every trace for an hour. They expire by the logical clock, which stands still
 //! while a full disk refuses requests. So they would never free a disk that they had filled.
 //!
-//! On a disk that is short, their pages may therefore take no more than its reserve. Beyond that the oldest go, with a
-//! warning, and a delayed span of one of their traces is not output.
+//! They must also give way before the disk is short, as retention then deletes traces early. So on a disk that is filling up, their
+//! pages may take only a quarter of its spare room, which allows for their copies in the saved tables. Beyond that the oldest go,
+//! with a warning, and a delayed span of one of their traces is not output.
 
 use std::sync::Mutex;
 use std::time::Duration;
@@ -20,6 +21,7 @@ pub struct Leftovers {
     /// For error traces and for sampled ones.
     deleted_below: Mutex<[WindowId; 2]>,
     warnings: Throttle,
+    listings: Throttle,
 }
 
 impl Leftovers {
@@ -29,6 +31,7 @@ impl Leftovers {
             unaffordable_below,
             deleted_below,
             warnings: Throttle::new(1, Duration::from_secs(60)),
+            listings: Throttle::new(1, Duration::from_secs(5)),
         }
     }
 
@@ -37,9 +40,12 @@ impl Leftovers {
         *self.unaffordable_below.lock().unwrap()
     }
 
-    /// Gives up those that do not fit the reserve of a `disk` that is short.
+    /// Gives up those that do not fit `disk`, from which the room for the log is taken already.
     pub async fn fit_to(&self, store: &Store, disk: Disk) -> Result<(), StoreError> {
-        let window = store.leftover_records_fit_from(disk.reserve_bytes()).await?;
+        if disk.spare_bytes() > disk.total_bytes / 4 || !self.listings.allows() {
+            return Ok(());
+        }
+        let window = store.leftover_records_fit_from(disk.spare_bytes() / 4).await?;
         if window > self.unaffordable_below() {
             *self.unaffordable_below.lock().unwrap() = window;
             if self.warnings.allows() {

@@ -239,10 +239,8 @@ impl Retainer {
         if let Some(outflow) = outflow {
             store.record_outflow(outflow).await?;
         }
-        if self.shortage_bytes(store).await? > 0
-            && let Some(disk) = store.disk().await?
-        {
-            self.leftovers.fit_to(store, disk).await?;
+        if let Some(disk) = store.disk().await? {
+            self.leftovers.fit_to(store, disk.less(self.set_aside_bytes(disk))).await?;
         }
         self.leftovers.sweep(store, [records_from.errors, records_from.sampled]).await
     }

@@ -77,6 +77,11 @@ impl Disk {
         (2 * self.reserve_bytes()).saturating_sub(self.free_bytes)
     }
 
+    /// How much more can be taken before there is a [shortage](Self::shortage_bytes).
+    pub fn spare_bytes(self) -> u64 {
+        self.free_bytes.saturating_sub(2 * self.reserve_bytes())
+    }
+
     /// Whether the page's index may grow by `bytes`.
     pub fn has_room_for_index(self, bytes: u64) -> bool {
         self.free_bytes >= self.reserve_bytes() / 2 * 3 + bytes
