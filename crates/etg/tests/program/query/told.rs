@@ -136,8 +136,8 @@ fn each_incident_fires_and_resolves_once_through_restarts_a_lost_index_and_an_ou
     let query = restart(query, &mut || pass(10, &["First"]));
     pass(60, &[]);
     await_told(2);
-    inbox.is_down.store(true, SeqCst);
     let query = restart(query, &mut || {
+        inbox.is_down.store(true, SeqCst);
         [&["Second"][..], &[], &[], &[]].into_iter().for_each(|it| pass(20, it))
     });
     wait_for("a warning", || query.process.stderr().contains("it answers 503").then_some(()));
