@@ -11,6 +11,8 @@ A new pin begins at once, for the requests that senders still have. Plans record
 
 **Not chosen.** The review proposed to write the pin off, as `etg accept-gap` does. That also drops what the log takes afterwards, for as long as the queues keep it full, and cost 3,300 traces an acknowledged span in bug 902.
 
+**What remains.** An independent check of the fix found that a Collector counts its patience from a request's first try, and tries only ten at once. So its queue outlives the patience, and traces in it then lose their acknowledged spans, with a mark (NI1). The fix stays, since the stop cost all later traces. Receivers would have to date the requests that they refuse. The changed test below does not cover that case.
+
 **Cost.** A stop that nobody attends to lasts 65 minutes by default. Queues that are larger than the log stop it again.
 
 **Tests.** `cargo test -p etg-sim --test scripted a_stopped_log`: one shows that the pin expires, also through restarts, and one that it does not expire early.

@@ -9,7 +9,7 @@
 
 **Fix.** While a receiver says that its replies are lost, and no other has accepted a request since, the log is pinned whatever is declared.
 
-**What remains.** Traces do not wait. The same evidence fits a sole sender that has died, and that must not hold up the traces of quiet senders for the patience.
+**What remains.** Traces do not wait. The same evidence fits a sole sender that has died, and that must not hold up the traces of quiet senders for the patience. If the receivers are restarted during the cut, none says that its replies are lost, and spans are still lost (NI6).
 
 **Cost.** After such a sender's death the log is not trimmed until some receiver accepts a request. It does not grow meanwhile.
 
