@@ -343,3 +343,22 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md).
 | ST1 | [Stale copies of held traces fill the disk, and other traces are deleted for them](st1-stale-copies-fill-the-disk.md) | fixed |
 | ST2 | [A delayed span is dropped once a burst has pushed its trace out of the store](st2-delayed-span-after-retention.md) | fixed |
 | US3 | [`etg cat --checkpoint` in a pipe skips traces after Ctrl-C](us3-checkpoint-ahead-of-a-pipe.md) | fixed |
+| AS16 | [An assembler that stands in for many others exceeds its budget](as16-stand-in-exceeds-its-budget.md) | partly fixed |
+| CO17 | [Copies of a file that lag made traces partial](co17-copies-that-lag.md) | fixed |
+| CO18 | [A copy that was 1 s behind was taken for truncated](co18-copy-that-is-behind-halts.md) | fixed |
+| NE1 | [`etg accept-gap` gave up parts that could be rebuilt](ne1-damaged-records-block-a-repair.md) | fixed |
+| NE3 | [An exporter for another tenant took a migrated checkpoint](ne3-another-tenant-takes-a-migrated-checkpoint.md) | fixed |
+| NE4 | [`etg migrate` lost late spans after a short log](ne4-migration-loses-late-spans.md) | fixed |
+| NE5 | [Exporters to one topic name in two Kafka clusters displace each other](ne5-two-clusters-one-name.md) | fixed |
+| NE6 | [A copy with a mistyped token ends the healthy exporter](ne6-mistyped-token.md) | fixed |
+| NE7 | [After a rollback, `etg cat --class all --checkpoint` skips traces](ne7-rollback-skips-traces.md) | fixed |
+| NE8 | [CO3 still shows after an upgrade, until a trace is sent](ne8-no-receipt-after-an-upgrade.md) | fixed |
+| NE9 | [A checkpoint topic that is made anew by hand does not start the export over](ne9-checkpoint-topic-made-anew.md) | open |
+| NE10 | [A token that was replaced during a rollback is refused afterwards](ne10-token-replaced-in-a-rollback.md) | fixed |
+| NI2 | [The records of deleted traces fill the disk, and error traces are deleted for them](ni2-leftover-records-cost-traces.md) | fixed |
+| NI5 | [The wait for a fault's queue ends after about two minutes](ni5-long-queue-after-a-fault.md) | fixed |
+| O5, F9, F14 | [Patterns in policies are not Go's](o5-patterns-are-not-gos.md) | fixed |
+| PO5, F1, F5, O4 | [A condition means something else than in the Collector](po5-conditions-differ-from-the-collector.md) | fixed |
+| PO9, F3, F4, F10 | [Redaction leaves secrets](po9-redaction-leaves-secrets.md) | fixed |
+| PO16 | [Error rules miss in silence, also by the advice of `etg`](po16-error-rules-miss.md) | fixed |
+| US1 | [Lines that followed a `.done` file were skipped in silence](us1-lines-after-the-end-are-skipped.md) | fixed |
