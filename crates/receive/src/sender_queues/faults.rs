@@ -11,7 +11,7 @@ use etg_senders::{Backoff, FAILOVER_MILLIS};
 use etg_stream::BootTime;
 use tokio::time::Instant;
 
-use super::lag::millis;
+use super::lag::{GROWTH_MILLIS_MIN, millis};
 
 /// A receiver whose newest report is older than this is away.
 const AWAY_AFTER: Duration = REPORT_INTERVAL_MAX.saturating_add(Duration::from_millis(1_500));
@@ -30,21 +30,49 @@ impl Reading<'_> {
         millis(self.now.0.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default())
     }
 
-    /// The faults that `report` shows.
-    fn faults_of(&self, report: &ReceiverReport) -> impl Iterator<Item = Fault> + use<> {
+    fn age_millis(&self, report: &ReceiverReport) -> i64 {
         let on_this_machine = self.now.1.since(report.boot_time(report.made_at()));
         let by_wall_clocks = (self.wall_millis() - report.made_at() as i64).max(0);
-        let made = -on_this_machine.map_or(by_wall_clocks, |it| it as i64);
+        on_this_machine.map_or(by_wall_clocks, |it| it as i64)
+    }
+
+    fn is_away(&self, report: &ReceiverReport) -> bool {
+        self.age_millis(report) > millis(AWAY_AFTER)
+            || report.is_draining
+            || report.state != ReceiverState::Ready
+    }
+
+    /// Whether some receiver has had no fault in the last `period_millis`, and knows of no queue that could move on from it.
+    fn has_healthy_receiver(&self, period_millis: i64) -> bool {
+        self.reports.iter().any(|it| {
+            let healthy_millis = it.uptime_millis.saturating_sub(it.last_fault.until_millis);
+            !self.is_away(it)
+                && healthy_millis as i64 >= period_millis
+                && (it.behind_millis as i64) < GROWTH_MILLIS_MIN
+        })
+    }
+
+    /// The faults that `report` shows.
+    fn faults_of(
+        &self,
+        report: &ReceiverReport,
+        failover_millis: Option<u64>,
+    ) -> impl Iterator<Item = Fault> + use<> {
+        let made = -self.age_millis(report);
         // Its senders may have had queues before.
         let behind_millis = report.behind_millis as i64;
-        let is_away = -made > millis(AWAY_AFTER)
-            || report.is_draining
-            || report.state != ReceiverState::Ready;
+        let is_away = self.is_away(report);
         let absence = Fault::new(made - behind_millis, 0);
         // Senders that leave a receiver have done so one backoff after it failed.
         let absence = match self.is_first {
             true => absence,
             false => Fault { retried_by: made + absence.retried_by, ..absence },
+        };
+        // A declared failover has ended the absence for its senders, if they had somewhere to go.
+        let left = failover_millis.map(|it| made + it as i64);
+        let absence = match left.filter(|&it| it < 0 && self.has_healthy_receiver(-it)) {
+            Some(left) => absence.min(Fault::new(absence.began, left)),
+            None => absence,
         };
         let ended = made - report.uptime_millis as i64 + report.last_fault.until_millis as i64;
         let last = Fault::new(ended - report.last_fault.millis as i64 - behind_millis, ended);
@@ -69,6 +97,8 @@ impl Fault {
 
 #[derive(Default)]
 pub struct Faults {
+    /// The failover that is declared for the senders.
+    pub failover_millis: Option<u64>,
     /// The latest, as one with those from which a sender may have run into it, and the time of the reading.
     latest: Option<(Fault, Instant)>,
 }
@@ -79,7 +109,8 @@ impl Faults {
             let passed = millis(now - read_at);
             Fault { began: fault.began - passed, retried_by: fault.retried_by - passed }
         });
-        let reported = reading.reports.iter().flat_map(|it| reading.faults_of(it));
+        let reported =
+            reading.reports.iter().flat_map(|it| reading.faults_of(it, self.failover_millis));
         let mut faults = Vec::from_iter(reported.chain(known));
         faults.sort_unstable();
         let join = |earlier: Fault, next: Fault| match next.began <= earlier.retried_by {

@@ -206,6 +206,11 @@ impl SenderQueues {
         self.state.lock().unwrap().needs_reports
     }
 
+    /// Senders are declared to leave a receiver within this time after it fails or stops.
+    pub fn set_failover(&self, failover_millis: Option<u64>) {
+        self.state.lock().unwrap().faults.failover_millis = failover_millis;
+    }
+
     /// Takes in a `reading` of the reports. No queue of a fault is waited for longer than the senders' `patience`.
     pub fn on_reports(&self, reading: &Reading, patience: Duration) {
         let (mut state, now) = (self.state.lock().unwrap(), Instant::now());

@@ -373,3 +373,30 @@ async fn a_connection_that_opens_long_after_a_fault_does_not_end_the_wait_for_it
         rig.assert_not_awaited(10).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_receiver_that_senders_have_long_left_for_another_excuses_no_slow_clock() {
+    // The declared failover, the other receiver's uptime, and by how much that one is behind.
+    for (failover_millis, uptime_millis, behind_millis, is_excused) in [
+        (Some(10_000), 200_000, 0, false),
+        (None, 200_000, 0, true),
+        (Some(90_000), 200_000, 0, true),
+        (Some(10_000), 5_000, 0, true),
+        (Some(10_000), 200_000, 30_000, true),
+    ] {
+        let mut rig = Rig::new(Habits { skew_millis: |_, _| -60_000, ..COLLECTOR }, 1);
+        rig.restart(100).await;
+        rig.queue.clear();
+        let mut other = ReceiverReport { uptime_millis, behind_millis, ..rig.report().await };
+        other.started_at -= uptime_millis;
+        other.state = etg_core::ReceiverState::Ready;
+        rig.reports.push(other);
+        rig.receivers[0].queues.set_failover(failover_millis);
+        let mut held_millis = 0;
+        for _ in 0..20 {
+            held_millis += rig.run(1).await.held_millis_max;
+            rig.reports[1].uptime_millis += 1_000;
+        }
+        assert_eq!(held_millis > 0, is_excused, "{failover_millis:?} {other:?}");
+    }
+}
