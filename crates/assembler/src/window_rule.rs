@@ -322,7 +322,7 @@ impl SpanSink<'_> {
             };
         let ((id, start_time), position) =
             (sort_key.ok_or(DecodeError("span"))?, pulled.target.first + pulled.line.into());
-        let evidence = Evidence::of_span(self.plan, position);
+        let evidence = Evidence::of_span(self.plan, pulled.target.slice.block.stream, position);
         if evidence != Evidence::NONE {
             self.sorter.push(SortKey::of_evidence(id, evidence), &[]).await?;
         }

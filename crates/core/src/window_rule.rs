@@ -49,15 +49,16 @@ impl Evidence {
             _ if plan.early.is_empty() => return Self::NONE,
             _ => Self::ERROR_AHEAD,
         };
-        let was_absent = ranges.reopened.as_ref().is_some_and(|it| it.contains(&position));
-        kind | Self::ERROR_SEEN_EARLIER.only_if(position < plan.early_read_end && !was_absent)
+        kind | Self::ERROR_SEEN_EARLIER
+            .only_if(position < plan.early_read_end && !was_absent(plan, stream, position))
     }
 
-    /// What any span at `position` means to the window of `plan`.
+    /// What any span at `position` of `stream` means to the window of `plan`.
     #[inline]
-    pub fn of_span(plan: &Plan, position: Position) -> Self {
+    pub fn of_span(plan: &Plan, stream: StreamId, position: Position) -> Self {
         Self::BEGINS_EARLY.only_if(position < plan.early.end)
-            | Self::BEGAN_EARLIER.only_if(position < plan.early.start)
+            | Self::BEGAN_EARLIER
+                .only_if(position < plan.early.start && !was_absent(plan, stream, position))
     }
 
     /// Whether the trace's error spans make it worth pulling its other spans.
@@ -77,4 +78,9 @@ impl Evidence {
     fn only_if(self, holds: bool) -> Self {
         if holds { self } else { Self::NONE }
     }
+}
+
+/// Whether `stream` had ended before `position` when traces were last output early, so that no such window saw a span there.
+fn was_absent(plan: &Plan, stream: StreamId, position: Position) -> bool {
+    plan.streams[stream.index()].reopened.as_ref().is_some_and(|it| it.contains(&position))
 }

@@ -302,7 +302,11 @@ impl Planner {
             let needed_from = history.restart_point(read.start);
             let uncounted_from = self.uncounted_from(stream).unwrap_or(needed_from);
             let needed_from = needed_from.min(uncounted_from).max(released);
-            let (indexed, reopened) = (history.cursor, history.unowned_reopened());
+            let read_again = history
+                .reopened
+                .clone()
+                .filter(|it| it.start.max(read.start) < it.end.min(read.end));
+            let (indexed, reopened) = (history.cursor, history.unowned_reopened().or(read_again));
             StreamPlan { owned, read, needed_from, indexed, totals: history.totals, reopened }
         };
         let streams = self.histories.iter().zip(ranges(read_start, read_end)).enumerate();

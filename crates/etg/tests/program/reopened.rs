@@ -78,3 +78,18 @@ fn errors_at_positions_that_the_windows_have_passed_are_output_with_a_mark() {
         assert_eq!(marks.contains(&mark), is_marked, "{marks}");
     }
 }
+
+#[test]
+fn a_span_at_a_passed_position_does_not_make_a_pending_trace_seem_output() {
+    let (world, mut up) = with_an_ended_stream(BY_LINES);
+    let early = span("c", 1, "op", "") + &padding(4) + &span("c", 2, "op", "error=1");
+    world.append(0, padding(69) + &early + &span("e", 2, "op", "error=1") + &padding(4));
+    world.await_traces(&mut up, 2);
+
+    remove_marker(&world);
+    world.append(1, span("b", 1, "op", "error=1") + &padding(19));
+    world.await_traces(&mut up, 3);
+    world.append(1, padding(48) + &span("e", 1, "op", "") + &padding(31));
+    world.append(0, padding(20));
+    assert_eq!(count_traces(&world.finish(&mut up)), 4);
+}

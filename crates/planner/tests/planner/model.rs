@@ -302,7 +302,9 @@ impl World {
             }
             let of_errors = |trace: &usize| errors.get(trace).copied().unwrap_or_default();
             traces.extend(spans.into_iter().filter(|(trace, places)| {
-                let of_spans = places.iter().map(|&(_, at)| Evidence::of_span(plan, Position(at)));
+                let of_spans = places.iter().map(|&(stream, at)| {
+                    Evidence::of_span(plan, StreamId(stream as u32), Position(at))
+                });
                 of_spans.fold(of_errors(trace), |all, more| all | more).is_output()
             }));
         }
