@@ -722,7 +722,7 @@ plant backlog-is-owned-at-once only_a_little_too_large \
 
 file=table/src/row.rs
 plant late-span-has-its-trace-searched a_leaked_trace_id \
-    'row.pulled.is_complete = true' '()'
+    'past.is_recent(plan) || plan.version < Version::V14' 'false'
 
 file=assembler/src/table/worker.rs
 plant table-is-rebuilt-for-each-window 'takes_100_ms a_burst_on_a_slow_bucket later_errors' \
