@@ -909,3 +909,17 @@ Neither has been read independently yet.
 
 An independent check found three easings, **which still stand**. `ports/frames.py` allows 72 s in place of 12 s on nearly all its connections. R28 excuses two conditions during waits for retries.
 The new lines of `expected-failures.txt` for receivers accept waits of any length. It found the other changes that it read as strict as before.
+
+## A reading of the changes for version 14
+
+Independent checks read the tests that the fixes have changed, and found them as strict as before, with these exceptions, **which still stand**.
+
+| Test | Objection |
+|---|---|
+| `reconfigure::declarations_about_the_senders_…` | The old assertion was right, and the new one demands NP1 |
+| `a_full_log_is_pulled_and_then_holds_the_clock_…` | It no longer covers refusals that go on beyond the patience (NI1) |
+| `sampled::sampled_traces_push_no_error_trace_out…` | It no longer has the default patience. Only the check NI2 does |
+| `policy/src/export_limit/tests.rs` | It no longer tests the limit of version 13, which serves stores until their upgrade |
+| The planted bugs `one-copy-halts-all` and `leaving-collector-is-no-witness` | One was rewritten and one deleted, so none touches `is_change_confirmed` |
+
+Two changes have had no such reading. `an_export_with_another_token_…` now demands one request without spans. `each_incident_fires_and_resolves_once_…` takes its destinations down only once both were told, as it could otherwise wait for ever.

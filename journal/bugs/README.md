@@ -362,3 +362,6 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md).
 | PO9, F3, F4, F10 | [Redaction leaves secrets](po9-redaction-leaves-secrets.md) | fixed |
 | PO16 | [Error rules miss in silence, also by the advice of `etg`](po16-error-rules-miss.md) | fixed |
 | US1 | [Lines that followed a `.done` file were skipped in silence](us1-lines-after-the-end-are-skipped.md) | fixed |
+| NF1 | [Opening a stream again loses other streams' error traces](nf1-reopening-hides-errors.md) | fixed |
+| NI3 | [One sender's own lag delays every trace](ni3-a-senders-own-lag-delays-all-traces.md) | open |
+| NI8 | [Adding a receiver delays all traces if a sender's clock is slow](ni8-slow-clock-at-an-added-receiver.md) | fixed |
