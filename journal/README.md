@@ -98,6 +98,7 @@ was doing other work too. Every answer was right.
 
 ## Checking and measuring
 
+- [What the fixes of version 14 cost](cost-of-version-14.md): no CPU, but the longest wait with OTLP has passed 10 s.
 - [Simulation and fuzzing](simulation.md): the real nodes from a seed, on tokio's paused clock.
 - [Fresh seeds](fresh-seeds.md): each sweep of all kinds and twists, and what it found.
 - [Undoing the fixes](undoing-the-fixes.md): each fix of lost data was switched off, and its test had to fail.
