@@ -25,6 +25,8 @@ const RECENT_MIN: usize = 3;
 const RECENT_MAX: usize = 15;
 /// Requests that follow each other in one queue differ by less than this.
 const JITTER_MILLIS: i64 = 1_000;
+/// The median of the recent lags stays within so many median absolute deviations of its lowest value.
+const DEVIATIONS: i64 = 4;
 /// The usual lag rises by a millisecond in this time, which is more than clocks drift.
 const DRIFT_PERIOD: Duration = Duration::from_millis(500);
 
@@ -46,7 +48,7 @@ pub struct Lag {
     jumped_millis: i64,
     drifted_at: Instant,
     /// The latest median of the recent requests' ends.
-    newest_end_millis: i64,
+    pub newest_end_millis: i64,
 }
 
 impl Lag {
@@ -76,7 +78,8 @@ impl Lag {
         let step_millis = self.median(|it| it.lag_millis) - self.median_millis;
         let end_millis = self.median(|it| it.ended_millis);
         self.median_millis += step_millis;
-        if step_millis.abs() > step_millis_max {
+        let unexplained_millis = step_millis.abs() - step_millis_max;
+        if unexplained_millis > 0 && unexplained_millis > self.scatter_millis() {
             self.jumped_millis += step_millis;
             self.newest_end_millis = end_millis;
         }
@@ -111,6 +114,11 @@ impl Lag {
         let (mut values, count) = ([0; RECENT_MAX], self.recent.len());
         values.iter_mut().zip(&self.recent).for_each(|(it, sample)| *it = value(sample));
         *values[..count].select_nth_unstable(count / 2).1
+    }
+
+    /// How far the median can wander because the recent lags differ from each other.
+    pub fn scatter_millis(&self) -> i64 {
+        DEVIATIONS * self.median(|it| (it.lag_millis - self.median_millis).abs())
     }
 
     pub fn usual_millis(&self) -> i64 {

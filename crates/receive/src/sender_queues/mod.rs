@@ -6,6 +6,7 @@
 //! ```text
 //!  request --> senders --> track --> backlog --> the receiver's reports confirm no later time
 //!              (whose?)    |- lag         for how long was it queued?
+//!                          |- doubt       may that lag have another reason?
 //!                          |- saturation  was this receiver overloaded?
 //!                          '- recovery    does one of the `faults` of any receiver explain it?
 //! ```
@@ -19,6 +20,7 @@
 //! For example, acknowledgements take 2 s from 100 s on, and a Collector gets twice what it can send. At 160 s it delivers spans that ended at 130 s.
 //! So only the time up to 130 s counts towards any trace's reach.
 
+mod doubt;
 mod faults;
 mod lag;
 mod recovery;

@@ -400,3 +400,55 @@ async fn a_receiver_that_senders_have_long_left_for_another_excuses_no_slow_cloc
         assert_eq!(held_millis > 0, is_excused, "{failover_millis:?} {other:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_batches_that_sdks_still_hold_when_traffic_stops_are_no_queue() {
+    // Traffic stops at 30 s. The last calls end up to 2 s later, and each SDK's timer fires within 5 s.
+    let skew_millis = |at: u64, random: u64| match at {
+        ..30_000 => 0,
+        30_000..34_000 => (30_000 + random % 200) as i64 - at as i64,
+        _ => -3_000,
+    };
+    let proxy = Habits { requests_per_second: 200, in_flight: 1_000, skew_millis, ..COLLECTOR };
+    for mut rig in rigs(proxy) {
+        rig.assert_not_awaited(35).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_queue_that_hardly_moves_is_awaited_once_it_is_older_than_such_batches() {
+    let mut rig = Rig::new(COLLECTOR, 1);
+    rig.assert_not_awaited(30).await;
+    rig.habits.requests_per_second = 1_000;
+    let outcome = rig.run(40).await;
+    assert!(outcome.missed_millis <= 6_000 && outcome.held_millis_last > 35_000, "{outcome:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_scattered_clocks_of_a_gateways_hosts_feign_no_queue_and_hide_no_long_one() {
+    let skew_millis = |_, random| (random % 21) as i64 * 1_000 - 10_000;
+    for requests_per_second in [10, 40] {
+        let habits = Habits { requests_per_second, resources: 10_000, skew_millis, ..COLLECTOR };
+        let mut rig = Rig::new(Habits { connections: Connections::One, ..habits }, 1);
+        rig.assert_not_awaited(300).await;
+        rig.habits.requests_per_second = 100;
+        rig.run(40).await;
+        assert!(rig.run(40).await.held_millis_last > 30_000);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_replay_is_not_awaited_although_it_waits_for_each_answer() {
+    let skew_millis = |_, _| -24 * HOUR_MILLIS;
+    for in_flight in [1, 4] {
+        let replay = Habits { requests_per_second: 80, in_flight, skew_millis, ..COLLECTOR };
+        Rig::new(replay, 1).assert_not_awaited(150).await;
+
+        // A sender that has kept pace before is live, and its clock is wrong.
+        let mut rig = Rig::new(Habits { requests_per_second: 4, ..replay }, 1);
+        rig.assert_not_awaited(15).await;
+        rig.habits.requests_per_second = 8 * in_flight as u64;
+        rig.assert_awaited(100).await;
+    }
+    Rig::new(Habits { skew_millis, ..OVERLOADED }, 1).assert_awaited(150).await;
+}

@@ -6,7 +6,7 @@
 //! | Cause | Traces wait for at most |
 //! |---|---|
 //! | The receiver is [saturated](super::saturation) | The receiver's debt |
-//! | The sender is *throttled*: it waits for acknowledgements most of the time | The time for which it has been, up to a cap |
+//! | The sender is *throttled*: it waits for acknowledgements most of the time, and its lag is beyond [doubt](super::doubt) | The time for which it has been, up to a cap |
 //! | A fault | What its [recovery](super::recovery) allows |
 //!
 //! Half of the time is enough, because a balancer may show this receiver only one of a Collector's ten requests in flight.
@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
+use super::doubt::Doubt;
 use super::faults::Faults;
 use super::lag::{EXPORT_MILLIS, GROWTH_MILLIS_MIN, Lag, Sample, millis};
 use super::recovery::{PROBATION, Recovery};
@@ -83,6 +84,9 @@ pub struct Track {
     in_flight_max: u32,
     /// Grows while it is throttled, and is repaid like the receiver's.
     debt: Duration,
+    doubt: Doubt,
+    /// Whether it has a backlog that is beyond that doubt, and so can draw on the debt.
+    is_owed: bool,
     recovery: Option<Recovery>,
     is_usual_lag_known: bool,
     /// Whether the last recovery that has ended was excused.
@@ -97,9 +101,12 @@ pub struct Track {
 
 impl Track {
     pub fn new(id: u64, began_at: Instant, first: Sample) -> Self {
+        let lag = Lag::new(first);
         Self {
             id,
-            lag: Lag::new(first),
+            doubt: Doubt::new(&lag, first.arrived_at),
+            is_owed: false,
+            lag,
             arrived_at: first.arrived_at,
             answered_at: first.arrived_at,
             busy_since: began_at,
@@ -130,6 +137,7 @@ impl Track {
         let now = sample.arrived_at;
         self.note_activity(began_at, now, surroundings.saturation.woke_at(now));
         let has_advanced = self.lag.add(sample, surroundings.prompt_millis);
+        self.doubt.follow(&self.lag, now);
         self.judge_excess(now, surroundings);
 
         let is_excused = self.recovery.as_ref().is_some_and(Recovery::is_excused);
@@ -149,11 +157,16 @@ impl Track {
 
         let is_busy = was_behind || now - self.busy_since >= RUN_MIN || self.is_throttled();
         let grown = self.lag.queued_for(self.lag.usual_millis(), was_behind).filter(|_| is_busy);
+        let is_replay =
+            self.doubt.is_replay(&self.lag, surroundings.prompt_millis, self.in_flight_max);
+        self.is_owed = by_fault.is_some()
+            || grown.is_some_and(|it| self.is_owed || !is_replay && !self.doubt.explains(it, now));
+        let debt = if self.is_owed { self.debt } else { Duration::ZERO };
         match grown.max(by_fault) {
             None => Finding::NoBacklog,
             Some(_) if !has_advanced => Finding::NoProgress,
             Some(queued_for) => {
-                Finding::Backlog { queued_for, owed: self.debt.max(by_fault.unwrap_or_default()) }
+                Finding::Backlog { queued_for, owed: debt.max(by_fault.unwrap_or_default()) }
             }
         }
     }
