@@ -1,5 +1,6 @@
 //! Sends span metrics as cumulative sums and histograms, under the names that the `spanmetrics` connector gives them.
 
+use std::ops::Range;
 use std::time::SystemTime;
 
 use etg_metrics::{Naming, Series, Totals};
@@ -13,17 +14,19 @@ use prost::Message;
 use reqwest::Url;
 
 use super::client::Client;
-use super::outcome::Outcome;
+use super::metrics_round::Round;
 use super::target::{Protocol, Target};
 use crate::ExportError;
 
 const METHOD: &str = "/opentelemetry.proto.collector.metrics.v1.MetricsService/Export";
 const PATH: &str = "/v1/metrics";
-/// So many series stay well below the 4 MiB that a gRPC server takes by default.
-const REQUEST_SERIES_MAX: usize = 1_000;
 
 /// A client for an OTLP receiver of metrics.
-pub struct MetricsSender(Client);
+pub struct MetricsSender {
+    client: Client,
+    /// See [`Round::resume_at`].
+    resume_at: usize,
+}
 
 impl MetricsSender {
     /// A sender to `target`, which connects on the first request.
@@ -39,7 +42,7 @@ impl MetricsSender {
         if let Client::Grpc(client) = &mut client {
             client.method = METHOD;
         }
-        Ok(Self(client))
+        Ok(Self { client, resume_at: 0 })
     }
 
     /// Sends `totals` as of `now`, or says why the receiver has not taken all of them.
@@ -51,19 +54,19 @@ impl MetricsSender {
     ) -> Result<(), String> {
         let now_nanos =
             now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_nanos() as u64;
-        let mut result = Ok(());
-        for series in Vec::from_iter(totals.series()).chunks(REQUEST_SERIES_MAX) {
-            let services = series.chunk_by(|a, b| a.service() == b.service());
+        let series = Vec::from_iter(totals.series());
+        let mut round = Round::new(series.len(), self.resume_at);
+        let encode = |places: Range<usize>| {
+            let services = series[places].chunk_by(|a, b| a.service() == b.service());
             let resource_metrics =
                 services.map(|it| of_service(totals, naming, it, now_nanos)).collect();
-            match self.0.send(MetricsData { resource_metrics }.encode_to_vec().into()).await {
-                Outcome::Partial { rejected_spans: points, reason } => {
-                    result = Err(format!("the receiver rejected {points} data points: {reason}"));
-                }
-                outcome => outcome.failure().map_or(Ok(()), |reason| Err(reason.to_owned()))?,
-            }
+            MetricsData { resource_metrics }.encode_to_vec()
+        };
+        while let Some((places, request)) = round.next(encode) {
+            round.take(places, self.client.send(request.into()).await);
         }
-        result
+        self.resume_at = round.resume_at;
+        round.result
     }
 }
 

@@ -14,6 +14,7 @@ mod grpc;
 mod http;
 mod in_flight;
 mod metrics;
+mod metrics_round;
 mod outcome;
 mod probe;
 mod progress;
