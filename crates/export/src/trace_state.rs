@@ -4,6 +4,9 @@
 //! threshold already, the two probabilities are multiplied: `etg` draws by hashes of the trace ID, which are independent of
 //! the SDK's randomness.
 
+use std::sync::Arc;
+
+use etg_otlp::Encoder;
 use etg_policy::Threshold;
 use etg_span::Format;
 use etg_span::otlp::protobuf::{self, Fields};
@@ -32,6 +35,16 @@ pub fn write_whole_item(format: Format, item: &[u8], threshold: Threshold, out: 
     let mut changed = Vec::new();
     write_span(format, span, threshold, &mut changed);
     write_item(format, context, &changed, |bytes| out.extend_from_slice(bytes));
+}
+
+/// The `encoder` for a trace with this `threshold`. A line has no field for that, and gets it when it is converted to OTLP.
+pub fn encoder_for(format: Format, encoder: &Arc<Encoder>, threshold: Threshold) -> Arc<Encoder> {
+    match (format, threshold) {
+        (Format::Lines, Threshold(1..)) => {
+            Encoder::clone(encoder).with_trace_state(with_threshold("", threshold)).into()
+        }
+        _ => encoder.clone(),
+    }
 }
 
 fn write_protobuf(span: &[u8], threshold: Threshold, out: &mut Vec<u8>) {

@@ -20,13 +20,21 @@ use crate::{from_json, from_line, schema, to_json, to_line};
 pub struct Encoder {
     format: Format,
     rules: Rules,
+    /// The `tracestate` of each span that it makes of a line.
+    trace_state: String,
 }
 
 impl Encoder {
     /// An encoder for a store with this input format. A line gets the status `ERROR` if `rules`
     /// match it.
     pub fn new(format: Format, rules: Rules) -> Self {
-        Self { format, rules }
+        Self { format, rules, trace_state: String::new() }
+    }
+
+    /// The same encoder, if each span that it makes of a line is to have this `trace_state`.
+    #[must_use]
+    pub fn with_trace_state(self, trace_state: String) -> Self {
+        Self { trace_state, ..self }
     }
 
     /// Goes on with the rules of the window of `plan`. Returns whether they differ from those so far.
@@ -142,7 +150,7 @@ impl Encoder {
 
     fn as_protobuf<'a>(&self, item: StoredSpan<'a>) -> Option<Parts<'a>> {
         match self.format {
-            Format::Lines => from_line::parts(item.bytes, &self.rules),
+            Format::Lines => from_line::parts(item.bytes, &self.rules, &self.trace_state),
             Format::OtlpProto => Parts::of(self.format, item),
             Format::OtlpJson => {
                 Some(Parts::of(self.format, item)?.convert(from_json::members, from_json::message))

@@ -12,7 +12,7 @@ use crate::parts::Parts;
 const MESSAGE_KEY: &[u8] = b"error.message";
 
 /// Converts a line to a protobuf span with its resource. Returns `None` for a malformed line.
-pub fn parts(line: &[u8], rules: &Rules) -> Option<Parts<'static>> {
+pub fn parts(line: &[u8], rules: &Rules, trace_state: &str) -> Option<Parts<'static>> {
     let line = rules.span_of(line).ok()?;
     let attributes = [("service.name", line.service), ("host.name", line.host)];
     let attributes = attributes.map(|(key, value)| attribute((key.as_bytes(), value))).into();
@@ -28,6 +28,7 @@ pub fn parts(line: &[u8], rules: &Rules) -> Option<Parts<'static>> {
         trace_id: TraceId::parse(line.trace_id)?.to_otlp().into(),
         span_id: line.id().to_be_bytes().into(),
         parent_span_id: line.parent_id().map_or(Vec::new(), |id| id.to_be_bytes().into()),
+        trace_state: trace_state.into(),
         name: text(line.name),
         start_time_unix_nano: line.start_nanos(),
         end_time_unix_nano: line.start_nanos().saturating_add(line.duration_nanos()),

@@ -204,7 +204,7 @@ impl Cutter<'_> {
 
     fn end_piece(
         &mut self,
-        Trace { id, is_continuation, .. }: Trace,
+        Trace { id, is_continuation, threshold }: Trace,
         is_last: bool,
     ) -> Result<(), Stop> {
         let (page, state) = (self.page, &mut self.state);
@@ -216,7 +216,11 @@ impl Cutter<'_> {
             doubts: page.doubts(id),
             start: Checkpoint { window: page.plan().window, shard: page.shard(), spans },
             is_last,
-            encoder: self.encoder.clone(),
+            encoder: trace_state::encoder_for(
+                self.source.manifest.input,
+                &self.encoder,
+                threshold.unwrap_or_default(),
+            ),
             content: state.writer.take(),
         }));
         if state.chunk_bytes < CHUNK_BYTES { Ok(()) } else { self.pass_on() }

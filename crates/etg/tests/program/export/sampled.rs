@@ -253,4 +253,5 @@ fn the_limit_needs_no_policies_and_holds_for_lines_too() {
     assert!((200..=400).contains(&taken.len()), "{}", taken.len());
     assert!(taken.contains_key(&format!("{:032x}", 0xfff)));
     assert_eq!(stored_traces(&world).len(), 2_000);
+    assert!(received(&receiver).iter().any(|it| it.trace_state.starts_with("ot=th:")));
 }
