@@ -27,6 +27,18 @@ impl Counter {
 
     /// Adds up the valid spans of an `ExportTraceServiceRequest`.
     pub fn count(&self, request: &[u8]) -> Tally {
+        let mut tally = Tally::new(self.settings.bounds_nanos.len());
+        tally.add_encoded(&self.count_encoded(request)).expect("it has just been encoded");
+        tally
+    }
+
+    /// The same as an [encoding](Tally::encode), in which a series may come several times.
+    ///
+    /// Only the totals know which series have room, so the limit on series must not apply here. It only bounds the memory: a
+    /// tally that has reached it is encoded, which is far smaller, and another begins. That ends once the encoding is larger than
+    /// the request, which takes long labels from a resource on tiny spans. Further series then overflow.
+    pub fn count_encoded(&self, request: &[u8]) -> Vec<u8> {
+        let mut earlier = Vec::new();
         let SpanMetrics { dimensions, bounds_nanos, .. } = &self.settings;
         let (mut tally, mut key) = (Tally::new(bounds_nanos.len()), Vec::new());
         let (mut of_resource, mut of_span) =
@@ -53,6 +65,11 @@ impl Counter {
                 key[1] = (span.status_code as usize).min(STATUSES.len() - 1) as u8;
                 push_value(&mut key, Attribute::Text(span.name));
                 self.push_dimensions(&mut key, &of_span, &of_resource);
+                if tally.is_full_with(0, 0, &self.settings) && earlier.len() < request.len() {
+                    earlier.extend(
+                        std::mem::replace(&mut tally, Tally::new(bounds_nanos.len())).encode(),
+                    );
+                }
                 let nanos = span.end_nanos.saturating_sub(span.start_nanos);
                 let (sum_nanos, buckets) = tally.entry(&key, Some(&self.settings));
                 let count = adjusted_count(span.trace_state, encoded);
@@ -60,7 +77,11 @@ impl Counter {
                 buckets[bounds_nanos.partition_point(|&bound| bound < nanos)] += count;
             }
         }
-        tally
+        if earlier.is_empty() {
+            return tally.encode();
+        }
+        earlier.extend(tally.encode());
+        earlier
     }
 
     /// If the attribute `pair` is a dimension, puts it into `values`. Of several with one key, the first counts.

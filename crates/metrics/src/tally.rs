@@ -50,7 +50,8 @@ impl Tally {
         settings: &SpanMetrics,
     ) -> bool {
         let series_max = settings.series_max as usize;
-        self.sums_nanos.len() - usize::from(self.has(OVERFLOW)) + series >= series_max
+        let series = self.sums_nanos.len() + series;
+        series >= series_max && series - usize::from(self.has(OVERFLOW)) >= series_max
             || self.key_bytes + key_bytes >= series_max * USUAL_KEY_BYTES_MAX + KEY_BYTES_MAX
     }
 

@@ -73,7 +73,7 @@ impl SynopsisMaker for Analyser {
             Format::OtlpJson => etg_otlp::request_from_record(record).unwrap_or_default().into(),
             _ => record.into(),
         };
-        let tally = self.counter.as_ref().map(|it| it.count(&request).encode()).unwrap_or_default();
+        let tally = self.counter.as_ref().map(|it| it.count_encoded(&request)).unwrap_or_default();
         let (traces, triggered) =
             self.policies().map(|it| traces::of_request(&request, it, secret)).unwrap_or_default();
         Synopsis { request: id, triggered, tally: &tally, traces: traces.as_flattened() }.encode()

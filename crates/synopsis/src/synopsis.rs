@@ -1,6 +1,6 @@
 //! The encoding of a synopsis: a postcard tuple of the fields of [`Synopsis`].
 //!
-//! A release that changes the encoding, or what goes into it, must change the hash of the settings too. Stored synopses
+//! A release that cannot use the synopses of an earlier one must change the hash of the settings too. Stored synopses
 //! are then passed over, and made again from their records.
 
 use etg_core::{DecodeError, Triggered};

@@ -143,6 +143,25 @@ fn a_request_with_more_series_than_fit_a_reply_counts_once() {
 }
 
 #[test]
+fn a_series_keeps_its_spans_in_a_request_with_too_many_new_names() {
+    let (world, sender) = (World::new(0), Sender::new());
+    let mut up = world.up_receiving(&sender, "--run-dir run --span-metrics-series 100");
+    let named = |trace, name| Span { name, ..crate::hold::span(trace, 1, 0, SpanKind::Server) };
+    sender.send(&[named(1_000, "checkout".into())]);
+    let seats = (1..=200).map(|it| named(it, format!("GET /seats/{it}")));
+    sender.send(&Vec::from_iter(seats.chain([named(1_001, "checkout".into())])));
+    let calls = |name| {
+        let samples = printed(&world).into_iter();
+        samples
+            .filter(|it| it.0.contains("calls_") && it.0.contains(name))
+            .map(|it| it.1)
+            .sum::<f64>()
+    };
+    up.runs_until("all spans", || calls("") == 202.0);
+    assert_eq!([calls("checkout"), calls("overflow")], [2.0, 101.0]);
+}
+
+#[test]
 fn lines_are_refused() {
     assert!(World::new(1).up("--span-metrics").fails().contains("need OTLP"));
 }
