@@ -100,7 +100,12 @@ mod tests {
         let (mut limits, mut passed, mut estimated) =
             (vec![RateLimits::default(); shards as usize], 0.0, 0.0);
         for now_millis in (10_000..130_000).step_by(every_millis as usize) {
-            let terms = Terms { shards, reach_millis: 6_000, now_millis };
+            let terms = Terms {
+                shards,
+                reach_millis: 6_000,
+                now_millis,
+                owed_from_millis: now_millis - 400,
+            };
             limits.iter_mut().for_each(|it| it.begin_window(&policies, terms));
             for id in (0..traces).map(|it| xxh3_128(format!("{now_millis} {it}").as_bytes())) {
                 let (trace, arrival) = (

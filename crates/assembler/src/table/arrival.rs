@@ -19,6 +19,7 @@ pub fn terms_of(plan: &Plan) -> Terms {
         shards: plan.shards,
         reach_millis,
         now_millis: table_of(plan).real_time.millis_at(plan.time),
+        owed_from_millis: table_of(plan).real_time.millis_at(table_of(plan).owed_from),
     }
 }
 

@@ -58,13 +58,15 @@ pub struct Terms {
     pub reach_millis: u64,
     /// The real time of the window's plan, in milliseconds since the store began.
     pub now_millis: u64,
+    /// The real time up to which earlier windows have judged all traces that were not held.
+    pub owed_from_millis: u64,
 }
 
 /// One shard's part of one limit. See the [module](self).
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Budget {
     spent: Intervals,
-    /// The end of the latest period.
+    /// The end of the latest period, or the time up to which the windows have got if that is later.
     newest: Option<i64>,
     debt_seconds: f64,
     #[serde(skip)]
@@ -75,6 +77,8 @@ pub struct Budget {
 #[derive(Clone, Debug, Default)]
 struct Window {
     batch_nanos: i64,
+    /// [`Terms::owed_from_millis`], unless the window may have traces from before the store began.
+    owed_from: Option<i64>,
     /// The periods of its traces, and their total.
     covered: Intervals,
     covered_nanos: i64,
@@ -105,7 +109,9 @@ impl Budget {
         }
         let batch_nanos = nanos(BATCH_SECONDS.min(terms.reach_millis as f64 / 1_000.0));
         let elapsed_seconds = if self.newest.is_none() { f64::INFINITY } else { 0.0 };
-        self.window = Window { batch_nanos, elapsed_seconds, ..Window::default() };
+        let owed_from =
+            Some(Arrival::within(0..terms.owed_from_millis).entered.end).filter(|&it| it > 0);
+        self.window = Window { batch_nanos, owed_from, elapsed_seconds, ..Window::default() };
     }
 
     pub fn end_window(&mut self) {
@@ -129,7 +135,8 @@ impl Budget {
     /// instead of its own if that is better and is next in line anyway, or if later traces have left it nothing.
     pub fn offer(&mut self, arrival: &Arrival, seconds_min: f64) -> Offer {
         let period = self.period_of(arrival.entered.clone());
-        let elapsed = self.advance(period.end);
+        // Time also passes while only held traces are judged.
+        let elapsed = self.advance(period.end.max(self.window.owed_from.unwrap_or(i64::MIN)));
         let dated = arrival.dated.clone().filter(|it| it.end <= period.start);
         let dated = dated.map(|it| self.offer_in(self.period_of(it), seconds_min));
         for times in dated.iter().map(|it| &it.period).chain([&period]) {

@@ -15,6 +15,8 @@
 mod choice;
 mod failure;
 #[cfg(test)]
+mod mixes;
+#[cfg(test)]
 mod tests;
 mod v13;
 

@@ -24,7 +24,12 @@ impl Limit for Timed {
         self.0.end_window();
         self.0.begin_window(
             per_second,
-            Terms { shards, reach_millis: 6_000, now_millis: self.1.end },
+            Terms {
+                shards,
+                reach_millis: 6_000,
+                now_millis: self.1.end,
+                owed_from_millis: self.1.start,
+            },
         );
     }
 
