@@ -326,7 +326,7 @@ impl<'p, 'a> Examiner<'p, 'a> {
         let limiter = self.limiter.as_mut().filter(|_| is_error || !verdict.kept_by.is_empty());
         let (Some(limiter), Export::Sent(threshold)) = (limiter, export) else { return Ok(export) };
         if exported_in.is_some() {
-            limiter.spend(key, findings.spans.into(), arrival);
+            limiter.spend((key, kept.row.class()), findings.spans.into(), arrival);
             return Ok(export);
         }
         let buffered = self.buffered.iter().map(|it| spans.parse(&self.buffer[it.at..]).0);
@@ -439,7 +439,7 @@ impl<'p, 'a> Examiner<'p, 'a> {
             self.write_large(spans, sorter, key).await?
         };
         if let (Some(limiter), Export::Sent(_), 1..) = (&mut self.limiter, export, new_spans) {
-            limiter.spend(key, new_spans, &arrival::of_late_spans(self.window, &kept.row));
+            limiter.spend((key, class), new_spans, &arrival::of_late_spans(self.window, &kept.row));
         }
         match kept.row.renewal(self.window.plan, new_spans > 0) {
             Some(record) => self.record_active((class, key), &record, export).await,

@@ -10,7 +10,7 @@ use etg_span::otlp::json::{Reader, Value};
 use etg_span::otlp::{Facts, SpanFields};
 use etg_span::{Format, Rules, TraceId, TraceKey};
 use etg_store::PartWriter;
-use etg_table::IndexKind;
+use etg_table::{Class, IndexKind};
 
 use super::Table;
 use super::arrival::terms_of;
@@ -75,10 +75,10 @@ impl Limiter {
     }
 
     /// Charges further `spans` of an exported trace with this `key`.
-    pub fn spend(&mut self, key: TraceKey, spans: u64, arrival: &Arrival) {
+    pub fn spend(&mut self, (key, class): (TraceKey, Class), spans: u64, arrival: &Arrival) {
         self.last_key = Some(key);
         match &mut self.limit {
-            Limit::Current(limit) => limit.spend(spans, arrival),
+            Limit::Current(limit) => limit.spend(class == Class::Error, spans, arrival),
             Limit::V13(limit) => limit.spend(spans),
         }
     }

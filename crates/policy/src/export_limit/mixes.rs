@@ -95,3 +95,19 @@ fn a_small_kind_that_is_held_through_a_storm_passes_after_it() {
     assert_eq!((held.exported, held.counted), (1.0, 1.0));
     assert!(storm.exported < 0.37);
 }
+
+#[test]
+fn sampled_traces_push_no_error_out_and_their_thresholds_add_up() {
+    for (errors, fault) in [
+        (source(Some(0), 500, 0..60), 20..50),
+        (source(Some(0), 500, 15..60), 10..50),
+        (Source { batch_millis: 5_000, ..source(Some(0), 800, 15..40) }, 0..0),
+        (Source { held_for: 20, ..source(Some(0), 500, 0..60) }, 0..0),
+    ] {
+        let error_spans = 10.0 * errors.traces_by(u64::MAX) as f64;
+        let [sampled, errors] = run([source(None, 3_000, 0..120), errors], fault);
+        assert_eq!(errors.exported, 1.0);
+        assert!((110_000.0..128_000.0).contains(&(sampled.exported * 360_000.0 + error_spans)));
+        assert!((0.85..1.15).contains(&sampled.counted));
+    }
+}

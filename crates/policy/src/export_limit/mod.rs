@@ -10,7 +10,10 @@
 //! The level falls far below that at the start of a flood, and at the end of each batch or backlog of it. So a [small](Kind::fill)
 //! kind passes whatever the level is, and may borrow for that.
 //!
-//! Sampled traces get only what the errors leave of the limit.
+//! Sampled traces get only what the errors leave of the limit. Nobody knows that when one is judged: errors of the same time may
+//! have higher IDs, come in a later batch, or be held for a minute. So errors are judged by a budget of their own, as if there
+//! were no sampled traces. Those are judged by a second budget, which both classes spend. If they have taken too much, the
+//! errors leave a debt there, which later sampled traces pay for.
 
 mod choice;
 mod failure;
@@ -45,8 +48,8 @@ const IDLE_SECONDS_MAX: f32 = 300.0;
 const LOAD_SECONDS: f64 = 30.0;
 /// A higher load of errors counts for no more. So a storm of any size keeps sampled traces out for only 7 s afterwards.
 const LOAD_MAX: f64 = 1.25;
-/// Errors that come unexpectedly get so much back of what sampled traces have spent.
-const YIELDED_SECONDS_MAX: f64 = 0.5;
+/// Without credit, sampled traces still get this part of what errors leave, so that enough pass to stand for the others.
+const SAMPLED_LEVEL_MIN: f64 = 0.125;
 
 /// What one kind of failure has lately asked for.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -76,7 +79,9 @@ impl Kind {
 /// One shard's part of the limit, from version 14 on.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ExportLimit {
-    budget: Budget,
+    /// That of the error traces, and that of all traces.
+    error_budget: Budget,
+    total_budget: Budget,
     kinds: BTreeMap<FailureKind, Kind>,
     /// That of the error traces, and that of all traces.
     error_pressure: Pressure,
@@ -84,8 +89,6 @@ pub struct ExportLimit {
     /// What error traces and sampled traces have lately asked for, as multiples of the limit.
     error_load: f64,
     sampled_rate: f64,
-    /// What sampled traces have lately spent, up to [`YIELDED_SECONDS_MAX`]. Errors have that much more room.
-    sampled_seconds: f64,
     /// By their load, error traces that cost so many seconds are about to come, as in their senders' next batch.
     expected_seconds: f64,
     /// The length of the backlog that is being judged, and what is left of the debt for earlier ones. Small kinds may owe that much more.
@@ -100,18 +103,26 @@ pub struct ExportLimit {
     credit_seconds_min: f64,
 }
 
+/// What the two budgets have for one trace.
+struct Offers {
+    errors: Offer,
+    total: Offer,
+}
+
 impl ExportLimit {
     /// Begins a window with a limit of so many spans `per_second`, which is above 0.
     pub fn begin_window(&mut self, per_second: f64, terms: Terms) {
         let shards = f64::from(terms.shards);
-        self.budget.begin_window(terms);
+        self.error_budget.begin_window(terms);
+        self.total_budget.begin_window(terms);
         self.per_second = per_second / shards;
         self.credit_seconds_min = SHARD_CREDIT_MIN.max(CREDIT_MIN / shards) / self.per_second;
     }
 
     /// Ends the window.
     pub fn end_window(&mut self) {
-        self.budget.end_window();
+        self.error_budget.end_window();
+        self.total_budget.end_window();
     }
 
     /// Decides on the trace `id`, which is sampled if it has no `kind` of failure. Returns the threshold by which it was chosen,
@@ -123,27 +134,35 @@ impl ExportLimit {
         spans: u64,
         arrival: &Arrival,
     ) -> Option<Threshold> {
-        let (offer, cost) =
-            (self.budget.offer(arrival, self.credit_seconds_min), spans as f64 / self.per_second);
-        self.fade(&offer);
-        self.total_pressure.add(&offer, cost);
-        let (probability, debt_max) = match kind {
-            Some(kind) => self.terms_for_error(kind, &offer, cost),
-            None => (self.probability_for_sampled(&offer, cost), offer.reserve),
+        let (offers, cost) = (self.offers(arrival), spans as f64 / self.per_second);
+        self.total_pressure.add(&offers.total, cost);
+        let probability = match kind {
+            Some(kind) => self.probability_for_error(kind, &offers.errors, cost),
+            None => self.probability_for_sampled(&offers, cost),
         };
-        let threshold = choose(id, probability).filter(|_| offer.affords(cost, debt_max))?;
-        self.budget.spend(&offer, cost);
-        if kind.is_none() {
-            self.sampled_seconds = YIELDED_SECONDS_MAX.min(self.sampled_seconds + cost);
-        }
+        let threshold = choose(id, probability)?;
+        self.charge(&offers, kind.is_some(), cost);
         Some(threshold)
     }
 
     /// Charges spans that are exported in any case, because they belong to a trace that was.
-    pub fn spend(&mut self, spans: u64, arrival: &Arrival) {
-        let offer = self.budget.offer(arrival, self.credit_seconds_min);
-        self.fade(&offer);
-        self.budget.spend(&offer, spans as f64 / self.per_second);
+    pub fn spend(&mut self, is_error: bool, spans: u64, arrival: &Arrival) {
+        let offers = self.offers(arrival);
+        self.charge(&offers, is_error, spans as f64 / self.per_second);
+    }
+
+    fn offers(&mut self, arrival: &Arrival) -> Offers {
+        let [errors, total] = [&mut self.error_budget, &mut self.total_budget]
+            .map(|it| it.offer(arrival, self.credit_seconds_min));
+        self.fade(&errors);
+        Offers { errors, total }
+    }
+
+    fn charge(&mut self, offers: &Offers, is_error: bool, cost: f64) {
+        if is_error {
+            self.error_budget.spend(&offers.errors, cost);
+        }
+        self.total_budget.spend(&offers.total, cost);
     }
 
     /// The part of the limit that each kind could have. One more part is kept for a kind that is yet to come.
@@ -180,7 +199,6 @@ impl ExportLimit {
         self.error_pressure.fade(offer);
         self.total_pressure.fade(offer);
         self.sampled_rate *= left;
-        self.sampled_seconds *= left;
         let load = self.load() * (1.0 - idle / LOAD_SECONDS).max(0.0);
         self.expected_seconds =
             (self.expected_seconds + load * offer.elapsed).min(load * offer.length());
@@ -191,8 +209,8 @@ impl ExportLimit {
         self.rate_sums = rates.fold([0.0; 2], |[sum, squares], it| [sum + it, squares + it * it]);
     }
 
-    /// The probability for an error trace of this `cost`, and the debt below which it passes.
-    fn terms_for_error(&mut self, kind: FailureKind, offer: &Offer, cost: f64) -> (f64, f64) {
+    /// The probability for an error trace of this `cost`.
+    fn probability_for_error(&mut self, kind: FailureKind, offer: &Offer, cost: f64) -> f64 {
         self.error_pressure.add(offer, cost);
         self.error_load = LOAD_MAX.min(self.error_load + offer.rate_of(cost, LOAD_SECONDS));
         self.expected_seconds = (self.expected_seconds - cost).max(0.0);
@@ -208,27 +226,29 @@ impl ExportLimit {
             .max(self.lent_seconds);
         let debt_max = SMALL_DEBT_BURSTS * offer.burst() * (1.0 - fill) + lent;
         if fill < 1.0 && offer.affords(cost, debt_max) {
-            return (1.0, debt_max);
+            return 1.0;
         }
-        let fits = offer.room() + self.sampled_seconds > 0.0;
         let level = offer.level() / self.large_kinds();
-        (
-            self.error_pressure.probability(offer, fits, level, rate),
-            offer.reserve + offer.burst() / 2.0,
-        )
+        let probability = self.error_pressure.probability(offer, offer.room() > 0.0, level, rate);
+        if offer.affords(cost, offer.reserve + offer.burst() / 2.0) { probability } else { 0.0 }
     }
 
     /// Sampled traces have only the credit above most of the reserve, and above what errors are expected to need.
-    fn probability_for_sampled(&mut self, offer: &Offer, cost: f64) -> f64 {
+    fn probability_for_sampled(&mut self, offers: &Offers, cost: f64) -> f64 {
+        let offer = &offers.total;
         let for_errors = (offer.reserve - BURST_SECONDS / 2.0).min(offer.credit_max() / 2.0);
         let kept = for_errors.max(BURST_SECONDS / 2.0)
             + if offer.is_dated { 0.0 } else { self.expected_seconds };
         let (spare, rate) = (offer.unowed() - kept, self.sampled_rate);
         self.sampled_rate += offer.rate_of(cost, BATCH_SECONDS);
-        if spare <= 0.0 || self.error_pressure.is_tight(offer) {
-            return self.total_pressure.probability(offer, false, 0.0, rate);
+        let left =
+            if self.error_pressure.is_tight(&offers.errors) { 0.0 } else { 1.0 - self.load() };
+        if spare <= 0.0 || self.error_pressure.is_tight(&offers.errors) {
+            let level = if offers.errors.room() > 0.0 { left * SAMPLED_LEVEL_MIN } else { 0.0 };
+            return self.total_pressure.probability(offer, false, level, self.sampled_rate);
         }
-        let level = (1.0 - self.load()) * 4.0 * spare / (offer.credit_max() - kept);
-        self.total_pressure.probability(offer, true, level, rate)
+        let level = left * SAMPLED_LEVEL_MIN.max(4.0 * spare / (offer.credit_max() - kept));
+        let probability = self.total_pressure.probability(offer, true, level, rate);
+        if offer.affords(cost, offer.reserve) { probability } else { 0.0 }
     }
 }
