@@ -21,6 +21,7 @@
 //!    still pass after a giant, and the level is never 0 for a flood.
 
 mod arrival;
+mod backdating;
 mod intervals;
 
 use std::ops::Range;
@@ -28,6 +29,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 pub use self::arrival::Arrival;
+use self::backdating::Backdating;
 use self::intervals::Intervals;
 
 /// SDKs send a batch this often. Rates are averaged over about so long.
@@ -38,7 +40,8 @@ pub const BURST_SECONDS: f64 = 2.0;
 const UNOWED_SHARE_MIN: f64 = 1.0 / 8.0;
 /// The level stays at the cube of this at least, so that enough traces pass to stand for the others.
 const FILL_MIN: f64 = 0.2;
-/// So many spent intervals are carried from one window to the next. The others, which are short and old, can be spent again.
+/// So many spent intervals are carried from one window to the next. The others, which are short and old, can be spent again,
+/// as far as [`Backdating`] allows.
 const REMEMBERED_MAX: usize = 16;
 
 fn nanos(seconds: f64) -> i64 {
@@ -69,6 +72,7 @@ pub struct Budget {
     /// The end of the latest period, or the time up to which the windows have got if that is later.
     newest: Option<i64>,
     debt_seconds: f64,
+    backdating: Backdating,
     #[serde(skip)]
     window: Window,
 }
@@ -146,6 +150,7 @@ impl Budget {
             .min(seconds(period.clone()) + self.window.elapsed_seconds)
             .max(BATCH_SECONDS);
         if let Some(dated) = dated.filter(|it| it.unowed() > it.reserve.max(it.credit_max() / 2.0))
+            && self.backdating.allows(seconds(dated.period.start..period.end))
         {
             return Offer { elapsed, spread, is_dated: true, ..dated };
         }
@@ -192,6 +197,7 @@ impl Budget {
         let repaid = self.debt_seconds.min(left_behind.max(elapsed / 2.0));
         self.spent.occupy(from, nanos(repaid));
         self.debt_seconds -= repaid;
+        self.backdating.pass(elapsed);
         self.window.elapsed_seconds += elapsed;
         elapsed
     }
@@ -201,6 +207,7 @@ impl Budget {
         let paid = cost.min(offer.payable());
         self.spent.occupy(offer.period.start, nanos(paid));
         self.debt_seconds += cost - paid;
+        self.backdating.spend(cost);
     }
 }
 

@@ -111,3 +111,11 @@ fn sampled_traces_push_no_error_out_and_their_thresholds_add_up() {
         assert!((0.85..1.15).contains(&sampled.counted));
     }
 }
+
+#[test]
+fn hosts_with_different_clocks_get_the_calm_before_a_storm_only_once() {
+    let hosts = [0, 1, 2, 3, 4, 5, 6, 7]
+        .map(|it| Source { clock_behind: 8 * it, ..source(Some(0), 500, 200..260) });
+    let spans: f64 = run(hosts, 0..0).iter().map(|it| it.exported * 30_000.0).sum();
+    assert!((60_000.0..1_000.0 * (60.0 + 56.0 + 15.0)).contains(&spans), "{spans}");
+}
