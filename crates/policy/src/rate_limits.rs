@@ -36,11 +36,13 @@ impl RateLimit {
         let offer = self.budget.offer(arrival, (TRACES_AT_ONCE * cost).min(BURST_SECONDS * shards));
         self.rate *= offer.left(BATCH_SECONDS);
         self.pressure.fade(&offer);
+        self.budget.collect(&offer, &self.pressure);
+        let (factor, cost) = (offer.loan_factor(cost), offer.usual_part(cost));
         let share = self.pressure.probability(&offer, offer.room() > 0.0, offer.level(), self.rate);
         self.rate += offer.rate_of(cost, BATCH_SECONDS);
         self.pressure.add(&offer, cost);
         let is_affordable = offer.affords(cost, offer.reserve);
-        (offer, if is_affordable { share } else { 0.0 })
+        (offer, if is_affordable { share * factor } else { 0.0 })
     }
 }
 
@@ -91,12 +93,16 @@ mod tests {
 
     use super::*;
 
+    fn limit_of_a_thousand() -> Policies {
+        let file =
+            "policies: [{name: few, type: rate_limiting, rate_limiting: {spans_per_second: 1000}}]";
+        crate::parse(file, None, &|_| None).unwrap().policies
+    }
+
     /// Two minutes of batches, each of so many `traces` of so many `spans`, at a limit of 1,000 spans a second. Returns the spans
     /// that pass in a second, and what a backend makes of their thresholds.
     fn run(shards: u32, every_millis: u64, traces: u64, spans: u64) -> (f64, f64) {
-        let file =
-            "policies: [{name: few, type: rate_limiting, rate_limiting: {spans_per_second: 1000}}]";
-        let policies = crate::parse(file, None, &|_| None).unwrap().policies;
+        let policies = limit_of_a_thousand();
         let (mut limits, mut passed, mut estimated) =
             (vec![RateLimits::default(); shards as usize], 0.0, 0.0);
         for now_millis in (10_000..130_000).step_by(every_millis as usize) {
@@ -151,5 +157,30 @@ mod tests {
     fn the_limit_holds_for_traces_that_each_need_half_a_minute_of_it() {
         let (passed, _) = run(1, 5_000, 1, 30_000);
         assert!((500.0..=1_250.0).contains(&passed), "{passed}");
+    }
+
+    #[test]
+    fn a_giant_takes_nothing_from_traffic_below_the_limit() {
+        let (policies, mut limits) = (limit_of_a_thousand(), RateLimits::default());
+        for now_millis in (10_000..70_000).step_by(500) {
+            let (owed_from_millis, giant) =
+                (now_millis - 500, (now_millis == 20_000).then_some(60_000));
+            limits.begin_window(
+                &policies,
+                Terms { shards: 1, reach_millis: 6_000, now_millis, owed_from_millis },
+            );
+            for (number, spans) in giant.into_iter().chain([10; 40]).enumerate() {
+                let id = xxh3_128(format!("{now_millis} {number}").as_bytes()).to_be_bytes();
+                let trace = Evidence { spans, ..Evidence::default() };
+                let verdict = limits.verdict(
+                    &policies,
+                    id,
+                    &trace,
+                    &Arrival::within(owed_from_millis..now_millis),
+                );
+                assert_eq!(verdict.kept_by, [0], "{spans} spans at {now_millis} ms");
+            }
+            limits.end_window();
+        }
     }
 }

@@ -18,7 +18,10 @@
 //! 1. **No time is spent twice,** as long as it is remembered. So the limit holds over the time in which the traces came in.
 //! 2. **Time that nobody has spent never expires.** So a delay alone leaves no trace out.
 //! 3. **No trace takes over half of its credit.** The rest is *debt*, which at least half of all later time repays. So small traces
-//!    still pass after a giant, and the level is never 0 for a flood.
+//!    still pass after a large one, and the level is never 0 for a flood.
+//! 4. **A giant takes nothing from traffic below the limit.** A *giant* needs over half of a full credit. It passes on a *loan*,
+//!    which is repaid from the time that the others leave unspent, or from half of all time while they exceed the limit. Until
+//!    then, only further giants are thinned for it.
 
 mod arrival;
 mod backdating;
@@ -72,6 +75,7 @@ pub struct Budget {
     /// The end of the latest period, or the time up to which the windows have got if that is later.
     newest: Option<i64>,
     debt_seconds: f64,
+    loan_seconds: f64,
     backdating: Backdating,
     #[serde(skip)]
     window: Window,
@@ -99,6 +103,7 @@ pub struct Offer {
     pub reserve: f64,
     pub credit: f64,
     pub debt: f64,
+    loan: f64,
     /// By how much the trace is later than all before it.
     pub elapsed: f64,
     /// The time in which the traces have come in that are judged with it. It is more than [`BATCH_SECONDS`] in a backlog.
@@ -178,6 +183,7 @@ impl Budget {
             reserve,
             credit,
             debt: self.debt_seconds,
+            loan: self.loan_seconds,
             elapsed: 0.0,
             spread: BATCH_SECONDS,
         }
@@ -197,13 +203,36 @@ impl Budget {
         let repaid = self.debt_seconds.min(left_behind.max(elapsed / 2.0));
         self.spent.occupy(from, nanos(repaid));
         self.debt_seconds -= repaid;
+        self.repay_loan(from, left_behind - repaid);
         self.backdating.pass(elapsed);
         self.window.elapsed_seconds += elapsed;
         elapsed
     }
 
+    fn repay_loan(&mut self, from: i64, seconds_max: f64) {
+        let repaid = self.loan_seconds.min(seconds_max);
+        if repaid > 0.0 {
+            self.spent.occupy(from, nanos(repaid));
+            self.loan_seconds -= repaid;
+        }
+    }
+
+    /// Call this for every `offer`, with the `pressure` on the budget. A flood leaves no time unspent, and would never repay a loan.
+    pub fn collect(&mut self, offer: &Offer, pressure: &Pressure) {
+        if pressure.is_tight(offer) {
+            self.repay_loan(offer.period.start, (offer.elapsed / 2.0).min(offer.payable()));
+        }
+    }
+
     /// Lets a trace pass that has had this `offer`, and costs so many seconds.
     pub fn spend(&mut self, offer: &Offer, cost: f64) {
+        let usual = offer.usual_part(cost);
+        self.loan_seconds += cost - usual;
+        self.spend_without_loan(offer, usual);
+    }
+
+    /// The same for a trace that has priority over the others, even as a giant.
+    pub fn spend_without_loan(&mut self, offer: &Offer, cost: f64) {
         let paid = cost.min(offer.payable());
         self.spent.occupy(offer.period.start, nanos(paid));
         self.debt_seconds += cost - paid;
@@ -246,6 +275,18 @@ impl Offer {
     /// The most that the trace can spend without debt.
     fn payable(&self) -> f64 {
         (self.credit - self.reserve + self.burst()).max(0.0) / 2.0
+    }
+
+    /// What a trace of this `cost` counts for beside the others, which for a giant is nothing.
+    pub fn usual_part(&self, cost: f64) -> f64 {
+        if cost > self.credit_max() / 2.0 { 0.0 } else { cost }
+    }
+
+    /// The factor by which the loan lowers the probability of a trace of this `cost`. It is never 0, so that a threshold can state it.
+    pub fn loan_factor(&self, cost: f64) -> f64 {
+        let uncovered = if self.usual_part(cost) < cost { self.loan - self.room() } else { 0.0 };
+        let ratio = self.reserve / uncovered.max(self.reserve);
+        ratio * ratio
     }
 
     /// Whether a trace of this `cost` needs no debt, or there is less of that than credit or than `debt_max`.

@@ -119,3 +119,12 @@ fn hosts_with_different_clocks_get_the_calm_before_a_storm_only_once() {
     let spans: f64 = run(hosts, 0..0).iter().map(|it| it.exported * 30_000.0).sum();
     assert!((60_000.0..1_000.0 * (60.0 + 56.0 + 15.0)).contains(&spans), "{spans}");
 }
+
+#[test]
+fn a_giant_takes_nothing_from_the_other_traces_of_its_class() {
+    for kind in [None, Some(0)] {
+        let giant = Source { trace_spans: 60_000, ..source(kind, 60_000, 10..11) };
+        let others = Source { batch_millis: 5_000, ..source(kind, 800, 0..60) };
+        assert_eq!(run([giant, others], 0..0).map(|it| it.exported), [1.0; 2]);
+    }
+}

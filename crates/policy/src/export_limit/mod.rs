@@ -135,12 +135,14 @@ impl ExportLimit {
         arrival: &Arrival,
     ) -> Option<Threshold> {
         let (offers, cost) = (self.offers(arrival), spans as f64 / self.per_second);
-        self.total_pressure.add(&offers.total, cost);
+        let offer = if kind.is_some() { &offers.errors } else { &offers.total };
+        let usual = offer.usual_part(cost);
+        self.total_pressure.add(&offers.total, usual);
         let probability = match kind {
-            Some(kind) => self.probability_for_error(kind, &offers.errors, cost),
-            None => self.probability_for_sampled(&offers, cost),
+            Some(kind) => self.probability_for_error(kind, offer, usual),
+            None => self.probability_for_sampled(&offers, usual),
         };
-        let threshold = choose(id, probability)?;
+        let threshold = choose(id, probability * offer.loan_factor(cost))?;
         self.charge(&offers, kind.is_some(), cost);
         Some(threshold)
     }
@@ -155,14 +157,18 @@ impl ExportLimit {
         let [errors, total] = [&mut self.error_budget, &mut self.total_budget]
             .map(|it| it.offer(arrival, self.credit_seconds_min));
         self.fade(&errors);
+        self.error_budget.collect(&errors, &self.error_pressure);
+        self.total_budget.collect(&total, &self.total_pressure);
         Offers { errors, total }
     }
 
     fn charge(&mut self, offers: &Offers, is_error: bool, cost: f64) {
         if is_error {
             self.error_budget.spend(&offers.errors, cost);
+            self.total_budget.spend_without_loan(&offers.total, cost);
+        } else {
+            self.total_budget.spend(&offers.total, cost);
         }
-        self.total_budget.spend(&offers.total, cost);
     }
 
     /// The part of the limit that each kind could have. One more part is kept for a kind that is yet to come.
