@@ -35,20 +35,24 @@ pub struct Limiter {
 impl Limiter {
     /// The failure in `span`, if it is an error.
     pub fn failure(&self, Span { bytes, context, .. }: Span) -> Option<Failure> {
+        let kind_of = match self.limit {
+            Limit::Current(_) => FailureKind::new,
+            Limit::V13(_) => FailureKind::v13,
+        };
         if self.format == Format::Lines {
             let line = self.rules.span_of(bytes).ok().filter(|it| self.rules.is_error(it.tags))?;
-            let kind = FailureKind::new(line.service, line.name);
+            let kind = kind_of(line.service, line.name);
             return Some(Failure { start_nanos: u128::from(line.start_micros) * 1_000, kind });
         }
         let facts = Facts::of(self.format, bytes, Some(&self.rules)).filter(|it| it.is_error)?;
         let service = large_contexts::service(self.format, context[1], &[]).hash.to_le_bytes();
-        let mut kind = FailureKind::new(&service, b"");
+        let mut kind = kind_of(&service, b"");
         if self.format == Format::OtlpProto {
-            kind = FailureKind::new(&service, SpanFields::read(bytes, |_| ())?.name);
+            kind = kind_of(&service, SpanFields::read(bytes, |_| ())?.name);
         } else {
             Reader::new(bytes).members(|reader, key| {
                 if let (b"name", Value::Text(name)) = (key, reader.value()?) {
-                    kind = FailureKind::new(&service, &name.unescaped());
+                    kind = kind_of(&service, &name.unescaped());
                 }
                 Some(())
             });

@@ -194,6 +194,26 @@ fn ids_in_a_name_make_no_further_kind() {
     assert_ne!(kind("GET /orders/17/items"), kind("GET /orders/17/bill"));
 }
 
+#[test]
+fn a_version_or_a_product_with_a_digit_is_no_id() {
+    let kind = |name: &str| FailureKind::new(b"shop", name.as_bytes());
+    for [a, b] in [
+        ["POST /api/v1/checkout", "POST /api/v2/checkout"],
+        ["POST /api/v1.0/checkout", "POST /api/v1.1/checkout"],
+        ["shop.v1beta1.Cart/Get", "shop.v1beta2.Cart/Get"],
+        ["S3.ListObjectsV2", "S3.GetObjectV2"],
+        ["s3.put", "ec2.put"],
+        ["charge_v2_card", "refund_v2_card"],
+        ["import-4711", "export-4711"],
+    ] {
+        assert_ne!(kind(a), kind(b), "{a}");
+    }
+    let ids = ["7", "u123", "ab1f", "aB3xYzQwErT", "5EwQx", "abcdefab-cafe-4bcd-a1bc-0123456789ab"];
+    for id in ids {
+        assert_eq!(kind(&format!("GET /orders/{id}")), kind("GET /orders/17"), "{id}");
+    }
+}
+
 /// The shards of a store with a limit of 250 spans a second, and traces of 12 spans.
 struct Cluster<L>(Vec<L>);
 
