@@ -326,7 +326,7 @@ impl<'p, 'a> Examiner<'p, 'a> {
         let limiter = self.limiter.as_mut().filter(|_| is_error || !verdict.kept_by.is_empty());
         let (Some(limiter), Export::Sent(threshold)) = (limiter, export) else { return Ok(export) };
         if exported_in.is_some() {
-            limiter.spend((key, kept.row.class()), findings.spans.into(), arrival);
+            limiter.spend(key, findings.spans.into(), arrival);
             return Ok(export);
         }
         let buffered = self.buffered.iter().map(|it| spans.parse(&self.buffer[it.at..]).0);
@@ -371,7 +371,7 @@ impl<'p, 'a> Examiner<'p, 'a> {
             self.part.set_trace_notes(id, &notes);
         }
         if is_large {
-            let sorter = self.sort_large(spans, due, kept, copies).await?;
+            let (sorter, _) = self.sort_large(spans, due, kept, copies).await?;
             self.write_large(spans, sorter, key).await?;
         } else {
             let is_repeated =
@@ -426,25 +426,38 @@ impl<'p, 'a> Examiner<'p, 'a> {
             State::Released(released) => released.past.export,
             State::Pending(_) => Export::default(),
         };
-        self.part.set_trace_notes(id, &TraceNotes { export, ..TraceNotes::default() });
         let new_spans = if self.read_small(spans, kept, is_new)? {
             self.sort_small(spans, |span| start_time(format, id, span.bytes));
             self.tally_late_answers(spans, (key, kept), false, tallies).await?;
+            self.note_late_export((key, &kept.row), export, self.buffered.len() as u64);
             self.write_small(spans, |_| false).await?;
             self.remember(key, kept.row.pulled.spans().collect()).await?;
             self.buffered.len() as u64
         } else {
             self.tally_late_answers(spans, (key, kept), true, tallies).await?;
-            let sorter = self.sort_large(spans, due, kept, copies).await?;
+            let (sorter, unknown) = self.sort_large(spans, due, kept, copies).await?;
+            self.note_late_export((key, &kept.row), export, unknown);
             self.write_large(spans, sorter, key).await?
         };
-        if let (Some(limiter), Export::Sent(_), 1..) = (&mut self.limiter, export, new_spans) {
-            limiter.spend((key, class), new_spans, &arrival::of_late_spans(self.window, &kept.row));
+        if let (Some(limiter), Export::Sent(_), 1..) = (&mut self.limiter, export, new_spans)
+            && self.window.plan.version < Version::V14
+        {
+            limiter.spend(key, new_spans, &arrival::of_late_spans(self.window, &kept.row));
         }
         match kept.row.renewal(self.window.plan, new_spans > 0) {
             Some(record) => self.record_active((class, key), &record, export).await,
             None => Ok(()),
         }
+    }
+
+    /// Notes what exporters do with so many late `spans` of the trace of `row`, which has had this `export`.
+    fn note_late_export(&mut self, (key, row): (TraceKey, &Row), mut export: Export, spans: u64) {
+        if let (Some(limiter), Export::Sent(_), 1..) = (&mut self.limiter, export, spans)
+            && !limiter.admit_late((key, row), spans, &arrival::of_late_spans(self.window, row))
+        {
+            export = Export::OverLimit;
+        }
+        self.part.set_trace_notes(row.id, &TraceNotes { export, ..TraceNotes::default() });
     }
 
     /// Counts the lacks of a released row that its links or its late spans answer, and records those answers. The spans are
@@ -553,17 +566,18 @@ impl<'p, 'a> Examiner<'p, 'a> {
 
     /// Puts the spans of `kept` into a sorter, each in some [`form`] and followed by its hash and that. If it is a
     /// released row that has overflowed, its copies are looked up on the way, and `copies` need not have them all.
+    /// Also returns how many of them no earlier window has output.
     async fn sort_large(
         &mut self,
         spans: &Spans,
         due @ Due { key, .. }: Due,
         kept: &Kept,
         copies: &BTreeSet<TraceKey>,
-    ) -> Result<Sorter, CallError> {
+    ) -> Result<(Sorter, u64), CallError> {
         let (row, format, plan) = (&kept.row, self.format, self.window.plan);
         let copies_from = due.copies_from(row, plan).filter(|_| row.pulled.has_overflowed);
         let batch_length = (self.assembler.limits.set_bytes / 16).max(LOOKED_UP_MIN);
-        let mut sorter = Sorter::new(self.assembler.limits.sort_bytes);
+        let (mut sorter, mut unknown) = (Sorter::new(self.assembler.limits.sort_bytes), 0);
         let (mut scout, mut reader, mut steps) =
             (SpanReader::new(spans, kept), SpanReader::new(spans, kept), 0);
         let (mut keys, mut found, mut looked_up) = (Vec::new(), BTreeSet::new(), 0);
@@ -583,6 +597,7 @@ impl<'p, 'a> Examiner<'p, 'a> {
             let Some(start_time) = start_time(format, row.id, span.bytes) else { continue };
             let span_key = late_span_key(key, span.hash);
             let is_copy = copies.contains(&span_key) || found.contains(&span_key);
+            unknown += u64::from(!is_copy);
             let is_repeated = is_copy && row.as_pending().is_some();
             let form = match spans.arena.is_in_memory(pushed_at) {
                 _ if is_copy && !is_repeated => form::KNOWN,
@@ -610,7 +625,7 @@ impl<'p, 'a> Examiner<'p, 'a> {
                 .await?;
             yield_now_and_then(&mut steps).await;
         }
-        Ok(sorter)
+        Ok((sorter, unknown))
     }
 
     fn begin(&mut self, section: Section, id: TraceId, doubts: Doubts) {

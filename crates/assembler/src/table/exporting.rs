@@ -10,7 +10,7 @@ use etg_span::otlp::json::{Reader, Value};
 use etg_span::otlp::{Facts, SpanFields};
 use etg_span::{Format, Rules, TraceId, TraceKey};
 use etg_store::PartWriter;
-use etg_table::{Class, IndexKind};
+use etg_table::{Class, IndexKind, Row};
 
 use super::Table;
 use super::arrival::terms_of;
@@ -19,7 +19,7 @@ use super::states::limits_from;
 use crate::large_contexts;
 
 enum Limit {
-    Current(ExportLimit),
+    Current(Box<ExportLimit>),
     V13(ExportLimitV13),
 }
 
@@ -78,13 +78,26 @@ impl Limiter {
         admitted.map_or(Export::OverLimit, |it| Export::Sent(it.and(Threshold(threshold)).0))
     }
 
-    /// Charges further `spans` of an exported trace with this `key`.
-    pub fn spend(&mut self, (key, class): (TraceKey, Class), spans: u64, arrival: &Arrival) {
+    /// Charges the `spans` of an error trace with this `key`, which was exported as a sampled trace.
+    pub fn spend(&mut self, key: TraceKey, spans: u64, arrival: &Arrival) {
         self.last_key = Some(key);
         match &mut self.limit {
-            Limit::Current(limit) => limit.spend(class == Class::Error, spans, arrival),
+            Limit::Current(limit) => limit.spend(spans, arrival),
             Limit::V13(limit) => limit.spend(spans),
         }
+    }
+
+    /// Whether so many late `spans` of the exported trace of `row` are exported too. Up to version 13 all are, and the caller
+    /// [charges](Self::spend) them.
+    pub fn admit_late(
+        &mut self,
+        (key, row): (TraceKey, &Row),
+        spans: u64,
+        arrival: &Arrival,
+    ) -> bool {
+        let Limit::Current(limit) = &mut self.limit else { return true };
+        self.last_key = Some(key);
+        limit.admit_late(row.id.to_otlp(), row.class() == Class::Error, spans, arrival)
     }
 }
 
@@ -98,7 +111,7 @@ impl<'a> Table<'a> {
             let recorded = self.state_from(known, IndexKind::ExportBudget, windows).await?;
             let mut limit = self.states.export_limit.insert(recorded).2.clone();
             limit.begin_window(per_second as f64, terms_of(plan));
-            Limit::Current(limit)
+            Limit::Current(limit.into())
         } else {
             Limit::V13(self.limit_v13(plan, per_second).await?)
         };
@@ -140,7 +153,8 @@ impl<'a> Table<'a> {
             Limit::Current(mut limit) => {
                 limit.end_window();
                 let index = (IndexKind::ExportBudget, key);
-                self.states.export_limit = Some(self.record_state(plan, index, limit, part).await?);
+                self.states.export_limit =
+                    Some(self.record_state(plan, index, *limit, part).await?);
             }
             Limit::V13(limit) => {
                 if let Some(claims) = &limit.claims {

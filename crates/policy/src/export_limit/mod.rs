@@ -17,6 +17,7 @@
 
 mod choice;
 mod failure;
+mod leaks;
 #[cfg(test)]
 mod mixes;
 #[cfg(test)]
@@ -29,6 +30,7 @@ use serde::{Deserialize, Serialize};
 
 use self::choice::choose;
 pub use self::failure::{Failure, FailureKind};
+use self::leaks::Leaks;
 pub use self::v13::{Claims, ExportLimitV13};
 use crate::Threshold;
 use crate::budget::{Arrival, BATCH_SECONDS, BURST_SECONDS, Budget, Offer, Pressure, Terms};
@@ -50,6 +52,10 @@ const LOAD_SECONDS: f64 = 30.0;
 const LOAD_MAX: f64 = 1.25;
 /// Without credit, sampled traces still get this part of what errors leave, so that enough pass to stand for the others.
 const SAMPLED_LEVEL_MIN: f64 = 0.125;
+/// The late records of one trace may be ahead of the whole limit by so many seconds, or by so many spans if that is more. Beyond
+/// that, the trace counts as a [leak](leaks).
+const LATE_SECONDS_MAX: f64 = 20.0;
+const LATE_SPANS_MAX: f64 = 4_000.0;
 
 /// What one kind of failure has lately asked for.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -96,6 +102,10 @@ pub struct ExportLimit {
     lent_seconds: f64,
     /// The sum of the kinds' rates, and that of their squares.
     rate_sums: [f64; 2],
+    leaks: Leaks,
+    /// The capacity of their buckets.
+    #[serde(skip)]
+    late_seconds_max: f64,
     /// The shard's part of the limit, in spans a second.
     #[serde(skip)]
     per_second: f64,
@@ -116,6 +126,7 @@ impl ExportLimit {
         self.error_budget.begin_window(terms);
         self.total_budget.begin_window(terms);
         self.per_second = per_second / shards;
+        self.late_seconds_max = LATE_SPANS_MAX.max(LATE_SECONDS_MAX * per_second) / self.per_second;
         self.credit_seconds_min = SHARD_CREDIT_MIN.max(CREDIT_MIN / shards) / self.per_second;
     }
 
@@ -147,10 +158,29 @@ impl ExportLimit {
         Some(threshold)
     }
 
-    /// Charges spans that are exported in any case, because they belong to a trace that was.
-    pub fn spend(&mut self, is_error: bool, spans: u64, arrival: &Arrival) {
+    /// Charges an error trace that is exported in any case, because it was as a sampled trace.
+    pub fn spend(&mut self, spans: u64, arrival: &Arrival) {
         let offers = self.offers(arrival);
-        self.charge(&offers, is_error, spans as f64 / self.per_second);
+        self.charge(&offers, true, spans as f64 / self.per_second);
+    }
+
+    /// Whether a late record of the exported trace `id` is exported too. It is unless the trace has [leaked](leaks).
+    pub fn admit_late(
+        &mut self,
+        id: [u8; 16],
+        is_error: bool,
+        spans: u64,
+        arrival: &Arrival,
+    ) -> bool {
+        let (offers, cost) = (self.offers(arrival), spans as f64 / self.per_second);
+        // A backlog fills the bucket as one batch of it does.
+        let filled =
+            cost * BATCH_SECONDS / (offers.errors.length() - BATCH_SECONDS).max(BATCH_SECONDS);
+        let is_admitted = self.leaks.admit(id, filled, self.late_seconds_max);
+        if is_admitted {
+            self.charge(&offers, is_error, cost);
+        }
+        is_admitted
     }
 
     fn offers(&mut self, arrival: &Arrival) -> Offers {
@@ -202,6 +232,7 @@ impl ExportLimit {
             kind.idle_seconds += offer.elapsed as f32;
             kind.idle_seconds < IDLE_SECONDS_MAX
         });
+        self.leaks.drain(offer.elapsed, self.late_seconds_max);
         self.error_pressure.fade(offer);
         self.total_pressure.fade(offer);
         self.sampled_rate *= left;

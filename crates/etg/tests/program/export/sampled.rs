@@ -242,6 +242,25 @@ fn an_exporter_that_never_had_a_sampled_trace_sends_it_whole_when_it_fails() {
 }
 
 #[test]
+fn a_trace_that_keeps_growing_is_held_to_the_limit_and_others_get_their_late_records() {
+    let (world, receiver) = (World::new(1), Receiver::start(|_, _| Answer::Accept));
+    let mut up = world.up_live(&format!("{IN_TIME} --export-limit 20"));
+    send(&world, &[spans(1..3, [1], "job", ERROR)]);
+    up.runs_until("the traces", || stored(&world, "").len() == 2);
+    for round in 1..=6 {
+        send(&world, &[spans(1..2, 3_000 * round..3_000 * (round + 1), "step", OK)]);
+        let count = || stored(&world, "--late").values().map(Vec::len).sum::<usize>() as u64;
+        up.runs_until("the late record", || count() == 3_000 * round);
+    }
+    send(&world, &[spans(2..3, 2..302, "step", OK)]);
+    world.end_streams();
+    up.succeeds();
+    otlp::export(&world, &receiver, "grpc", "").succeeds();
+    let [leaked, other] = [1, 2].map(|it| receiver.taken()[&trace_id(it)].len());
+    assert!((3_001..=9_001).contains(&leaked) && other == 301, "{leaked} and {other}");
+}
+
+#[test]
 fn the_limit_needs_no_policies_and_holds_for_lines_too() {
     let (world, receiver) = (World::new(1), Receiver::start(|_, _| Answer::Accept));
     let line = |id: u32, service| format!("{id:x}|1|1|0|9|{service}|op|h|error=1\n");

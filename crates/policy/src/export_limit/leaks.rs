@@ -1,0 +1,41 @@
+//! Finds the traces whose late records alone exceed the limit for long, as when a service has leaked a trace ID into all its work.
+//!
+//! Late records follow their trace, so that the backend has it whole. But such a trace never is whole, and would defeat the limit
+//! for as long as it grows. So each trace has a leaky bucket for its late records, which drains at the limit. While that is
+//! overfull, the trace's late records are left out, and it drains at only an equal share, which leaves one for all other traces.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+/// Beyond twice so many traces, only so many with the fullest buckets are remembered. The others begin again with empty ones.
+const TRACES_MAX: usize = 16;
+
+/// What is in the buckets that are not empty, in seconds of the limit, by trace ID.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Leaks(BTreeMap<[u8; 16], f64>);
+
+impl Leaks {
+    /// Adds a late record of this `cost` to the bucket of the trace `id`, unless that is beyond its `capacity`.
+    pub fn admit(&mut self, id: [u8; 16], cost: f64, capacity: f64) -> bool {
+        let fill = self.0.entry(id).or_default();
+        if *fill > capacity {
+            return false;
+        }
+        *fill += cost;
+        if self.0.len() > 2 * TRACES_MAX {
+            let mut all = Vec::from_iter(std::mem::take(&mut self.0));
+            all.sort_by(|a, b| b.1.total_cmp(&a.1));
+            self.0.extend(all.into_iter().take(TRACES_MAX));
+        }
+        true
+    }
+
+    pub fn drain(&mut self, elapsed: f64, capacity: f64) {
+        let shares = 1 + self.0.values().filter(|&&it| it > capacity).count();
+        self.0.retain(|_, fill| {
+            *fill -= if *fill > capacity { elapsed / shares as f64 } else { elapsed };
+            *fill > 0.0
+        });
+    }
+}

@@ -1,0 +1,20 @@
+# PO14. One leaked trace ID defeats `--export-limit`
+
+**Status:** fixed from version 14 on
+
+**Found by** an independent check of the policies.
+
+**How it showed.** One failed trace kept growing by ten times the limit, and all of it was exported.
+
+**Cause.** Late records of an exported trace were charged, but never refused.
+
+| Option | Judgement |
+|---|---|
+| Refuse late records beyond some debt | On paper. In any storm, ordinary traces would reach the backend without their late spans |
+| **A leaky bucket for each trace** | Chosen. Only a trace that alone is ahead of the whole limit by 20 s and by 4,000 spans loses late records |
+
+**Cost.** The backend lacks those late records, and nothing there says so. They stay in the store, and `etg status` counts them.
+
+**Test.** `program`'s `export::sampled::a_trace_that_keeps_growing_is_held_to_the_limit_and_others_get_their_late_records`.
+
+**What remains.** Several traces that exceed the limit only together still pass, and so may more than 16 leaks in one shard.
