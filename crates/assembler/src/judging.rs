@@ -1,8 +1,10 @@
 //! The verdict of the sampling policies on a trace that is assembled.
 
-use etg_core::{Export, OutputCounts, Plan, Shedding, TraceNotes};
+use etg_core::{Export, OutputCounts, Plan, Shedding, TraceNotes, Version};
 use etg_lsm::Arena;
-use etg_policy::{Arrival, Demand, Evidence, Policies, RateLimits, Threshold, Verdict};
+use etg_policy::{
+    Arrival, Demand, Evidence, Policies, RateLimits, Shares, Threshold, Trial, Verdict,
+};
 use etg_span::{Format, TraceId};
 use etg_synopsis::SpanScanner;
 
@@ -19,6 +21,9 @@ pub struct Judge<'a> {
     pub demand: Demand,
     /// The rate limits of a later window.
     pub limits: Option<RateLimits>,
+    /// The evidence of the last trace that it has judged, and what those limits gave it.
+    last: (Evidence, Shares),
+    version: Version,
     shards: u32,
     /// The matches of each policy.
     counts: OutputCounts,
@@ -35,6 +40,8 @@ impl<'a> Judge<'a> {
             context: None,
             demand: Demand::default(),
             limits: None,
+            last: Default::default(),
+            version: plan.version,
             shards: plan.shards,
             counts: OutputCounts::default(),
             shed_traces: 0.0,
@@ -74,7 +81,7 @@ impl<'a> Judge<'a> {
 
     /// Whether there is a `drop` policy.
     pub fn can_veto(&self) -> bool {
-        self.policies.list().iter().any(|it| it.drops)
+        self.policies.can_drop()
     }
 
     /// What its verdicts add to the counts of a part.
@@ -98,11 +105,31 @@ impl<'a> Judge<'a> {
         arrival: &Arrival,
     ) -> TraceNotes {
         let Some(limits) = &mut self.limits else { return self.verdict(id, evidence) };
-        let verdict = limits.verdict(self.policies, id.to_otlp(), evidence, arrival);
+        self.last.1 = limits.shares(self.policies, id.to_otlp(), evidence, arrival);
+        let verdict = self.policies.verdict(id.to_otlp(), evidence, &self.last.1);
         self.notes(verdict, evidence)
     }
 
-    fn notes(&mut self, verdict: Verdict, evidence: &Evidence) -> TraceNotes {
+    /// The last trace that it has judged.
+    pub fn last_trial(&self) -> Trial<'_> {
+        Trial { policies: self.policies, trace: &self.last.0, shares: &self.last.1 }
+    }
+
+    /// The `notes` of that trace, if it has an error. It is then exported whatever chance the policies give it, unless they drop it.
+    pub fn for_error(&self, id: TraceId, notes: TraceNotes) -> TraceNotes {
+        let export = match notes.export {
+            Export::Dropped => Export::Dropped,
+            _ if self.version < Version::V14 => Export::default(),
+            _ => Export::Sent(Trial::threshold_of_spared(id.to_otlp(), &[self.last_trial()]).0),
+        };
+        TraceNotes { export, ..notes }
+    }
+
+    fn notes(&mut self, mut verdict: Verdict, evidence: &Evidence) -> TraceNotes {
+        self.last.0 = *evidence;
+        if self.version < Version::V14 {
+            verdict.threshold = verdict.threshold_v13;
+        }
         verdict
             .kept_by
             .iter()

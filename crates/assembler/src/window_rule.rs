@@ -201,9 +201,8 @@ impl<'store> PartMaker<'_, 'store> {
                 );
                 if let Some(judge) = &mut judge {
                     let id = key.trace_id();
-                    let mut notes = judge.verdict(id, &facts.of(id)?.evidence);
-                    notes.export = notes.export.of_error();
-                    self.part.set_trace_notes(id, &notes);
+                    let notes = judge.verdict(id, &facts.of(id)?.evidence);
+                    self.part.set_trace_notes(id, &judge.for_error(id, notes));
                 }
                 is_open = true;
                 copies = Copies::default();

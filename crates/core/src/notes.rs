@@ -58,12 +58,6 @@ impl Export {
     pub fn is_plain(&self) -> bool {
         *self == Self::default()
     }
-
-    /// The same verdict of the policies for an error trace, which is kept whatever chance they give it.
-    #[must_use]
-    pub fn of_error(self) -> Self {
-        if self == Self::Dropped { self } else { Self::default() }
-    }
 }
 
 fn is_zero(number: &u64) -> bool {

@@ -23,6 +23,7 @@
 //! ```
 
 mod budget;
+mod chance;
 mod condition;
 mod dialect;
 mod evidence;
@@ -47,4 +48,4 @@ pub use self::parse::{Note, Parsed, Refusal, parse, without_dialect};
 pub use self::policies::{Policies, Policy};
 pub use self::rate_limits::RateLimits;
 pub use self::scanner::{Context, Scanner};
-pub use self::verdict::{Threshold, Verdict};
+pub use self::verdict::{Threshold, Trial, Verdict};

@@ -67,10 +67,14 @@ impl Shares {
         self.0[limit] = (share * WHOLE as f64) as u64;
     }
 
+    /// The share of `limit`, from 0 to 1.
+    pub(crate) fn of(&self, limit: usize) -> f64 {
+        self.0.get(limit).map_or(1.0, |&it| it as f64 / WHOLE as f64)
+    }
+
     /// The share of `limit`, if that takes the trace with this `id`.
     pub(crate) fn admit(&self, limit: usize, id: [u8; 16]) -> Option<f64> {
-        let share = self.0.get(limit).copied().unwrap_or(WHOLE);
-        (xxh3_64(&id) >> 32 < share).then_some(share as f64 / WHOLE as f64)
+        Some(self.of(limit)).filter(|share| ((xxh3_64(&id) >> 32) as f64) < share * WHOLE as f64)
     }
 }
 
@@ -91,19 +95,6 @@ impl Policies {
             let [reached, passed] = places(limit);
             demand.add(reached, amount);
             demand.add(passed, if passes(limit) { amount } else { 0 });
-        });
-    }
-
-    /// Calls `reach` with each limit that a trace reaches, and with the spans or bytes that it asks of that.
-    pub(crate) fn reach_limits(
-        &self,
-        id: [u8; 16],
-        trace: &Evidence,
-        mut reach: impl FnMut(usize, u64),
-    ) {
-        self.judge(id, trace, true, &mut |limit| {
-            reach(limit, if self.limits[limit].counts_bytes { trace.bytes } else { trace.spans });
-            Some(1.0)
         });
     }
 

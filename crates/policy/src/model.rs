@@ -42,7 +42,7 @@ impl Test {
 pub struct Draw {
     pub probability: f64,
     /// FNV-1a of the salt, from which the hash of an ID goes on.
-    salted: u64,
+    pub salted: u64,
     hash_max: u64,
 }
 

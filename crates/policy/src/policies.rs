@@ -54,6 +54,11 @@ impl Policies {
         &self.list
     }
 
+    /// Whether any of them is a `drop` policy.
+    pub fn can_drop(&self) -> bool {
+        self.list.iter().any(|it| it.drops)
+    }
+
     /// Whether any of them looks at the resource or the scope of a span.
     pub fn reads_context(&self) -> bool {
         self.reads_context

@@ -28,6 +28,8 @@ struct RateLimit {
     pressure: Pressure,
     /// What has lately reached it, as a multiple of the limit.
     rate: f64,
+    /// The chance that it would leave out the last trace which has reached it, but for that trace's size.
+    thinning: f64,
 }
 
 impl RateLimit {
@@ -39,6 +41,7 @@ impl RateLimit {
         self.budget.collect(&offer, &self.pressure);
         let (factor, cost) = (offer.loan_factor(cost), offer.usual_part(cost));
         let share = self.pressure.probability(&offer, offer.room() > 0.0, offer.level(), self.rate);
+        self.thinning = 1.0 - share;
         self.rate += offer.rate_of(cost, BATCH_SECONDS);
         self.pressure.add(&offer, cost);
         let is_affordable = offer.affords(cost, offer.reserve);
@@ -62,12 +65,27 @@ impl RateLimits {
         trace: &Evidence,
         arrival: &Arrival,
     ) -> Verdict {
+        policies.verdict(id, trace, &self.shares(policies, id, trace, arrival))
+    }
+
+    /// Charges that trace to the limits which it passes, and returns the shares from which its verdict follows.
+    pub fn shares(
+        &mut self,
+        policies: &Policies,
+        id: [u8; 16],
+        trace: &Evidence,
+        arrival: &Arrival,
+    ) -> Shares {
         let (mut shares, shards) = (Shares::default(), f64::from(self.shards));
+        // A limit that the trace does not reach still counts for its threshold, as it might have with another ID.
+        for (number, (limit, settings)) in self.limits.iter().zip(&policies.limits).enumerate() {
+            shares.set(number, if settings.per_second > 0.0 { 1.0 - limit.thinning } else { 0.0 });
+        }
         policies.reach_limits(id, trace, |number, amount| {
             let (limit, per_second) =
                 (&mut self.limits[number], policies.limits[number].per_second);
             if per_second <= 0.0 {
-                return shares.set(number, 0.0);
+                return;
             }
             let cost = amount as f64 * shards / per_second;
             let (offer, share) = limit.share(arrival, cost, shards);
@@ -77,7 +95,7 @@ impl RateLimits {
             }
             self.has_changed = true;
         });
-        policies.verdict(id, trace, &shares)
+        shares
     }
 
     /// Ends the window. Returns whether it has changed any limit.

@@ -3,7 +3,8 @@
 use std::fmt;
 use std::time::Duration;
 
-use crate::model::Test;
+use crate::chance::{CERTAIN, chance_of};
+use crate::model::{Draw, Test};
 use crate::{Demand, Evidence, Policies, Shares};
 
 /// What the policies say of one trace. Policies are named by their place in [`Policies::list`].
@@ -13,8 +14,10 @@ pub struct Verdict {
     pub kept_by: Vec<usize>,
     /// The first `drop` policy that matches it. No policy keeps it then.
     pub dropped_by: Option<usize>,
-    /// The lowest threshold among the policies that keep it.
+    /// If it is kept, that of the [chance](crate::Trial) that such a trace is.
     pub threshold: Threshold,
+    /// The lowest threshold among the policies that keep it, which windows up to version 13 record instead.
+    pub threshold_v13: Threshold,
 }
 
 /// OpenTelemetry's rejection threshold: the part of 2^56 that a sampler leaves out. It displays as the value of `th` in
@@ -34,7 +37,7 @@ pub struct Verdict {
 pub struct Threshold(pub u64);
 
 impl Threshold {
-    const ALL: u64 = 1 << 56;
+    const ALL: u64 = CERTAIN;
 
     /// The threshold that keeps traces with this `probability`.
     pub fn of(probability: f64) -> Self {
@@ -68,7 +71,7 @@ impl fmt::Display for Threshold {
     }
 }
 
-/// The probability with which a trace like this one passes a test. All limits use one hash, so the smallest share counts.
+/// What [`Verdict::threshold_v13`] takes for the probability of passing a test. All limits use one hash, so the smallest share counts.
 /// As in the Collector, so does the smallest draw. But draws and limits are independent of each other.
 #[derive(Clone, Copy)]
 struct Chance {
@@ -84,13 +87,39 @@ impl Chance {
     }
 }
 
-/// Gives the share of the limit with this number, if that has room for the trace.
-type Admit<'a> = dyn FnMut(usize) -> Option<f64> + 'a;
+/// A test that goes by a hash of the trace's ID.
+#[derive(Clone, Copy)]
+enum Lot {
+    Draw(Draw),
+    /// The limit with this number.
+    Limit(usize),
+}
+
+/// What a trace is judged for.
+#[derive(Clone, Copy, PartialEq)]
+enum Aim {
+    Verdict,
+    /// Only whether it is kept, and not by which policies.
+    Outcome,
+    /// Which limits it reaches. Their answers are tentative, so a policy that has one hides the trace from no later policy.
+    Limits,
+}
+
+/// Gives the probability of a lot, if the trace wins that.
+type Luck<'a> = dyn FnMut(Lot) -> Option<f64> + 'a;
 
 impl Policies {
     /// Judges the trace with this `id`, whose spans add up to `trace`, in a window with these `shares`.
     pub fn verdict(&self, id: [u8; 16], trace: &Evidence, shares: &Shares) -> Verdict {
-        self.judge(id, trace, false, &mut |limit| shares.admit(limit, id))
+        let mut verdict = self.judge(trace, Aim::Verdict, &mut |lot| match lot {
+            Lot::Draw(draw) => draw.takes(id).then_some(draw.probability),
+            Lot::Limit(limit) => shares.admit(limit, id),
+        });
+        if !verdict.kept_by.is_empty() {
+            verdict.threshold =
+                Trial::threshold_of_kept(id, &[Trial { policies: self, trace, shares }]);
+        }
+        verdict
     }
 
     /// The verdict on the next trace of a stream, whose earlier traces have made this `demand` in about a `window`. It adds the
@@ -107,28 +136,40 @@ impl Policies {
         self.verdict(id, trace, &shares)
     }
 
-    /// If the limits' answers are `tentative`, a policy that has one hides the trace from no later policy.
-    pub(crate) fn judge(
+    /// Calls `reach` with each limit that a trace reaches, and with the spans or bytes that it asks of that.
+    pub(crate) fn reach_limits(
         &self,
         id: [u8; 16],
         trace: &Evidence,
-        tentative: bool,
-        admit: &mut Admit<'_>,
-    ) -> Verdict {
+        mut reach: impl FnMut(usize, u64),
+    ) {
+        self.judge(trace, Aim::Limits, &mut |lot| match lot {
+            Lot::Draw(draw) => draw.takes(id).then_some(draw.probability),
+            Lot::Limit(limit) => {
+                reach(
+                    limit,
+                    if self.limits[limit].counts_bytes { trace.bytes } else { trace.spans },
+                );
+                Some(1.0)
+            }
+        });
+    }
+
+    fn judge(&self, trace: &Evidence, aim: Aim, luck: &mut Luck<'_>) -> Verdict {
         let (mut verdict, mut probability) = (Verdict::default(), 0f64);
         let of_kind =
             |drops| self.list().iter().enumerate().filter(move |(_, it)| it.drops == drops);
         for (number, policy) in of_kind(true).chain(of_kind(false)) {
-            let Some(chance) = policy.test.chance(id, trace, admit) else { continue };
-            if tentative && policy.test.has_limit() {
+            let Some(chance) = policy.test.chance(trace, luck) else { continue };
+            if aim == Aim::Limits && policy.test.has_limit() {
                 continue;
             } else if policy.drops {
                 return Verdict { dropped_by: Some(number), ..verdict };
             }
             verdict.kept_by.push(number);
             probability = probability.max(chance.drawn * chance.admitted);
-            verdict.threshold = Threshold::of(probability);
-            if self.stops_at_first_match {
+            verdict.threshold_v13 = Threshold::of(probability);
+            if self.stops_at_first_match || aim == Aim::Outcome {
                 break;
             }
         }
@@ -136,29 +177,72 @@ impl Policies {
     }
 }
 
+/// A trace before one set of policies, whatever its ID is.
+#[derive(Clone, Copy)]
+pub struct Trial<'a> {
+    /// The policies.
+    pub policies: &'a Policies,
+    /// What its spans add up to under those.
+    pub trace: &'a Evidence,
+    /// The share of such traces that each of their limits takes.
+    pub shares: &'a Shares,
+}
+
+impl Trial<'_> {
+    /// That of the chance that any of the `trials` keeps the trace. Its `id` only seeds an estimate, if one is needed.
+    pub fn threshold_of_kept(id: [u8; 16], trials: &[Self]) -> Threshold {
+        Self::threshold(id, trials, |it| !it.kept_by.is_empty())
+    }
+
+    /// That of the chance that any of them does not drop it, which is all that an error trace needs.
+    pub fn threshold_of_spared(id: [u8; 16], trials: &[Self]) -> Threshold {
+        match trials.iter().all(|it| it.policies.can_drop()) {
+            true => Self::threshold(id, trials, |it| it.dropped_by.is_none()),
+            false => Threshold::default(),
+        }
+    }
+
+    fn threshold(id: [u8; 16], trials: &[Self], is_exported: fn(&Verdict) -> bool) -> Threshold {
+        let chance = chance_of(&id, |is_below| {
+            trials.iter().any(|Self { policies, trace, shares }| {
+                is_exported(&policies.judge(trace, Aim::Outcome, &mut |lot| {
+                    // Draws with one salt share a hash, and so do all limits.
+                    let (hash, probability) = match lot {
+                        Lot::Draw(draw) => (Some(draw.salted), draw.probability),
+                        Lot::Limit(limit) => (None, shares.of(limit)),
+                    };
+                    is_below(hash, (probability * CERTAIN as f64).round() as u64)
+                        .then_some(probability)
+                }))
+            })
+        });
+        Threshold(CERTAIN - chance.max(1))
+    }
+}
+
 impl Test {
     /// Returns `None` if the trace fails.
-    fn chance(&self, id: [u8; 16], trace: &Evidence, admit: &mut Admit<'_>) -> Option<Chance> {
+    fn chance(&self, trace: &Evidence, luck: &mut Luck<'_>) -> Option<Chance> {
         let certain_if = |passes: bool| passes.then_some(Chance::CERTAIN);
         match self {
             Self::SomeSpan(condition) => certain_if(trace.met.has(*condition)),
             Self::Lasts(millis) => certain_if(millis.contains(&trace.millis())),
             Self::Spans(count) => certain_if(count.contains(&trace.spans)),
             Self::Drawn(draw) => {
-                draw.takes(id).then_some(Chance { drawn: draw.probability, ..Chance::CERTAIN })
+                luck(Lot::Draw(*draw)).map(|drawn| Chance { drawn, ..Chance::CERTAIN })
             }
             Self::Within(limit) => {
-                admit(*limit).map(|admitted| Chance { admitted, ..Chance::CERTAIN })
+                luck(Lot::Limit(*limit)).map(|admitted| Chance { admitted, ..Chance::CERTAIN })
             }
-            Self::Not(inner) => certain_if(inner.chance(id, trace, admit).is_none()),
-            Self::All(parts) => parts.iter().try_fold(Chance::CERTAIN, |all, part| {
-                Some(all.and(part.chance(id, trace, admit)?))
-            }),
+            Self::Not(inner) => certain_if(inner.chance(trace, luck).is_none()),
+            Self::All(parts) => parts
+                .iter()
+                .try_fold(Chance::CERTAIN, |all, part| Some(all.and(part.chance(trace, luck)?))),
             Self::First(parts) => {
                 let (chance, limit) = parts
                     .iter()
-                    .find_map(|(part, limit)| Some((part.chance(id, trace, admit)?, *limit)))?;
-                Some(chance.and(Self::Within(limit).chance(id, trace, admit)?))
+                    .find_map(|(part, limit)| Some((part.chance(trace, luck)?, *limit)))?;
+                Some(chance.and(Self::Within(limit).chance(trace, luck)?))
             }
         }
     }

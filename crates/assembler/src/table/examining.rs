@@ -309,7 +309,7 @@ impl<'p, 'a> Examiner<'p, 'a> {
         Ok(if kept.row.class() == Class::Sampled {
             judge.allow_for(shedding, notes)
         } else {
-            notes
+            judge.for_error(notes)
         })
     }
 
@@ -322,7 +322,7 @@ impl<'p, 'a> Examiner<'p, 'a> {
         verdict: &TraceNotes,
     ) -> Result<Export, SpillError> {
         let is_error = kept.row.class() == Class::Error;
-        let export = if is_error { verdict.export.of_error() } else { verdict.export };
+        let export = verdict.export;
         let limiter = self.limiter.as_mut().filter(|_| is_error || !verdict.kept_by.is_empty());
         let (Some(limiter), Export::Sent(threshold)) = (limiter, export) else { return Ok(export) };
         if exported_in.is_some() {

@@ -215,6 +215,21 @@ fn the_limit_lets_a_rare_failure_through_and_no_trace_is_exported_in_part() {
 }
 
 #[test]
+fn an_error_trace_that_a_drop_has_spared_by_chance_has_that_threshold() {
+    let half = "policies: [{name: half, type: drop, drop: {drop_sub_policy: [{type: probabilistic, probabilistic: {sampling_percentage: 50}}]}}]";
+    for reach in [IN_TIME, "--input otlp-json --collectors 1 --assemblers 1"] {
+        let (world, receiver) = (World::new(1), Receiver::start(|_, _| Answer::Accept));
+        fs::write(world.path("policies.yaml"), half).unwrap();
+        send(&world, &[spans(100..140, [1], "ping", ERROR)]);
+        world.up(&format!("{reach} --policies policies.yaml")).succeeds();
+        otlp::export(&world, &receiver, "grpc", "").succeeds();
+        let spans = received(&receiver);
+        assert!((10..30).contains(&spans.len()));
+        spans.iter().for_each(|it| assert_eq!(it.trace_state, "ot=th:8,shop=1"));
+    }
+}
+
+#[test]
 fn an_exporter_that_never_had_a_sampled_trace_sends_it_whole_when_it_fails() {
     let (world, receiver) = (world_with_policies(), Receiver::start(|_, _| Answer::Accept));
     let mut up = world.up_live(&format!("{IN_TIME} --policies policies.yaml --retain-sampled 1s"));

@@ -284,10 +284,9 @@ pub(super) fn kept_by_etg(world: &World, file: &str) -> Kept {
         .collect()
 }
 
-#[test]
-fn both_keep_the_same_traces_with_the_same_thresholds() {
-    let (world, request, mut files) = (World::new(0), traffic(), BTreeMap::new());
-    fs::write(world.path("traffic"), record(&request)).unwrap();
+/// Returns the path of each file by the name of its processor.
+fn write_policy_files(world: &World) -> BTreeMap<String, String> {
+    let mut files = BTreeMap::new();
     let mut add = |name: String, text: String| {
         let file = world.path(format!("{name}.yaml")).display().to_string();
         fs::write(&file, text).unwrap();
@@ -296,6 +295,14 @@ fn both_keep_the_same_traces_with_the_same_thresholds() {
     for entry in fs::read_dir(FILES).unwrap().map(|it| it.unwrap().path()) {
         add(entry.file_stem().unwrap().display().to_string(), fs::read_to_string(entry).unwrap());
     }
+    // With `sample_on_first_match`, the Collector's threshold overlooks a later policy that would keep the trace for certain.
+    let first = fs::read_to_string(format!("{FILES}/first.yaml")).unwrap();
+    add(
+        "every".into(),
+        first
+            .replace("sampling/first", "sampling/every")
+            .replace("first_match: true", "first_match: false"),
+    );
     let (meant, spelt_out): (Vec<_>, Vec<_>) = differences().into_iter().unzip();
     let bounded = vec![policy("latency", json!({"threshold_ms": 5, "upper_threshold_ms": 50}))];
     for (kind, policies) in [
@@ -312,6 +319,14 @@ fn both_keep_the_same_traces_with_the_same_thresholds() {
             );
         }
     }
+    files
+}
+
+#[test]
+fn both_keep_the_same_traces_with_the_same_thresholds() {
+    let (world, request) = (World::new(0), traffic());
+    fs::write(world.path("traffic"), record(&request)).unwrap();
+    let files = write_policy_files(&world);
     run_collector(&world, &files, &request);
 
     let (errors, counts) = (error_traces(&request), counted_by_collector(&world).unwrap());
@@ -346,6 +361,9 @@ fn both_keep_the_same_traces_with_the_same_thresholds() {
             (kept_by_etg(&world, &format!("{name}.yaml")), kept_by_collector(&world, name));
         let is_right = match name.strip_prefix("meant") {
             Some(number) => ours == kept_by_collector(&world, &format!("spelt{number}")),
+            None if name == "first" => {
+                ours.keys().eq(theirs.keys()) && ours == kept_by_collector(&world, "every")
+            }
             // The Collector also keeps a longer trace if its first spans happen to lie within the bounds.
             None if name == "bounded0" => ours.keys().all(|id| theirs.contains_key(id)),
             None => ours == theirs,
