@@ -17,6 +17,7 @@ mod queues;
 mod sorter;
 mod stages;
 mod table;
+mod times;
 mod triggers;
 mod window_rule;
 

@@ -8,23 +8,15 @@
 use std::collections::VecDeque;
 
 use etg_core::{Settings, Shedding};
-use etg_lsm::{Arena, Extent};
+use etg_lsm::Arena;
 use etg_rpc::protocol::{Answer, Call, CallError, ListTriggers, Synopses, Triggers};
 use etg_span::TraceId;
-use etg_synopsis::{Analyser, SHORT_KEY_BYTES, TimeRange, read_times};
+use etg_synopsis::{Analyser, read_times};
 use tokio::sync::Mutex;
 
 use crate::fetch::{Fetcher, Job, MALFORMED, Target, advance, call_length};
-use crate::sorter::SpillError;
-use crate::yield_now_and_then;
+use crate::times::{Comparison, RUN_LENGTH, Run, key_of, pack};
 
-/// The packed times of one trace in one record, and its short key.
-type StoredTimes = [u8; 8 + SHORT_KEY_BYTES];
-
-/// Times are read back in pieces that stay in the processor's cache.
-const PIECE_LENGTH: usize = 4 << 10;
-/// About the memory that one trace takes while its times are compared.
-const COMPARED_BYTES: usize = 32;
 /// So many slow traces fit one request.
 const CALL_SLOW_MAX: usize = 16 << 10;
 
@@ -74,7 +66,7 @@ impl<T: Clone + Send + Sync> TriggerSearch<'_, T> {
         &self,
         arena: &mut Arena,
         sink: &mut impl TriggerSink<T>,
-    ) -> Result<Vec<Extent>, CallError> {
+    ) -> Result<Vec<Run>, CallError> {
         self.ask(&[], arena, sink).await
     }
 
@@ -82,21 +74,23 @@ impl<T: Clone + Send + Sync> TriggerSearch<'_, T> {
     pub async fn find_slow(
         &self,
         arena: &mut Arena,
-        (own, earlier): (&[Extent], &[Extent]),
+        (own, earlier): (Vec<Run>, Vec<Run>),
         memory_bytes: usize,
         sink: &mut impl TriggerSink<T>,
     ) -> Result<(), CallError> {
         let Some(millis_min) = self.slow_from_millis()? else { return Ok(()) };
-        let count =
-            own.iter().map(|it| it.bytes as usize / size_of::<StoredTimes>()).sum::<usize>();
-        let passes = count.div_ceil((memory_bytes / COMPARED_BYTES).max(PIECE_LENGTH)) as u64;
-        for pass in 0..passes {
-            let is_in_pass = |key: u64| (key * passes) >> (8 * SHORT_KEY_BYTES) == pass;
-            let traces = compare(arena, (own, earlier), is_in_pass).await?;
-            let slow = traces.into_iter().map(|(key, times)| (key, times.millis()));
-            for slow in Vec::from_iter(slow.filter(|it| it.1 >= millis_min)).chunks(CALL_SLOW_MAX) {
-                self.ask(slow, arena, sink).await?;
+        let (mut comparison, mut slow) = (Comparison::new(own, earlier, memory_bytes), Vec::new());
+        // Each call has the collectors go through all the blocks, so it is made for as many traces as fit.
+        while let Some(traces) = comparison.next_pass(arena).await? {
+            for (key, times) in traces {
+                slow.extend((times.millis() >= millis_min).then_some((key, times.millis())));
+                if slow.len() == CALL_SLOW_MAX {
+                    self.ask(&std::mem::take(&mut slow), arena, sink).await?;
+                }
             }
+        }
+        if !slow.is_empty() {
+            self.ask(&slow, arena, sink).await?;
         }
         Ok(())
     }
@@ -106,7 +100,7 @@ impl<T: Clone + Send + Sync> TriggerSearch<'_, T> {
         slow: &[(u64, u64)],
         arena: &mut Arena,
         sink: &mut impl TriggerSink<T>,
-    ) -> Result<Vec<Extent>, CallError> {
+    ) -> Result<Vec<Run>, CallError> {
         let (jobs, shared) = (
             self.fetcher.jobs(self.targets.iter().cloned()),
             Mutex::new((arena, sink, Vec::new())),
@@ -119,7 +113,7 @@ impl<T: Clone + Send + Sync> TriggerSearch<'_, T> {
         &self,
         mut job: Job<T>,
         slow: &[(u64, u64)],
-        shared: &Mutex<(&mut Arena, &mut impl TriggerSink<T>, Vec<Extent>)>,
+        shared: &Mutex<(&mut Arena, &mut impl TriggerSink<T>, Vec<Run>)>,
     ) -> Result<VecDeque<Target<T>>, CallError> {
         loop {
             let count = call_length(&job.targets);
@@ -147,10 +141,11 @@ impl<T: Clone + Send + Sync> TriggerSearch<'_, T> {
             let triggers =
                 traces.into_iter().map(with_block).collect::<Option<Vec<_>>>().ok_or(MALFORMED)?;
             advance(&mut job.targets, count, 0, resume.map(|place| (place, 0)))?;
-            let ((arena, sink, extents), mut stored) = (&mut *shared.lock().await, Vec::new());
+            let ((arena, sink, runs), mut stored) = (&mut *shared.lock().await, Vec::new());
             read_times(&times, |key, range| stored.push(pack(key, range)))?;
-            for piece in stored.chunks(PIECE_LENGTH) {
-                extents.push(arena.append(piece.as_flattened()).map_err(SpillError::from)?);
+            stored.sort_unstable_by_key(key_of);
+            for sorted in stored.chunks(RUN_LENGTH) {
+                runs.push(Run::append(arena, sorted)?);
             }
             sink.take(triggers).await?;
             if job.targets.is_empty() || Some(node) != job.node {
@@ -158,66 +153,4 @@ impl<T: Clone + Send + Sync> TriggerSearch<'_, T> {
             }
         }
     }
-}
-
-#[inline]
-fn pack(key: u64, range: TimeRange) -> StoredTimes {
-    *(u128::from(key) << 64 | u128::from(range.pack()))
-        .to_le_bytes()
-        .first_chunk()
-        .expect("it has 16 bytes")
-}
-
-#[inline(always)]
-fn key_of(stored: &StoredTimes) -> u64 {
-    u64::from_le_bytes(*stored.last_chunk().expect("it has more")) >> (64 - 8 * SHORT_KEY_BYTES)
-}
-
-#[inline]
-fn range_of(stored: &StoredTimes) -> TimeRange {
-    TimeRange::unpack(u64::from_le_bytes(*stored.first_chunk().expect("it has more")))
-}
-
-/// The wanted traces that have `own` times, sorted by key, each with the range that covers those and its `earlier` times.
-async fn compare(
-    arena: &Arena,
-    (own, earlier): (&[Extent], &[Extent]),
-    is_wanted: impl Fn(u64) -> bool,
-) -> Result<Vec<(u64, TimeRange)>, SpillError> {
-    let (mut traces, mut piece, mut steps) = (Vec::new(), Vec::new(), 0);
-    for &extent in own {
-        piece.clear();
-        arena.read(extent, &mut piece)?;
-        traces.extend(
-            piece
-                .as_chunks()
-                .0
-                .iter()
-                .map(|it| (key_of(it), range_of(it)))
-                .filter(|it| is_wanted(it.0)),
-        );
-    }
-    traces.sort_unstable_by_key(|it| it.0);
-    traces.dedup_by(|more, trace| {
-        (more.0 == trace.0).then(|| trace.1 = trace.1.and(more.1)).is_some()
-    });
-    // The earlier times are some 75 times as many, and few are of these traces. One bit rules most of them out.
-    let mut bits = vec![0_u64; traces.len().div_ceil(2).next_power_of_two()];
-    let mask = bits.len() - 1;
-    traces.iter().for_each(|&(key, _)| bits[(key >> 14) as usize & mask] |= 1 << ((key >> 8) % 64));
-    for &extent in earlier {
-        piece.clear();
-        arena.read(extent, &mut piece)?;
-        for stored in piece.as_chunks().0 {
-            let key = key_of(stored);
-            if bits[(key >> 14) as usize & mask] >> ((key >> 8) % 64) & 1 == 1
-                && let Ok(at) = traces.binary_search_by_key(&key, |it| it.0)
-            {
-                traces[at].1 = traces[at].1.and(range_of(stored));
-            }
-        }
-        steps += 32;
-        yield_now_and_then(&mut steps).await;
-    }
-    Ok(traces)
 }

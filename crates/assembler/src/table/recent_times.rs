@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use etg_core::{Plan, WindowId};
-use etg_lsm::{Arena, Extent};
+use etg_lsm::Arena;
 use etg_stream::LogicalTime;
 
 use crate::plan_log::Listing;
+use crate::times::Run;
 
 pub struct RecentTimes {
     pub arena: Arena,
@@ -16,17 +17,17 @@ pub struct RecentTimes {
 
 /// The times in the blocks that one plan lists.
 pub struct ListedTimes {
-    pub extents: Vec<Extent>,
+    pub runs: Vec<Run>,
     /// By when the first and the last of those blocks had entered. Without blocks, it is the time of the plan.
     entered_by: RangeInclusive<LogicalTime>,
 }
 
 impl ListedTimes {
-    pub fn new(listing: &Listing, extents: Vec<Extent>) -> Self {
+    pub fn new(listing: &Listing, runs: Vec<Run>) -> Self {
         let (entered, planned_at) =
             (listing.blocks.iter().map(|it| it.entered.end), listing.plan.time);
         Self {
-            extents,
+            runs,
             entered_by: entered.clone().min().unwrap_or(planned_at)
                 ..=entered.max().unwrap_or(planned_at),
         }
@@ -43,14 +44,14 @@ impl RecentTimes {
         Self { arena: Arena::new(memory_bytes), listed: BTreeMap::new() }
     }
 
-    /// Notes that the times of `listing` are at these `extents` of the arena.
-    pub fn insert(&mut self, listing: &Listing, extents: Vec<Extent>) {
-        self.listed.insert(listing.plan.window, ListedTimes::new(listing, extents));
+    /// Notes that the times of `listing` are in these `runs` of the arena.
+    pub fn insert(&mut self, listing: &Listing, runs: Vec<Run>) {
+        self.listed.insert(listing.plan.window, ListedTimes::new(listing, runs));
     }
 
     pub fn forget_before(&mut self, window: WindowId) {
         self.listed = self.listed.split_off(&window);
-        let starts = self.listed.values().filter_map(|it| Some(it.extents.first()?.start));
+        let starts = self.listed.values().filter_map(|it| Some(it.runs.first()?.extent.start));
         self.arena.forget_before(starts.min().unwrap_or(self.arena.end()));
     }
 }

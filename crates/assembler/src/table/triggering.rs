@@ -14,7 +14,6 @@
 use std::ops::Range;
 
 use etg_core::{DecodeError, Plan, WindowId};
-use etg_lsm::Extent;
 use etg_rpc::protocol::CallError;
 use etg_span::TraceId;
 use etg_store::PartWriter;
@@ -32,6 +31,7 @@ use super::{Table, table_of};
 use crate::fetch::{Fetcher, Target};
 use crate::plan_log::Listing;
 use crate::sorter::{SortKey, Sorter, SpillError};
+use crate::times::Run;
 use crate::triggers::{Ignored, TriggerSearch, TriggerSink};
 
 /// A block, and when it entered.
@@ -78,12 +78,12 @@ impl RowMaker<'_, '_> {
             let mut own = Vec::new();
             for listing in alike {
                 self.table.fetch_times(plan, listing, times, fetcher).await?;
-                own.extend(&times.listed[&listing.plan.window].extents);
+                own.extend(&times.listed[&listing.plan.window].runs);
             }
             let before = (table_of(plan).searches_from, alike[0].plan.window);
             let earlier = self.table.earlier_times(plan, before, times, fetcher).await?;
             search
-                .find_slow(&mut times.arena, (&own, &earlier), assembler.limits.set_bytes, self)
+                .find_slow(&mut times.arena, (own, earlier), assembler.limits.set_bytes, self)
                 .await?;
         }
         Ok(())
@@ -132,7 +132,7 @@ impl<'a> Table<'a> {
                 search
                     .find_slow(
                         &mut times.arena,
-                        (&own, &earlier),
+                        (own, earlier),
                         assembler.limits.set_bytes,
                         &mut maker,
                     )
@@ -201,11 +201,11 @@ impl<'a> Table<'a> {
         fetcher: &Fetcher<'_>,
     ) -> Result<(), CallError> {
         if !times.listed.contains_key(&listing.plan.window) {
-            let extents = match self.search_of(plan, fetcher, listing) {
+            let runs = match self.search_of(plan, fetcher, listing) {
                 Some(search) => search.list(&mut times.arena, &mut Ignored).await?,
                 None => Vec::new(),
             };
-            times.insert(listing, extents);
+            times.insert(listing, runs);
         }
         Ok(())
     }
@@ -218,7 +218,7 @@ impl<'a> Table<'a> {
         (from, below): (LogicalTime, WindowId),
         times: &mut RecentTimes,
         fetcher: &Fetcher<'_>,
-    ) -> Result<Vec<Extent>, CallError> {
+    ) -> Result<Vec<Run>, CallError> {
         let windows = (plan.first_plan_needed.0..below.0).rev().map(WindowId);
         let lacking = Vec::from_iter(windows.clone().filter(|it| !times.listed.contains_key(it)));
         let (mut lacking, mut earlier) =
@@ -238,7 +238,7 @@ impl<'a> Table<'a> {
                 }
                 break;
             }
-            earlier.extend(&times.listed[&window].extents);
+            earlier.extend(&times.listed[&window].runs);
         }
         Ok(earlier)
     }

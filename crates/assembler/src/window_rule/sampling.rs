@@ -165,7 +165,9 @@ impl PartMaker<'_, '_> {
             targets,
         };
         let times = search.list(&mut arena, &mut sink).await?;
-        search.find_slow(&mut arena, (&times, &[]), puller.limits.replies_bytes, &mut sink).await?;
+        search
+            .find_slow(&mut arena, (times, Vec::new()), puller.limits.replies_bytes, &mut sink)
+            .await?;
         Ok(sink.0)
     }
 }
