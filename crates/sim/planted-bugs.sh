@@ -1002,6 +1002,7 @@ file=planner/src/real_clock.rs plant a-pause-takes-no-real-time log_of_requests_
 file=planner/src/shedding.rs plant shedding-is-the-default lose_no_trace_by_default 'self.setup.pace.may_shed' 'true'
 file=assembler/src/table/triggering.rs plant times-are-not-compared-with-the-lookback as_far_back_as_the_lookback \
     'search.slow_from_millis()?.is_none()' 'true'
+file=assembler/src/table/saved_times.rs plant times-are-not-saved finds_the_times_of_the_lookback 'table_of(plan).compares.is_none()' 'table_of(plan).compares.is_some()'
 
 # For how long a released trace gains late spans.
 file=planner/src/horizons.rs

@@ -12,7 +12,7 @@
 compares all admitted plans at once (`TablePlan::compares`). That is once in a reach, and before any of those traces could be released.
 
 **Cost**, with such a policy and the default times. These figures are computed, not measured. A shard keeps ten times as many times, at 13 bytes for each trace in each record, in a temporary file if need be. It reads about two thirds more
-of them. After a takeover it fetches those of five minutes from the collectors, and not of 30 s, and error traces wait for that too.
+of them. The first version of this fix cost far more: see [NP8](np8-slow-policy-delays-errors.md).
 
 **Test.** `sampled::a_slow_trace_is_found_as_far_back_as_the_lookback` kept neither trace before.
 

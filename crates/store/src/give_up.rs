@@ -220,7 +220,7 @@ impl Store {
                     .filter(|it| it.map_or(true, |it| it.window() == window))
                     .try_for_each(|it| it.map(|it| records.push(file.kind, key, &it))),
             };
-            if !matches!(file.kind, IndexKind::Postings | IndexKind::Rows)
+            if !matches!(file.kind, IndexKind::Postings | IndexKind::Rows | IndexKind::Times)
                 && !file.kind.is_of_a_limit()
                 && intact(folder.scan(file, take).await)?.is_none()
             {

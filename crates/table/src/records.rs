@@ -38,11 +38,13 @@ pub enum IndexKind {
     RateBudgets,
     /// What it has spent of the limit on exports. That replaces [`Self::ExportLimit`] and [`Self::ExportClaims`].
     ExportBudget,
+    /// The times of all traces in the lookback, while a duration is a trigger. They are in no part, and their keys mean nothing.
+    Times,
 }
 
 impl IndexKind {
     /// Those whose files are merged. Saved rows are large and short-lived, so theirs are not.
-    pub const MERGED: [Self; 10] = [
+    pub const MERGED: [Self; 11] = [
         Self::Postings,
         Self::Records,
         Self::LateSpans,
@@ -53,6 +55,7 @@ impl IndexKind {
         Self::ExportClaims,
         Self::RateBudgets,
         Self::ExportBudget,
+        Self::Times,
     ];
 
     /// Whether it has the state of a limit, and nothing about any one trace.
@@ -403,6 +406,8 @@ impl IndexKind {
             // One that cannot be decoded is kept, so that a lookup reports it.
             Self::LateSpans => Self::decode::<LateSpan>(value)
                 .any(|it| it.map_or(true, |it| it.may_be_in(shard, shards))),
+            // Times do not show the shard of their trace, so a new shard inherits none.
+            Self::Times => false,
             _ => key.shard(shards) == shard.index(),
         }
     }

@@ -44,6 +44,7 @@ mod rows;
 mod sampling;
 mod saved_row;
 mod saved_spans;
+mod saved_times;
 mod saving;
 mod search;
 mod spans;

@@ -13,6 +13,8 @@ use crate::times::Run;
 pub struct RecentTimes {
     pub arena: Arena,
     pub listed: BTreeMap<WindowId, ListedTimes>,
+    /// The [saved times](super::saved_times) that are not among those yet, by their plan and the number of their blocks.
+    pub restored: BTreeMap<(WindowId, usize), Vec<Run>>,
 }
 
 /// The times in the blocks that one plan lists.
@@ -41,7 +43,7 @@ impl ListedTimes {
 
 impl RecentTimes {
     pub fn new(memory_bytes: usize) -> Self {
-        Self { arena: Arena::new(memory_bytes), listed: BTreeMap::new() }
+        Self { arena: Arena::new(memory_bytes), listed: BTreeMap::new(), restored: BTreeMap::new() }
     }
 
     /// Notes that the times of `listing` are in these `runs` of the arena.
@@ -51,7 +53,9 @@ impl RecentTimes {
 
     pub fn forget_before(&mut self, window: WindowId) {
         self.listed = self.listed.split_off(&window);
-        let starts = self.listed.values().filter_map(|it| Some(it.runs.first()?.extent.start));
+        self.restored = self.restored.split_off(&(window, 0));
+        let runs = self.listed.values().map(|it| &it.runs).chain(self.restored.values());
+        let starts = runs.filter_map(|it| Some(it.first()?.extent.start));
         self.arena.forget_before(starts.min().unwrap_or(self.arena.end()));
     }
 }

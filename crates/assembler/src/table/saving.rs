@@ -101,6 +101,11 @@ impl Saver<'_> {
             it.about.windows.start < next.below
                 && it.about.windows.end > kept_from(&next, it.about.kind)
         });
+        // Unlike postings, times are of no use once they have expired.
+        files.retain(|it| {
+            it.about.kind != IndexKind::Times
+                || it.about.windows.end > self.earlier.first_plan_needed
+        });
         let is_usable =
             |&window: &WindowId| self.rows.epoch == epoch && window < self.earlier.window;
         if let Some(window) = self.rows.rewritten_in.filter(is_usable) {
@@ -234,6 +239,12 @@ impl Saver<'_> {
         let mut alike = BTreeMap::<_, Vec<_>>::new();
         for file in stored.iter().filter(|it| IndexKind::MERGED.contains(&it.about.kind)) {
             let SortedFile { kind, level, keys, .. } = file.about;
+            // Times are never looked up, so they are merged only to have fewer files.
+            if kind == IndexKind::Times
+                && file.about.index.end as usize > file_bytes(self.assembler) / 4
+            {
+                continue;
+            }
             alike.entry((std::cmp::Reverse(kind), level, keys)).or_default().push(file.clone());
         }
         let groups = alike.values().flat_map(|files| files.chunks_exact(FILES_MERGED));
@@ -330,7 +341,7 @@ fn is_stored(file: &File) -> bool {
 
 fn kept_from(checkpoint: &TableCheckpoint, kind: IndexKind) -> WindowId {
     match kind {
-        IndexKind::Postings => checkpoint.postings_from,
+        IndexKind::Postings | IndexKind::Times => checkpoint.postings_from,
         IndexKind::Records
         | IndexKind::LateSpans
         | IndexKind::ExportLimit

@@ -114,13 +114,21 @@ impl<'a> Table<'a> {
         let (fetcher, Range { start, end }) =
             (assembler.fetcher(&collectors), table_of(plan).admits.clone());
         let mut listings = assembler.plans.outlines((start.0..end.0).map(WindowId));
-        let mut times =
-            self.recent_times.take().unwrap_or_else(|| RecentTimes::new(self.times_bytes()));
+        let mut times = match self.recent_times.take() {
+            Some(times) => times,
+            None => self.restore_times(plan, self.times_bytes()).await?,
+        };
         times.arena.set_memory(self.times_bytes());
         let mut maker = RowMaker { table: self, plan, waiting: Vec::new() };
         while let Some(listing) = listings.try_next().await? {
             let Some(search) = maker.table.search_of(plan, &fetcher, &listing) else { continue };
             let own = search.list(&mut times.arena, &mut maker).await?;
+            maker.table.save_times(
+                plan,
+                (listing.plan.window, search.targets.len()),
+                &times.arena,
+                &own,
+            )?;
             // They are noted first, or forgetting older times could take them along.
             times.insert(&listing, own.clone());
             if !own.is_empty() {
@@ -201,10 +209,15 @@ impl<'a> Table<'a> {
         fetcher: &Fetcher<'_>,
     ) -> Result<(), CallError> {
         if !times.listed.contains_key(&listing.plan.window) {
-            let runs = match self.search_of(plan, fetcher, listing) {
-                Some(search) => search.list(&mut times.arena, &mut Ignored).await?,
-                None => Vec::new(),
-            };
+            let mut runs = Vec::new();
+            if let Some(search) = self.search_of(plan, fetcher, listing) {
+                let blocks = (listing.plan.window, search.targets.len());
+                runs = times.restored.remove(&blocks).unwrap_or_default();
+                if runs.is_empty() {
+                    runs = search.list(&mut times.arena, &mut Ignored).await?;
+                    self.save_times(plan, blocks, &times.arena, &runs)?;
+                }
+            }
             times.insert(listing, runs);
         }
         Ok(())

@@ -42,6 +42,18 @@ fn a_slow_trace_is_found_as_far_back_as_the_lookback() {
     }
 }
 
+/// Error traces would wait while the collectors read the whole lookback again.
+#[test]
+fn a_takeover_finds_the_times_of_the_lookback_in_the_store() {
+    let script = sampling(&[SLOW]).sdk_trace(&[at(1.0), at(210.0).child_of(0)]);
+    let script = (2..220).fold(script, |it, time| it.sdk_trace(&[at(time.into())]));
+    let record = with_all_restarted(script.true_clocks(), 200.0).check();
+    assert_eq!(sampled(&record), [(false, 2)]);
+    let calls = record.calls.iter().filter(|it| it.kind == etg_sim::CallKind::Synopses);
+    let calls = calls.filter(|it| (200..220).contains(&it.at.as_secs())).count();
+    assert!(calls < 100, "{calls} calls, with 200 blocks in the lookback");
+}
+
 #[test]
 fn a_slow_trace_of_short_spans_is_kept_whole_whenever_all_nodes_restart() {
     for restart in [2.0, 8.5, 10.5, 13.0, 14.5, 16.0, 25.0] {

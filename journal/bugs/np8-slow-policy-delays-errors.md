@@ -1,0 +1,23 @@
+# NP8. `--keep-slower-than` makes error traces fall behind
+
+**Status:** fixed, but for a change of the shards. No release had it.
+
+**Found by** an independent check of the fix for [PO4](po4-slow-trace-of-short-spans.md).
+
+**How it showed.** At 150,000 traces a second on nodes of 64MiB, error traces waited up to 60 s without any fault, and 87 s after a kill. Before that fix they had waited 7.5 s and 9.3 s.
+
+**Cause.** The traces of a reach did not fit the memory, so they were compared in some twenty passes. Each pass read the times of the whole lookback, and had the collectors go through all new blocks. After a takeover, the collectors had to read the whole lookback again.
+
+**Fix.** Times are stored in sorted runs, so all passes together read them once, and the collectors are asked once. The times are also saved with the table's checkpoints, from which a takeover reads them.
+
+| Option for the takeover | Judgement |
+|---|---|
+| Look the new traces up in the postings | On paper. Times have shorter keys, whose collisions make rows too, so the parts would differ |
+| Let the leader put the comparison off until the table is warm | On paper. Windows that are planned already would still wait |
+| **Save the times** | Chosen |
+
+**Cost**, with a policy on durations. The store has 13 bytes for each trace in each request of the lookback, which at that rate is 600 MB.
+
+**Tests.** `times::tests::the_earlier_times_are_read_about_once_however_small_the_memory_is`, and the script `sampled::a_takeover_finds_the_times_of_the_lookback_in_the_store`.
+
+**What remains.** Each reach still scans the times of the lookback once, so the work grows with the lookback. New shards cannot use the old ones' times, and fetch them from the collectors while traces wait.
