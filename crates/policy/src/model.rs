@@ -27,6 +27,17 @@ pub enum Test {
 impl Test {
     pub const ALWAYS: Self = Self::All(Vec::new());
 
+    /// How many questions it asks about a trace's spans.
+    pub fn questions(&self) -> usize {
+        match self {
+            Self::SomeSpan(_) | Self::Lasts(_) | Self::Spans(_) => 1,
+            Self::Drawn(_) | Self::Within(_) => 0,
+            Self::Not(inner) => inner.questions(),
+            Self::All(parts) => parts.iter().map(Self::questions).sum(),
+            Self::First(parts) => parts.iter().map(|it| it.0.questions()).max().unwrap_or(0),
+        }
+    }
+
     pub fn has_limit(&self) -> bool {
         match self {
             Self::Within(_) | Self::First(_) => true,

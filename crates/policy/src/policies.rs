@@ -98,6 +98,11 @@ impl Policies {
         self.triggers().filter_map(Trigger::millis).min()
     }
 
+    /// Whether a span that is no trigger can be the one that makes a policy keep its trace. Only one part of an `and` is its trigger.
+    pub fn can_be_completed(&self) -> bool {
+        self.list.iter().any(|it| !it.drops && it.test.questions() > 1)
+    }
+
     fn triggers(&self) -> impl Iterator<Item = &Trigger> {
         self.list().iter().flat_map(|policy| &policy.triggers)
     }

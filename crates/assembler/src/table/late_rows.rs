@@ -1,4 +1,4 @@
-//! Makes rows for the released traces that have late spans in the blocks that a window owns.
+//! Makes rows for the released traces that have late spans in the blocks that a window owns, and for the dropped ones that have grown.
 //!
 //! Every key of those blocks must be looked up among the records, and nearly all are of healthy traces. The few that pass a
 //! file's filter by chance each cost a request to the store. So the keys are *screened* in the background, and the step looks up
@@ -8,8 +8,8 @@ use std::collections::VecDeque;
 use std::ops::{ControlFlow, Range};
 
 use etg_core::{Plan, WindowId};
-use etg_span::TraceKey;
-use etg_table::{BlockId, IndexKind, Row, State};
+use etg_span::{TraceId, TraceKey};
+use etg_table::{BlockId, IndexKind, Past, Row, State, Trigger};
 
 use super::indexes::Indexes;
 use super::pasts::{PastLookup, Pasts};
@@ -21,6 +21,33 @@ use crate::sorter::SpillError;
 use etg_rpc::protocol::CallError;
 
 const KINDS: [IndexKind; 2] = [IndexKind::Records, IndexKind::SampledRecords];
+
+/// Which traces get a row when they have grown.
+#[derive(Clone, Copy)]
+pub enum Sought {
+    Released,
+    /// Those that a trigger has had assembled, and that no policy has kept.
+    Dropped,
+}
+
+/// The screenings for one window.
+pub struct Sieve {
+    under_way: Vec<Screening>,
+    /// The blocks of the finished ones, in order, and those of their keys that have a record.
+    screened: Vec<BlockId>,
+    found: KeyMap<()>,
+}
+
+impl Sieve {
+    pub fn new(under_way: Vec<Screening>) -> Self {
+        Self { under_way, screened: Vec::new(), found: KeyMap::default() }
+    }
+}
+
+/// Whether a block's list of `keys` has this `key`.
+fn has(keys: &[TraceKey], key: TraceKey) -> bool {
+    keys.binary_search_by_key(&key.rank(), |it| it.rank()).is_ok()
+}
 
 impl Screened {
     async fn look_up(
@@ -67,26 +94,23 @@ impl Table<'_> {
         Ok(Some(Screening { blocks, below, found }))
     }
 
-    /// Makes a row for each released trace that has late entries in the `owned` blocks. That must come before the pull, or it
+    /// Makes a row for each of the `sought` traces that has new entries in the `owned` blocks. That must come before the pull, or it
     /// would matter in what order blocks come.
     pub(super) async fn make_late_rows(
         &mut self,
         plan: &Plan,
-        owned: &[BlockId],
-        screenings: Vec<Screening>,
+        (owned, sieve): (&[BlockId], &mut Sieve),
+        sought: Sought,
     ) -> Result<(), CallError> {
-        let (mut screened, mut found) = (Vec::new(), KeyMap::default());
-        for Screening { blocks, below, found: earlier } in screenings {
+        for Screening { blocks, below, found: earlier } in std::mem::take(&mut sieve.under_way) {
             let all = earlier.await?.look_up(self.assembler, &self.indexes, below..plan.window);
-            found.extend(all.await?.found);
-            screened.extend(blocks);
+            sieve.found.extend(all.await?.found);
+            sieve.screened.extend(blocks);
         }
-        screened.sort_unstable();
-        let may_have_record = |block, key: TraceKey| {
-            found.contains_key(&key.0) || screened.binary_search(&block).is_err()
-        };
-        self.make_late_rows_of(plan, owned, false, may_have_record).await?;
-        self.make_late_rows_of(plan, owned, true, |_, _| true).await
+        sieve.screened.sort_unstable();
+        let owned = (owned, &sieve.screened[..], &sieve.found);
+        self.make_late_rows_of(plan, owned, false, sought).await?;
+        self.make_late_rows_of(plan, owned, true, sought).await
     }
 
     /// Goes through the keys of old records if `is_old`, and otherwise through the rest.
@@ -94,10 +118,13 @@ impl Table<'_> {
     async fn make_late_rows_of(
         &mut self,
         plan: &Plan,
-        owned: &[BlockId],
+        (owned, screened, found): (&[BlockId], &[BlockId], &KeyMap<()>),
         is_old: bool,
-        may_have_record: impl Fn(BlockId, TraceKey) -> bool,
+        sought: Sought,
     ) -> Result<(), CallError> {
+        let may_have_record = |block, key: TraceKey| {
+            is_old || found.contains_key(&key.0) || screened.binary_search(&block).is_err()
+        };
         let has_lookback = plan.settings.bounds.lookback.is_some();
         let from =
             if is_old && has_lookback { table_of(plan).records_from } else { plan.watched_from() };
@@ -126,11 +153,40 @@ impl Table<'_> {
             let mut lookup =
                 PastLookup::new(keys, windows.clone(), self.batch_length()).of_both_classes(plan);
             while let Some(pasts) = lookup.next(self.assembler, &self.indexes).await? {
-                self.add_late_rows(plan, pasts, &batch, is_old)?;
+                match sought {
+                    Sought::Released => self.add_late_rows(plan, pasts, &batch, is_old)?,
+                    Sought::Dropped => {
+                        self.make_sampled_rows(plan, self.regrown(plan, pasts, &batch)).await?
+                    }
+                }
                 self.yield_if_busy().await;
             }
         }
         Ok(())
+    }
+
+    /// A trigger for each block in which `lists` have the key of a trace among `pasts` that was dropped before the block was listed.
+    fn regrown(
+        &self,
+        plan: &Plan,
+        pasts: Pasts,
+        lists: &[(BlockId, Vec<TraceKey>)],
+    ) -> Vec<Trigger> {
+        let dropped = pasts.into_iter().filter(|it| it.1.active_in.is_none());
+        let triggers = |((key, id), past): ((TraceKey, TraceId), Past)| {
+            let dropped_in = past.dropped_in?;
+            let later =
+                lists.iter().filter(|(block, keys)| block.window() > dropped_in && has(keys, key));
+            let entered = later.map(|it| (it.0, self.listed[&it.0].entry.entered.clone()));
+            Some(Vec::from_iter(entered.map(|(block, entered)| Trigger {
+                id: id.to_otlp(),
+                since: plan.window,
+                window: plan.window,
+                block,
+                entered,
+            })))
+        };
+        dropped.filter_map(triggers).flatten().collect()
     }
 
     /// Makes a row for each released trace among `pasts` that lacks one of the blocks in which `lists` have its key.
@@ -146,9 +202,7 @@ impl Table<'_> {
             let is_old = is_old || past.released_in < Some(plan.first_plan_needed);
             let row = Row::grown_again(id, past, is_old, plan);
             let mut lists = lists.iter().rev();
-            if !lists.any(|(block, keys)| {
-                row.wants(*block) && keys.binary_search_by_key(&key.rank(), |it| it.rank()).is_ok()
-            }) {
+            if !lists.any(|(block, keys)| row.wants(*block) && has(keys, key)) {
                 continue;
             }
             let note_age = |kept: &mut Kept| match &mut kept.row.state {

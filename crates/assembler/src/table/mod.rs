@@ -77,6 +77,7 @@ use self::background::Background;
 pub use self::held::saved_in_parts;
 use self::holds::Holds;
 use self::indexes::{Indexes, RowsSaved};
+use self::late_rows::{Sieve, Sought};
 use self::nearness::Nearness;
 use self::rare::RareTraces;
 use self::recent_times::RecentTimes;
@@ -233,12 +234,16 @@ impl<'a> Table<'a> {
 
         let stages = &self.assembler.stages;
         self.add_blocks(&listing);
-        let owned = self.pass_owned(plan);
+        let (owned, mut sieve) = (self.pass_owned(plan), Sieve::new(screening));
         stages.time("step_errors", self.add_errors(plan, &[listing])).await?;
-        stages.time("step_triggers", self.add_triggers(plan, &owned, &mut part)).await?;
+        stages
+            .time("step_triggers", self.add_triggers(plan, (&owned, &mut sieve), &mut part))
+            .await?;
         let hashes =
             stages.time("step_keys", self.add_keys(keys, plan.window, Witnesses::Most)).await?;
-        stages.time("step_late", self.make_late_rows(plan, &owned, screening)).await?;
+        stages
+            .time("step_late", self.make_late_rows(plan, (&owned, &mut sieve), Sought::Released))
+            .await?;
         stages.time("step_pull", self.pull_owned(plan, &owned, spans)).await?;
         stages.time("step_hashes", self.add_hashes(hashes)).await?;
         stages.time("step_search", self.advance_searches(plan)).await?;

@@ -8,12 +8,15 @@
 //! A slow trace may consist of short spans. So the times of each admitted plan are compared with those of the `decision_wait` before it,
 //! which finds most such traces early. About once in a reach, those of all admitted plans are also compared with the whole lookback.
 //!
+//! Only one part of an `and` is a trigger, and the span that meets another may come after the row was dropped. So with such a
+//! policy, any further span of a dropped trace is a trigger too. It is found when its block is owned, as late spans are.
+//!
 //! Each new row is recorded as a [`Trigger`], in the part and in the indexes. A takeover reads those, and need not ask the
 //! collectors for old triggers.
 
 use std::ops::Range;
 
-use etg_core::{DecodeError, Plan, WindowId};
+use etg_core::{DecodeError, Plan, Version, WindowId};
 use etg_rpc::protocol::CallError;
 use etg_span::TraceId;
 use etg_store::PartWriter;
@@ -23,6 +26,7 @@ use etg_table::{BlockId, Class, IndexKind, Record, Row, Trigger};
 use futures::TryStreamExt;
 
 use super::indexes::Additions;
+use super::late_rows::{Sieve, Sought};
 use super::listing::blocks_of;
 use super::pasts::PastLookup;
 use super::recent_times::{ListedTimes, RecentTimes};
@@ -103,7 +107,7 @@ impl<'a> Table<'a> {
     pub(super) async fn add_triggers(
         &mut self,
         plan: &Plan,
-        owned: &[BlockId],
+        (owned, sieve): (&[BlockId], &mut Sieve),
         part: &mut PartWriter<'a>,
     ) -> Result<(), CallError> {
         if !plan.may_sample() {
@@ -152,6 +156,13 @@ impl<'a> Table<'a> {
         times.forget_before(plan.first_plan_needed);
         self.recent_times = Some(times);
         self.make_sampled_rows(plan, waiting).await?;
+        let analyser = Analyser::of(&plan.settings.analysis)?;
+        if plan.version >= Version::V14
+            && plan.settings.bounds.lookback.is_some()
+            && analyser.policies().is_some_and(|it| it.can_be_completed())
+        {
+            self.make_late_rows(plan, (owned, sieve), Sought::Dropped).await?;
+        }
         self.find_shed_rows(plan, owned).await?;
         self.record_triggers(plan, part).await
     }
@@ -278,7 +289,7 @@ impl<'a> Table<'a> {
         self.make_sampled_rows(plan, waiting).await
     }
 
-    async fn make_sampled_rows(
+    pub(super) async fn make_sampled_rows(
         &mut self,
         plan: &Plan,
         triggers: Vec<Trigger>,

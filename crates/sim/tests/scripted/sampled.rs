@@ -65,6 +65,24 @@ fn a_slow_trace_of_short_spans_is_kept_whole_whenever_all_nodes_restart() {
     }
 }
 
+/// Only the first span is a trigger, and its row is dropped twice before the third span comes.
+#[test]
+fn a_trace_is_judged_again_when_a_later_span_completes_an_and() {
+    let both = "{name: both, type: and, and: {and_sub_policy: [\
+        {type: ottl_condition, ottl_condition: {span: ['IsRootSpan()']}}, {type: span_count, span_count: {min_spans: 3}}]}}";
+    for restart in [10.0, 14.0, 18.0, 19.0, 41.0, 45.0, 46.0, 48.0, 70.0] {
+        let later = [13.0, 40.0, 44.0, 100.0].map(|it| at(it).child_of(0));
+        let script = sampling(&[both])
+            .sdk_trace(&[&[at(1.0)][..], &later].concat())
+            .sdk_trace(&[&[at(1.0)][..], &later[..2]].concat())
+            .sdk_trace(&[at(1.0), at(13.0).child_of(0)]);
+        let record = with_all_restarted(script.true_clocks(), restart).check();
+        let mut kept = sampled(&record);
+        kept.sort_unstable();
+        assert_eq!(kept, [(false, 3), (false, 4), (true, 1)], "{restart}");
+    }
+}
+
 #[test]
 fn a_sampled_trace_is_as_prompt_as_an_error_trace() {
     let record = sampling(&[SLOW])

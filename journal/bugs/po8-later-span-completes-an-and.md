@@ -1,0 +1,21 @@
+# PO8. An `and` policy misses a trace that a later span completes
+
+**Status:** fixed from version 14 on
+
+**Found by** an independent check of the policies.
+
+**How it showed.** With "service `checkout`, and over 1 s", the deciding span came from another service after 12 s. The Collector exported 50 of 50 such traces, and `etg` none.
+
+**Cause.** Only one part of an `and` is its trigger. The row was dropped after a reach, and the later span made no new one.
+
+| Option | Judgement |
+|---|---|
+| Make every part a trigger | On paper. "A rare tenant, and a frequent route" would have nearly all traces assembled |
+| Hold such rows for the `decision_wait` | On paper. It takes five times the memory, and misses spans that come later still |
+| **Judge a dropped trace again when it grows** | Chosen. Every key is looked up among the records anyway, for late spans |
+
+**Cost**, with such a policy. The keys that have a record are looked up twice, and a dropped trace is assembled again after each pause of a reach in it.
+
+**Test.** The script `sampled::a_trace_is_judged_again_when_a_later_span_completes_an_and`.
+
+**What remains.** Spans that are over a lookback apart are not judged together, nor are spans beyond a reach without a lookback.
