@@ -1001,7 +1001,7 @@ file=policy/src/budget/mod.rs plant a-budget-is-never-spent limits:: 'cost.min(o
 file=planner/src/real_clock.rs plant a-pause-takes-no-real-time log_of_requests_is_not_shed 'millis >= PAUSE_MILLIS_MIN' 'false'
 file=planner/src/shedding.rs plant shedding-is-the-default lose_no_trace_by_default 'self.setup.pace.may_shed' 'true'
 file=assembler/src/table/triggering.rs plant times-are-not-compared-with-the-lookback as_far_back_as_the_lookback \
-    'search.slow_from_millis()?.is_none()' 'true'
+    'start.max(plan.first_plan_needed).0' 'start.max(end).0'
 file=assembler/src/table/saved_times.rs plant times-are-not-saved finds_the_times_of_the_lookback 'table_of(plan).compares.is_none()' 'table_of(plan).compares.is_some()'
 
 # For how long a released trace gains late spans.

@@ -79,6 +79,11 @@ impl<'a> Judge<'a> {
         TraceNotes { threshold, export: Export::Sent(threshold), ..notes }
     }
 
+    /// Tells its policies from others.
+    pub fn policies_hash(&self) -> u64 {
+        xxhash_rust::xxh3::xxh3_64(self.policies.stored().as_bytes())
+    }
+
     /// Whether there is a `drop` policy.
     pub fn can_veto(&self) -> bool {
         self.policies.can_drop()

@@ -50,12 +50,6 @@ pub struct TriggerSearch<'a, T> {
 }
 
 impl<T: Clone + Send + Sync> TriggerSearch<'_, T> {
-    /// The search of these blocks and of `more`, which have the same settings.
-    pub fn and(mut self, more: Self) -> Self {
-        self.targets.extend(more.targets);
-        self
-    }
-
     /// The shortest duration that is a trigger, if any is.
     pub fn slow_from_millis(&self) -> Result<Option<u64>, CallError> {
         Ok(Analyser::of(&self.settings.analysis)?.policies().and_then(|it| it.slow_from_millis()))

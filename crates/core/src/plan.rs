@@ -176,6 +176,11 @@ impl Plan {
         self.settings.analysis.policies.is_some() || self.revision.has_removed_policies
     }
 
+    /// The settings by whose policies it judges traces, in the order of [`Revision::policies_apply`].
+    pub fn judging_settings(&self) -> impl Iterator<Item = &Settings> {
+        self.revision.replaced.iter().map(|it| &it.settings).chain([&self.settings])
+    }
+
     /// The last finished windows, as far back as none has anything for any reader.
     pub fn quiet(&self) -> Range<WindowId> {
         WindowId(self.finished_below.0.saturating_sub(self.quiet_windows))..self.finished_below

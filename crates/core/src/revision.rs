@@ -20,7 +20,11 @@
 //!    in lines is kept until no trace that began before T can have a span left for a later window.
 //! 4. **The measures never change.** A trace that keeps a reach in lines need not keep any reach in
 //!    time, and the other way round, so no "larger of both" exists for such a change.
+//! 5. **A trace is judged by the policies under which it has entered**, from version 14 on and with a reach in time. The
+//!    request was made some time between the last plan before T and T, which in a fault is long. A trace that has a span
+//!    from then, or spans from both sides, is kept if either set of policies keeps it.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use etg_span::Rule;
@@ -62,9 +66,35 @@ pub struct Revision {
     /// Some revision has removed all sampling policies. The tables may still have sampled traces.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_removed_policies: bool,
+    /// The settings with other policies under which traces may have entered that are yet to be judged, oldest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub replaced: Vec<Replaced>,
+}
+
+/// Settings whose policies were replaced.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Replaced {
+    /// The settings.
+    pub settings: Settings,
+    /// The next ones were requested at one of these times.
+    pub at: Range<LogicalTime>,
 }
 
 impl Revision {
+    /// For each of the [replaced](Self::replaced) policies and then for the current ones, whether they apply to spans that have
+    /// `entered` at these times.
+    pub fn policies_apply(&self, entered: Range<LogicalTime>) -> impl Iterator<Item = bool> {
+        // The first cut is at the time 0, and is later than any change before it.
+        let entered = entered.start..entered.end.max(LogicalTime(1));
+        let changes = || self.replaced.iter().map(|it| Some(&it.at));
+        [None].into_iter().chain(changes()).zip(changes().chain([None])).map(
+            move |(began, ended)| {
+                began.is_none_or(|it| it.start < entered.end)
+                    && ended.is_none_or(|it| entered.start <= it.end)
+            },
+        )
+    }
+
     /// The [`Self::shortened_reach`] after a change at `time`, which has shortened the reach from `old` if that is given.
     pub fn shorten_reach(&self, time: LogicalTime, old: Option<u64>) -> Option<(LogicalTime, u64)> {
         let Some(old) = old else { return self.shortened_reach };

@@ -5,10 +5,11 @@
 
 use std::time::Instant;
 
-use etg_core::{Bounds, Revision, Settings, Version};
+use etg_core::{Bounds, Replaced, Revision, Settings, Version};
 use etg_span::Rule;
 use etg_stream::LogicalTime;
 
+use super::cuts::Intake;
 use super::history::History;
 use super::state::Planner;
 
@@ -18,6 +19,8 @@ const UNFILLED_MILLIS_MAX: u64 = 600_000;
 /// After an outage, a shorter reach waits no longer than this for senders to work off their queues. The old one may have
 /// been mistyped.
 const QUEUE_MILLIS_MAX: u64 = 60_000;
+/// Plans carry no more replaced policies. The traces of the oldest are then judged by those after them.
+const REPLACED_MAX: usize = 3;
 
 impl Planner {
     /// The version of the next plan. It never falls, even if this leader has yet to notice an upgrade.
@@ -130,6 +133,15 @@ impl Planner {
             shortened_lookback: covered.map(|it| (time, it)).or(self.revision.shortened_lookback),
             ..self.revision.clone()
         };
+        if old.bounds.reach.millis.is_some()
+            && old.analysis.policies != new.analysis.policies
+            && self.version() >= Version::V14
+        {
+            let planned_until = self.stored.as_ref().map(|it| it.indexed_until).unwrap_or_default();
+            let replaced = &mut self.revision.replaced;
+            replaced.push(Replaced { settings: old.clone(), at: planned_until..time });
+            replaced.drain(..replaced.len().saturating_sub(REPLACED_MAX));
+        }
         self.setup.settings = new;
         self.cuts.derive_outages(self.setup.settings.senders, self.reach_millis());
     }
@@ -166,6 +178,15 @@ impl Planner {
             return;
         }
         self.shorten_times(now);
+        // What files or a topic have before a store's first plan was accepted under no policies.
+        if self.stored.is_none()
+            && !self.unplanned.entries.is_empty()
+            && self.cuts.intake() != Intake::Receivers
+        {
+            self.revision.replaced.clear();
+        }
+        let judged_until = self.judged_until();
+        self.revision.replaced.retain(|it| judged_until <= it.at.end);
         if self.revision.position.is_none() && self.cuts.indexed_until.logical > self.revision.time
         {
             self.revision.position = self.histories.iter().map(History::end).max();

@@ -42,6 +42,17 @@ impl Planner {
         unfinished.chain(self.table.needs).reduce(Needs::and)
     }
 
+    /// Every trace whose first error or trigger entered before this time is released or dropped.
+    pub(super) fn judged_until(&self) -> LogicalTime {
+        let owed_from = self.last_table_plan().map(|it| it.owed_from).unwrap_or_default();
+        self.needs().map_or(owed_from, |it| it.owed_from.min(owed_from))
+    }
+
+    /// Whether the next window may judge traces by some policies.
+    fn has_policies(&self) -> bool {
+        self.setup.settings.analysis.policies.is_some() || !self.revision.replaced.is_empty()
+    }
+
     /// Whether the next window needs parts although it lists and owns nothing.
     pub(super) fn has_work_for_tables(&self, has_ended: bool) -> bool {
         let is_log_short = self.last_table_plan().is_some_and(|it| it.kept_millis.is_some());
@@ -87,7 +98,7 @@ impl Planner {
     /// The [`TablePlan::real_time`] of the next window.
     fn planned_real_time(&self) -> RealTime {
         let analysis = &self.setup.settings.analysis;
-        let may_limit = analysis.policies.is_some() || analysis.export_limit.is_some();
+        let may_limit = self.has_policies() || analysis.export_limit.is_some();
         match may_limit && self.version() >= etg_core::Version::V14 {
             true => self.cuts.real_clock.real_time.clone(),
             false => RealTime::default(),
@@ -232,12 +243,9 @@ impl Planner {
         end: &[Position],
         admitted_below: WindowId,
     ) -> Option<Range<WindowId>> {
-        self.setup
-            .settings
-            .analysis
-            .policies
-            .as_ref()
-            .filter(|_| self.version() >= etg_core::Version::V14)?;
+        if !self.has_policies() || self.version() < etg_core::Version::V14 {
+            return None;
+        }
         let start = windows.start();
         let last = self.last_table_plan().and_then(|it| it.compares.as_ref());
         let from = last

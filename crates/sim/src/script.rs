@@ -218,6 +218,13 @@ impl Script {
         self
     }
 
+    /// Each [change of the settings](Self::reconfigured_at) also asks for these `policies`.
+    pub fn later_policies(self, policies: Option<String>) -> Self {
+        self.layout(|it| {
+            it.later_analysis = Some(etg_core::Analysis { policies, ..it.analysis.clone() })
+        })
+    }
+
     /// So many nodes of each role.
     pub fn nodes(self, collectors: usize, assemblers: usize) -> Self {
         self.layout(|layout| {

@@ -8,12 +8,12 @@ use etg_core::{Needs, Plan, WindowId};
 use etg_rpc::protocol::CallError;
 use etg_span::{TraceId, TraceKey};
 use etg_store::PartWriter;
-use etg_synopsis::Analyser;
 use etg_table::{
     BlockId, Class, IndexKind, NextStep, Record, SnapshotAllowance, Window, late_span_key,
 };
 
 use super::examining::{Due, Examiner, Fate};
+use super::panel::analysers_of;
 use super::rows::Kept;
 use super::wanted::Wanted;
 use super::{Table, table_of, verdicts_of, window_of};
@@ -27,8 +27,7 @@ impl<'a> Table<'a> {
         owned: &[BlockId],
         part: &mut PartWriter<'a>,
     ) -> Result<(), CallError> {
-        let analysis = &plan.settings.analysis;
-        let analyser = analysis.policies.as_ref().map(|_| Analyser::of(analysis)).transpose()?;
+        let analysers = analysers_of(plan)?;
         let unowned = self.unowned.clone();
         let window = window_of(plan, &unowned);
         self.spans.set_silent_peers(plan.settings.hold.as_ref().map_or(&[], |it| &it.silent_peers));
@@ -40,12 +39,11 @@ impl<'a> Table<'a> {
             (sorter.sorted().await?, SnapshotAllowance::new(plan), 0);
         let (indexes, verdicts_in) = (self.indexes.clone(), self.verdicts_in.clone());
         let verdicts = verdicts_of(verdicts_in.as_deref());
-        let mut examiner = Examiner::new(self.assembler, part, &indexes, (&window, verdicts));
-        if let Some(policies) = analyser.as_ref().and_then(|it| it.policies()) {
-            examiner.judge = Some(self.judge(plan, policies).await?);
-        }
+        let panel = self.panel(plan, &analysers).await?;
+        let mut examiner =
+            Examiner::new(self.assembler, part, &indexes, (&window, verdicts), panel);
         examiner.limiter = self.limiter(plan).await?;
-        let demand_before = examiner.judge.as_ref().map(|it| it.demand.clone());
+        let demand_before = examiner.panel.demand();
         loop {
             let mut batch = Vec::new();
             while batch.len() < self.batch_length()
@@ -72,9 +70,9 @@ impl<'a> Table<'a> {
                 yield_now_and_then(&mut steps).await;
             }
         }
-        let counts = examiner.judge.as_ref().map(|it| it.counts()).unwrap_or_default();
+        let counts = examiner.panel.counts();
         let limits =
-            examiner.judge.take().map(|it| (it.limits, it.demand)).zip(examiner.last_judged);
+            Some((examiner.panel.end_window(), examiner.panel.demand())).zip(examiner.last_judged);
         let limiter = examiner.limiter.take();
         examiner.finish()?;
         part.add_counts(counts);

@@ -12,7 +12,7 @@ use etg_core::{
 use etg_hold::{Examined, LateAnswers, SpanFacts};
 use etg_index::EntryHash;
 use etg_lsm::Extent;
-use etg_policy::{Arrival, Evidence};
+use etg_policy::Arrival;
 use etg_rpc::protocol::CallError;
 use etg_span::otlp::write_item;
 use etg_span::{Format, TraceId, TraceKey};
@@ -27,11 +27,11 @@ use super::arrival;
 use super::copies::SeenHashes;
 use super::exporting::Limiter;
 use super::indexes::{Additions, Indexes};
+use super::panel::Panel;
 use super::reader::{SpanReader, Stored};
 use super::rows::{Kept, KeyMap};
 use super::spans::{Span, Spans};
 use super::survey::{Services, Survey, start_time};
-use crate::judging::Judge;
 use crate::large_contexts::{self, GIANT_SPAN_BYTES_MIN, resolve, write_span};
 use crate::sorter::{SortKey, Sorter, SpillError};
 use crate::{Assembler, yield_now_and_then};
@@ -104,8 +104,8 @@ pub struct Examiner<'p, 'a> {
     verdicts: &'p Verdicts,
     /// Has the mark if the current row lies near a gap, and those from before a migration. Whatever is written of that row gets them.
     pub near_gap: Doubts,
-    /// Set if the window has sampling policies.
-    pub judge: Option<Judge<'p>>,
+    /// The window's sampling policies.
+    pub panel: Panel<'p>,
     /// The key of the last trace that they have judged.
     pub last_judged: Option<TraceKey>,
     /// Set if the window has a limit on exports.
@@ -135,6 +135,7 @@ impl<'p, 'a> Examiner<'p, 'a> {
         part: &'p mut PartWriter<'a>,
         indexes: &'p Indexes,
         (window, verdicts): (&'p Window<'p>, &'p Verdicts),
+        panel: Panel<'p>,
     ) -> Self {
         let (additions, snapshots_bytes, buffer, buffered, places) = Default::default();
         let format = assembler.manifest.input;
@@ -146,7 +147,7 @@ impl<'p, 'a> Examiner<'p, 'a> {
             window,
             verdicts,
             near_gap: Doubts::default(),
-            judge: None,
+            panel,
             last_judged: None,
             limiter: None,
             additions,
@@ -259,7 +260,7 @@ impl<'p, 'a> Examiner<'p, 'a> {
 
     /// Whether a `drop` policy has matched an earlier row of a sampled trace. The span that it matched may have left the lookback.
     async fn was_vetoed(&mut self, key: TraceKey, kept: &Kept) -> Result<bool, CallError> {
-        if kept.row.class() == Class::Error || !self.judge.as_ref().is_some_and(Judge::can_veto) {
+        if kept.row.class() == Class::Error || !self.panel.can_veto() {
             return Ok(false);
         }
         let (plan, id, mut was_vetoed) = (self.window.plan, kept.row.id, false);
@@ -284,17 +285,15 @@ impl<'p, 'a> Examiner<'p, 'a> {
         (kept, origin, arrival): (&Kept, &Origin, &Arrival),
         are_large: bool,
     ) -> Result<TraceNotes, SpillError> {
-        let Some(judge) = &mut self.judge else { return Ok(TraceNotes::default()) };
+        let began = kept.row.pulled.oldest.as_ref().map(|it| it.start).unwrap_or_default();
+        if !self.panel.begin(began..kept.row.pulled.grown_at()) {
+            return Ok(TraceNotes::default());
+        }
         let shedding = origin.shedding.max(self.window.table.shedding);
         if kept.row.class() == Class::Sampled && !shedding.keeps(key) {
             return Ok(TraceNotes::default());
         }
-        let mut sum = Evidence::default();
-        let mut add = |span: Span| {
-            let found = judge.evidence(span.context, span.bytes, &spans.arena)?;
-            found.filter(|it| it.0 == kept.row.id).inspect(|it| sum += it.1);
-            Ok::<_, SpillError>(())
-        };
+        let mut add = |span: Span| self.panel.add(kept.row.id, span, &spans.arena);
         self.buffered.iter().try_for_each(|it| add(spans.parse(&self.buffer[it.at..]).0))?;
         let (mut reader, mut seen, mut steps) =
             (SpanReader::new(spans, kept), SeenHashes::default(), 0);
@@ -305,12 +304,7 @@ impl<'p, 'a> Examiner<'p, 'a> {
             yield_now_and_then(&mut steps).await;
         }
         self.last_judged = Some(key);
-        let notes = judge.verdict_at(kept.row.id, &sum, arrival);
-        Ok(if kept.row.class() == Class::Sampled {
-            judge.allow_for(shedding, notes)
-        } else {
-            judge.for_error(notes)
-        })
+        Ok(self.panel.verdict(&kept.row, arrival, shedding))
     }
 
     /// What exporters do with the trace of `kept`, after this `verdict` of the policies.

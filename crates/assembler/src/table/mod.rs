@@ -30,6 +30,7 @@ mod late_rows;
 mod listing;
 mod nearness;
 mod page_cache;
+mod panel;
 mod pasts;
 mod policies;
 mod prefetch;
@@ -176,7 +177,7 @@ struct Compaction {
 struct States {
     demand: Option<Recorded<etg_policy::Demand>>,
     export_limit_v13: Option<Recorded<etg_policy::ExportLimitV13>>,
-    rate_limits: Option<Recorded<etg_policy::RateLimits>>,
+    rate_limits: Option<Recorded<panel::Budgets>>,
     export_limit: Option<Recorded<etg_policy::ExportLimit>>,
 }
 

@@ -1,22 +1,41 @@
 //! What the table does for the [verdicts](crate::judging) on its rows.
 
+use std::sync::Arc;
+
 use etg_core::{Export, Plan, Version, WindowId};
-use etg_policy::{Demand, Policies, RateLimits};
+use etg_policy::{Demand, Policies};
 use etg_rpc::protocol::CallError;
 use etg_span::TraceKey;
 use etg_store::PartWriter;
+use etg_synopsis::Analyser;
 use etg_table::IndexKind;
 
 use super::arrival::terms_of;
 use super::examining::Due;
+use super::panel::{Budgets, Panel};
 use super::pasts::PastLookup;
 use super::states::limits_from;
 use super::{Table, table_of};
 use crate::judging::Judge;
 
 impl<'a> Table<'a> {
-    /// The judge for the window of `plan`, which has these `policies`.
-    pub(super) async fn judge<'p>(
+    /// The judges for the window of `plan`, which has these `analysers`.
+    pub(super) async fn panel<'p>(
+        &mut self,
+        plan: &'p Plan,
+        analysers: &'p [Arc<Analyser>],
+    ) -> Result<Panel<'p>, CallError> {
+        let mut judges = Vec::new();
+        for analyser in analysers {
+            judges.push(match analyser.policies() {
+                Some(policies) => Some(self.judge(plan, policies).await?),
+                None => None,
+            });
+        }
+        Ok(Panel::new(plan, judges))
+    }
+
+    async fn judge<'p>(
         &mut self,
         plan: &Plan,
         policies: &'p Policies,
@@ -24,12 +43,15 @@ impl<'a> Table<'a> {
         let (mut judge, table) =
             (Judge::new(policies, plan, self.assembler.manifest.input), table_of(plan));
         if plan.version >= Version::V14 {
-            let from = limits_from(plan).max(plan.revision.first_window);
             let known = self.states.rate_limits.take();
-            let recorded =
-                self.state_from(known, IndexKind::RateBudgets, from..plan.window).await?;
-            let limits = self.states.rate_limits.insert(recorded).2.clone();
-            judge.limits.insert(limits).begin_window(policies, terms_of(plan));
+            let recorded = self
+                .state_from(known, IndexKind::RateBudgets, limits_from(plan)..plan.window)
+                .await?;
+            let limits = self.states.rate_limits.insert(recorded).2.get(&judge.policies_hash());
+            judge
+                .limits
+                .insert(limits.cloned().unwrap_or_default())
+                .begin_window(policies, terms_of(plan));
             return Ok(judge);
         }
         let from = table.pending_from.max(table.sharding.since).max(plan.revision.first_window);
@@ -44,21 +66,19 @@ impl<'a> Table<'a> {
         Ok(judge)
     }
 
-    /// Records a judge's rate limits, if the window of `plan` has changed them. It has judged a trace with this `key`.
+    /// Records the rate limits of a panel, if the window of `plan` has changed them. It has judged a trace with this `key`.
     pub(super) async fn record_rate_limits(
         &mut self,
         plan: &Plan,
         key: TraceKey,
-        (limits, demand): (Option<RateLimits>, Demand),
-        demand_before: Option<Demand>,
+        (budgets, demand): (Option<Budgets>, Demand),
+        demand_before: Demand,
         part: &mut PartWriter<'a>,
     ) -> Result<(), CallError> {
-        if let Some(mut limits) = limits
-            && limits.end_window()
-        {
+        if let Some(budgets) = budgets {
             let index = (IndexKind::RateBudgets, key);
-            self.states.rate_limits = Some(self.record_state(plan, index, limits, part).await?);
-        } else if Some(&demand) != demand_before.as_ref() {
+            self.states.rate_limits = Some(self.record_state(plan, index, budgets, part).await?);
+        } else if demand != demand_before {
             let index = (IndexKind::Demand, key);
             self.states.demand = Some(self.record_state(plan, index, demand, part).await?);
         }

@@ -16,7 +16,7 @@
 
 use std::ops::Range;
 
-use etg_core::{DecodeError, Plan, Version, WindowId};
+use etg_core::{DecodeError, Plan, Settings, Version, WindowId};
 use etg_rpc::protocol::CallError;
 use etg_span::TraceId;
 use etg_store::PartWriter;
@@ -28,6 +28,7 @@ use futures::TryStreamExt;
 use super::indexes::Additions;
 use super::late_rows::{Sieve, Sought};
 use super::listing::blocks_of;
+use super::panel::analysers_of;
 use super::pasts::PastLookup;
 use super::recent_times::{ListedTimes, RecentTimes};
 use super::rows::Kept;
@@ -62,6 +63,37 @@ impl TriggerSink<Entered> for RowMaker<'_, '_> {
 }
 
 impl RowMaker<'_, '_> {
+    /// Runs one `search` of the blocks of `listing`, and compares their times with those of the `decision_wait` before them.
+    async fn admit(
+        &mut self,
+        (listing, search): (&Listing, &TriggerSearch<'_, Entered>),
+        times: &mut RecentTimes,
+    ) -> Result<(), CallError> {
+        let (plan, window) = (self.plan, listing.plan.window);
+        let own = search.list(&mut times.arena, self).await?;
+        if search.slow_from_millis()?.is_none() {
+            return Ok(());
+        }
+        // They are noted first, or forgetting older times could take them along. A second search finds the same.
+        if !times.listed.contains_key(&window) {
+            self.table.save_times(plan, (window, search.targets.len()), &times.arena, &own)?;
+            times.insert(listing, own.clone());
+        }
+        if own.is_empty() {
+            return Ok(());
+        }
+        let from = decision_wait_start(listing, search.settings)?;
+        let earlier = self.table.earlier_times(plan, (from, window), times, search.fetcher).await?;
+        search
+            .find_slow(
+                &mut times.arena,
+                (own, earlier),
+                self.table.assembler.limits.set_bytes,
+                self,
+            )
+            .await
+    }
+
     /// Finds the traces in the plans that the window [compares](etg_core::TablePlan::compares) that are slow by their spans
     /// in the whole lookback.
     async fn compare_with_lookback(
@@ -73,30 +105,39 @@ impl RowMaker<'_, '_> {
         let Some(Range { start, end }) = table_of(plan).compares else { return Ok(()) };
         let windows = (start.max(plan.first_plan_needed).0..end.0).map(WindowId);
         let listings: Vec<_> = assembler.plans.outlines(windows).try_collect().await?;
-        for alike in listings.chunk_by(|a, b| a.plan.settings == b.plan.settings) {
-            let searches = alike.iter().filter_map(|it| self.table.search_of(plan, fetcher, it));
-            let Some(search) = searches.reduce(TriggerSearch::and) else { continue };
-            if search.slow_from_millis()?.is_none() {
-                continue;
+        let searches = Vec::from_iter(
+            listings.iter().map(|it| (it, self.table.searches_of(plan, fetcher, it))),
+        );
+        let are_alike = |a: &[TriggerSearch<_>], b: &[TriggerSearch<_>]| {
+            a.iter().map(|it| it.settings).eq(b.iter().map(|it| it.settings))
+        };
+        for alike in Vec::from_iter(searches.chunk_by(|a, b| are_alike(&a.1, &b.1))) {
+            for (place, first) in alike[0].1.iter().enumerate() {
+                let targets =
+                    Vec::from_iter(alike.iter().flat_map(|it| it.1[place].targets.clone()));
+                let search = TriggerSearch { targets, ..*first };
+                if search.slow_from_millis()?.is_none() {
+                    continue;
+                }
+                let mut own = Vec::new();
+                for (listing, _) in alike {
+                    self.table.fetch_times(plan, listing, times, fetcher).await?;
+                    own.extend(&times.listed[&listing.plan.window].runs);
+                }
+                let before = (table_of(plan).searches_from, alike[0].0.plan.window);
+                let earlier = self.table.earlier_times(plan, before, times, fetcher).await?;
+                search
+                    .find_slow(&mut times.arena, (own, earlier), assembler.limits.set_bytes, self)
+                    .await?;
             }
-            let mut own = Vec::new();
-            for listing in alike {
-                self.table.fetch_times(plan, listing, times, fetcher).await?;
-                own.extend(&times.listed[&listing.plan.window].runs);
-            }
-            let before = (table_of(plan).searches_from, alike[0].plan.window);
-            let earlier = self.table.earlier_times(plan, before, times, fetcher).await?;
-            search
-                .find_slow(&mut times.arena, (own, earlier), assembler.limits.set_bytes, self)
-                .await?;
         }
         Ok(())
     }
 }
 
-/// The time that lies the policies' `decision_wait` before the blocks of `listing`.
-fn decision_wait_start(listing: &Listing) -> Result<LogicalTime, CallError> {
-    let analyser = Analyser::of(&listing.plan.settings.analysis)?;
+/// The time that lies the `decision_wait` of these `settings` before the blocks of `listing`.
+fn decision_wait_start(listing: &Listing, settings: &Settings) -> Result<LogicalTime, CallError> {
+    let analyser = Analyser::of(&settings.analysis)?;
     let wait_millis = analyser.policies().map_or(0, |it| it.decision_wait().as_millis() as u64);
     let entered = listing.blocks.iter().map(|it| it.entered.start).min();
     Ok(entered.unwrap_or_default().minus(wait_millis))
@@ -125,30 +166,8 @@ impl<'a> Table<'a> {
         times.arena.set_memory(self.times_bytes());
         let mut maker = RowMaker { table: self, plan, waiting: Vec::new() };
         while let Some(listing) = listings.try_next().await? {
-            let Some(search) = maker.table.search_of(plan, &fetcher, &listing) else { continue };
-            let own = search.list(&mut times.arena, &mut maker).await?;
-            maker.table.save_times(
-                plan,
-                (listing.plan.window, search.targets.len()),
-                &times.arena,
-                &own,
-            )?;
-            // They are noted first, or forgetting older times could take them along.
-            times.insert(&listing, own.clone());
-            if !own.is_empty() {
-                let from = decision_wait_start(&listing)?;
-                let earlier = maker
-                    .table
-                    .earlier_times(plan, (from, listing.plan.window), &mut times, &fetcher)
-                    .await?;
-                search
-                    .find_slow(
-                        &mut times.arena,
-                        (own, earlier),
-                        assembler.limits.set_bytes,
-                        &mut maker,
-                    )
-                    .await?;
+            for search in maker.table.searches_of(plan, &fetcher, &listing) {
+                maker.admit((&listing, &search), &mut times).await?;
             }
         }
         maker.compare_with_lookback(&mut times, &fetcher).await?;
@@ -156,10 +175,11 @@ impl<'a> Table<'a> {
         times.forget_before(plan.first_plan_needed);
         self.recent_times = Some(times);
         self.make_sampled_rows(plan, waiting).await?;
-        let analyser = Analyser::of(&plan.settings.analysis)?;
+        let can_be_completed =
+            analysers_of(plan)?.iter().flat_map(|it| it.policies()).any(|it| it.can_be_completed());
         if plan.version >= Version::V14
             && plan.settings.bounds.lookback.is_some()
-            && analyser.policies().is_some_and(|it| it.can_be_completed())
+            && can_be_completed
         {
             self.make_late_rows(plan, (owned, sieve), Sought::Dropped).await?;
         }
@@ -188,27 +208,38 @@ impl<'a> Table<'a> {
         self.share(self.assembler.limits.table_bytes) / 8
     }
 
-    /// The search of the blocks of `listing` in the window of `plan`, unless it has no blocks or no policies.
-    fn search_of<'s>(
+    /// The searches of the blocks of `listing` in the window of `plan`: one for each set of policies under which they may have entered.
+    fn searches_of<'s>(
         &self,
         plan: &Plan,
         fetcher: &'s Fetcher<'s>,
         listing: &'s Listing,
-    ) -> Option<TriggerSearch<'s, Entered>> {
+    ) -> Vec<TriggerSearch<'s, Entered>> {
         let blocks = blocks_of(listing).filter(|(_, it)| {
             !(listing.is_stand_in && it.is_blank() || self.gaps.has_lost(&it.indexed.block))
         });
         let targets = Vec::from_iter(
             blocks.map(|(block, it)| Target::new(it, block.window(), (block, it.entered.clone()))),
         );
-        let (settings, shard) = (&listing.plan.settings, (self.shard.index(), self.sharding.count));
-        (settings.analysis.policies.is_some() && !targets.is_empty()).then_some(TriggerSearch {
-            fetcher,
-            settings,
-            shard,
-            shedding: table_of(plan).shedding,
-            targets,
-        })
+        let entered = listing.blocks.iter().map(|it| it.entered.clone());
+        let entered =
+            entered.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end)).unwrap_or_default();
+        let applying =
+            listing.plan.judging_settings().zip(listing.plan.revision.policies_apply(entered));
+        let (shard, shedding) =
+            ((self.shard.index(), self.sharding.count), table_of(plan).shedding);
+        applying
+            .filter(|(settings, applies)| {
+                *applies && settings.analysis.policies.is_some() && !targets.is_empty()
+            })
+            .map(|(settings, _)| TriggerSearch {
+                fetcher,
+                settings,
+                shard,
+                shedding,
+                targets: targets.clone(),
+            })
+            .collect()
     }
 
     /// Fetches the times of `listing` again if `times` lacks them, as after a takeover.
@@ -221,13 +252,18 @@ impl<'a> Table<'a> {
     ) -> Result<(), CallError> {
         if !times.listed.contains_key(&listing.plan.window) {
             let mut runs = Vec::new();
-            if let Some(search) = self.search_of(plan, fetcher, listing) {
+            for search in self.searches_of(plan, fetcher, listing) {
+                if search.slow_from_millis()?.is_none() {
+                    continue;
+                }
                 let blocks = (listing.plan.window, search.targets.len());
-                runs = times.restored.remove(&blocks).unwrap_or_default();
-                if runs.is_empty() {
+                if let Some(restored) = times.restored.remove(&blocks) {
+                    runs = restored;
+                } else {
                     runs = search.list(&mut times.arena, &mut Ignored).await?;
                     self.save_times(plan, blocks, &times.arena, &runs)?;
                 }
+                break;
             }
             times.insert(listing, runs);
         }

@@ -112,6 +112,35 @@ fn a_sampled_trace_that_fails_later_comes_again_as_an_error_trace() {
     }
 }
 
+/// The policies change at 20 s. A trace of 3 s and one of 12 s enter each second, but for those around the change.
+#[test]
+fn a_trace_is_judged_by_the_policies_under_which_it_has_entered() {
+    let over =
+        |seconds| format!("{{name: over, type: latency, latency: {{threshold_ms: {seconds}000}}}}");
+    let changes = [(Some(over(10)), [16, 16, 0, 10]), (None, [16, 16, 0, 0])];
+    for ((later, expected), fault) in
+        changes.iter().flat_map(|it| [0, 1, 2].map(|fault| (it, fault)))
+    {
+        let script = (3..19).chain(40..50).fold(sampling(&[&over(2)]), |script, time| {
+            // The number of spans tells the four sorts of trace apart.
+            let trace = |lasts, spans| {
+                vec![at(time.into()).lasts(lasts); spans + 2 * usize::from(time > 20)]
+            };
+            script.sdk_trace(&trace(3.0, 1)).sdk_trace(&trace(12.0, 2))
+        });
+        let script = script.reconfigured_at(20.0, 5.0, 300.0, 30.0).true_clocks();
+        let script = script.later_policies(later.as_ref().map(|it| stored_policies(&[it])));
+        let script = match fault {
+            0 => script,
+            1 => with_all_restarted(script, 22.0),
+            _ => script.fault_of_each(8.0..25.0, Fault::Pause, &[0, 1].map(Host::Assembler)),
+        };
+        let kept = sampled(&script.check());
+        let counts = [1, 2, 3, 4].map(|spans| kept.iter().filter(|it| it.1 == spans).count());
+        assert_eq!(counts, *expected, "{later:?} with fault {fault}");
+    }
+}
+
 #[test]
 fn a_drop_policy_sees_the_whole_trace_and_drops_no_error() {
     let drop = "{name: large, type: drop, drop: {drop_sub_policy: [{name: n, type: span_count, span_count: {min_spans: 2}}]}}";

@@ -1,0 +1,133 @@
+//! The [judges](Judge) of one window. After a change of the policies, there is one for the old and one for the new.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use etg_core::{DecodeError, Export, OutputCounts, Plan, Shedding, TraceNotes};
+use etg_lsm::Arena;
+use etg_policy::{Arrival, Demand, Evidence, RateLimits, Trial};
+use etg_span::TraceId;
+use etg_stream::LogicalTime;
+use etg_synopsis::Analyser;
+use etg_table::{Class, Row};
+
+use super::spans::Span;
+use crate::judging::Judge;
+use crate::sorter::SpillError;
+
+/// The rate limits of each set of policies, by its [hash](Judge::policies_hash).
+pub type Budgets = std::collections::BTreeMap<u64, RateLimits>;
+
+/// One for each of the [settings by which `plan` judges](Plan::judging_settings).
+pub fn analysers_of(plan: &Plan) -> Result<Vec<Arc<Analyser>>, DecodeError> {
+    plan.judging_settings().map(|it| Analyser::of(&it.analysis)).collect()
+}
+
+/// Judges one trace at a time: [`Self::begin`], [`Self::add`] for each span, and [`Self::verdict`].
+pub struct Panel<'a> {
+    plan: &'a Plan,
+    /// One for each of [`analysers_of`] that has policies.
+    pub judges: Vec<Option<Judge<'a>>>,
+    /// The places of those under which the trace has entered, and what its spans add up to for each.
+    sitting: Vec<(usize, Evidence)>,
+}
+
+impl<'a> Panel<'a> {
+    pub fn new(plan: &'a Plan, judges: Vec<Option<Judge<'a>>>) -> Self {
+        Self { plan, judges, sitting: Vec::new() }
+    }
+
+    /// Whether there is a `drop` policy.
+    pub fn can_veto(&self) -> bool {
+        self.judges.iter().flatten().any(Judge::can_veto)
+    }
+
+    /// Begins with a trace whose spans have `entered` at these times. Returns whether any policies apply to it.
+    pub fn begin(&mut self, entered: Range<LogicalTime>) -> bool {
+        let applying = self.plan.revision.policies_apply(entered).enumerate().filter(|it| it.1);
+        self.sitting.clear();
+        self.sitting.extend(applying.map(|it| (it.0, Evidence::default())));
+        self.sitting.iter().any(|it| self.judges[it.0].is_some())
+    }
+
+    /// Takes in a `span` of the trace `id`. The large fields of its context are in `arena`.
+    #[inline]
+    pub fn add(&mut self, id: TraceId, span: Span, arena: &Arena) -> Result<(), SpillError> {
+        for (place, sum) in &mut self.sitting {
+            let Some(judge) = &mut self.judges[*place] else { continue };
+            judge
+                .evidence(span.context, span.bytes, arena)?
+                .filter(|it| it.0 == id)
+                .inspect(|it| *sum += it.1);
+        }
+        Ok(())
+    }
+
+    /// The verdict of the newest judge that would export the trace of `row`, with the chance that any would.
+    pub fn verdict(&mut self, row: &Row, arrival: &Arrival, shedding: Shedding) -> TraceNotes {
+        let (is_error, mut chosen) = (row.class() == Class::Error, None);
+        let is_exported = |it: &TraceNotes| {
+            if is_error { it.dropped_by.is_none() } else { !it.kept_by.is_empty() }
+        };
+        for (place, sum) in &self.sitting {
+            let notes = self.judges[*place]
+                .as_mut()
+                .map(|it| it.verdict_at(row.id, sum, arrival))
+                .unwrap_or_default();
+            if is_exported(&notes) || !chosen.as_ref().is_some_and(|(_, it)| is_exported(it)) {
+                chosen = Some((*place, notes));
+            }
+        }
+        let (place, mut notes) = chosen.expect("some policies apply");
+        let Some(judge) = &self.judges[place] else { return notes };
+        if is_error {
+            notes = judge.for_error(row.id, notes);
+        }
+        if self.sitting.len() > 1 && is_exported(&notes) {
+            let trials =
+                self.sitting.iter().map(|it| self.judges[it.0].as_ref().map(Judge::last_trial));
+            if is_error {
+                let spared = trials
+                    .collect::<Option<Vec<_>>>()
+                    .map(|it| Trial::threshold_of_spared(row.id.to_otlp(), &it));
+                notes.export = Export::Sent(spared.unwrap_or_default().0);
+            } else {
+                notes.threshold =
+                    Trial::threshold_of_kept(row.id.to_otlp(), &Vec::from_iter(trials.flatten())).0;
+                notes.export = Export::Sent(notes.threshold);
+            }
+        }
+        match &mut self.judges[place] {
+            Some(judge) if !is_error => judge.allow_for(shedding, notes),
+            _ => notes,
+        }
+    }
+
+    /// What its verdicts add to the counts of a part, which has the matches of the current policies only.
+    pub fn counts(&self) -> OutputCounts {
+        let shed_traces = self.judges.iter().flatten().map(|it| it.counts().shed_traces).sum();
+        let current = self.judges.last().and_then(Option::as_ref).map(Judge::counts);
+        OutputCounts { shed_traces, ..current.unwrap_or_default() }
+    }
+
+    /// What traces have lately asked of the rate limits, in a window before version 14.
+    pub fn demand(&self) -> Demand {
+        self.judges.iter().flatten().next().map(|it| it.demand.clone()).unwrap_or_default()
+    }
+
+    /// Ends the window. Returns the rate limits of a later version, if it has changed any.
+    pub fn end_window(&mut self) -> Option<Budgets> {
+        let (mut budgets, mut has_changed) = (Budgets::new(), false);
+        for judge in self.judges.iter_mut().flatten() {
+            let mut limits = judge.limits.take()?;
+            // Policies that were replaced and brought back have two judges.
+            if limits.end_window() {
+                has_changed = true;
+                budgets.insert(judge.policies_hash(), limits);
+            } else {
+                budgets.entry(judge.policies_hash()).or_insert(limits);
+            }
+        }
+        has_changed.then_some(budgets)
+    }
+}
