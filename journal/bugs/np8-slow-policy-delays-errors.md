@@ -9,6 +9,7 @@
 **Cause.** The traces of a reach did not fit the memory, so they were compared in some twenty passes. Each pass read the times of the whole lookback, and had the collectors go through all new blocks. After a takeover, the collectors had to read the whole lookback again.
 
 **Fix.** Times are stored in sorted runs, so all passes together read them once, and the collectors are asked once. The times are also saved with the table's checkpoints, from which a takeover reads them.
+That alone left waits of up to 16.6 s. So the comparison with the `decision_wait` in every window is gone too, as it found only what that with the lookback finds in time.
 
 | Option for the takeover | Judgement |
 |---|---|

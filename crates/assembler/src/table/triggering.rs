@@ -5,8 +5,8 @@
 //! place of its first error. If an error comes after all, that replaces the row by one of its own, so an error trace is the
 //! same with and without policies.
 //!
-//! A slow trace may consist of short spans. So the times of each admitted plan are compared with those of the `decision_wait` before it,
-//! which finds most such traces early. About once in a reach, those of all admitted plans are also compared with the whole lookback.
+//! A slow trace may consist of short spans. So about once in a reach, the times of all admitted plans are compared with those of
+//! the whole lookback. Up to version 13, each window compares them with those of the `decision_wait` instead.
 //!
 //! Only one part of an `and` is a trigger, and the span that meets another may come after the row was dropped. So with such a
 //! policy, any further span of a dropped trace is a trigger too. It is found when its block is owned, as late spans are.
@@ -63,7 +63,7 @@ impl TriggerSink<Entered> for RowMaker<'_, '_> {
 }
 
 impl RowMaker<'_, '_> {
-    /// Runs one `search` of the blocks of `listing`, and compares their times with those of the `decision_wait` before them.
+    /// Runs one `search` of the blocks of `listing`. Up to version 13, it also compares their times with those of the `decision_wait` before them.
     async fn admit(
         &mut self,
         (listing, search): (&Listing, &TriggerSearch<'_, Entered>),
@@ -79,7 +79,7 @@ impl RowMaker<'_, '_> {
             self.table.save_times(plan, (window, search.targets.len()), &times.arena, &own)?;
             times.insert(listing, own.clone());
         }
-        if own.is_empty() {
+        if own.is_empty() || table_of(plan).compares.is_some() {
             return Ok(());
         }
         let from = decision_wait_start(listing, search.settings)?;
@@ -292,10 +292,7 @@ impl<'a> Table<'a> {
                 self.fetch_times(plan, &listing, times, fetcher).await?;
             }
             if !times.listed[&window].counts(from, plan) {
-                let table = table_of(plan);
-                if table.compares.is_none() || from <= table.searches_from {
-                    times.forget_before(window);
-                }
+                times.forget_before(window);
                 break;
             }
             earlier.extend(&times.listed[&window].runs);
