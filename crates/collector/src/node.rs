@@ -91,11 +91,14 @@ impl Collector {
     /// A collector for the store of `manifest` that has read nothing yet. `wall_clock` reads the milliseconds
     /// since 1970. They should now be more than at the start of any earlier run of this collector.
     pub fn new(
-        source: Box<dyn Source>,
+        mut source: Box<dyn Source>,
         manifest: &Manifest,
         limits: CollectorLimits,
         wall_clock: impl Fn() -> u64 + Send + Sync + 'static,
     ) -> Self {
+        if manifest.settings.bounds.reach.millis.is_some() {
+            source.await_producers();
+        }
         let (indexed, is_leaving, blocks_served) = Default::default();
         let reach = manifest.settings.bounds.reach.millis.map(Duration::from_millis);
         Self {

@@ -36,6 +36,15 @@ pub enum Wait {
     Briefly,
 }
 
+/// What a broker has done about the last request.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Presence {
+    Answers,
+    /// It has refused or closed the connection, so producers' requests fail at once.
+    Closed,
+    Silent,
+}
+
 pub struct Broker {
     address: Arc<str>,
     security: Arc<Security>,
@@ -56,6 +65,9 @@ struct Health {
     backoff: Option<(Instant, String)>,
     /// Whether the last request to end has found that nothing listens at its address.
     is_gone: bool,
+    /// Whether it has closed a connection soon after its last answer. Its machine may be gone by now, as a pod is after its stop.
+    has_hung_up: bool,
+    answered_at: Option<Instant>,
     throttled_until: Option<Instant>,
     last_latency: Duration,
 }
@@ -91,6 +103,19 @@ impl Broker {
     /// Whether its machine has refused the last connection, so that it does not run.
     pub fn is_gone(&self) -> bool {
         self.health.lock().unwrap().is_gone
+    }
+
+    /// Makes the cheapest request there is, for the sake of [`Self::presence`].
+    pub async fn probe(self: Arc<Self>) {
+        _ = self.ask(ApiVersionsRequest::default(), 0, Wait::Briefly).await;
+    }
+
+    pub fn presence(&self) -> Presence {
+        match &*self.health.lock().unwrap() {
+            Health { backoff: None, .. } => Presence::Answers,
+            health if health.is_gone || health.has_hung_up => Presence::Closed,
+            _ => Presence::Silent,
+        }
     }
 
     pub async fn ask<R>(
@@ -175,6 +200,7 @@ impl Broker {
             })?;
             let mut health = broker.health.lock().unwrap();
             (health.backoff, health.last_latency) = (None, started.elapsed());
+            (health.answered_at, health.has_hung_up) = (Some(Instant::now()), false);
             Ok(reply)
         });
         task.await?
@@ -206,7 +232,11 @@ impl Broker {
                     return Err(error);
                 }
                 // A broker closes idle connections, and one that has restarted has closed them all.
-                Err(error) if is_reused && error.kind() != io::ErrorKind::TimedOut => {}
+                Err(error) if is_reused && error.kind() != io::ErrorKind::TimedOut => {
+                    let mut health = self.health.lock().unwrap();
+                    health.has_hung_up |=
+                        health.answered_at.is_some_and(|at| at.elapsed() < SILENCE_TIMEOUT);
+                }
                 Err(error) => {
                     pool.idle.lock().unwrap().clear();
                     return Err(error);

@@ -14,7 +14,7 @@
 //! - [`Client`] keeps the topic's `metadata`, and lists offsets that the replicas have confirmed.
 //!   `writable` tells an idle partition from one that takes no writes, and `in_touch` a broker that hears from the
 //!   controller from one that is cut off. `deposed` finds the writes that hang at such a broker, also in its
-//!   `other_topics`, and `hung_writes` times them.
+//!   `other_topics`, and `hung_writes` times them. `roll_call` finds any other broker at which producers may be stuck.
 //! - `broker` pools the connections to one broker and backs off from it. Each `connection` logs in as
 //!   `security` and `oauth` say.
 //! - [`Address`] and [`Properties`] are what the user gives.
@@ -34,6 +34,7 @@ mod oauth;
 mod offsets;
 mod other_topics;
 mod records;
+mod roll_call;
 mod security;
 mod settings;
 mod topic;

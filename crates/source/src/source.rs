@@ -35,6 +35,10 @@ pub trait Source: Send + Sync {
     /// So must the end of a stream that cannot be written, as its producers may be waiting.
     async fn ends(&self, streams: &[StreamId]) -> Result<Ends, SourceError>;
 
+    /// Says that time passes by [`Self::ends`], which must then also fail while producers may be stuck at a server that the streams
+    /// themselves can do without.
+    fn await_producers(&mut self) {}
+
     /// Makes one cheap request, which succeeds as soon as any of the source's servers has answered. It
     /// tells a collector that is cut off from one whose work is slow. A local source need not do anything.
     async fn ping(&self) -> Result<(), SourceError> {

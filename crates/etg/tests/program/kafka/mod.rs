@@ -3,6 +3,7 @@
 //! A test writes its lines to the world's files, where the reference reads them, and a [`Site`] sends
 //! the same lines to the topic.
 
+mod absent_broker;
 mod backlog;
 mod broker_loss;
 mod deposed;
