@@ -69,9 +69,6 @@ pub struct Plan {
     /// Some of the cuts that were not yet indexed, oldest first, if indexing was behind.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub pending_cuts: Vec<Cut>,
-    /// How far copies of the files have lately been behind each other. Only the next planner reads this.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub copy_lag_millis: Option<u64>,
 
     /// Every window before this one had all its parts when the plan was made.
     pub finished_below: WindowId,
@@ -104,6 +101,9 @@ pub struct StreamPlan {
     /// was opened again only later. It is set until all are owned, and only from version 14 on.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reopened: Option<Positions>,
+    /// How far copies of the file have lately been behind each other. Only the next planner reads this.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub copy_lag_millis: Option<u64>,
 }
 
 /// The start of a block, by both of a stream's ways of addressing.
@@ -135,7 +135,6 @@ impl Plan {
             indexed_until: Default::default(),
             reads_from: Default::default(),
             faults: None,
-            copy_lag_millis: None,
             outages: Default::default(),
             receivers: Default::default(),
             pending_cuts: Vec::new(),

@@ -44,16 +44,18 @@ impl Driver<'_> {
 
     /// Raises the ends that one collector has `found` to those of the longest copies, and returns the shortest.
     pub fn compare_copies(&self, survey: Survey, found: &mut [(StreamId, StreamEnd)]) -> Copies {
-        let mut shortest = Vec::new();
+        let (mut shortest, mut alone) = (Vec::new(), Vec::new());
         for (stream, longest) in found {
             let Some(copies) = survey.ends.get(stream) else { continue };
             *longest = copies.iter().map(|&(_, end)| end).fold(*longest, Ord::max);
             let working = copies.iter().filter(|(copy, end)| {
                 !self.is_broken((*copy, *stream), end.offset, longest.offset)
             });
-            shortest.push((*stream, working.map(|it| it.1.offset).fold(longest.offset, Ord::min)));
+            let lengths = Vec::from_iter(working.map(|(_, end)| end.offset));
+            alone.extend((lengths.len() < 2).then_some(*stream));
+            shortest.push((*stream, lengths.into_iter().fold(longest.offset, Ord::min)));
         }
-        Copies { shortest, are_all_seen: survey.are_all_seen }
+        Copies { shortest, alone, are_all_seen: survey.are_all_seen }
     }
 
     /// Notes the `length` of a `copy`, and returns whether it has stood still behind the `longest` for too long.

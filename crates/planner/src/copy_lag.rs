@@ -11,11 +11,13 @@
 //!
 //! - A copy is compared only with earlier cuts. Collectors that share a folder therefore have no lag at all, and a lag
 //!   that is shorter than the time between two cuts goes unseen.
-//! - The lag falls only on evidence: a smaller one has been measured since, and every copy answers. Plans pass it on.
+//! - A stream's lag falls only on evidence about that stream: all its copies answer, and have just got some bytes sooner. So a quiet
+//!   stream keeps its lag, unless it has ended or has only one copy left. Plans pass it on.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::iter::from_fn;
 
-use etg_core::Plan;
+use etg_core::{Plan, StreamPlan};
 use etg_stream::{LogicalTime, Offset, StreamEnd, StreamId};
 
 /// Beyond this many cuts that some copy has not reached, neighbours are merged. The lag then seems longer than it is.
@@ -26,6 +28,8 @@ const UNREACHED_MAX: usize = 128;
 pub struct Copies {
     /// The length of the shortest copy of each stream that is open.
     pub shortest: Vec<(StreamId, Offset)>,
+    /// Those of these streams that have no more than one working copy.
+    pub alone: Vec<StreamId>,
     /// Whether every copy was looked at.
     pub are_all_seen: bool,
 }
@@ -34,8 +38,17 @@ pub struct Copies {
 pub struct CopyLag {
     /// What the query that is under way has found. Streams that are no files have no copies.
     pub found: Option<Copies>,
-    /// The cuts that found anything new, and that not every copy is known to have reached: when each was answered, and its ends.
-    unreached: VecDeque<(LogicalTime, Vec<Offset>)>,
+    streams: Vec<StreamLag>,
+    /// The time of the plan from which this planner has gone on.
+    resumed_at: Option<LogicalTime>,
+}
+
+#[derive(Debug, Default)]
+struct StreamLag {
+    /// The greatest length that a cut has found.
+    longest: Offset,
+    /// The cuts that found it longer, and that not every copy is known to have reached: when each was answered, and its length.
+    unreached: VecDeque<(LogicalTime, Offset)>,
     /// The last query found a copy short of one of those.
     was_behind: bool,
     /// The recent measurements that no later one equals or exceeds: when each was made, and its milliseconds.
@@ -44,53 +57,119 @@ pub struct CopyLag {
 
 impl CopyLag {
     pub fn resume(last: &Plan) -> Self {
-        let indexed = last.streams.iter().map(|it| it.indexed.offset).collect();
+        let resume = |it: &StreamPlan| StreamLag {
+            longest: it.indexed.offset,
+            unreached: [(last.time, it.indexed.offset)].into(),
+            was_behind: false,
+            peaks: [(last.time, it.copy_lag_millis.unwrap_or(0))].into(),
+        };
         Self {
-            unreached: [(last.time, indexed)].into(),
-            peaks: [(last.time, last.copy_lag_millis.unwrap_or(0))].into(),
-            ..Self::default()
+            found: None,
+            streams: last.streams.iter().map(resume).collect(),
+            resumed_at: Some(last.time),
         }
     }
 
+    /// The greatest lag of any stream.
     pub fn millis(&self) -> u64 {
-        self.peaks.front().map_or(0, |&(_, millis)| millis)
+        (0..self.streams.len()).filter_map(|stream| self.millis_of(stream)).max().unwrap_or(0)
+    }
+
+    /// The lag of one `stream`, if it has any.
+    pub fn millis_of(&self, stream: usize) -> Option<u64> {
+        Some(self.streams.get(stream)?.peaks.front()?.1).filter(|&millis| millis > 0)
     }
 
     /// A cut is answered at `time`. It has `new_ends` if any stream has grown.
     pub fn on_cut(&mut self, time: LogicalTime, new_ends: Option<&[StreamEnd]>, reach_millis: u64) {
-        let Some(Copies { shortest, are_all_seen }) = self.found.take() else { return };
-        if let Some(millis) = self.measure(time, &shortest) {
-            self.peaks.retain(|&(_, peak)| peak > millis);
-            self.peaks.push_back((time, millis));
+        let Some(Copies { shortest, alone, are_all_seen }) = self.found.take() else { return };
+        let (shortest, alone) = (BTreeMap::from_iter(shortest), BTreeSet::from_iter(alone));
+        let new_ends = new_ends.unwrap_or_default();
+        self.streams.resize_with(self.streams.len().max(new_ends.len()), StreamLag::default);
+        for (stream, lag) in (0..).map(StreamId).zip(&mut self.streams) {
+            let length = shortest.get(&stream).copied();
+            let reached = lag.measure(time, length.unwrap_or(Offset::MAX));
+            let cannot_lag = length.is_none() || alone.contains(&stream) && !lag.was_behind;
+            // What an earlier planner has found may be of any age, so its arrival shows no lag to be short.
+            if are_all_seen && (reached > self.resumed_at || cannot_lag) {
+                lag.forget_old_peaks(time, reach_millis);
+            }
+            new_ends.get(stream.index()).inspect(|end| lag.await_copies(time, end.offset));
         }
-        // What has just got to the slowest copy is owed a reach. And a copy that is made in rounds falls as far behind again.
-        let is_over =
-            |&(at, millis): &(LogicalTime, u64)| at.plus(reach_millis).plus(millis) < time;
-        while are_all_seen && self.peaks.len() > 1 && is_over(&self.peaks[0]) {
-            self.peaks.pop_front();
-        }
-        self.unreached.extend(new_ends.map(|it| (time, it.iter().map(|end| end.offset).collect())));
-        if self.unreached.len() > UNREACHED_MAX {
-            let pairs = self.unreached.make_contiguous().chunks(2);
-            self.unreached = pairs.map(|it| (it[0].0, it[it.len() - 1].1.clone())).collect();
-        }
-    }
-
-    /// The lag that the `shortest` copies show at `time`, unless they had nothing to catch up with.
-    fn measure(&mut self, time: LogicalTime, shortest: &[(StreamId, Offset)]) -> Option<u64> {
-        let &(oldest, _) = self.unreached.front()?;
-        let is_reached = |(_, ends): &mut (_, Vec<Offset>)| {
-            shortest.iter().all(|(stream, length)| ends.get(stream.index()) <= Some(length))
-        };
-        while self.unreached.pop_front_if(is_reached).is_some() {}
-        let is_behind = !self.unreached.is_empty();
-        let was_behind = std::mem::replace(&mut self.was_behind, is_behind);
-        Some(if is_behind || was_behind { time.since(oldest) } else { 0 })
     }
 
     /// Takes back what cuts have claimed of `stream` beyond `end`.
     pub fn limit(&mut self, stream: StreamId, end: Offset) {
-        let claimed = self.unreached.iter_mut().filter_map(|it| it.1.get_mut(stream.index()));
+        let Some(lag) = self.streams.get_mut(stream.index()) else { return };
+        let claimed = lag.unreached.iter_mut().map(|it| &mut it.1).chain([&mut lag.longest]);
         claimed.for_each(|claimed| *claimed = end.min(*claimed));
+    }
+}
+
+impl StreamLag {
+    /// Notes the lag that the `shortest` copy shows at `time`. Returns the time of the last cut that it has just reached. Without
+    /// one, the measurement is only a lower bound.
+    fn measure(&mut self, time: LogicalTime, shortest: Offset) -> Option<LogicalTime> {
+        let &(oldest, _) = self.unreached.front()?;
+        let reached = from_fn(|| self.unreached.pop_front_if(|it| it.1 <= shortest)).last();
+        let is_behind = !self.unreached.is_empty();
+        let was_behind = std::mem::replace(&mut self.was_behind, is_behind);
+        let millis = if is_behind || was_behind { time.since(oldest) } else { 0 };
+        self.peaks.retain(|&(_, peak)| peak > millis);
+        self.peaks.push_back((time, millis));
+        reached.map(|(answered_at, _)| answered_at)
+    }
+
+    /// What has just got to the slowest copy is owed a reach. And a copy that is made in rounds falls as far behind again.
+    fn forget_old_peaks(&mut self, time: LogicalTime, reach_millis: u64) {
+        let is_over =
+            |&mut (at, millis): &mut (LogicalTime, u64)| at.plus(reach_millis).plus(millis) < time;
+        while self.peaks.pop_front_if(is_over).is_some() {}
+    }
+
+    /// The cut at `time` has found a copy of this `length`.
+    fn await_copies(&mut self, time: LogicalTime, length: Offset) {
+        if std::mem::replace(&mut self.longest, length) < length {
+            self.unreached.push_back((time, length));
+        }
+        if self.unreached.len() > UNREACHED_MAX {
+            let pairs = self.unreached.make_contiguous().chunks(2);
+            self.unreached = pairs.map(|it| (it[0].0, it[it.len() - 1].1)).collect();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The least lag from 20 s on, if the two streams have these `lengths` at each second. The copy of the second is 8 s behind.
+    fn least_lag(lengths: impl Fn(u64) -> [Offset; 2]) -> u64 {
+        let mut lag = CopyLag::default();
+        let cut = |second: u64| {
+            let (ends, copied) = (lengths(second), lengths(second.saturating_sub(8))[1]);
+            let shortest = vec![(StreamId(0), ends[0]), (StreamId(1), copied)];
+            lag.found = Some(Copies { shortest, alone: Vec::new(), are_all_seen: true });
+            let is_new = ends != lengths(second - 1);
+            let ends = ends.map(StreamEnd::at);
+            lag.on_cut(LogicalTime(1_000 * second), is_new.then_some(&ends), 3_000);
+            lag.millis()
+        };
+        Vec::from_iter((1..60).map(cut)).into_iter().skip(20).min().unwrap()
+    }
+
+    /// A length that grows for 12 s, and again from 45 s on.
+    fn with_pause(second: u64) -> Offset {
+        second.min(12) + second.saturating_sub(45)
+    }
+
+    #[test]
+    fn a_lag_outlasts_a_quiet_time() {
+        assert_eq!(least_lag(|second| [with_pause(second); 2]), 8_000);
+    }
+
+    #[test]
+    fn a_busy_stream_says_nothing_about_the_copies_of_a_quiet_one() {
+        assert_eq!(least_lag(|second| [second, with_pause(second)]), 8_000);
     }
 }

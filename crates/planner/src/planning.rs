@@ -307,7 +307,15 @@ impl Planner {
                 .clone()
                 .filter(|it| it.start.max(read.start) < it.end.min(read.end));
             let (indexed, reopened) = (history.cursor, history.unowned_reopened().or(read_again));
-            StreamPlan { owned, read, needed_from, indexed, totals: history.totals, reopened }
+            StreamPlan {
+                owned,
+                read,
+                needed_from,
+                indexed,
+                totals: history.totals,
+                reopened,
+                copy_lag_millis: self.cuts.copy_lag.millis_of(stream),
+            }
         };
         let streams = self.histories.iter().zip(ranges(read_start, read_end)).enumerate();
         let has_reach_in_time = self.setup.settings.bounds.reach.millis.is_some();
@@ -332,7 +340,6 @@ impl Planner {
             outages: self.cuts.outages.clone(),
             receivers: self.cuts.receivers.saved(),
             pending_cuts: if has_reach_in_time { self.cuts.saved() } else { Vec::new() },
-            copy_lag_millis: Some(self.cuts.copy_lag.millis()).filter(|&it| it > 0),
             finished_below: self.open_windows.front().map_or(window, |open| open.plan.window),
             part_summaries: self.finished_parts.clone(),
             quiet_windows: self.quiet_windows,

@@ -86,7 +86,6 @@ impl Scene {
             indexed_until: entered(second).end,
             reads_from,
             faults: None,
-            copy_lag_millis: None,
             outages,
             receivers,
             pending_cuts,
