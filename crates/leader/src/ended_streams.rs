@@ -15,6 +15,23 @@ impl Driver<'_> {
         join_all(groups.iter().map(|group| self.collectors.ends_if_prompt(group))).await.concat()
     }
 
+    /// Leaves an ended stream ended that was `found` without its `.done` file, unless no copy has one. Each copy gets its own, and
+    /// one may just be late.
+    pub async fn confirm_reopening(&self, found: &mut [(StreamId, StreamEnd)]) {
+        let reopened = self.with_planner(|planner| {
+            Vec::from_iter(found.iter_mut().filter(|it| planner.withdraws_final_end(it.0, it.1)))
+        });
+        let mut confirmations = Vec::new();
+        for (stream, end) in reopened {
+            confirmations.push(async move {
+                let (copies, are_all_seen) = self.collectors.ends_of_copies(&[*stream]).await;
+                let is_one_unseen = !are_all_seen && !copies.is_empty();
+                end.is_final = is_one_unseen || copies.iter().any(|(.., it)| it.is_final);
+            });
+        }
+        join_all(confirmations).await;
+    }
+
     /// Halts if a stream is `found` to have grown after its end, unless the planner can open it again.
     pub fn check_growth(&self, found: &[(StreamId, StreamEnd)]) -> Result<(), Halt> {
         let manifest = &self.assembler.manifest;

@@ -43,6 +43,7 @@ impl Driver<'_> {
             join(self.find_ends(streams.clone(), known, query), self.survey_copies(&streams)).await;
         let (mut found, reports) = found?;
         self.check_growth(&found)?;
+        self.confirm_reopening(&mut found).await;
         if let Some(survey) = survey {
             self.handle(Event::Compared(self.compare_copies(survey, &mut found)));
         }

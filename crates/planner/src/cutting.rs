@@ -102,15 +102,17 @@ impl Planner {
         let mut is_new = false;
         for &(stream, end) in reported {
             let is_reopened = !end.is_final && self.is_past_final_end(stream, end);
+            if is_reopened || self.withdraws_final_end(stream, end) {
+                self.withdraw_final_end(stream);
+            }
             let (known, intervals) =
                 (&mut self.ends[stream.index()], &mut self.intervals[stream.index()]);
             known.last_reported = Some(end);
-            if known.furthest.is_final && !is_reopened {
+            if known.furthest.is_final {
                 continue;
             }
             if end > known.furthest {
                 (known.furthest, known.grown_at, is_new) = (end, now, true);
-                self.reopen_if_grown(stream);
             } else if end < intervals.covered && intervals.count() == 0 {
                 // Either that copy of the stream lags, or the stream has shrunk. Reading on from our
                 // cursor tells which.

@@ -205,6 +205,6 @@ impl Planner {
         }
         history.cursor = block.end;
         history.totals += block.counts;
-        self.reopen_if_grown(block.stream);
+        self.reopen_unless_final(block.stream);
     }
 }

@@ -1,4 +1,5 @@
-//! Reads on in a stream that had ended, once it has grown and its source no longer calls it final.
+//! Reads on in a stream that had ended, once its source no longer calls it final. That does not wait for it to grow, as the
+//! store would be finished if all other streams ended first.
 //!
 //! That happens when an operator ends a silent file, its producer comes back, and the `.done` file is removed. It also
 //! happens to the partitions that a run with `--stop-at-end` had ended before it was interrupted.
@@ -26,18 +27,33 @@ impl Planner {
         known.is_some_and(|known| known.is_final && known.offset < end.offset)
     }
 
+    /// Whether `end` takes back the end of `stream`, and adds nothing to it.
+    pub fn withdraws_final_end(&self, stream: StreamId, end: StreamEnd) -> bool {
+        let known = self.ends.get(stream.index()).map(|it| it.furthest);
+        !end.is_final && known == Some(StreamEnd { is_final: true, ..end }) && self.can_reopen()
+    }
+
     /// Whether the store's version lets a stream be opened again.
     pub fn can_reopen(&self) -> bool {
         self.version() >= Version::V14 || self.setup.settings.bounds.reach.lines.is_none()
     }
 
-    /// Opens `stream` again if it is indexed up to an end that it has outgrown. This must follow each change of either, as no
+    /// Forgets that any cut has found `stream` ended.
+    pub(super) fn withdraw_final_end(&mut self, stream: StreamId) {
+        self.ends[stream.index()].furthest.is_final = false;
+        self.cuts.limit(stream, self.ends[stream.index()].furthest);
+        self.reopen_unless_final(stream);
+    }
+
+    /// Opens `stream` again if it is indexed up to an end that no longer holds. This must follow each change of either, as no
     /// plan may take the stream for ended in between.
-    pub(super) fn reopen_if_grown(&mut self, stream: StreamId) {
+    pub(super) fn reopen_unless_final(&mut self, stream: StreamId) {
         let cursor = self.histories[stream.index()].cursor;
-        if !cursor.has_ended() || self.ends[stream.index()].furthest.offset <= cursor.offset {
+        let furthest = self.ends[stream.index()].furthest;
+        if !cursor.has_ended() || furthest == cursor.end() {
             return;
         }
+        self.intervals[stream.index()].covered.is_final = false;
         let passed_until = self.passed_until();
         let history = &mut self.histories[stream.index()];
         (history.cursor.framing, self.unplanned.has_moved) = (Framing::LineStart, true);

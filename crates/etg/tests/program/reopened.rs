@@ -3,6 +3,8 @@
 use std::fs;
 
 use crate::harness::{Process, World, count_traces, padding, span};
+use crate::listed_again::newest_plan;
+use crate::otlp;
 
 const BY_LINES: &str = "--collectors 2 --reach 10";
 const BY_TIME: &str = "--collectors 2 --reach-time 2s";
@@ -22,6 +24,13 @@ fn with_an_ended_stream(flags: &str) -> (World, Process) {
 fn write_on(world: &World) {
     world.append(1, span("b", 1, "op", "error=1") + &padding(19));
     world.append(0, span("b", 2, "op", "") + &padding(19));
+}
+
+/// Whether each stream has ended, by the newest plan.
+fn ended(world: &World) -> Vec<bool> {
+    let plan = newest_plan(world);
+    let streams = plan["streams"].as_array().unwrap();
+    streams.iter().map(|it| it["indexed"]["framing"] == "ended").collect()
 }
 
 fn remove_marker(world: &World) {
@@ -92,4 +101,16 @@ fn a_span_at_a_passed_position_does_not_make_a_pending_trace_seem_output() {
     world.append(1, padding(48) + &span("e", 1, "op", "") + &padding(31));
     world.append(0, padding(20));
     assert_eq!(count_traces(&world.finish(&mut up)), 4);
+}
+
+#[test]
+fn a_stream_whose_marker_was_removed_is_open_before_it_grows() {
+    for flags in [BY_LINES, BY_TIME] {
+        let (world, mut up) = with_an_ended_stream(flags);
+        remove_marker(&world);
+        world.end_stream(0);
+        up.runs_until("only the first stream to have ended", || ended(&world) == [true, false]);
+        world.append(1, span("b", 1, "op", "error=1"));
+        assert_eq!(count_traces(&world.finish(&mut up)), 2);
+    }
 }
