@@ -4,7 +4,7 @@ use std::ops::{AddAssign, Range};
 
 use etg_span::otlp::LONG_RECORD_BYTES_MAX;
 use etg_span::{MalformedLine, TraceId};
-use etg_stream::{Cursor, Interval, LogicalTime, Position, Positions, StreamId};
+use etg_stream::{Cursor, Framing, Interval, LogicalTime, Position, Positions, StreamId};
 use serde::{Deserialize, Serialize};
 
 use crate::{ErrorSpan, ErrorSpans, Notice, Triggered};
@@ -135,6 +135,9 @@ pub struct IndexedBlock {
     /// How far the times of its spans are from `indexed_at_millis`.
     #[serde(default)]
     pub skew: Skew,
+    /// See [`StreamPlan::reopens_as`](crate::StreamPlan::reopens_as).
+    #[serde(default)]
+    pub reopens_as: Option<Framing>,
 }
 crate::growable!(IndexedBlock);
 

@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use etg_senders::{Faults, Outages};
 use etg_span::{Fingerprint, Rule, Rules, Secret, Shard, TraceId};
-use etg_stream::{Cursor, Cut, LogicalTime, Offset, Position, Positions, StreamEnd};
+use etg_stream::{Cursor, Cut, Framing, LogicalTime, Offset, Position, Positions, StreamEnd};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -101,6 +101,9 @@ pub struct StreamPlan {
     /// was opened again only later. It is set until all are owned, and only from version 14 on.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reopened: Option<Positions>,
+    /// If the stream has ended within a line or record, the framing with which it would be opened again. Only the next planner reads this.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reopens_as: Option<Framing>,
     /// How far copies of the file have lately been behind each other. Only the next planner reads this.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub copy_lag_millis: Option<u64>,

@@ -28,6 +28,8 @@ pub struct BlockIndex {
     pub(super) is_verbatim: bool,
     /// How the next byte that is fed is to be read.
     pub(super) framing: Framing,
+    /// See [`Self::reopens_as`].
+    pub(super) reopens_as: Option<Framing>,
     pub(super) counts: Counts,
     pub(super) digest: u64,
     /// The block ends the stream with a line that has no newline.
@@ -78,6 +80,7 @@ impl BlockIndex {
             secret,
             is_verbatim: false,
             framing,
+            reopens_as: None,
             counts,
             digest,
             lacks_last_newline,
@@ -134,6 +137,11 @@ impl BlockIndex {
     /// How the bytes after the indexed ones are to be read.
     pub fn framing(&self) -> Framing {
         self.framing
+    }
+
+    /// If the block ends its stream within a line or record, how any further bytes would have to be read.
+    pub fn reopens_as(&self) -> Option<Framing> {
+        self.reopens_as
     }
 
     /// The memory that the index needs, error spans aside. It depends only on the block's bytes.

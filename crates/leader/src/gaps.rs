@@ -39,6 +39,7 @@ pub fn pass(gaps: &Gaps, request: &IndexRequest) -> Option<IndexOutcome> {
         notices: Vec::new(),
         triggered: Default::default(),
         skew: Default::default(),
+        reopens_as: None,
     };
     Some(IndexOutcome::Block(indexed, stop))
 }

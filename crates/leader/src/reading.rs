@@ -13,7 +13,7 @@ use etg_planner::{Cause, Event, Task};
 use etg_rpc::protocol::{Answer, Call, CallError, Index};
 use etg_rpc::{Route, Witnesses};
 use etg_source::{Ends, SourceError};
-use etg_stream::{Interval, StreamEnd, StreamId};
+use etg_stream::{Framing, Interval, StreamEnd, StreamId};
 use futures::future::{join, try_join_all};
 use tokio::time::{Instant, sleep};
 use tracing::info;
@@ -350,6 +350,12 @@ fn is_possible(request: &IndexRequest, outcome: &IndexOutcome, has_record_offset
         Stop::Full => !end.is_final && block.end != block.start,
         Stop::OpenTransaction => !end.is_final,
     };
-    let is_within = (block.stream, block.start) == (stream, from) && end <= until.max(from.end());
+    let starts_as_asked = match from.framing {
+        Framing::AfterFragment { bytes } => {
+            [from.offset, from.offset.saturating_sub(bytes.into())].contains(&block.start.offset)
+        }
+        _ => block.start == from,
+    };
+    let is_within = block.stream == stream && starts_as_asked && end <= until.max(from.end());
     indexed.is_plausible() && is_within && ends_as_stated
 }

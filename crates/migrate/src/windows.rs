@@ -82,6 +82,7 @@ impl<'a> Windows<'a> {
     ) -> Result<StoredPlan> {
         let streams = handover.cursors.iter().map(|&(position, indexed)| StreamPlan {
             reopened: None,
+            reopens_as: None,
             copy_lag_millis: None,
             owned: position..position,
             read: position..position,

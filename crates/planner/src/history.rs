@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Instant;
 
 use etg_core::{BlockEntry, Counts, RestartPoint, StreamPlan, WindowId};
-use etg_stream::{Cursor, LogicalTime, Offset, Position, Positions};
+use etg_stream::{Cursor, Framing, LogicalTime, Offset, Position, Positions};
 
 /// The newest summaries are never merged, so that those within the reach keep their exact times.
 const UNMERGED: usize = 64;
@@ -78,6 +78,8 @@ pub struct History {
     pub read: Positions,
     /// See [`StreamPlan::reopened`].
     pub reopened: Option<Positions>,
+    /// See [`StreamPlan::reopens_as`].
+    pub reopens_as: Option<Framing>,
 }
 
 impl History {
@@ -90,6 +92,7 @@ impl History {
             owned_until: last.owned.end,
             read: last.read.clone(),
             reopened: last.reopened.clone(),
+            reopens_as: last.reopens_as,
         }
     }
 
@@ -296,6 +299,7 @@ pub(crate) mod tests {
                 notices: Vec::new(),
                 triggered: Default::default(),
                 skew: Default::default(),
+                reopens_as: None,
             };
             let entered = LogicalTime(number)..LogicalTime(number + 1);
             let entry = BlockEntry { indexed, first: Position(number), entered };

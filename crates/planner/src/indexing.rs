@@ -10,7 +10,7 @@
 use std::time::Instant;
 
 use etg_core::{BlockEntry, IndexOutcome, IndexRequest, IndexedBlock, Stop};
-use etg_stream::{Cursor, Interval, StreamEnd, StreamId};
+use etg_stream::{Cursor, Framing, Interval, StreamEnd, StreamId};
 
 use super::cuts::Intake;
 use super::intervals::Intervals;
@@ -190,6 +190,12 @@ impl Planner {
         let summaries_max = SUMMARIES_MAX / self.histories.len();
         let history = &mut self.histories[block.stream.index()];
         self.unplanned.has_moved |= block.end != history.cursor;
+        // A stream that ends anew without having grown still has the same fragment.
+        let is_same_end = block.end.has_ended() && block.end.offset == history.cursor.offset;
+        history.reopens_as = match history.cursor.framing {
+            framing @ Framing::AfterFragment { .. } if is_same_end => Some(framing),
+            _ => indexed.reopens_as,
+        };
         if block.counts.positions > 0 {
             let entered_after = self.cuts.entered_after(block.stream, after);
             let entered = entered_after.logical..self.cuts.entered_by(block.stream, until);

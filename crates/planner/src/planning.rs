@@ -314,6 +314,7 @@ impl Planner {
                 indexed,
                 totals: history.totals,
                 reopened,
+                reopens_as: history.reopens_as,
                 copy_lag_millis: self.cuts.copy_lag.millis_of(stream),
             }
         };

@@ -54,9 +54,11 @@ impl Planner {
             return;
         }
         self.intervals[stream.index()].covered.is_final = false;
-        let passed_until = self.passed_until();
+        let (passed_until, version) = (self.passed_until(), self.version());
         let history = &mut self.histories[stream.index()];
-        (history.cursor.framing, self.unplanned.has_moved) = (Framing::LineStart, true);
+        let framing = history.reopens_as.take().filter(|_| version >= Version::V14);
+        (history.cursor.framing, self.unplanned.has_moved) =
+            (framing.unwrap_or(Framing::LineStart), true);
         if history.end() < passed_until {
             let earlier = history.unowned_reopened().unwrap_or(history.end()..passed_until);
             history.reopened = Some(earlier.start..earlier.end.max(passed_until));

@@ -16,6 +16,7 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::byte_cache::ByteCache;
 use crate::cached_block::{CachedBlock, Copy};
+use crate::fragments;
 use crate::indexer::{GIANT_BYTES_MIN, Indexer, Tools};
 use crate::long_records::indexing::{self as long_records, Found};
 use crate::open_records::{OpenRecords, WantedSpans};
@@ -164,8 +165,17 @@ impl BlockReader {
         let bytes_limit =
             self.cached_bytes().map_or(Block::BYTES_MAX, |bytes| Block::BYTES_MAX.min(bytes / 3));
         let bytes_max = |request: &IndexRequest| request.bytes_max.min(bytes_limit).max(1);
-        let intervals: Vec<Interval> = requests.iter().map(|request| request.interval).collect();
         let mut turn = self.turn().await;
+        let mut intervals = Vec::new();
+        for (place, request) in requests.iter().enumerate() {
+            match fragments::settle_start(&*self.source, self.format, request.interval).await {
+                Ok(interval) => intervals.push(interval),
+                Err(error) => {
+                    _ = take(place, Err(error));
+                    return;
+                }
+            }
+        }
         // No plan has these records yet. So if they were lost since they were fetched, others may have their offsets.
         for interval in &intervals {
             self.source.forget(interval);
@@ -176,7 +186,7 @@ impl BlockReader {
             self.source.open(&intervals, requests.iter().map(bytes_max).max().unwrap_or(1));
         let (mut next, mut deadline) = (readers.next().await, None);
         while let Some((place, reader)) = next.take() {
-            let request = &requests[place];
+            let request = &IndexRequest { interval: intervals[place], ..requests[place] };
             let block = async {
                 let mut reader = reader?;
                 let indexer = Indexer::new(&mut tools, &mut *reader, request.interval);

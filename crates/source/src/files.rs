@@ -73,7 +73,7 @@ impl Files {
 
     /// The cursor at `offset`, where a line or a record must start, in the file as it is now.
     pub fn cursor_at(&self, stream: StreamId, offset: Offset) -> Result<Cursor, SourceError> {
-        FileReader { file: File::open(self.path(stream)?)?, next: offset, end: offset }.cursor(0)
+        cursor_in(File::open(self.path(stream)?)?, offset)
     }
 
     /// The records of `stream`, which must be in protobuf.
@@ -178,6 +178,11 @@ impl Source for Files {
         };
         stream::iter(0..intervals.len()).then(open).boxed()
     }
+}
+
+/// The cursor at `offset` of `file`, where a line or a record must start.
+pub(crate) fn cursor_in(file: File, offset: Offset) -> Result<Cursor, SourceError> {
+    FileReader { file, next: offset, end: offset }.cursor(0)
 }
 
 fn is_of_stream(name: &OsStr) -> bool {

@@ -96,6 +96,35 @@ impl RecordFile {
         Ok(None)
     }
 
+    /// Whether a record with spans begins at `start`, perhaps after empty ones, if the bytes up to `until` suffice to tell.
+    pub(crate) fn has_record_at(
+        &self,
+        mut start: Offset,
+        until: Offset,
+    ) -> io::Result<Option<bool>> {
+        while start + LENGTH_BYTES <= until && self.length_at(start)? == 0 {
+            start += LENGTH_BYTES;
+        }
+        if start + LENGTH_BYTES >= until {
+            return Ok(None);
+        } else if !begins_record(&self.read(start..start + LENGTH_BYTES + 1)?) {
+            return Ok(Some(false));
+        }
+        let end = start + LENGTH_BYTES + self.length_at(start)?;
+        (end <= until)
+            .then(|| Ok(self.index(start..end)?.is_ok_and(|it| it.spans() > 0)))
+            .transpose()
+    }
+
+    /// Whether the record at `start` ends by `until`, and is sound.
+    pub(crate) fn is_whole_at(&self, start: Offset, until: Offset) -> io::Result<bool> {
+        if start + LENGTH_BYTES > until {
+            return Ok(false);
+        }
+        let end = start + LENGTH_BYTES + self.length_at(start)?;
+        Ok(end <= until && self.is_sound(start..end)?)
+    }
+
     fn is_valid_at(&self, start: Offset) -> io::Result<bool> {
         let end = start + LENGTH_BYTES + self.length_at(start)?;
         // The fields' lengths rule out nearly every place, without a read of megabytes.

@@ -96,6 +96,7 @@ impl Stretch {
                 notices: Vec::new(),
                 triggered: Default::default(),
                 skew: Default::default(),
+                reopens_as: None,
             };
             BlockEntry { indexed, first, entered: self.entered..self.entered }
         })

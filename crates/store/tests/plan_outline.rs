@@ -33,6 +33,7 @@ fn block(number: u64) -> BlockEntry {
         notices: Vec::new(),
         triggered: Default::default(),
         skew: Default::default(),
+        reopens_as: None,
     };
     BlockEntry { indexed, first: Position(first), entered: Default::default() }
 }

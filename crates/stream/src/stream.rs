@@ -128,6 +128,12 @@ pub enum Framing {
     },
     /// The stream has ended here.
     Ended,
+    /// A file had ended here within a line or record, and is open again. Only what follows shows where the next block starts. That
+    /// is here, or before the fragment if this turns out to be the rest of it. It is used only from version 14 on.
+    AfterFragment {
+        /// How far it is back to the start of that line or record.
+        bytes: u32,
+    },
 }
 
 /// A range of one stream that is to be read.

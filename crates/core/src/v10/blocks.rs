@@ -54,6 +54,7 @@ impl From<BlockEntry> for crate::BlockEntry {
             notices: Vec::new(),
             triggered: Default::default(),
             skew: Default::default(),
+            reopens_as: None,
         };
         Self { indexed, first: old.first, entered: old.entered }
     }

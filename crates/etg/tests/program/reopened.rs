@@ -2,6 +2,8 @@
 
 use std::fs;
 
+use etg_span::Format;
+
 use crate::harness::{Process, World, count_traces, padding, span};
 use crate::listed_again::newest_plan;
 use crate::otlp;
@@ -112,5 +114,60 @@ fn a_stream_whose_marker_was_removed_is_open_before_it_grows() {
         up.runs_until("only the first stream to have ended", || ended(&world) == [true, false]);
         world.append(1, span("b", 1, "op", "error=1"));
         assert_eq!(count_traces(&world.finish(&mut up)), 2);
+    }
+}
+
+/// A line or a record that is a failing trace, whose ID is 32 times this `digit`.
+fn failing(format: Format, digit: u128) -> Vec<u8> {
+    let id = u128::MAX / 15 * digit;
+    match format {
+        Format::Lines => span(&format!("{id:x}"), 1, "op", "error=1").into(),
+        _ => otlp::record(format, &[otlp::span(id, 1, "op", true)]),
+    }
+}
+
+/// The trace ID of each span that is output, if a stream is ended after trace 1 and `before`, and then goes on with `after`.
+fn output_around_an_end(format: Format, before: &[u8], after: &[u8]) -> Vec<String> {
+    let world = World::new(2);
+    let flags = format!("--input {format} --collectors 1 --reach-time 300ms");
+    world.append(1, [&failing(format, 1), before].concat());
+    world.end_stream(1);
+    let mut up = world.up_live(&flags);
+    world.await_traces(&mut up, 1);
+    world.kill_everything();
+    remove_marker(&world);
+    world.append(1, &after[..1]);
+    let mut up = world.up_live(&flags);
+    up.runs_until("the stream to be open", || ended(&world) == [false, false]);
+    world.append(1, &after[1..]);
+    world.end_streams();
+    up.succeeds();
+    world.stored("part").iter().for_each(|part| fs::remove_file(part).unwrap());
+    world.etg("repair --streams streams --store store").succeeds();
+    let cat =
+        |flag| world.etg(&format!("cat --store store --format lines {flag}")).succeeds().stdout();
+    let output = String::from_utf8([cat(""), cat("--late")].concat()).unwrap();
+    let mut ids =
+        Vec::from_iter(output.lines().filter_map(|it| Some(it.split_once('|')?.0.to_owned())));
+    ids.sort();
+    ids
+}
+
+const FORMATS: [Format; 3] = [Format::Lines, Format::OtlpJson, Format::OtlpProto];
+
+#[test]
+fn a_record_within_which_its_stream_was_ended_is_read_whole() {
+    for format in FORMATS {
+        let records = [failing(format, 2), failing(format, 3)].concat();
+        let output = output_around_an_end(format, &records[..10], &records[10..]);
+        assert_eq!(output, ["1", "2", "3"].map(|it| it.repeat(32)), "{format}");
+    }
+}
+
+#[test]
+fn a_new_record_at_the_old_end_is_not_joined_to_half_of_another() {
+    for format in FORMATS {
+        let output = output_around_an_end(format, &failing(format, 2)[..10], &failing(format, 3));
+        assert_eq!(output, ["1", "3"].map(|it| it.repeat(32)), "{format}");
     }
 }

@@ -57,6 +57,7 @@ fn block_with((second, slot, notice): (u64, u32, Notice)) -> BlockEntry {
         ended_millis,
         notices,
         skew: Default::default(),
+        reopens_as: None,
     };
     let entered = LogicalTime(second * 1_000 - 1_000)..LogicalTime(second * 1_000);
     BlockEntry { indexed, first: Position(0), entered }

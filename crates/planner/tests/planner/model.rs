@@ -233,6 +233,7 @@ impl World {
             notices: Vec::new(),
             triggered: Default::default(),
             skew: Default::default(),
+            reopens_as: None,
         };
         IndexOutcome::Block(block, if end == until.offset { Stop::IntervalEnd } else { Stop::Full })
     }

@@ -26,7 +26,8 @@ pub enum Found {
 
 /// The first record in a new `block` of a file that may have been skipped for its length.
 pub fn first_skipped(CachedBlock { block, index, .. }: &CachedBlock) -> Option<Offset> {
-    let is_skipping = !matches!(block.end.framing, Framing::LineStart | Framing::Ended);
+    let is_skipping =
+        matches!(block.end.framing, Framing::InsideLongLine | Framing::InsideLongRecord { .. });
     if !is_skipping && block.counts.skipped_records == 0 {
         return None;
     }
