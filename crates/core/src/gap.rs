@@ -40,6 +40,9 @@ pub struct Gap {
     pub time: LogicalTime,
     /// The furthest that any stream was indexed then.
     pub position: Position,
+    /// For what a topic had lost before the store began: the first position that every partition has. That gap is never stored.
+    #[serde(skip)]
+    pub whole_from: Position,
     /// Whether a full log of requests may drop what it keeps for the requests that it was refusing at `time`.
     #[serde(default)]
     pub unpins_log: bool,
@@ -162,7 +165,7 @@ impl Gaps {
             // Lost records take no positions, so a gap shifts a stream against the others for good. One at the
             // very start only sets where positions are counted from.
             let is_near_in_lines = gap.position > Position(0)
-                || plan.streams.iter().all(|it| it.read.start == Position(0));
+                || plan.streams.iter().all(|it| it.read.start <= gap.whole_from);
             reach.millis.is_some_and(|millis| reads_from <= gap.time.plus(millis))
                 || reach.lines.is_some() && is_near_in_lines
         })
@@ -172,6 +175,17 @@ impl Gaps {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn windows_are_near_an_uneven_start_until_they_read_only_what_every_partition_has() {
+        let gaps = Gaps(vec![Gap { whole_from: Position(90), ..Gap::default() }]);
+        let bounds = crate::Bounds { reach: crate::Distance::lines(5), lookback: None };
+        let mut plan = Plan::empty(WindowId(0), crate::Settings::new(bounds, Vec::new()), 0);
+        for (read_from, is_near) in [([0, 90], true), ([89, 90], true), ([91, 91], false)] {
+            plan.streams = read_from.map(|it| crate::StreamPlan::beginning_at(Position(it))).into();
+            assert_eq!(gaps.are_near(&plan), is_near, "{read_from:?}");
+        }
+    }
 
     #[test]
     fn ranges_that_touch_or_overlap_are_passed_together() {

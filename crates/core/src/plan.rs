@@ -109,6 +109,14 @@ pub struct StreamPlan {
     pub copy_lag_millis: Option<u64>,
 }
 
+impl StreamPlan {
+    /// A stream of which nothing is indexed, and whose positions count from `first`.
+    pub fn beginning_at(first: Position) -> Self {
+        let totals = Counts { positions: first.0, ..Counts::default() };
+        Self { owned: first..first, read: first..first, totals, ..Self::default() }
+    }
+}
+
 /// The start of a block, by both of a stream's ways of addressing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct RestartPoint {

@@ -172,6 +172,7 @@ impl Driver<'_> {
         let setup = Setup {
             settings: settings.clone(),
             version: store.version().unwrap_or(manifest.version),
+            first_positions: manifest.first_positions().into(),
             start_offsets: (0..streams as u32).map(start).collect(),
             intervals_per_stream: if manifest.has_record_offsets() { intervals } else { 1 },
             assemblers: self.assemblers.count(),

@@ -6,7 +6,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use etg_core::{
-    Availability, BlockEntry, Capacity, IndexOutcome, IndexRequest, Plan, ReceiverReport, Stop,
+    Availability, Block, BlockEntry, Capacity, IndexOutcome, IndexRequest, Plan, ReceiverReport,
+    Stop,
 };
 use etg_index::Filter;
 use etg_planner::{Cause, Event, Task};
@@ -303,6 +304,20 @@ impl Driver<'_> {
         retry(&on_delay, attempt).await
     }
 
+    /// Halts if the partitions' first positions were taken from their offsets, and `block` shows that those count no lines.
+    fn check_first_positions(&self, block: &Block) -> Result<(), Halt> {
+        let (manifest, offsets) =
+            (&self.assembler.manifest, block.end.end().offset - block.start.offset);
+        if manifest.first_positions().is_empty() || block.counts.positions <= offsets {
+            return Ok(());
+        }
+        Err(Halt::StreamChanged(format!(
+            "stream {} has records of several lines, and retention had shortened the partitions unevenly, so \
+             their positions cannot be compared; start a new store with --reach-time or --start-at-end",
+            manifest.stream_name(block.stream)
+        )))
+    }
+
     /// Checks what `node` has answered to `requests`, and marks the blocks as indexed by it.
     fn accept(
         &self,
@@ -320,6 +335,7 @@ impl Driver<'_> {
         }
         for outcome in &mut outcomes {
             if let IndexOutcome::Block(indexed, _) = outcome {
+                self.check_first_positions(&indexed.block).map_err(StepError::Fatal)?;
                 indexed.indexed_by.node = node as u32;
             }
         }

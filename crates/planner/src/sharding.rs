@@ -157,6 +157,7 @@ mod tests {
         let setup = Setup {
             settings: Settings::new(bounds, Vec::new()),
             version: Version::NEWEST,
+            first_positions: Vec::new(),
             start_offsets: vec![0; 4],
             intervals_per_stream: 1,
             assemblers: 1,

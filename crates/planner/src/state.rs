@@ -8,7 +8,7 @@ use etg_core::{
     BlockEntry, Capacity, Counts, OutputCounts, PartSummary, Plan, Revision, Settings, StreamPlan,
     TableSummary, WindowId,
 };
-use etg_stream::{Cursor, LogicalTime, Offset, StreamEnd, StreamId};
+use etg_stream::{Cursor, LogicalTime, Offset, Position, StreamEnd, StreamId};
 
 use super::cuts::Cuts;
 use super::exposing::SenderEvidence;
@@ -34,6 +34,8 @@ pub struct Setup {
     /// For each stream that is known to exist, the offset before which nothing is to be indexed:
     /// where the store began, or the end of a gap.
     pub start_offsets: Vec<Offset>,
+    /// The position at which each stream begins. It is 0 for any that this leaves out.
+    pub first_positions: Vec<Position>,
     /// How many intervals of one stream may be indexed at once. It must be 1 unless every offset of
     /// the source is the start of a record.
     pub intervals_per_stream: usize,
@@ -243,7 +245,8 @@ impl Planner {
     pub(super) fn add_streams(&mut self, count: usize, now: Instant) {
         for index in self.histories.len()..count {
             let planned = self.stored.as_ref().and_then(|plan| plan.streams.get(index));
-            let mut history = History::after(planned.unwrap_or(&StreamPlan::default()));
+            let first = self.setup.first_positions.get(index).copied().unwrap_or_default();
+            let mut history = History::after(planned.unwrap_or(&StreamPlan::beginning_at(first)));
             let start = self.setup.start_offsets.get(index).copied().unwrap_or(0);
             if history.cursor.offset < start && !history.cursor.has_ended() {
                 (history.cursor, self.unplanned.has_moved) = (Cursor::at(start), planned.is_some());

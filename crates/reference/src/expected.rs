@@ -102,6 +102,15 @@ impl Expected {
         Self { reach: Some(reach), ..self }
     }
 
+    /// Counts the positions of the first streams from these, and not from 0.
+    #[must_use]
+    pub fn with_first_positions(mut self, firsts: &[u64]) -> Self {
+        for span in &mut self.failing_spans {
+            span.position += firsts.get(span.stream as usize).unwrap_or(&0);
+        }
+        self
+    }
+
     /// The streams do not show when a span entered them, so any of its copies may be the one that came in time.
     #[must_use]
     pub fn with_reach_in_time(self) -> Self {

@@ -48,7 +48,9 @@ impl Store {
         let starts = manifest.topic.iter().flat_map(|topic| &topic.start_offsets);
         let skipped = (0..).map(StreamId).zip(starts).filter(|&(_, &start)| start > 0);
         let lost = skipped.map(|(stream, &start)| (stream, 0..start)).collect();
-        let start = Some(Gap { lost, ..Gap::default() }).filter(|gap| !gap.lost.is_empty());
+        let whole_from = manifest.first_positions().iter().copied().max().unwrap_or_default();
+        let start =
+            Some(Gap { lost, whole_from, ..Gap::default() }).filter(|gap| !gap.lost.is_empty());
         let mut accepted = self.known_gaps.lock().unwrap().clone();
         if count.is_none_or(|count| start.iter().len() + accepted.len() < count) {
             accepted = self.accepted_gaps().await?;

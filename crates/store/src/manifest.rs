@@ -2,7 +2,7 @@
 
 use etg_core::{Plan, Settings, Version};
 use etg_span::{Format, Rules, Secret};
-use etg_stream::{BootTime, Offset, StreamId};
+use etg_stream::{BootTime, Offset, Position, StreamId};
 use serde::{Deserialize, Serialize};
 
 use crate::settings_origin::SettingsOrigin;
@@ -50,8 +50,12 @@ pub struct TopicOrigin {
     pub name: String,
     /// Kafka's ID of the topic, which tells it from a later topic of the same name.
     pub id: String,
-    /// The offset of position 0 in each partition. Partitions that are added later start at 0.
+    /// The first offset that is read of each partition. Partitions that are added later start at 0.
     pub start_offsets: Vec<Offset>,
+    /// The position at each of those offsets, unless all are 0. A reach in lines compares positions across partitions, so one that
+    /// retention had shortened by more than another must start that much further on.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub first_positions: Vec<Position>,
     /// Whether a record of indented JSON is read as one line. The positions of a store that began without that
     /// count each of its lines.
     #[serde(default)]
@@ -115,6 +119,11 @@ impl Manifest {
     /// Whether the store was made from a topic whose first records were skipped or already deleted.
     pub fn begins_in_mid_stream(&self) -> bool {
         self.topic.iter().flat_map(|topic| &topic.start_offsets).any(|&offset| offset > 0)
+    }
+
+    /// See [`TopicOrigin::first_positions`].
+    pub fn first_positions(&self) -> &[Position] {
+        self.topic.as_ref().map_or(&[], |topic| &topic.first_positions)
     }
 
     /// Whether streams may be added after the store was made.

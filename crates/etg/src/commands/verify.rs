@@ -190,7 +190,9 @@ async fn read_streams(
             let config = properties.with_brokers(address).collect();
             let client = args.streams.config.client(address)?;
             let (offsets, is_trimmed) = offsets(store, manifest, is_finished, client).await?;
-            (Expected::from_topic(input, &config, &address.topic, &offsets, rules)?, is_trimmed)
+            let expected = Expected::from_topic(input, &config, &address.topic, &offsets, rules)?;
+            let firsts = Vec::from_iter(manifest.first_positions().iter().map(|it| it.0));
+            (expected.with_first_positions(&firsts), is_trimmed)
         }
     })
 }

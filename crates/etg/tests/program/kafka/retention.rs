@@ -293,3 +293,43 @@ fn no_line_is_output_twice_if_the_second_gap_has_a_shared_record() {
 fn no_line_is_output_twice_if_a_shared_record_follows_the_second_gap() {
     list_again_up_to_a_shared_record(false);
 }
+
+/// A topic of 80,000 traces, each at one position of both partitions. Retention has left those from the offsets 1,000 and 30,000 on.
+fn unevenly_trimmed(record_lines: usize) -> Site {
+    let mut site = Site { record_lines, ..Site::new(2) };
+    for stream in 0..2 {
+        let tags = |number| if stream == 0 && number % 100 == 0 { "error=1" } else { "" };
+        let line = |number| span(&format!("a{number}"), stream, "op", tags(number));
+        site.world.append(stream, String::from_iter((0..80_000).map(line)));
+    }
+    site.send();
+    site.delete_before(&[1_000, 30_000]);
+    site
+}
+
+const TO_THE_END: &str =
+    "up --run-dir run --input lines --reach 20000 --collectors 2 --stop-at-end";
+
+#[test]
+fn partitions_that_have_lost_different_amounts_keep_a_reach_in_lines() {
+    let site = unevenly_trimmed(1);
+    site.etg(TO_THE_END).succeeds();
+    let (output, marks) =
+        (String::from_utf8(site.world.cat()).unwrap(), possibly_incomplete(&site));
+    for number in (1_000..80_000).step_by(100) {
+        let spans = output.matches(&format!("a{number}|")).count();
+        let is_marked = marks.contains(&format!("trace a{number} is possibly incomplete"));
+        match number {
+            ..30_000 => assert_eq!((spans, is_marked), (1, true), "trace {number}"),
+            _ => assert_eq!(spans, 2, "trace {number}"),
+        }
+    }
+    let verdict = String::from_utf8(site.etg("verify").succeeds().stdout()).unwrap();
+    assert!(!verdict.contains("reach"), "{verdict}");
+}
+
+#[test]
+fn the_work_halts_if_offsets_do_not_tell_how_many_lines_they_have_lost() {
+    let log = unevenly_trimmed(2).etg(TO_THE_END).fails();
+    assert!(log.contains("several lines") && log.contains("--reach-time"), "{log}");
+}
