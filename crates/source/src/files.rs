@@ -1,17 +1,19 @@
 //! Streams as the `*.log` files of a folder.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::ffi::{OsStr, OsString};
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Component, Path, PathBuf};
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use etg_stream::{Cursor, Interval, Offset, StreamEnd, StreamId};
 use futures::{StreamExt, stream};
+use tokio::time::Instant;
 
 use crate::source::{Change, Ends, Filled, More, Reader, Readers, Source, SourceError};
 use crate::tears::RecordFile;
@@ -22,6 +24,8 @@ pub const TAIL_CHECKSUM_BYTES: usize = 512;
 /// but growing, it is looked at so many more times, so far apart.
 const CATCH_UP_LOOKS: u32 = 8;
 const CATCH_UP_INTERVAL: Duration = Duration::from_millis(25);
+/// An unfinished record with a valid one in it may just quote that. It counts as torn once it has stayed unfinished for this long.
+const UNFINISHED_FOR_MAX: Duration = Duration::from_secs(15);
 
 /// A folder with a file for each stream. Files are opened anew for each request, so that a
 /// replacement is noticed. They are read on the caller's thread, as they are nearly always in the
@@ -34,6 +38,8 @@ pub struct Files {
     /// The greatest length that each file was seen to have. Only that tells a truncated file from a copy that is behind.
     longest: Vec<AtomicU64>,
     follow: bool,
+    /// The start of each file's last unfinished record that has looked torn, and since when.
+    suspects: Mutex<BTreeMap<StreamId, (Offset, Instant)>>,
 }
 
 impl Files {
@@ -63,7 +69,7 @@ impl Files {
         let paths = names.iter().map(path).collect();
         let longest = names.iter().map(|_| AtomicU64::new(0)).collect();
         let names = names.iter().map(Into::into).collect();
-        Self { folder: folder.into(), names, paths, longest, follow }
+        Self { folder: folder.into(), names, paths, longest, follow, suspects: Mutex::default() }
     }
 
     /// Whether none of the streams will grow again.
@@ -94,6 +100,15 @@ impl Files {
 
     fn has_ended(&self, path: &Path) -> io::Result<bool> {
         Ok(!self.follow || path.with_added_extension("done").try_exists()?)
+    }
+
+    /// Whether to go on waiting for the rest of the record at `start`, which looks torn.
+    fn may_be_finished(&self, stream: StreamId, start: Offset) -> io::Result<bool> {
+        let mut suspects = self.suspects.lock().unwrap();
+        let known = suspects.get(&stream).filter(|it| it.0 == start);
+        let since = known.map_or_else(Instant::now, |it| it.1);
+        suspects.insert(stream, (start, since));
+        Ok(since.elapsed() < UNFINISHED_FOR_MAX && !self.has_ended(self.path(stream)?)?)
     }
 
     fn path(&self, stream: StreamId) -> io::Result<&Path> {
@@ -164,8 +179,15 @@ impl Source for Files {
         from: Cursor,
         until: Offset,
     ) -> Result<(), SourceError> {
-        let tear = self.records(stream)?.first_tear(from, until)?;
-        tear.map_or(Ok(()), |tear| Err(Change::Torn(tear).into()))
+        let records = self.records(stream)?;
+        let Some(tear) = records.first_tear(from, until)? else { return Ok(()) };
+        if records.is_unfinished_at(tear.start)? && self.may_be_finished(stream, tear.start)? {
+            return Err(SourceError::Unavailable(format!(
+                "its record at byte {} is unfinished, and may be torn",
+                tear.start
+            )));
+        }
+        Err(Change::Torn(tear).into())
     }
 
     fn file(&self, stream: StreamId) -> Option<io::Result<File>> {

@@ -6,7 +6,8 @@
 //!
 //! A record that cannot be used is therefore *torn* if a valid one begins within it. Nothing marks a start, but next to no
 //! other place has a length that is followed by a request of just that size with spans in it, and then by another length.
-//! The record before is searched too, since one that is torn within its last field still looks valid.
+//! The record before is searched too, since one that is torn within its last field still looks valid. But that one may only quote
+//! records in an attribute. So it is torn only if those follow each other up to its end.
 
 use std::fs::File;
 use std::io;
@@ -66,17 +67,38 @@ impl RecordFile {
         }
         while start + LENGTH_BYTES <= until {
             let end = start + LENGTH_BYTES + self.length_at(start)?;
-            if end <= until && self.is_sound(start..end)? {
+            if end <= self.size && self.is_sound(start..end)? {
                 previous = Some(start);
-            } else {
-                let first = previous.take().unwrap_or(start);
-                for record in [first..start, start..end.min(until)] {
-                    if let Some(next) = self.first_valid(record.start + 1..record.end)? {
-                        return Ok(Some(record.start..next));
-                    }
-                }
+            } else if let Some(first) = previous.take()
+                && let Some(next) = self.first_of_run_to_end(first..start)?
+            {
+                return Ok(Some(first..next));
+            } else if let Some(next) = self.first_valid(start + 1..end.min(until))? {
+                return Ok(Some(start..next));
             }
             start = end;
+        }
+        Ok(None)
+    }
+
+    /// Whether the file ends within the record at `start`.
+    pub(crate) fn is_unfinished_at(&self, start: Offset) -> io::Result<bool> {
+        Ok(start + LENGTH_BYTES + self.length_at(start)? > self.size)
+    }
+
+    /// The first valid record within `record` from which others follow each other at least up to its end.
+    fn first_of_run_to_end(&self, record: Range<Offset>) -> io::Result<Option<Offset>> {
+        let mut next = record.start + 1;
+        while let Some(first) = self.first_valid(next..record.end)? {
+            next = first;
+            while next + LENGTH_BYTES <= record.end
+                && begins_record(&self.read(next..next + LENGTH_BYTES + 1)?)
+            {
+                next += LENGTH_BYTES + self.length_at(next)?;
+            }
+            if next >= record.end || begins_record(&self.read(next..next + LENGTH_BYTES + 1)?) {
+                return Ok(Some(first));
+            }
         }
         Ok(None)
     }

@@ -150,3 +150,21 @@ fn a_receiver_refuses_a_request_with_a_span_of_over_16_mib_and_stores_none_of_it
     world.await_status("a trace", |status| status["counts"]["traces"].as_u64() > Some(0));
     assert_eq!(cat(&world, "").0, ["3:1"]);
 }
+
+#[test]
+fn a_quoted_record_is_no_tear_if_its_writer_pauses_after_it_or_garbage_follows() {
+    let world = World::new(1);
+    let mut up = world.up_live(&format!("--input otlp-proto --collectors 1 {}", REACHES[1]));
+    let quoted = failing(9);
+    let quoting = Span { parent_span_id: quoted.repeat(2), ..span(2, 1, "quoting", true) };
+    let quoting = record(PROTOBUF, &[quoting]);
+    let pause = quoting.windows(quoted.len()).position(|it| it == quoted).unwrap() + quoted.len();
+    world.append(0, failing(1));
+    world.await_traces(&mut up, 1);
+    world.append(0, &quoting[..pause]);
+    crate::harness::linger(2);
+    world.append(0, [&quoting[pause..], b"\0\0\0\x07garbage", &failing(3)].concat());
+    world.end_streams();
+    up.succeeds();
+    assert_eq!([1, 2, 3].map(|trace| output(&world, trace).0), [1; 3]);
+}
