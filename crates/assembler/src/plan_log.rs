@@ -77,6 +77,7 @@ pub fn without_errors(entry: &BlockEntry) -> BlockEntry {
     let indexed = IndexedBlock {
         errors: Default::default(),
         malformed: Vec::new(),
+        ambiguous: Vec::new(),
         notices: entry.indexed.notices.clone(),
         ..entry.indexed
     };

@@ -231,6 +231,7 @@ impl Collector {
             ended_millis: ended_millis.unwrap_or(0),
             skew: Skew::of(&mut ends, indexed_at_millis),
             notices,
+            ambiguous: cached.index.ambiguous_lines().into(),
             reopens_as: cached.index.reopens_as(),
             triggered: Self::triggered_in(&cached.index),
         };

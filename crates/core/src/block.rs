@@ -32,6 +32,10 @@ pub struct Counts {
     /// The malformed OTLP records that were skipped whole, and may have had spans of any trace.
     #[serde(default)]
     pub skipped_records: u64,
+    /// The lines that are read as valid spans, but were probably meant otherwise. Each runs into another line, or would be an error
+    /// but for blanks at its end.
+    #[serde(default)]
+    pub ambiguous_lines: u64,
 }
 crate::growable!(Counts);
 
@@ -45,6 +49,7 @@ impl AddAssign for Counts {
         self.malformed = self.malformed.saturating_add(more.malformed);
         self.stored_bytes = self.stored_bytes.saturating_add(more.stored_bytes);
         self.skipped_records = self.skipped_records.saturating_add(more.skipped_records);
+        self.ambiguous_lines = self.ambiguous_lines.saturating_add(more.ambiguous_lines);
     }
 }
 
@@ -138,6 +143,9 @@ pub struct IndexedBlock {
     /// See [`StreamPlan::reopens_as`](crate::StreamPlan::reopens_as).
     #[serde(default)]
     pub reopens_as: Option<Framing>,
+    /// The numbers of its first few [ambiguous lines](Counts::ambiguous_lines).
+    #[serde(default)]
+    pub ambiguous: Vec<u32>,
 }
 crate::growable!(IndexedBlock);
 

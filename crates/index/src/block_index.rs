@@ -14,7 +14,7 @@ use super::folds::Folds;
 use super::record_index::RecordIndex;
 use crate::Filter;
 
-/// Malformed lines beyond this many in a block are counted, but not kept for a report.
+/// Malformed or ambiguous lines beyond this many in a block are counted, but not kept for a report.
 const MALFORMED_KEPT_MAX: usize = 32;
 
 /// The index of one block, built by feeding it the block's bytes in pieces of any size.
@@ -60,6 +60,7 @@ pub struct BlockIndex {
     error_bytes_max: usize,
     dropped_error_bytes: usize,
     malformed: Vec<MalformedLine>,
+    ambiguous: Vec<u32>,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -99,6 +100,7 @@ impl BlockIndex {
             error_bytes_max: usize::MAX,
             dropped_error_bytes: 0,
             malformed,
+            ambiguous: Vec::new(),
         }
     }
 
@@ -321,6 +323,19 @@ impl BlockIndex {
             self.errors.truncate(kept_bytes);
         }
         self.counts.errors += 1;
+    }
+
+    /// The numbers of its first few [ambiguous lines](Counts::ambiguous_lines).
+    pub fn ambiguous_lines(&self) -> &[u32] {
+        &self.ambiguous
+    }
+
+    /// Records that the line which is being indexed is ambiguous.
+    pub(super) fn record_ambiguous(&mut self) {
+        if self.ambiguous.len() < MALFORMED_KEPT_MAX {
+            self.ambiguous.push(self.counts.positions as u32);
+        }
+        self.counts.ambiguous_lines += 1;
     }
 
     /// Records a defect of the line or record that is being indexed.

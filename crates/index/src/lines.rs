@@ -27,7 +27,7 @@ impl BlockIndex {
         bytes.len() - rest
     }
 
-    /// The full parser sees only lines that may be errors, or malformed.
+    /// The full parser sees only lines that may be errors, malformed or ambiguous.
     #[inline(always)]
     fn push_lines<S: Simd>(&mut self, simd: S, bytes: &[u8], rules: &Rules) {
         let newlines = skim::newlines(simd, bytes);
@@ -35,7 +35,11 @@ impl BlockIndex {
         let mut possible_errors = rules.suspects(simd, whole_lines).into_iter().peekable();
         let mut start = 0;
         for end in newlines.into_iter().map(|end| end as usize) {
-            let mut is_plain = self.framing == Framing::LineStart;
+            let mut is_plain = self.framing == Framing::LineStart
+                && !matches!(
+                    bytes[start..end],
+                    [.., b' ' | b'\t'] | [.., b' ' | b'\t' | b'\r', b'\r']
+                );
             while possible_errors.next_if(|&at| at < end).is_some() {
                 is_plain = false;
             }
@@ -59,7 +63,13 @@ impl BlockIndex {
         };
         let key = match span {
             Ok(span) => {
-                if rules.is_error(span.tags) {
+                let (is_error, trimmed) = (rules.is_error(span.tags), span.tags.trim_ascii_end());
+                if span.runs_into_another(line)
+                    || !is_error && trimmed != span.tags && rules.is_error(trimmed)
+                {
+                    self.record_ambiguous();
+                }
+                if is_error {
                     self.record_error(
                         TraceId::parse(span.trace_id).expect("the line was validated"),
                     );

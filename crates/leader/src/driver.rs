@@ -63,6 +63,7 @@ pub struct Driver<'a> {
     /// The first window whose spans are not in the saved span metrics, unless spans are not being counted.
     pub counted_below: Mutex<Option<etg_core::WindowId>>,
     pub malformed_reports: Throttle,
+    pub ambiguous_reports: Throttle,
     pub late_reports: Throttle,
 }
 
@@ -95,6 +96,7 @@ impl<'a> Driver<'a> {
             settings_changed: Notify::new(),
             counted_below: Mutex::default(),
             malformed_reports: Throttle::new(100, Duration::from_secs(1)),
+            ambiguous_reports: Throttle::new(100, Duration::from_secs(1)),
             late_reports: Throttle::new(3, Duration::from_secs(10)),
         }
     }

@@ -40,6 +40,7 @@ pub fn pass(gaps: &Gaps, request: &IndexRequest) -> Option<IndexOutcome> {
         triggered: Default::default(),
         skew: Default::default(),
         reopens_as: None,
+        ambiguous: Vec::new(),
     };
     Some(IndexOutcome::Block(indexed, stop))
 }

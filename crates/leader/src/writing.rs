@@ -88,6 +88,17 @@ impl Driver<'_> {
                 malformed.defect,
             );
         }
+        let lines = entries.iter().flat_map(|entry| repeat(entry).zip(&entry.indexed.ambiguous));
+        for (entry, &line) in lines.take_while(|_| self.ambiguous_reports.allows()) {
+            let (name, position) =
+                (manifest.stream_name(entry.indexed.block.stream), entry.first + line.into());
+            warn!(
+                stream = name,
+                position = position.0,
+                "ambiguous line in stream {name} at position {position}: it seems to run into another line, or has \
+                 blanks after an error tag; it is read as it stands, which may hide an error"
+            );
+        }
     }
 
     /// What is sent along to each shard of `window`, if this leader has just stored its plan. That plan is cached too, in

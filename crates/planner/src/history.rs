@@ -259,6 +259,7 @@ impl History {
             empty_lines: between(|counts| counts.empty_lines),
             errors: after.errors.saturating_sub(before.errors),
             malformed: 0,
+            ambiguous_lines: 0,
             stored_bytes: between(|counts| counts.stored_bytes),
             skipped_records: between(|counts| counts.skipped_records),
         }
@@ -300,6 +301,7 @@ pub(crate) mod tests {
                 triggered: Default::default(),
                 skew: Default::default(),
                 reopens_as: None,
+                ambiguous: Vec::new(),
             };
             let entered = LogicalTime(number)..LogicalTime(number + 1);
             let entry = BlockEntry { indexed, first: Position(number), entered };

@@ -75,6 +75,29 @@ impl<'a> Span<'a> {
         parse_u64(self.duration).unwrap_or(0).saturating_mul(1000)
     }
 
+    /// Whether another line seems to begin within `line`, which this was parsed from. That is so if a field ends like a trace ID, and
+    /// is followed by a start time near this one's and by seven more fields.
+    pub fn runs_into_another(&self, line: &[u8]) -> bool {
+        const DAY_MICROS: u64 = 86_400_000_000;
+        let fields = line.split(|&byte| byte == b'|');
+        let ends_like_id = |field: &[u8]| {
+            field.iter().rev().take_while(|it| it.is_ascii_hexdigit()).count()
+                >= self.trace_id.len().min(8)
+        };
+        // A root's parent is 0, and follows an ID too.
+        let is_near = |start: u64| {
+            start > 0
+                && start.checked_ilog10() == self.start_micros.checked_ilog10()
+                && start.abs_diff(self.start_micros) <= DAY_MICROS
+        };
+        let candidates =
+            fields.clone().zip(fields.clone().skip(1)).take(fields.count().saturating_sub(8));
+        // A line that was torn within its first two fields is malformed, or has no field too many.
+        candidates
+            .skip(2)
+            .any(|(before, start)| ends_like_id(before) && parse_u64(start).is_some_and(is_near))
+    }
+
     /// The key and value of each tag. A tag without `=` has an empty value.
     #[inline]
     pub fn keys_and_values(&self) -> impl Iterator<Item = (&'a [u8], &'a [u8])> + use<'a> {

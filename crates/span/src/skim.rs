@@ -19,6 +19,8 @@ use crate::line::LINE_BYTES_MAX;
 const LANES: usize = 64;
 /// Nearly every line has its eight `|` separators within this many vectors.
 const HEAD_VECTORS: usize = 3;
+/// A line with more separators may [run into another](crate::line::Span::runs_into_another).
+const BARS_MAX: u32 = 9;
 /// Any number with this many digits fits 64 bits.
 const SAFE_DIGITS: u32 = 19;
 
@@ -99,11 +101,11 @@ pub fn plain_trace_id<S: Simd>(simd: S, bytes: &[u8], length: usize) -> Option<&
         }
         number = HEAD_VECTORS;
     }
-    while bar_count < 8 && number * LANES < length {
+    while number * LANES < length {
         bar_count += count_bars(simd, vectors.get(number)?, length - number * LANES);
         number += 1;
     }
-    (has_id && has_time && bar_count >= 8 && length <= LINE_BYTES_MAX)
+    (has_id && has_time && (8..=BARS_MAX).contains(&bar_count) && length <= LINE_BYTES_MAX)
         .then(|| &bytes[..id_end as usize])
 }
 

@@ -42,5 +42,13 @@ pub fn input_warnings(
             several(count, "record")
         )
     });
-    without_spans.into_iter().chain(skipped).collect()
+    let ambiguous = named(&|it| it.ambiguous_lines > 0).map(|streams| {
+        let count = totals.clone().map(|it| it.ambiguous_lines).fold(0, u64::saturating_add);
+        format!(
+            "{} of {streams} may hide an error, by a missing newline or by blanks after the last tag. The leader's \
+             log has the positions.",
+            several(count, "line")
+        )
+    });
+    without_spans.into_iter().chain(skipped).chain(ambiguous).collect()
 }

@@ -97,6 +97,7 @@ impl Stretch {
                 triggered: Default::default(),
                 skew: Default::default(),
                 reopens_as: None,
+                ambiguous: Vec::new(),
             };
             BlockEntry { indexed, first, entered: self.entered..self.entered }
         })

@@ -34,6 +34,7 @@ fn block(number: u64) -> BlockEntry {
         triggered: Default::default(),
         skew: Default::default(),
         reopens_as: None,
+        ambiguous: Vec::new(),
     };
     BlockEntry { indexed, first: Position(first), entered: Default::default() }
 }

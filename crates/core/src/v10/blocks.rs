@@ -42,6 +42,7 @@ impl From<BlockEntry> for crate::BlockEntry {
             malformed: old.malformed_count,
             stored_bytes: old.stored_bytes,
             skipped_records: 0,
+            ambiguous_lines: 0,
         };
         let BlockEntry { stream, start, end, digest, .. } = old;
         let indexed = crate::IndexedBlock {
@@ -55,6 +56,7 @@ impl From<BlockEntry> for crate::BlockEntry {
             triggered: Default::default(),
             skew: Default::default(),
             reopens_as: None,
+            ambiguous: Vec::new(),
         };
         Self { indexed, first: old.first, entered: old.entered }
     }

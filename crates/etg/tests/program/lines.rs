@@ -285,3 +285,19 @@ fn error_rules_add_to_the_built_in_ones() {
     assert!(report.is_right() && expected.traces() == errors.len() as u64, "{report}");
     world.etg("verify --streams streams --store store").succeeds();
 }
+
+#[test]
+fn lines_that_are_valid_but_may_hide_an_error_are_counted_and_reported() {
+    let world = World::new(1);
+    let (healthy, failing) = (span("a1", 1_000, "op", "k=v"), span("b2", 1_001, "op", "error=1"));
+    let torn = format!("{}{healthy}", &healthy[..healthy.len() - 2]);
+    let joined = failing.replace('\n', "\r") + &healthy;
+    let with_bars = span("c3", 1_002, "op", "csv=1|2|3|4|5|6|7|8|9|10&text=a ");
+    let spaced = failing.replace('\n', " \r\n");
+    world.append(0, [torn, with_bars, joined, spaced, healthy.repeat(20)].concat());
+    let mut up = world.up_live("--collectors 1");
+    world.await_warning("3 lines of stream s00.log may hide");
+    world.finish(&mut up);
+    let is_reported = |position| up.stderr().contains(&format!("s00.log at position {position}:"));
+    assert_eq!([0, 1, 2, 3, 4].map(is_reported), [true, false, true, true, false]);
+}

@@ -58,6 +58,7 @@ fn block_with((second, slot, notice): (u64, u32, Notice)) -> BlockEntry {
         notices,
         skew: Default::default(),
         reopens_as: None,
+        ambiguous: Vec::new(),
     };
     let entered = LogicalTime(second * 1_000 - 1_000)..LogicalTime(second * 1_000);
     BlockEntry { indexed, first: Position(0), entered }

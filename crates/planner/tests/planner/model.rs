@@ -235,6 +235,7 @@ impl World {
             triggered: Default::default(),
             skew: Default::default(),
             reopens_as: None,
+            ambiguous: Vec::new(),
         };
         IndexOutcome::Block(block, if end == until.offset { Stop::IntervalEnd } else { Stop::Full })
     }

@@ -1,0 +1,24 @@
+# US2 and US13. Valid lines hid an error in silence
+
+**Status:** such lines are reported. Their reading cannot change
+
+**Found by** an independent check of plain use.
+
+**How it showed.** US2: a writer was killed within a line, and its successor appended. Of 19 errors after such tears none was output, 11 went to healthy traces, and nothing was logged.
+US13: `error=1` was no error before a space, and lines that ended in a carriage return alone were one line.
+
+**Cause.** The tags of a line may hold any byte but the newline, so all these lines are valid.
+
+**Why the reading stays.** A producer may mean the same bytes as one span: one whose last tag quotes a line, or has the value `1 `. The format promises to keep that span as it is, and no reader can be right about both.
+
+**Fix.** Such a line is counted and logged with its position, and the status warns. It runs into another if one of its fields ends like a trace ID, and is followed by a start time within a day of its own and by seven more fields.
+The manual tells writers to begin with a newline.
+
+A first version took any hex digit for the end of an ID, and shared the log's rate limit with malformed lines. Binary tags in a test's traffic then crowded a malformed line out of the log.
+
+**Cost.** The fast path now counts the separators of a whole line, and lines with two or more `|` in their tags take the full parser. That was not timed. Plans have two more bytes for each block.
+
+**What remains.** The errors in those lines are still not output. A line that is torn within its trace ID only gives the next one a longer ID, which nothing shows.
+
+**Tests.** `program`'s `lines::lines_that_are_valid_but_may_hide_an_error_are_counted_and_reported`.
+The checks US2 and US13 still fail. They demand another reading, or that these lines count as malformed, and the format rules out both.
