@@ -248,7 +248,7 @@ fn status_counts_what_is_unread_in_offsets_and_show_searches_the_topic() {
     let _up = site.up_live("--reach 100 --collectors 2");
     let producer = site.producer(&[]);
     // Far more than is read ahead of a silent partition.
-    (0..400).for_each(|_| super::put(&producer, 1, "\n".repeat(10_000).as_bytes()));
+    (0..400).for_each(|_| put(&producer, 1, "\n".repeat(10_000).as_bytes()));
     producer.flush(PATIENCE).unwrap();
     let status = site.world.await_status("the lag", |status| {
         let [read, unread] = ["read", "unread"].map(|name| status["streams"][1][name].as_u64());
@@ -409,4 +409,25 @@ fn a_record_of_over_16_mib_marks_the_traces_near_it_and_shows_in_the_status() {
     let status = site.world.await_status("both traces", |it| it["counts"]["traces"] == 2);
     assert_eq!(status["counts"]["reasons"]["near_gap"], 2, "{status}");
     assert!(up.stderr().contains("longer than 16777216 bytes"), "{}", up.stderr());
+}
+
+#[test]
+fn a_request_in_json_is_read_wherever_its_lines_are_broken() {
+    let site = Site::new(1);
+    let request = |trace| {
+        let span = crate::otlp::span(trace, 1, "a \"}]\\", true);
+        String::from_utf8(crate::otlp::record(etg_span::Format::OtlpJson, &[span])).unwrap()
+    };
+    let records = [
+        format!("\u{feff}{}", request(1).replace('{', "{\n")),
+        request(2).replace(',', ",\r\n"),
+        request(3).replace('{', "{\n") + &request(4).replace('{', "{\n"),
+        format!("{}Starting {{\n{}\n{}", request(5), &request(9)[..5], request(6)),
+    ];
+    let producer = site.producer(&[]);
+    records.iter().for_each(|it| super::put(&producer, 0, it.as_bytes()));
+    producer.flush(PATIENCE).unwrap();
+    site.etg("up --run-dir run --input otlp-json --collectors 1 --stop-at-end").succeeds();
+    let verdict = String::from_utf8(site.etg("verify").succeeds().stdout()).unwrap();
+    assert!(verdict.contains("6 traces output, 6 expected"), "{verdict}");
 }
