@@ -11,11 +11,11 @@ The options below were weighed on paper. Only the chosen ones were built.
 | Go on at the next valid record unaided | The index would depend on bytes beyond its block, and blocks that are stored would be indexed otherwise than before |
 | **Halt if a valid record begins within one that cannot be used** | It is a check beside the index, which runs only for a block that has a defect or is followed by an incomplete record |
 
-A span's attribute may quote a whole record with its length. That is taken for a tear only if a writer also pauses just after the quote, or the quote is followed by something like another record. A restart then goes on.
+A span's attribute may quote a whole record with its length. [The bug's entry](bugs/503-torn-record.md) says how far that can be told from a tear.
 
 An accepted tear keeps one position, and is listed like a lost block. A gap without positions would have marked every later trace of a store whose reach is in lines.
 
-A tear is missed if later records fill the last text field of the torn one exactly. If a record that is torn within its last field is indexed before the next shows the tear, one more record is given up.
+If a record that is torn within its last field is indexed before the next shows the tear, one more record is given up.
 
 ## Long records
 

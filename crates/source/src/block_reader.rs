@@ -194,7 +194,7 @@ impl BlockReader {
                 tools.release_giant();
                 let (mut cached, stop) =
                     self.without_skipping(indexed, request, &mut tools).await?;
-                self.check_framing(cached.block, stop, request.interval)?;
+                self.check_framing(&cached, stop, request.interval)?;
                 let error_bytes = cached.index.error_bytes();
                 let (errors, malformed) = cached.index.finish();
                 Ok(NewBlock {
@@ -260,13 +260,14 @@ impl BlockReader {
     /// Fails if a new `block` of protobuf has a torn record, or ends before one that is awaiting its rest in vain.
     fn check_framing(
         &self,
-        block: Block,
+        &CachedBlock { block, may_have_filled_tear, .. }: &CachedBlock,
         stop: Stop,
         interval: Interval,
     ) -> Result<(), SourceError> {
         let is_skipping =
             |cursor: Cursor| matches!(cursor.framing, Framing::InsideLongRecord { .. });
-        let is_suspect = block.counts.malformed > 0 || is_skipping(block.end);
+        let is_suspect =
+            block.counts.malformed > 0 || is_skipping(block.end) || may_have_filled_tear;
         let from = if is_suspect { block.start } else { block.end };
         let until =
             if stop == Stop::IntervalEnd { interval.until.offset } else { block.end.offset };

@@ -31,6 +31,8 @@ pub struct CachedBlock {
     pub(crate) chunks: Vec<Chunk>,
     /// Set if the block is one record that is read in pieces.
     pub(crate) long_record: Option<LongRecord>,
+    /// Whether a record of this new block of a file [seems to be filled up](crate::filled_tears) by later ones.
+    pub(crate) may_have_filled_tear: bool,
     /// Held while its lines are fetched or its records are opened, so that pulls which want the same ones wait for one reading.
     pub(crate) opening: tokio::sync::Mutex<()>,
     /// Set by [`BlockReader::open_expected`](crate::BlockReader::open_expected).
@@ -80,6 +82,7 @@ impl CachedBlock {
             index,
             chunks,
             long_record: None,
+            may_have_filled_tear: false,
             opening: Default::default(),
             expected_opened: Default::default(),
         }

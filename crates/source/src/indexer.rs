@@ -13,6 +13,7 @@ use tokio::sync::{Mutex, MutexGuard};
 
 use crate::byte_cache::ByteCache;
 use crate::cached_block::{CachedBlock, Chunk, check_has_more};
+use crate::filled_tears::seems_filled;
 use crate::open_records::OpenRecords;
 use crate::source::{Change, Filled, IndexedRecord, More, Reader, SourceError};
 
@@ -68,6 +69,8 @@ pub struct Indexer<'a, 'b> {
     /// What the scratch memory holds that is not indexed yet: the beginning of a line or record.
     rest: Range<usize>,
     giant: Option<MutexGuard<'b, ()>>,
+    /// See [`CachedBlock::may_have_filled_tear`].
+    may_have_filled_tear: bool,
 }
 
 impl<'a, 'b> Indexer<'a, 'b> {
@@ -85,6 +88,7 @@ impl<'a, 'b> Indexer<'a, 'b> {
             unread_bytes: 0,
             rest: 0..0,
             giant: None,
+            may_have_filled_tear: false,
         }
     }
 
@@ -126,7 +130,8 @@ impl<'a, 'b> Indexer<'a, 'b> {
             counts: Counts { stored_bytes: self.reader.stored_bytes(), ..self.index.counts() },
             digest: self.index.digest(),
         };
-        Ok((CachedBlock::new(block, self.index, self.chunks), stop))
+        let cached = CachedBlock::new(block, self.index, self.chunks);
+        Ok((CachedBlock { may_have_filled_tear: self.may_have_filled_tear, ..cached }, stop))
     }
 
     /// Indexes `block` again, and checks that this gives what it gave the first time.
@@ -185,6 +190,10 @@ impl<'a, 'b> Indexer<'a, 'b> {
         let fed_bytes = self
             .index
             .feed(&self.tools.scratch[self.rest.clone()], self.tools.rules.unwrap_or(&NO_RULES));
+        if self.tools.format == Format::OtlpProto && !self.tools.is_remote {
+            let fed = &self.tools.scratch[self.rest.start..][..fed_bytes];
+            self.may_have_filled_tear |= Format::OtlpProto.items(fed).any(seems_filled);
+        }
         self.consume(fed_bytes)?;
         Ok(more)
     }

@@ -13,6 +13,7 @@ mod byte_cache;
 mod cached_block;
 mod expected;
 mod files;
+mod filled_tears;
 mod fragments;
 mod indexer;
 mod long_records;

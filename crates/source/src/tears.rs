@@ -20,9 +20,9 @@ use etg_span::otlp::RECORD_BYTES_MAX;
 use etg_span::{Format, Malformed, Rules, Secret};
 use etg_stream::{Cursor, Framing, Offset, StreamId};
 
+use crate::filled_tears::{RESOURCE_SPANS_TAG, seems_filled};
+
 const LENGTH_BYTES: u64 = 4;
-/// Each field of a request with spans begins with this byte.
-const RESOURCE_SPANS_TAG: u8 = 0x0a;
 const SEARCH_STEP_BYTES: u64 = 256 << 10;
 
 /// A file of protobuf records, up to the size that it had when it was opened.
@@ -68,6 +68,11 @@ impl RecordFile {
         while start + LENGTH_BYTES <= until {
             let end = start + LENGTH_BYTES + self.length_at(start)?;
             if end <= self.size && self.is_sound(start..end)? {
+                if seems_filled(&self.read(start + LENGTH_BYTES..end)?)
+                    && let Some(next) = self.first_of_run_to_end(start..end)?
+                {
+                    return Ok(Some(start..next));
+                }
                 previous = Some(start);
             } else if let Some(first) = previous.take()
                 && let Some(next) = self.first_of_run_to_end(first..start)?
@@ -240,6 +245,19 @@ mod tests {
                     "{kept}: {found:?}"
                 );
             }
+        }
+    }
+
+    #[test]
+    fn a_record_that_ends_with_another_is_torn_unless_a_span_may_quote_it_there() {
+        let (whole, binary) = (record(b"a"), record(b"\xff"));
+        for (kind, quoted, is_torn) in [(1, &binary, true), (7, &binary, false), (1, &whole, false)]
+        {
+            let value = field(2, &field(kind, &[&[b'x'; 700], &quoted[..]].concat()));
+            let span = [field(1, &[7; 16]), field(9, &value)].concat();
+            let outer = framed(&field(1, &field(2, &field(2, &span))));
+            let tear = is_torn.then_some(0..(outer.len() - quoted.len()) as u64);
+            assert_eq!(first_tear(&[&outer, &whole]), tear);
         }
     }
 

@@ -168,3 +168,22 @@ fn a_quoted_record_is_no_tear_if_its_writer_pauses_after_it_or_garbage_follows()
     up.succeeds();
     assert_eq!([1, 2, 3].map(|trace| output(&world, trace).0), [1; 3]);
 }
+
+#[test]
+fn a_tear_that_later_records_fill_exactly_halts_the_work() {
+    let field = |number, bytes: Vec<u8>| {
+        let mut field = Vec::new();
+        etg_span::otlp::protobuf::put_header(number, bytes.len(), &mut field);
+        [field, bytes].concat()
+    };
+    let named = [field(1, vec![7; 16]), field(5, vec![b'x'; 1_000])].concat();
+    let request = field(1, field(2, field(2, named)));
+    let torn = [&(request.len() as u32).to_be_bytes()[..], &request].concat();
+    let (world, later) = (World::new(1), [failing(0xfe), failing(0xff)].concat());
+    world.append(0, [&torn[..torn.len() - later.len()], &later, &failing(1)].concat());
+    let flags = "--input otlp-proto --collectors 1";
+    assert!(world.up(flags).fails().contains("has a torn record at byte 0"));
+    world.etg("accept-gap --streams streams --store store").succeeds();
+    world.up(flags).succeeds();
+    assert_eq!([0xfe, 0xff, 1].map(|trace| output(&world, trace).0), [1; 3]);
+}
