@@ -85,12 +85,6 @@ impl Partition {
         };
         self.offsets.start = record.offset() as u64 + 1;
         let value = record.payload().unwrap_or_default();
-        // In a topic, no record may be longer than a span.
-        let is_one_record =
-            self.input == Input::OtlpProto || !value.trim_ascii_end().contains(&b'\n');
-        let is_too_long =
-            value.strip_suffix(b"\n").unwrap_or(value).len() > crate::otlp::SPAN_BYTES_MAX;
-        let value = if is_too_long && is_one_record { b"\xff" } else { value };
         if self.input == Input::OtlpProto {
             self.framed.extend((value.len() as u32).to_be_bytes());
         }

@@ -8,8 +8,8 @@ use etg_core::{Block, ErrorSpans, IndexRequest, Notice, Stop};
 use etg_index::OpenRecord;
 use etg_span::{Fingerprint, Format, MalformedLine, Rules, Secret};
 use etg_stream::{Cursor, Framing, Interval, StreamEnd};
-use futures::StreamExt;
 use futures::future::OptionFuture;
+use futures::{StreamExt, TryFutureExt};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, MutexGuard, Semaphore, SemaphorePermit};
 use tokio::time::{Instant, timeout_at};
@@ -19,6 +19,7 @@ use crate::cached_block::{CachedBlock, Copy};
 use crate::fragments;
 use crate::indexer::{GIANT_BYTES_MIN, Indexer, Tools};
 use crate::long_records::indexing::{self as long_records, Found};
+use crate::long_records::spill::Spills;
 use crate::open_records::{OpenRecords, WantedSpans};
 use crate::source::{Change, Source, SourceError, Upcoming, open_one};
 
@@ -74,6 +75,7 @@ pub struct BlockReader {
     readers: Semaphore,
     scratches: Vec<Mutex<Vec<u8>>>,
     giant_lock: Mutex<()>,
+    spills: Mutex<Spills>,
 }
 
 impl BlockReader {
@@ -97,6 +99,7 @@ impl BlockReader {
             readers: Semaphore::new(limits.readers),
             scratches: (0..limits.readers).map(|_| Mutex::default()).collect(),
             giant_lock: Mutex::default(),
+            spills: Mutex::default(),
         }
     }
 
@@ -192,19 +195,15 @@ impl BlockReader {
                 let indexer = Indexer::new(&mut tools, &mut *reader, request.interval);
                 let indexed = indexer.index(bytes_max(request), request.error_bytes_max).await?;
                 tools.release_giant();
+                // A long record is fetched anew, and must not be in memory twice.
+                let notices = reader.notices();
+                drop(reader);
                 let (mut cached, stop) =
                     self.without_skipping(indexed, request, &mut tools).await?;
                 self.check_framing(&cached, stop, request.interval)?;
                 let error_bytes = cached.index.error_bytes();
                 let (errors, malformed) = cached.index.finish();
-                Ok(NewBlock {
-                    cached,
-                    stop,
-                    errors,
-                    error_bytes,
-                    malformed,
-                    notices: reader.notices(),
-                })
+                Ok(NewBlock { cached, stop, errors, error_bytes, malformed, notices })
             };
             let block = block.await;
             if block.is_ok() {
@@ -234,9 +233,8 @@ impl BlockReader {
         tools: &mut Tools<'_>,
     ) -> Result<(CachedBlock, Stop), SourceError> {
         let (interval, can_divide) = (request.interval, self.format != Format::Lines);
-        let is_in_file = |_: &u64| self.source.file(interval.stream).is_some();
-        let skipped = can_divide.then(|| long_records::first_skipped(&indexed.0)).flatten();
-        let Some(offset) = skipped.filter(is_in_file) else { return Ok(indexed) };
+        let skipped = can_divide.then(|| long_records::first_skipped(&indexed.0, &*self.source));
+        let Some(offset) = skipped.flatten() else { return Ok(indexed) };
         let mut stop = Stop::Full;
         if offset == interval.from.offset {
             match long_records::index(&*self.source, interval, tools).await? {
@@ -319,10 +317,14 @@ impl BlockReader {
     ) -> Result<CachedBlock, SourceError> {
         let (mut turn, interval) = (self.turn().await, [block.interval()]);
         self.make_room_for_fetch();
-        let reader = open_one(&*self.source, &interval, block.counts.bytes as usize).await;
-        let (mut reader, mut tools) =
-            (reader.map_err(changed_if_short)?, self.tools(rules, &mut turn.0));
-        if long_records::may_be_one(&block)
+        let mut tools = self.tools(rules, &mut turn.0);
+        let open = || {
+            open_one(&*self.source, &interval, block.counts.bytes as usize)
+                .map_err(changed_if_short)
+        };
+        // Opening checks the stream. But a long record is fetched anew, and must not be in memory twice.
+        let reader = Some(open().await?).filter(|_| !long_records::may_be_one(&block));
+        if reader.is_none()
             && let Found::Record(mut cached) =
                 long_records::index(&*self.source, interval[0], &tools).await?
             && (cached.block.digest, cached.block.end.offset) == (block.digest, block.end.offset)
@@ -330,6 +332,10 @@ impl BlockReader {
             cached.index.finish();
             return Ok(CachedBlock { block, ..*cached });
         }
+        let mut reader = match reader {
+            Some(reader) => reader,
+            None => open().await?,
+        };
         let mut cached = Indexer::new(&mut tools, &mut *reader, interval[0])
             .index_again(block, is_verbatim)
             .await?;
@@ -451,7 +457,7 @@ impl BlockReader {
         later: Upcoming<'_>,
     ) -> Result<(Vec<Arc<OpenRecord>>, bool), SourceError> {
         if let Some((record, &(_, number))) = block.long_record.as_ref().zip(wanted.found.first()) {
-            let file = self.source.file(block.block.stream).expect("it was read from one")?;
+            let file = self.file_of_long_record(block.block).await?;
             let (open_records, piece) =
                 (&mut *self.open_records.lock().unwrap(), record.piece_of(number));
             let opened = match open_records.get(&block.block, piece as u32) {
@@ -492,6 +498,16 @@ impl BlockReader {
             return Ok((group.iter().filter_map(held).collect(), false));
         }
         Ok((self.read_records(block, group, wanted).await.map_err(changed_if_short)?, true))
+    }
+
+    /// The file in which the pieces of a long record lie.
+    async fn file_of_long_record(&self, block: Block) -> Result<std::fs::File, SourceError> {
+        if let Some(file) = self.source.file(block.stream) {
+            return Ok(file?);
+        }
+        let (_turn, _giant) = (self.turn().await, self.giant_lock.lock().await);
+        self.make_room_for_fetch();
+        self.spills.lock().await.get(&*self.source, block).await
     }
 
     /// A server sends whole batches, so what comes with the wanted records is kept for the next pull.

@@ -204,7 +204,7 @@ fn what_is_bad_is_reported_and_stops_nothing() {
 }
 
 /// 9,000 spans of 2 kB, as in a Collector's full batch. Trace 1 has a healthy third of them, and trace 2 fails in the very last.
-fn long_record(format: Format) -> Vec<u8> {
+pub fn long_record(format: Format) -> Vec<u8> {
     let name = format!("{}\\\"]}},", "x".repeat(2_000));
     let trace = |number: u64| if number.is_multiple_of(3) { 1 } else { u128::from(9_001 - number) };
     record(format, &Vec::from_iter((0..9_000).map(|it| span(trace(it), it, &name, it == 8_999))))

@@ -8,9 +8,10 @@ use etg_core::{Block, Counts};
 use etg_index::{BlockIndex, RecordIndex};
 use etg_span::otlp::{LONG_RECORD_BYTES_MAX, RECORD_BYTES_MAX};
 use etg_span::{Format, Rules};
-use etg_stream::{Cursor, Framing, Interval, Offset};
+use etg_stream::{Cursor, Framing, Interval, Offset, StreamEnd};
 
 use super::pieces::{LENGTH_BYTES, LongRecord, Piece, Scanner};
+use super::spill::Spill;
 use super::{json, protobuf};
 use crate::cached_block::CachedBlock;
 use crate::indexer::Tools;
@@ -24,8 +25,9 @@ pub enum Found {
     Indivisible,
 }
 
-/// The first record in a new `block` of a file that may have been skipped for its length.
-pub fn first_skipped(CachedBlock { block, index, .. }: &CachedBlock) -> Option<Offset> {
+/// The first record in a new block that may have been skipped for its length, if it starts at an offset.
+pub fn first_skipped(cached: &CachedBlock, source: &dyn Source) -> Option<Offset> {
+    let CachedBlock { block, index, .. } = cached;
     let is_skipping =
         matches!(block.end.framing, Framing::InsideLongLine | Framing::InsideLongRecord { .. });
     if !is_skipping && block.counts.skipped_records == 0 {
@@ -36,7 +38,14 @@ pub fn first_skipped(CachedBlock { block, index, .. }: &CachedBlock) -> Option<O
     let records = whole.chain(is_skipping.then_some(unfinished));
     let mut begun_here = records.skip(usize::from(block.start.framing != Framing::LineStart));
     let long = begun_here.find(|bytes| bytes.len() > RECORD_BYTES_MAX)?;
-    Some(block.start.offset + u64::from(long.start))
+    if !source.is_remote() {
+        return source.file(block.stream).map(|_| block.start.offset + u64::from(long.start));
+    }
+    let (cursor, at) = match long.end {
+        u32::MAX => (block.end, block.counts.bytes as u32),
+        _ => cached.restart_before(long.start),
+    };
+    (at.checked_sub(cursor.skip_bytes) == Some(long.start)).then_some(cursor.offset)
 }
 
 /// Whether `block` may have been made by [`index`].
@@ -51,15 +60,26 @@ pub async fn index(
     interval: Interval,
     tools: &Tools<'_>,
 ) -> Result<Found, SourceError> {
-    let (format, start) = (tools.format, interval.from.offset);
-    let Some(file) = source.file(interval.stream).filter(|_| format != Format::Lines) else {
-        return Ok(Found::Indivisible);
-    };
-    let (file, _giant) = (file?, tools.giant_lock.lock().await);
+    let (format, _giant) = (tools.format, tools.giant_lock.lock().await);
     tools.open_records.lock().unwrap().shrink();
+    // `within` says where the record is in `file`.
+    let (file, within, spilled) = match source.file(interval.stream) {
+        _ if format == Format::Lines => return Ok(Found::Indivisible),
+        Some(file) => (file?, interval, None),
+        None => match Spill::of(source, interval.stream, interval.from).await? {
+            Some(Spill { file, bytes, end }) => {
+                let until = StreamEnd { offset: bytes, is_final: true };
+                (file, Interval { from: Cursor::at(0), until, ..interval }, Some(end))
+            }
+            None => return Ok(Found::Indivisible),
+        },
+    };
     let scanned = file.try_clone()?;
-    let divided = tokio::task::spawn_blocking(move || divide(&scanned, format, interval));
+    let divided = tokio::task::spawn_blocking(move || divide(&scanned, format, within));
     let (end, pieces) = match divided.await.map_err(io::Error::from)? {
+        Ok(Some((end, _))) if spilled.is_some() && end < within.until.offset => {
+            return Ok(Found::Indivisible);
+        }
         Ok(Some(divided)) => divided,
         Ok(None) => return Ok(Found::Unfinished),
         Err(error) if error.kind() == io::ErrorKind::InvalidData => return Ok(Found::Indivisible),
@@ -87,16 +107,18 @@ pub async fn index(
     if whole.spans() == 0 {
         return Ok(Found::Indivisible);
     }
-    index.push_indexed(whole, (end - start) as usize);
-    let intervals = [interval];
-    let mut reader = open_one(source, &intervals, 0).await?;
-    reader.seek(interval.from, end - start);
-    let has_ended = interval.until.is_final && end == interval.until.offset;
+    let bytes = end - within.from.offset;
+    index.push_indexed(whole, bytes as usize);
+    let end = match spilled {
+        Some(end) => end,
+        None => cursor_after(source, interval, bytes).await?,
+    };
+    let has_ended = interval.until.is_final && end.offset == interval.until.offset;
     let framing = if has_ended { Framing::Ended } else { Framing::LineStart };
     let block = Block {
         stream: interval.stream,
         start: interval.from,
-        end: Cursor { framing, ..reader.cursor(0)? },
+        end: Cursor { framing, ..end },
         counts: index.counts(),
         digest: index.digest(),
     };
@@ -105,6 +127,18 @@ pub async fn index(
         long_record,
         ..CachedBlock::new(block, index, Vec::new())
     })))
+}
+
+/// The cursor that lies so many `bytes` into an `interval` of a file.
+async fn cursor_after(
+    source: &dyn Source,
+    interval: Interval,
+    bytes: u64,
+) -> Result<Cursor, SourceError> {
+    let intervals = [interval];
+    let mut reader = open_one(source, &intervals, 0).await?;
+    reader.seek(interval.from, bytes);
+    reader.cursor(0)
 }
 
 /// The end of the first record in `interval` and its pieces, unless it is unfinished.

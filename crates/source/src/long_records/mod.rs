@@ -1,17 +1,19 @@
-//! Reads an OTLP record of a file that is too long to be held in memory.
+//! Reads an OTLP record that is too long to be held in memory.
 //!
 //! A Collector's file exporter writes a whole batch as one record, and 8,192 spans of 2 kB are over 16 MiB. Such a
 //! record is divided into *pieces*. Each is a valid request of its own, with some of the spans and with their resource and scope around them, byte for
-//! byte. Only one piece is in memory at a time, whether it is being indexed or pulled from.
+//! byte. Only one piece is in memory at a time, whether it is being indexed or pulled from. Pieces are ranges of a file, so a record of a topic is
+//! first copied to a temporary one.
 //!
 //! # Invariants
 //!
 //! 1. **A long record takes one position and is a block by itself.** Its index is the one that it would have if it were read whole.
 //! 2. **The pieces depend only on the record's bytes**, so any collector finds the same ones.
 //! 3. **A record that cannot be divided is skipped as too long**, which marks the traces near it. That is one with a single span of over
-//!    the limit, with more spans than any record may have, or of over 1 GiB.
+//!    the limit, with more spans than any record may have, or of over 1 GiB. So is a line that shares a Kafka record with others.
 
 pub mod indexing;
 mod json;
 pub mod pieces;
 mod protobuf;
+pub mod spill;

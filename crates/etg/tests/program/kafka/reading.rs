@@ -431,3 +431,31 @@ fn a_request_in_json_is_read_wherever_its_lines_are_broken() {
     let verdict = String::from_utf8(site.etg("verify").succeeds().stdout()).unwrap();
     assert!(verdict.contains("6 traces output, 6 expected"), "{verdict}");
 }
+
+#[test]
+fn a_record_of_over_16_mib_that_has_many_spans_loses_none() {
+    use etg_span::Format;
+
+    use crate::otlp::{long_record, record, span};
+
+    for format in [Format::OtlpProto, Format::OtlpJson] {
+        let site = Site::new(1);
+        let producer =
+            site.producer(&[("compression.type", "zstd"), ("message.max.bytes", "30000000")]);
+        let [before, after] = [1, 20_000].map(|it| record(format, &[span(it, 0, "short", true)]));
+        for framed in [before, long_record(format), after] {
+            put(&producer, 0, format.split_first(&framed).unwrap().0);
+        }
+        producer.flush(PATIENCE).unwrap();
+        let flags = format!("--input {format} --collectors 1 --memory 64MiB --stop-at-end");
+        let log = site.etg(&format!("up --run-dir run {flags}")).succeeds().stderr();
+        assert!(!log.contains("malformed"), "{log}");
+        site.world.stored("part").iter().for_each(|part| fs::remove_file(part).unwrap());
+        site.etg("repair").succeeds();
+        let verdict = String::from_utf8(site.etg("verify").succeeds().stdout()).unwrap();
+        assert!(
+            verdict.contains("hold 9002 spans") && verdict.contains("is complete"),
+            "{verdict}"
+        );
+    }
+}
