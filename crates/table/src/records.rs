@@ -196,6 +196,8 @@ enum Event {
     Exported(Export),
     /// As [`Self::Dropped`], because a `drop` policy has matched it.
     Vetoed,
+    /// The row for its first error has replaced a sampled row that this window had made.
+    Inherited { origin: WindowId },
 }
 
 impl Record {
@@ -256,6 +258,11 @@ impl Record {
         Self::new(id, window, Event::Vetoed)
     }
 
+    /// The trace has failed while it had a sampled row, and keeps the [`origin`](crate::Pending::origin) of that.
+    pub fn inherited(id: TraceId, window: WindowId, origin: WindowId) -> Self {
+        Self::new(id, window, Event::Inherited { origin })
+    }
+
     /// Whether it says that a `drop` policy has matched the trace.
     pub fn is_veto(&self) -> bool {
         self.event == Event::Vetoed
@@ -312,6 +319,8 @@ pub struct Past {
     pub shown: Option<(WindowId, u32)>,
     /// The last window that has [dropped](Record::dropped) it.
     pub dropped_in: Option<WindowId>,
+    /// The origin that its last row has [inherited](Record::inherited).
+    pub inherited: Option<WindowId>,
     /// What exporters do with it.
     pub export: Export,
     /// Whose records these are.
@@ -356,6 +365,7 @@ impl Past {
                 (self.lacks, self.lacks_in) = (lacks, window);
             }
             Event::Answered { .. } => {}
+            Event::Inherited { origin } => self.inherited = self.inherited.max(Some(origin)),
             Event::Exported(export) => self.export = export,
             Event::Dropped | Event::Vetoed => self.dropped_in = self.dropped_in.max(window),
             Event::Shown { spans } => self.shown = self.shown.max(Some((record.window, spans))),

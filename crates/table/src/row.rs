@@ -202,6 +202,8 @@ pub enum State {
 pub struct Pending {
     /// The first window that has admitted an error of it.
     pub since: WindowId,
+    /// The window whose [`Origin`] it has. That is an earlier one if it has replaced a sampled row, whose lookback it keeps.
+    pub origin: WindowId,
     /// By when its first error had entered, and the block of that error.
     pub first_error: (LogicalTime, BlockId),
     /// After when its first error entered.
@@ -293,6 +295,7 @@ impl Row {
         let first_error = (entered.end, block);
         let pending = Pending {
             since,
+            origin: since,
             first_error,
             first_error_after: entered.start,
             shown: None,

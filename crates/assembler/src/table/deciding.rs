@@ -254,7 +254,7 @@ impl<'a> Table<'a> {
             examiner.write_late(&self.spans, due, &kept, copies, &mut self.tallies).await?;
             return Ok(Fate::Written);
         };
-        let origin = self.origins[&pending.since].0;
+        let origin = self.origins[&pending.origin].0;
         examiner.near_gap =
             self.nearness.doubts(&self.gaps, window.plan, window.table, origin.needs);
         if let Some(migrated) = &self.assembler.manifest.migrated {

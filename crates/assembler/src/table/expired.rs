@@ -39,7 +39,7 @@ impl Table<'_> {
         for &Due { key, id, .. } in &batch[1..] {
             let check = |kept: &mut Kept| match kept.row.as_pending() {
                 Some(pending) => {
-                    let millis = self.origins[&pending.since].0.forgotten_until_millis;
+                    let millis = self.origins[&pending.origin].0.forgotten_until_millis;
                     let millis = millis.max(table_of(plan).forgotten_ahead_until_millis);
                     has_start_by(self.assembler.manifest.input, &self.spans, kept, millis)
                 }

@@ -180,13 +180,13 @@ impl Table<'_> {
         for &key in keys {
             let mut is_page_full = false;
             let save = |kept: &mut Kept| {
-                let since = kept.row.as_pending().expect("it is pending").since;
+                let origin = kept.row.as_pending().expect("it is pending").origin;
                 let Pulled { is_complete, oldest, .. } = &kept.row.pulled;
                 let is_too_large = kept.row.pulled.is_large()
                     || assembler.manifest.log.is_none() && has_giant_context(spans, kept)?;
                 if !is_complete || is_too_large {
                     let oldest = oldest.as_ref().filter(|_| *is_complete).map(|it| it.start);
-                    let needed_from = oldest.unwrap_or(origins[&since].0.needs.searches_from);
+                    let needed_from = oldest.unwrap_or(origins[&origin].0.needs.searches_from);
                     rows_saved.pulls_from = rows_saved.pulls_from.min(needed_from);
                     unsaved.push(key);
                     return Ok(());

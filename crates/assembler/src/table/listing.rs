@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use etg_core::{BlockEntry, Needs, Plan, WindowId};
+use etg_core::{BlockEntry, Needs, Plan, Version, WindowId};
 use etg_span::{TraceId, TraceKey};
 use etg_stream::LogicalTime;
 use etg_table::{BlockId, Class, Origin, Past, Pending, Row, State};
@@ -13,7 +13,7 @@ use super::pasts::PastLookup;
 use super::rows::Kept;
 use super::{Listed, Table, table_of};
 use crate::plan_log::{Listing, without_errors};
-use crate::sorter::SpillError;
+use crate::sorter::{SortKey, SpillError};
 use etg_rpc::protocol::CallError;
 
 /// A record is old if one of its spans ended this long before it arrived by the [latest clock](etg_core::LatestClock), or half
@@ -29,6 +29,8 @@ struct NewError<'a> {
     admitted_by: &'a Plan,
     /// It is [from before a migration](etg_store::Migrated::overrules), and counts only for a trace that is released.
     is_overruled: bool,
+    /// The origin of the sampled row that it has replaced.
+    inherited: Option<WindowId>,
 }
 
 /// The blocks of `listing` with their IDs.
@@ -115,15 +117,16 @@ impl<'a> Table<'a> {
                         {
                             continue;
                         }
-                        let error = NewError {
+                        let mut error = NewError {
                             key,
                             id,
                             block,
                             entered: entry.entered.clone(),
                             admitted_by: &admitted_by.plan,
                             is_overruled: migrated.is_some_and(|it| it.overrules(id, place)),
+                            inherited: None,
                         };
-                        if error.is_overruled || !self.add_to_row(&error)? {
+                        if error.is_overruled || !self.add_to_row(&mut error)? {
                             new.push(error);
                         }
                         if new.len() >= self.batch_length() {
@@ -138,7 +141,7 @@ impl<'a> Table<'a> {
     }
 
     /// Returns false if the error's trace has no row.
-    fn add_to_row(&mut self, error: &NewError) -> Result<bool, SpillError> {
+    fn add_to_row(&mut self, error: &mut NewError) -> Result<bool, SpillError> {
         let first_error = |row: &Row| row.as_pending().map(|it| it.first_error);
         let mut sampled = None;
         let change = self.rows.with(error.key, error.id, |Kept { row, .. }| {
@@ -148,7 +151,9 @@ impl<'a> Table<'a> {
             before.zip(first_error(row)).filter(|(before, after)| before != after)
         })?;
         if let Some(pending) = sampled {
-            // The error gets the very row that it would have without policies.
+            // The error gets the row that it would have without policies, but for the spans from before its own lookback.
+            error.inherited =
+                Some(pending.origin).filter(|_| error.admitted_by.version >= Version::V14);
             self.rows.remove(error.key, error.id)?;
             self.forget_pending(&pending);
             return Ok(false);
@@ -160,7 +165,7 @@ impl<'a> Table<'a> {
         Ok(change.is_some())
     }
 
-    /// Adds a pending `row` in the window of `plan`. The window of `admitted_by` has made it first.
+    /// Adds a pending `row` in the window of `plan`. The window of `admitted_by` is its [origin](Pending::origin).
     pub(super) fn insert_pending(
         &mut self,
         plan: &Plan,
@@ -195,10 +200,10 @@ impl<'a> Table<'a> {
     /// Stops counting a `pending` row that was taken out of the table.
     pub(super) fn forget_pending(&mut self, pending: &Pending) {
         self.holds.remove(pending.first_error);
-        let (_, rows) = self.origins.get_mut(&pending.since).expect("each row is counted");
+        let (_, rows) = self.origins.get_mut(&pending.origin).expect("each row is counted");
         *rows -= 1;
         if *rows == 0 {
-            self.origins.remove(&pending.since);
+            self.origins.remove(&pending.origin);
         }
     }
 
@@ -208,14 +213,16 @@ impl<'a> Table<'a> {
             PastLookup::new(keys, table_of(plan).records_from..plan.window, usize::MAX);
         let mut pasts = lookup.next(self.assembler, &self.indexes).await?.unwrap_or_default();
         let earlier = errors.iter().filter(|it| it.admitted_by.window < plan.window);
-        let earlier = Vec::from_iter(earlier.map(|it| it.key));
-        for error in errors {
+        let mut earlier = Vec::from_iter(earlier.map(|it| it.key));
+        for mut error in errors {
             let (key, id, admitted_by) = (error.key, error.id, error.admitted_by);
             if error.is_overruled && pasts.get(&(key, id)).is_none_or(|it| it.active_in.is_none()) {
                 continue;
             }
+            if self.add_to_row(&mut error)? {
+                continue;
+            }
             match pasts.get_mut(&(key, id)) {
-                _ if self.add_to_row(&error)? => {}
                 // An error that is admitted late may have been output with its trace, and is then no further one.
                 Some(past)
                     if past.active_in.is_some()
@@ -228,16 +235,38 @@ impl<'a> Table<'a> {
                 }
                 Some(Past { active_in: Some(_), .. }) => {}
                 past => {
-                    let mut row = Row::pending(id, admitted_by.window, error.block, &error.entered);
-                    if let State::Pending(pending) = &mut row.state {
-                        pending.shown =
-                            past.and_then(|it| it.shown).filter(|it| it.0 >= pending.since);
-                    }
-                    self.insert_pending(plan, admitted_by, key, row)?;
+                    earlier.extend(error.inherited.map(|_| key));
+                    self.make_pending(plan, error, past.as_deref()).await?;
                 }
             }
         }
         self.restore_rows(plan, earlier).await?;
         self.sort_touched().await
+    }
+
+    /// Makes the row for the first `error` of a trace with this `past`.
+    async fn make_pending(
+        &mut self,
+        plan: &Plan,
+        error: NewError<'_>,
+        past: Option<&Past>,
+    ) -> Result<(), CallError> {
+        let NewError { key, id, admitted_by, .. } = error;
+        let recorded =
+            past.and_then(|it| it.inherited).filter(|&it| it >= table_of(plan).pending_from);
+        let origin = match error.inherited.or(recorded) {
+            Some(window) => Some(self.assembler.plans.outline(window).await?),
+            None => None,
+        };
+        let origin = origin.as_ref().map_or(admitted_by, |it| &it.plan);
+        let mut row = Row::pending(id, admitted_by.window, error.block, &error.entered);
+        if let State::Pending(pending) = &mut row.state {
+            pending.shown = past.and_then(|it| it.shown).filter(|it| it.0 >= pending.since);
+            pending.origin = origin.window;
+        }
+        if error.inherited.is_some() {
+            self.triggered.push(SortKey::of_evidence(id, Default::default()), &[]).await?;
+        }
+        Ok(self.insert_pending(plan, origin, key, row)?)
     }
 }

@@ -154,7 +154,7 @@ pub struct Table<'a> {
     /// The rows that the current window has touched, on their way into `sorter`.
     touched: Vec<TraceId>,
     sorter: Sorter,
-    /// The sampled rows whose first trigger the current window has found.
+    /// The sampled rows whose first trigger the current window has found, and those that it has replaced by an error's.
     triggered: Sorter,
     /// Set while there are sampling policies.
     recent_times: Option<RecentTimes>,

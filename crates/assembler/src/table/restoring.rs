@@ -210,13 +210,15 @@ impl Table<'_> {
 }
 
 /// The stand-in for a lost plan admits an error later than that plan did. But an older copy of a sampled row is that of one
-/// which was dropped or replaced.
+/// which was dropped, unless the row has inherited its origin.
 fn is_copy_of(Kept { row, .. }: &Kept, saved: &SavedRow) -> bool {
     let (id, since) = saved.identity;
     (row.id.digits(), row.id.value()) == id
-        && row
-            .as_pending()
-            .is_some_and(|it| it.since == since || it.since > since && saved.class == Class::Error)
+        && row.as_pending().is_some_and(|it| {
+            it.since == since
+                || it.origin == since
+                || it.since > since && saved.class == Class::Error
+        })
 }
 
 #[cfg(test)]

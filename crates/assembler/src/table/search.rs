@@ -371,7 +371,7 @@ impl<'a> Table<'a> {
         for &(key, id) in traces {
             let complete = |Kept { row, unpulled, .. }: &mut Kept| {
                 let (needs, since) = match &row.state {
-                    State::Pending(it) => (self.origins[&it.since].0.needs, it.since),
+                    State::Pending(it) => (self.origins[&it.origin].0.needs, it.since),
                     State::Released(_) => (Needs::of(table_of(plan)), WindowId(0)),
                 };
                 let can_wait = defers

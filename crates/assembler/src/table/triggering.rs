@@ -2,8 +2,8 @@
 //!
 //! A window admits the triggers of the same plans as it admits the errors, and after those. A trigger makes a row unless
 //! its trace has one, or is released. The row is then gathered and held like that of an error, with its first trigger in
-//! place of its first error. If an error comes after all, that replaces the row by one of its own, so an error trace is the
-//! same with and without policies.
+//! place of its first error. If an error comes after all, that replaces the row by one of its own, which keeps the
+//! sampled row's lookback. So a trace loses no span by failing.
 //!
 //! A slow trace may consist of short spans. So about once in a reach, the times of all admitted plans are compared with those of
 //! the whole lookback. Up to version 13, each window compares them with those of the `decision_wait` instead.
@@ -399,6 +399,7 @@ impl<'a> Table<'a> {
     }
 
     /// Records the first trigger of each row for which the window of `plan` has found that, and drops the rows that it sheds.
+    /// Of a row that has just failed, it records the origin.
     /// They are in the order of the IDs, as the digest of `part` covers them.
     async fn record_triggers(
         &mut self,
@@ -410,23 +411,24 @@ impl<'a> Table<'a> {
             Sorter::new(self.assembler.limits.sort_bytes / 2),
         );
         let (mut sorted, mut last) = (triggered.sorted().await?, None);
-        let mut recorded =
-            [IndexKind::Triggers, IndexKind::SampledRecords].map(|it| (it, Additions::default()));
+        let mut recorded = [IndexKind::Triggers, IndexKind::SampledRecords, IndexKind::Records]
+            .map(|it| (it, Additions::default()));
         while let Some(id) = sorted.next()?.map(|(key, _)| key.trace_id()) {
             self.yield_if_busy().await;
             let key = id.key(self.secret);
-            let trigger = self
-                .rows
-                .with(key, id, |it| it.row.trigger(plan.window))
-                .map_err(SpillError::from)?;
-            let Some(trigger) = trigger.flatten().filter(|_| last.replace(id) != Some(id)) else {
+            let look =
+                |it: &mut Kept| Some((it.row.trigger(plan.window), it.row.as_pending()?.origin));
+            let found = self.rows.with(key, id, look).map_err(SpillError::from)?.flatten();
+            let Some((trigger, origin)) = found.filter(|_| last.replace(id) != Some(id)) else {
                 continue;
             };
-            let is_shed = !table_of(plan).shedding.keeps(key);
-            let (kind, additions) = &mut recorded[usize::from(is_shed)];
-            let encoded = additions.push(key, |value| match is_shed {
-                true => IndexKind::encode(&Record::dropped(id, plan.window), value),
-                false => IndexKind::encode(&trigger, value),
+            let is_shed = trigger.is_some() && !table_of(plan).shedding.keeps(key);
+            let (kind, additions) =
+                &mut recorded[if trigger.is_some() { usize::from(is_shed) } else { 2 }];
+            let encoded = additions.push(key, |value| match trigger {
+                None => IndexKind::encode(&Record::inherited(id, plan.window, origin), value),
+                Some(_) if is_shed => IndexKind::encode(&Record::dropped(id, plan.window), value),
+                Some(trigger) => IndexKind::encode(&trigger, value),
             });
             if part.push_record(*kind, key, encoded) {
                 self.assembler.watchdog.during(part.flush_pages()).await?;

@@ -180,7 +180,7 @@ fn a_rate_limit_holds_through_a_restart() {
 
 /// The first span is within the lookback of the trigger, and not within that of the error.
 #[test]
-fn an_error_does_not_get_the_saved_spans_of_the_sampled_row_that_it_has_replaced() {
+fn a_takeover_changes_nothing_for_an_error_that_has_replaced_a_sampled_row() {
     let mut spans = vec![at(1.0), at(19.0).child_of(0).lasts(3.0)];
     spans.extend([22.0, 25.0, 28.0, 31.0, 34.0].map(|it| at(it).child_of(0)));
     spans.push(at(35.0).child_of(0).failed());
@@ -194,6 +194,40 @@ fn an_error_does_not_get_the_saved_spans_of_the_sampled_row_that_it_has_replaced
     let other = [18.0, 21.0, 24.0, 27.0, 30.0, 33.0, 36.0].map(|it| at(it).lasts(3.0));
     let script = script.sdk_trace(&other);
     assert_eq!(with_all_restarted(script.clone(), 36.0).check().output, script.check().output);
+}
+
+/// As above, but the sampled row is dropped as too long before the error comes.
+#[test]
+fn an_error_does_not_get_the_saved_spans_of_the_sampled_row_that_was_dropped() {
+    let mut spans = vec![at(1.0), at(19.0).lasts(3.0), at(42.0).failed()];
+    spans.extend([22.0, 25.0, 28.0, 31.0, 34.0].map(at));
+    let script = sampling(&[
+        "{name: brief, type: latency, latency: {threshold_ms: 2000, upper_threshold_ms: 4000}}",
+    ]);
+    let script = script.nodes(2, 2).lookback_seconds(30.0).hold_seconds(10.0).sdk_trace(&spans);
+    let pending = Vec::from_iter((6..16).map(|it| at(f64::from(3 * it)).lasts(3.0)));
+    let script = script.sdk_trace(&pending).true_clocks();
+    assert_eq!(with_all_restarted(script.clone(), 43.0).check().output, script.check().output);
+}
+
+/// The first three spans are within the lookback of the trigger, and not within that of the error.
+#[test]
+fn a_held_sampled_trace_loses_no_span_by_failing() {
+    let job = (0..12).map(|it| match (it, at(1.0 + 3.0 * f64::from(it))) {
+        (5, span) => span.lasts(3.0),
+        (11, span) => span.failed(),
+        (_, span) => span,
+    });
+    let long = "{name: long, type: ottl_condition, ottl_condition: {span: ['end_time - start_time > Duration(\"2s\")']}}";
+    let script = sampling(&[long]).nodes(2, 2).lookback_seconds(25.0).hold_seconds(10.0);
+    let script = (1..60)
+        .fold(script.sdk_trace(&Vec::from_iter(job)), |it, time| it.sdk_trace(&[at(time.into())]));
+    for restart in [20.0, 33.0, 34.5, 36.0, 38.5, 55.0] {
+        let Record { counts, output, .. } =
+            with_all_restarted(script.clone().true_clocks(), restart).check();
+        let spans = output.split(|&it| it == b'\n').filter(|it| !it.is_empty()).count();
+        assert_eq!((counts.traces, spans, counts.possibly_incomplete), (1, 12, 0), "{restart}");
+    }
 }
 
 /// The second row of the trace may be held for a lookback from its own trigger, and so gets all spans.
