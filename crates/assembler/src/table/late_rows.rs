@@ -156,7 +156,7 @@ impl Table<'_> {
                 match sought {
                     Sought::Released => self.add_late_rows(plan, pasts, &batch, is_old)?,
                     Sought::Dropped => {
-                        self.make_sampled_rows(plan, self.regrown(plan, pasts, &batch)).await?
+                        self.make_sampled_rows(plan, self.regrown(plan, pasts, &batch)?).await?
                     }
                 }
                 self.yield_if_busy().await;
@@ -171,8 +171,15 @@ impl Table<'_> {
         plan: &Plan,
         pasts: Pasts,
         lists: &[(BlockId, Vec<TraceKey>)],
-    ) -> Vec<Trigger> {
-        let dropped = pasts.into_iter().filter(|it| it.1.active_in.is_none());
+    ) -> Result<Vec<Trigger>, SpillError> {
+        let mut dropped = Vec::from_iter(pasts.into_iter().filter(|it| it.1.active_in.is_none()));
+        // A new row would not learn of this window's keys that have come already. Such a trace gets its row when those are owned.
+        for (block, _) in self.unowned.range(BlockId::new(plan.window, 0)..) {
+            for &(extent, _) in &self.listed[block].keys {
+                let keys = self.read_keys(extent)?;
+                dropped.retain(|((key, _), _)| !has(&keys, *key));
+            }
+        }
         let triggers = |((key, id), past): ((TraceKey, TraceId), Past)| {
             let dropped_in = past.dropped_in?;
             let later =
@@ -186,7 +193,7 @@ impl Table<'_> {
                 entered,
             })))
         };
-        dropped.filter_map(triggers).flatten().collect()
+        Ok(dropped.into_iter().filter_map(triggers).flatten().collect())
     }
 
     /// Makes a row for each released trace among `pasts` that lacks one of the blocks in which `lists` have its key.

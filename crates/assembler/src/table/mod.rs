@@ -242,6 +242,7 @@ impl<'a> Table<'a> {
             .await?;
         let hashes =
             stages.time("step_keys", self.add_keys(keys, plan.window, Witnesses::Most)).await?;
+        self.add_triggers_of_backlog(plan, (&owned, &mut sieve), &mut part).await?;
         stages
             .time("step_late", self.make_late_rows(plan, (&owned, &mut sieve), Sought::Released))
             .await?;

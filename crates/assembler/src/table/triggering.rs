@@ -135,6 +135,15 @@ impl RowMaker<'_, '_> {
     }
 }
 
+/// Whether any further span of a dropped trace is a trigger in the window of `plan`.
+fn judges_again(plan: &Plan) -> Result<bool, DecodeError> {
+    let applies = plan.version >= Version::V14
+        && plan.may_sample()
+        && plan.settings.bounds.lookback.is_some();
+    Ok(applies
+        && analysers_of(plan)?.iter().flat_map(|it| it.policies()).any(|it| it.can_be_completed()))
+}
+
 /// The time that lies the `decision_wait` of these `settings` before the blocks of `listing`.
 fn decision_wait_start(listing: &Listing, settings: &Settings) -> Result<LogicalTime, CallError> {
     let analyser = Analyser::of(&settings.analysis)?;
@@ -175,15 +184,26 @@ impl<'a> Table<'a> {
         times.forget_before(plan.first_plan_needed);
         self.recent_times = Some(times);
         self.make_sampled_rows(plan, waiting).await?;
-        let can_be_completed =
-            analysers_of(plan)?.iter().flat_map(|it| it.policies()).any(|it| it.can_be_completed());
-        if plan.version >= Version::V14
-            && plan.settings.bounds.lookback.is_some()
-            && can_be_completed
-        {
+        if judges_again(plan)? {
             self.make_late_rows(plan, (owned, sieve), Sought::Dropped).await?;
         }
         self.find_shed_rows(plan, owned).await?;
+        self.record_triggers(plan, part).await
+    }
+
+    /// After a fault, the window of `plan` may own blocks that it lists itself. Their keys come only after [`Self::add_triggers`], so
+    /// this makes the rows of the dropped traces that have grown in those.
+    pub(super) async fn add_triggers_of_backlog(
+        &mut self,
+        plan: &Plan,
+        (owned, sieve): (&[BlockId], &mut Sieve),
+        part: &mut PartWriter<'a>,
+    ) -> Result<(), CallError> {
+        let new = &owned[owned.partition_point(|it| it.window() < plan.window)..];
+        if new.is_empty() || !judges_again(plan)? {
+            return Ok(());
+        }
+        self.make_late_rows(plan, (new, sieve), Sought::Dropped).await?;
         self.record_triggers(plan, part).await
     }
 

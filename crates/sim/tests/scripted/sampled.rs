@@ -81,6 +81,12 @@ fn a_trace_is_judged_again_when_a_later_span_completes_an_and() {
         kept.sort_unstable();
         assert_eq!(kept, [(false, 3), (false, 4), (true, 1)], "{restart}");
     }
+    // The window that lists the last span also owns it.
+    let script = sampling(&[both]).true_clocks();
+    let script = script.clone().fault(38.0..60.0, Fault::StoreCut(script.hosts()));
+    let script = (30..80).fold(script, |it, time| it.sdk_trace(&[at(time.into())]));
+    let script = script.sdk_trace(&[at(1.0), at(13.0).child_of(0), at(40.0).child_of(0)]);
+    assert_eq!(sampled(&script.check()), [(false, 3)]);
 }
 
 #[test]
