@@ -1,6 +1,6 @@
 # NP8. `--keep-slower-than` makes error traces fall behind
 
-**Status:** fixed, but for a change of the shards. No release had it.
+**Status:** mostly fixed. At that rate the longest waits are still over 10 s. No release had it.
 
 **Found by** an independent check of the fix for [PO4](po4-slow-trace-of-short-spans.md).
 
@@ -17,8 +17,15 @@ That alone left waits of up to 16.6 s. So the comparison with the `decision_wait
 | Let the leader put the comparison off until the table is warm | On paper. Windows that are planned already would still wait |
 | **Save the times** | Chosen |
 
+| That run, in a debug build with optimisation on a busy machine | Median wait | Longest wait | Longest after the kill | Assembler's CPU |
+|---|---|---|---|---|
+| Before | 15.8 s | 60.5 s | over 87 s | 229 s, while falling behind |
+| Sorted runs, and saved times | 8.8 s | 16.6 s | 14.3 s | 261 s |
+| Also one comparison in a reach, and no merging of large files of times | 7.3 s | 12.2 s | 14.1 s | 175 s |
+| The same again | 7.3 s | 11.5 s | 16.2 s | 174 s |
+
 **Cost**, with a policy on durations. The store has 13 bytes for each trace in each request of the lookback, which at that rate is 600 MB.
 
 **Tests.** `times::tests::the_earlier_times_are_read_about_once_however_small_the_memory_is`, and the script `sampled::a_takeover_finds_the_times_of_the_lookback_in_the_store`.
 
-**What remains.** Each reach still scans the times of the lookback once, so the work grows with the lookback. New shards cannot use the old ones' times, and fetch them from the collectors while traces wait.
+**What remains.** Each reach still scans the times of the lookback once, so the work grows with the lookback. That scan takes about 45% of the assembler's CPU in that run, and its window waits for it. The case `policies/slow_load.py` in `lab/checks` allows 15 s, and so still fails at times. New shards cannot use the old ones' times, and fetch them from the collectors while traces wait.
