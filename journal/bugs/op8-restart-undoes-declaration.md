@@ -10,6 +10,6 @@
 
 **Fix.** It applies only those that it names, each only if the store has never had that value. See [the decision](../settings-one-by-one.md).
 
-**Cost.** Leaving a declaration out while adding another no longer withdraws it. An older test demanded that, and now demands that it stays.
+**Cost.** Leaving a declaration out while adding another no longer withdraws it, unless the two [contradict each other](np1-declaration-is-not-taken-back.md).
 
 **Tests.** In `cargo test -p etg --test program named_settings::`, `random_changes_restarts_upgrades_and_rollbacks_change_only_what_they_name`. Also `reconfigure::declarations_about_the_senders`.

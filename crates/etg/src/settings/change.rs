@@ -2,6 +2,7 @@
 
 use anyhow::Result;
 use etg_store::{Manifest, SettingsOrigin};
+use serde_json::Value;
 use strum::IntoEnumIterator;
 
 use super::file::{SettingsFile, Wanted};
@@ -29,10 +30,12 @@ impl Change {
     /// undo anything, so it suits a command that was given for another purpose.
     pub fn by_news_in(file: &SettingsFile, history: &History) -> Self {
         let news = history.news_in(&file.named);
+        let mut merge = Merge::new(history, &news);
         if news.0.is_empty() || file.described_store.is_none() {
-            return Self::by_flags(news);
+            Setting::iter().for_each(|it| merge.impose(it));
+            return Self::by_flags(merge.merged.only(|it| news.names(it)));
         }
-        let (earlier, mut merge) = (history.last_file(&news), Merge::new(history, &news));
+        let earlier = history.last_file(&news);
         for setting in Setting::iter().filter(|&it| news.names(it)) {
             merge.edit(setting, &earlier, &Values::default());
             merge.impose(setting);
@@ -85,6 +88,20 @@ impl Change {
         }
         merge.finish(SettingsOrigin::Rollout(file.named.0.clone()), is_new)
     }
+}
+
+/// What a start takes back of the `current` declarations about the senders, if some of those that it has `declared` are new.
+///
+/// Its command line has been edited, so what it turns off is meant. A `--sender-retry` that is shorter than its `--failover` goes
+/// too: both cannot be true, and the shorter would end waits too soon.
+pub fn withdrawals(declared: &Values, current: &Values) -> Result<Values> {
+    let is_off = |it| matches!(declared.get(it), Some(Value::Null | Value::Bool(false)));
+    let mut withdrawn = declared.only(is_off);
+    let retry: Option<u64> = current.read(Setting::SenderRetry)?;
+    if !declared.names(Setting::SenderRetry) && retry < declared.read(Setting::Failover)? {
+        withdrawn.set(Setting::SenderRetry, Value::Null);
+    }
+    Ok(withdrawn)
 }
 
 /// Whether the store has yet to record `file`, given the `last` one that it has recorded.

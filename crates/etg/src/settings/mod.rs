@@ -13,6 +13,6 @@ mod change;
 mod file;
 mod history;
 
-pub use self::change::Change;
+pub use self::change::{Change, withdrawals};
 pub use self::file::{SettingsFile, Wanted};
 pub use self::history::History;

@@ -14,7 +14,7 @@ const SETTINGS: [(&str, [&str; 3]); 16] = [
     ("error-rule", ["a=1", "b=1", "c=1"]),
     ("balanced", ["true", "false", "true"]),
     ("failover", ["7s", "8s", "9s"]),
-    ("sender-retry", ["7s", "8s", "9s"]),
+    ("sender-retry", ["9s", "10s", "11s"]),
     ("sender-patience", ["2h", "3h", "4h"]),
     ("policies", ["gold", "silver", "bronze"]),
     ("keep-slower-than", ["2s", "3s", "4s"]),
@@ -327,4 +327,18 @@ fn false_in_a_file_turns_span_metrics_off_beside_a_dimension_and_true_brings_tha
     let mut site = Site::new(keys("true"));
     assert!(!site.apply(keys("false"), UPGRADE).contains_key("span-metrics"));
     assert_eq!(values(&site.apply(keys("true"), UPGRADE), "span-metrics-dimension"), ["route"]);
+}
+
+#[test]
+fn a_flag_beside_a_file_for_up_alone_undoes_nothing_that_flags_have_overridden() {
+    let site = Site { world: World::new(0), keys: Keys::new(), section: "" };
+    let file = |rule| format!("error-rule = ['{rule}']\nexport-limit = 100\n");
+    fs::write(site.world.path("etg.toml"), file("a=1")).unwrap();
+    site.start("--store store --request-log --error-rule a=1 --error-rule c=1 --export-limit 200");
+    let after = site.beside_file("--store store --hold 2m");
+    assert_eq!(values(&after, "error-rule"), ["a=1", "c=1"]);
+    assert_eq!(values(&after, "export-limit"), ["200"]);
+    fs::write(site.world.path("etg.toml"), file("b=1")).unwrap();
+    let after = site.beside_file("--store store --hold 3m");
+    assert_eq!(values(&after, "error-rule"), ["a=1", "b=1", "c=1"]);
 }

@@ -277,11 +277,21 @@ fn declarations_about_the_senders_are_made_changed_and_taken_back() {
         settings.lines().next().unwrap().split_once("--hold 1m").unwrap().1.to_owned()
     };
     assert_eq!(init("--sender-retry 3s"), " --sender-retry 3s");
-    assert_eq!(init("--balanced --failover 10s"), " --balanced --failover 10s --sender-retry 3s");
-    reconfigure(&world, "--sender-patience 5m --failover off --sender-retry off");
+    assert_eq!(init("--balanced --failover 10s"), " --balanced --failover 10s");
+    reconfigure(&world, "--sender-patience 5m --failover off");
     assert_eq!(init("--failover 10s"), " --balanced --sender-patience 5m");
     assert_eq!(init("--balanced --failover 10s"), " --balanced --sender-patience 5m");
     assert_eq!(init(""), " --balanced --sender-patience 5m");
     reconfigure(&world, "--balanced=false --sender-patience 1h");
     assert_eq!(init(""), "");
+}
+
+#[test]
+fn a_start_with_a_new_declaration_takes_back_those_that_it_turns_off() {
+    let world = World::new(0);
+    for flags in ["", "--failover 10s --balanced", "--failover off --sender-patience 2h"] {
+        world.etg(&format!("init --store store --request-log {flags}")).succeeds();
+    }
+    let said = String::from_utf8(world.etg("reconfigure --store store").succeeds().stdout());
+    assert!(said.unwrap().contains(" --balanced --sender-patience 2h"));
 }
