@@ -26,6 +26,10 @@ const SELF_CONTAINED: [&str; 2] = ["generate", "demo"];
 const NOT_FOR_UP: [&str; 2] = ["collectors", "assemblers"];
 /// At the top, this key is about the nodes' network. It must not also open the page, which shows every trace.
 const NOT_FOR_QUERY: &str = "no-tls";
+/// At the top, this key says that the streams grow. For `etg cat` it would mean never to return.
+const NOT_FOR_CAT: &str = "follow";
+/// These lists add up, from the top of the file, its section and the command line. If one replaced another, what that names would be stored.
+const CUMULATIVE: [&str; 3] = ["redact", "redact-matches", "redact-by-hash"];
 
 pub struct Config {
     table: Table,
@@ -33,7 +37,12 @@ pub struct Config {
 
 /// Parses the process's arguments together with the configuration file, which is read anew.
 pub fn parse(cli: &Command) -> Result<ArgMatches> {
-    Ok(cli.clone().try_get_matches_from(arguments(cli)?)?)
+    parse_words(cli, std::env::args_os().collect())
+}
+
+/// The same, for any command line.
+pub fn parse_words(cli: &Command, words: Vec<OsString>) -> Result<ArgMatches> {
+    Ok(cli.clone().try_get_matches_from(arguments(cli, words)?)?)
 }
 
 /// Extracts the flags of the innermost subcommand in `matches`.
@@ -45,8 +54,7 @@ pub fn subcommand_args<T: FromArgMatches>(mut matches: &ArgMatches) -> Result<T>
 }
 
 /// The command line, with the flags that the file adds if there is one.
-fn arguments(cli: &Command) -> Result<Vec<OsString>> {
-    let mut words: Vec<OsString> = std::env::args_os().collect();
+fn arguments(cli: &Command, mut words: Vec<OsString>) -> Result<Vec<OsString>> {
     let Some(path) = path() else { return Ok(words) };
     let config = Config::load(&path, cli)?;
     let (mut command, mut names, mut end) = (cli, Vec::new(), 0);
@@ -72,7 +80,8 @@ fn arguments(cli: &Command) -> Result<Vec<OsString>> {
             && !(is_of_policies(flag) && given.iter().any(is_of_policies))
     };
     let added = config.flags(cli, &names)?.into_iter();
-    let added = added.filter(|flag| !is_given(flag) && !is_read_apart(flag));
+    let adds_up = |flag: &String| name_of(command, flag).is_some_and(|it| CUMULATIVE.contains(&it));
+    let added = added.filter(|flag| adds_up(flag) || !is_given(flag) && !is_read_apart(flag));
     words.splice(end..end, added.map(OsString::from));
     Ok(words)
 }
@@ -180,6 +189,7 @@ impl Config {
                 _ if depth > 0 => true,
                 Some(&"up") => !NOT_FOR_UP.contains(&key),
                 Some(&"query") => key != NOT_FOR_QUERY,
+                Some(&"cat") => key != NOT_FOR_CAT,
                 Some(name) => !SELF_CONTAINED.contains(name),
                 None => false,
             };
@@ -190,7 +200,7 @@ impl Config {
     }
 }
 
-/// Translates those of the `keys` that are flags of `command`. Of two for one flag, the later counts.
+/// Translates those of the `keys` that are flags of `command`. Of two for one flag, the later counts, unless they add up.
 fn flags_of<'a>(
     command: &Command,
     keys: impl Iterator<Item = (&'a String, &'a Value)>,
@@ -198,7 +208,8 @@ fn flags_of<'a>(
     let keys = keys.filter(|(_, value)| !value.is_table());
     let keys = keys.filter_map(|(key, value)| Some((current_name(command, key)?, value)));
     let mut flags = Vec::new();
-    for (key, value) in BTreeMap::from_iter(keys) {
+    let (lists, keys): (Vec<_>, Vec<_>) = keys.partition(|(key, _)| CUMULATIVE.contains(key));
+    for (key, value) in BTreeMap::from_iter(keys).into_iter().chain(lists) {
         // For a flag that takes `=false`, leaving it out means something else.
         let takes_false =
             |flag: &clap::Arg| flag.get_long() == Some(key) && flag.is_require_equals_set();
@@ -279,4 +290,17 @@ fn substitute(mut text: &str) -> Result<String> {
         text = after;
     }
     Ok(filled + text)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_keys_that_a_section_redacts_add_to_those_at_the_top() {
+        let file = "redact = ['a']\nid = 1\n[receiver]\nredact = ['b']\nid = 2";
+        let config = Config { table: file.parse().unwrap() };
+        let flags = config.flags(&crate::cli::definition(), &["receiver"]).unwrap();
+        assert_eq!(flags, ["--id=2", "--redact=a", "--redact=b"]);
+    }
 }
