@@ -1,9 +1,10 @@
 //! `etg check`: would a cluster with this configuration file work? It changes nothing that lasts.
 
+use std::ffi::OsString;
 use std::process::ExitCode;
 
 use anstyle::AnsiColor;
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use etg_collector::CollectorLimits;
 use etg_rpc::Placement;
 use etg_rpc::grpc::{CallLimits, Credentials};
@@ -18,6 +19,7 @@ use crate::config::{self, Config};
 use crate::flags::{bounds, spare_memory};
 use crate::node::members::{Directory, Member};
 use crate::terminal::say;
+use crate::usage::in_one_line;
 
 const PROBE_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(3);
 
@@ -29,6 +31,9 @@ pub struct Args {
     /// Check the file alone: try no stream, store, certificate or node
     #[arg(long)]
     offline: bool,
+    /// Also check the flags of this command, as in `-- export otlp --to URL`
+    #[arg(last = true, value_name = "COMMAND")]
+    command: Vec<OsString>,
 }
 
 /// The commands that make up a cluster, as the file would start them.
@@ -89,7 +94,7 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<ExitCode> {
             let stored = findings.note("store", roles.init.try_store(&found).await).flatten();
             findings.say("readers", count_readers(&found, &collectors));
             let nodes = [&collectors[..], &assemblers].concat();
-            findings.say("calls", try_nodes(&roles, stored.as_ref(), &nodes).await);
+            findings.say("calls", try_nodes(&roles, &nodes).await);
             manifest = found;
             if let Some(stored) = stored {
                 manifest.settings = stored.settings;
@@ -97,7 +102,20 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<ExitCode> {
         }
         findings.say("memory", judge_memory(&roles, &manifest, collectors.len(), args.rate));
     }
+    if !args.command.is_empty() {
+        findings.say("command", check_command(cli, args.command));
+    }
     Ok(if findings.has_failed { ExitCode::FAILURE } else { ExitCode::SUCCESS })
+}
+
+fn check_command(cli: &clap::Command, mut words: Vec<OsString>) -> Result<String> {
+    words.insert(0, "etg".into());
+    match config::parse_words(cli, words) {
+        Err(ref error) if let Some(error) = error.downcast_ref() => {
+            Err(anyhow!(in_one_line(error)))
+        }
+        parsed => parsed.map(|_| "its flags can be read".into()),
+    }
 }
 
 fn read_roles(cli: &clap::Command) -> Result<(Roles, String)> {
@@ -149,8 +167,9 @@ fn count_readers(manifest: &Manifest, collectors: &[Member]) -> Result<String> {
 }
 
 /// A node that is not running is no fault of the file. One that refuses us is.
-async fn try_nodes(roles: &Roles, stored: Option<&Manifest>, nodes: &[Member]) -> Result<String> {
-    let store_id = stored.map_or(0, |manifest| manifest.id);
+async fn try_nodes(roles: &Roles, nodes: &[Member]) -> Result<String> {
+    let stored = roles.init.store.try_open().await.context("no node is tried without its store")?;
+    let store_id = stored.map_or(0, |(_, manifest)| manifest.id);
     let credentials = Credentials { store_id, tls: roles.assembler.node.tls.load()?, zone: None };
     let security = if credentials.tls.is_some() { "mutual TLS" } else { "plain text" };
     let remotes = Directory::new(credentials, CallLimits::COLLECTOR).connect(nodes)?;

@@ -26,10 +26,15 @@ pub struct RedactionFlags {
 }
 
 impl RedactionFlags {
+    /// All but the hashing, so it reads no file.
+    pub fn masking(&self) -> Result<Redaction> {
+        Redaction::masking(&self.redact, &self.redact_matches)
+            .context("--redact-matches is no regular expression")
+    }
+
     /// `None` if nothing is to be redacted.
     pub fn load(&self) -> Result<Option<Redaction>> {
-        let masking = Redaction::masking(&self.redact, &self.redact_matches)
-            .context("--redact-matches is no regular expression")?;
+        let masking = self.masking()?;
         let Some(file) = &self.redact_secret_file else {
             return Ok((self.redact.len() + self.redact_matches.len() > 0).then_some(masking));
         };
