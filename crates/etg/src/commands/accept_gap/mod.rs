@@ -129,6 +129,9 @@ async fn search_all(search: &Search) -> Result<()> {
     let has_lost_settings = search.give_up_settings().await?;
     match (has_found || has_lost_plans || has_lost_settings, search.has_mended.load(Relaxed)) {
         (true, _) => {}
+        (false, _) if let Some(change) = search.changed_file().await? => {
+            bail!("{change}, and that cannot be given up; restore the file, or start a new store")
+        }
         (false, true) => say!("nothing had to be given up"),
         (false, false) => say!("nothing that is needed has been deleted or damaged"),
     }
@@ -161,7 +164,6 @@ impl Search {
         let Self { args, store, manifest, .. } = self;
         let Some(given) = self.folder() else { return Ok(()) };
         let own = store.streams_folder(manifest).await?;
-        let Some(plan) = store.latest_plan().await? else { return Ok(()) };
         let resolve =
             |folder: &Path| folder.canonicalize().or_else(|_| std::path::absolute(folder));
         let advice = match own {
@@ -172,16 +174,26 @@ impl Search {
             None if args.yes => return Ok(()),
             None => "Give the store's own folder, or add --yes if this is it".into(),
         };
-        let files = Files::new(given, &manifest.streams, false);
-        for (id, stream) in (0..).map(StreamId).zip(&plan.streams) {
-            ensure!(
-                check_cursor(&files, id, stream.indexed).await.is_ok(),
-                "nothing was given up: stream {} in {} is not what the store has read. {advice}",
-                manifest.stream_name(id),
-                given.display()
-            );
+        match self.changed_file().await? {
+            Some(change) => bail!("nothing was given up: {change}. {advice}"),
+            None => Ok(()),
         }
-        Ok(())
+    }
+
+    /// A clause about the first file that no longer has what the store has last read from it.
+    async fn changed_file(&self) -> Result<Option<String>> {
+        let Some(folder) = self.folder() else { return Ok(None) };
+        let Some(plan) = self.store.latest_plan().await? else { return Ok(None) };
+        let files = Files::new(folder, &self.manifest.streams, false);
+        for (id, stream) in (0..).map(StreamId).zip(&plan.streams) {
+            if check_cursor(&files, id, stream.indexed).await.is_err() {
+                let (name, folder) = (self.manifest.stream_name(id), folder.display());
+                return Ok(Some(format!(
+                    "stream {name} in {folder} is not what the store has read"
+                )));
+            }
+        }
+        Ok(None)
     }
 
     async fn give_up_settings(&self) -> Result<bool> {
