@@ -67,7 +67,12 @@ pub(crate) use say;
 
 pub fn print_json(value: &impl serde::Serialize) -> Result<()> {
     let json = serde_json::to_string_pretty(value)? + "\n";
-    ignore_closed(raw_stdout().write_all(json.as_bytes()).map_err(Into::into))
+    print_raw(json.as_bytes())
+}
+
+/// Prints untrusted bytes to [`raw_stdout`].
+pub fn print_raw(bytes: &[u8]) -> Result<()> {
+    ignore_closed(raw_stdout().write_all(bytes).map_err(Into::into))
 }
 
 /// Treats a broken pipe as success. As in `etg cat | head`, the reader has all that it wants.

@@ -71,7 +71,7 @@ pub async fn run(args: Args) -> Result<()> {
             json["groups"][rank]["comparison"] = json!(comparison);
         }
         json["slowness"] = json!(slowness);
-        return terminal::print(&format!("{json}\n"));
+        return terminal::print_raw(format!("{json}\n").as_bytes());
     }
     let mut text = String::new();
     for (group, comparison) in overview.groups.iter().zip(&comparisons) {

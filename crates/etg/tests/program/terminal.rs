@@ -325,6 +325,18 @@ fn no_escape_sequence_of_a_span_or_a_stream_is_obeyed() {
 }
 
 #[test]
+fn nor_is_one_in_the_json_of_the_groups() {
+    let world = World::new(1);
+    world.append(0, span("a", 1, "pay\u{9b}2J", "error=1"));
+    world.run("--collectors 1");
+    let line = "etg groups --json --index index --store store";
+    let Some(terminal) = Terminal::open(&world, line) else { return };
+    terminal.await_text("finished");
+    let all = terminal.tmux(&["capture-pane", "-p", "-J", "-S", "-"]);
+    assert!(all.contains(r"pay\u{9b}"), "{all}");
+}
+
+#[test]
 fn top_follows_a_cluster_through_a_restart_and_a_new_store() {
     let world = World::new(2);
     let _up = world.up_live(FLAGS);
