@@ -1,4 +1,6 @@
-//! The location of indexes: `ROOT/STORE_ID-N`. Each process locks a folder for its own use.
+//! The location of indexes: `ROOT/DIGEST-N`. Each process locks a folder for its own use.
+//!
+//! The digest is a one-way hash of the store's ID. Paths are logged, and the ID admits callers to nodes that use no TLS.
 
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
@@ -8,6 +10,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use etg_store::Disk;
+use sha2::{Digest, Sha256};
 
 use super::storage::chain::Link;
 use super::storage::segment::{Backend, Body, Damaged, Segment};
@@ -31,8 +34,14 @@ pub struct Folder {
 impl Folder {
     /// Locks the first of the store's index folders that no other process holds.
     pub(super) fn lock_first_free(root: &Path, store_id: u64) -> Result<Self> {
+        let digest = format!("{:x}", Sha256::digest(store_id.to_be_bytes()));
         for number in 0.. {
-            let path = root.join(format!("{store_id:016x}-{number}"));
+            let path = root.join(format!("{digest:.16}-{number}"));
+            // Version 13 named it by the ID itself. If that index cannot be taken over, it is made again.
+            let earlier = root.join(format!("{store_id:016x}-{number}"));
+            if File::open(earlier.join(LOCK)).is_ok_and(|lock| lock.try_lock().is_ok()) {
+                _ = fs::rename(earlier, &path);
+            }
             create_folder(&path)?;
             let lock = File::create(path.join(LOCK))?;
             match lock.try_lock() {

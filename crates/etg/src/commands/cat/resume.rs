@@ -56,7 +56,8 @@ impl CheckpointFile {
 
     pub fn save(self, path: &Path) -> Result<()> {
         let temporary = path.with_added_extension("new");
-        let mut file = crate::files::create_exclusive(&temporary)?;
+        // It has the store's ID, which admits callers to nodes that use no TLS.
+        let mut file = crate::files::create_private(&temporary)?;
         writeln!(file, "{}", serde_json::to_string(&self)?)?;
         file.sync_data()?;
         Ok(std::fs::rename(&temporary, path)?)
