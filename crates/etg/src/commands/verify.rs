@@ -68,6 +68,9 @@ async fn verify(args: Args, store: Store, manifest: Manifest) -> Result<ExitCode
         // A place, and not an amount, because retention moves the start of the output meanwhile.
         output = output.until(so_far.awaited());
     }
+    // The reference knows no policies, so the sampled traces are held only against their checksums.
+    let mut sampled = Output::new(store.clone()).with_sections(Sections::AllSampled);
+    cat::copy(&mut sampled, &mut io::sink()).await?;
     let rules = Rules::parse(&rules)?;
     let gaps = store.gaps(&manifest).await?;
     let (mut expected, is_trimmed) =
@@ -100,7 +103,7 @@ async fn verify(args: Args, store: Store, manifest: Manifest) -> Result<ExitCode
         parts_given_up,
     };
     let code = limits.conclude(report, &mut out)?;
-    terminal::ignore_closed(terminal::raw_stdout().write_all(&out).map_err(Into::into))?;
+    terminal::print_raw(&out)?;
     Ok(code)
 }
 
