@@ -6,7 +6,7 @@
 //! - `settings` decides which of a store's settings a command changes.
 //! - `node` is what the processes of collectors and assemblers have in common.
 //! - `log` writes to standard error, and `terminal` to standard output.
-//! - `files` creates temporary files safely, and `allocator` tunes the allocator.
+//! - `files` creates temporary files safely, `ownership` decides whose they are, and `allocator` tunes the allocator.
 
 mod abridging;
 mod allocator;
@@ -17,6 +17,7 @@ mod files;
 mod flags;
 mod log;
 mod node;
+mod ownership;
 mod probes;
 mod reader_reports;
 mod report_calls;

@@ -29,5 +29,6 @@ pub fn definition() -> clap::Command {
 /// Parses the process's arguments together with the configuration file.
 pub fn parse() -> Result<Command> {
     let matches = config::parse(&help::with_examples(definition(), ""))?;
+    crate::ownership::write_as_owner_of_store(&matches);
     Ok(Cli::from_arg_matches(&matches)?.command)
 }
