@@ -251,7 +251,10 @@ impl Watch {
                 let is_due = |(at, counts, was_followed): (Instant, Counts, Option<bool>)| {
                     let interval = match followers::has_heartbeat(&self.store, is_followed) {
                         true => HEARTBEAT_INTERVAL,
-                        false if counts == own.counts => INFO_INTERVAL_IDLE,
+                        // The leader of a second cluster may have put its own addresses there.
+                        false if counts == own.counts && self.store.is_billed() => {
+                            INFO_INTERVAL_IDLE
+                        }
                         false => INFO_INTERVAL_BUSY,
                     };
                     now >= at + interval || is_followed != was_followed
