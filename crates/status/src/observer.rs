@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use etg_rpc::Node;
-use etg_rpc::grpc::{CallLimits, Credentials, Remote, Tls};
+use etg_rpc::grpc::{CallLimits, Credentials, OTHER_PROTOCOL, Remote, Tls};
 use etg_store::{Manifest, Store};
 use futures::future::join_all;
 use tokio::sync::Mutex;
@@ -34,6 +34,11 @@ const STATUS_TTL: Duration = Duration::from_millis(500);
 const COLLECTORS_TTL: Duration = Duration::from_secs(2);
 /// Without a leader, a snapshot takes about a dozen store requests, and a bucket charges for each.
 const BILLED_TTL: Duration = Duration::from_secs(5);
+/// So often it is checked that the leader works on this very store, and not on a copy of it.
+const COPY_CHECK_INTERVAL: Duration = Duration::from_secs(60);
+const OF_A_COPY: &str = "No cluster works on this store. The nodes that it names work on another copy of it, which has newer output.";
+const OF_ANOTHER_RELEASE: &str =
+    "The nodes are running a release that this program cannot ask. Use the `etg` of that release.";
 const SILENT_STORE: &str = "the store does not answer";
 const TEXT_CHARS_MAX: usize = 600;
 
@@ -56,14 +61,24 @@ struct State {
     pings: Vec<Ping>,
     /// The latest snapshot, and when it expires.
     last: Option<(Instant, ClusterStatus)>,
+    /// When the store was last found to have the leader's output.
+    compared_at: Option<Instant>,
 }
 
 impl Observer {
     /// For `store`, whose nodes are called with `tls` if they use it.
     pub fn new(store: Store, manifest: Manifest, tls: Option<Tls>) -> Self {
-        let (remotes, addresses, collectors, pings, last) = Default::default();
+        let (remotes, addresses, collectors, pings, last, compared_at) = Default::default();
         let credentials = Credentials { store_id: manifest.id, tls, zone: None };
-        let state = Mutex::new(State { credentials, remotes, addresses, collectors, pings, last });
+        let state = Mutex::new(State {
+            credentials,
+            remotes,
+            addresses,
+            collectors,
+            pings,
+            last,
+            compared_at,
+        });
         Self { store, manifest, asks_collectors: true, state }
     }
 
@@ -124,6 +139,14 @@ impl Observer {
         }
         let overview = best_overview(&assemblers).cloned();
         let planner = overview.as_ref().filter(|overview| overview.is_planning);
+        if let Some(planner) = planner
+            && self.is_behind(planner, state).await
+        {
+            let mut status = self.blank_status();
+            self.fill_from_store(&mut status, info, false).await;
+            status.verdict = Condition::Stopped.because(OF_A_COPY);
+            return status;
+        }
         if planner.is_some_and(|planner| state.set_addresses(&planner.detail.addresses)) {
             assemblers = state.ask_assemblers().await;
         }
@@ -133,28 +156,13 @@ impl Observer {
         let no_detail = Detail::default();
         let detail = planner.map_or(&no_detail, |planner| &planner.detail);
         let of_disk = timeout(REPORT_TIMEOUT, self.disk_warnings()).await.unwrap_or_default();
-        let warnings = assemblers.iter().flatten().filter_map(|report| report.warning.clone());
-        let warnings = warnings
-            .chain(detail.absence_warning.clone())
-            .chain(detail.declaration_warning.clone())
-            .chain(detail.shortened_lookback_seconds.map(receivers::short_log_warning))
-            .chain(detail.log_headroom_seconds.and_then(receivers::headroom_warning))
-            .chain(nodes::store_warning(detail.store_seconds))
-            .chain(of_disk)
-            .chain(detail.input_warnings.clone())
-            .chain(detail.overdraft.clone())
-            .chain(detail.shedding_warning.clone())
-            .chain(detail.readers.iter().filter_map(ReaderStatus::warning));
         let mut status = ClusterStatus {
             matches: detail.matches.clone(),
-            warnings: Vec::from_iter(BTreeSet::from_iter(warnings)),
+            warnings: warnings(&assemblers, detail, of_disk),
             receivers: detail.receivers.clone(),
             readers: detail.readers.clone(),
-            time_millis: now_millis(),
-            reach: self.manifest.settings.bounds.reach.to_string(),
-            unread_unit: unread_unit(&self.manifest).into(),
             nodes: state.nodes(&assemblers, detail),
-            ..ClusterStatus::default()
+            ..self.blank_status()
         };
         if let Some(overview) = overview.clone() {
             status.oldest_error_seconds = Some(overview.oldest_error_seconds);
@@ -167,6 +175,12 @@ impl Observer {
         } else if planner.is_none() {
             let lacks_tls = state.addresses.uses_tls && state.credentials.tls.is_none();
             self.fill_from_store(&mut status, info, lacks_tls).await;
+            let mut refusals = assemblers.iter().filter_map(|it| it.as_ref().err());
+            if status.verdict.condition == Condition::Stopped
+                && refusals.any(|it| it.contains(OTHER_PROTOCOL))
+            {
+                status.verdict = Condition::NoPlanner.because(OF_ANOTHER_RELEASE);
+            }
         }
         let suspects_all = !state.addresses.collectors.is_empty()
             && detail.suspected_collectors.len() == state.addresses.collectors.len();
@@ -176,6 +190,28 @@ impl Observer {
         nodes::explain(&mut status.verdict, &Vec::from_iter(causes), detail.store_seconds);
         status.warnings.extend(faults);
         status
+    }
+
+    fn blank_status(&self) -> ClusterStatus {
+        ClusterStatus {
+            time_millis: now_millis(),
+            reach: self.manifest.settings.bounds.reach.to_string(),
+            unread_unit: unread_unit(&self.manifest).into(),
+            ..ClusterStatus::default()
+        }
+    }
+
+    /// Whether the store lacks a window that this `leader` has finished. A backup has the ID and the addresses of its original, so
+    /// only that tells the two apart.
+    async fn is_behind(&self, leader: &Overview, state: &mut State) -> bool {
+        if state.compared_at.is_some_and(|it| it.elapsed() < COPY_CHECK_INTERVAL) {
+            return false;
+        }
+        let finished = leader.counts.windows.saturating_sub(leader.counts.windows_open);
+        let latest = timeout(REPORT_TIMEOUT, self.store.latest_window()).await;
+        let is_behind = matches!(latest, Ok(Ok(it)) if it.map_or(0, |it| it.next().0) < finished);
+        state.compared_at = (!is_behind).then(Instant::now);
+        is_behind
     }
 
     /// Sentences about a store in a folder: whether its disk is nearly full, and what that has cost.
@@ -261,6 +297,22 @@ impl ClusterStatus {
         let verdict = Condition::StoreUnavailable.because(sentence);
         sanitized(Self { time_millis: now_millis(), verdict, ..Self::default() })
     }
+}
+
+fn warnings(assemblers: &Answers, detail: &Detail, of_disk: Vec<String>) -> Vec<String> {
+    let warnings = assemblers.iter().flatten().filter_map(|report| report.warning.clone());
+    let warnings = warnings
+        .chain(detail.absence_warning.clone())
+        .chain(detail.declaration_warning.clone())
+        .chain(detail.shortened_lookback_seconds.map(receivers::short_log_warning))
+        .chain(detail.log_headroom_seconds.and_then(receivers::headroom_warning))
+        .chain(nodes::store_warning(detail.store_seconds))
+        .chain(of_disk)
+        .chain(detail.input_warnings.clone())
+        .chain(detail.overdraft.clone())
+        .chain(detail.shedding_warning.clone())
+        .chain(detail.readers.iter().filter_map(ReaderStatus::warning));
+    Vec::from_iter(BTreeSet::from_iter(warnings))
 }
 
 fn without_planner(

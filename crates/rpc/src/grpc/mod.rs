@@ -8,6 +8,6 @@ mod unauthenticated;
 mod wire;
 
 pub use self::client::Remote;
-pub use self::server::{OTHER_STORE, serve};
+pub use self::server::{OTHER_PROTOCOL, OTHER_STORE, serve};
 pub use self::tls::Tls;
 pub use self::wire::{CONTROL_CALLS_PER_CALLER, CallLimits, Credentials, headers};

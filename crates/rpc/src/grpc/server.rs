@@ -31,6 +31,8 @@ const ZSTD_LEVEL: i32 = 1;
 
 /// A node's answer to a caller that is of another cluster.
 pub const OTHER_STORE: &str = "it works for another store; give all the same --store";
+/// How its answer to a caller of a release with another protocol begins.
+pub const OTHER_PROTOCOL: &str = "it speaks only protocol";
 
 /// Refuses a caller by the headers alone. A message can take many times its size once it is decoded,
 /// and one that never ends would hold one of the few places for calls.
@@ -38,7 +40,7 @@ fn check_headers(request: Request<()>, store_id: u64) -> Result<Request<()>, Sta
     let number = |name| header(&request, name);
     if number(PROTOCOL_HEADER) != Some(PROTOCOL) {
         return Err(Status::permission_denied(format!(
-            "it speaks only protocol {PROTOCOL}; run the same version of etg"
+            "{OTHER_PROTOCOL} {PROTOCOL}; run the same version of etg"
         )));
     }
     if number(STORE_HEADER) != Some(store_id) {
