@@ -1,13 +1,15 @@
 //! `etg upgrade`: puts this release's [`Version`] in force, once no node of an older release is left.
 
+use std::io::ErrorKind;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use etg_core::{ReceiverReport, ReceiverState, Version};
+use etg_log::Log;
 use etg_rpc::Node;
 use etg_rpc::grpc::{CallLimits, Credentials, Remote};
 use etg_rpc::protocol::{Answer, Call};
-use etg_status::{Addresses, ClusterInfo};
+use etg_status::{Addresses, ClusterInfo, Followers};
 use etg_store::{Manifest, ReaderKind, ReaderReport, SettingsOrigin, Store};
 use futures::future::join_all;
 use tokio::net::TcpStream;
@@ -15,6 +17,7 @@ use tokio::time::timeout;
 
 use super::status::ClusterFlags;
 use crate::flags::{Source, open_log, policies};
+use crate::node::following::{followers, live_receivers};
 use crate::terminal::say;
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -75,26 +78,41 @@ async fn obstacles(args: &Args, store: &Store, manifest: &Manifest) -> Result<Ve
     let nodes = nodes.flat_map(|(role, addresses)| {
         (0..).zip(addresses).map(move |(id, address): (u32, _)| (format!("{role} {id}"), address))
     });
-    let obstacles =
-        join_all(nodes.map(|(name, address)| obstacle(name, address, &credentials))).await;
-    let mut obstacles = Vec::from_iter(obstacles.into_iter().flatten());
+    let credentials = &credentials;
+    let ask = async |(name, address): (String, String)| (name, probe(&address, credentials).await);
+    let answers = join_all(nodes.map(ask)).await;
+    // A port that refuses shows a stopped node only from the cluster's own network, in which some other node answers.
+    let is_near = answers.iter().any(|it| matches!(it.1, Probed::Newest | Probed::Obstacle(_)));
+    let is_unseen = |it: &Probed| *it == Probed::OutOfReach || *it == Probed::Refused && !is_near;
+    let location = &args.cluster.store.location;
+    let is_alive = answers.iter().any(|it| is_unseen(&it.1))
+        && followers(store, location, credentials).await? != Followers::NotFound;
+    let mut obstacles = Vec::from_iter(answers.iter().filter_map(|(name, answer)| match answer {
+        Probed::Obstacle(reason) => Some(format!("{name} {reason}")),
+        _ => (is_alive && is_unseen(answer)).then(|| {
+            format!("{name} cannot be reached from here, although its cluster is running")
+        }),
+    }));
     if manifest.log.is_some() {
-        let log = open_log(args.streams.as_ref(), &args.cluster.store.location, manifest).await?;
-        obstacles.extend(older_receivers(&log.reports().await?));
+        let log = open_log(args.streams.as_ref(), location, manifest).await?;
+        let older = older_receivers(&log).await?.into_iter();
+        obstacles.extend(older.map(|it| format!("receiver {} {OLDER_AT_LAST_REPORT}", it.id)));
     }
     obstacles.extend(store.reader_reports().await?.iter().filter_map(older_reader));
     Ok(obstacles)
 }
 
-/// Receivers are known only by their last reports, which do not tell a dead receiver from a paused one. So an older
-/// receiver counts until it has stopped cleanly or a later process has taken its ID.
-fn older_receivers(reports: &[ReceiverReport]) -> impl Iterator<Item = String> {
-    let may_run = |report: &&ReceiverReport| {
+/// Receivers are known only by their reports, which do not tell a dead receiver from a paused one. So an older receiver counts
+/// until it has stopped cleanly, or has fallen silent beside a later process with its ID.
+async fn older_receivers(log: &Log) -> Result<Vec<ReceiverReport>> {
+    let reports = log.reports().await?;
+    let is_older = |it: &ReceiverReport| it.newest_version < Version::NEWEST;
+    let may_run = |report: &ReceiverReport| {
         report.state != ReceiverState::Stopped
             && !reports.iter().any(|it| it.id == report.id && it.started_at > report.started_at)
     };
-    let older = reports.iter().filter(may_run).filter(|it| it.newest_version < Version::NEWEST);
-    older.map(|it| format!("receiver {} {OLDER_AT_LAST_REPORT}", it.id))
+    let older = Vec::from_iter(reports.iter().copied().filter(may_run).filter(is_older));
+    if older.is_empty() { live_receivers(log, is_older).await } else { Ok(older) }
 }
 
 /// An exporter or a page that stops cleanly deletes its report, and its successor replaces the report.
@@ -103,19 +121,32 @@ fn older_reader(report: &ReaderReport) -> Option<String> {
         .then(|| format!("{} {} {OLDER_AT_LAST_REPORT}", report.kind.name(), report.name))
 }
 
-/// Why the node at `address` may not know the newest version, unless it does or is not running.
-async fn obstacle(name: String, address: String, credentials: &Credentials) -> Option<String> {
+/// What came of asking a node for its release.
+#[derive(PartialEq)]
+enum Probed {
+    Newest,
+    /// Something is there that may not know the newest version, for this reason.
+    Obstacle(String),
+    /// Nothing listens at its address, as seen from here.
+    Refused,
+    OutOfReach,
+}
+
+async fn probe(address: &str, credentials: &Credentials) -> Probed {
     let probe = async {
-        if TcpStream::connect(&address).await.is_err() {
-            return None;
+        match TcpStream::connect(address).await {
+            Err(error) if error.kind() == ErrorKind::ConnectionRefused => return Probed::Refused,
+            Err(_) => return Probed::OutOfReach,
+            Ok(_) => {}
         }
-        let remote = Remote::new(&address, credentials, CallLimits::COLLECTOR).ok()?;
+        let Ok(remote) = Remote::new(address, credentials, CallLimits::COLLECTOR) else {
+            return Probed::OutOfReach;
+        };
         match remote.call(Call::Probe { is_leaving: false }).await {
-            Ok(Answer::Health(it)) if it.newest_version >= Version::NEWEST => None,
-            Ok(_) => Some("is of an older release".into()),
-            Err(error) => Some(format!("does not say its release ({error})")),
+            Ok(Answer::Health(it)) if it.newest_version >= Version::NEWEST => Probed::Newest,
+            Ok(_) => Probed::Obstacle("is of an older release".into()),
+            Err(error) => Probed::Obstacle(format!("does not say its release ({error})")),
         }
     };
-    let obstacle = timeout(PROBE_TIMEOUT, probe).await.unwrap_or(Some("does not answer".into()));
-    obstacle.map(|it| format!("{name} {it}"))
+    timeout(PROBE_TIMEOUT, probe).await.unwrap_or(Probed::Obstacle("does not answer".into()))
 }

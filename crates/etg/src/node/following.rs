@@ -12,7 +12,7 @@ use std::fs::{File, TryLockError};
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use etg_core::{ReceiverReport, ReceiverState};
 use etg_rpc::grpc::Credentials;
 use etg_source::Files;
@@ -71,14 +71,14 @@ impl Run<'_> {
         if have_ended || self.store.has_ended().await? {
             return Ok(None);
         }
-        if self.manifest.log.is_some() && self.has_live_receiver().await? {
-            bail!("a receiver is running, and this run would end its store; {remedy}, or stop it");
+        if self.manifest.log.is_some() {
+            let log = open_log(self.source, self.location, self.manifest).await?;
+            ensure!(
+                live_receivers(&log, |_| true).await?.is_empty(),
+                "a receiver is running, and this run would end its store; {remedy}, or stop it"
+            );
         }
-        let followers = match folder {
-            Some(folder) if is_marked(folder).await? => Followers::Found,
-            _ => Followers::ask(self.store, &credentials).await?,
-        };
-        match followers {
+        match followers(self.store, self.location, &credentials).await? {
             Followers::Found => {
                 bail!(
                     "another run follows this store, and this run would end it; \
@@ -92,22 +92,36 @@ impl Run<'_> {
             Followers::Silent | Followers::NotFound => Ok(None),
         }
     }
+}
 
-    /// Whether any receiver goes on reporting. That takes no clock of theirs, and no way to their machines.
-    async fn has_live_receiver(&self) -> Result<bool> {
-        let log = open_log(self.source, self.location, self.manifest).await?;
-        let running = async || {
-            let reports = log.reports().await?.into_iter();
-            anyhow::Ok(Vec::from_iter(reports.filter(|it| it.state != ReceiverState::Stopped)))
-        };
-        let before = running().await?;
-        if before.is_empty() {
-            return Ok(false);
-        }
-        let rest = etg_log::REPORT_INTERVAL_MAX * u32::from(log.is_billed());
-        tokio::time::sleep(rest + Duration::from_millis(ReceiverReport::SILENCE_MILLIS_MAX)).await;
-        Ok(running().await?.iter().any(|report| !before.contains(report)))
+/// Whether a run follows `store`, even one whose nodes cannot be reached from here.
+pub async fn followers(
+    store: &Store,
+    location: &Location,
+    credentials: &Credentials,
+) -> Result<Followers> {
+    Ok(match location {
+        Location::Folder(folder) if is_marked(folder).await? => Followers::Found,
+        _ => Followers::ask(store, credentials).await?,
+    })
+}
+
+/// Those of the `chosen` receivers that go on reporting. That takes no clock of theirs, and no way to their machines.
+pub async fn live_receivers(
+    log: &etg_log::Log,
+    chosen: impl Fn(&ReceiverReport) -> bool,
+) -> Result<Vec<ReceiverReport>> {
+    let running = async || {
+        let reports = log.reports().await?.into_iter().filter(&chosen);
+        anyhow::Ok(Vec::from_iter(reports.filter(|it| it.state != ReceiverState::Stopped)))
+    };
+    let before = running().await?;
+    if before.is_empty() {
+        return Ok(before);
     }
+    let rest = etg_log::REPORT_INTERVAL_MAX * u32::from(log.is_billed());
+    tokio::time::sleep(rest + Duration::from_millis(ReceiverReport::SILENCE_MILLIS_MAX)).await;
+    Ok(running().await?.into_iter().filter(|report| !before.contains(report)).collect())
 }
 
 /// Takes the shared lock that marks the store in `folder` as followed, until the result is dropped.

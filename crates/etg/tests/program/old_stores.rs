@@ -419,6 +419,21 @@ fn an_upgrade_is_finalised_only_once_no_node_can_be_of_an_older_release() {
 }
 
 #[test]
+fn an_upgrade_does_not_take_a_cluster_that_is_out_of_reach_for_a_stopped_one() {
+    let (world, address) = (unpack(13, "lines"), "127.0.0.1:1");
+    let info = serde_json::json!({"addresses": {"collectors": [address], "assemblers": [address]}});
+    with_store(&world, async |store| store.write_cluster_info(&info).await).unwrap();
+    // As the collectors of any release do while they follow the streams.
+    let folder = fs::File::open(world.path("store")).unwrap();
+    folder.lock_shared().unwrap();
+    assert!(world.etg("upgrade --store store").fails().contains("cannot be reached from here"));
+    assert_eq!(version_of(&world), 13);
+    folder.unlock().unwrap();
+    let mut again = world.etg("upgrade --store store");
+    assert!(again.exits().success() || !again.stderr().contains("reached"), "{}", again.stderr());
+}
+
+#[test]
 fn a_store_that_a_newer_release_has_upgraded_is_left_alone_by_running_nodes_and_by_commands() {
     let world = unpack(10, "lines");
     let address = etg_harness::free_address().unwrap();
