@@ -89,10 +89,13 @@ impl Kept<'_> {
     }
 }
 
+/// A pass with nothing to delete takes less than this, even on a slow bucket.
+const PASS_MAX: Duration = Duration::from_secs(2);
+
 pub struct Retainer {
     retention: Retention,
-    /// The newest window, and when it was first seen. An idle store's clock is in no plan.
-    newest: Mutex<Option<(WindowId, Instant)>>,
+    /// The newest window, when it was last seen, and for how long it has been. An idle store's clock is in no plan.
+    newest: Mutex<Option<(WindowId, Instant, Duration)>>,
     plans: Mutex<LruCache<u64, Arc<Plan>>>,
     swept: Mutex<LowWatermark>,
     sampled_swept: Mutex<SweptBelow>,
@@ -315,7 +318,7 @@ impl Retainer {
         size_limit: Option<u64>,
     ) -> Result<[Option<WindowId>; 2], StoreError> {
         let Kept { oldest, latest, .. } = kept;
-        let idle = self.idle_since(latest.window).elapsed();
+        let idle = self.idle_time(latest.window);
         let age =
             |plan: &Plan| Duration::from_millis(latest.time.since(plan.time)).saturating_add(idle);
         let (mut by_age, mut by_size) = (None, None);
@@ -397,10 +400,14 @@ impl Retainer {
         Ok(plan)
     }
 
-    fn idle_since(&self, latest: WindowId) -> Instant {
+    /// For how long this node has worked since the `latest` window. Passes that are far apart show a pause or an outage, which is no work.
+    fn idle_time(&self, latest: WindowId) -> Duration {
         let mut newest = self.newest.lock().unwrap();
-        newest.take_if(|(window, _)| *window != latest);
-        newest.get_or_insert((latest, Instant::now())).1
+        newest.take_if(|(window, ..)| *window != latest);
+        let now = Instant::now();
+        let (_, seen_at, idle) = newest.get_or_insert((latest, now, Duration::ZERO));
+        *idle += (now - std::mem::replace(seen_at, now)).min(self.retention.interval + PASS_MAX);
+        *idle
     }
 }
 
