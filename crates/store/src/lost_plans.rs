@@ -427,6 +427,8 @@ impl LostRun {
             first_plan_needed: next.first_plan_needed.min(window),
             ..next.clone()
         };
+        // Retention takes these from `stored_bytes`, so both must be of one plan.
+        plan.output.sampled_bytes = next.output.sampled_bytes;
         if let Some(table) = &mut plan.table {
             // The last takes in all errors that the run had admitted.
             let earlier = previous.and_then(|it| it.table.as_ref());
