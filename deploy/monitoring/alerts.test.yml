@@ -184,6 +184,16 @@ tests:
               summary: "Receivers refuse requests for good: too_large"
               runbook: docs/monitoring.md#etgreceiverrejecting
 
+  - name: a sender with the wrong path or method is reported
+    interval: 10s
+    input_series:
+      - {series: 'etg_receiver_requests_total{job="etg", instance="r0", outcome="unknown_path"}', values: 0+1x100}
+      - {series: 'etg_receiver_requests_total{job="etg", instance="r0", outcome="wrong_method"}', values: 0+1x100}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="EtgReceiverRejecting", alertstate="firing"})
+        eval_time: 12m
+        exp_samples: [{labels: "{}", value: 2}]
+
   - name: receivers that are absent are reported, but not for a restart
     interval: 10s
     input_series:

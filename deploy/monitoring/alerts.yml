@@ -128,7 +128,7 @@ groups:
           runbook: docs/monitoring.md#etgreaderlackingtraces
 
       - alert: EtgReceiverRejecting
-        expr: sum by (job, outcome) (rate(etg_receiver_requests_total{outcome=~"malformed|invalid_value|unknown_host|too_.*|unsupported_.*|unauthenticated"}[5m])) > 0
+        expr: sum by (job, outcome) (rate(etg_receiver_requests_total{outcome=~"malformed|invalid_value|unknown_.*|wrong_method|too_.*|unsupported_.*|unauthenticated"}[5m])) > 0
         for: 10m
         labels: {severity: ticket}
         annotations:
