@@ -36,6 +36,8 @@ secrets:
   tls: etg-tls
   # A secret whose keys become variables: AWS_ACCESS_KEY_ID, ETG_KAFKA_SASL_PASSWORD and so on.
   environment: ""
+  # The same for single exporters, by their names, as for one backend's OTEL_EXPORTER_OTLP_HEADERS.
+  exporters: {}
 # Variables that are no secret, such as AWS_REGION.
 environment: {}
 
@@ -57,7 +59,7 @@ receivers:
   scratchMi: 64
   maxUnavailable: 1
   # In a rolling update, the next receiver drains only when the last has been ready for this long, so that
-  # a load balancer outside the cluster has found it.
+  # a load balancer outside the cluster has found it. Kubernetes obeys that only from 1.34 on.
   minReadySeconds: 10
   # A secret with token, and with tls.crt and tls.key for the Service's name. If this is empty, anyone
   # who can reach the Service may send spans, in plain text.
@@ -118,7 +120,7 @@ query:
     # Any other path must be removed by the controller, as with nginx.ingress.kubernetes.io/rewrite-target.
     path: /
     pathType: Prefix
-    # A secret with the certificate for `host`.
+    # A secret with the certificate for `host`. Without one, a page that has a token gets the controller's default certificate.
     tlsSecret: ""
 
 # Each is the arguments of one `etg export`, such as

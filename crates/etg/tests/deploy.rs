@@ -302,3 +302,70 @@ fn the_workflows_and_the_image_use_the_pinned_toolchain() {
         assert!(!named.is_empty() && named.iter().all(|it| it.starts_with(pinned)), "{file}");
     }
 }
+
+fn template(values: &str) -> Result<String, String> {
+    let mut helm = helm().unwrap();
+    helm.args(["template", "sale", "--set=store=s3://a/b", "--set-json", values]);
+    run(helm.arg(Path::new(DEPLOY).join("chart"))).map_err(|error| format!("{error:#}"))
+}
+
+/// Whether `etg` succeeds with the arguments of this `job`, and with the chart's configuration.
+fn passes(rendered: &str, job: &str) -> bool {
+    let config = tempfile::NamedTempFile::new().unwrap();
+    let (_, file) = object(rendered, "ConfigMap", "sale").split_once("etg.toml: |\n").unwrap();
+    fs::write(&config, file).unwrap();
+    let (_, words) = object(rendered, "Job", job).split_once("args: [").unwrap();
+    let words = words.split_once(']').unwrap().0.split(',').map(|it| it.trim_matches([' ', '"']));
+    run(Command::new(env!("CARGO_BIN_EXE_etg")).args(words).env("ETG_CONFIG", config.path()))
+        .is_ok()
+}
+
+#[test]
+fn the_check_refuses_a_pattern_or_an_exporter_with_which_a_pod_would_not_start() {
+    for (pattern, is_good) in [("card", true), ("(card", false)] {
+        let rendered = template(&format!(r#"settings.redact-matches=["{pattern}"]"#)).unwrap();
+        assert_eq!(passes(&rendered, "sale-check"), is_good);
+    }
+    for (url, is_good) in [("http://jaeger:4317", true), ("jaeger:4317", false)] {
+        let rendered = template(&format!(r#"exporters.j=["otlp","--to","{url}"]"#)).unwrap();
+        assert_eq!(passes(&rendered, "sale-check-j"), is_good);
+    }
+}
+
+#[test]
+fn a_number_stays_whole_in_an_images_tag_and_in_a_variable() {
+    let rendered = template("image.tag=20260109,environment.ACCOUNT=123456789012").unwrap();
+    assert!(rendered.contains("etg:20260109\n") && rendered.contains(r#""123456789012""#));
+}
+
+#[test]
+fn one_backends_headers_go_to_no_other() {
+    let two = r#"exporters={"a":["otlp","--to","https://a"],"b":["otlp","--to","https://b"]}"#;
+    let shared = template(&format!(r#"{two},environment.OTEL_EXPORTER_OTLP_HEADERS="key=1""#));
+    assert!(shared.unwrap_err().contains("secrets.exporters"));
+    let rendered = template(&format!(r#"{two},secrets.exporters.a="a-token""#)).unwrap();
+    let has_token = |name| object(&rendered, "Deployment", name).contains("a-token");
+    assert_eq!(
+        ["sale-export-a", "sale-export-b", "sale-query"].map(has_token),
+        [true, false, false]
+    );
+}
+
+#[test]
+fn the_pages_token_crosses_its_ingress_under_tls() {
+    let rendered = template(r#"query.ingress={"enabled":true,"host":"errors.example"}"#).unwrap();
+    assert!(object(&rendered, "Ingress", "sale-query").contains("tls:"));
+    assert!(rendered.contains(r#"public-url = "https://errors.example""#));
+}
+
+/// The Prometheus Operator gives each target a label `service` of its own.
+#[test]
+fn the_failing_service_keeps_its_label_when_the_page_is_scraped() {
+    let rendered = template("monitoring.serviceMonitor=true").unwrap();
+    assert!(object(&rendered, "ServiceMonitor", "sale-query").contains("honorLabels: true"));
+}
+
+#[test]
+fn a_setting_that_only_etg_up_obeys_is_refused() {
+    assert!(template(r#"settings.forward-to="http://a""#).unwrap_err().contains("exporters"));
+}

@@ -31,7 +31,7 @@
 {{- $ingress := .set.ingress | default dict }}
 {{- /* Any other path may be a pattern. */}}
 {{- if and $ingress.enabled (eq ($ingress.path | default "/") "/") }}
-{{- $_ := set $own "public-url" (printf "%s://%s" (empty $ingress.tlsSecret | ternary "http" "https") $ingress.host) }}
+{{- $_ := set $own "public-url" (printf "%s://%s" (or $ingress.tlsSecret .set.secret | empty | ternary "http" "https") $ingress.host) }}
 {{- end }}
 {{- $secured := dict "tls-cert" "/etc/etg/own/tls.crt" "tls-key" "/etc/etg/own/tls.key" "token-file" "/etc/etg/own/token" }}
 {{- $own = merge $own (empty .set.secret | ternary (dict "no-tls" true) $secured) }}
@@ -47,6 +47,7 @@
     {{- if and (not (include "etg.receives" .)) (keys .Values.settings .Values.receivers.settings | join " " | contains "redact") }}
     {{- fail "only receivers redact, so redact the spans before they enter the topic" }}
     {{- end }}
+    {{- if get .Values.settings "forward-to" }}{{ fail "only `etg up` obeys forward-to; give that backend in exporters" }}{{ end }}
     {{- include "etg.commonKeys" . }}
     collectors = {{ include "etg.addresses" (dict "root" . "role" "collector" "set" .Values.collectors) }}
     assemblers = {{ include "etg.addresses" (dict "root" . "role" "assembler" "set" .Values.assemblers) }}

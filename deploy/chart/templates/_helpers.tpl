@@ -48,3 +48,8 @@ spec:
   selector:
     matchLabels: {{- include "etg.selector" . | nindent 6 }}
 {{- end }}
+
+{{/* A value as text. Helm reads numbers as floats, and would print a large one with an exponent. */}}
+{{- define "etg.text" -}}
+{{ if kindIs "string" . }}{{ . }}{{ else if not (kindIs "invalid" .) }}{{ toJson . }}{{ end }}
+{{- end }}

@@ -5,6 +5,7 @@ A pod's template, up to its containers. Besides `root`, `role` and `set`, the co
   callsNoNode  it does not get the nodes' key, which opens every stream
   isHook       it reads the coming configuration, and finds the present one in /etc/etg/previous
   isFirst      it may run before the service account exists
+  ownVariables the name of a secret with variables for this pod alone
 */}}
 {{- define "etg.pod" -}}
 {{- $name := include "etg.name" .root }}
@@ -73,7 +74,7 @@ spec:
 {{/* What all containers share. Takes the pod's context. */}}
 {{- define "etg.container" -}}
 {{- $values := .root.Values -}}
-image: {{ $values.image.repository }}:{{ $values.image.tag | default .root.Chart.AppVersion }}
+image: {{ $values.image.repository }}:{{ $values.image.tag | default .root.Chart.AppVersion | include "etg.text" }}
 {{- with $values.image.pullPolicy }}
 imagePullPolicy: {{ . }}
 {{- end }}
@@ -88,11 +89,13 @@ env:
     valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}
   {{- end }}
   {{- range $name, $value := $values.environment }}
-  - {name: {{ $name }}, value: {{ quote $value }}}
+  - {name: {{ $name }}, value: {{ include "etg.text" $value | quote }}}
   {{- end }}
-{{- with $values.secrets.environment }}
+{{- with list $values.secrets.environment .ownVariables | compact }}
 envFrom:
+  {{- range . }}
   - secretRef: {name: {{ . }}}
+  {{- end }}
 {{- end }}
 resources:
   requests:

@@ -41,6 +41,17 @@ data:
 # Hooks run in the order of their names.
 # The schema does not know the keys of `settings`, or the policies. This stops a release whose pods would refuse them.
 {{ include "etg.hook" (merge (dict "role" "check" "events" "pre-install,pre-upgrade" "args" "--offline" "isFirst" true "callsNoNode" true) $context) }}
+{{- range $exporter, $arguments := .Values.exporters }}
+{{- $words := include "etg.exportWords" (dict "root" $ "arguments" $arguments) | trimPrefix "[" | trimSuffix "]" }}
+{{- $check := dict "role" "check" "events" "pre-install,pre-upgrade" "args" (print "--offline, --, " $words) "isFirst" true "callsNoNode" true }}
+{{- $_ := set $check "ownVariables" (get ($.Values.secrets.exporters | default dict) $exporter) }}
+{{- /* A Job's name has at most 63 characters. */}}
+{{- $isLong := gt (len (print (include "etg.name" $) $exporter)) 56 }}
+{{- $_ := set $check "name" (print "check-" (ternary (sha256sum $exporter | trunc 5) $exporter $isLong)) }}
+---
+# An exporter's old pod is gone before its new one is tried.
+{{ include "etg.hook" (merge $check $context) }}
+{{- end }}
 ---
 # Nodes refuse settings that their store has never had, so it gets the new ones before any pod does.
 # Only the settings that the upgrade edits change, so those that were set with `etg reconfigure` stay.

@@ -21,6 +21,10 @@ spec:
   {{- end }}
   {{- with $ingress.tlsSecret }}
   tls: [{hosts: [{{ quote $host }}], secretName: {{ quote . }}}]
+  {{- else }}{{ if and (eq $role "query") $set.secret }}
+  # With the controller's own certificate, so that browsers do not send the token in plain text.
+  tls: [{hosts: [{{ quote $host }}]}]
+  {{- end }}
   {{- end }}
   rules:
     - host: {{ quote $host }}

@@ -43,6 +43,8 @@ spec:
     matchLabels: {{- include "etg.selector" (dict "root" . "role" "query") | nindent 6 }}
   endpoints:
     - interval: 15s
+      # Otherwise the label `service` would be the name of the page's Service, and not that of the one that fails.
+      honorLabels: true
       relabelings:
         - {action: replace, targetLabel: job, replacement: "failures/{{ .Release.Namespace }}/{{ $name }}"}
       {{- with include "etg.secret" (dict "root" . "role" "query" "name" .Values.query.secret) }}

@@ -45,8 +45,10 @@ spec:
 {{- if gt (int $set.replicas) (int $set.shares) }}
 {{- fail "set exporterPods.shares to at least exporterPods.replicas, so that the pods divide the traces" }}
 {{- end }}
+{{- include "etg.checkHeaders" . }}
 {{- range $name, $arguments := .Values.exporters }}
 {{- $context := dict "root" $ "role" (printf "export-%s" $name) "set" $set "callsNoNode" true }}
+{{- $_ := set $context "ownVariables" (get ($.Values.secrets.exporters | default dict) $name) }}
 {{- $_ := set $context "checksum" (include "etg.commonKeys" $ | sha256sum) }}
 ---
 apiVersion: apps/v1
@@ -63,12 +65,7 @@ spec:
     {{- include "etg.pod" $context | nindent 4 }}
       containers:
         - name: export
-          {{- $words := list "export" }}
-          {{- range $arguments }}
-          {{- $words = append $words (kindIs "string" . | ternary . (toJson .)) }}
-          {{- end }}
-          {{- if gt (int $set.shares) 1 }}{{ $words = append $words (printf "--shares=%d" (int $set.shares)) }}{{ end }}
-          args: {{ toJson $words }}
+          args: {{ include "etg.exportWords" (dict "root" $ "arguments" $arguments) }}
           {{- include "etg.container" $context | nindent 10 }}
           ports:
             - {name: probes, containerPort: 8889}
