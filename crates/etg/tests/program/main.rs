@@ -37,6 +37,7 @@ mod named_settings;
 mod nodes;
 mod old_stores;
 mod one_sender;
+mod operators;
 mod other_history;
 mod otlp;
 mod pace;

@@ -37,6 +37,12 @@ impl Process {
         fs::read(&self.stdout).unwrap()
     }
 
+    /// What it has printed by its end, whatever its exit code.
+    pub fn exits_with_stdout(&mut self) -> Vec<u8> {
+        self.exits();
+        self.stdout()
+    }
+
     pub fn stderr(&self) -> String {
         String::from_utf8_lossy(&fs::read(&self.stderr).unwrap()).into_owned()
     }
