@@ -14,6 +14,7 @@ mod node;
 mod plan_log;
 mod pull;
 mod queues;
+mod seen;
 mod sorter;
 mod stages;
 mod table;

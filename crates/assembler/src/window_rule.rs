@@ -11,8 +11,8 @@ mod sampling;
 use std::borrow::Cow;
 use std::collections::BTreeSet;
 
-use etg_core::{BlockEntry, DecodeError, Doubt, Doubts, Evidence, Plan};
-use etg_index::{EntryKind, FingerprintSet};
+use etg_core::{BlockEntry, DecodeError, Doubt, Doubts, Evidence, Plan, Version};
+use etg_index::{EntryHash, EntryKind, FingerprintSet};
 use etg_lsm::Arena;
 use etg_rpc::Watchdog;
 use etg_rpc::protocol::CallError;
@@ -21,18 +21,16 @@ use etg_span::{Fingerprint, Format, TraceId};
 use etg_store::{Context, PartWriter};
 use etg_stream::Positions;
 use etg_synopsis::Analyser;
-use xxhash_rust::xxh3::xxh3_128;
+use xxhash_rust::xxh3::xxh3_64;
 
 use self::facts::SortedFacts;
 use super::fetch::{Pulled, Reply, Sink};
 use super::judging::Judge;
 use super::large_contexts::{self, GIANT_SPAN_BYTES_MIN, Shortener};
 use super::pull::Puller;
+use super::seen::SeenHashes;
 use super::sorter::{Record, SortKey, Sorter, SpillError};
 use super::yield_now_and_then;
-
-/// So many OTLP spans with one start time are remembered, to recognise their copies.
-const REMEMBERED_MAX: usize = 32 << 10;
 
 /// The sorters of one part.
 pub struct Sorters {
@@ -179,7 +177,8 @@ impl<'store> PartMaker<'_, 'store> {
     ) -> Result<(), CallError> {
         let (mut sorted, mut steps) = (self.sorters.spans.sorted().await?, 0);
         let (mut trace, mut evidence, mut is_open) = (None, Evidence::NONE, false);
-        let mut copies = Copies::default();
+        let version = self.puller.plan.version;
+        let mut copies = Copies::new(version);
         let mut facts = SortedFacts::new(self.sorters.errors.sorted().await?);
         while let Some((key, item)) = sorted.next_owning_giants()? {
             if trace != Some(key.trace_id()) {
@@ -205,9 +204,10 @@ impl<'store> PartMaker<'_, 'store> {
                     self.part.set_trace_notes(id, &judge.for_error(id, notes));
                 }
                 is_open = true;
-                copies = Copies::default();
+                copies = Copies::new(version);
             }
-            if is_open && (self.format == Format::Lines || copies.is_first(key.start_time(), &item))
+            if is_open
+                && (self.format == Format::Lines || copies.is_first(key.start_time(), &item)?)
             {
                 let watchdog = &self.puller.plans.watchdog;
                 write_sorted_item(self.format, &mut self.part, watchdog, arena, item).await?;
@@ -244,28 +244,31 @@ fn parse_apart(item: &[u8]) -> Option<([&[u8]; 3], &[u8])> {
 
 /// Recognises the copies among the sorted OTLP spans of one trace. They have the same start time, so only the spans with
 /// one start time are compared.
-#[derive(Default)]
 struct Copies {
+    version: Version,
     start_time: u64,
-    seen: BTreeSet<u128>,
+    seen: SeenHashes,
 }
 
 impl Copies {
-    fn is_first(&mut self, start_time: u64, item: &[u8]) -> bool {
-        if std::mem::replace(&mut self.start_time, start_time) != start_time
-            || self.seen.len() >= REMEMBERED_MAX
-        {
-            self.seen.clear();
+    fn new(version: Version) -> Self {
+        Self { version, start_time: 0, seen: SeenHashes::default() }
+    }
+
+    fn is_first(&mut self, start_time: u64, item: &[u8]) -> Result<bool, SpillError> {
+        // Earlier versions forgot all spans at that point, and a repair must make their parts as they did.
+        let forgets = self.version < Version::V14 && self.seen.is_memory_full();
+        if std::mem::replace(&mut self.start_time, start_time) != start_time || forgets {
+            self.seen = SeenHashes::default();
         }
-        self.seen.insert(identity(item))
+        Ok(self.seen.insert(EntryHash(identity(item)))?)
     }
 }
 
 /// What the copies of an OTLP span have in common.
-fn identity(item: &[u8]) -> u128 {
-    let Some((context, span)) = parse_apart(item) else { return xxh3_128(item) };
-    xxh3_128(span)
-        ^ xxh3_128(context.map(|it| large_contexts::hash(it).to_le_bytes()).as_flattened())
+fn identity(item: &[u8]) -> u64 {
+    let Some((context, span)) = parse_apart(item) else { return xxh3_64(item) };
+    xxh3_64(span) ^ xxh3_64(context.map(|it| large_contexts::hash(it).to_le_bytes()).as_flattened())
 }
 
 async fn write_sorted_item(
@@ -376,5 +379,23 @@ impl Errors {
         block.counts.errors > 0
             && entry.lines_at(&self.positions(puller.plan, entry)).is_some()
             && (matches!(self, Self::Earlier | Self::All) || !puller.gaps.has_lost(block))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use etg_table::HASHES_MAX;
+
+    use super::*;
+
+    #[test]
+    fn copies_count_once_however_many_spans_have_one_start_time() {
+        let output = |version| {
+            let (mut copies, twice) =
+                (Copies::new(version), (0..=HASHES_MAX).chain(0..=HASHES_MAX));
+            twice.filter(|it| copies.is_first(1, it.to_string().as_bytes()).unwrap()).count()
+        };
+        assert_eq!(output(Version::NEWEST), HASHES_MAX + 1);
+        assert!(output(Version::V13) > 2 * HASHES_MAX);
     }
 }

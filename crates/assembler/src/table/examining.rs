@@ -24,7 +24,6 @@ use etg_table::{
 };
 
 use super::arrival;
-use super::copies::SeenHashes;
 use super::exporting::Limiter;
 use super::indexes::{Additions, Indexes};
 use super::panel::Panel;
@@ -33,6 +32,7 @@ use super::rows::{Kept, KeyMap};
 use super::spans::{Span, Spans};
 use super::survey::{Services, Survey, start_time};
 use crate::large_contexts::{self, GIANT_SPAN_BYTES_MIN, resolve, write_span};
+use crate::seen::SeenHashes;
 use crate::sorter::{SortKey, Sorter, SpillError};
 use crate::{Assembler, yield_now_and_then};
 

@@ -106,7 +106,8 @@ impl PartMaker<'_, '_> {
         let (arena, undecodable) = self.pull(&wanted, Some(&mut judge)).await?;
         let mut spans = self.sorters.spans.sorted().await?;
         let mut facts = SortedFacts::new(self.sorters.errors.sorted().await?);
-        let (mut trace, mut is_open, mut copies, mut steps) = (None, false, Copies::default(), 0);
+        let (mut trace, mut is_open, mut copies, mut steps) =
+            (None, false, Copies::new(plan.version), 0);
         self.part.select(Section::Sampled);
         while let Some((key, item)) = spans.next_owning_giants()? {
             let id = key.trace_id();
@@ -123,7 +124,7 @@ impl PartMaker<'_, '_> {
                 } else {
                     TraceNotes::default()
                 };
-                (is_open, copies) = (!notes.kept_by.is_empty(), Copies::default());
+                (is_open, copies) = (!notes.kept_by.is_empty(), Copies::new(plan.version));
                 self.part.set_trace_doubts(
                     id,
                     Doubts::default()
@@ -131,7 +132,7 @@ impl PartMaker<'_, '_> {
                 );
                 self.part.set_trace_notes(id, &notes);
             }
-            if is_open && key.record == Record::Span && copies.is_first(key.start_time(), &item) {
+            if is_open && key.record == Record::Span && copies.is_first(key.start_time(), &item)? {
                 let watchdog = &self.puller.plans.watchdog;
                 write_sorted_item(format, &mut self.part, watchdog, &arena, item).await?;
             }
