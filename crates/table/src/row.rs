@@ -271,6 +271,8 @@ pub struct Findings {
     pub is_as_old_as_expired_postings: bool,
     /// One of the errors began before [`Origin::forgotten_until_millis`] too, or was due within a lookback of it, and so should have found those spans.
     pub has_old_error: bool,
+    /// The [last arrival](Row::last_arrival_of) of those [presumed copies](Row::presumed_copies) that are new spans after all.
+    pub mistaken_arrival: Option<(LogicalTime, LogicalTime)>,
 }
 
 /// What becomes of a pending trace in one window.
@@ -503,11 +505,16 @@ impl Row {
             && !self.blocks_ahead().any(|block| window.is_ripe(block))
     }
 
-    /// The spans ahead that are not copies of a pulled one.
-    fn new_spans(&self) -> impl Iterator<Item = (BlockId, EntryHash)> {
-        let is_new =
-            |it: &(_, EntryHash)| it.1.kind() == EntryKind::Span && !self.pulled.may_have(it.1);
-        self.ahead.iter().copied().filter(is_new)
+    fn spans_ahead(&self) -> impl Iterator<Item = (BlockId, EntryHash)> {
+        self.ahead.iter().copied().filter(|it| it.1.kind() == EntryKind::Span)
+    }
+
+    /// The spans ahead that only its Bloom filter takes for copies. One that is new would make a growing trace seem
+    /// quiet, so they must be compared with the pulled spans before a decision.
+    pub fn presumed_copies(&self, window: &Window) -> BTreeSet<EntryHash> {
+        let guesses = self.pulled.has_overflowed && window.plan.version >= Version::V14;
+        let hashes = self.spans_ahead().map(|it| it.1);
+        hashes.filter(|&it| guesses && self.pulled.may_have(it)).collect()
     }
 
     /// Whether it is worth pulling ahead for the sake of a snapshot, in a window that has touched the row.
@@ -607,8 +614,8 @@ impl Row {
 
     /// What to do with a row that [is ready](Self::is_ready) and whose [`Pulled`] is complete.
     pub fn next_step(&self, window: &Window) -> NextStep {
-        let is_growing =
-            self.new_spans().next().is_some() || self.entries_ahead() > HASHES_MAX as u64;
+        let is_growing = self.spans_ahead().any(|it| !self.pulled.may_have(it.1))
+            || self.entries_ahead() > HASHES_MAX as u64;
         // What a row that has overflowed takes for copies may be new spans.
         let has_all =
             self.unread.is_empty() && (self.ahead.is_empty() || !self.pulled.has_overflowed);
@@ -620,12 +627,16 @@ impl Row {
         }
     }
 
-    /// The times between which the last span entered, if that was less than a reach ago. A span counts as
+    /// The times between which the last span entered that `is_new`, if that was less than a reach ago. A span counts as
     /// having entered with its earliest copy, so a copy prolongs no wait.
-    fn last_arrival(&self, window: &Window) -> Option<(LogicalTime, LogicalTime)> {
+    pub fn last_arrival_of(
+        &self,
+        window: &Window,
+        is_new: impl Fn(EntryHash) -> bool,
+    ) -> Option<(LogicalTime, LogicalTime)> {
         let entered = |block| (window.unowned[&block].end, window.unowned[&block].start);
-        let mut spans =
-            Vec::from_iter(self.new_spans().map(|(block, hash)| (hash, entered(block))));
+        let new = self.spans_ahead().filter(|it| is_new(it.1));
+        let mut spans = Vec::from_iter(new.map(|(block, hash)| (hash, entered(block))));
         spans.sort_unstable();
         spans.dedup_by_key(|it| it.0);
         let unread = self.unread.iter().map(|it| entered(it.block));
@@ -637,7 +648,9 @@ impl Row {
     pub fn decide(&self, window: &Window, findings: &Findings, is_chosen: bool) -> Decision {
         let pending = self.as_pending().expect("a released trace needs no decision");
         let (reach, limit) = (window.reach(), self.last_limit(window).expect("it is pending"));
-        let last_arrival = self.last_arrival(window);
+        let last_arrival = self
+            .last_arrival_of(window, |it| !self.pulled.may_have(it))
+            .max(findings.mistaken_arrival);
         let has_open_ends = findings.has_open_ends && window.plan.settings.hold.is_some();
         // After a fault, the time of a span is known only roughly. If the last one may have come early
         // enough, then it is the fault that has used up the hold, and the trace gets its reach.

@@ -30,6 +30,7 @@ const QUIET: Findings = Findings {
     starts_millis: 0,
     began_at_millis: None,
     has_old_error: false,
+    mistaken_arrival: None,
     has_old_start: false,
     may_have_old_start: false,
 };

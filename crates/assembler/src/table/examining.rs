@@ -575,7 +575,7 @@ impl<'p, 'a> Examiner<'p, 'a> {
         let (mut scout, mut reader, mut steps) =
             (SpanReader::new(spans, kept), SpanReader::new(spans, kept), 0);
         let (mut keys, mut found, mut looked_up) = (Vec::new(), BTreeSet::new(), 0);
-        while let Some(Stored { span, pushed_at, encoded }) = reader.next()? {
+        while let Some(Stored { span, pushed_at, encoded, .. }) = reader.next()? {
             if let Some(from) = copies_from.filter(|_| looked_up == 0) {
                 while keys.len() < batch_length
                     && let Some(next) = scout.next()?

@@ -21,6 +21,8 @@ pub struct SpanReader<'a> {
 pub struct Stored<'a> {
     pub span: Span<'a>,
     pub pushed_at: u64,
+    /// Its block is not owned yet.
+    pub is_ahead: bool,
     /// What [`Spans::parse`] takes.
     pub encoded: &'a [u8],
 }
@@ -40,7 +42,8 @@ impl<'a> SpanReader<'a> {
                     continue;
                 }
                 let encoded = &self.chunk[at..at + length];
-                return Ok(Some(Stored { span: self.spans.parse(encoded).0, pushed_at, encoded }));
+                let (span, is_ahead) = (self.spans.parse(encoded).0, self.chain.1);
+                return Ok(Some(Stored { span, pushed_at, is_ahead, encoded }));
             }
             self.chunk.clear();
             match self.spans.pop_chunk(&mut self.chain.0, &mut self.chunk)? {

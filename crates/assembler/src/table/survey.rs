@@ -108,7 +108,11 @@ impl<'a> Survey<'a> {
     ) -> Result<(), SpillError> {
         let (row, mut seen, mut steps) = (self.row, BTreeSet::new(), 0);
         let mut is_giant = row.pulled.has_overflowed;
-        while let Some(Stored { span, .. }) = reader.next()? {
+        let mut unmatched = row.presumed_copies(self.window);
+        while let Some(Stored { span, is_ahead, .. }) = reader.next()? {
+            if !is_ahead {
+                unmatched.remove(&span.hash);
+            }
             // Clues may come twice.
             if is_giant || seen.insert(span.hash) {
                 self.add(span);
@@ -125,6 +129,8 @@ impl<'a> Survey<'a> {
             }
             yield_now_and_then(&mut steps).await;
         }
+        self.findings.mistaken_arrival =
+            row.last_arrival_of(self.window, |it| unmatched.contains(&it));
         let (mut sorted, mut reckoning) = (sorter.sorted().await?, Reckoning::default());
         while let Some((key, says)) = sorted.next()? {
             let says = u64::from_le_bytes(says.as_chunks().0[0]);

@@ -99,6 +99,11 @@ impl Timing {
 }
 
 impl World {
+    /// All that a stream will hold, in the store's format.
+    pub fn bytes_of(&self, stream: usize) -> &[u8] {
+        &self.streams[stream].bytes
+    }
+
     /// When every stream holds a readable record at `position`, or has ended.
     pub fn passes(&self, position: u64) -> Duration {
         self.streams.iter().map(|stream| stream.passes(position)).max().unwrap_or_default()
