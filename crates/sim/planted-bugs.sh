@@ -447,7 +447,7 @@ plant further-error-renews-nothing 'a_chain_of_copies a_further_error_in_lines' 
 plant early-start-marks-nothing a_trace_whose_start_has_left \
     'findings.has_begun_early' 'false'
 plant links-are-ignored a_consumer_in_another_trace \
-    'self.pulled.has(link) || self.ahead.iter().any(|it| it.1 == link)' 'false'
+    'self.pulled.has_link(link, window.plan.version) || self.ahead.iter().any(|it| it.1 == link)' 'false'
 plant every-trace-lacks-a-span 'although_its_time_is_vague would_have_joined_it' \
     'self.ahead.iter().any(|it| it.1.kind() == EntryKind::Undecodable)' 'true'
 plant dropped-spans-mark-nothing 'have_dropped_their_spans longer_than_senders_retry no_unmarked_fragment a_request_hangs_in_a_receiver' \

@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use etg_core::{Doubt, Doubts, Route, WindowId};
+use etg_core::{Doubt, Doubts, Route, Version, WindowId};
 use etg_index::{EntryHash, EntryKind};
 use etg_stream::LogicalTime;
 use serde::{Deserialize, Serialize};
@@ -16,11 +16,15 @@ use super::records::BlockId;
 /// A trace with more [`held_bytes`] than this, about 5,000 usual spans, is *large*. It is never in memory as a
 /// whole, so it gets no snapshots and is not saved in checkpoints.
 pub const TRACE_BYTES_MAX: u64 = 4 << 20;
-/// A row remembers no more hashes than this, and no more entries that are ahead.
+/// A row remembers no more hashes than this, and no more entries that are ahead. Beyond the first it
+/// [presumes](crate::Row::presumed_copies) which spans are copies, and beyond the second it counts as growing.
 pub const HASHES_MAX: usize = 32 << 10;
 /// A large trace is held no longer once it has had so many entries or so many [`held_bytes`], copies included.
 /// Its ID may have leaked into unrelated requests, and other traces wait while it is written.
 pub const HELD_ENTRIES_MAX: u64 = 500_000;
+/// A row that has overflowed remembers so many links, in 4 MB. A trace with more is over the cap once it has their messages.
+/// Beyond this, every linked message is awaited, and the trace is marked.
+const LINKS_MAX: usize = HELD_ENTRIES_MAX as usize / 2;
 const ROUTES_MAX: usize = 2 << 10;
 const HELD_BYTES_MAX: u64 = 512 << 20;
 
@@ -178,11 +182,11 @@ impl Pulled {
     }
 
     fn check_overflow(&mut self) {
-        if self.hashes.len() > HASHES_MAX {
+        if self.hashes.len() > if self.has_overflowed { LINKS_MAX } else { HASHES_MAX } {
             let all = std::mem::take(&mut self.hashes);
             all.iter().for_each(|it| self.bloom.insert(it.0));
             let links = all.iter().filter(|it| it.0.kind() == EntryKind::Link);
-            (self.has_overflowed, self.has_lost_links) = (true, links.count() > HASHES_MAX);
+            (self.has_overflowed, self.has_lost_links) = (true, links.count() > LINKS_MAX);
             self.hashes = all.iter().copied().filter(|it| self.keeps_link(it.0)).collect();
         }
     }
@@ -196,6 +200,11 @@ impl Pulled {
     #[inline]
     pub fn has(&self, hash: EntryHash) -> bool {
         self.place_of(hash).is_ok()
+    }
+
+    /// Whether the windows of `version` know of this `link`. Up to version 13, they knew of none beyond [`HASHES_MAX`].
+    pub(super) fn has_link(&self, link: EntryHash, version: Version) -> bool {
+        (version >= Version::V14 || self.hashes.len() <= HASHES_MAX) && self.has(link)
     }
 
     /// Whether it may have an entry. If it has overflowed, this is true of all its entries, and rarely of others. That must never

@@ -493,9 +493,9 @@ impl Row {
     }
 
     /// Whether a consumer links to the trace's span with this ID. A row with too many links knows of none that it has pulled.
-    pub fn is_linked(&self, span_id: [u8; 8]) -> bool {
+    pub fn is_linked(&self, window: &Window, span_id: [u8; 8]) -> bool {
         let link = EntryHash::of_link(span_id);
-        self.pulled.has(link) || self.ahead.iter().any(|it| it.1 == link)
+        self.pulled.has_link(link, window.plan.version) || self.ahead.iter().any(|it| it.1 == link)
     }
 
     /// Whether a reach has passed since the first error, and every block that is as old has been pulled. The

@@ -295,7 +295,11 @@ fn a_row_that_has_overflowed_takes_no_message_for_consumed_that_is_not() {
             row.pulled.add(block(9), &entered(9), EntryHash::of_link(id(number)), 0);
         }
     }
-    assert!((0..400_000).all(|number| row.is_linked(id(number)) == (number % 1_000 == 0)));
+    let scene = Scene::at(16);
+    assert!(
+        (0..400_000)
+            .all(|number| row.is_linked(&scene.window(), id(number)) == (number % 1_000 == 0))
+    );
 }
 
 /// The lookback was shortened to 5 s, and the row still has the old one.

@@ -480,7 +480,7 @@ impl<'p, 'a> Examiner<'p, 'a> {
             take(span);
             yield_now_and_then(&mut steps).await;
         }
-        let (gained, lacks) = answers.finish(|id| kept.row.is_linked(id.0));
+        let (gained, lacks) = answers.finish(|id| kept.row.is_linked(self.window, id.0));
         if gained.is_empty() {
             return Ok(());
         }

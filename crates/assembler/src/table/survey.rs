@@ -79,8 +79,7 @@ impl<'a> Survey<'a> {
             searched_from: Some(origin.needs.searches_from),
             ..Findings::default()
         };
-        let (rules, outlines) =
-            (None, Vec::with_capacity(row.pulled.spans().size_hint().1.unwrap_or(0)));
+        let (rules, outlines) = (None, Vec::with_capacity(row.pulled.spans().count()));
         Self {
             format,
             row,
@@ -119,7 +118,7 @@ impl<'a> Survey<'a> {
             }
             is_giant |= seen.len() > HASHES_MAX;
             while is_giant && let Some(outline) = self.outlines.pop() {
-                let is_linked = |id: SpanId| row.is_linked(id.0);
+                let is_linked = |id: SpanId| row.is_linked(self.window, id.0);
                 for Clue { about, says } in
                     outline.clues(is_linked, self.verdicts, self.window.plan.version)
                 {
@@ -264,7 +263,7 @@ impl<'a> Survey<'a> {
         self.findings.stopped_millis = self.findings.longest_millis - self.longest_logical_millis;
         let mut examined = examine(
             self.outlines,
-            |id| self.row.is_linked(id.0),
+            |id| self.row.is_linked(self.window, id.0),
             self.verdicts,
             self.window.plan.version,
         );

@@ -1,7 +1,8 @@
 //! Traces with more entries than a row remembers. The usual checkers take too long for those.
 
-use etg_sim::Role::Internal;
+use etg_sim::Role::{Consumer, Internal, Message};
 use etg_sim::{Script, SdkSpan, run};
+use etg_table::HASHES_MAX;
 
 use crate::hold::{failed_root, store};
 
@@ -39,4 +40,13 @@ fn a_giant_job_is_not_quiet_while_it_has_a_new_span_that_seems_a_copy() {
     spans.resize(mistaken, step.clone());
     spans.extend([2.5, 4.0].map(|at| step.clone().enters(0, at)));
     assert_one_whole_trace(store().sdk_trace(&spans));
+}
+
+#[test]
+fn a_job_whose_many_messages_are_all_linked_to_is_not_marked() {
+    let messages = 1..=HASHES_MAX + 1;
+    let sent = messages.clone().map(|_| SdkSpan::new(Message).child_of(0).enters(0, 1.0));
+    let script = store().sdk_trace(&Vec::from_iter([failed_root(3.0)].into_iter().chain(sent)));
+    let consumers = messages.map(|n| SdkSpan::new(Consumer).linked_to(0, n).enters(1, 2.0));
+    assert_one_whole_trace(script.sdk_trace(&Vec::from_iter(consumers)));
 }
