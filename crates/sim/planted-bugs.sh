@@ -435,7 +435,7 @@ plant snapshots-are-not-written keeps_its_first_spans \
 plant large-trace-is-not-marked a_leaked_id_that_fails_late \
     'is_unsure || !has_expired && !is_whole' 'false'
 plant large-trace-is-not-held a_large_trace_is_held \
-    'self.pulled.is_over_the_cap()' 'self.pulled.is_large()'
+    'self.pulled.is_over_the_cap(window.plan.version)' 'self.pulled.is_large()'
 plant leaked-id-has-no-cap a_leaked_id_that_fails_late \
     'self.is_too_large(window) || self.last_limit(window).is_some_and(|it| window.has_come(it))' 'self.last_limit(window).is_some_and(|it| window.has_come(it))'
 plant hold-runs-from-the-error a_job_that_outlasts \

@@ -7,6 +7,8 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 /// among 500,000.
 const BYTES: usize = 512 << 10;
 const PROBES: u64 = 4;
+/// Among 500,000 hashes, [`Bloom::estimated_count`] has a standard deviation of under 200. This is over six of those.
+pub(super) const COUNT_ERROR_MAX: u64 = 1_250;
 
 /// It takes no memory while it is empty.
 #[derive(Clone, Debug, Default)]
@@ -27,6 +29,22 @@ impl Bloom {
 
     pub fn may_contain(&self, hash: EntryHash) -> bool {
         self.0.len() == BYTES && bits(hash).all(|(byte, bit)| self.0[byte] & bit != 0)
+    }
+
+    /// About how many distinct hashes it has had, going by the share of its bits that are still clear. Neither copies
+    /// nor the order change that. It uses only integers, so that every machine gets the same result.
+    pub fn estimated_count(&self) -> u64 {
+        const HASHES_PER_STEP: u64 = 64;
+        const FRACTION_BITS: u32 = 24;
+        let words = self.0.as_chunks().0.iter();
+        let set_bits: u64 = words.map(|&it| u64::from(u64::from_le_bytes(it).count_ones())).sum();
+        let (bits, mut count) = (8 * BYTES as u64, 0);
+        let mut expected_clear = bits << FRACTION_BITS;
+        while expected_clear >> FRACTION_BITS > bits - set_bits {
+            expected_clear -= expected_clear * PROBES * HASHES_PER_STEP / bits;
+            count += HASHES_PER_STEP;
+        }
+        count
     }
 
     pub fn heap_bytes(&self) -> usize {

@@ -10,7 +10,7 @@ use etg_index::{EntryHash, EntryKind};
 use etg_stream::LogicalTime;
 use serde::{Deserialize, Serialize};
 
-use super::bloom::Bloom;
+use super::bloom::{Bloom, COUNT_ERROR_MAX};
 use super::records::BlockId;
 
 /// A trace with more [`held_bytes`] than this, about 5,000 usual spans, is *large*. It is never in memory as a
@@ -19,14 +19,16 @@ pub const TRACE_BYTES_MAX: u64 = 4 << 20;
 /// A row remembers no more hashes than this, and no more entries that are ahead. Beyond the first it
 /// [presumes](crate::Row::presumed_copies) which spans are copies, and beyond the second it counts as growing.
 pub const HASHES_MAX: usize = 32 << 10;
-/// A large trace is held no longer once it has had so many entries or so many [`held_bytes`], copies included.
-/// Its ID may have leaked into unrelated requests, and other traces wait while it is written.
+/// A large trace is held no longer once it has so many distinct entries or so many [`held_bytes`], and is marked unless it
+/// is over. Its ID may have leaked into unrelated requests, and other traces wait while it is written.
 pub const HELD_ENTRIES_MAX: u64 = 500_000;
 /// A row that has overflowed remembers so many links, in 4 MB. A trace with more is over the cap once it has their messages.
 /// Beyond this, every linked message is awaited, and the trace is marked.
 const LINKS_MAX: usize = HELD_ENTRIES_MAX as usize / 2;
 const ROUTES_MAX: usize = 2 << 10;
 const HELD_BYTES_MAX: u64 = 512 << 20;
+/// Copies take room in temporary files too, so the same holds at so many times the cap with copies included.
+const COPIES_MAX: u64 = 8;
 
 /// What a span counts towards the size of its trace, if it has so many bytes with its resource and scope.
 pub fn held_bytes(span_bytes: usize) -> u64 {
@@ -247,9 +249,30 @@ impl Pulled {
         self.bytes > TRACE_BYTES_MAX || self.has_overflowed
     }
 
-    /// See [`HELD_ENTRIES_MAX`].
-    pub(super) fn is_over_the_cap(&self) -> bool {
-        self.is_large() && (self.totals.0 > HELD_ENTRIES_MAX || self.totals.1 > HELD_BYTES_MAX)
+    /// See [`HELD_ENTRIES_MAX`]. Up to version 13, copies counted in full.
+    pub(super) fn is_over_the_cap(&self, version: Version) -> bool {
+        let exceeds = |(entries, bytes): (u64, u64), times: u64| {
+            entries > times * HELD_ENTRIES_MAX || bytes > times * HELD_BYTES_MAX
+        };
+        self.is_large()
+            && exceeds(self.totals, 1)
+            && (version < Version::V14
+                || exceeds(self.totals, COPIES_MAX)
+                || exceeds(self.distinct(), 1))
+    }
+
+    /// Its totals without the copies. A row that has overflowed estimates them, and rather too low. But it takes off
+    /// nothing unless it surely has copies, and takes those to be of the average size.
+    fn distinct(&self) -> (u64, u64) {
+        if !self.has_overflowed {
+            return (self.hashes.len() as u64, self.bytes);
+        }
+        let ((entries, bytes), estimate) = (self.totals, self.bloom.estimated_count());
+        if entries <= estimate + COUNT_ERROR_MAX {
+            return self.totals;
+        }
+        let distinct = estimate.saturating_sub(COUNT_ERROR_MAX);
+        (distinct, bytes / entries * distinct)
     }
 
     /// About the memory that it holds besides itself.

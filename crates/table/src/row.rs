@@ -562,7 +562,7 @@ impl Row {
     fn is_too_large(&self, window: &Window) -> bool {
         let is_old = |it: &Range<LogicalTime>| it.end < window.table.searches_from;
         let pins_log = window.is_log_short() && self.pulled.oldest.as_ref().is_some_and(is_old);
-        self.pulled.is_over_the_cap() || self.pulled.is_large() && pins_log
+        self.pulled.is_over_the_cap(window.plan.version) || self.pulled.is_large() && pins_log
     }
 
     /// Whether the hold has run out since the last new span that was pulled.
@@ -608,7 +608,7 @@ impl Row {
     /// reached the cap anyway, and other traces would wait while a whole reach of its spans is written at once.
     pub fn leaves_ahead(&self, window: &Window) -> bool {
         self.is_flood(window)
-            && self.pulled.is_over_the_cap()
+            && self.pulled.is_over_the_cap(window.plan.version)
             && window.plan.settings.hold.is_some()
     }
 

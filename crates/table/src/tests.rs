@@ -302,6 +302,23 @@ fn a_row_that_has_overflowed_takes_no_message_for_consumed_that_is_not() {
     );
 }
 
+#[test]
+fn copies_do_not_count_towards_the_cap() {
+    let is_cut = |spans: u64, bytes, times| {
+        let (scene, entered) = (Scene::at(16), entered(9));
+        let mut row = scene.row(&[]);
+        for _ in 0..times {
+            row.pulled.add_all((1..spans).map(|n| (block(9), &entered, span(100 + n), bytes)));
+        }
+        row.is_due(&scene.window())
+    };
+    assert!(!is_cut(260_000, 0, 2) && !is_cut(HELD_ENTRIES_MAX, 0, 3));
+    assert!(is_cut(HELD_ENTRIES_MAX + 1, 0, 1) && is_cut(HELD_ENTRIES_MAX + 3_000, 0, 2));
+    assert!(!is_cut(400, 1 << 20, 2) && !is_cut(100_000, 4 << 10, 2));
+    assert!(is_cut(600, 1 << 20, 2) && is_cut(150_000, 4 << 10, 2));
+    assert!(is_cut(400, 1 << 20, 11), "copies take room too");
+}
+
 /// The lookback was shortened to 5 s, and the row still has the old one.
 #[test]
 fn no_span_began_before_a_lookback_that_goes_back_to_the_start_of_the_store() {
