@@ -25,6 +25,7 @@ pub const HELD_ENTRIES_MAX: u64 = 500_000;
 /// A row that has overflowed remembers so many links, in 4 MB. A trace with more is over the cap once it has their messages.
 /// Beyond this, every linked message is awaited, and the trace is marked.
 const LINKS_MAX: usize = HELD_ENTRIES_MAX as usize / 2;
+/// A row remembers the lowest so many of its routes, and [may have](Pulled::may_have_forgotten) any higher one.
 const ROUTES_MAX: usize = 2 << 10;
 const HELD_BYTES_MAX: u64 = 512 << 20;
 /// Copies take room in temporary files too, so the same holds at so many times the cap with copies included.
@@ -100,6 +101,11 @@ impl Pulled {
     /// The routes by which its spans have come.
     pub fn routes(&self) -> &[Route] {
         &self.routes
+    }
+
+    /// Whether a span may have come by `route` although that is not among its routes.
+    pub(super) fn may_have_forgotten(&self, route: Route) -> bool {
+        self.routes.get(ROUTES_MAX - 1).is_some_and(|&last| last < route)
     }
 
     /// The same as [`Self::add`] for many entries, without moving the hashes for each.

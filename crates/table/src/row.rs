@@ -705,7 +705,12 @@ impl Row {
     fn exposures<'a>(&'a self, window: &Window<'a>) -> impl Iterator<Item = &'a Exposure> {
         let began = self.pulled.oldest.as_ref().map(|it| it.start).unwrap_or_default();
         let under_way = began..self.pulled.newest.plus(window.reach());
-        window.table.exposures.of_trace(self.pulled.routes(), under_way)
+        let (exposures, version) = (&window.table.exposures, window.plan.version);
+        let highest_first = exposures.all.iter().rev().map(|it| &it.route);
+        let forgotten = highest_first
+            .take_while(move |&&it| version >= Version::V14 && self.pulled.may_have_forgotten(it));
+        let routes = [self.pulled.routes()].into_iter().chain(forgotten.map(std::slice::from_ref));
+        routes.flat_map(move |routes| exposures.of_trace(routes, under_way.clone()))
     }
 
     /// When a span of it may first have been sent that `entered` after this time.

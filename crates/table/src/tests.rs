@@ -319,6 +319,26 @@ fn copies_do_not_count_towards_the_cap() {
     assert!(is_cut(400, 1 << 20, 11), "copies take room too");
 }
 
+#[test]
+fn a_row_with_more_routes_than_it_remembers_is_exposed_by_any_of_them() {
+    let route = |number| etg_core::Route::of_connection(etg_core::ConnectionId(number));
+    let is_held = |routes| {
+        let exposure = etg_core::Exposure {
+            route: route(2_049),
+            during: entered(11).end..entered(40).end,
+            resource: etg_core::ResourceId(0),
+            failed: None,
+            is_lossy: false,
+        };
+        let exposures = etg_core::Exposures::new(vec![exposure]);
+        let scene = Scene::at(16).with(|it| it.table.as_mut().unwrap().exposures = exposures);
+        let mut row = scene.row(&[]);
+        (1..=routes).for_each(|number| row.pulled.add_route(route(number)));
+        !matches!(row.decide(&scene.window(), &QUIET, false), Decision::Release(_))
+    };
+    assert_eq!([2_000, 2_049].map(is_held), [false, true]);
+}
+
 /// The lookback was shortened to 5 s, and the row still has the old one.
 #[test]
 fn no_span_began_before_a_lookback_that_goes_back_to_the_start_of_the_store() {
