@@ -2,7 +2,7 @@
 //!
 //! | Who has stopped waiting | What its span says |
 //! |---|---|
-//! | An SDK's client | `DEADLINE_EXCEEDED` or `CANCELLED`, or an `error.type` that speaks of either |
+//! | An SDK's client | `DEADLINE_EXCEEDED` or `CANCELLED`, or an `error.type`, a status message or an exception that speaks of either |
 //! | nginx, Kong, Traefik, Linkerd and most load balancers | HTTP 504, or 499 if their own client has gone |
 //! | Envoy and Istio | A response flag. The status is 504, 408 or 0, and 200 for gRPC |
 //! | HAProxy | HTTP 504, or a termination state if the response had begun |
@@ -22,6 +22,9 @@ const ENVOY_CANCELLATIONS: [&[u8]; 2] = [b"DC", b"DR"];
 /// What [`Key::Ending`] may list.
 const WORDS: [&str; 5] = ["timeout", "cancelled", "by_proxy", "unanswered", "unavailable"];
 
+/// The attributes of an event that describe an exception.
+pub const EXCEPTION_KEYS: [&[u8]; 2] = [b"exception.type", b"exception.message"];
+
 /// What the attributes of one span say about the end of its request.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Ending {
@@ -34,6 +37,9 @@ pub struct Ending {
     /// These two stand for a status that was redacted.
     had_proxy_status: bool,
     was_unavailable: bool,
+    /// What the [reasons](Self::read_reason) for its failure speak of.
+    blames_timeout: bool,
+    blames_cancellation: bool,
 }
 
 impl Ending {
@@ -72,15 +78,35 @@ impl Ending {
         }
     }
 
+    /// Takes in a reason that a failed call gives: its status message, or the value of one of the [`EXCEPTION_KEYS`].
+    /// Words with a slash are left out, as a URL may well have `/cancel` or `?timeout=5s` in it.
+    pub fn read_reason(&mut self, text: &[u8]) {
+        self.blames_timeout |= has_one_of(text, &["timed out"]);
+        for word in text.split(u8::is_ascii_whitespace).filter(|it| !it.contains(&b'/')) {
+            self.blames_timeout |= has_one_of(word, &["timeout", "timedout", "deadline"]);
+            self.blames_cancellation |= has_one_of(word, &["cancel", "aborterror"]);
+        }
+    }
+
+    /// Whether its reasons say that the caller has timed out, and that it has cancelled the call. After a status of failure
+    /// they say neither, as they then quote the callee. After one of success, the caller was still reading the body.
+    fn caller_gave_up(&self) -> [bool; 2] {
+        let has_failed_rpc = self.has_rpc_status && self.grpc_status != Some(GrpcStatus::Ok);
+        let is_callers = !has_failed_rpc && self.http_status.is_none_or(|it| it < 400);
+        [self.blames_timeout && is_callers, self.blames_cancellation && is_callers]
+    }
+
     /// The value of [`Key::Ending`] for a span with this status `message`. It has each sign that a callee may still be at work,
     /// and nothing else. For most spans it is empty.
     pub fn in_words(&self, message: &[u8]) -> String {
         let has = |status| self.grpc_status == Some(status);
+        let [has_timed_out, has_cancelled] = self.caller_gave_up();
         let signs = [
             self.names_timeout
+                || has_timed_out
                 || has(GrpcStatus::DeadlineExceeded)
                 || self.is_unavailable_by_timeout(message),
-            self.names_cancellation || has(GrpcStatus::Cancelled),
+            self.names_cancellation || has_cancelled || has(GrpcStatus::Cancelled),
             self.is_by_proxy,
             self.has_proxy_status(),
             self.is_unavailable(),
@@ -133,6 +159,7 @@ impl Ending {
         self.names_timeout
             || self.names_cancellation
             || self.grpc_status.is_some_and(GrpcStatus::is_abandonment)
+            || self.caller_gave_up().contains(&true)
     }
 
     /// Whether the span is that of a proxy, which says in its own terms that it has stopped waiting for its upstream.
@@ -148,9 +175,10 @@ impl Ending {
             || matches!(self.http_status, Some(502 | 503))
     }
 
-    /// Whether it [is unavailable](Self::is_unavailable), and the span's status `message` gives a timeout as the cause.
+    /// Whether it [is unavailable](Self::is_unavailable), and the span's status `message` or another reason gives a timeout as the cause.
     pub fn is_unavailable_by_timeout(&self, message: &[u8]) -> bool {
-        self.is_unavailable() && has_one_of(message, &["timeout", "timed out", " 504"])
+        self.is_unavailable()
+            && (self.blames_timeout || has_one_of(message, &["timeout", "timed out", " 504"]))
     }
 
     /// Whether its callee has blamed the request, as with a 404.

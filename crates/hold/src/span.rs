@@ -10,6 +10,9 @@ use crate::conventions::{Conventions, Outcome};
 
 /// A callee that is found unavailable only after this long has rather timed out at a proxy.
 const SLOW_FAILURE: Duration = Duration::from_secs(5);
+/// A proxy's status or message that speaks of a timeout is believed after this long. Sooner, it rather repeats an
+/// earlier failure, as gRPC's channels and circuit breakers do.
+const TIMEOUT_MIN: Duration = Duration::from_millis(10);
 
 /// A span's ID, which is unique within its trace.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -106,17 +109,26 @@ impl SpanFacts<'_> {
             && match self.conventions.outcome() {
                 Outcome::Settled => false,
                 Outcome::Abandoned => true,
+                Outcome::Unanswered if self.conventions.ending.has_proxy_status() => {
+                    self.may_have_timed_out(duration_min)
+                }
                 // The conventions do not count a cancellation by the caller as an error.
                 Outcome::Unanswered => may_have_been_sent,
                 Outcome::Unavailable => {
                     let Conventions { ending, status_message, .. } = &self.conventions;
                     let is_slow = self.duration >= SLOW_FAILURE;
                     self.version >= Version::V11
-                        && may_have_been_sent
+                        && self.may_have_timed_out(duration_min)
                         && (is_slow || ending.is_unavailable_by_timeout(status_message))
                 }
                 Outcome::Unknown => may_have_been_sent && self.is_error,
             }
+    }
+
+    /// Whether it lasted long enough for a timeout that it reports.
+    fn may_have_timed_out(&self, duration_min: Duration) -> bool {
+        self.duration >= duration_min
+            || self.version >= Version::V14 && self.duration >= TIMEOUT_MIN
     }
 
     /// Whether this is a server span that has stopped waiting for an upstream, if it had one. An application's span says
@@ -126,7 +138,7 @@ impl SpanFacts<'_> {
         self.kind == SpanKind::Server
             && self.version >= Version::V11
             && (ending.is_abandoned_by_proxy()
-                || ending.has_proxy_status() && self.duration >= duration_min)
+                || ending.has_proxy_status() && self.may_have_timed_out(duration_min))
     }
 
     /// Whether this is the entry of a job, whose parent may have ended any time before.

@@ -10,8 +10,8 @@ use etg_span::{Format, Malformed, Rules, Secret, TraceId};
 use etg_stream::Framing;
 use opentelemetry_proto::tonic::common::v1::any_value::Value;
 use opentelemetry_proto::tonic::common::v1::{AnyValue, KeyValue};
-use opentelemetry_proto::tonic::trace::v1::span::{Link, SpanKind as Kind};
-use opentelemetry_proto::tonic::trace::v1::{ResourceSpans, ScopeSpans, Span, TracesData};
+use opentelemetry_proto::tonic::trace::v1::span::{Event, Link, SpanKind as Kind};
+use opentelemetry_proto::tonic::trace::v1::{ResourceSpans, ScopeSpans, Span, Status, TracesData};
 use proptest::collection::vec;
 use proptest::prelude::*;
 use prost::Message;
@@ -83,6 +83,56 @@ fn find(index: &BlockIndex, stream: &[u8], traces: &[TraceId]) -> Vec<(u32, Entr
         (record, entry, span.to_vec())
     });
     found.collect()
+}
+
+/// Whether the callee of a request is awaited that has failed after so many `millis`, with this HTTP status and for this
+/// `reason`. The result must be the same in both encodings, and wherever the span gives the reason.
+fn is_awaited(millis: u64, http_status: Option<i64>, reason: &str) -> bool {
+    let text = |key, text: &str| attribute(key, Value::StringValue(text.into()));
+    let http_status = http_status.map(|it| attribute("http.status_code", Value::IntValue(it)));
+    let call = |message: &str, event_key: Option<&'static str>| Span {
+        start_time_unix_nano: 1_000_000_000,
+        end_time_unix_nano: 1_000_000_000 + millis * 1_000_000,
+        attributes: [text("http.method", "GET")].into_iter().chain(http_status.clone()).collect(),
+        events: Vec::from_iter(event_key.map(|key| Event {
+            name: "exception".into(),
+            attributes: vec![text(key, reason)],
+            ..Event::default()
+        })),
+        status: Some(Status { code: 2, message: message.into() }),
+        ..span(1, Kind::Client, [])
+    };
+    let mut results = BTreeSet::new();
+    for call in
+        [call(reason, None), call("", Some("exception.type")), call("", Some("exception.message"))]
+    {
+        for format in BOTH {
+            let item = request(format, std::slice::from_ref(&call));
+            let facts = SpanFacts::of_item(format, &item).unwrap();
+            results.insert(!open_ends(&[facts], &BTreeSet::new(), &[]).is_empty());
+        }
+    }
+    assert_eq!(results.len(), 1, "{reason}");
+    results.contains(&true)
+}
+
+#[test]
+fn a_timeout_is_read_from_the_status_message_and_from_exceptions() {
+    for reason in [
+        "requests.exceptions.ReadTimeout",
+        "HTTPConnectionPool(host='stock', port=80): Read timed out.",
+        "Get \"http://stock/seats\": context deadline exceeded",
+        "read tcp 10.0.0.1:80: i/o timeout",
+        "net/http: request canceled",
+        "read ETIMEDOUT",
+        "AbortError",
+    ] {
+        assert!(is_awaited(50, None, reason) && is_awaited(1_000, Some(200), reason), "{reason}");
+        assert!(!is_awaited(1_000, Some(500), reason), "the callee has answered: {reason}");
+    }
+    assert!(is_awaited(50, Some(504), "") && is_awaited(50, Some(503), "upstream request timeout"));
+    assert!(!is_awaited(50, None, "Post \"http://stock/cancel?timeout=5s\": connection refused"));
+    assert!(!is_awaited(1_000, Some(200), "invalid JSON"));
 }
 
 #[test]

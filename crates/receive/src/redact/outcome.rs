@@ -4,7 +4,7 @@
 //! the callee's spans have come. The values that say so are replaced like any other. The span then gets an attribute that has the
 //! conclusion alone: `error=true`, or [`Key::Ending`].
 
-use etg_conventions::{Ending, Key};
+use etg_conventions::{EXCEPTION_KEYS, Ending, Key};
 use etg_span::attribute::Attribute;
 use etg_span::otlp::protobuf::Fields;
 use etg_span::otlp::{Facts, SpanFields, key_and_value};
@@ -14,6 +14,9 @@ use etg_span::{Format, Rules};
 pub const ERROR_KEY: &str = "error";
 /// The number of the field in a `KeyValue`.
 pub const VALUE: u32 = 2;
+/// OTLP's numbers for the kind of a call, and for the status of a failure.
+const CLIENT: i32 = 3;
+const STATUS_ERROR: i32 = 2;
 /// The statuses of HTTP, gRPC and JSON-RPC.
 const STATUS_CODES: std::ops::Range<i64> = -32_768..1_000;
 
@@ -68,5 +71,46 @@ fn ending_in_words(span: &[u8]) -> String {
             ending.read(key, value);
         }
     });
-    ending.in_words(fields.unwrap_or_default().status_message)
+    let fields = fields.unwrap_or_default();
+    if fields.kind == CLIENT && fields.status_code == STATUS_ERROR {
+        exceptions(&fields).chain([fields.status_message]).for_each(|it| ending.read_reason(it));
+    }
+    ending.in_words(fields.status_message)
+}
+
+/// The types and the messages of the exceptions in the events of `span`.
+fn exceptions<'a>(span: &SpanFields<'a>) -> impl Iterator<Item = &'a [u8]> {
+    const ATTRIBUTE: u32 = 3;
+    let pairs = span.events().flat_map(|event| Fields(event).all(ATTRIBUTE));
+    pairs.filter_map(|pair| match key_and_value(pair)? {
+        (key, Attribute::Text(text)) if EXCEPTION_KEYS.contains(&key) => Some(text),
+        _ => None,
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use opentelemetry_proto::tonic::trace::v1::Span;
+    use prost::Message;
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn a_timeout_that_only_a_masked_exception_tells_of_is_kept() {
+        let call = |message: &str, exception: &str| {
+            let attribute =
+                json!({"key": "exception.message", "value": {"stringValue": exception}});
+            let (events, status) =
+                (json!([{"attributes": [attribute]}]), json!({"code": 2, "message": message}));
+            let span =
+                json!({"traceId": "01".repeat(16), "kind": 3, "events": events, "status": status});
+            serde_json::from_value::<Span>(span).unwrap().encode_to_vec()
+        };
+        let kept = |sent: Vec<u8>| hidden(&sent, &call("****", "****"), &Rules::new(&[]));
+        for sent in [call("Read timed out", ""), call("", "Read timed out")] {
+            assert_eq!(kept(sent), [("etg.ending", "timeout".into())]);
+        }
+        assert_eq!(kept(call("refused", "refused")), []);
+    }
 }
