@@ -13,12 +13,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use etg_core::{Sighting, Signature, Verdict, Verdicts};
+use etg_core::{Sighting, Signature, Verdict, Verdicts, Version};
 
 use crate::outline::{ExitKind, Outline, Sorted};
 use crate::span::SpanId;
 
-/// No more calls, and no more orphans, are compared with each other.
+/// No more calls, and no more orphans, are paired with each other. Beyond that, an abandoned call to a proxy stays open.
 pub(crate) const COMPARED_MAX: usize = 256;
 /// The search for the topmost ancestor of a call ends here, as parents may form a cycle.
 const DEPTH_MAX: usize = 256;
@@ -33,6 +33,7 @@ pub(crate) struct Unpaired<'a> {
     orphans: Vec<&'a Outline>,
     /// There are more calls than these.
     has_overflowed: bool,
+    version: Version,
 }
 
 struct Call<'a> {
@@ -77,7 +78,7 @@ impl<'a> Unpaired<'a> {
             call.top = ancestors.take(DEPTH_MAX).last().map_or(call.top, |it| it.id);
         }
         calls.sort_by_key(|it| (it.is_abandoned, it.span.times.1));
-        Self { calls, orphans, has_overflowed }
+        Self { calls, orphans, has_overflowed, version: spans.version }
     }
 
     /// What the trace shows of a span behind each peer that it has called, by the signature [of that](Signature::behind).
@@ -109,6 +110,12 @@ impl<'a> Unpaired<'a> {
         let to_proxies = self.calls.iter().filter(|it| verdicts.is_proxy(it.peer));
         let mut calls = Vec::from_iter(to_proxies.filter(|_| !self.has_overflowed));
         let (mut orphans, mut answered) = (self.orphans.clone(), BTreeSet::new());
+        // An orphan that began during calls to other peers alone is rather behind those.
+        orphans.retain(|orphan| {
+            self.version < Version::V14
+                || calls.iter().any(|it| it.seems_to_lead_to(orphan))
+                || !self.calls.iter().any(|it| it.seems_to_lead_to(orphan))
+        });
         for leads_to in [Call::seems_to_lead_to, Call::may_lead_to] {
             calls.retain(|call| {
                 let Some(place) = orphans.iter().position(|it| leads_to(call, it)) else {

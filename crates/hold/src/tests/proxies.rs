@@ -6,12 +6,12 @@ use super::*;
 
 const GATEWAY: (&str, Value) = ("server.address", text("gateway"));
 
-fn status(status: &'static str) -> (&'static str, Value<'static>) {
+pub fn status(status: &'static str) -> (&'static str, Value<'static>) {
     ("http.status_code", text(status))
 }
 
 /// The span from `start` to `end`, in milliseconds.
-fn during(start: u64, end: u64, span: SpanFacts<'static>) -> SpanFacts<'static> {
+pub fn during(start: u64, end: u64, span: SpanFacts<'static>) -> SpanFacts<'static> {
     SpanFacts {
         start_nanos: start * 1_000_000,
         duration: Duration::from_millis(end - start),
@@ -125,6 +125,45 @@ fn an_abandoned_call_to_a_proxy_awaits_a_span_of_its_own_behind_that() {
     assert_eq!(awaits(&[false, false], std::slice::from_ref(&slow)), callee(3));
     assert_eq!(awaits(&[false, true], std::slice::from_ref(&quick)), callee(2));
     assert_eq!(awaits(&[false, true], &[quick, slow]), []);
+}
+
+#[test]
+fn a_silent_peer_excuses_no_parent_that_an_unanswered_call_beside_it_may_lead_to() {
+    let awaits = |cart_start| {
+        let cart =
+            with(&[NEW_GET, ("server.address", text("cart")), status("200")], span(7, 1, Client));
+        let more = vec![during(cart_start, 200, of("shop", cart)), orphan(9, 20, 90)];
+        open_ends(
+            &[calls_to_gateway(&[true]), more].concat(),
+            &BTreeSet::new(),
+            &["gateway".into()],
+        )
+    };
+    assert_eq!([awaits(15), awaits(30)], [parents(&[109]), parents(&[])]);
+}
+
+#[test]
+fn a_span_behind_another_peer_does_not_answer_an_abandoned_call_to_a_proxy() {
+    let bank =
+        with(&[NEW_GET, ("server.address", text("bank")), status("200")], span(7, 1, Client));
+    let more = vec![during(2_000, 2_100, of("shop", bank)), orphan(9, 2_020, 2_090)];
+    let learned = [(gateway(), Verdict::Excused), (gateway().behind(), Verdict::Answered(1))];
+    let found =
+        examined(&[calls_to_gateway(&[false]), more].concat(), &learned.into_iter().collect());
+    assert!(found.open_ends.contains(&callee(2)[0]));
+}
+
+#[test]
+fn any_number_of_calls_to_a_silent_proxy_excuse_the_parents_behind_it() {
+    let pair = |n: u64| {
+        let call = with(&[NEW_GET, GATEWAY, status("200")], span(2 + n, 1, Client));
+        [
+            during(10 * n, 10 * n + 5, of("shop", call)),
+            orphan(1_000 * (n + 1), 10 * n + 1, 10 * n + 4),
+        ]
+    };
+    let spans = Vec::from_iter((0..300).flat_map(pair).chain(calls_to_gateway(&[])));
+    assert_eq!(open_ends(&spans, &BTreeSet::new(), &["gateway".into()]), []);
 }
 
 #[test]
