@@ -5,7 +5,8 @@
 //!
 //! It awaits what [`examine`](crate::examine) does, and more where the answer is no matter of one ID: a span behind a
 //! proxy that sends none and the parent of such a span, the upstream of a server span that has given up and has no direct
-//! child to show for it, and the consumer of a message that names the request to the broker as its parent.
+//! child to show for it, the consumer of a message that names the request to the broker as its parent, and a further attempt
+//! of a call that has timed out, where only the length of a server span shows that there was none.
 
 use etg_core::{Verdict, Verdicts, Version};
 
@@ -24,7 +25,7 @@ pub struct Clue {
 
 /// The span is there.
 const EXISTS: u64 = 0;
-/// It is a call that has a server span, or a nested call that is judged in its place.
+/// It is a call that has a server span, after which it has not tried again.
 const IS_SERVED: u64 = 1;
 /// It has a nested message, which is judged in its place.
 const IS_PASSED_ON: u64 = 2;
@@ -40,13 +41,26 @@ const HAS_FINISHED_REQUEST: u64 = 6;
 const IS_ABANDONED_BY: u64 = 8;
 /// It has a child that shows why a server span gave up: an entry span, or a call that has failed.
 const IS_EXPLAINED: u64 = 7;
+/// It has a nested request that is not finished.
+const HAS_OPEN_REQUEST: u64 = 9;
+/// It has a server span that [invites a retry](Outline::invites_retry).
+const WAS_TURNED_AWAY: u64 = 10;
+/// It has timed out, and the number is [until when it made attempts](Outline::attempted_until), in [`millis`].
+const HAS_TIMED_OUT: u64 = 11;
+/// It has a nested request that ended at the time with this number. Only one that is not too early counts.
+const HAS_ATTEMPT: u64 = 12;
 /// It asks for spans: itself as a parent, a server span, consumers, or an explanation. The number is that of an [`Ask`].
-const MUST_EXIST: u64 = 9;
-const MUST_BE_SERVED: u64 = 10;
-const MUST_BE_CONSUMED: u64 = 11;
-const MUST_BE_EXPLAINED: u64 = 12;
-/// A call is told from its callee by no more services than this.
+const MUST_EXIST: u64 = 13;
+const MUST_BE_SERVED: u64 = 14;
+const MUST_BE_CONSUMED: u64 = 15;
+const MUST_BE_EXPLAINED: u64 = 16;
+/// A call is told from its callee by no more services than this. The requests of further ones do not serve it.
 const SERVICES_MAX: usize = 8;
+
+/// A time as the number of a clue. It wraps around every 49 days, so only differences mean anything.
+fn millis(nanos: u64) -> u32 {
+    (nanos / 1_000_000) as u32
+}
 
 /// How many spans an end awaits, and whether a trace without any is marked.
 struct Ask(usize, bool);
@@ -88,7 +102,14 @@ impl Outline {
             let ask = Ask::of(None, verdict, entry.is_some_and(|it| it.is_from_outside));
             say(parent, MUST_EXIST, ask.number(), true);
             let is_finished = version >= Version::V11 && self.is_finished_request();
-            say(parent, IS_SERVED, 0, entry.is_some() || self.is_request && !is_finished);
+            say(
+                parent,
+                if self.invites_retry { WAS_TURNED_AWAY } else { IS_SERVED },
+                0,
+                entry.is_some(),
+            );
+            say(parent, HAS_OPEN_REQUEST, 0, self.is_request && !is_finished);
+            say(parent, HAS_ATTEMPT, millis(self.times.1), self.is_request);
             say(parent, HAS_FINISHED_REQUEST, self.service.hash, is_finished);
             say(parent, IS_EXPLAINED, 0, entry.is_some() || self.call == Some(CallEnd::Failed));
             say(parent, IS_PASSED_ON, 0, is_message && entry.is_none());
@@ -103,6 +124,8 @@ impl Outline {
                 ExitKind::GaveUp | ExitKind::ProxyGaveUp => MUST_BE_EXPLAINED,
             };
             say(id, IS_ABANDONED_BY, self.service.hash, kind == ExitKind::Abandoned);
+            let until = self.attempted_until();
+            say(id, HAS_TIMED_OUT, until.map_or(0, millis), until.is_some());
             say(id, asks, ask.number(), ask.0 > 0 || kind != ExitKind::Replied);
             say(id, IS_LINKED, 0, is_message && is_linked(id));
         }
@@ -124,6 +147,8 @@ pub struct Reckoning {
     given: [u32; MUST_EXIST as usize],
     /// The services whose finished requests serve that ID.
     serving: Vec<u32>,
+    /// The number with which that ID [has timed out](HAS_TIMED_OUT).
+    attempted_until: Option<u32>,
 }
 
 impl Reckoning {
@@ -132,7 +157,7 @@ impl Reckoning {
         match self.last.replace(clue) {
             Some(last) if last == clue => return,
             Some(last) if last.about == clue.about => {}
-            _ => (self.given, self.serving) = Default::default(),
+            _ => (self.given, self.serving, self.attempted_until) = Default::default(),
         }
         let (given, number) = (|kind: u64| self.given[kind as usize], clue.says as u32);
         let answers = match clue.says >> 32 {
@@ -141,7 +166,20 @@ impl Reckoning {
                 return self.serving.extend((self.serving.len() < SERVICES_MAX).then_some(number));
             }
             IS_ABANDONED_BY => return self.serving.retain(|&it| it == number),
-            MUST_BE_SERVED => given(IS_SERVED) + self.serving.len() as u32,
+            HAS_TIMED_OUT => return self.attempted_until = Some(number),
+            HAS_ATTEMPT
+                if self
+                    .attempted_until
+                    .is_some_and(|it| number.wrapping_sub(it).cast_signed() < 0) =>
+            {
+                return;
+            }
+            MUST_BE_SERVED => {
+                let requests = given(HAS_OPEN_REQUEST) + self.serving.len() as u32;
+                let refusals =
+                    if self.attempted_until.is_some() { 0 } else { given(WAS_TURNED_AWAY) };
+                given(IS_SERVED) + refusals + requests.min(given(HAS_ATTEMPT))
+            }
             MUST_BE_EXPLAINED => given(IS_EXPLAINED),
             MUST_BE_CONSUMED if given(IS_PASSED_ON) > 0 => return,
             MUST_BE_CONSUMED => {

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use etg_core::{Awaited, Lack, Signature};
+use etg_core::{Awaited, Lack, Signature, Version};
 
 use crate::open_ends::CONSUMERS_MAX;
 use crate::outline::Service;
@@ -19,18 +19,24 @@ pub struct LateAnswers {
     /// behind the peers of the abandoned calls, unless its parent is a late call.
     calls: BTreeSet<SpanId>,
     parents: BTreeSet<SpanId>,
+    /// The messages beneath which a plain server span has come. A lack does not tell whether that is a consumer or has
+    /// answered a call of the producer. So it revokes an excuse, but counts as no further group.
+    possibly_consumed: BTreeSet<Signature>,
 }
 
 impl LateAnswers {
     /// No late span has answered `lacks` yet.
     pub fn new(lacks: &[Lack]) -> Self {
         let lacks = lacks.iter().map(|it| (it.groups.len(), it.clone())).collect();
-        Self { lacks, calls: BTreeSet::new(), parents: BTreeSet::new() }
+        let (calls, parents, possibly_consumed) = Default::default();
+        Self { lacks, calls, parents, possibly_consumed }
     }
 
     /// Takes in a late span of this `service`.
     pub fn add(&mut self, span: &SpanFacts, service: impl Fn() -> Service) {
         let mut is_explained = false;
+        let is_plain_server =
+            span.version >= Version::V14 && span.kind == SpanKind::Server && !span.is_job();
         for (before, lack) in &mut self.lacks {
             let (id, awaited) = (SpanId(lack.span_id), lack.signature.awaited());
             let is_answer = match awaited {
@@ -46,7 +52,9 @@ impl LateAnswers {
                 // A shared ID is that of Zipkin's model.
                 _ => span.is_entry() && (span.parent == Some(id) || span.id == id),
             };
-            if is_answer {
+            if is_answer && is_plain_server && awaited == Awaited::Consumer {
+                self.possibly_consumed.extend((*before == 0).then_some(lack.signature));
+            } else if is_answer {
                 let group = (awaited == Awaited::Consumer).then(|| span.group(service()));
                 add_group(&mut lack.groups, group);
                 lack.was_linked |= span.has_links;
@@ -67,7 +75,8 @@ impl LateAnswers {
         self,
         is_linked: impl Fn(SpanId) -> bool,
     ) -> (BTreeMap<Signature, u8>, Vec<Lack>) {
-        let (mut gained, mut lacks) = (BTreeMap::new(), Vec::new());
+        let mut gained = BTreeMap::from_iter(self.possibly_consumed.iter().map(|&it| (it, 1)));
+        let mut lacks = Vec::new();
         let has_orphan = self.calls.len().max(self.parents.len()) > MATCHED_MAX
             || !self.parents.is_subset(&self.calls);
         for (before, mut lack) in self.lacks {

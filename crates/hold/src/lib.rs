@@ -26,7 +26,7 @@
 //! # Invariants
 //!
 //! - [`open_ends()`] depends only on the *set* of spans: not on their order, nor on copies among them.
-//! - Clocks are compared for one purpose only: to tell that a server span whose parent is missing lies behind
+//! - Two hosts' clocks are compared for one purpose only: to tell that a server span whose parent is missing lies behind
 //!   a call to a proxy (`behind.rs` and `proxied.rs`). If skew hides that, the parent is awaited.
 //! - Open ends only ever delay a release. No trace is released sooner than the reach after its first
 //!   error, and with a hold of zero every trace is released exactly then.
@@ -61,6 +61,7 @@ mod late;
 mod open_ends;
 mod outline;
 mod proxied;
+mod served;
 mod span;
 #[cfg(test)]
 mod tests;

@@ -12,6 +12,7 @@ use super::conventions::{Conventions, Value};
 use super::*;
 
 mod proxies;
+mod stand_ins;
 
 type Attributes<'a> = &'a [(&'static str, Value<'static>)];
 

@@ -1,0 +1,69 @@
+//! Spans that lie beneath an open end, and are not the one that it awaits.
+
+use super::proxies::{during, status};
+use super::*;
+
+/// What `spans` await. Their clues must show an open end if their outlines do.
+fn awaited_either_way(spans: &[SpanFacts]) -> Vec<OpenEnd> {
+    let outlines =
+        spans.iter().map(|it| it.outline(Service::named(it.service.as_deref(), &[]), &[]));
+    let clues = outlines.flat_map(|it| it.clues(|_| false, &Verdicts::NONE, Version::NEWEST));
+    let mut reckoning = Reckoning::default();
+    BTreeSet::from_iter(clues).into_iter().for_each(|it| reckoning.add(it));
+    let ends = awaited(spans);
+    assert!(ends.is_empty() || reckoning.has_open_ends, "the clues miss {ends:?}");
+    ends
+}
+
+/// A call that times out after 2 s, and the spans `beneath` it.
+fn timeout_awaits(beneath: &[SpanFacts<'static>]) -> Vec<OpenEnd> {
+    let call = during(0, 2_000, failed_call(&[("rpc.grpc.status_code", Integer(4))]));
+    awaited_either_way(&[&[call], beneath].concat())
+}
+
+#[test]
+fn an_earlier_attempt_does_not_stand_for_a_call_that_has_timed_out() {
+    let attempt =
+        |end, attributes: Attributes| during(0, end, with(attributes, span(2, 1, Client)));
+    let server = |end| during(0, end, of("stock", span(3, 2, Server)));
+    assert_eq!(timeout_awaits(&[attempt(2, &[NEW_GET])]), callee(1));
+    assert_eq!(timeout_awaits(&[attempt(20, &[NEW_GET, status("500")]), server(15)]), callee(1));
+    assert_eq!(timeout_awaits(&[attempt(500, &[NEW_GET]), server(500)]), callee(1));
+    assert_eq!(timeout_awaits(&[attempt(1_990, &[NEW_GET])]), callee(2));
+    assert_eq!(timeout_awaits(&[attempt(1_990, &[NEW_GET]), server(5)]), []);
+    // The request's span ends with the headers, and the call times out while it reads the body.
+    assert_eq!(timeout_awaits(&[attempt(20, &[NEW_GET, status("200")])]), callee(1));
+    assert_eq!(timeout_awaits(&[attempt(20, &[NEW_GET, status("200")]), server(9_000)]), []);
+}
+
+#[test]
+fn nor_does_a_server_span_that_has_told_it_to_try_again() {
+    let server = |end, code| during(0, end, of("stock", with(&[status(code)], span(2, 1, Server))));
+    for code in ["503", "429"] {
+        assert_eq!(timeout_awaits(&[server(2, code)]), callee(1));
+        assert_eq!(timeout_awaits(&[server(2, code), span(3, 1, Server)]), []);
+        assert_eq!(timeout_awaits(&[server(2_000, code)]), []);
+    }
+    assert_eq!(timeout_awaits(&[server(2, "200")]), []);
+}
+
+#[test]
+fn the_server_span_of_a_call_beneath_a_producer_is_no_consumer() {
+    let queue = [("messaging.destination.name", text("orders"))];
+    let sent =
+        [with(&queue, span(1, 0, Producer)), with(&[NEW_GET, status("200")], span(2, 1, Client))];
+    let awaits = |span| awaited_either_way(&[&sent[..], &[span]].concat());
+    let registry = of("registry", span(3, 2, Server));
+    assert_eq!(
+        awaits(registry.clone()),
+        [OpenEnd::Consumer { producer: id(1), peer: Some("orders".into()) }]
+    );
+    // A broker may deliver a message by HTTP.
+    assert_eq!([awaits(span(3, 1, Server)), awaits(with(&queue, span(3, 2, Server)))], [[], []]);
+
+    let mut late = LateAnswers::new(&examined(&sent, &Verdicts::NONE).lacks);
+    for span in [registry, of("mail", span(4, 1, Consumer))] {
+        late.add(&span, || Service::named(span.service.as_deref(), &[]));
+    }
+    assert_eq!(Vec::from_iter(late.finish(|_| false).0.into_values()), [1]);
+}
