@@ -893,7 +893,7 @@ file=assembler/src/table/examining.rs
 plant late-answers-are-not-recorded in_different_late_records_add_up 'gained.is_empty()' \
     'gained.iter().for_each(|(&it, &most)| tallies.add_late_answer(it, most)) == ()'
 file=hold/src/open_ends.rs
-plant only-a-message-is-named a_span_below_its_message 'lacks[1].len() >= BELOW_MESSAGES_MAX' 'true'
+plant only-a-message-is-named a_span_below_its_message 'lacks[1].len() >= LACKS_MAX' 'true'
 file=table/src/row.rs
 plant a-stop-uses-up-the-lookback lasted_through_a_stop 'outages.stops.is_empty()' 'true'
 file=assembler/src/table/keys.rs

@@ -95,7 +95,7 @@ pub enum Verdict {
     /// It was answered, but has hardly been met. It awaits one span, and only keeps a new leader from excusing that.
     Seen,
     /// It has been answered by so many services or consumer groups, and awaits as many.
-    Answered(u8),
+    Answered(u16),
     /// Its peer usually sends a server span, so that is awaited even for a call that got its reply. Or it is a parent
     /// that the sample has too often for it to be excused.
     Usual,
@@ -112,7 +112,7 @@ impl Verdict {
     }
 
     /// The most answers that one trace is known to have had.
-    pub fn answers(self) -> u8 {
+    pub fn answers(self) -> u16 {
         match self {
             Self::Excused | Self::Unconfirmed => 0,
             Self::Seen | Self::Usual | Self::Rare => 1,
@@ -235,7 +235,7 @@ pub struct Share {
 }
 
 impl Share {
-    fn add(&mut self, answers: u8) {
+    fn add(&mut self, answers: u16) {
         self.traces += 1;
         self.answered += u32::from(answers > 0);
     }
@@ -252,7 +252,7 @@ pub struct Tally {
     /// In a sample of the others.
     pub sampled: Share,
     /// The most answers that it had in one.
-    pub most: u8,
+    pub most: u16,
     /// It is that of a peer, and a call to that got its reply.
     pub has_reply: bool,
     /// A trace of the sample was too large to tell whether it had an answer.
@@ -266,7 +266,7 @@ pub struct Tallies(pub BTreeMap<Signature, Tally>);
 
 /// Signatures, each with the most answers that it has had in one trace. It does no harm to count them twice.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Answers(Vec<(Signature, u8)>);
+pub struct Answers(Vec<(Signature, u16)>);
 
 impl Answers {
     /// Whether there are none.
@@ -275,8 +275,8 @@ impl Answers {
     }
 }
 
-impl FromIterator<(Signature, u8)> for Answers {
-    fn from_iter<T: IntoIterator<Item = (Signature, u8)>>(answers: T) -> Self {
+impl FromIterator<(Signature, u16)> for Answers {
+    fn from_iter<T: IntoIterator<Item = (Signature, u16)>>(answers: T) -> Self {
         Self(answers.into_iter().collect())
     }
 }
@@ -319,7 +319,7 @@ impl Tallies {
 
     /// Counts a late answer to a [`Lack`], with which that has so many `answers`. For a parent or a callee, it takes back
     /// the lack that was counted at the release.
-    pub fn add_late_answer(&mut self, signature: Signature, answers: u8) {
+    pub fn add_late_answer(&mut self, signature: Signature, answers: u16) {
         let tally = self.0.entry(signature).or_default();
         tally.released.answered += u32::from(signature.awaited() != Awaited::Consumer);
         tally.most = tally.most.max(answers);
@@ -335,7 +335,7 @@ impl Tallies {
     }
 
     /// Counts a trace in which `signature` had so many `answers`, in a window that has these `verdicts`.
-    pub fn add(&mut self, signature: Signature, answers: u8, draw: Draw, verdicts: &Verdicts) {
+    pub fn add(&mut self, signature: Signature, answers: u16, draw: Draw, verdicts: &Verdicts) {
         if self.has_room_for(signature) || verdicts.of(signature).is_some() {
             let tally = self.0.entry(signature).or_default();
             tally.released.add(answers);
@@ -345,7 +345,7 @@ impl Tallies {
     }
 
     /// Tallies a healthy trace of the sample. It only counts whether that had any `answers`.
-    pub fn add_sampled(&mut self, signature: Signature, answers: u8, draw: Draw) {
+    pub fn add_sampled(&mut self, signature: Signature, answers: u16, draw: Draw) {
         if self.has_room_for(signature) {
             let tally = self.0.entry(signature).or_default();
             tally.sampled.add(answers);

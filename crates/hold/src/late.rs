@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use etg_core::{Awaited, Lack, Signature, Version};
 
-use crate::open_ends::CONSUMERS_MAX;
+use crate::open_ends::counted_consumers_max;
 use crate::outline::Service;
 use crate::span::{SpanFacts, SpanId, SpanKind};
 
-/// No more late calls than this are matched with late server spans.
+/// No more late calls than this are matched with late server spans. Beyond it, a span is taken to be behind a proxy.
 const MATCHED_MAX: usize = 4 << 10;
 
 /// Compares late spans with the [lacks](crate::Examined::lacks) of their trace.
@@ -22,14 +22,21 @@ pub struct LateAnswers {
     /// The messages beneath which a plain server span has come. A lack does not tell whether that is a consumer or has
     /// answered a call of the producer. So it revokes an excuse, but counts as no further group.
     possibly_consumed: BTreeSet<Signature>,
+    groups_max: usize,
 }
 
 impl LateAnswers {
-    /// No late span has answered `lacks` yet.
-    pub fn new(lacks: &[Lack]) -> Self {
+    /// No late span has answered `lacks` yet. They are counted as the windows of `version` do.
+    pub fn new(lacks: &[Lack], version: Version) -> Self {
         let lacks = lacks.iter().map(|it| (it.groups.len(), it.clone())).collect();
         let (calls, parents, possibly_consumed) = Default::default();
-        Self { lacks, calls, parents, possibly_consumed }
+        Self {
+            lacks,
+            calls,
+            parents,
+            possibly_consumed,
+            groups_max: counted_consumers_max(version),
+        }
     }
 
     /// Takes in a late span of this `service`.
@@ -56,7 +63,7 @@ impl LateAnswers {
                 self.possibly_consumed.extend((*before == 0).then_some(lack.signature));
             } else if is_answer {
                 let group = (awaited == Awaited::Consumer).then(|| span.group(service()));
-                add_group(&mut lack.groups, group);
+                add_group(&mut lack.groups, group, self.groups_max);
                 lack.was_linked |= span.has_links;
             }
             is_explained |= is_answer && awaited != Awaited::Parent;
@@ -74,23 +81,23 @@ impl LateAnswers {
     pub fn finish(
         self,
         is_linked: impl Fn(SpanId) -> bool,
-    ) -> (BTreeMap<Signature, u8>, Vec<Lack>) {
+    ) -> (BTreeMap<Signature, u16>, Vec<Lack>) {
         let mut gained = BTreeMap::from_iter(self.possibly_consumed.iter().map(|&it| (it, 1)));
         let mut lacks = Vec::new();
         let has_orphan = self.calls.len().max(self.parents.len()) > MATCHED_MAX
             || !self.parents.is_subset(&self.calls);
         for (before, mut lack) in self.lacks {
             if has_orphan && lack.signature.awaited() == Awaited::Behind {
-                add_group(&mut lack.groups, None);
+                add_group(&mut lack.groups, None, self.groups_max);
             }
             let is_message = lack.signature.awaited() == Awaited::Consumer;
             if is_message && !lack.was_linked && is_linked(SpanId(lack.span_id)) {
                 lack.was_linked = true;
-                add_group(&mut lack.groups, None);
+                add_group(&mut lack.groups, None, self.groups_max);
             }
             if lack.groups.len() > before {
                 let most = gained.entry(lack.signature).or_default();
-                *most = (lack.groups.len() as u8).max(*most);
+                *most = (lack.groups.len() as u16).max(*most);
             }
             lacks.push(lack);
         }
@@ -99,10 +106,10 @@ impl LateAnswers {
 }
 
 /// Keeps the least of the `groups`, in order.
-fn add_group(groups: &mut Vec<Option<u32>>, group: Option<u32>) {
+fn add_group(groups: &mut Vec<Option<u32>>, group: Option<u32>, groups_max: usize) {
     if !groups.contains(&group) {
         groups.push(group);
         groups.sort_unstable();
-        groups.truncate(CONSUMERS_MAX);
+        groups.truncate(groups_max);
     }
 }

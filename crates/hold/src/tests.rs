@@ -133,6 +133,18 @@ fn a_message_awaits_each_consumer_group_that_its_destination_has_had() {
     assert_eq!(after(&both, Verdict::Answered(2), &retried), consumer(1));
 }
 
+#[test]
+fn hundreds_of_consumer_groups_are_counted_and_more_than_can_be_are_awaited_for_the_hold() {
+    for (groups, is_countable) in [(40, true), (300, true), (1_024, true), (1_026, false)] {
+        let message = with(&[("messaging.destination.name", text("orders"))], span(1, 0, Producer));
+        let consumers = (0..groups).map(|n| of(&format!("cache-{n}"), span(2 + n, 1, Consumer)));
+        let all = Vec::from_iter([message].into_iter().chain(consumers));
+        let most = examined(&all, &Verdicts::NONE).answers.iter().map(|it| it.1).max().unwrap();
+        assert_eq!(after(&all, Verdict::Answered(most), &all[..all.len() - 1]), consumer(1));
+        assert_eq!(after(&all, Verdict::Answered(most), &all).is_empty(), is_countable);
+    }
+}
+
 fn call_with_status(status: i64) -> SpanFacts<'static> {
     let attributes =
         [NEW_GET, ("server.address", text("stock")), ("http.status_code", Integer(status))];

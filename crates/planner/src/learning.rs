@@ -52,7 +52,7 @@ pub(super) struct Learner {
     published: Option<(WindowId, LogicalTime)>,
     has_changed: bool,
     /// The signatures that have more answers than that plan says. See [`TablePlan::answers`].
-    new_answers: BTreeMap<Signature, u8>,
+    new_answers: BTreeMap<Signature, u16>,
     /// A signature has come to be seen since that plan, and how many verdicts it has.
     has_seen: bool,
     published_count: u64,
@@ -70,7 +70,7 @@ struct History {
     /// The weight of the traces that were drawn at random since the last that may have had an answer, failing or not.
     drawn: u32,
     /// The most answers in one trace, and when that was last so.
-    most: (u8, LogicalTime),
+    most: (u16, LogicalTime),
     has_reply: bool,
     seen_at: LogicalTime,
     verdict: Option<Verdict>,
@@ -266,7 +266,7 @@ mod tests {
     use super::*;
 
     /// The verdict after traces with so many answers each, which come so many seconds apart.
-    fn after(awaited: Awaited, seconds: u64, answers: &[&[u8]]) -> Option<Verdict> {
+    fn after(awaited: Awaited, seconds: u64, answers: &[&[u16]]) -> Option<Verdict> {
         let (signature, mut learner) = (Signature::new(awaited, [b"a", b"b"]), Learner::default());
         for (number, answers) in (0..).zip(answers.concat()) {
             let mut tallies = Tallies::default();
@@ -279,7 +279,7 @@ mod tests {
 
     #[test]
     fn a_parent_is_excused_while_most_recent_traces_lack_it() {
-        let verdict = |answers: &[&[u8]]| after(Awaited::Parent, 1, answers);
+        let verdict = |answers: &[&[u16]]| after(Awaited::Parent, 1, answers);
         assert_eq!([verdict(&[&[0; 9]]), verdict(&[&[0; 10]])], [None, Some(Verdict::Excused)]);
         assert_eq!(verdict(&[&[1; 3], &[0; 9]]), Some(Verdict::Rare));
         assert_eq!(verdict(&[&[1; 100], &[0; 30]]), Some(Verdict::Answered(1)));
@@ -290,7 +290,7 @@ mod tests {
 
     #[test]
     fn a_peer_is_excused_only_if_it_has_not_answered_for_a_day() {
-        let verdict = |seconds, answers: &[&[u8]]| after(Awaited::Callee, seconds, answers);
+        let verdict = |seconds, answers: &[&[u16]]| after(Awaited::Callee, seconds, answers);
         assert_eq!(verdict(1, &[&[0; 10]]), Some(Verdict::Excused));
         assert_eq!(verdict(1, &[&[0; 10], &[1]]), Some(Verdict::Answered(1)));
         assert_eq!(verdict(1, &[&[1], &[0; 1_000]]), Some(Verdict::Answered(1)));

@@ -467,8 +467,8 @@ impl<'p, 'a> Examiner<'p, 'a> {
             State::Released(released) if !released.past.lacks.is_empty() => &released.past.lacks,
             _ => return Ok(()),
         };
-        let (format, mut answers) = (self.format, LateAnswers::new(lacks));
         let version = self.window.plan.version;
+        let (format, mut answers) = (self.format, LateAnswers::new(lacks, version));
         let mut take = |Span { bytes, context, .. }: Span| {
             if let Some((_, Some(span))) = SpanFacts::of_span(format, bytes, version) {
                 answers.add(&span, || large_contexts::service(format, context[1], &[]));

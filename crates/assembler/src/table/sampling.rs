@@ -253,6 +253,8 @@ pub struct Sampler<'a> {
 struct Sampled {
     outlines: Vec<Outline>,
     links: Vec<EntryHash>,
+    /// By whose rules its answers are counted. A verdict must await no more consumers than the windows can count.
+    version: Version,
     listed_at: LogicalTime,
     /// It has gained entries since it was last examined.
     has_grown: bool,
@@ -280,7 +282,7 @@ impl Sampled {
     /// Tallies the answers that are new.
     fn examine(&mut self, tallies: &mut Tallies) {
         let is_linked = |id: SpanId| self.links.contains(&EntryHash::of_link(id.0));
-        let examined = examine(self.outlines.clone(), is_linked, &Verdicts::NONE, Version::NEWEST);
+        let examined = examine(self.outlines.clone(), is_linked, &Verdicts::NONE, self.version);
         self.sightings = examined.sightings;
         self.lacking.clear();
         for (signature, answers) in examined.answers {
@@ -483,6 +485,7 @@ impl Sink<Want> for Sampler<'_> {
                 sample.has_miss = true;
             }
             (trace.listed_at, trace.has_grown) = (plan.indexed_until, true);
+            trace.version = plan.version;
             if entry.hash.kind() == EntryKind::Link {
                 trace.links.push(entry.hash);
                 self.entries += 1;

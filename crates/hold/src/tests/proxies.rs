@@ -195,7 +195,7 @@ fn only_an_orphan_that_begins_during_the_calls_to_one_peer_is_surely_behind_it()
 fn a_late_server_span_without_a_call_is_taken_to_be_behind_the_abandoned_one() {
     let lacks = examined(&calls_to_gateway(&[false]), &Verdicts::NONE).lacks;
     let gained = |late: &[SpanFacts]| {
-        let mut answers = LateAnswers::new(&lacks);
+        let mut answers = LateAnswers::new(&lacks, Version::NEWEST);
         late.iter().for_each(|it| answers.add(it, Service::default));
         Vec::from_iter(answers.finish(|_| false).0.into_keys())
     };
@@ -226,7 +226,7 @@ fn a_consumer_behind_a_broker_that_changes_the_id_shows_that_its_queue_is_read()
     let lacks = examined(std::slice::from_ref(&message), &Verdicts::NONE).lacks;
     for (queue, answers) in [("orders", 1), ("mails", 0)] {
         let job = of_queue(queue, span(3, 2, Consumer));
-        let mut late = LateAnswers::new(&lacks);
+        let mut late = LateAnswers::new(&lacks, Version::NEWEST);
         late.add(&job, Service::default);
         assert_eq!(late.finish(|_| false).0.len(), usize::from(answers));
         let in_time = examined(&[message.clone(), job], &Verdicts::NONE).answers;

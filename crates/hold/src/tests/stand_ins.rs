@@ -61,7 +61,7 @@ fn the_server_span_of_a_call_beneath_a_producer_is_no_consumer() {
     // A broker may deliver a message by HTTP.
     assert_eq!([awaits(span(3, 1, Server)), awaits(with(&queue, span(3, 2, Server)))], [[], []]);
 
-    let mut late = LateAnswers::new(&examined(&sent, &Verdicts::NONE).lacks);
+    let mut late = LateAnswers::new(&examined(&sent, &Verdicts::NONE).lacks, Version::NEWEST);
     for span in [registry, of("mail", span(4, 1, Consumer))] {
         late.add(&span, || Service::named(span.service.as_deref(), &[]));
     }
