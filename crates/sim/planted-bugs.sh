@@ -990,7 +990,7 @@ file=store/src/sweep.rs plant sampled-records-go-too-early sampled_traces_expire
 file=leader/src/counting/batch.rs
 plant copies-are-counted stored_twice_counts_once 'originals.len() < requests.len()' 'false'
 file=assembler/src/table/examining.rs plant 1100-sampled-traces-count-as-failing await_an_unusual_span \
-    'tallies.add_chosen_answer(signature, self.verdicts)' 'tallies.add(signature, count, draw, self.verdicts)'
+    'tallies.add_chosen_answer(signature, count, self.verdicts)' 'tallies.add(signature, count, draw, self.verdicts)'
 file=leader/src/counting/ledger.rs plant 984-requests-are-forgotten-early a_quarter_of_an_hour_later \
     'time.plus(patience_millis)' 'time.plus(270_000)'
 file=log/src/pipeline.rs plant 622-hung-write-fails has_hung_in_a_pause_does_not \

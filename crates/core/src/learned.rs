@@ -10,7 +10,7 @@
 //! release keeps the trace's [`Lack`]s, excused or not, and a late span that answers one is tallied too.
 //!
 //! A peer that has crashed must not be taken for one that sends no spans. Failing traces cannot tell the two apart, so a sample of the others is tallied
-//! as well. It can prevent an excuse, but never gives one by itself.
+//! as well. It can prevent an excuse and lengthen a wait, but never gives an excuse by itself.
 //!
 //! That the sample has shown no answer means little if it has hardly met the signature, as with a peer that is seldom
 //! called under heavy traffic. So an excuse is [unconfirmed](Verdict::Unconfirmed), and its traces are marked, until the
@@ -31,7 +31,8 @@ use etg_stream::LogicalTime;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-/// A part reports no further signatures than so many, unless they have a verdict that may have to be revoked.
+/// A part reports no further signatures than so many, unless they have a verdict that may have to be revoked, or an
+/// answer that may lengthen a wait. The others are learned from later traces.
 const TALLIES_MAX: usize = 1_024;
 
 /// A part stores no more answers than this.
@@ -325,18 +326,18 @@ impl Tallies {
         tally.most = tally.most.max(answers);
     }
 
-    /// Notes that `signature` was answered in a trace that a policy has chosen. As in the sample, that can prevent an excuse.
+    /// Notes that `signature` had so many `answers` in a trace that a policy has chosen. As in the sample, that can prevent an excuse.
     /// It counts towards no share, since policies do not choose at random.
-    pub fn add_chosen_answer(&mut self, signature: Signature, verdicts: &Verdicts) {
-        if self.has_room_for(signature) || verdicts.of(signature).is_some() {
+    pub fn add_chosen_answer(&mut self, signature: Signature, answers: u16, verdicts: &Verdicts) {
+        if self.has_room_for_answers(signature, answers) || verdicts.of(signature).is_some() {
             let tally = self.0.entry(signature).or_default();
-            tally.most = tally.most.max(1);
+            tally.most = tally.most.max(answers);
         }
     }
 
     /// Counts a trace in which `signature` had so many `answers`, in a window that has these `verdicts`.
     pub fn add(&mut self, signature: Signature, answers: u16, draw: Draw, verdicts: &Verdicts) {
-        if self.has_room_for(signature) || verdicts.of(signature).is_some() {
+        if self.has_room_for_answers(signature, answers) || verdicts.of(signature).is_some() {
             let tally = self.0.entry(signature).or_default();
             tally.released.add(answers);
             tally.drawn = tally.drawn.saturating_add(draw.weight());
@@ -344,22 +345,24 @@ impl Tallies {
         }
     }
 
-    /// Tallies a healthy trace of the sample. It only counts whether that had any `answers`.
+    /// Tallies a healthy trace of the sample, in which `signature` has so many `answers`.
     pub fn add_sampled(&mut self, signature: Signature, answers: u16, draw: Draw) {
-        if self.has_room_for(signature) {
+        if self.has_room_for_answers(signature, answers) {
             let tally = self.0.entry(signature).or_default();
             tally.sampled.add(answers);
             tally.drawn = tally.drawn.saturating_add(draw.weight());
-            tally.most = tally.most.max(answers.min(1));
+            tally.most = tally.most.max(answers);
         }
+    }
+
+    /// Notes that `signature` has come to have so many `answers` in a trace of the sample that is tallied already.
+    pub fn add_further_answers(&mut self, signature: Signature, answers: u16) {
+        self.add_chosen_answer(signature, answers, &Verdicts::NONE);
     }
 
     /// Counts a trace, released or sampled, that has this `sighting` [behind](Signature::behind) a peer.
     pub fn add_sighting(&mut self, signature: Signature, sighting: Sighting) {
-        // As for `add`, a flood of other signatures must not keep an excuse from being revoked.
-        if self.has_room_for(signature)
-            || sighting == Sighting::Sure && self.0.len() < 2 * TALLIES_MAX
-        {
+        if self.has_room_for_answers(signature, (sighting == Sighting::Sure).into()) {
             let tally = self.0.entry(signature).or_default();
             tally.sampled.add((sighting > Sighting::None).into());
             tally.most = tally.most.max((sighting == Sighting::Sure).into());
@@ -393,6 +396,14 @@ impl Tallies {
             tally.is_unsure |= is_unsure;
         }
         self
+    }
+
+    /// The answers of peers and destinations can lengthen a wait, so a crowd of endpoints must leave room for them.
+    fn has_room_for_answers(&self, signature: Signature, answers: u16) -> bool {
+        self.has_room_for(signature)
+            || answers > 0
+                && signature.awaited() != Awaited::Parent
+                && self.0.len() < 2 * TALLIES_MAX
     }
 
     fn has_room_for(&self, signature: Signature) -> bool {

@@ -10,8 +10,9 @@
 //!   recent traces. Its own span may be excused, but a call to it that was abandoned awaits a span behind it.
 //! - An excuse without any answer is unconfirmed until enough traces that were [drawn](Draw) at random have lacked the span.
 //!   One that was too large to tell starts that count again.
-//! - A message awaits as many consumers as its destination has had within a day.
-//! - A call that got its reply awaits its server span if three quarters of at least ten recent traces had one.
+//! - A message awaits as many consumers as its destination has had within a day, in the sample too.
+//! - A call that got its reply awaits its server span if three quarters of at least ten recent traces had one. Until ten
+//!   have failed, that goes by the sample.
 //!
 //! A verdict that goes by a share is revoked only once that has moved by an eighth, so that it does not flap. Only
 //! verdicts are stored. A new leader starts its counts from those, and its day anew.
@@ -142,9 +143,11 @@ impl History {
         let (is_enough, was_excused) =
             (released.traces >= ENOUGH, verdict.is_some_and(Verdict::excuses));
         let is_lacking = is_enough && released.mostly_lack(was_excused);
-        let is_usual =
-            is_enough && released.are_most(released.answered, verdict == Some(Verdict::Usual));
+        let witnesses = if is_enough { released } else { sampled };
+        let is_usual = witnesses.traces >= ENOUGH
+            && witnesses.are_most(witnesses.answered, verdict == Some(Verdict::Usual));
         let is_recurring = verdict.is_some_and(|it| it != Verdict::Seen)
+            || most > 1
             || released.traces + sampled.traces >= RECURRING
             || awaited != Awaited::Parent && released.traces > 0;
         match (awaited, most) {

@@ -7,7 +7,8 @@ use std::borrow::Cow;
 use std::collections::BTreeSet;
 
 use etg_core::{
-    Doubt, Doubts, Draw, Export, Lack, Plan, Tallies, TraceNotes, Verdicts, Version, WindowId,
+    Awaited, Doubt, Doubts, Draw, Export, Lack, Plan, Tallies, TraceNotes, Verdicts, Version,
+    WindowId,
 };
 use etg_hold::{Examined, LateAnswers, SpanFacts};
 use etg_index::EntryHash;
@@ -173,8 +174,7 @@ impl<'p, 'a> Examiner<'p, 'a> {
         if !is_chosen && kept.row.next_step(window) == NextStep::Wait {
             return Ok(Fate::Held);
         }
-        let (findings, Examined { answers, replied, sightings, lacks, is_open_ended, .. }) =
-            self.survey(spans, origin, kept).await?;
+        let (findings, examined) = self.survey(spans, origin, kept).await?;
         match kept.row.decide(window, &findings, is_chosen) {
             Decision::Release(mut doubts) => {
                 let can_look_up = window.table.expired_postings.kept_from().is_some();
@@ -189,32 +189,23 @@ impl<'p, 'a> Examiner<'p, 'a> {
                     true => TraceNotes::default(),
                     false => self.verdict(spans, key, (kept, origin, &arrival), is_large).await?,
                 };
-                // A trace that may have lost spans in some other way does not show that they never come.
-                // Nor does a sampled one, or a policy could cut the holds of error traces short.
-                let is_telling = kept.row.class() == Class::Error
-                    && doubts.iter().all(|it| matches!(it, Doubt::HoldExpired | Doubt::NotAwaited));
-                for (signature, count) in answers.into_iter().filter(|it| is_telling || it.1 > 0) {
-                    match kept.row.class() {
-                        Class::Error => tallies.add(signature, count, draw, self.verdicts),
-                        Class::Sampled => tallies.add_chosen_answer(signature, self.verdicts),
-                    }
-                }
-                replied.into_iter().for_each(|signature| tallies.add_reply(signature));
-                // A span that such a trace has lost may be the parent of one that seems to be behind a proxy.
-                for (signature, sighting) in sightings.into_iter().filter(|_| is_telling) {
-                    tallies.add_sighting(signature, sighting);
-                }
+                self.tally(&examined, (kept.row.class(), doubts), draw, tallies);
                 let export =
                     self.export(spans, (due, kept), (&findings, &arrival), &verdict).await?;
                 let notes = TraceNotes {
-                    is_open_ended,
+                    is_open_ended: examined.is_open_ended,
                     supersedes: was_sampled,
                     exported_in,
                     export,
                     ..verdict
                 };
-                self.release(spans, (due, kept, is_large), (doubts, notes), (&lacks, copies))
-                    .await?;
+                self.release(
+                    spans,
+                    (due, kept, is_large),
+                    (doubts, notes),
+                    (&examined.lacks, copies),
+                )
+                .await?;
                 return Ok(Fate::Written);
             }
             Decision::Show if kept.row.class() == Class::Sampled => {}
@@ -233,6 +224,39 @@ impl<'p, 'a> Examiner<'p, 'a> {
             Decision::Show | Decision::Hold => {}
         }
         Ok(Fate::Held)
+    }
+
+    /// Tallies what a trace of this `class` teaches that is released with these `doubts`.
+    fn tally(
+        &self,
+        examined: &Examined,
+        (class, doubts): (Class, Doubts),
+        draw: Draw,
+        tallies: &mut Tallies,
+    ) {
+        // A trace that may have lost spans in some other way does not show that they never come.
+        // Nor does a sampled one, or a policy could cut the holds of error traces short.
+        let is_telling = class == Class::Error
+            && doubts.iter().all(|it| matches!(it, Doubt::HoldExpired | Doubt::NotAwaited));
+        for &(signature, count) in &examined.answers {
+            match class {
+                _ if !is_telling && count == 0 => {}
+                Class::Error => tallies.add(signature, count, draw, self.verdicts),
+                Class::Sampled => tallies.add_chosen_answer(signature, count, self.verdicts),
+            }
+            // The random sample leaves out the traces that have a row, which under some policies are all.
+            if class == Class::Sampled
+                && draw != Draw::Biased
+                && signature.awaited() == Awaited::Callee
+            {
+                tallies.add_sampled(signature, count, Draw::Biased);
+            }
+        }
+        examined.replied.iter().for_each(|&signature| tallies.add_reply(signature));
+        // A span that such a trace has lost may be the parent of one that seems to be behind a proxy.
+        for (&signature, &sighting) in examined.sightings.iter().filter(|_| is_telling) {
+            tallies.add_sighting(signature, sighting);
+        }
     }
 
     /// Reads the spans of a pending row, and leaves them buffered unless they are large.
@@ -487,7 +511,7 @@ impl<'p, 'a> Examiner<'p, 'a> {
         for (signature, most) in gained {
             match kept.row.class() {
                 Class::Error => tallies.add_late_answer(signature, most),
-                Class::Sampled => tallies.add_chosen_answer(signature, self.verdicts),
+                Class::Sampled => tallies.add_chosen_answer(signature, most, self.verdicts),
             }
         }
         let record = Record::answered(kept.row.id, self.window.plan.window, lacks);

@@ -262,8 +262,8 @@ struct Sampled {
     is_dropped: bool,
     /// It has lost spans for its size, or for theirs.
     is_partial: bool,
-    /// Its signatures that have an answer, those that have none yet, and those that had none in its earlier pieces.
-    answered: Vec<Signature>,
+    /// Its signatures that have answers and how many, those that have none yet, and those that had none in its earlier pieces.
+    answered: BTreeMap<Signature, u16>,
     lacking: Vec<Signature>,
     unsure: BTreeSet<Signature>,
     /// What it shows of spans behind its peers, unless that has been tallied since it last grew.
@@ -286,13 +286,17 @@ impl Sampled {
         self.sightings = examined.sightings;
         self.lacking.clear();
         for (signature, answers) in examined.answers {
-            match answers {
-                _ if self.answered.contains(&signature) => {}
-                0 => self.lacking.push(signature),
-                _ => {
-                    self.answered.push(signature);
+            match (self.answered.get_mut(&signature), answers) {
+                (None, 0) => self.lacking.push(signature),
+                (None, _) => {
+                    self.answered.insert(signature, answers);
                     tallies.add_sampled(signature, answers, Draw::Biased);
                 }
+                (Some(known), _) if *known < answers => {
+                    *known = answers;
+                    tallies.add_further_answers(signature, answers);
+                }
+                (Some(_), _) => {}
             }
         }
         examined.replied.into_iter().for_each(|it| tallies.add_reply(it));

@@ -1,4 +1,4 @@
-//! What a store can have learned about open ends from the traces that it has output.
+//! What a store can have learned about open ends from the traces that it has output, and from its sample.
 //!
 //! A store may learn late or forget, so there are two answers. A trace *surely* awaits what no earlier traces can have
 //! excused. It *may* await that, and also what earlier traces can have taught the store to expect. The scripts in
@@ -15,6 +15,10 @@ use crate::world::{Lack, Role, SdkSpan, lacks};
 const EXCUSING_TRACES: usize = 10;
 const SHARE_TRACES: usize = 8;
 
+/// The spans that a store awaits only once it has learned to expect them.
+const EXPECTED: [(Lack, Role); 2] =
+    [(Lack::FurtherConsumer, Role::Consumer), (Lack::AnsweredCallee, Role::Server)];
+
 /// A store that meets no fault has learned from a trace this long after it was output.
 const LEARNING_TIME: Duration = Duration::from_secs(4);
 
@@ -26,6 +30,8 @@ pub struct Teaching {
     for_change: BTreeMap<Lack, Vec<Duration>>,
     /// When the first trace was read that had a callee, or a consumer, by which they can never be excused.
     first_answers: BTreeMap<Lack, Duration>,
+    /// For each kind of span that is not awaited at first, the times at which traces showed one before their output.
+    in_sample: BTreeMap<Lack, Vec<Duration>>,
 }
 
 /// The kinds of span whose treatment can have changed.
@@ -51,7 +57,18 @@ impl Teaching {
             }
         }
         for_change.values_mut().for_each(|times| times.sort_unstable());
-        Self { for_change, first_answers }
+        Self { for_change, first_answers, in_sample: BTreeMap::new() }
+    }
+
+    /// Takes in a trace that the sample may have met, at any time until it was output and `read_at`.
+    pub fn add_to_sample(&mut self, spans: &[SdkSpan], read_at: Duration) {
+        let entered = |it: &SdkSpan| it.entered().filter(|&at| at < read_at);
+        let shown =
+            taught(spans, &(0..spans.len()).filter(|&it| entered(&spans[it]).is_some()).collect());
+        for (lack, role) in EXPECTED.into_iter().filter(|it| shown.contains(&it.0)) {
+            let answers = spans.iter().filter(|it| it.role == role && it.parent.is_some());
+            self.in_sample.entry(lack).or_default().extend(answers.filter_map(entered).min());
+        }
     }
 
     /// Takes in a trace whose `late` spans were in late records, and which was read at `read_at` with those of `output`.
@@ -65,9 +82,7 @@ impl Teaching {
     ) {
         let known = taught(spans, &output.iter().copied().collect());
         let all = taught(spans, &output.iter().chain(late).copied().collect());
-        for (lack, role) in
-            [(Lack::FurtherConsumer, Role::Consumer), (Lack::AnsweredCallee, Role::Server)]
-        {
+        for (lack, role) in EXPECTED {
             let answers = late.iter().map(|&it| &spans[it]).filter(|it| it.role == role);
             if let Some(entered) = answers.filter_map(SdkSpan::entered).min()
                 && all.contains(&lack)
@@ -94,7 +109,12 @@ impl Teaching {
                 self.first_answers.get(lack).map_or(Duration::MAX, |&at| at + LEARNING_TIME);
             times.get(needed - 1).is_some_and(|&at| at <= time && at <= answer)
         };
-        Lessons(self.for_change.iter().filter(is_learned).map(|it| *it.0).collect())
+        let is_expected = |(lack, times): &(&Lack, &Vec<Duration>)| {
+            let needed = if **lack == Lack::AnsweredCallee { SHARE_TRACES } else { 1 };
+            times.iter().filter(|&&at| at <= time).nth(needed - 1).is_some()
+        };
+        let expected = self.in_sample.iter().filter(is_expected);
+        Lessons(self.for_change.iter().filter(is_learned).chain(expected).map(|it| *it.0).collect())
     }
 }
 

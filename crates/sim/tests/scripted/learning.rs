@@ -101,6 +101,37 @@ fn a_message_awaits_its_second_consumer_group() {
     }
 }
 
+/// No failing trace has shown the span that comes 10 s late in the last one.
+fn assert_healthy_traces_teach(beneath_root: impl Fn(f64, f64) -> Vec<SdkSpan>) {
+    let healthy =
+        |at| [vec![SdkSpan::new(Server).enters(0, at)], beneath_root(at, at + 1.5)].concat();
+    let failing = [vec![failed_root(75.0)], beneath_root(75.0, 85.0)].concat();
+    for script in with_and_without_takeover(taught_by(healthy).sdk_trace(&failing)) {
+        let counts = script.check().counts;
+        assert_eq!((counts.possibly_incomplete, counts.late_spans), (0, 0));
+    }
+}
+
+#[test]
+fn healthy_traces_teach_that_a_queue_has_two_groups() {
+    assert_healthy_traces_teach(|at, second_at| {
+        let consumer = |group, at| SdkSpan::new(Consumer).child_of(1).in_group(group).enters(1, at);
+        vec![
+            SdkSpan::new(Message).child_of(0).enters(0, at),
+            consumer(1, at),
+            consumer(2, second_at),
+        ]
+    });
+}
+
+#[test]
+fn healthy_traces_teach_that_a_peer_usually_sends_its_span() {
+    assert_healthy_traces_teach(|at, callee_at| {
+        let callee = SdkSpan::new(Server).child_of(1).enters(1, callee_at);
+        vec![SdkSpan::new(Call).child_of(0).enters(0, at), callee]
+    });
+}
+
 /// The tenth trace is output at 40 s. The hold of the last would run out at 65 s, and no further span comes.
 #[test]
 fn a_held_trace_is_released_as_soon_as_its_open_end_is_excused() {
