@@ -79,6 +79,16 @@ impl Signature {
         Self(self.0 | Awaited::Behind as u64)
     }
 
+    /// Stands for all signatures of this kind whose verdicts [lengthened a wait](Verdict::lengthens), and were forgotten for lack of room.
+    pub fn of_forgotten(awaited: Awaited) -> Self {
+        Self(awaited as u64)
+    }
+
+    /// Whether it stands for [those that were forgotten](Self::of_forgotten).
+    pub fn is_of_forgotten(self) -> bool {
+        self == Self::of_forgotten(self.awaited())
+    }
+
     /// The signature whose excuse an answer to this one calls into question: itself, or the peer that it is behind.
     pub fn concerns(self) -> Self {
         match self.awaited() {
@@ -121,6 +131,16 @@ impl Verdict {
         }
     }
 
+    /// Whether a trace waits for a span of this kind for which it would not wait without the verdict.
+    pub fn lengthens(self, awaited: Awaited) -> bool {
+        match awaited {
+            Awaited::Parent => false,
+            Awaited::Callee => self == Self::Usual,
+            Awaited::Consumer => self.answers() > 1,
+            Awaited::Behind => true,
+        }
+    }
+
     /// Whether its span is not awaited although it may come.
     pub fn is_doubtful(self) -> bool {
         matches!(self, Self::Rare | Self::Unconfirmed)
@@ -141,9 +161,18 @@ impl Verdicts {
         self.0.binary_search_by_key(&signature, |it| it.0).ok().map(|place| self.0[place].1)
     }
 
+    /// The verdict by which an end with `signature` waits. While some that lengthened a wait are [forgotten](Signature::of_forgotten),
+    /// it may have had one of those, unless its own excuses it or lengthens the wait too.
+    #[inline]
+    pub fn for_waiting(&self, signature: Signature) -> Option<Verdict> {
+        let (own, awaited) = (self.of(signature), signature.awaited());
+        let telling = own.filter(|it| it.excuses() || it.lengthens(awaited));
+        telling.or_else(|| self.of(Signature::of_forgotten(awaited))).or(own)
+    }
+
     /// Whether a span has been seen behind `peer`, so that a call to it which was abandoned is never excused.
     pub fn is_proxy(&self, peer: Signature) -> bool {
-        self.of(peer.behind()).is_some()
+        self.for_waiting(peer.behind()).is_some()
     }
 
     /// All of them.

@@ -20,7 +20,8 @@
 use std::collections::BTreeMap;
 
 use etg_core::{
-    Awaited, Draw, Plan, Share, Signature, TablePlan, Tallies, Tally, Verdict, Verdicts, WindowId,
+    Awaited, Draw, Plan, Share, Signature, TablePlan, Tallies, Tally, Verdict, Verdicts, Version,
+    WindowId,
 };
 use etg_stream::LogicalTime;
 
@@ -32,9 +33,13 @@ const RECURRING: u64 = 3 * ONE_TRACE;
 /// Earlier traces fade so that all of them together count as no more than this.
 const RECENT: u64 = 32 * ONE_TRACE;
 const ANSWERS_COUNT_MILLIS: u64 = 24 * 3_600_000;
-/// Beyond so many signatures or verdicts, those are forgotten that were not seen for longest.
+/// Beyond so many signatures, or verdicts that lengthen no wait, those are forgotten that were not seen for longest. Their
+/// spans are then awaited, as at first.
 const SIGNATURES_MAX: usize = 16 << 10;
 const VERDICTS_MAX: usize = 4 << 10;
+/// So many verdicts that [lengthen a wait](Verdict::lengthens) are kept besides. Beyond that, some are merged into one
+/// [for the forgotten](Signature::of_forgotten), which makes all other ends of their kind wait as long, for a day.
+const LENGTHENING_MAX: usize = 8 << 10;
 /// Changed verdicts go into a plan no more often than this.
 const PUBLISHING_MILLIS: u64 = 1_000;
 /// If they have only gained signatures that are seen, that takes longer by this for each verdict, up to a minute.
@@ -138,6 +143,10 @@ impl History {
         self.seen_at = now;
     }
 
+    fn lengthens(&self, signature: Signature) -> bool {
+        self.verdict.is_some_and(|it| it.lengthens(signature.awaited()))
+    }
+
     fn judge(&self, awaited: Awaited) -> Option<Verdict> {
         let Self { released, sampled, most: (most, _), verdict, .. } = *self;
         let (is_enough, was_excused) =
@@ -175,6 +184,7 @@ impl Learner {
     }
 
     pub fn add(&mut self, Tallies(tallies): Tallies, now: LogicalTime) {
+        let mut has_lengthened = false;
         for (signature, tally) in tallies {
             let concerned = self.signatures.get(&signature.concerns());
             let was_excused = concerned.and_then(|it| it.verdict).is_some_and(Verdict::excuses);
@@ -195,6 +205,19 @@ impl Learner {
                 _ => self.has_changed |= has_changed,
             }
             self.has_excused |= has_changed && verdict.is_some_and(Verdict::excuses);
+            has_lengthened |= has_changed && history.lengthens(signature);
+        }
+        if has_lengthened && self.lengthening().count() > LENGTHENING_MAX {
+            self.merge_lengthening();
+        }
+        for signature in
+            [Awaited::Callee, Awaited::Consumer, Awaited::Behind].map(Signature::of_forgotten)
+        {
+            let is_over = |it: &History| now.since(it.seen_at) > ANSWERS_COUNT_MILLIS;
+            if self.signatures.get(&signature).is_some_and(is_over) {
+                self.signatures.remove(&signature);
+                self.has_changed = true;
+            }
         }
         if self.signatures.len() > SIGNATURES_MAX {
             let kept = self.most_valuable(SIGNATURES_MAX / 8 * 7, |_| true);
@@ -202,8 +225,28 @@ impl Learner {
         }
     }
 
-    /// So many signatures: first those with a verdict other than seen, then those of released traces, and then the most
-    /// recently met. All are `wanted`.
+    /// The signatures whose verdicts lengthen a wait, each after when it was last met.
+    fn lengthening(&self) -> impl Iterator<Item = (LogicalTime, Signature)> {
+        let all = self.signatures.iter().filter(|(it, history)| history.lengthens(**it));
+        all.map(|(&it, history)| (history.seen_at, it))
+    }
+
+    /// Merges an eighth of those, which were not met for longest, into the verdicts for the forgotten.
+    fn merge_lengthening(&mut self) {
+        let mut all = Vec::from_iter(self.lengthening().filter(|it| !it.1.is_of_forgotten()));
+        all.sort_unstable();
+        for (seen_at, signature) in all.into_iter().take(LENGTHENING_MAX / 8) {
+            let verdict = self.signatures.remove(&signature).and_then(|it| it.verdict);
+            let merged =
+                self.signatures.entry(Signature::of_forgotten(signature.awaited())).or_default();
+            merged.verdict =
+                merged.verdict.into_iter().chain(verdict).max_by_key(|it| it.answers());
+            merged.seen_at = merged.seen_at.max(seen_at);
+        }
+    }
+
+    /// So many signatures: first those whose verdict lengthens a wait, then those with another than seen, then those of
+    /// released traces, and then the most recently met. All are `wanted`.
     fn most_valuable(
         &self,
         count: usize,
@@ -215,7 +258,7 @@ impl Learner {
             let is_weighty = it.verdict.is_some_and(|it| it != Verdict::Seen);
             (is_weighty, it.released.traces > 0, it.seen_at)
         };
-        all.sort_by_key(|(_, it)| std::cmp::Reverse(value(it)));
+        all.sort_by_key(|(signature, it)| std::cmp::Reverse((it.lengthens(*signature), value(it))));
         all.truncate(count);
         all
     }
@@ -241,12 +284,18 @@ impl Learner {
         });
         table.verdicts_in = if is_due { Some(plan.window) } else { self.published.map(|it| it.0) };
         table.verdicts = if is_due { self.verdicts() } else { Verdicts::NONE };
+        if plan.version < Version::V14 {
+            // An older node would ignore these, and decide otherwise.
+            let all = table.verdicts.as_slice().iter().copied();
+            table.verdicts = all.filter(|it| !it.0.is_of_forgotten()).collect();
+        }
         table.answers =
             self.new_answers.iter().filter(|_| !is_due).map(|(&it, &most)| (it, most)).collect();
     }
 
     fn verdicts(&self) -> Verdicts {
-        let signatures = self.most_valuable(VERDICTS_MAX, |it| it.verdict.is_some()).into_iter();
+        let count = VERDICTS_MAX + self.lengthening().count();
+        let signatures = self.most_valuable(count, |it| it.verdict.is_some()).into_iter();
         signatures.filter_map(|(signature, it)| Some((signature, it.verdict?))).collect()
     }
 
@@ -305,6 +354,52 @@ mod tests {
     fn a_message_awaits_the_most_consumers_of_the_last_day() {
         let verdict = |seconds| after(Awaited::Consumer, seconds, &[&[1, 3, 2], &[1; 1_000]]);
         assert_eq!([1, 100].map(verdict), [3, 1].map(|it| Some(Verdict::Answered(it))));
+    }
+
+    #[test]
+    fn verdicts_that_lengthen_a_wait_outlast_any_crowd_of_endpoints() {
+        let tally =
+            |most| Tally { released: Share { traces: 10, answered: 10 }, most, ..Tally::default() };
+        let [peer, queue] =
+            [Awaited::Callee, Awaited::Consumer].map(|it| Signature::new(it, [b"a", b""]));
+        let mut learner = Learner::default();
+        let lessons = [(peer, tally(1)), (peer.behind(), tally(1)), (queue, tally(2))];
+        learner.add(Tallies(lessons.into()), LogicalTime(0));
+        for n in 1..2 * SIGNATURES_MAX as u32 {
+            let endpoint = Signature::new(Awaited::Parent, [&n.to_le_bytes(), b""]);
+            learner.add(Tallies([(endpoint, tally(1))].into()), LogicalTime(n.into()));
+        }
+        let verdicts = learner.verdicts();
+        assert_eq!(
+            [peer, queue].map(|it| verdicts.of(it)),
+            [Verdict::Usual, Verdict::Answered(2)].map(Some)
+        );
+        assert!(verdicts.is_proxy(peer));
+    }
+
+    #[test]
+    fn beyond_the_cap_on_those_every_end_that_may_have_had_one_waits_for_a_day() {
+        for (awaited, most, verdict) in
+            [(Awaited::Callee, 1, Verdict::Usual), (Awaited::Consumer, 3, Verdict::Answered(3))]
+        {
+            let signature = |n: usize| Signature::new(awaited, [&n.to_le_bytes(), b""]);
+            let tally =
+                Tally { released: Share { traces: 10, answered: 10 }, most, ..Tally::default() };
+            let mut learner = Learner::default();
+            learner.add(
+                Tallies((0..LENGTHENING_MAX).map(|n| (signature(n), tally)).collect()),
+                LogicalTime(0),
+            );
+            assert_eq!(learner.verdicts().for_waiting(signature(usize::MAX)), None);
+            learner.add(Tallies([(signature(LENGTHENING_MAX), tally)].into()), LogicalTime(1));
+            let verdicts = learner.verdicts();
+            assert!(verdicts.as_slice().len() <= LENGTHENING_MAX);
+            assert!(
+                (0..=LENGTHENING_MAX).all(|n| verdicts.for_waiting(signature(n)) == Some(verdict))
+            );
+            learner.add(Tallies::default(), LogicalTime(ANSWERS_COUNT_MILLIS + 1));
+            assert_eq!(learner.verdicts().for_waiting(signature(usize::MAX)), None);
+        }
     }
 
     #[test]
