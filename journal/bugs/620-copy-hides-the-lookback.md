@@ -1,6 +1,6 @@
 # 620. A root that is sent again hides that its trace began before the lookback
 
-**Status:** fixed
+**Status:** fixed for receivers, under heavy traffic from version 14 on
 
 **How it showed.** With `--lookback 20s` and a log that holds less, errors came 30 s after their other spans, and a fifth of all requests were sent again up to 20 s later.
 Of 9,258 failing traces, 38 had their root and their error, lacked other acknowledged spans, and had no mark. At c4ec0c4 it was 21 of 9,212. With a roomy log and 2% of copies, none did.
@@ -23,10 +23,13 @@ comes late for the first time too. Such a trace no longer teaches that its missi
 Two gaps were closed later. A clock that is ahead made the copy seem new. So the plans also carry the latest end of any forgotten span that was ahead of its collector's clock, by up to a day, and a trace that began before that is looked up too. That can cost a lookup, but no needless mark.
 And with receivers, postings are kept for the senders' whole patience while they are few: up to 4M spans, and a sixteenth of the log's budget.
 
-**Not covered.** From about 14,000 spans a second on, a request that is retried for more than five minutes beyond the lookback. An hour of postings would take twelve times the room and the merging.
+From about 14,000 spans a second on they do not last for the patience, and finding none was still taken for evidence. An hour of postings would take twelve times the room and the merging.
+So in version 14, a trace that began before the oldest postings, but within the patience, is marked. With the defaults, that needlessly marks the traces of a root whose clock is 10 to 65 minutes behind, under such traffic only.
+
+**Not covered.** In files and Kafka, a root that is written again more than five minutes beyond the lookback. They keep no postings for longer at any rate, so the same rule would mark every replay and slow clock.
 
 The outside check still finds some of these traces waiting for up to 11.5 s (16 of 9,267). They are marked. They seem to await a callee whose span has left the lookback, until that peer is excused.
 
 **Cost.** The saved postings take twice the room. A window with a trace that seems old makes one more lookup.
 
-**Tests.** `cargo test -p etg-sim --test scripted -- enters_again_or_late whose_clock_is_ahead many_lookbacks_later`, and `lab/checks/receivers/run target/release/etg copy-beyond-small-log`.
+**Tests.** `cargo test -p etg-sim --test scripted -- enters_again_or_late whose_clock_is_ahead many_lookbacks_later have_given_way`, and `lab/checks/receivers/run target/release/etg copy-beyond-small-log`.

@@ -20,6 +20,7 @@ impl ExpiredSpans {
     pub fn doubts(self, window: &Window, findings: &Findings) -> Doubts {
         let may_be_shortened = window.is_log_short() || !window.plan.revision.is_first();
         let doubt = match self {
+            Self::None if findings.predates_expired_postings => Doubt::BeganBeforeLookback,
             Self::None => return Doubts::default(),
             // A wrong clock makes any trace seem old, so that alone marks none.
             Self::Unknown if !findings.is_as_old_as_expired_postings => return Doubts::default(),

@@ -269,6 +269,8 @@ pub struct Findings {
     pub may_have_old_start: bool,
     /// It [has an old start](Self::has_old_start), but not so old that the [expired postings](TablePlan::expired_postings) could say nothing of that time.
     pub is_as_old_as_expired_postings: bool,
+    /// It began before the oldest of those postings, and yet a sender may have been retrying its first span ever since.
+    pub predates_expired_postings: bool,
     /// One of the errors began before [`Origin::forgotten_until_millis`] too, or was due within a lookback of it, and so should have found those spans.
     pub has_old_error: bool,
     /// The [last arrival](Row::last_arrival_of) of those [presumed copies](Row::presumed_copies) that are new spans after all.

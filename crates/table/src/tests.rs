@@ -18,6 +18,7 @@ const LOOKBACK: u64 = 300;
 const QUIET: Findings = Findings {
     last_end_millis: 0,
     is_as_old_as_expired_postings: false,
+    predates_expired_postings: false,
     spans: 1,
     is_large: false,
     is_unsearched: false,

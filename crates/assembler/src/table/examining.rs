@@ -277,7 +277,9 @@ impl<'p, 'a> Examiner<'p, 'a> {
             }
             false => self.sort_small(spans, |span| survey.add(span)),
         }
-        let (findings, examined) = survey.finish();
+        let (mut findings, examined) = survey.finish();
+        // Only the senders of receivers have a patience. In other streams, such a trace is rather replayed.
+        findings.predates_expired_postings &= self.assembler.manifest.log.is_some();
         self.services = services;
         Ok((Findings { is_large, ..findings }, examined))
     }

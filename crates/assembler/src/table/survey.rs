@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use etg_conventions::{duration_nanos, is_possible_time};
-use etg_core::{Verdicts, Version};
+use etg_core::{Verdicts, Version, WindowId};
 use etg_hold::{Clue, Examined, Outline, Reckoning, Service, SpanFacts, SpanId, examine};
 use etg_index::EntryHash;
 use etg_span::otlp::Facts;
@@ -255,11 +255,28 @@ impl<'a> Survey<'a> {
         })
     }
 
+    /// See [`Findings::predates_expired_postings`]. Under light traffic they reach back for the whole patience, so no trace does.
+    fn predates_expired_postings(&self) -> bool {
+        let Window { plan, table, .. } = self.window;
+        let kept_millis = table.expired_postings.millis_before(table.remembers_from);
+        let age = self
+            .findings
+            .began_at_millis
+            .and_then(|it| self.origin.forgotten_until_millis.checked_sub(it));
+        plan.version >= Version::V14
+            && table.expired_postings.kept_from() > Some(WindowId(0))
+            && age.is_some_and(|it| {
+                (kept_millis..plan.settings.senders.patience_millis).contains(&it)
+            })
+    }
+
     /// What was found, for the decision and for learning. A trace that was searched by its clues teaches nothing.
     pub fn finish(mut self) -> (Findings, Examined) {
         self.findings.has_old_start = self.has_old_start();
         self.findings.is_as_old_as_expired_postings =
             self.findings.has_old_start && self.is_as_old_as_expired_postings();
+        self.findings.predates_expired_postings =
+            self.findings.has_old_start && self.predates_expired_postings();
         self.findings.stopped_millis = self.findings.longest_millis - self.longest_logical_millis;
         let mut examined = examine(
             self.outlines,

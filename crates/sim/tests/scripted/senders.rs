@@ -356,6 +356,27 @@ fn a_root_that_is_sent_again_many_lookbacks_later_does_not_hide_what_its_trace_h
     assert_eq!(with_traces(script, 4.0, 200.0).check().counts.possibly_incomplete, 1);
 }
 
+/// The log holds the lookback of this traffic, but affords postings for only about a minute more.
+#[test]
+fn nor_does_one_whose_postings_have_given_way_to_heavy_traffic() {
+    let step = || SdkSpan::new(Role::Internal).child_of(0);
+    let root = SdkSpan::new(Role::Server).enters(0, 20.0).enters(0, 190.0);
+    let trace = [root, step().enters(1, 20.0), step().failed().enters(1, 195.0)];
+    let script = Script::receivers(2).hold_seconds(10.0).lookback_seconds(15.0).sdk_trace(&trace);
+    let healthy = |at: u32| vec![SdkSpan::new(Role::Internal).enters(1, at.into()); 200];
+    let script = (1..200).fold(script, |it, at| it.sdk_trace(&healthy(at)));
+    let script =
+        script.layout(|it| it.receivers.iter_mut().for_each(|it| it.log_bytes_max = 1_000_000));
+    let counts = with_traces(script, 4.0, 200.0).check().counts;
+    assert_eq!(
+        (
+            counts.possibly_incomplete,
+            counts.by_doubt[etg_core::Doubt::BeganBeforeLookback as usize]
+        ),
+        (1, 1)
+    );
+}
+
 /// Each fault begins while senders may be retrying after the last.
 #[test]
 fn with_quick_retries_the_waits_for_faults_that_follow_each_other_do_not_add_up() {
