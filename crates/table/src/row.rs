@@ -267,7 +267,7 @@ pub struct Findings {
     pub has_old_start: bool,
     /// One of its spans began before [`TablePlan::forgotten_ahead_until_millis`].
     pub may_have_old_start: bool,
-    /// It [has an old start](Self::has_old_start), but not so old that the [expired postings](TablePlan::expired_postings) could say nothing of that time.
+    /// It [has an old start](Self::has_old_start) or [may have one](Self::may_have_old_start), but not so old that the [expired postings](TablePlan::expired_postings) could say nothing of that time.
     pub is_as_old_as_expired_postings: bool,
     /// It began before the oldest of those postings, and yet a sender may have been retrying its first span ever since.
     pub predates_expired_postings: bool,

@@ -212,8 +212,13 @@ impl<'a> Survey<'a> {
         let start_millis = start_nanos / 1_000_000;
         let plausible = Some(start_millis).filter(|&it| self.origin.is_plausible_start(it));
         findings.began_at_millis = findings.began_at_millis.into_iter().chain(plausible).min();
-        findings.may_have_old_start |=
-            start_millis < self.window.table.forgotten_ahead_until_millis;
+        let Window { plan, table, .. } = self.window;
+        if let Some(age @ 1..) = table.forgotten_ahead_until_millis.checked_sub(start_millis) {
+            findings.may_have_old_start = true;
+            // If it is from the clock that was ahead, it began in the time of the expired postings.
+            findings.is_as_old_as_expired_postings |= plan.version >= Version::V14
+                && age <= table.expired_postings.millis_before(table.remembers_from);
+        }
         let forgotten_millis @ 1.. = self.origin.forgotten_until_millis else { return };
         let due_millis = end_nanos / 1_000_000 + bounds.reach.millis.unwrap_or(0);
         let lookback_millis = self.row.lookback_millis(self.window, findings.searched_from);
@@ -273,7 +278,7 @@ impl<'a> Survey<'a> {
     /// What was found, for the decision and for learning. A trace that was searched by its clues teaches nothing.
     pub fn finish(mut self) -> (Findings, Examined) {
         self.findings.has_old_start = self.has_old_start();
-        self.findings.is_as_old_as_expired_postings =
+        self.findings.is_as_old_as_expired_postings |=
             self.findings.has_old_start && self.is_as_old_as_expired_postings();
         self.findings.predates_expired_postings =
             self.findings.has_old_start && self.predates_expired_postings();
