@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
-use etg_core::{Plan, WindowId};
+use etg_core::{Plan, TablePlan, Version, WindowId};
 use etg_store::StoreError;
 use etg_table::{ExpiredSpans, IndexKind};
 
@@ -33,7 +33,8 @@ impl Table<'_> {
         batch: &mut [Due],
     ) -> Result<(), CallError> {
         let from = table_of(plan).expired_postings.kept_from().unwrap_or(plan.window);
-        let are_all_known = self.list_expired_again(from).await? || self.guesses.is_some();
+        let are_all_known = self.list_expired_again(from).await? && !self.has_lost_expired(plan)
+            || self.guesses.is_some();
         self.is_degraded |= !are_all_known;
         let mut keys = BTreeSet::from([batch[0].key]);
         for &Due { key, id, .. } in &batch[1..] {
@@ -70,6 +71,14 @@ impl Table<'_> {
             });
         }
         Ok(())
+    }
+
+    /// Whether some of the postings that an earlier table has found lost would still be kept.
+    fn has_lost_expired(&self, plan: &Plan) -> bool {
+        let TablePlan { expired_postings, remembers_from, .. } = table_of(plan);
+        let kept_since = remembers_from.minus(expired_postings.millis_before(*remembers_from));
+        plan.version >= Version::V14
+            && kept_since < self.indexes.state.lock().unwrap().unknown_before.0
     }
 
     /// A lookback can be shorter than the time between two checkpoints. A table that is rebuilt for `plan` then lacks the postings between

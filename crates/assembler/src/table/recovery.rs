@@ -209,8 +209,12 @@ impl<'a> Table<'a> {
         .await?;
         // No block is dropped before its postings are saved, so this happens only if a checkpoint was lost.
         // Unless the streams still have such a block, any trace may have had a span in it.
-        let is_remembered =
-            |it: &BlockEntry| is_dropped(it) && it.entered.end >= table_of(plan).remembers_from;
+        // Expired postings are kept by whole plans, so they include these plans' blocks from before the lookback.
+        let keeps_expired =
+            plan.settings.hold.is_some() && table_of(plan).expired_postings.kept_from().is_some();
+        let is_remembered = |it: &BlockEntry| {
+            is_dropped(it) && (keeps_expired || it.entered.end >= table_of(plan).remembers_from)
+        };
         for Listing { plan: listed_by, blocks, is_stand_in, .. } in listings.iter().map(|it| &**it)
         {
             let (window, mut dropped) =
