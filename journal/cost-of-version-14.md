@@ -21,11 +21,11 @@ It is not traced. A guess from the code: when the traffic ends, the SDKs' last b
 
 ## Fresh seeds
 
-Of 1,070 seeds of all kinds from 842000000, on 94d941d5, four failed. None is traced or frozen, or was tried on 57fcce70.
+Of 1,070 seeds of all kinds from 842000000, on 94d941d5, four failed. None was tried on 57fcce70.
 
-| Seed | Breaks |
-|---|---|
-| 2299842000119 | `whole_if_nothing_was_dropped` |
-| 2188842000085 | `parts_are_reproducible` |
-| 3105842000049 | `progress_after_faults` |
-| 3316842000118 | `output_resumes_after_faults` |
+| Seed | Breaks | Cause |
+|---|---|---|
+| 2299842000119 | `whole_if_nothing_was_dropped` | [SD2](bugs/sd2-senders-avoid-a-healthy-receiver.md) |
+| 2188842000085 | `parts_are_reproducible` | [SD1](bugs/sd1-new-table-skips-expired-blocks.md) |
+| 3105842000049 | `progress_after_faults` | [Bug 156](bugs/156-large-records-and-tiny-limits.md). It passes if the collector's cache of indexes has 20 MB in place of 2 kB |
+| 3316842000118 | `output_resumes_after_faults` | [Bug 154](bugs/154-no-sender-is-left.md). The only receiver's replies are lost until 223 s, and its senders have dropped their last request at 55 s |

@@ -377,6 +377,17 @@ fn nor_does_one_whose_postings_have_given_way_to_heavy_traffic() {
     );
 }
 
+/// No sender tries the first receiver while its replies would be lost, so that looks healthy.
+#[test]
+fn a_trace_stays_whole_while_its_senders_avoid_the_only_receiver_that_runs() {
+    let root = SdkSpan::new(Role::Server).failed().enters(0, 10.0);
+    let call = SdkSpan::new(Role::Timeout).child_of(0).enters(0, 10.0);
+    let callee = SdkSpan::new(Role::Server).child_of(1).enters(1, 27.0);
+    let script = collectors(2).sdk_trace(&[root, call, callee]).true_clocks();
+    let script = script.fault(20.0..220.0, RepliesLost(Receiver(0)));
+    script.fault(20.0..220.0, Pause(Receiver(1))).keeps_traces_whole().check();
+}
+
 /// Each fault begins while senders may be retrying after the last.
 #[test]
 fn with_quick_retries_the_waits_for_faults_that_follow_each_other_do_not_add_up() {

@@ -1,0 +1,15 @@
+# SD2. Senders that cannot be told apart stay at a paused receiver, beside one that looks healthy
+
+**Status:** open
+
+**Found by** the simulator, with the fresh seed 2299842000119.
+
+**How it showed.** One receiver of two was paused for 296 s, and the other's replies would have been lost for just as long. A trace was output after 133 s without its callee's span, marked `hold_expired` and `receiver_outage`.
+The span came at 316 s and made a late record. Nothing was lost or unmarked, but waiting would have kept the trace whole.
+
+**Cause.** The simulated senders know that the second receiver cannot be heard, so none tries it, and it has no reply that could go missing. To the planner, one receiver has failed and another is accepting, so senders are taken to have moved.
+Only exposures hold traces for a sender that stays, and this seed's senders have neither connections nor resources to be exposed by. This is from reading the scenario and the senders' code. It was not confirmed by a run with connected senders.
+
+**Options.** None was tried. The planner could count the failover as done only once the other receiver has accepted some request. That would stop the output of a quiet cluster for the senders' patience whenever one receiver is lost.
+
+**Tests.** The simulator's `senders::a_trace_stays_whole_while_its_senders_avoid_the_only_receiver_that_runs` is a known failure. The seed is frozen as `senders_avoid_a_receiver_that_looks_healthy`. That has stopped failing after unrelated changes, for a reason that was not traced.
