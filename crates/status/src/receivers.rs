@@ -158,7 +158,7 @@ pub fn queue_verdict(progress: &Progress) -> Option<Verdict> {
 }
 
 /// Sentences about the senders that may be stuck at a failed receiver.
-fn stuck_senders(progress: &Progress) -> Option<String> {
+pub fn stuck_senders(progress: &Progress) -> Option<String> {
     let stuck = progress.senders.stuck?;
     Some(format!(
         "The receiver of slot {} failed {} ago, and {} that it had served reached no receiver since. Their traces, and all that \

@@ -140,7 +140,14 @@ impl Situation<'_> {
             .or_else(|| self.delay())
             .or_else(|| self.never_had_receiver())
             .or_else(|| readers::verdict(self.readers))
-            .unwrap_or_else(|| Condition::Flowing.because("Nothing is holding output up."))
+            .unwrap_or_else(|| self.flowing())
+    }
+
+    fn flowing(&self) -> Verdict {
+        Condition::Flowing.because(match receivers::stuck_senders(self.progress) {
+            Some(stuck) => format!("Some senders are held up. {stuck}"),
+            None => "Nothing is holding output up.".into(),
+        })
     }
 
     fn never_had_receiver(&self) -> Option<Verdict> {
