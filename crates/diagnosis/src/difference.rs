@@ -3,6 +3,9 @@
 //! Each value is tested by Fisher's exact test, among the traces that have its key. The level is divided by the number of
 //! values that were tested (Bonferroni's correction). A value that only follows from a stronger one is left out: if a
 //! version fails, then so do the hosts that run it, and within that version they are nothing special.
+//!
+//! A second round also counts the other traces that lack the key, as those without a feature flag do. It is apart from the first
+//! since such a key may merely describe the failure, and must then not hide the cause.
 
 use std::collections::BTreeMap;
 
@@ -28,7 +31,7 @@ pub struct Difference {
     pub value: String,
     /// How many of the group's traces have it, and how many were looked at.
     pub these: (usize, usize),
-    /// How many of the other traces with the key have the value, and how many were looked at.
+    /// How many of the other traces have it, and how many were looked at.
     pub others: (usize, usize),
 }
 
@@ -39,7 +42,13 @@ impl Difference {
     }
 
     fn is_in(&self, features: &Features) -> bool {
-        features.0.get(&self.key) == Some(&self.value)
+        features.values.get(&self.key) == Some(&self.value)
+    }
+
+    /// Whether the value is about as common in this further `sample` as in the group's traces.
+    pub fn is_usual_in(&self, sample: &[Features]) -> bool {
+        let others = (sample.iter().filter(|it| self.is_in(it)).count(), sample.len());
+        others.0 >= OCCURRENCES_MIN && Self { others, ..self.clone() }.gap() < GAP_MIN
     }
 }
 
@@ -53,15 +62,32 @@ impl std::fmt::Display for Difference {
 /// What sets `these` apart from the `others`, strongest first.
 pub fn differences(these: &[Features], others: &[Features]) -> Vec<Difference> {
     let (these, others) = (Vec::from_iter(these), Vec::from_iter(others));
-    let mut found = significant(&these, &others);
+    let mut found = independent(&these, &others, false);
+    let mut further = independent(&these, &others, true);
+    further.retain(|it| {
+        lacking(&others, &it.key) > 0 && found.iter().all(|other| other.key != it.key)
+    });
+    found.extend(further);
+    found.truncate(SHOWN_MAX);
+    found
+}
+
+/// How many of a `sample` are at the site, and lack `key`.
+fn lacking(sample: &[&Features], key: &str) -> usize {
+    sample.iter().filter(|it| it.is_at_site && !it.values.contains_key(key)).count()
+}
+
+/// The [`significant`] values that do not follow from the strongest.
+fn independent(these: &[&Features], others: &[&Features], counts_lacking: bool) -> Vec<Difference> {
+    let mut found = significant(these, others, counts_lacking);
     let preference = |it: &Difference| {
         PREFERRED.iter().position(|word| it.key.contains(word)).unwrap_or(usize::MAX)
     };
     found.sort_by(|a, b| b.gap().total_cmp(&a.gap()).then(preference(a).cmp(&preference(b))));
     let Some(best) = found.first().cloned() else { return found };
-    let [these_with, others_with] = [&these, &others]
+    let [these_with, others_with] = [these, others]
         .map(|sample| Vec::from_iter(sample.iter().copied().filter(|it| best.is_in(it))));
-    let within = significant(&these_with, &others_with);
+    let within = significant(&these_with, &others_with, counts_lacking);
     found.retain(|it| {
         // Nothing here can tell which of two values is to blame if all the group's traces have both.
         let is_rival = it.these.0 >= best.these.0 && it.gap() >= best.gap() - GAP_MIN / 2.0;
@@ -69,18 +95,20 @@ pub fn differences(these: &[Features], others: &[Features]) -> Vec<Difference> {
             || is_rival
             || within.iter().any(|other| (&other.key, &other.value) == (&it.key, &it.value))
     });
-    found.truncate(SHOWN_MAX);
     found
 }
 
-fn significant(these: &[&Features], others: &[&Features]) -> Vec<Difference> {
+fn significant(these: &[&Features], others: &[&Features], counts_lacking: bool) -> Vec<Difference> {
     let (mut keys, mut values) =
         (BTreeMap::<_, [usize; 2]>::new(), BTreeMap::<_, [usize; 2]>::new());
     for (side, sample) in [these, others].into_iter().enumerate() {
-        for (key, value) in sample.iter().flat_map(|it| &it.0) {
+        for (key, value) in sample.iter().flat_map(|it| &it.values) {
             keys.entry(key).or_default()[side] += 1;
             values.entry((key, value)).or_default()[side] += 1;
         }
+    }
+    for (&key, [_, of_others]) in keys.iter_mut().filter(|_| counts_lacking) {
+        *of_others += lacking(others, key);
     }
     values.retain(|(key, _), [a, b]| {
         (OCCURRENCES_MIN..keys[key][0] + keys[key][1]).contains(&(*a + *b))
@@ -123,9 +151,8 @@ mod tests {
                 ("tenant", tenant.into()),
                 ("order", order),
             ];
-            Features(
-                pairs.into_iter().map(|(key, value)| (key.into(), value.to_string())).collect(),
-            )
+            let values = pairs.into_iter().map(|(key, value)| (key.into(), value.to_string()));
+            Features { values: values.collect(), is_at_site: true }
         };
         requests.filter(|it| fails(it.0, it.1)).take(size).map(features).collect()
     }
@@ -150,6 +177,22 @@ mod tests {
             found(5, 80, |host, tenant| host < 2 && tenant == 7).first().unwrap(),
             "tenant=7"
         );
+    }
+
+    #[test]
+    fn a_key_that_the_others_lack_is_named_if_they_are_alike_and_hides_no_other_cause() {
+        let random = &mut fastrand::Rng::with_seed(1);
+        let (mut these, mut others) =
+            (sample(random, 150, |host, _| host < 2), sample(random, 200, |_, _| true));
+        for it in these.iter_mut().chain(&mut others[..4]) {
+            it.values.insert("flag".into(), "on".into());
+        }
+        let keys = |others: &[Features]| {
+            Vec::from_iter(differences(&these, others).into_iter().map(|it| it.key))
+        };
+        assert_eq!([keys(&others), keys(&others[4..])], [["version", "flag"]; 2]);
+        others.iter_mut().for_each(|it| it.is_at_site = false);
+        assert_eq!(keys(&others), ["version"]);
     }
 
     #[test]

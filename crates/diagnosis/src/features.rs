@@ -42,7 +42,11 @@ const OF_PARTY_PREFIXES: [&str; 2] = ["http.request.header.", "messaging.destina
 
 /// What a trace says about the instance and the request at one span, with each key once.
 #[derive(Clone, Debug, Default)]
-pub struct Features(pub(crate) BTreeMap<String, String>);
+pub struct Features {
+    pub(crate) values: BTreeMap<String, String>,
+    /// Whether the span is at the site that is being compared. Only then does it mean anything that it lacks a key.
+    pub(crate) is_at_site: bool,
+}
 
 /// A place in the code, such as that at which a group's failures begin.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -135,7 +139,7 @@ impl Features {
                 }
             }
         }
-        Self(features)
+        Self { values: features, is_at_site }
     }
 }
 
@@ -156,8 +160,9 @@ mod tests {
             "a|1|1|0|9|web|GET /|web-1|error=1&tenant=t1&plan=any&http.user_agent=curl
              a|2|2|1|5|pay|charge|pay-2|error=1&plan=gold&http.status_code=500&db.name=eu",
         );
-        let pairs =
-            |it: Features| Vec::from_iter(it.0.iter().map(|(key, value)| format!("{key}={value}")));
+        let pairs = |it: Features| {
+            Vec::from_iter(it.values.iter().map(|(key, value)| format!("{key}={value}")))
+        };
         assert_eq!(
             pairs(Features::of_origin(&failed)),
             ["db.name=eu", "host.name=pay-2", "plan=gold", "tenant=t1"]

@@ -143,7 +143,18 @@ impl Reader {
         if let Some(last) = concurrent.0.get(SAMPLE_TRACES - 1) {
             these.retain(|it| it.0 >= last.0);
         }
-        let with_concurrent = compared(&these, &concurrent, false);
+        let mut with_concurrent = compared(&these, &concurrent, false);
+        // Another incident takes its requests away before they can fail here. If those are a new version's, the old one seems to blame.
+        let rivals =
+            survey.groups.iter().filter(|it| Some(it.id) != group).flat_map(|it| &it.incidents);
+        let rivals = rivals.filter(|it| it.start_second < seconds.end && it.end_second > oldest);
+        if let Some(start) = rivals.map(|it| it.start_second).min()
+            && !with_concurrent.differences.is_empty()
+        {
+            let (calm, _) = others_within(start - EARLIER_SECONDS..start, group)?;
+            let calm = Vec::from_iter(calm.into_iter().map(|it| it.1));
+            with_concurrent.differences.retain(|it| !it.is_usual_in(&calm));
+        }
         if incident.is_none() || !with_concurrent.differences.is_empty() {
             return Ok(with_concurrent);
         }
