@@ -60,7 +60,21 @@ fn traffic_name() -> Path {
     Path::from(INDEX).join("traffic")
 }
 
+fn incidents_name() -> Path {
+    Path::from(INDEX).join("incidents")
+}
+
 impl Store {
+    /// The incidents that a page has found, if they are intact.
+    pub async fn known_incidents<T: DeserializeOwned>(&self) -> Result<Option<T>, StoreError> {
+        self.get_if_intact(&incidents_name()).await
+    }
+
+    /// Replaces those incidents.
+    pub async fn write_known_incidents(&self, known: &impl Serialize) -> Result<(), StoreError> {
+        self.replace(&incidents_name(), &Envelope::of_json(known)).await
+    }
+
     /// The samples that a page has taken of the span metrics, if they are intact.
     pub async fn traffic_samples<T: DeserializeOwned>(&self) -> Result<Option<T>, StoreError> {
         self.get_if_intact(&traffic_name()).await
