@@ -30,6 +30,12 @@ const CALM_SECONDS_MIN: f64 = 10.0;
 const RECENT_CALM_SECONDS: f64 = 3_600.0;
 /// For the same reason, the evidence must come within this time.
 const ONSET_SECONDS_MAX: i64 = 900;
+/// A bin just before an incident is a part of it if it has so many times the traces that the usual rate explains.
+const PRELUDE_RATIO_MIN: f64 = 20.0;
+/// With [`RATIO_MIN`], an incident has nearly twice the rate that its group is remembered to have.
+const REMEMBERED_SHARE: f64 = 0.6;
+/// The calm before a known incident weighs as at most so long, so that the usual rate still follows the traffic.
+const KNOWN_CALM_SECONDS_MAX: f64 = 86_400.0;
 
 /// The traces of a group that failed within some seconds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -62,27 +68,73 @@ pub struct Incident {
 }
 
 impl Incident {
-    /// Moves its bounds to the second, if they were found in wide bins. `around_start` and `around_end` are bins of one
-    /// second, from a wide bin before each bound to one after it.
-    #[must_use]
-    pub fn sharpened(self, around_start: &[Bin], around_end: &[Bin]) -> Self {
-        let rate = self.traces as f64 / (self.end_second - self.start_second) as f64;
-        let usual = self.usual_rate.clamp(rate / 1_000.0, rate / RATIO_MIN);
-        // Going outwards, the bound is where the evidence for the incident's rate is greatest.
-        let bound = |bins: &mut dyn Iterator<Item = (i64, u64)>| {
-            let mut traces = 0;
-            let weigh = |(outwards, more): (i64, u64)| {
-                traces += more;
-                (outwards, traces as f64 * (rate / usual).ln() - (rate - usual) * outwards as f64)
-            };
-            bins.map(weigh).max_by(|a, b| a.1.total_cmp(&b.1)).map(|it| it.0)
-        };
-        let start =
-            bound(&mut around_start.iter().rev().map(|it| (-it.start, it.traces))).map(|it| -it);
-        let end = bound(&mut around_end.iter().map(|it| (it.end(), it.traces)));
-        let (start_second, end_second) =
-            (start.unwrap_or(self.start_second), end.unwrap_or(self.end_second));
-        if start_second < end_second { Self { start_second, end_second, ..self } } else { self }
+    /// From its start to its end so far.
+    pub fn seconds(&self) -> Range<i64> {
+        self.start_second..self.end_second
+    }
+
+    /// Traces a second.
+    pub fn rate(&self) -> f64 {
+        self.traces as f64 / (self.end_second - self.start_second).max(1) as f64
+    }
+}
+
+/// The traces in those `bins` that lie wholly within the `seconds`.
+pub(crate) fn traces_within(bins: &[Bin], seconds: Range<i64>) -> u64 {
+    let later = &bins[bins.partition_point(|it| it.start < seconds.start)..];
+    later.iter().take_while(|it| it.end() <= seconds.end).map(|it| it.traces).sum()
+}
+
+/// An incident, with what it takes to follow it on without the counts in which it was found.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Finding {
+    pub incident: Incident,
+    /// How much calm time has given its usual rate.
+    pub calm_seconds: f64,
+    /// Whether a fault may have kept traces out since its end so far. The next incident is then its continuation.
+    pub is_interrupted: bool,
+}
+
+impl Finding {
+    /// The evidence for the usual rate against the incident's, in so many `seconds` with so many `traces`.
+    fn calmness(&self, traces: u64, seconds: i64) -> f64 {
+        // A group that has never failed may just have been lucky.
+        let usual = self.incident.usual_rate + 0.5 / self.calm_seconds;
+        let rate = self.incident.rate().max(RATIO_MIN * usual);
+        (rate - usual) * seconds as f64 - traces as f64 * (rate / usual).ln()
+    }
+
+    fn is_ended_by(&self, traces: u64, seconds: i64) -> bool {
+        seconds > PAUSE_SECONDS_MAX && self.calmness(traces, seconds) >= END_EVIDENCE_MIN
+    }
+
+    /// Whether the `bins` from its end up to the second `now` show that it is over.
+    pub fn is_over_at(&self, now: i64, bins: &[Bin]) -> bool {
+        let (end, mut traces) = (self.incident.end_second, 0);
+        let later = &bins[bins.partition_point(|it| it.start < end)..];
+        let mut later = later.iter().take_while(|it| it.start < now);
+        later.any(|bin| {
+            traces += bin.traces;
+            self.is_ended_by(traces - bin.traces, bin.start - end)
+        }) || self.is_ended_by(traces, now - end)
+    }
+
+    /// Takes in those `bins` after its end that it explains better than the usual rate does. If it was going on, the time
+    /// before `watched_from` is no evidence of calm.
+    fn extend(&mut self, bins: &[Bin], watched_from: i64) {
+        let (mut traces, watched_from) =
+            (0, if self.incident.is_ongoing { watched_from } else { i64::MIN });
+        for bin in &bins[bins.partition_point(|it| it.start < self.incident.end_second)..] {
+            let since = self.incident.end_second.max(watched_from.min(bin.start));
+            if self.is_ended_by(traces, bin.start - since) {
+                return;
+            }
+            traces += bin.traces;
+            if self.calmness(traces, bin.end() - since) < 0.0 {
+                self.incident.end_second = bin.end();
+                self.incident.traces += std::mem::take(&mut traces);
+            }
+        }
     }
 }
 
@@ -105,53 +157,158 @@ impl Tally {
 
 struct Scan<'a> {
     bins: &'a [Bin],
-    /// For each bin, the traces in all bins before it.
+    watched_from: i64,
+    remembered_rate: f64,
+    /// For each bin and for their end, the traces in all bins before it.
     before: Vec<f64>,
     /// For each bin so far, the calm time before it.
     calm: Vec<Tally>,
+    /// The current stretch of calm begins at the bin `from` and the second `since`, after `earlier` calm time.
+    from: usize,
+    since: i64,
+    earlier: Tally,
+    found: Vec<Finding>,
 }
 
 /// The incidents of a group, oldest first. `bins` are in order, and those without traces may be left out. `watched` is
 /// the time for which they have every failure.
 pub fn incidents(bins: &[Bin], watched: Range<i64>) -> Vec<Incident> {
-    let sums =
-        bins.iter().scan(0.0, |sum, bin| Some(std::mem::replace(sum, *sum + bin.traces as f64)));
-    let mut scan = Scan { bins, before: sums.collect(), calm: Vec::with_capacity(bins.len()) };
-    let mut found = Vec::<Incident>::new();
-    // The current stretch of calm begins at this bin and this second, after `earlier` calm time.
-    let (mut from, mut since, mut earlier) = (0, watched.start, Tally::default());
-    while let Some(bin) = bins.get(scan.calm.len()) {
-        let last = scan.calm.len();
-        let traces = earlier.traces + scan.before[last] - scan.before[from];
-        scan.calm
-            .push(Tally { traces, seconds: earlier.seconds + (bin.start - since).max(0) as f64 });
-        let Some(first) = scan.onset(from, last) else { continue };
-        let (last, is_ongoing) = scan.extent(first, last, watched.end);
-        (earlier, from, since) = (scan.calm[first], last + 1, bins[last].end());
-        scan.calm.truncate(first);
-        scan.calm.resize(from, earlier);
-        let mut incident = Incident {
-            start_second: bins[first].start,
-            end_second: since,
-            traces: scan.inside(first, last).traces as u64,
-            usual_rate: earlier.rate(),
-            is_ongoing,
-        };
-        // A rate that falls, but not to the usual one, ends one interval and begins another.
-        if let Some(previous) =
-            found.pop_if(|it| incident.start_second - it.end_second <= PAUSE_SECONDS_MAX)
-        {
-            let begun = bins.partition_point(|it| it.start < previous.start_second);
-            let traces = scan.inside(begun, last).traces as u64;
-            incident = Incident { end_second: since, traces, is_ongoing, ..previous };
+    let judged =
+        |it: &Finding| Incident { is_ongoing: !it.is_over_at(watched.end, bins), ..it.incident };
+    find(bins, watched.start, &[], 0.0).iter().map(judged).collect()
+}
+
+/// The `known` incidents as far as the `bins` prolong them, and those that the bins show between them. It does not judge
+/// whether they are over. `remembered_rate` is the usual rate that earlier counts have shown, or 0.
+pub(crate) fn find(
+    bins: &[Bin],
+    watched_from: i64,
+    known: &[Finding],
+    remembered_rate: f64,
+) -> Vec<Finding> {
+    let mut before = vec![0.0];
+    bins.iter().for_each(|bin| before.push(before[before.len() - 1] + bin.traces as f64));
+    let (calm, from, earlier, found) = Default::default();
+    let mut scan = Scan {
+        bins,
+        watched_from,
+        remembered_rate,
+        before,
+        calm,
+        from,
+        since: watched_from,
+        earlier,
+        found,
+    };
+    scan.begin_calm(watched_from);
+    for number in 0..=known.len() {
+        let next = known.get(number).map_or(i64::MAX, |it| it.incident.start_second);
+        let limit = bins.partition_point(|it| it.end() <= next);
+        if let Some(&finding) = known[..number].last() {
+            scan.resume(finding, limit);
         }
-        found.last_mut().into_iter().for_each(|previous| previous.is_ongoing = false);
-        found.push(incident);
+        scan.search(limit);
     }
-    found
+    scan.found
 }
 
 impl Scan<'_> {
+    /// The calm time before the bin with this index, or up to the second `until` if that is earlier.
+    fn calm_before(&self, bin: usize, until: i64) -> Tally {
+        let until = self.bins.get(bin).map_or(until, |it| it.start.min(until));
+        Tally {
+            traces: self.earlier.traces + self.before[bin] - self.before[self.from],
+            seconds: self.earlier.seconds + (until - self.since).max(0) as f64,
+        }
+    }
+
+    /// The calm time before a bin that was read. It may be mostly a hole in the counts, as after a long stop. So it counts as
+    /// having a good part of the remembered rate at least.
+    fn calm_at(&self, bin: usize) -> Tally {
+        let Tally { traces, seconds } = self.calm[bin];
+        Tally { traces: traces.max(REMEMBERED_SHARE * self.remembered_rate * seconds), seconds }
+    }
+
+    /// Reads on up to the bin `limit`.
+    fn search(&mut self, limit: usize) {
+        while self.calm.len() < limit {
+            let last = self.calm.len();
+            self.calm.push(self.calm_before(last, i64::MAX));
+            let Some(first) = self.onset(self.from, last) else { continue };
+            let first = self.with_prelude(first);
+            let calm = self.calm_at(first);
+            let incident = Incident {
+                start_second: self.bins[first].start,
+                end_second: self.bins[last].end(),
+                traces: self.inside(first, last).traces as u64,
+                usual_rate: calm.rate(),
+                is_ongoing: true,
+            };
+            self.calm.truncate(first);
+            self.add(
+                Finding { incident, calm_seconds: calm.seconds, is_interrupted: false },
+                limit,
+            );
+        }
+    }
+
+    /// Takes up a known incident. It keeps its usual rate, unless late traces have filled the calm which gave that.
+    fn resume(&mut self, mut known: Finding, limit: usize) {
+        let calm = self.calm_before(self.calm.len(), known.incident.start_second);
+        if calm.seconds >= known.calm_seconds && calm.rate() > known.incident.usual_rate {
+            (known.incident.usual_rate, known.calm_seconds) = (calm.rate(), calm.seconds);
+        } else {
+            known.calm_seconds = known.calm_seconds.min(KNOWN_CALM_SECONDS_MAX).max(calm.seconds);
+        }
+        self.add(known, limit);
+    }
+
+    /// Follows an incident to its end or to the bin `limit`, and begins the next stretch of calm there.
+    fn add(&mut self, mut finding: Finding, limit: usize) {
+        finding.extend(&self.bins[..limit], self.watched_from);
+        let Incident { start_second, end_second, traces, .. } = finding.incident;
+        // A rate that falls, but not to the usual one, ends one interval and begins another.
+        let goes_on = |it: &mut Finding| {
+            it.is_interrupted || start_second - it.incident.end_second <= PAUSE_SECONDS_MAX
+        };
+        if let Some(Finding { incident, calm_seconds, .. }) = self.found.pop_if(goes_on) {
+            let between = traces_within(self.bins, incident.end_second..start_second);
+            let traces = incident.traces + between + traces;
+            finding.incident = Incident { end_second, traces, ..incident };
+            finding.calm_seconds = calm_seconds;
+        }
+        let seconds = finding.calm_seconds;
+        self.earlier = Tally { traces: finding.incident.usual_rate * seconds, seconds };
+        self.begin_calm(end_second.max(self.watched_from));
+        self.found.push(finding);
+    }
+
+    /// Goes on at this `second`. A bin that has an incident's end in it is passed over.
+    fn begin_calm(&mut self, second: i64) {
+        let is_past =
+            |it: &Bin| it.end() <= second || it.start < second && self.watched_from < second;
+        self.from = self.bins.partition_point(is_past);
+        self.since = self.bins[..self.from].last().map_or(second, |it| it.end().max(second));
+        self.calm.resize(self.from, self.earlier);
+    }
+
+    /// An incident seldom begins with a bin, or at its full rate. The bins before its `first` that are too full to be calm
+    /// belong to it, or the usual rate would be learned from them.
+    fn with_prelude(&self, mut first: usize) -> usize {
+        while first > self.from {
+            let (bin, calm) = (self.bins[first - 1], self.calm_at(first - 1));
+            let usual = calm.rate() * (self.bins[first].start - bin.start) as f64;
+            let is_prelude = self.bins[first].start - bin.end() <= PAUSE_SECONDS_MAX
+                && calm.seconds >= CALM_SECONDS_MIN
+                && bin.traces as f64 >= PRELUDE_RATIO_MIN * usual;
+            if !is_prelude {
+                break;
+            }
+            first -= 1;
+        }
+        first
+    }
+
     fn inside(&self, first: usize, last: usize) -> Tally {
         let traces = self.before[last] + self.bins[last].traces as f64 - self.before[first];
         Tally { traces, seconds: (self.bins[last].end() - self.bins[first].start) as f64 }
@@ -159,7 +316,7 @@ impl Scan<'_> {
 
     /// The evidence that these bins have a higher rate than the calm time before them, if it is high enough to matter.
     fn evidence(&self, first: usize, last: usize) -> Option<f64> {
-        let (inside, calm) = (self.inside(first, last), self.calm[first]);
+        let (inside, calm) = (self.inside(first, last), self.calm_at(first));
         if calm.seconds == 0.0 || inside.rate() < RATIO_MIN * calm.rate() {
             return None;
         }
@@ -182,7 +339,7 @@ impl Scan<'_> {
             (earliest..=last).filter_map(|first| Some((first, self.evidence(first, last)?)));
         let (first, _) = weighed.max_by(|a, b| a.1.total_cmp(&b.1))?;
 
-        let (inside, calm) = (self.inside(first, last), self.calm[first]);
+        let (inside, calm) = (self.inside(first, last), self.calm_at(first));
         let is_large =
             SIZES_MIN.iter().any(|it| inside.traces >= it.0 && inside.seconds >= it.1 as f64);
         let begin = calm.seconds - RECENT_CALM_SECONDS;
@@ -190,32 +347,6 @@ impl Scan<'_> {
         let recent_rate = (calm.traces - older.traces) / RECENT_CALM_SECONDS;
         (is_large && calm.seconds >= CALM_SECONDS_MIN && inside.rate() >= RATIO_MIN * recent_rate)
             .then_some(first)
-    }
-
-    /// The last bin of the incident that has the bins `first` to `last`, and whether it is still going on at `now`.
-    fn extent(&self, first: usize, mut last: usize, now: i64) -> (usize, bool) {
-        // A group that has never failed may just have been lucky.
-        let usual = (self.calm[first].traces + 0.5) / self.calm[first].seconds;
-        // The evidence for the usual rate from the end of `last` up to `until`, in which there were so many `traces`.
-        let calmness = |last: usize, traces: f64, until: i64| {
-            let rate = self.inside(first, last).rate().max(RATIO_MIN * usual);
-            (rate - usual) * (until - self.bins[last].end()) as f64 - traces * (rate / usual).ln()
-        };
-        let is_over = |last: usize, traces, until: i64| {
-            until - self.bins[last].end() > PAUSE_SECONDS_MAX
-                && calmness(last, traces, until) >= END_EVIDENCE_MIN
-        };
-        let mut traces = 0.0;
-        for (next, bin) in self.bins.iter().enumerate().skip(last + 1) {
-            if is_over(last, traces, bin.start.min(now)) {
-                return (last, false);
-            }
-            traces += bin.traces as f64;
-            if calmness(last, traces, bin.end()) < 0.0 {
-                (last, traces) = (next, 0.0);
-            }
-        }
-        (last, !is_over(last, traces, now))
     }
 }
 
@@ -283,24 +414,9 @@ mod tests {
     }
 
     #[test]
-    fn bounds_from_wide_bins_are_moved_to_the_second() {
-        let second = |start| Bin {
-            start,
-            seconds: 1,
-            traces: if (647..1_213).contains(&start) { 9 } else { 1 },
-        };
-        let wide = Incident {
-            start_second: 600,
-            end_second: 1_260,
-            traces: 5_188,
-            usual_rate: 1.0,
-            is_ongoing: false,
-        };
-        let sharp = wide.sharpened(
-            &Vec::from_iter((540..660).map(second)),
-            &Vec::from_iter((1_200..1_320).map(second)),
-        );
-        assert_eq!((sharp.start_second, sharp.end_second), (647, 1_213));
+    fn a_first_second_that_is_partly_filled_is_no_calm() {
+        assert_eq!(find(&[(0.0, 119), (1.0, 1), (200.0, 30)]), [(119, 150, true)]);
+        assert_eq!(find(&[(0.25, 120), (9.0, 1), (200.0, 30)]), [(120, 151, true)]);
     }
 
     #[test]

@@ -1,22 +1,23 @@
 //! Decides which notifications are due.
 //!
-//! Incidents are found anew each time, and their bounds shift a little as traces come in. So the ledger knows an incident
-//! by its group and by overlap: one that began before the last told one was [resolved](RESOLVE_SECONDS) is that one.
+//! A group has one alert at a time. It fires with an incident that no earlier alert has covered, covers all further ones that
+//! begin while it fires, and is resolved once all are [settled](Course::is_settled). Hosts whose clocks disagree show one
+//! failure as several incidents at once, and those make one alert too. The bounds of an incident shift a little as traces come
+//! in, so the ledger knows it by its group and by overlap.
 //!
-//! Each incident gets one notice that it is firing, and then one that it is resolved. That also holds for one that came
-//! and went while nobody was looking, because the ledger remembers how far it has looked.
+//! That also holds for an incident that came and went while nobody was told, because the ledger remembers how far it has looked.
 //!
 //! The first notice cannot wait for enough traces to show what is different. So until something is, the incident is described
 //! again each time that it has doubled. That makes no further notice, but reminders and the last notice have the result.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Difference, Group, Incident};
+use crate::course::SETTLING_SECONDS;
+use crate::{Class, Course, Difference, Group, Incident, KnownIncidents};
 
-/// An incident is resolved once its group has been calm for this long.
-const RESOLVE_SECONDS: i64 = 30;
 /// Traces may be output this long after they failed, and still reveal an incident.
 const DELAY_SECONDS_MAX: i64 = 900;
 /// A comparison looks at no more traces than this.
@@ -36,137 +37,310 @@ pub struct Notice {
     pub differences: Vec<Difference>,
     /// The ID of one of its traces.
     pub example: Option<String>,
+    /// For slow traces, the key of the site after which it is named.
+    #[serde(default)]
+    pub site: Option<String>,
+    /// Whether webhooks know it under a key of its own. Earlier releases told of all incidents under one.
+    #[serde(default)]
+    pub has_own_key: bool,
 }
 
 impl Notice {
-    /// Takes in how its `incident` has grown.
+    /// One that gives nothing but the figures.
+    pub fn new(group: Group, incident: Incident) -> Self {
+        let (is_new, reason, differences, example, site) = Default::default();
+        Self { group, incident, is_new, reason, differences, example, site, has_own_key: true }
+    }
+
+    /// Takes in how its incident has grown, which is among these `courses` of its group.
     fn extend<E>(
         &mut self,
-        incident: &Incident,
-        describe: impl FnOnce() -> Result<Self, E>,
+        courses: &[Course],
+        describe: impl FnOnce(&Incident) -> Result<Self, E>,
     ) -> Result<(), E> {
+        let (mut grown, mut traces) = (self.incident, 0);
+        for it in courses.iter().map(Course::incident) {
+            if it.end_second > grown.start_second && is_near(&it.seconds(), &grown.seconds()) {
+                (grown.end_second, traces) =
+                    (grown.end_second.max(it.end_second), traces + it.traces);
+            }
+        }
+        grown.traces = grown.traces.max(traces);
         let next = (self.incident.traces + 1).next_power_of_two();
-        if self.differences.is_empty() && next <= incident.traces.min(DESCRIBED_TRACES_MAX) {
-            let later = describe()?;
+        if self.differences.is_empty() && next <= grown.traces.min(DESCRIBED_TRACES_MAX) {
+            let later = describe(&grown)?;
             // Slow traces may have got another site meanwhile.
             if later.group == self.group {
                 self.differences = later.differences;
             }
         }
-        self.incident.end_second = self.incident.end_second.max(incident.end_second);
-        self.incident.traces = self.incident.traces.max(incident.traces);
+        self.incident = grown;
         Ok(())
+    }
+}
+
+fn is_near(a: &Range<i64>, b: &Range<i64>) -> bool {
+    a.start < b.end + SETTLING_SECONDS && b.start < a.end + SETTLING_SECONDS
+}
+
+/// For how long an alert must fire at a destination, which would otherwise pass it on to nobody.
+#[derive(Clone, Copy, Debug)]
+pub struct Dwell {
+    /// The present on the wall clock, in seconds.
+    pub now: i64,
+    /// The seconds for an incident that went on when the destination heard of it.
+    pub if_timely: i64,
+    /// Those for one that was over by then.
+    pub if_late: i64,
+}
+
+/// A group's latest alert.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Told {
+    #[serde(flatten)]
+    notice: Notice,
+    /// The seconds of the incidents that it and the earlier alerts have covered. Without them, that is all up to its end.
+    covered: Option<Vec<Range<i64>>>,
+    /// The end of its [`Dwell`], once it is delivered.
+    fires_until: Option<i64>,
+    /// For slow traces, the alerts for further sites. They are resolved with it.
+    #[serde(default)]
+    further: Vec<Notice>,
+}
+
+impl Told {
+    fn is_firing(&self) -> bool {
+        self.notice.incident.is_ongoing
+    }
+
+    /// The second up to which `incident` was covered, if it was.
+    fn covered_until(&self, incident: &Incident) -> Option<i64> {
+        let all = i64::MIN..self.notice.incident.end_second;
+        let covered = self.covered.as_deref().unwrap_or(std::slice::from_ref(&all));
+        covered.iter().filter(|it| is_near(it, &incident.seconds())).map(|it| it.end).max()
+    }
+
+    /// An incident that was resolved may turn out to have gone on, and must then fire again.
+    fn covers(&self, incident: &Incident) -> bool {
+        self.covered_until(incident).is_some_and(|end| {
+            self.is_firing()
+                || !incident.is_ongoing
+                || incident.end_second <= end + SETTLING_SECONDS
+        })
+    }
+
+    fn notices(&self) -> impl Iterator<Item = &Notice> {
+        std::iter::once(&self.notice).chain(&self.further)
+    }
+
+    fn resolve(&mut self, unsent: &mut Vec<Notice>) {
+        if self.is_firing() {
+            self.notice.incident.is_ongoing = false;
+            self.further.iter_mut().for_each(|it| it.incident.is_ongoing = false);
+            unsent.extend(self.notices().cloned());
+        }
     }
 }
 
 /// What has been told to one destination. It is stored, so new fields need defaults.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Ledger {
-    /// Incidents that ended before this second are no news.
+    /// An incident that is over is news if it ended after this second, or if it has grown since `heard_from`, which is an
+    /// [output time](crate::Hearing). The second test does not depend on the hosts' clocks.
     news_from: Option<i64>,
-    /// The last notice of each group, by its ID.
-    told: BTreeMap<i64, Notice>,
+    heard_from: Option<i64>,
+    /// By the ID of the group.
+    told: BTreeMap<i64, Told>,
     /// The notices that are due, in order. The caller removes them once they are delivered.
     pub unsent: Vec<Notice>,
 }
 
 impl Ledger {
-    /// The second from which [`Self::update`] needs the groups with traces, if it is `now`.
-    pub fn looks_back_to(&self, now: i64) -> i64 {
-        self.news_from.unwrap_or(now - DELAY_SECONDS_MAX)
-    }
-
-    /// Notes that nothing has failed yet, so that whatever comes is news.
-    pub fn begin_before_any_trace(&mut self) {
-        self.news_from.get_or_insert(0);
-    }
-
     /// The incidents that are not resolved.
     pub fn firing(&self) -> impl Iterator<Item = &Notice> {
-        self.told.values().filter(|it| it.incident.is_ongoing)
+        self.told.values().filter(|it| it.is_firing()).flat_map(Told::notices)
     }
 
-    /// Takes in the incidents of all groups as they are known `now`. `describe` makes the first notice of one.
-    pub fn update<'a, E>(
+    /// Takes in the `known` incidents, once all earlier notices are delivered. `describe` makes the first notice of one.
+    /// A group that `is_muted` gets no alert, and one that it has is resolved.
+    pub fn update<E>(
         &mut self,
-        now: i64,
-        groups: impl IntoIterator<Item = (&'a Group, &'a [Incident])>,
+        known: &KnownIncidents,
+        dwell: Option<Dwell>,
+        is_muted: impl Fn(&Group) -> bool,
         mut describe: impl FnMut(&Group, &Incident) -> Result<Notice, E>,
     ) -> Result<(), E> {
-        let (news_from, mut ongoing) = (self.news_from.unwrap_or(now), Vec::new());
-        for (group, incidents) in groups {
+        // If nothing has failed yet, whatever comes is news.
+        let now = known.now.unwrap_or(0);
+        let news_from = self.news_from.unwrap_or(now);
+        let heard_from = self.heard_from.unwrap_or(known.looked_at);
+        let is_news = |it: &Course| {
+            it.incident().is_ongoing
+                || it.incident().end_second > news_from
+                || it.grown_at > heard_from
+        };
+        if let Some(dwell) = dwell {
+            self.note_deliveries(known, dwell);
+        }
+        for (group, courses) in known.groups().filter(|it| !is_muted(it.0)) {
             let id = group.id();
-            for incident in incidents.iter().filter(|it| it.is_ongoing || it.end_second > news_from)
-            {
-                let told = self.told.get(&id).map(|it| it.incident);
-                let is_same =
-                    |it: Incident| incident.start_second < it.end_second + RESOLVE_SECONDS;
-                // One that was resolved may turn out to have gone on, and must then fire again.
-                let has_gone_on = |it: Incident| {
-                    !it.is_ongoing
-                        && incident.is_ongoing
-                        && incident.end_second > it.end_second + RESOLVE_SECONDS
-                };
-                if told.is_none_or(|it| !is_same(it) || has_gone_on(it)) {
-                    let start_second =
-                        incident.start_second.max(told.map_or(i64::MIN, |it| it.end_second));
-                    let incident = Incident { start_second, is_ongoing: true, ..*incident };
-                    let notice = describe(group, &incident)?;
-                    self.resolve(id);
-                    self.unsent.push(notice.clone());
-                    self.told.insert(id, notice);
+            for course in courses.iter().filter(|it| is_news(it)) {
+                if !self.told.get(&id).is_some_and(|it| it.covers(course.incident())) {
+                    self.tell((group, courses), course, &mut describe)?;
                 }
-                let told = self.told.get_mut(&id).expect("it was told");
-                if told.incident.is_ongoing {
-                    told.extend(incident, || describe(group, incident))?;
+                if let Some(told) = self.told.get_mut(&id).filter(|it| it.is_firing()) {
+                    told.covered = Some(covered_by(told, courses).map(Incident::seconds).collect());
                 }
-                ongoing.extend(incident.is_ongoing.then_some(id));
+            }
+            if let Some(told) = self.told.get_mut(&id).filter(|it| it.is_firing()) {
+                told.notice.extend(courses, |incident| describe(group, incident))?;
             }
         }
-        let is_calm = |it: &&Notice| now >= it.incident.end_second + RESOLVE_SECONDS;
-        let calm = Vec::from_iter(self.firing().filter(is_calm).map(|it| it.group.id()));
-        calm.into_iter().filter(|id| !ongoing.contains(id)).for_each(|id| self.resolve(id));
+        for (&id, told) in &mut self.told {
+            let has_dwelt = dwell.is_none_or(|it| told.fires_until.is_some_and(|at| at <= it.now));
+            let is_over = || has_dwelt && known.of(id).iter().all(Course::is_settled);
+            if told.is_firing() && (is_over() || is_muted(&told.notice.group)) {
+                told.resolve(&mut self.unsent);
+            }
+        }
         let news_from = *self.news_from.insert(news_from.max(now - DELAY_SECONDS_MAX));
-        // Old counts are coarser, which moves an incident's end. So its entry outlasts it by a margin.
-        self.told.retain(|_, it| {
-            it.incident.is_ongoing || it.incident.end_second + DELAY_SECONDS_MAX > news_from
+        self.heard_from = Some(heard_from.max(known.looked_at - DELAY_SECONDS_MAX));
+        self.told.retain(|&id, it| {
+            it.is_firing() || it.notice.incident.end_second > news_from || !known.of(id).is_empty()
         });
         Ok(())
     }
 
-    fn resolve(&mut self, group: i64) {
-        if let Some(told) = self.told.get_mut(&group).filter(|it| it.incident.is_ongoing) {
-            told.incident.is_ongoing = false;
-            self.unsent.push(told.clone());
+    /// While slow traces fire, adds an alert for each of these `sites` that has none.
+    pub fn add_slow_sites(&mut self, sites: impl IntoIterator<Item = Notice>) {
+        let slow = self.told.get_mut(&Group::of_class(Class::Slow).id());
+        let Some(told) = slow.filter(|it| it.is_firing()) else { return };
+        for site in sites.into_iter().filter(|it| it.group != told.notice.group) {
+            match told.further.iter_mut().find(|it| it.group == site.group) {
+                Some(Notice { incident, .. }) => {
+                    incident.end_second = incident.end_second.max(site.incident.end_second);
+                    incident.traces = incident.traces.max(site.incident.traces);
+                }
+                None => {
+                    self.unsent.push(site.clone());
+                    told.further.push(site);
+                }
+            }
         }
     }
+
+    fn note_deliveries(&mut self, known: &KnownIncidents, dwell: Dwell) {
+        for (&id, told) in self.told.iter_mut().filter(|it| it.1.is_firing()) {
+            let is_timely = known.of(id).iter().any(|it| it.incident().is_ongoing);
+            let until = dwell.now + if is_timely { dwell.if_timely } else { dwell.if_late };
+            // The wall clock may have been set back since.
+            told.fires_until =
+                Some(told.fires_until.unwrap_or(until).min(dwell.now + dwell.if_late));
+        }
+    }
+
+    /// Covers a `course`, which is one of the `courses` of `group`.
+    fn tell<E>(
+        &mut self,
+        (group, courses): (&Group, &[Course]),
+        course: &Course,
+        describe: impl FnOnce(&Group, &Incident) -> Result<Notice, E>,
+    ) -> Result<(), E> {
+        let mut incident = Incident { is_ongoing: true, ..*course.incident() };
+        let mut covered = vec![incident.seconds()];
+        if let Some(told) = self.told.get_mut(&group.id()) {
+            covered.extend(covered_by(told, courses).map(Incident::seconds));
+            let is_open = |it: &Course| !it.is_settled() && told.covers(it.incident());
+            if told.is_firing() && courses.iter().any(is_open) {
+                told.covered = Some(covered);
+                return Ok(());
+            }
+            let told_until = told.covered_until(&incident).unwrap_or(i64::MIN);
+            incident.start_second = incident.start_second.max(told_until);
+            told.resolve(&mut self.unsent);
+        }
+        let is_new = course.is_new && incident.start_second == course.incident().start_second;
+        let notice = Notice { is_new, ..describe(group, &incident)? };
+        self.unsent.push(notice.clone());
+        let told = Told { notice, covered: Some(covered), fires_until: None, further: Vec::new() };
+        self.told.insert(group.id(), told);
+        Ok(())
+    }
+}
+
+fn covered_by<'a>(told: &'a Told, courses: &'a [Course]) -> impl Iterator<Item = &'a Incident> {
+    courses.iter().map(Course::incident).filter(|it| told.covers(it))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Bin, incidents};
+    use crate::{Bin, Hearing, History};
 
-    /// The start of each notice and whether it fires, if a group fails within `failing`, and is looked at `times`.
-    fn told(failing: &[(i64, i64)], times: impl IntoIterator<Item = i64>) -> Vec<(i64, bool)> {
-        let (group, mut ledger) = (Group::default(), Ledger::default());
+    /// The ledger after a group that fails within `failing` was looked at `times`, and when each notice came.
+    fn ledger_after(
+        mut ledger: Ledger,
+        failing: &[(i64, i64)],
+        times: impl IntoIterator<Item = i64>,
+        dwells: bool,
+    ) -> (Ledger, Vec<i64>) {
+        let (group, mut known, mut told_at) = (Group::default(), KnownIncidents::default(), vec![]);
         for now in times {
             let seconds = failing.iter().flat_map(|&(start, end)| start..end.min(now));
             let bins = Vec::from_iter(seconds.map(|start| Bin { start, seconds: 1, traces: 3 }));
-            let describe = |group: &Group, incident: &Incident| {
-                let (reason, differences, example) = Default::default();
-                Ok::<_, ()>(Notice {
-                    group: group.clone(),
-                    incident: *incident,
-                    is_new: false,
-                    reason,
-                    differences,
-                    example,
-                })
+            let last = bins.last().map_or(0, Bin::end);
+            let history = History {
+                bins: &bins,
+                failed: bins.first().map_or(0, |it| it.start)..last,
+                newest_failure_output: last,
+                latest_output: last,
+                now,
+                hearing: Hearing { until: now, ..Hearing::default() },
+                ..History::default()
             };
-            ledger.update(now, [(&group, &incidents(&bins, 0..now)[..])], describe).unwrap();
+            ledger.firing().for_each(|it| known.adopt(&it.group, it.incident, it.is_new));
+            let courses = known.follow(group.id(), &history);
+            known = known.next_look(Some(now), now);
+            known.record(&group, &history, courses);
+            let dwell = dwells.then_some(Dwell { now, if_timely: 45, if_late: 330 });
+            let describe =
+                |group: &Group, it: &Incident| Ok::<_, ()>(Notice::new(group.clone(), *it));
+            ledger.update(&known, dwell, |_| false, describe).unwrap();
+            told_at.resize(ledger.unsent.len(), now);
         }
+        (ledger, told_at)
+    }
+
+    /// The start of each notice and whether it fires, if a group fails within `failing`, and is looked at `times`.
+    fn told(failing: &[(i64, i64)], times: impl IntoIterator<Item = i64>) -> Vec<(i64, bool)> {
+        let (ledger, _) = ledger_after(Ledger::default(), failing, times, false);
         ledger.unsent.iter().map(|it| (it.incident.start_second, it.incident.is_ongoing)).collect()
+    }
+
+    #[test]
+    fn an_alert_fires_for_as_long_as_its_destination_needs() {
+        let told_at = |failing, from| {
+            ledger_after(Ledger::default(), &[failing], [0].into_iter().chain(from..2_000), true).1
+        };
+        assert_eq!(told_at((600, 700), 1), [603, 730]);
+        assert_eq!(told_at((600, 604), 1), [603, 649]);
+        assert_eq!(told_at((600, 700), 900), [900, 1_231]);
+    }
+
+    #[test]
+    fn an_alert_in_a_ledger_of_the_last_release_goes_on_without_the_calm_before_it() {
+        let stored = format!(
+            r#"{{"news_from": -900, "unsent": [], "told": {{"{}": {{
+                "group": {{"service": "", "operation": "", "peer": "", "cause": "", "class": "error", "dropped_by": ""}},
+                "incident": {{"start_second": -500, "end_second": -20, "traces": 1440, "usual_rate": 0.0, "is_ongoing": true}},
+                "is_new": true, "reason": "", "example": null,
+                "differences": [{{"key": "tenant", "value": "a", "these": [9, 9], "others": [1, 90]}}]}}}}}}"#,
+            Group::default().id()
+        );
+        let (ledger, told_at) =
+            ledger_after(serde_json::from_str(&stored).unwrap(), &[(0, 300)], 100..400, false);
+        assert_eq!((told_at, ledger.unsent[0].incident.seconds()), (vec![330], -500..300));
+        assert_eq!(ledger, serde_json::from_value(serde_json::json!(ledger)).unwrap());
     }
 
     #[test]

@@ -3,8 +3,8 @@
 //! Two small summaries are taken of a trace, and all else works on those:
 //!
 //! - Its [`Group`] says where and how it failed. A group's counts over time give its [`Incident`]s, and a [`Standing`]
-//!   ranks it among the others. A [`Ledger`] turns incidents into [`Notice`]s, each once. [`Traffic`] knows of how many
-//!   calls its failures are a share.
+//!   ranks it among the others. [`KnownIncidents`] keeps the [`Course`] of each, and a [`Ledger`] turns those into [`Notice`]s,
+//!   each once. [`Traffic`] knows of how many calls its failures are a share.
 //! - Its [`Features`] are the attributes at its origin. [`differences`] finds those that set a group apart.
 //!
 //! Within one trace, [`time_spent`] finds the critical path, and [`UsualTimes`] the span that has made it slow. A [`Pairing`]
@@ -22,10 +22,12 @@
 //! All text that comes from a span is untrusted input. Code that displays it must escape it.
 
 mod cause;
+mod course;
 mod difference;
 mod features;
 mod group;
 mod incident;
+mod known;
 mod ledger;
 mod pairing;
 mod reason;
@@ -36,11 +38,13 @@ mod timing;
 mod traffic;
 
 pub use cause::is_about_errors;
+pub use course::{Course, Hearing, History};
 pub use difference::{Difference, differences};
 pub use features::{Features, Site};
 pub use group::{Class, Group};
 pub use incident::{Bin, Incident, incidents};
-pub use ledger::{Ledger, Notice};
+pub use known::KnownIncidents;
+pub use ledger::{Dwell, Ledger, Notice};
 pub use pairing::Pairing;
 pub use reason::{common_reasons, reason};
 pub use slowness::{Delay, UsualTimes};

@@ -28,7 +28,7 @@ impl Standing {
                 .map(|it| it.traces)
                 .sum()
         };
-        let excess = incidents.last().filter(|it| it.is_ongoing).map(|incident| {
+        let excess = incidents.iter().find(|it| it.is_ongoing).map(|incident| {
             let latest = incident.start_second.max(incident.end_second - LATEST_SECONDS)
                 ..incident.end_second;
             let usual = incident.usual_rate * (latest.end - latest.start) as f64;

@@ -44,6 +44,13 @@ export function period() {
   return { seconds: Number(seconds) || 900, end: Number(end) || null };
 }
 
+/** The selected period, with the group and the incident that the address names. All panels of a view ask for the same. */
+export function subject() {
+  const { group, incident } = parameters();
+  const whole = (text) => (/^\d{1,16}$/.test(text) ? text : null);
+  return { ...period(), group: whole(group), incident: whole(incident) };
+}
+
 /** The address of another view of the same period and the same services. */
 export function link(path, changes = {}) {
   const { seconds, end, services, mute } = parameters();

@@ -1,6 +1,6 @@
 // The failures view: what is failing, where and when it began, and an example trace.
 
-import { change, go, link, newestOnly, parameters, period, remember, ROOT } from './api.js';
+import { change, go, link, newestOnly, parameters, period, remember, ROOT, subject } from './api.js';
 import { howToConnect } from './connect.js';
 import { empty, figure, fill, h, markRow, onRowPicked, refill, row, stepRow } from './dom.js';
 import { age, count, gist, moment, percent, plural, rate } from './format.js';
@@ -25,7 +25,7 @@ export function createCountPlot() {
       plural(overview.counts[slot], 'trace'),
       chosen && `, ${count(chosen.counts[slot])} of this group`,
     ],
-    onDrag: (start, end) => change({ seconds: end - start, end }),
+    onDrag: (start, end) => change({ seconds: end - start, end, incident: null }),
   });
   function show(...shown) {
     [overview, chosen] = shown;
@@ -58,9 +58,13 @@ export function timeOf(overview) {
   };
 }
 
-function headline(overview) {
+/** The time that the panels of a group describe: that of its incident, or else the period. */
+const timeOfGroup = ({ surge }, overview) => (surge ? { start: surge.start_second, end: surge.end_second } : timeOf(overview));
+
+/** It is about the incident of the `chosen` group, or else about the first group. */
+function headline(overview, chosen) {
   const { groups, counts, newest_ms: nowMs } = overview;
-  const [top] = groups;
+  const top = chosen.surge && !chosen.is_muted ? chosen : groups[0];
   const { start, end } = timeOf(overview);
   const time = (second) => moment(1000 * second);
   if (!top.surge || top.is_muted) {
@@ -78,9 +82,8 @@ function headline(overview) {
       ),
     ];
   }
-  const { start_second: since, end_second: until, traces, usual_rate: usual, is_ongoing: isOngoing } = top.surge;
-  const during = (all) => sum(all.slice(top.surge.first_slot, top.surge.last_slot + 1));
-  const others = groups.filter((group) => group.surge?.is_ongoing && !group.is_muted).length - 1;
+  const { start_second: since, end_second: until, traces, usual_rate: usual, is_ongoing: isOngoing, share_of_errors: share } = top.surge;
+  const others = groups.filter((group) => group !== top && group.surge?.is_ongoing && !group.is_muted).length;
   const when = period().end ? ' then' : Date.now() - nowMs < 60_000 ? ' now' : '';
   return [
     h(
@@ -97,7 +100,7 @@ function headline(overview) {
       figure('Traces', count(traces)),
       figure('Rate', rate(traces / (until - since))),
       figure('Usually', usual ? rate(usual) : 'none'),
-      figure('Of all errors', percent(during(top.counts) / Math.max(1, during(counts)))),
+      share != null && figure('Of all errors', percent(share)),
     ),
   ];
 }
@@ -154,7 +157,7 @@ export function createServicesBox() {
     placeholder: 'Only these services: pay*, cart',
     'aria-label': 'Only these services',
     value: parameters().services,
-    onkeydown: (event) => event.key === 'Enter' && change({ services: box.value.trim(), group: null }),
+    onkeydown: (event) => event.key === 'Enter' && change({ services: box.value.trim(), group: null, incident: null }),
   });
   return h('.services', box);
 }
@@ -189,15 +192,15 @@ export function createFailures() {
 
   async function refresh(status) {
     const { services } = parameters();
-    const fresh = await getOverview('/etg/groups', { ...period(), services, mute: muted().join() });
+    const fresh = await getOverview('/etg/groups', { ...subject(), services, mute: muted().join() });
     if (!fresh || !element.isConnected) return;
     const dropped = fresh.groups.filter((it) => it.class === 'dropped');
     const isUnfolded = Boolean(parameters().dropped) || dropped.some((it) => String(it.id) === parameters().group);
     overview = isUnfolded ? withCountsOf(dropped, fresh) : without(dropped, fresh);
     if (!overview.groups.length) return refill(element, nothing(status, fresh.slow), foldOf(dropped, isUnfolded));
     if (!list.isConnected) fill(element, body);
-    refill(words, headline(overview));
-    fill(total, ` · ${count(overview.group_count)}`);
+    const later = overview.later_traces > 0 && ` · without ${plural(overview.later_traces, 'trace')} over two hours ahead`;
+    fill(total, ` · ${count(overview.group_count)}`, later);
     // Do not reorder the rows while the pointer is over them.
     if (!list.matches(':hover') || !list.firstChild) fill(list, overview.groups.map((it) => groupRow(it, overview.newest_ms)), foldOf(dropped, isUnfolded));
     await choose(false);
@@ -209,19 +212,21 @@ export function createFailures() {
     const find = (id) => overview.groups.find((it) => String(it.id) === String(id));
     const [before, top, asked] = [group, overview.groups[0], parameters()];
     const chosen = (group = find(asked.group) ?? (top.surge ? top : (find(before?.id) ?? top)));
-    const isOther = before?.id !== group.id;
+    const isOther = before?.id !== group.id || before.surge?.start_second !== group.surge?.start_second;
+    refill(words, headline(overview, group));
     markRow(list, group.id, reveal);
     plot.show(overview, group);
     refill(ofCalls, failureRate(group));
     if (isOther || performance.now() - comparedAt > COMPARISON_INTERVAL_MS) compare(isOther);
     // A link may name a group that has since left the period. Its trace is still the one to show.
     const isMissing = asked.group && !find(asked.group);
-    const missing = isMissing && h('p.callout.warn', 'The group in this address has no traces in this period, or is not among the first 100.');
+    const missing = isMissing && h('p.callout.warn', 'The group in this address has no traces in this period.');
     // An example that the user has not picked must be one of what the headline speaks of.
-    const sinceMs = 1000 * Math.max(timeOf(overview).start, group.surge?.start_second ?? 0);
+    const time = timeOfGroup(group, overview);
+    const sinceMs = 1000 * (group.traces ? Math.max(timeOf(overview).start, time.start) : time.start);
     const isStale = !asked.trace && (!trace.isShown() || examples.find((it) => it.id === example)?.failed_ms < sinceMs);
     const [detail] = await Promise.all([
-      getDetail(`/etg/groups/${group.id}`, timeOf(overview)),
+      getDetail(`/etg/groups/${group.id}`, time),
       (isOther || isStale) && loadExamples(sinceMs),
     ]);
     if (detail) refill(shares, missing, facets(detail, chosen));
@@ -232,13 +237,13 @@ export function createFailures() {
     const chosen = group;
     comparedAt = Infinity;
     if (isOther) refill(apart, differences(undefined, chosen));
-    const comparison = await getComparison(`/etg/groups/${chosen.id}/differences`, period()).catch((error) => error);
+    const comparison = await getComparison(`/etg/groups/${chosen.id}/differences`, String(chosen.id) === parameters().group ? subject() : period()).catch((error) => error);
     comparedAt = performance.now();
     if (comparison) refill(apart, differences(comparison, chosen));
   }
 
   async function loadExamples(sinceMs) {
-    const end = group.surge && !group.surge.is_ongoing ? group.surge.end_second : timeOf(overview).end;
+    const end = timeOfGroup(group, overview).end;
     const found = await getExamples('/etg/traces', { group: group.id, limit: EXAMPLES, start: sinceMs / 1000, end });
     if (!found || !element.isConnected) return;
     examples = found.traces;
@@ -263,7 +268,7 @@ export function createFailures() {
   function toggleMute() {
     const others = muted().filter((id) => id !== String(group.id));
     localStorage.muted = (others.length < muted().length ? others : [...others, group.id]).join();
-    change({ mute: localStorage.muted, group: null });
+    change({ mute: localStorage.muted, group: null, incident: null });
   }
 
   function showTools() {
@@ -286,7 +291,8 @@ export function createFailures() {
 
   const pick = (id) => {
     if (id && overview.groups.length) {
-      remember({ group: id, trace: null, span: null });
+      const { group: named, incident } = parameters();
+      remember({ group: id, incident: String(id) === named ? incident : null, trace: null, span: null });
       choose(true);
     }
   };

@@ -7,7 +7,8 @@ import { age, count, percent, plural, tagWord } from './format.js';
 const LINES = 3;
 
 /**
- * @typedef {{id: number, service: string, operation: string, peer: string, cause: string, traces: number, failure_rate: FailureRate | null}} Group
+ * @typedef {{id: number, service: string, operation: string, peer: string, cause: string, traces: number, failure_rate: FailureRate | null,
+ *   surge: {traces: number} | null}} Group
  * @typedef {{start_second: number, end_second: number, traces: number, calls: number}} Share
  * @typedef {Share & {of: string, usual: Share | null}} FailureRate
  * @typedef {{traces: number, entry_count: number, entries: [[string, string], number][], messages: [string, number][]}} Detail
@@ -42,7 +43,8 @@ export function failureRate({ service, operation, failure_rate: rate }) {
  * @param {Group} group
  */
 export function facets(detail, group) {
-  const among = detail.traces < group.traces ? ` of the newest ${count(detail.traces)}` : '';
+  const isPart = detail.traces < (group.surge ?? group).traces;
+  const among = isPart ? ` of the newest ${count(detail.traces)}` : group.surge ? ' of the incident' : '';
   /** @type {(words: unknown, hint: string, traces: number) => Element} */
   const line = (words, hint, traces) =>
     h(

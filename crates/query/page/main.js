@@ -260,7 +260,7 @@ periods.onpointerdown = periods.onkeydown = (event) => (periods.dataset.usedBy =
 periods.onchange = () => {
   if (periods.dataset.usedBy === 'pointerdown') periods.blur();
   const q = parameters().q?.replace(/(^|\s)(since|until):\S+/g, '').trim();
-  change({ seconds: periods.value, end: null, any: null, q });
+  change({ seconds: periods.value, end: null, any: null, incident: null, q });
 };
 pulse.onclick = togglePause;
 help.onclick = () => help.close();

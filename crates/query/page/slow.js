@@ -1,6 +1,6 @@
 // The view of slow traces: where they lose their time, and an example with its critical path.
 
-import { go, link, newestOnly, parameters, period, remember } from './api.js';
+import { go, link, newestOnly, parameters, remember, subject } from './api.js';
 import { empty, figure, fill, h, markRow, onRowPicked, refill, row, stepRow } from './dom.js';
 import { createCountPlot, createServicesBox } from './failures.js';
 import { age, count, duration, moment, percent, plural, rate } from './format.js';
@@ -9,7 +9,7 @@ import { createTrace } from './trace.js';
 
 /**
  * @typedef {{service: string, operation: string, peer: string, key: string, traces: number, own_us: number, usual_us: number,
- *   examples: {id: string, span: string}[], comparison: import('./group.js').Comparison | null}} Site
+ *   examples: {id: string, span: string}[], comparison: import('./group.js').Comparison | null, surge: Surge | null}} Site
  * @typedef {{traces: number, usual_traces: number, sites: Site[]}} Slowness
  * @typedef {{start_second: number, end_second: number, traces: number, usual_rate: number, is_ongoing: boolean}} Surge
  * @typedef {{traces: number, counts: number[], surge: Surge | null}} SlowTraces
@@ -27,9 +27,11 @@ function times(site, slowness) {
   return `${duration(site.own_us)} of its own${usual}`;
 }
 
-/** @type {(slow: SlowTraces, slowness: Slowness) => unknown[]} */
-function headline({ traces, surge }, slowness) {
-  const [top] = slowness.sites;
+/** @type {(slow: SlowTraces, slowness: Slowness, top: Site) => unknown[]} */
+function headline({ traces, surge: ofAll }, slowness, top) {
+  // Several causes each have their own start and rate.
+  const isOneOfSeveral = slowness.sites.some((it) => it !== top && it.surge) || (top.surge?.traces ?? 0) < (ofAll?.traces ?? 0) / 2;
+  const surge = (isOneOfSeveral && top.surge) || ofAll;
   const [since, until] = [surge?.start_second ?? 0, surge?.end_second ?? 0];
   const when = surge?.is_ongoing ? `Slow since ${moment(1000 * since)}` : `Slow from ${moment(1000 * since)} to ${moment(1000 * until, 1000 * since)}`;
   return [
@@ -68,6 +70,8 @@ export function createSlow() {
   const [getOverview, getSlowness] = [newestOnly(), newestOnly()];
   /** @type {Slowness} */
   let slowness = { traces: 0, usual_traces: 0, sites: [] };
+  /** @type {SlowTraces} */
+  let slow = { traces: 0, counts: [], surge: null };
   /** @type {Site | undefined} */
   let site;
   /** @type {Site['examples']} */
@@ -88,16 +92,16 @@ export function createSlow() {
 
   /** @param {{slow_traces: number}} status */
   async function refresh(status) {
-    const overview = await getOverview('/etg/groups', period());
+    const overview = await getOverview('/etg/groups', subject());
     if (!overview) return;
     if (overview.slow && performance.now() - foundAt > SITES_INTERVAL_MS) {
-      slowness = (await getSlowness('/etg/slow', { ...period(), services: parameters().services })) ?? slowness;
+      slowness = (await getSlowness('/etg/slow', { ...subject(), services: parameters().services })) ?? slowness;
       foundAt = performance.now();
     }
     if (!element.isConnected) return;
     if (!overview.slow || !slowness.sites.length) return refill(element, nothing(status));
     if (!list.isConnected) fill(element, body);
-    refill(words, headline(overview.slow, slowness));
+    slow = overview.slow;
     plot.show({ ...overview, counts: overview.slow.counts }, undefined, 'Slow');
     refill(heads, h('span', 'Where the time is lost'), h('span', `Of the newest ${plural(slowness.traces, 'slow trace')}`));
     if (!list.matches(':hover') || !list.firstChild) fill(list, slowness.sites.map((it) => siteRow(it, slowness)));
@@ -109,6 +113,9 @@ export function createSlow() {
   async function choose(reveal) {
     const [before, asked] = [site, parameters()];
     site = slowness.sites.find((it) => it.key === asked.site) ?? slowness.sites[0];
+    const isGone = asked.site && asked.site !== site.key;
+    const gone = isGone && h('p.callout.warn', 'The newest slow traces no longer lose their time at the operation in this address.');
+    refill(words, gone, headline(slow, slowness, site.surge ? site : slowness.sites[0]));
     markRow(list, site.key, reveal);
     apart.hidden = !site.comparison;
     if (site.comparison) refill(apart, differences(site.comparison, site));

@@ -19,7 +19,8 @@ use tokio::sync::{Semaphore, watch};
 
 use crate::api::Pairs;
 use crate::freshness::{CatchUp, Freshness};
-use crate::index::{Family, Index, Limits, Loaded, Loading, Period, Quiet, Reader, View};
+use crate::incidents::IncidentWatch;
+use crate::index::{Family, Index, Limits, Loaded, Loading, Period, Reader, View};
 use crate::liveness::Liveness;
 use crate::reply::{Replies, Reply};
 use crate::traffic::TrafficWatch;
@@ -95,6 +96,7 @@ pub struct Source {
     pub observer: Observer,
     pub liveness: Arc<Liveness>,
     pub traffic: Arc<TrafficWatch>,
+    pub incidents: Arc<IncidentWatch>,
 }
 
 impl Source {
@@ -104,6 +106,7 @@ impl Source {
             histories: [History::new(&manifest); 2].map(Mutex::new),
             observer: observer(),
             traffic: Arc::default(),
+            incidents: Arc::default(),
             liveness: Arc::new(Liveness::new(observer().without_collectors())),
             store,
             manifest,
@@ -169,17 +172,43 @@ impl App {
         self.source.lock().unwrap().clone()
     }
 
-    /// A view of all groups in `period`.
+    /// A view of all groups in `period`, with the nodes' word on whether a silence is a calm.
     pub async fn view(&self, period: Period) -> View {
-        let traffic = self.source().map(|it| it.traffic.traffic()).unwrap_or_default();
-        View {
-            period,
-            quiet: self.quiet().await,
-            sampled_lag: self.sampled_lag().as_secs() as i64,
-            services: Vec::new(),
-            muted: self.options.muted.clone(),
-            traffic,
+        if let Some(liveness) = self.source().map(|it| it.liveness.clone()) {
+            liveness.ask_nodes().await;
         }
+        self.view_as_heard(period)
+    }
+
+    /// The same, by what the nodes have last said.
+    pub fn view_as_heard(&self, period: Period) -> View {
+        let view = View { muted: self.options.muted.clone(), ..View::of(period) };
+        let Some(source) = self.source() else { return view };
+        let (known, is_watched) = source.incidents.known();
+        let complete_at = self.freshness_of(Family::Errors).complete_at;
+        View {
+            heard: source.liveness.heard(complete_at.filter(|_| self.has_caught_up())),
+            known,
+            is_watched,
+            sampled_lag: self.sampled_lag().as_secs() as i64,
+            traffic: source.traffic.traffic(),
+            ..view
+        }
+    }
+
+    /// Brings the known incidents up to date, once the index has caught up. If it `saves` them and cannot, it tries again next time.
+    pub async fn watch_incidents(&self, saves: bool) -> Result<()> {
+        let source = self.source().filter(|_| self.has_caught_up());
+        let Some((store, incidents)) = source.map(|it| (it.store.clone(), it.incidents.clone()))
+        else {
+            return Ok(());
+        };
+        incidents.look(self, &store).await?;
+        if saves {
+            // The index reports a store that fails, and one that is read-only is no fault.
+            _ = incidents.save(&store).await;
+        }
+        Ok(())
     }
 
     /// Takes a sample of the span metrics, and returns how long to wait before the next.
@@ -190,16 +219,6 @@ impl App {
             return Duration::from_secs(1);
         };
         traffic.sample(&store, self.options.shares_index).await
-    }
-
-    /// For how long no error trace has come although one could have.
-    async fn quiet(&self) -> Quiet {
-        let (Some(source), complete_at) =
-            (self.source(), self.freshness_of(Family::Errors).complete_at)
-        else {
-            return Quiet::Unknown;
-        };
-        source.liveness.quiet(complete_at.filter(|_| self.has_caught_up())).await
     }
 
     pub fn mark_caught_up(&self) {

@@ -1,75 +1,177 @@
 //! Tells a calm from an outage of `etg` itself.
 //!
-//! The store has only error traces, so both look like silence. But an incident is over only if its traces would have come.
-//! So silence counts up to the last moment at which the cluster's output was flowing and the index had all of it.
+//! The store has only error traces, so both look like silence. But an incident is over only if its traces would have come. There
+//! are two kinds of evidence for that, which make up a [`Hearing`]:
+//!
+//! - **The plans** that the index has passed say up to which time spans were output, and until when senders may be kept out.
+//!   They are the same for every server, also after a restart, and take no call to a node.
+//! - **The nodes** can say that output is flowing while no span comes at all. No plans are made then.
 
-use std::sync::{Arc, Mutex, OnceLock};
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 
+use etg_core::{Failed, Plan, WindowId};
+use etg_diagnosis::Hearing;
 use etg_status::{ClusterStatus, Condition, Observer};
-
-use crate::index::Quiet;
+use etg_stream::LogicalTime;
 
 /// A request waits this long for the nodes. If they take longer, it goes by their last answer.
 const PATIENCE: Duration = Duration::from_millis(300);
 /// Output is called flowing for the first seconds of a stall.
-const GRACE_SECONDS: u64 = 3;
-/// About how long a trace takes from its failure to the index, with the default reach and an SDK's batching.
-const DELAY_SECONDS: u64 = 15;
+const GRACE_MILLIS: u64 = 3_000;
+
+/// What was heard at some moment. A snapshot of the index that is taken afterwards has all of it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Heard {
+    /// The time of the newest window from which the index has got traces.
+    latest_output: LogicalTime,
+    /// With a reach in lines, only some plans show how far the output has got.
+    until: Option<LogicalTime>,
+    fault_until: LogicalTime,
+    idle_millis: u64,
+    has_ended: bool,
+    /// Whether a cluster has been seen at work.
+    pub has_seen_work: bool,
+}
+
+impl Heard {
+    /// What holds for a snapshot whose latest trace was output at this logical time.
+    pub fn hearing(&self, latest_output_millis: i64) -> Hearing {
+        let latest = LogicalTime(latest_output_millis as u64);
+        let seconds = |millis: u64| (millis / 1000) as i64;
+        Hearing {
+            until: seconds(self.until.unwrap_or(latest).0),
+            idle_seconds: if latest <= self.latest_output { seconds(self.idle_millis) } else { 0 },
+            fault_until: seconds(self.fault_until.0),
+            has_ended: self.has_ended,
+        }
+    }
+}
+
+#[derive(Default)]
+struct State {
+    heard: Heard,
+    /// The window that is being read, its time, and how far the output is heard once it is passed.
+    reading: Option<(WindowId, LogicalTime, Option<LogicalTime>)>,
+    /// The time and the reach of the last plan that was passed.
+    passed: (LogicalTime, u64),
+    /// When the nodes last said that output is flowing, and for how long no stream had grown by then.
+    flowing: Option<(Instant, Duration)>,
+    /// When a trace last came, or output was held up. No earlier time counts as idle.
+    stirred_at: Option<Instant>,
+}
 
 pub struct Liveness {
     /// Queries only the assemblers.
     observer: Observer,
-    /// Held while they are being asked on behalf of [`Self::quiet`].
+    /// Held while they are being asked on behalf of [`Self::ask_nodes`].
     asking: Arc<tokio::sync::Mutex<()>>,
-    flowing_at: Mutex<Option<Instant>>,
-    /// When the index last got new traces, other than while it was catching up.
-    traces_at: Mutex<Option<Instant>>,
-    /// The earliest moment at which the index is known to have had all of the store's output.
-    first_complete_at: OnceLock<Instant>,
+    state: Mutex<State>,
+}
+
+/// The output time up to which every trace that was due is out, once the window of `plan` is.
+fn heard_until(plan: &Plan) -> Option<LogicalTime> {
+    match &plan.table {
+        Some(table) => Some(plan.time.min(table.owed_from.plus(reach_millis(plan)))),
+        None => plan.streams.iter().any(|it| !it.owned.is_empty()).then_some(plan.time),
+    }
+}
+
+/// Until when senders may be unable to deliver: in an outage, or while they are stuck at a receiver that has failed.
+fn fault_until(plan: &Plan) -> LogicalTime {
+    let exposures = plan.table.iter().flat_map(|it| &it.exposures.all);
+    let stuck = exposures.filter(|it| matches!(it.failed, Some(Failed::Receiver(_))));
+    let is_stranded = plan.outages.stranded_since(plan.time, 0) < plan.time;
+    let ends = stuck.map(|it| it.during.end).chain(is_stranded.then_some(plan.time));
+    ends.fold(plan.outages.end_with_refusals(), Ord::max)
+}
+
+fn reach_millis(plan: &Plan) -> u64 {
+    plan.settings.bounds.reach.millis.unwrap_or(0)
 }
 
 impl Liveness {
     pub fn new(observer: Observer) -> Self {
-        let (asking, flowing_at, traces_at, first_complete_at) = Default::default();
-        Self { observer, asking, flowing_at, traces_at, first_complete_at }
+        Self { observer, asking: Arc::default(), state: Mutex::default() }
     }
 
-    pub fn note_traces(&self) {
-        *self.traces_at.lock().unwrap() = Some(Instant::now());
+    /// The index has all windows before that of `plan`, and is about to get traces of it.
+    pub fn note_reading(&self, plan: &Plan) {
+        let State { heard, reading, stirred_at, .. } = &mut *self.state.lock().unwrap();
+        if reading.is_some_and(|it| it.0 >= plan.window) {
+            return;
+        }
+        let (_, earlier_time, until) =
+            reading.replace((plan.window, plan.time, heard_until(plan))).unwrap_or_default();
+        heard.until = heard.until.max(until);
+        // A fault may end sooner than an earlier plan had to assume.
+        heard.fault_until = heard.fault_until.min(earlier_time).max(fault_until(plan));
+        if heard.fault_until > plan.time.minus(1) {
+            *stirred_at = Some(Instant::now());
+        }
+    }
+
+    /// The index has all of the window of `plan`.
+    pub fn note_passed(&self, plan: &Plan) {
+        self.note_reading(plan);
+        let state = &mut *self.state.lock().unwrap();
+        state.heard.until = state.heard.until.max(heard_until(plan));
+        state.passed = (plan.time, reach_millis(plan));
+    }
+
+    /// The streams have ended, and the index has all their error traces.
+    pub fn note_end(&self) {
+        self.state.lock().unwrap().heard.has_ended = true;
+    }
+
+    /// The index has got traces of the window of `plan`. They `are_news` unless it had them as held ones, or is catching up.
+    pub fn note_traces(&self, plan: &Plan, are_news: bool) {
+        let state = &mut *self.state.lock().unwrap();
+        state.heard.latest_output = state.heard.latest_output.max(plan.time);
+        if are_news {
+            (state.stirred_at, state.heard.has_seen_work) = (Some(Instant::now()), true);
+        }
     }
 
     /// The cluster's status, without its collectors.
     pub async fn status(&self) -> ClusterStatus {
         use Condition::{Flowing, ReaderBehind, ReaderFailing};
         let status = self.observer.status().await;
+        let state = &mut *self.state.lock().unwrap();
         if matches!(status.verdict.condition, Flowing | ReaderBehind | ReaderFailing) {
-            *self.flowing_at.lock().unwrap() = Some(Instant::now());
+            let silences = status.streams.iter().map(|it| it.silent_seconds - it.lag_seconds);
+            let silence = Duration::try_from_secs_f64(silences.fold(f64::MAX, f64::min));
+            state.flowing = Some((Instant::now(), silence.unwrap_or_default()));
+            state.heard.has_seen_work = true;
+        } else {
+            state.stirred_at = Some(Instant::now());
         }
         status
     }
 
-    /// The index had all of the store's output at `complete_at`.
-    pub async fn quiet(self: &Arc<Self>, complete_at: Option<Instant>) -> Quiet {
+    /// Has the nodes asked, and waits a moment for their answer.
+    pub async fn ask_nodes(self: &Arc<Self>) {
         if let Ok(turn) = Arc::clone(&self.asking).try_lock_owned() {
             let this = Arc::clone(self);
             let asking = tokio::spawn(async move { drop((this.status().await, turn)) });
             _ = tokio::time::timeout(PATIENCE, asking).await;
         }
-        let (Some(flowing_at), Some(complete_at)) = (*self.flowing_at.lock().unwrap(), complete_at)
-        else {
-            return Quiet::Unknown;
+    }
+
+    /// The index had all of the store's output at `complete_at`.
+    pub fn heard(&self, complete_at: Option<Instant>) -> Heard {
+        let State { heard, passed, flowing, stirred_at, .. } = &mut *self.state.lock().unwrap();
+        let Some(((flowing_at, silence), complete_at)) = flowing.zip(complete_at) else {
+            return *heard;
         };
-        let (until, traces_at) = (flowing_at.min(complete_at), *self.traces_at.lock().unwrap());
-        let since = traces_at.unwrap_or(*self.first_complete_at.get_or_init(|| complete_at));
-        let seconds = until.duration_since(since).as_secs().saturating_sub(GRACE_SECONDS) as i64;
-        if traces_at.is_some() {
-            return Quiet::For(seconds);
+        // No error is overdue, even if that plan has owned nothing.
+        if flowing_at.elapsed() < Duration::from_millis(GRACE_MILLIS) {
+            heard.until = heard.until.max(Some(passed.0.minus(GRACE_MILLIS)));
         }
-        let until = UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(until.elapsed());
-        Quiet::AtLeast {
-            seconds,
-            until_second: until.as_secs().saturating_sub(DELAY_SECONDS) as i64,
-        }
+        let until = flowing_at.min(complete_at);
+        let idle = silence.saturating_sub(flowing_at - until);
+        let idle = stirred_at.map_or(idle, |at| idle.min(until.duration_since(at)));
+        let idle_millis = (idle.as_millis() as u64).saturating_sub(passed.1 + GRACE_MILLIS);
+        Heard { idle_millis, ..*heard }
     }
 }

@@ -82,6 +82,13 @@ pub async fn run(args: Args) -> Result<()> {
         0 => {}
         more => writeln!(text, "… and {more} smaller groups")?,
     }
+    if let later @ 1.. = overview.later_traces {
+        writeln!(
+            text,
+            "… and {} traces that are over two hours ahead: check their hosts' clocks",
+            count(later)
+        )?;
+    }
     if let Some((mut slow, site)) = overview.slow.zip(slowness.sites.first()) {
         (slow.title, slow.message) = (
             format!(

@@ -459,9 +459,12 @@ fn a_store_that_a_newer_release_has_upgraded_is_left_alone_by_running_nodes_and_
 
 #[test]
 fn a_webhook_that_was_told_of_an_incident_is_told_only_of_its_end() {
-    for version in [11, 12, 13] {
-        is_told_only_of_the_end(&unpack(version, "told"));
-    }
+    // Each waits for 30 s of calm.
+    std::thread::scope(|scope| {
+        for version in [11, 12, 13] {
+            scope.spawn(move || is_told_only_of_the_end(&unpack(version, "told")));
+        }
+    });
 }
 
 fn is_told_only_of_the_end(world: &World) {

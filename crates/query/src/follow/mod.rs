@@ -13,6 +13,8 @@
 mod burst;
 mod dividing;
 mod follower;
+#[cfg(test)]
+mod incident_tests;
 mod reading;
 #[cfg(test)]
 mod tests;

@@ -3,6 +3,7 @@
 //! The index of the error traces notes which windows have sampled ones. The reader of those visits no other window, so it costs
 //! nothing without policies.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::mpsc::{self, SyncSender};
 use std::time::{Duration, Instant};
@@ -13,6 +14,7 @@ use etg_store::{
     Checkpoint, Element, LossNotice, Next, OpenPart, Output, Store, StoreError, StoredPage,
     StoredPlan,
 };
+use etg_stream::LogicalTime;
 use futures::future::{OptionFuture, join4};
 
 use super::burst::Burst;
@@ -58,9 +60,9 @@ pub struct ReadingState {
     loss_notices: Vec<LossNotice>,
 }
 
-/// For how long the store's windows had had spans by that of `plan`. If it has the first trace of a `family`, that is how long
-/// there had been none, which the traces themselves cannot show.
-async fn seconds_of_spans(store: &Store, plan: &Plan, family: Family) -> Result<u64> {
+/// The time in which the store's windows had had spans by that of `plan`. If it has the first trace of a `family`, there had
+/// been none for so long, which the traces themselves cannot show.
+async fn time_of_spans(store: &Store, plan: &Plan, family: Family) -> Result<Range<LogicalTime>> {
     let (mut low, mut high, mut time) =
         (family.low_watermark(store).await?.0, plan.window.0, plan.time);
     while low < high {
@@ -77,7 +79,7 @@ async fn seconds_of_spans(store: &Store, plan: &Plan, family: Family) -> Result<
             None => low = middle + 1,
         }
     }
-    Ok(plan.time.since(time) / 1000)
+    Ok(time..plan.time)
 }
 
 fn span_count(page: &StoredPage) -> Result<u64> {
@@ -136,6 +138,9 @@ impl Reading<'_, '_> {
                 Err(StoreError::Expired { low_watermark, .. }) => output.skip_to(low_watermark),
                 next => {
                     has_ended = matches!(next?, Next::End);
+                    let passed =
+                        output.passed_plan().filter(|_| self.index.family == Family::Errors);
+                    passed.map_or(Ok(()), |plan| self.send(Work::Passed(plan.clone())))?;
                     self.send_complete(output.awaited().0, Some(polled_at), has_ended)?;
                     self.stop.sleep(POLL_INTERVAL.max(output.poll_interval()))?;
                 }
@@ -250,12 +255,12 @@ impl Reading<'_, '_> {
     /// Tells the writer what it must know before it gets a page of the window of `plan`.
     fn note_window(&mut self, plan: &Plan) -> Result<()> {
         if !std::mem::replace(&mut self.state.has_begun, true) {
-            let seconds = self.app.runtime.block_on(seconds_of_spans(
+            let lead = self.app.runtime.block_on(time_of_spans(
                 &self.source.store,
                 plan,
                 self.index.family,
             ))?;
-            self.send(Work::Lead(seconds))?;
+            self.send(Work::Lead(lead))?;
         }
         Ok(())
     }
@@ -368,7 +373,9 @@ impl Reading<'_, '_> {
         if low_watermark
             > std::mem::replace(&mut self.state.dropped_below, low_watermark.min(reading))
         {
-            self.send(Work::DropBelow(low_watermark))?;
+            // If that plan is gone, the low watermark has risen again.
+            let plan = self.app.runtime.block_on(store.plan_outline(low_watermark)).ok().flatten();
+            self.send(Work::DropBelow(low_watermark, plan.map(|it| it.time).unwrap_or_default()))?;
         }
         for notice in notices? {
             if !self.state.loss_notices.contains(&notice) && notice.windows.end > low_watermark {

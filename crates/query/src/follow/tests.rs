@@ -14,7 +14,7 @@ use tokio::runtime::Runtime;
 
 use super::*;
 use crate::Options;
-use crate::index::{Period, Quiet, Reader, Search, View};
+use crate::index::{Period, Reader, Search, View};
 
 const SHARDS: u32 = 8;
 
@@ -29,6 +29,32 @@ struct Span {
 /// The last error of a trace.
 fn origin(spans: &[Span]) -> Span {
     *spans.iter().rfind(|it| it.cause.is_some()).unwrap()
+}
+
+pub fn options(index_folder: &std::path::Path) -> Options {
+    Options {
+        store: "unused".parse().unwrap(),
+        index_folder: index_folder.into(),
+        index_bytes_max: u64::MAX,
+        shares_index: false,
+        copies_index: false,
+        divides_indexing: false,
+        memory_bytes: 256 << 20,
+        cluster_tls: None,
+        otlp_endpoint: None,
+        open_lookback: None,
+        muted: Vec::new(),
+    }
+}
+
+/// Follows the store while `work` runs, also if that panics.
+pub fn while_following(app: &App, source: &Source, work: impl FnOnce()) {
+    thread::scope(|scope| {
+        scope.spawn(|| follow(app, source, &[]).unwrap());
+        let outcome = std::panic::catch_unwind(std::panic::AssertUnwindSafe(work));
+        source.index.discard();
+        outcome.unwrap();
+    });
 }
 
 /// A store, and the traces that it should show.
@@ -161,35 +187,22 @@ impl Model {
         let runtime = self.runtime.handle().clone();
         let _runtime = runtime.enter();
         let mut app = App::new(Options {
-            store: "unused".parse().unwrap(),
-            index_folder: folder.into(),
             index_bytes_max: self.index_bytes_max,
-            shares_index: false,
-            copies_index: false,
             divides_indexing: self.divides,
-            memory_bytes: 256 << 20,
-            cluster_tls: None,
-            otlp_endpoint: None,
-            open_lookback: None,
-            muted: Vec::new(),
+            ..options(folder)
         });
         (app.bucket_check_interval, app.burst_window_bytes) = (STORE_CHECK_INTERVAL, 0);
         (app.limits.chunk_bytes, app.limits.segment_rows) = (3_000, 300);
         let source =
             open(&app, self.store.clone(), self.manifest.clone(), &mut Vec::new()).unwrap();
         let first_window = source.index.snapshot().progress.checkpoint.window.0;
-        thread::scope(|scope| {
-            scope.spawn(|| follow(&app, &source, &[]).unwrap());
-            let outcome = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| {
+        while_following(&app, &source, || {
+            self.check(&app);
+            meanwhile(self, &app);
+            // The model knows nothing of a limit on the size.
+            if self.index_bytes_max == u64::MAX {
                 self.check(&app);
-                meanwhile(self, &app);
-                // The model knows nothing of a limit on the size.
-                if self.index_bytes_max == u64::MAX {
-                    self.check(&app);
-                }
-            }));
-            source.index.discard();
-            outcome.unwrap();
+            }
         });
         first_window
     }
@@ -254,19 +267,8 @@ impl Model {
     fn check_plots(&self, reader: &Reader, low_watermark: WindowId, sampled_from: WindowId) {
         let kept = || self.traces.iter().filter(|it| it.1.0 >= low_watermark.0);
         for seconds in [20, 100, 5_000] {
-            let (period, (services, muted, traffic)) =
-                (Period { seconds, end_second: None }, Default::default());
-            let survey = reader
-                .survey(&View {
-                    period,
-                    quiet: Quiet::Unknown,
-                    sampled_lag: 0,
-                    services,
-                    muted,
-                    traffic,
-                })
-                .unwrap()
-                .unwrap();
+            let view = View::of(Period { seconds, end_second: None });
+            let survey = reader.survey(&view).unwrap().unwrap();
             assert_eq!(survey.groups.len(), 5);
             let is_shown =
                 |window: &u64| survey.frame.seconds().contains(&(1_000 + *window as i64 / 4));

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use etg_core::{Plan, WindowId};
 use etg_store::{Section, StoredPage, StoredPlan};
+use etg_stream::LogicalTime;
 use tokio::sync::OwnedSemaphorePermit;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -41,29 +42,24 @@ pub enum Work {
     },
     /// The work comes through this queue until it is closed. It is bounded by its parts' `room`, and not by its length.
     Burst(Receiver<Work>),
-    /// For how many seconds spans had come before the first trace.
-    Lead(u64),
+    /// The time in which spans had come before the first trace.
+    Lead(Range<LogicalTime>),
     /// This part is the first of its window to have sampled traces, or the first under other policies.
-    Window {
-        plan: Arc<StoredPlan>,
-        shard: u32,
-        has_sampled: bool,
-        has_new_policies: bool,
-    },
+    Window { plan: Arc<StoredPlan>, shard: u32, has_sampled: bool, has_new_policies: bool },
     /// All sampled traces of earlier windows were sent before this message.
     DropSuperseded(WindowId),
-    DropBelow(WindowId),
+    /// The low watermark, and the time of its plan.
+    DropBelow(WindowId, LogicalTime),
     /// Some parts of these windows were given up.
     DropGivenUp(Range<WindowId>),
     /// See [`Writer::drop_snapshots`](crate::index::Writer::drop_snapshots).
     DropSnapshots(WindowId),
     /// Everything that the store held at the start was sent before this message.
     CaughtUp,
+    /// All error traces up to the end of this window were sent before this message.
+    Passed(Arc<StoredPlan>),
     /// Everything that the store held at time `at` was sent before this message.
-    Complete {
-        at: Instant,
-        has_ended: bool,
-    },
+    Complete { at: Instant, has_ended: bool },
 }
 
 pub fn policies_hash(plan: &Plan) -> u64 {

@@ -8,7 +8,7 @@ use etg_store::{Checkpoint, StoredPlan};
 
 use super::follower::Follower;
 use super::work::{Work, policies_hash};
-use crate::index::{Indexer, RowSource, Stretch, Superseding, Writer, drop_given_up_parts};
+use crate::index::{Family, Indexer, RowSource, Stretch, Superseding, Writer, drop_given_up_parts};
 
 /// To fetch a part costs about as much time as to index so many spans.
 const PART_EFFORT: u64 = 1_000;
@@ -45,9 +45,12 @@ impl<'a, 'b> Writing<'a, 'b> {
                 stretches.recv()??.into_iter().try_for_each(|it| self.add(&plan, shard, it))?
             }
             Work::Burst(queue) => queue.iter().try_for_each(|work| self.take(work))?,
-            Work::Lead(seconds) => {
-                self.writer.lock().unwrap().progress.lead_seconds = seconds as i64
+            Work::Lead(lead) => {
+                let progress = &mut self.writer.lock().unwrap().progress;
+                progress.lead_seconds = (lead.end.since(lead.start) / 1000) as i64;
+                progress.watched_from_millis = lead.start.0 as i64;
             }
+            Work::Passed(plan) => self.source.liveness.note_passed(&plan),
             Work::Window { plan, shard, has_sampled, has_new_policies } => {
                 self.at = self.at.max(Checkpoint { window: plan.window, shard, spans: 0 });
                 let mut writer = self.writer_at(&plan)?;
@@ -62,13 +65,16 @@ impl<'a, 'b> Writing<'a, 'b> {
                 let Follower { source, index, writer, .. } = self.follower;
                 self.superseding.advance(&source.index, (index, writer), reached)?
             }
-            Work::DropBelow(low_watermark) => {
-                self.writer.lock().unwrap().drop_below(low_watermark)?
+            Work::DropBelow(low_watermark, time) => {
+                self.writer.lock().unwrap().drop_below(low_watermark, time.0 as i64)?
             }
             Work::DropGivenUp(windows) => drop_given_up_parts(self.index, &self.writer, &windows)?,
             Work::DropSnapshots(below) => self.writer.lock().unwrap().drop_snapshots(below)?,
             Work::CaughtUp => self.set_goal(),
             Work::Complete { at, has_ended } => {
+                if has_ended {
+                    self.source.liveness.note_end();
+                }
                 self.set_goal();
                 let rows = self.writer.lock().unwrap().progress.rows;
                 let has_ended = has_ended && self.is_merged_below(rows);
@@ -108,7 +114,8 @@ impl<'a, 'b> Writing<'a, 'b> {
             writer.progress.plan_hash = plan.text_hash();
             writer.progress.policies_hash = Some(policies_hash(plan));
         }
-        writer.progress.checkpoint = self.at;
+        (writer.progress.checkpoint, writer.progress.checkpoint_millis) =
+            (self.at, plan.time.0 as i64);
         Ok(writer)
     }
 
@@ -133,9 +140,12 @@ impl<'a, 'b> Writing<'a, 'b> {
         };
         let mut writer = self.writer_at(plan)?;
         let effort = spans + if start.spans == section_start { PART_EFFORT } else { 0 };
-        if writer.add(chunk, &source, effort)? && self.app.has_caught_up() {
-            self.source.liveness.note_traces();
+        let liveness = &self.source.liveness;
+        if self.index.family == Family::Errors {
+            liveness.note_reading(plan);
         }
+        let has_news = writer.add(chunk, &source, effort)?;
+        liveness.note_traces(plan, has_news && self.app.has_caught_up());
         self.app.is_index_full.fetch_or(writer.make_room()?, Relaxed);
         self.freshness().trouble = None;
         Ok(())

@@ -40,12 +40,10 @@ fn text(reader: &Reader, survey: &Survey) -> anyhow::Result<String> {
     let recent = |it: &Surveyed| {
         it.counts.iter().skip(passed_slots as usize).copied().map(u64::from).sum::<u64>()
     };
-    let is_surging =
-        |it: &Surveyed| !it.is_muted && it.surge(frame).is_some_and(|it| it.is_ongoing);
+    let is_surging = |it: &Surveyed| !it.is_muted && it.surge.is_some_and(|it| it.is_ongoing);
     let (own, others) = groups.split_at(groups.len().min(GROUPS_MAX));
-    let values = |it: &Surveyed| {
-        [recent(it), is_surging(it).into(), (is_surging(it) && it.is_new(frame)).into()]
-    };
+    let values =
+        |it: &Surveyed| [recent(it), is_surging(it).into(), (is_surging(it) && it.is_new).into()];
     let mut text = String::new();
     for (number, (name, help)) in GAUGES.into_iter().enumerate() {
         let value = |it| values(it)[number];

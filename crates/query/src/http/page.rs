@@ -96,11 +96,11 @@ pub async fn differences(
     Path(id): Path<i64>,
     params: Parameters,
 ) -> Result<impl IntoResponse, ApiError> {
-    let (view, limits) = (View { services: Vec::new(), ..view(&app, &params).await? }, app.limits);
+    let (view, limits) =
+        (View { services: Vec::new(), group: Some(id), ..view(&app, &params).await? }, app.limits);
     let comparison = app.read(move |source, reader| {
         let Some(survey) = reader.survey(&view)? else { return Ok(Default::default()) };
-        let incident =
-            survey.groups.iter().find(|it| it.id == id).and_then(|it| it.surge(&survey.frame));
+        let incident = survey.groups.iter().find(|it| it.id == id).and_then(|it| it.surge);
         reader.compare(&survey, id, incident, source.loading(limits))
     });
     Ok(Json(comparison.await?))
@@ -114,7 +114,7 @@ pub async fn slow(
     let services = std::mem::take(&mut view.services);
     let slowness = app.read(move |source, reader| {
         let Some(survey) = reader.survey(&view)? else { return Ok(Default::default()) };
-        let incident = survey.slow.as_ref().and_then(|it| it.surge(&survey.frame));
+        let incident = survey.slow.as_ref().and_then(|it| it.surge);
         reader.slowness(&survey, incident, &services, source.loading(limits))
     });
     Ok(Json(slowness.await?))
@@ -140,6 +140,8 @@ async fn view(app: &App, params: &Pairs) -> Result<View, ApiError> {
     };
     let all = app.view(Period { seconds, end_second: params.parsed("end")? }).await;
     Ok(View {
+        group: params.parsed("group")?,
+        incident: params.parsed::<u32>("incident")?.map(i64::from),
         services: patterns("services"),
         muted: [patterns("mute"), all.muted].concat(),
         ..all

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 use anyhow::Result;
 use etg_diagnosis::Bin;
 
-use super::schema::{NANOS_PER_SECOND, count_slot, in_nanos, slot_second};
+use super::schema::{COUNT_WIDTHS, NANOS_PER_SECOND, count_slot, in_nanos, slot_second};
 use super::snapshot::Snapshot;
 use super::storage::segment::{Segment, Tab};
 use super::storage::table::keys;
@@ -18,12 +18,12 @@ const COUNTS_AT_ONCE: i64 = 400_000;
 const END_SECOND: i64 = i64::MAX / NANOS_PER_SECOND + 1;
 
 impl Snapshot {
-    /// Visits the bins of this `width` that one `group` has, or all do, in the order of their times.
+    /// Visits the bins of this `width` of the groups that are wanted, in the order of their times.
     pub(super) fn for_each_bin(
         &self,
         width: i64,
         seconds: Range<i64>,
-        group: Option<i64>,
+        is_wanted: impl Fn(i64) -> bool + Sync,
         mut visit: impl FnMut(i64, Bin),
     ) -> Result<()> {
         let [start, end] =
@@ -31,7 +31,7 @@ impl Snapshot {
         let step = width * (COUNTS_AT_ONCE / (self.groups.len() as i64 + 1)).max(1);
         for start in (start..end).step_by(step as usize) {
             for ((start, group), traces) in
-                self.counts(width, start..end.min(start + step), group)?
+                self.counts(width, start..end.min(start + step), &is_wanted)?
             {
                 if traces > 0 {
                     visit(group, Bin { start, seconds: width, traces: traces as u64 });
@@ -44,7 +44,27 @@ impl Snapshot {
     /// The bins of this `width` that `group` has within these `seconds`.
     pub(super) fn bins_of(&self, group: i64, width: i64, seconds: Range<i64>) -> Result<Vec<Bin>> {
         let mut bins = Vec::new();
-        self.for_each_bin(width, seconds, Some(group), |_, bin| bins.push(bin)).map(|()| bins)
+        self.for_each_bin(width, seconds, |it| it == group, |_, bin| bins.push(bin)).map(|()| bins)
+    }
+
+    /// The traces that the wanted groups have in exactly these `seconds`.
+    pub(super) fn traces_in(
+        &self,
+        seconds: Range<i64>,
+        is_wanted: impl Fn(i64) -> bool + Sync,
+    ) -> Result<u64> {
+        let (mut left, mut traces) = (seconds.start.max(0)..seconds.end.min(END_SECOND), 0);
+        // Each width takes the margins that the next one cannot.
+        for (number, &width) in COUNT_WIDTHS.iter().enumerate() {
+            let wider = COUNT_WIDTHS.get(number + 1);
+            let inner = wider.map(|it| (left.start + it - 1) / it * it..left.end / it * it);
+            let inner = inner.filter(|it| !it.is_empty()).unwrap_or(left.end..left.end);
+            for margin in [left.start..inner.start, inner.end..left.end] {
+                self.for_each_bin(width, margin, &is_wanted, |_, bin| traces += bin.traces)?;
+            }
+            left = inner;
+        }
+        Ok(traces)
     }
 
     /// The first or the last of these `seconds` in which a trace has failed.
@@ -66,7 +86,7 @@ impl Snapshot {
                 false => (nearest..seconds.end.min(nearest + length), None),
             };
             for ((second, _), _) in
-                self.counts(1, looked_at.clone(), None)?.into_iter().filter(|it| it.1 > 0)
+                self.counts(1, looked_at.clone(), |_| true)?.into_iter().filter(|it| it.1 > 0)
             {
                 found = found.filter(|_| !is_last).or(Some(second));
             }
@@ -84,9 +104,9 @@ impl Snapshot {
         &self,
         width: i64,
         seconds: Range<i64>,
-        group: Option<i64>,
+        is_wanted: impl Fn(i64) -> bool + Sync,
     ) -> Result<BTreeMap<(i64, i64), i64>> {
-        let (times, is_wanted) = (in_nanos(&seconds), |id: i64| group.is_none_or(|it| it == id));
+        let times = in_nanos(&seconds);
         let slots = keys(count_slot(width, seconds.start)..=count_slot(width, seconds.end - 1));
         let counts = Mutex::new(BTreeMap::<_, i64>::new());
         let segments =

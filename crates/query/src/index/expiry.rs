@@ -18,10 +18,14 @@ use super::terms::Fact;
 use super::write::Writer;
 
 impl Writer<'_> {
-    /// Forgets the traces of all windows below `low_watermark`, and takes them out of the counts.
-    pub fn drop_below(&mut self, low_watermark: WindowId) -> Result<()> {
+    /// Forgets the traces of all windows below `low_watermark`, whose logical time is `millis`, and takes them out of the counts.
+    pub fn drop_below(&mut self, low_watermark: WindowId, millis: i64) -> Result<()> {
+        self.progress.watched_from_millis = self.progress.watched_from_millis.max(millis);
         // From here on, no merge replaces a segment that has such a window.
-        self.index.update(|it| it.low_watermark = low_watermark);
+        self.index.update(|it| {
+            it.low_watermark = low_watermark;
+            it.progress.watched_from_millis = self.progress.watched_from_millis;
+        });
         self.drop_segments(|it| {
             it.segments.partition_point(|it| it.head.link.has_expired(low_watermark))
         })?;
@@ -76,6 +80,9 @@ impl Writer<'_> {
                 let failed = dropped.iter().rev().find_map(|it| it.head.last_failed);
                 self.progress.dropped_until = failed.or(self.progress.dropped_until);
                 snapshot.progress.dropped_until = self.progress.dropped_until;
+                let watched_from = &mut self.progress.watched_from_millis;
+                *watched_from = last.head.progress.checkpoint_millis.max(*watched_from);
+                snapshot.progress.watched_from_millis = *watched_from;
                 (snapshot.first_row, snapshot.expired) = (last.head.rows().end, Vec::new());
             }
             dropped

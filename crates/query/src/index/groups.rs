@@ -8,7 +8,7 @@ use etg_diagnosis::{Class, Group, Incident};
 use serde::Serialize;
 
 use super::rates::FailureRate;
-use super::schema::COUNT_WIDTHS;
+use super::schema::{COUNT_WIDTHS, NANOS_PER_SECOND};
 use super::search::Search;
 use super::snapshot::Snapshot;
 use super::survey::{Survey, Surveyed};
@@ -30,6 +30,8 @@ pub struct Overview {
     pub slow: Option<Listed>,
     /// How many groups there are, including those that are not listed.
     pub group_count: usize,
+    /// The error traces that are too far ahead for the newest period to cover them.
+    pub later_traces: u64,
     /// Most urgent first.
     pub groups: Vec<Listed>,
 }
@@ -42,7 +44,7 @@ pub struct Listed {
     #[serde(flatten)]
     pub group: Group,
     pub title: String,
-    /// The reason and the ID of its newest trace.
+    /// The reason and the ID of its newest trace, or of the newest in its `surge`.
     pub message: String,
     pub example: String,
     pub first_ms: i64,
@@ -55,7 +57,7 @@ pub struct Listed {
     pub is_muted: bool,
 }
 
-/// A group's latest incident.
+/// The incident of a group that the page describes.
 #[derive(Debug, Serialize)]
 #[allow(missing_docs)]
 pub struct Surge {
@@ -64,6 +66,8 @@ pub struct Surge {
     /// The slots of the period that it covers.
     first_slot: i64,
     last_slot: i64,
+    /// Its share of all error traces in its seconds. Only the first group and the chosen one have it.
+    share_of_errors: Option<f64>,
 }
 
 impl Snapshot {
@@ -81,6 +85,8 @@ impl Snapshot {
         let mut shown = Vec::from_iter(groups.iter().enumerate());
         shown[groups.len().min(GROUPS_SHOWN / 2)..]
             .sort_by_key(|(rank, it)| (Reverse(it.traces), *rank));
+        // A link may name any of them.
+        shown.sort_by_key(|(_, it)| !it.is_chosen);
         shown.truncate(GROUPS_SHOWN);
         shown.sort_by_key(|(rank, _)| *rank);
         Ok(Overview {
@@ -91,21 +97,44 @@ impl Snapshot {
             sampled_counts: survey.sampled.as_ref().map(|it| it.counts.clone()).unwrap_or_default(),
             slow: survey.slow.as_ref().map(|it| self.listed(survey, it)).transpose()?,
             group_count: groups.len(),
+            later_traces: if frame.is_newest { self.errors_after(frame.seconds().end)? } else { 0 },
             groups: self.read_each(&shown, |(_, it)| self.listed(survey, it))?,
         })
+    }
+
+    fn is_of_errors(&self, group: i64) -> bool {
+        self.groups.get(&group).is_some_and(|it| it.group.class == Class::Error)
+    }
+
+    fn errors_after(&self, second: i64) -> Result<u64> {
+        let last = self.groups.values().map(|it| it.last_failed / NANOS_PER_SECOND).max();
+        self.traces_in(second..last.map_or(second, |it| second.max(it + 1)), |id| {
+            self.is_of_errors(id)
+        })
+    }
+
+    fn share_of_errors(&self, group: i64, incident: Incident) -> Result<f64> {
+        let own = self.traces_in(incident.seconds(), |id| id == group)?;
+        let all = self.traces_in(incident.seconds(), |id| id == group || self.is_of_errors(id))?;
+        Ok(own as f64 / all.max(1) as f64)
     }
 
     fn listed(&self, survey: &Survey, it: &Surveyed) -> Result<Listed> {
         let frame = &survey.frame;
         let second_in = |slot: Option<usize>, is_last| {
-            let start = frame.seconds().start + frame.width * slot.unwrap_or(0) as i64;
+            let Some(slot) = slot else {
+                let seconds = survey.seconds_of(it.surge);
+                return Ok(if is_last { seconds.end - 1 } else { seconds.start });
+            };
+            let start = frame.seconds().start + frame.width * slot as i64;
             self.outer_second(it.id, start..start + frame.width, is_last)
         };
         let first = second_in(it.counts.iter().position(|&n| n > 0), false)?;
         let last = second_in(it.counts.iter().rposition(|&n| n > 0), true)?;
-        let mut newest = Default::default();
+        let (mut newest, shown) =
+            (Default::default(), it.surge.map_or(last..last + 1, |it| it.seconds()));
         self.search(
-            &Search { group: Some(it.id), seconds: Some(last..last + 1), ..Search::default() },
+            &Search { group: Some(it.id), seconds: Some(shown), ..Search::default() },
             |trace| {
                 newest = (trace.message, trace.id);
                 Ok(ControlFlow::Break(()))
@@ -114,12 +143,17 @@ impl Snapshot {
         let slot = |second: i64| {
             (second / frame.width - frame.slots.start()).clamp(0, frame.slot_count() as i64 - 1)
         };
-        let incident =
-            it.surge(frame).map(|incident| self.sharpened(survey, it.id, incident)).transpose()?;
+        let incident = it.surge;
+        let has_headline =
+            it.is_chosen || survey.groups.first().is_some_and(|first| first.id == it.id);
+        let shared = incident.filter(|_| has_headline && it.group.class.has_failed());
+        let share_of_errors =
+            shared.map(|incident| self.share_of_errors(it.id, incident)).transpose()?;
         let surge = |incident: Incident| Surge {
             incident,
             first_slot: slot(incident.start_second),
             last_slot: slot(incident.end_second - 1),
+            share_of_errors,
         };
         Ok(Listed {
             id: it.id,
@@ -133,7 +167,7 @@ impl Snapshot {
             counts: it.counts.clone(),
             surge: incident.map(surge),
             failure_rate: self.failure_rate(survey, it, incident)?,
-            is_new: it.is_new(frame),
+            is_new: it.is_new,
             is_muted: it.is_muted,
         })
     }

@@ -32,6 +32,15 @@ pub struct Period {
     pub end_second: Option<u32>,
 }
 
+impl Period {
+    /// One that shows an incident of these `seconds`, with some calm on both sides.
+    pub fn around(seconds: Range<i64>) -> Self {
+        let [seconds, end] = [seconds.end - seconds.start + 360, seconds.end + 60]
+            .map(|it| it.clamp(0, u32::MAX.into()) as u32);
+        Self { seconds, end_second: Some(end) }
+    }
+}
+
 /// A period, laid over the index.
 #[derive(Clone, Debug)]
 pub struct Frame {
@@ -44,6 +53,8 @@ pub struct Frame {
     pub watched_from: i64,
     /// The same for sampled traces.
     pub sampled_from: i64,
+    /// Whether it ends at the newest traces, and not at a time that was asked for.
+    pub is_newest: bool,
 }
 
 impl Frame {
@@ -80,7 +91,14 @@ impl Snapshot {
         let last_slot = (end - 1) / width;
         let slots = (start / width).max(last_slot - SLOTS_MAX)..=last_slot;
         let newest_second = newest_period.0 + seconds - 1;
-        Ok(Some(Frame { width, slots, newest_second, watched_from, sampled_from }))
+        Ok(Some(Frame {
+            width,
+            slots,
+            newest_second,
+            watched_from,
+            sampled_from,
+            is_newest: period.end_second.is_none(),
+        }))
     }
 
     /// The seconds from which on the index has every sampled trace, and every error trace.
@@ -161,15 +179,15 @@ impl Snapshot {
     /// seem to have failed at `newest_second`.
     ///
     /// Where that is in our future while other traces are from just now, either their clock is wrong or ours is.
-    /// The period then covers both if it can, and otherwise goes by our clock.
+    /// The period then covers both if it can, and otherwise goes by our clock. It also covers the few traces that are too far
+    /// ahead to be believed, as far as it can.
     fn newest_period(&self, seconds: i64, newest_second: i64) -> Result<(i64, i64)> {
         let now = now_second();
         let recent =
             self.outermost_second(now - seconds..now + CLOCK_ERROR_SECONDS_MAX + 1, true)?;
         let present = recent.map_or(newest_second, |second| second.min(newest_second));
-        let last =
-            if newest_second - present > STRETCH_SECONDS_MAX { present } else { newest_second };
-        Ok((present + 1 - seconds, last + 1))
+        let last = self.outermost_second(present..present + STRETCH_SECONDS_MAX + 1, true)?;
+        Ok((present + 1 - seconds, last.unwrap_or(present) + 1))
     }
 }
 

@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use anyhow::Result;
 use etg_diagnosis::{Class, Delay, Features, Group, Incident, Site, UsualTimes};
-use etg_trace::{Criteria, Pattern};
+use etg_trace::{Criteria, Pattern, Trace};
 use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -26,6 +26,16 @@ const USUAL_TRACES: usize = 63;
 const SITES_SHOWN: usize = 50;
 const SITES_COMPARED: usize = 2;
 const EXAMPLES_MAX: usize = 20;
+/// Requests are slowed before the first of them ends as a slow trace, so these seconds before an incident are not usual.
+const ONSET_SECONDS: i64 = 5;
+/// A site surges if it has so many traces of the sample, and by itself so many times the usual rate of all slow traces.
+/// Only the first few are tested. The others share the alerts of those.
+const SURGING_TRACES_MIN: usize = 10;
+const SURGING_RATIO_MIN: f64 = 2.0;
+const SURGING_SITES_MAX: usize = 5;
+/// A site is absent from a sample that should have had so many of its traces, and has at least [`PROBE_TRACES_MIN`] in all.
+const EXPECTED_TRACES: usize = 8;
+const PROBE_TRACES_MIN: usize = 40;
 
 /// `docs/query.md` describes these fields.
 #[derive(Debug, Default, Serialize)]
@@ -44,10 +54,12 @@ pub struct SlowSite {
     pub group: Group,
     title: String,
     /// Names it in the page's address.
-    key: String,
+    pub key: String,
     traces: usize,
     own_us: f64,
     usual_us: f64,
+    /// Its own part of the incident, if it surges. The traces are an estimate from its share of the sample.
+    pub surge: Option<Incident>,
     /// Newest first.
     pub examples: Vec<Example>,
     /// Only the first sites have one.
@@ -91,10 +103,11 @@ impl Reader {
     ) -> Result<Slowness> {
         let seconds = survey.seconds_of(incident);
         let slow = within(seconds.clone(), &[Class::Slow]);
-        let (usual, usual_traces) =
-            self.usual_times(&slow, seconds.start - EARLIER_SECONDS..seconds.end, loading)?;
+        let calm_until = incident.map_or(seconds.end, |it| it.start_second - ONSET_SECONDS);
+        let times = [seconds.start - EARLIER_SECONDS..calm_until, calm_until..seconds.end];
+        let (usual, usual_traces) = self.usual_times(&slow, times, loading)?;
         let sample = self.sample(&slow, loading, SAMPLE_TRACES, |trace| {
-            let delay = usual.delay_in(trace).or_else(|| UsualTimes::default().delay_in(trace))?;
+            let delay = delay_in(trace, &usual)?;
             let example = Example {
                 id: trace.id.to_string(),
                 span: format!("{:016x}", trace.spans()[delay.span].id),
@@ -106,6 +119,7 @@ impl Reader {
                 example,
             ))
         })?;
+        let sampled = (sample.len(), sample.last().map_or(seconds.start, |it| it.0));
         let (traces, mut by_site) = (sample.len(), BTreeMap::<_, Vec<_>>::new());
         for (second, (site, delay, features, example)) in sample {
             by_site.entry(site).or_default().push(SlowTrace { second, delay, features, example });
@@ -126,7 +140,10 @@ impl Reader {
                 let these = traces.iter().map(|it| (it.second, it.features.clone())).collect();
                 self.compare_at(survey, (site, these), None, incident, loading)
             });
+            let tested = incident.filter(|_| rank < SURGING_SITES_MAX);
+            let surge = tested.map(|it| self.surge_at(site, traces, sampled, it, &usual, loading));
             Ok(SlowSite {
+                surge: surge.transpose()?.flatten(),
                 group: site.as_slow_group(),
                 key: format!("{:x}", xxh3_64(title.as_bytes())),
                 title,
@@ -142,12 +159,56 @@ impl Reader {
         Ok(Slowness { traces, usual_traces, sites })
     }
 
-    /// Learns from the newest traces of these `seconds` that were not slow, and returns how many those were. Error
-    /// traces stand in if no policy keeps healthy ones.
+    /// The part of an `incident` that is due to `site`, if that surges. It has these `traces` in a sample of so many, which goes
+    /// back to that second.
+    fn surge_at(
+        &self,
+        site: &Site,
+        traces: &[SlowTrace],
+        (sampled, sampled_from): (usize, i64),
+        incident: Incident,
+        usual: &UsualTimes,
+        loading: Loading,
+    ) -> Result<Option<Incident>> {
+        let (start, end) = (incident.start_second, incident.end_second);
+        let rate = traces.len() as f64 / (end - sampled_from).max(1) as f64;
+        if traces.len() < SURGING_TRACES_MIN || rate < SURGING_RATIO_MIN * incident.usual_rate {
+            return Ok(None);
+        }
+        let size = (EXPECTED_TRACES * sampled / traces.len()).max(PROBE_TRACES_MIN);
+        // The oldest trace of the site, among the last slow ones before this second.
+        let probe = |second: i64| {
+            let sample =
+                self.sample(&within(start..second, &[Class::Slow]), loading, size, |trace| {
+                    Some(Site::at(trace, delay_in(trace, usual)?.span) == *site)
+                })?;
+            anyhow::Ok(sample.iter().rfind(|it| it.1).map(|it| it.0))
+        };
+        // A binary search, which first tries the beginning of the incident. The site was absent before `low`.
+        let (mut low, mut first) = (start, traces[traces.len() - 1].second);
+        let mut next = start + (size as f64 / incident.rate().max(1.0)).ceil() as i64;
+        while low < first {
+            let second = next.min(first);
+            match probe(second)? {
+                Some(oldest) => first = oldest.min(second - 1),
+                None => low = second,
+            }
+            next = low.midpoint(first + 1);
+        }
+        let slow = Group::of_class(Class::Slow).id();
+        let all = self.traces_in(first..end, |id| id == slow)?;
+        let traces = traces.len() as u64 * all / all.clamp(1, sampled as u64);
+        let usual_rate = if first > start + ONSET_SECONDS { 0.0 } else { incident.usual_rate };
+        Ok(Some(Incident { start_second: first, traces, usual_rate, ..incident }))
+    }
+
+    /// Learns from the newest traces that were not slow, and returns how many those were. They are from the first of the `times`
+    /// that has any, as an incident also slows the requests that stay below the threshold. Error traces stand in if no policy
+    /// keeps healthy ones.
     fn usual_times(
         &self,
         slow: &Search,
-        seconds: Range<i64>,
+        times: [Range<i64>; 2],
         loading: Loading,
     ) -> Result<(UsualTimes, usize)> {
         let mut entries = BTreeMap::<_, usize>::new();
@@ -176,13 +237,26 @@ impl Reader {
             if self.count_of(Class::Sampled) > 0 { &[Class::Sampled] } else { &[Class::Error] };
         let (mut usual, mut seen) = (UsualTimes::default(), foldhash::HashSet::default());
         for (criteria, traces_max) in of_all.into_iter().chain(of_entries) {
-            let search = Search { criteria, ..within(seconds.clone(), classes) };
-            self.sample(&search, loading, traces_max, |trace| {
-                seen.insert(trace.id).then(|| usual.add(trace))
-            })?;
+            for seconds in times.iter().filter(|it| !it.is_empty()) {
+                let search =
+                    Search { criteria: criteria.clone(), ..within(seconds.clone(), classes) };
+                let mut has_any = false;
+                self.sample(&search, loading, traces_max, |trace| {
+                    has_any = true;
+                    seen.insert(trace.id).then(|| usual.add(trace))
+                })?;
+                if has_any {
+                    break;
+                }
+            }
         }
         Ok((usual, seen.len()))
     }
+}
+
+/// If no site is above its usual, it is the one with the most own time.
+fn delay_in(trace: &Trace, usual: &UsualTimes) -> Option<Delay> {
+    usual.delay_in(trace).or_else(|| UsualTimes::default().delay_in(trace))
 }
 
 fn median(traces: &[SlowTrace], nanos: impl Fn(&Delay) -> u64) -> u64 {

@@ -4,9 +4,11 @@
 //! whatever comes from a span is quoted there as code.
 
 use chrono::{DateTime, SecondsFormat};
-use etg_diagnosis::{Class, Group, Incident, Notice};
+use etg_diagnosis::{Class, Group, Incident, Ledger, Notice};
 use serde_json::{Map, Value, json};
 use xxhash_rust::xxh3::xxh3_64;
+
+use crate::index::Period;
 
 /// Alertmanager resolves an alert by itself if it is not reminded for this long. A restart of `etg query` takes less.
 const VALID_SECONDS: i64 = 3_600;
@@ -17,7 +19,8 @@ fn status(notice: &Notice) -> &'static str {
 
 /// Identifies an incident, so that its start and its end can be paired.
 fn fingerprint(notice: &Notice) -> String {
-    format!("{}-{}", notice.group.id(), notice.incident.start_second)
+    let site = notice.site.as_ref().map(|it| format!("-{it}")).unwrap_or_default();
+    format!("{}-{}{site}", notice.group.id(), notice.incident.start_second)
 }
 
 /// An idempotency key, which does not change when these notices are sent again.
@@ -32,17 +35,19 @@ fn time(second: i64) -> String {
         .to_rfc3339_opts(SecondsFormat::Secs, true)
 }
 
-/// The group with its example, in a period that shows the incident.
+/// The incident with its example. While it goes on, the page follows it.
 fn link(notice: &Notice, page: &str) -> String {
-    let Incident { start_second, end_second, is_ongoing, .. } = notice.incident;
-    let period = format!("&seconds={}&end={}", end_second - start_second + 360, end_second + 60);
-    let example = notice.example.as_ref().map(|id| format!("&trace={id}")).unwrap_or_default();
+    let Notice { group, incident, site, example, .. } = notice;
     let view = if is_slow(notice) { "slow" } else { "" };
-    format!(
-        "{page}/{view}?group={}{example}{}",
-        notice.group.id(),
-        if is_ongoing { "" } else { &period }
-    )
+    let mut link = format!("{page}/{view}?group={}&incident={}", group.id(), incident.start_second);
+    link.extend(site.iter().map(|key| format!("&site={key}")));
+    link.extend(example.iter().map(|id| format!("&trace={id}")));
+    if let (Period { seconds, end_second: Some(end) }, false) =
+        (Period::around(incident.seconds()), incident.is_ongoing)
+    {
+        link += &format!("&seconds={seconds}&end={end}");
+    }
+    link
 }
 
 fn is_slow(notice: &Notice) -> bool {
@@ -111,28 +116,30 @@ pub fn for_alertmanager(notices: &[Notice], page: &str, now: i64) -> Value {
     notices.iter().map(|it| alert(it, page, now)).collect()
 }
 
-pub fn for_webhook(notices: &[Notice], page: &str, now: i64) -> Value {
-    let alerts = notices.iter().map(|notice| {
-        let mut alert = alert(notice, page, now);
-        (alert["status"], alert["fingerprint"]) =
-            (status(notice).into(), fingerprint(notice).into());
-        if notice.incident.is_ongoing {
-            alert["endsAt"] = "0001-01-01T00:00:00Z".into();
-        }
-        alert
-    });
+/// A pager opens one page for each `groupKey`, and closes it by the message's `status`. So each incident is a group of its own.
+/// Those of which an earlier release has told share a key, which is resolved with the last of them in the `ledger`.
+pub fn for_webhook(notice: &Notice, ledger: &Ledger, page: &str, now: i64) -> Value {
+    let mut alert = alert(notice, page, now);
+    (alert["status"], alert["fingerprint"]) = (status(notice).into(), fingerprint(notice).into());
+    if notice.incident.is_ongoing {
+        alert["endsAt"] = "0001-01-01T00:00:00Z".into();
+    }
+    let (group_key, open) = match notice.has_own_key {
+        true => (format!("etg-{}", fingerprint(notice)), None),
+        false => ("etg".into(), ledger.firing().find(|it| !it.has_own_key)),
+    };
     json!({
         "version": "4",
         "receiver": "etg",
-        "groupKey": "etg",
-        "status": notices.iter().map(status).min(),
+        "groupKey": group_key,
+        "status": status(open.unwrap_or(notice)),
         "truncatedAlerts": 0,
-        "groupLabels": {},
-        "commonLabels": {},
-        "commonAnnotations": {},
+        "groupLabels": alert["labels"],
+        "commonLabels": alert["labels"],
+        "commonAnnotations": alert["annotations"],
         "externalURL": page,
-        "alerts": alerts.collect::<Value>(),
-        "text": Vec::from_iter(notices.iter().map(|it| text(it, page))).join("\n\n"),
+        "alerts": [alert],
+        "text": text(notice, page),
     })
 }
 

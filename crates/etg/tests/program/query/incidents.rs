@@ -11,11 +11,24 @@ use crate::harness::{World, wait_for};
 pub const START: u64 = 1_780_000_200;
 
 /// Made-up failures of a service `pay`, with 3 hosts and 10 tenants.
-#[derive(Default)]
-pub struct Failures(Vec<(u64, String)>);
+pub struct Failures {
+    start: u64,
+    traces: Vec<(u64, String)>,
+}
+
+impl Default for Failures {
+    fn default() -> Self {
+        Self { start: START, traces: Vec::new() }
+    }
+}
 
 impl Failures {
-    /// Adds `rate` failures a second within `seconds` after [`START`]. `{n}` in `tags` is a number that no other has. They
+    /// They start so many `seconds` ago, and not at [`START`], as nobody is told of old incidents.
+    pub fn up_to_now(seconds: u64) -> Self {
+        Self { start: UNIX_EPOCH.elapsed().unwrap().as_secs() - seconds, traces: Vec::new() }
+    }
+
+    /// Adds `rate` failures a second within `seconds` after the start. `{n}` in `tags` is a number that no other has. They
     /// come from any host and tenant, unless one is given.
     pub fn add(
         mut self,
@@ -25,8 +38,9 @@ impl Failures {
         only: (Option<u64>, Option<u64>),
     ) -> Self {
         for step in 0..((seconds.end - seconds.start) as f64 * rate) as u64 {
-            let number = self.0.len() as u64 + 1;
-            let micros = (START + seconds.start) * 1_000_000 + (step as f64 * 1e6 / rate) as u64;
+            let number = self.traces.len() as u64 + 1;
+            let micros =
+                (self.start + seconds.start) * 1_000_000 + (step as f64 * 1e6 / rate) as u64;
             let (id, tags) = (
                 number.wrapping_mul(0x9e37_79b9_7f4a_7c15),
                 tags.replace("{n}", &number.to_string()),
@@ -36,7 +50,7 @@ impl Failures {
                 "{id:016x}|{micros}|1|0|900|web|GET /buy|web-0|error=1&tenant=t{tenant}\n\
                  {id:016x}|{micros}|2|1|500|pay|charge|pay-{host}|error=1&{tags}\n"
             );
-            self.0.push((micros, lines));
+            self.traces.push((micros, lines));
         }
         self
     }
@@ -53,8 +67,8 @@ impl Failures {
 
     pub fn serve(mut self, flags: &str) -> (World, Query) {
         let world = World::new(1);
-        self.0.sort();
-        world.append(0, String::from_iter(self.0.into_iter().map(|it| it.1)));
+        self.traces.sort();
+        world.append(0, String::from_iter(self.traces.into_iter().map(|it| it.1)));
         world.run("--collectors 1");
         let query = Query::of_ended(&world, flags);
         (world, query)
@@ -94,6 +108,37 @@ fn an_outage_that_is_longer_than_the_period_comes_before_a_stray_error() {
         let top = top(&query, &period);
         assert_eq!((text(&top["peer"]), surge(&top)), ("fraud".into(), (1_807, true)), "{period}");
     }
+}
+
+#[test]
+fn a_small_incident_is_found_beside_hundreds_of_larger_groups() {
+    let steady =
+        |all: Failures, number| all.add(0..100, 1.0, &format!("exception.type=E{number}x"), ANY);
+    let failures = (0..300).fold(Failures::default(), steady);
+    let (_world, query) = failures.add(85..100, 3.0, DEAD_PEER, ANY).serve("");
+    let top = top(&query, "");
+    assert!(top["peer"] == "fraud" && surge(&top) == (85, true), "{top}");
+}
+
+#[test]
+fn a_first_incident_is_still_new_once_its_start_lies_in_a_wide_bin() {
+    let failures = Failures::default().with_usual(0..400).add(119..120, 1.0, DEAD_PEER, ANY);
+    let (_world, query) = failures.add(120..400, 8.0, DEAD_PEER, ANY).serve("");
+    let top = top(&query, "");
+    assert_eq!(
+        json!([top["is_new"], top["surge"]["usual_rate"], top["surge"]["traces"]]),
+        json!([true, 0.0, top["traces"]])
+    );
+}
+
+#[test]
+fn the_newest_period_covers_a_clock_that_is_ahead_or_counts_what_it_leaves_out() {
+    let failures = Failures::up_to_now(10).add(0..10, 5.0, "exception.type=Usual", ANY);
+    let failures = failures.add(310..315, 1.0, DEAD_PEER, ANY);
+    let (_world, query) = failures.add(90_000..90_003, 1.0, "exception.type=Far", ANY).serve("");
+    let overview = query.get("/api/etg/groups");
+    let traces = Value::from_iter(list(&overview["groups"]).iter().map(|it| it["traces"].clone()));
+    assert_eq!(json!([traces, overview["later_traces"]]), json!([[50, 5], 3]));
 }
 
 #[test]

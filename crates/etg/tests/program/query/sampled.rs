@@ -152,9 +152,15 @@ fn a_surge_of_slow_traces_is_told_with_its_site_and_its_host() {
     let (world, webhook) = (shop(), tiny_http::Server::http("127.0.0.1:0").unwrap());
     let query =
         Query::of_ended(&world, &format!("--notify-webhook http://{}/", webhook.server_addr()));
-    let mut post = wait_for("a notification", || webhook.try_recv().unwrap());
-    let post: Value = serde_json::from_reader(post.as_reader()).unwrap();
-    let [failure, slow] = list(&post["alerts"]) else { panic!("{post}") };
+    let mut alerts = [(); 2].map(|()| {
+        let mut request = wait_for("a notification", || webhook.try_recv().unwrap());
+        let post: Value = serde_json::from_reader(request.as_reader()).unwrap();
+        request.respond(tiny_http::Response::empty(200)).unwrap();
+        let [alert] = list(&post["alerts"]) else { panic!("{post}") };
+        alert.clone()
+    });
+    alerts.sort_by_key(|it| text(&it["labels"]["alertname"]));
+    let [failure, slow] = &alerts;
     assert_eq!(
         [failure, slow].map(|it| text(&it["labels"]["alertname"])),
         ["EtgNewFailure", "EtgSlowSurge"]

@@ -1,5 +1,6 @@
 //! Being told of incidents: notifications, metrics with their alert rules, and `etg groups`.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::net::TcpListener;
 use std::sync::atomic::AtomicBool;
@@ -19,13 +20,13 @@ use crate::harness::{World, wait_for};
 
 /// A webhook and an Alertmanager in one, with the paths and bodies that it has accepted.
 #[derive(Clone, Default)]
-struct Inbox {
+pub struct Inbox {
     is_down: Arc<AtomicBool>,
     posts: Arc<Mutex<Vec<(String, Value)>>>,
 }
 
 impl Inbox {
-    fn serve(&self, runtime: &tokio::runtime::Runtime) -> String {
+    pub fn serve(&self, runtime: &tokio::runtime::Runtime) -> String {
         let (listener, inbox) = (TcpListener::bind("127.0.0.1:0").unwrap(), self.clone());
         let url = format!("http://{}", listener.local_addr().unwrap());
         let take = async move |uri: Uri, body: String| {
@@ -47,7 +48,7 @@ impl Inbox {
         url
     }
 
-    fn at(&self, path: &str) -> Vec<Value> {
+    pub fn at(&self, path: &str) -> Vec<Value> {
         self.posts.lock().unwrap().iter().filter(|it| it.0 == path).map(|it| it.1.clone()).collect()
     }
 
@@ -190,6 +191,22 @@ fn a_version_that_the_first_traces_could_not_show_is_told_later_without_a_second
         wait_for("the end", || inbox.at("/secret").pop().filter(|it| it["status"] == "resolved"));
     assert!(text(&last["text"]).contains("version=v2"), "{last}");
     assert_eq!(inbox.told(), ["firing Sudden", "resolved Sudden"]);
+}
+
+#[test]
+fn each_incident_has_a_key_of_its_own_and_each_webhook_a_ledger() {
+    let (inbox, runtime) = (Inbox::default(), tokio::runtime::Runtime::new().unwrap());
+    let (url, failures) = (inbox.serve(&runtime), Failures::up_to_now(400).with_usual(0..400));
+    let failures = failures.add(340..400, 5.0, DEAD_PEER, ANY);
+    let (world, _query) = failures.add(380..400, 5.0, "exception.type=KeyError", ANY).serve(
+        &format!("--notify-webhook {url}/secret?team=a --notify-webhook {url}/secret?team=b"),
+    );
+    wait_for("two alerts for each", || (inbox.told().len() >= 4).then_some(()));
+    let posts = inbox.at("/secret");
+    let keys = BTreeSet::from_iter(posts.iter().map(|it| text(&it["groupKey"])));
+    assert_eq!(keys.len(), 2, "{keys:?}");
+    assert_eq!(posts[0]["commonLabels"], posts[0]["alerts"][0]["labels"]);
+    wait_for("both ledgers", || (runtime.block_on(settled_ledgers(&world)) == 2).then_some(()));
 }
 
 #[test]

@@ -190,7 +190,15 @@ impl<'a> ChunkBuilder<'a> {
         let known = self.chunk.groups.get(&group.id()).map(|it| it.group.clone());
         let group = known.unwrap_or_else(|| self.common.admit(group).into());
         let (id, first_failed, last_failed) = (group.id(), failed, failed);
-        let tally = GroupTally { group, traces: 1, first_failed, last_failed, last_output_millis };
+        let output_millis = (last_output_millis, last_output_millis);
+        let tally = GroupTally {
+            group,
+            traces: 1,
+            first_failed,
+            last_failed,
+            last_output_millis,
+            output_millis,
+        };
         self.chunk.groups.entry(id).and_modify(|it| it.add(&tally)).or_insert_with(|| {
             self.other_bytes += 2 * ENTRY_BYTES;
             tally

@@ -126,6 +126,8 @@ pub struct GroupTally {
     pub last_failed: i64,
     /// The logical time of the window that first had the trace of `last_failed`.
     pub last_output_millis: i64,
+    /// The logical times of the first and of the last window that had any of its traces.
+    pub output_millis: (i64, i64),
 }
 
 fn shared_group<'a, D: Deserializer<'a>>(deserializer: D) -> Result<Arc<Group>, D::Error> {
@@ -136,6 +138,8 @@ impl GroupTally {
     pub fn add(&mut self, later: &Self) {
         self.traces += later.traces;
         self.first_failed = self.first_failed.min(later.first_failed);
+        let ((first, last), (later_first, later_last)) = (self.output_millis, later.output_millis);
+        self.output_millis = (first.min(later_first), last.max(later_last));
         if later.last_failed > self.last_failed {
             self.last_failed = later.last_failed;
             self.last_output_millis = self.last_output_millis.max(later.last_output_millis);
@@ -168,6 +172,9 @@ pub struct Progress {
     pub rows: u64,
     /// For how long spans had come before the first trace.
     pub lead_seconds: i64,
+    /// The logical time since which the index has all output, and that of the checkpoint's window.
+    pub watched_from_millis: i64,
+    pub checkpoint_millis: i64,
     /// When the newest traces failed that are no longer in the index.
     pub dropped_until: Option<i64>,
     /// Whether traces that the store still had were dropped to keep to the limit on the index's size.
@@ -196,6 +203,7 @@ mod tests {
             first_failed: failed,
             last_failed: failed,
             last_output_millis,
+            output_millis: (last_output_millis, last_output_millis),
         };
         let mut sum = tally(0, 0);
         for (failed, output_millis, expected) in [(5, 10, 10), (5, 70, 10), (6, 80, 80)] {

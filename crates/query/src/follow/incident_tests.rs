@@ -1,0 +1,228 @@
+//! Overlapping incidents whose truth is known, from a store through the index to a ledger. Each seed has its own incidents, wrong
+//! clocks, restarts and retention, a time in which the output stands still, and one in which senders drop their spans.
+
+use std::ops::Range;
+
+use etg_core::{Bounds, Plan, Settings, WindowId};
+use etg_diagnosis::{Ledger, Notice};
+use etg_senders::OutageKind;
+use etg_span::{Format, Shard};
+use etg_store::PartWriter;
+use etg_stream::{LogicalTime, Position};
+use tokio::runtime::Runtime;
+
+use super::tests::options;
+use super::*;
+use crate::index::{Period, View};
+
+/// The right clocks show this at the second 0 of a run.
+const EPOCH: i64 = 1_700_000_000;
+const SECONDS: i64 = 1_000;
+const WINDOW_SECONDS: i64 = 5;
+const RETAINED_WINDOWS: u64 = 20;
+
+#[derive(Debug)]
+struct Service {
+    /// By how many seconds the clocks of its two hosts are ahead.
+    clocks: [i64; 2],
+    usual_rate: f64,
+    incidents: Vec<Range<i64>>,
+}
+
+#[derive(Debug)]
+struct Scenario {
+    seed: u64,
+    services: Vec<Service>,
+    has_retention: bool,
+    paused: Range<i64>,
+    dropping: Range<i64>,
+}
+
+impl Scenario {
+    fn new(seed: u64) -> Self {
+        let random = &mut fastrand::Rng::with_seed(seed);
+        let wrong = [-7_200, -1_200, -90, 90, 600, 86_400][seed as usize / 2 % 6];
+        let mut services = vec![Service { clocks: [0, 0], usual_rate: 0.9, incidents: Vec::new() }];
+        for clocks in [[0, 0], [0, 0], [wrong, wrong], [wrong, wrong], [0, wrong]] {
+            let (mut start, mut incidents) = (random.i64(60..150), Vec::new());
+            for _ in 0..random.u8(1..=2) {
+                let end = start + random.i64(120..200);
+                incidents.push(start..end);
+                start = end + 220;
+            }
+            let has_usual = clocks[0] == clocks[1] && random.bool();
+            services.push(Service {
+                clocks,
+                usual_rate: if has_usual { 0.2 } else { 0.0 },
+                incidents,
+            });
+        }
+        let [paused, dropping] = [(); 2].map(|()| random.i64(160..600)).map(|it| it..it + 60);
+        Self { seed, services, has_retention: seed % 2 == 1, paused, dropping }
+    }
+}
+
+struct Run {
+    scenario: Scenario,
+    runtime: Runtime,
+    store: Store,
+    random: fastrand::Rng,
+    now: i64,
+    /// The traces that are not output yet.
+    waiting: Vec<String>,
+    ledger: Ledger,
+    /// Each notice, with the second at which it came.
+    told: Vec<(i64, Notice)>,
+}
+
+impl Run {
+    fn fail_in(&mut self, second: i64) {
+        for (number, service) in self.scenario.services.iter().enumerate() {
+            let is_failing = service.incidents.iter().any(|it| it.contains(&second));
+            let usual = usize::from(self.random.f64() < service.usual_rate);
+            for host in 0..usual + if is_failing { self.random.usize(4..8) } else { 0 } {
+                let (id, time) = (self.random.u64(1..), EPOCH + second + service.clocks[host % 2]);
+                self.waiting.push(format!("{id:x}|{time}000000|1|0|5|{number}|work|h|error=1"));
+            }
+        }
+    }
+
+    fn write_window(&mut self) {
+        let (window, seconds) =
+            ((self.now / WINDOW_SECONDS) as u64, self.now..self.now + WINDOW_SECONDS);
+        let (dropping, time) =
+            (self.scenario.dropping.clone(), |second| LogicalTime(1_000 * second as u64));
+        self.now = seconds.end;
+        seconds.filter(|it| !dropping.contains(it)).for_each(|it| self.fail_in(it));
+        let mut plan =
+            Plan::empty(WindowId(window), Settings::new(Bounds::lines(0), Vec::new()), 1);
+        (plan.first_plan_needed, plan.finished_below) = (plan.window, plan.window);
+        (plan.time, plan.shards, plan.errors_max) = (time(self.now), 1, 1);
+        if dropping.start <= self.now {
+            plan.outages.record(
+                OutageKind::Total,
+                time(dropping.start)..time(dropping.end.min(self.now) + 10),
+            );
+        }
+        let is_flowing = !self.scenario.paused.contains(&self.now);
+        plan.streams[0].owned = Position(window + u64::from(!is_flowing))..Position(window + 1);
+        plan.streams[0].read = plan.streams[0].owned.clone();
+        plan.streams[0].totals.positions = window + 1;
+        let lines = if is_flowing { std::mem::take(&mut self.waiting) } else { Vec::new() };
+        let expired = window.checked_sub(RETAINED_WINDOWS).filter(|_| self.scenario.has_retention);
+        let store = &self.store;
+        self.runtime.block_on(async {
+            let plan = store.create_plan(plan.into(), &[]).await.unwrap().unwrap();
+            let mut part =
+                PartWriter::new(store, &plan, Shard::new(0, 1).unwrap(), Format::Lines, 1 << 20);
+            for line in lines {
+                assert!(!part.push_span(line.as_bytes()));
+                part.end_trace();
+            }
+            part.finish().await.unwrap();
+            if let Some(window) = expired {
+                let plan = store.existing_plan(WindowId(window)).await.unwrap();
+                store.raise_low_watermark(&plan, false).await.unwrap();
+            }
+        });
+    }
+
+    /// Runs a server with a new index up to the second `until`.
+    fn serve(&mut self, manifest: &Manifest, until: i64) {
+        let (folder, runtime) = (tempfile::tempdir().unwrap(), self.runtime.handle().clone());
+        let app = runtime.block_on(async { App::new(options(folder.path())) });
+        let source = open(&app, self.store.clone(), manifest.clone(), &mut Vec::new()).unwrap();
+        super::tests::while_following(&app, &source, || {
+            while self.now < until {
+                self.write_window();
+                self.take_turn(&app);
+            }
+            self.check_links(&app);
+        });
+    }
+
+    fn take_turn(&mut self, app: &App) {
+        let began = Instant::now();
+        while !app.has_caught_up() || app.freshness_of(Family::Errors).complete_at < Some(began) {
+            assert!(began.elapsed() < Duration::from_secs(120), "{:?}", app.freshness());
+            thread::sleep(POLL_INTERVAL / 10);
+        }
+        self.runtime.block_on(app.watch_incidents(true)).unwrap();
+        let known = app.source().unwrap().incidents.known().0;
+        let updated = self.ledger.update(
+            &known,
+            None,
+            |_| false,
+            |group, incident| anyhow::Ok(Notice::new(group.clone(), *incident)),
+        );
+        updated.unwrap();
+        if !self.ledger.unsent.is_empty() {
+            self.told.extend(self.ledger.unsent.drain(..).map(|it| (self.now, it)));
+            self.check_links(app);
+        }
+    }
+
+    /// The link of each alert shows its incident, for as long as that has traces.
+    fn check_links(&self, app: &App) {
+        let retained = if self.scenario.has_retention { 30 } else { SECONDS };
+        let fired =
+            self.told.iter().filter(|it| it.1.incident.is_ongoing && it.0 + retained > self.now);
+        for (_, Notice { group, incident, .. }) in fired {
+            let view = View {
+                group: Some(group.id()),
+                incident: Some(incident.start_second),
+                ..app.view_as_heard(Period { seconds: 60, end_second: None })
+            };
+            let survey = app.source().unwrap().index.reader().survey(&view).unwrap().unwrap();
+            let shown = survey.groups.iter().find(|it| it.is_chosen).and_then(|it| it.surge);
+            let is_shown = shown.is_some_and(|it| it.seconds().contains(&incident.start_second));
+            assert!(
+                is_shown,
+                "at {}: {shown:?} for {incident:?} of {group} in {:?}",
+                self.now, self.scenario
+            );
+        }
+    }
+
+    fn check_notices(&self) {
+        let Scenario { seed, services, .. } = &self.scenario;
+        for (number, service) in services.iter().enumerate() {
+            let own = self.told.iter().filter(|it| it.1.group.service == number.to_string());
+            let told =
+                Vec::from_iter(own.map(|(at, it)| {
+                    (*at, it.incident.is_ongoing, it.incident.start_second - EPOCH)
+                }));
+            let is_right = |(pair, truth): (&[(i64, bool, i64)], &Range<i64>)| {
+                matches!(pair, [(fired, true, _), (resolved, false, _)]
+                    if (truth.start..truth.end + 60).contains(fired) && (truth.end + 20..truth.end + 220).contains(resolved))
+            };
+            assert!(
+                told.len() == 2 * service.incidents.len()
+                    && told.chunks(2).zip(&service.incidents).all(is_right),
+                "seed {seed}: {told:?} for {service:?} in {:?}",
+                self.scenario
+            );
+        }
+    }
+}
+
+fn play(seed: u64) {
+    let manifest = Manifest::new(1, vec!["s".into()], Settings::new(Bounds::lines(0), Vec::new()));
+    let (runtime, store, (now, waiting, ledger, told)) =
+        (Runtime::new().unwrap(), Store::in_memory(), Default::default());
+    runtime.block_on(store.initialise(&manifest)).unwrap();
+    let (scenario, random) = (Scenario::new(seed), fastrand::Rng::with_seed(seed));
+    let mut run = Run { scenario, runtime, store, random, now, waiting, ledger, told };
+    while run.now < SECONDS {
+        let until = run.now + run.random.i64(50..300);
+        run.serve(&manifest, until.min(SECONDS));
+        (0..run.random.u8(..6)).for_each(|_| run.write_window());
+    }
+    run.check_notices();
+}
+
+#[test]
+fn each_alert_fires_once_resolves_only_after_its_end_and_links_to_its_incident() {
+    // The runs mostly wait for their indexes.
+    thread::scope(|scope| (0..12).for_each(|seed| _ = scope.spawn(move || play(seed))));
+}
