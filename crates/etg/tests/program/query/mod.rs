@@ -2,6 +2,7 @@
 //! Chromium.
 
 mod access;
+mod blame;
 mod browser;
 mod catch_up;
 mod dense;

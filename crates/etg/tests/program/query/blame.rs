@@ -1,0 +1,126 @@
+//! What the page blames, in Chromium: each panel and each link is about one incident, and what is usual comes from before it.
+
+use std::time::UNIX_EPOCH;
+
+use serde_json::Value;
+
+use super::browser::{after, keep, open};
+use super::incidents::{ANY, DEAD_PEER, Failures, START};
+use super::sampled::request;
+use super::told::Inbox;
+use super::{Query, list, text};
+use crate::harness::{World, noise, wait_for};
+
+const THROWN: &str = "exception.type=KeyError";
+
+fn address_of(query: &Query, cause: &str) -> String {
+    let overview = query.get("/api/etg/groups");
+    let group = list(&overview["groups"]).iter().find(|it| it["cause"] == cause).unwrap();
+    format!("{}/?group={}", query.url, group["id"])
+}
+
+/// The last 100 s of 40 requests a second. `millis` gives the time that one takes in three services, by its second and its number.
+fn visits(millis: impl Fn(u64, u64) -> [u64; 3]) -> World {
+    let (world, began) = (World::new(1), 1_000 * (UNIX_EPOCH.elapsed().unwrap().as_secs() - 100));
+    let visit = |number: u64| {
+        let (id, start) = (noise(number, 0), began + 25 * number);
+        let (mut at, mut lines) = (start, String::new());
+        let calls = ["ads", "db", "search"].into_iter().zip(millis(number / 40, number));
+        for (span, (service, own)) in (2..).zip(calls) {
+            lines += &request(id, [span, 1], [at, own], &format!("{service}|handle|h|"));
+            at += own;
+        }
+        lines + &request(id, [1, 0], [start, at - start], "web|GET /|h|")
+    };
+    world.append(0, (1..4_000).map(visit).collect::<String>());
+    let kept = "--keep-slower-than 600ms --keep-percent 20";
+    world.up(&format!("--input otlp-json --collectors 1 --reach-time 5s {kept}")).succeeds();
+    world
+}
+
+#[test]
+fn the_headline_and_its_share_are_those_of_the_incident_that_a_link_names() {
+    let failures = Failures::default().add(0..890, 0.25, "exception.type=Usual", ANY);
+    let failures = failures.add(800..844, 100.0, "exception.type=Over", ANY);
+    let (world, query) =
+        failures.add(844..890, 5.0, THROWN, ANY).add(830..890, 14.75, DEAD_PEER, ANY).serve("");
+    let browser = open(&world, &address_of(&query, "KeyError"));
+    after(&browser, "", ".headline h1", "KeyError");
+    after(&browser, "", ".headline dl", "25%");
+    after(&browser, "k", ".headline h1", "connection refused");
+    keep(&browser, "two-incidents");
+}
+
+#[test]
+fn each_of_a_groups_incidents_has_its_own_tenant_and_reason_also_after_it_has_left_the_period() {
+    let add = |all: Failures, (start, tenant, message): (u64, u64, &str)| {
+        let tags = format!("{THROWN}&error.message={message}");
+        all.add(start..start + 60, 4.0, &tags, (None, Some(tenant)))
+    };
+    let incidents =
+        [(300, 1, "old"), (1_600, 2, "earlier"), (1_750, 2, "earlier"), (1_940, 3, "last")];
+    let failures = incidents.into_iter().fold(Failures::default().with_usual(0..2_000), add);
+    let (world, query) = failures.serve("");
+    let address = address_of(&query, "KeyError");
+    let browser = open(&world, &address);
+    after(&browser, "", ".facets .share", "last");
+    for (start, tenant, message) in incidents {
+        browser.open(&format!("{address}&incident={}", START + start)).unwrap();
+        after(&browser, "", ".difference", &format!("tenant=t{tenant} 100%"));
+        after(&browser, "", ".facets .share", message);
+        after(&browser, "", ".because", message);
+        after(&browser, "", ".inspector", message);
+    }
+    keep(&browser, "linked-incident");
+}
+
+#[test]
+fn a_flag_that_other_traces_lack_is_named_and_a_good_version_is_not() {
+    let usual = |version| format!("exception.type=Usual&version={version}");
+    let failures = Failures::default().add(0..400, 2.0, &usual("good"), ANY);
+    let failures = failures.add(340..400, 2.0, &usual("bad"), ANY);
+    let failures = failures.add(310..400, 3.0, &format!("{DEAD_PEER}&version=good"), ANY);
+    let thrown = format!("{THROWN}&version=bad&feature_flag.key=checkout");
+    let (world, query) = failures.add(340..400, 3.0, &thrown, ANY).serve("");
+    let browser = open(&world, &address_of(&query, "connection refused"));
+    after(&browser, "", ".apart", "Nothing that chance would not explain");
+    browser.open(&address_of(&query, "KeyError")).unwrap();
+    after(&browser, "", ".apart", "version=bad");
+    after(&browser, "", ".apart", "feature_flag.key=checkout");
+}
+
+#[test]
+fn a_cause_that_slows_every_request_is_blamed_and_not_the_span_that_varies() {
+    let world = visits(|second, number| {
+        [50 + noise(number, 1) % 200, if second < 60 { 4 } else { 404 }, 1]
+    });
+    let query = Query::of_ended(&world, "");
+    let browser = open(&world, &format!("{}/slow", query.url));
+    after(&browser, "", ".headline h1", "db handle");
+    after(&browser, "", ".because", "404 ms of its own, and usually 4");
+}
+
+#[test]
+fn a_second_cause_of_slowness_has_its_own_alert_start_and_rate() {
+    let world = visits(|second, number| {
+        let db = if second >= 30 && number % 40 < 24 { 700 } else { 4 };
+        [1, db, if second >= 70 && number % 40 >= 35 { 900 } else { 4 }]
+    });
+    let (inbox, runtime) = (Inbox::default(), tokio::runtime::Runtime::new().unwrap());
+    let query = Query::of_ended(&world, &format!("--notify-webhook {}/", inbox.serve(&runtime)));
+    let [_, second] = ["db", "search"].map(|service| {
+        let alerts = || inbox.at("/").into_iter().map(|it| it["alerts"][0].clone());
+        wait_for(service, || alerts().find(|it| it["labels"]["service"] == service))
+    });
+    let sites = query.get("/api/etg/slow")["sites"].take();
+    let figure = |site: &Value, name: &str| site["surge"][name].as_i64().unwrap();
+    let later = figure(&sites[1], "start_second") - figure(&sites[0], "start_second");
+    assert!(
+        (39..=42).contains(&later) && (110..190).contains(&figure(&sites[1], "traces")),
+        "{sites}"
+    );
+    let browser = open(&world, &text(&second["generatorURL"]));
+    after(&browser, "", ".headline h1", "search handle");
+    after(&browser, "", ".headline dl", &figure(&sites[1], "traces").to_string());
+    keep(&browser, "second-slowness");
+}
