@@ -23,9 +23,10 @@ That alone left waits of up to 16.6 s. So the comparison with the `decision_wait
 | Sorted runs, and saved times | 8.8 s | 16.6 s | 14.3 s | 261 s |
 | Also one comparison in a reach, and no merging of large files of times | 7.3 s | 12.2 s | 14.1 s | 175 s |
 | The same again | 7.3 s | 11.5 s | 16.2 s | 174 s |
+| Also a filter of three bits for each key, in place of one | 7.2 s | 10.7 s | 12.4 s | 174 s |
 
 **Cost**, with a policy on durations. The store has 13 bytes for each trace in each request of the lookback, which at that rate is 600 MB.
 
 **Tests.** `times::tests::the_earlier_times_are_read_about_once_however_small_the_memory_is`, and the script `sampled::a_takeover_finds_the_times_of_the_lookback_in_the_store`.
 
-**What remains.** Each reach still scans the times of the lookback once, so the work grows with the lookback. That scan takes about 45% of the assembler's CPU in that run, and its window waits for it. The case `policies/slow_load.py` in `lab/checks` allows 15 s, and so still fails at times. New shards cannot use the old ones' times, and fetch them from the collectors while traces wait.
+**What remains.** Each reach still scans the times of the lookback once, so the work grows with the lookback. Its window waits for that scan. Without the policy, the last run had 7.4 s, 8.1 s and 63 s of CPU. The case `policies/slow_load.py` in `lab/checks` allows 15 s, and so may still fail on a busy machine. New shards cannot use the old ones' times, and fetch them from the collectors while traces wait.

@@ -115,17 +115,23 @@ impl Comparison {
         traces.dedup_by(|more, trace| {
             (more.0 == trace.0).then(|| trace.1 = trace.1.and(more.1)).is_some()
         });
-        // Few of the earlier times are of these traces. One bit rules most of them out.
-        let mut bits = vec![0_u64; traces.len().div_ceil(2).next_power_of_two()];
-        let mask = bits.len() - 1;
-        traces
-            .iter()
-            .for_each(|&(key, _)| bits[(key >> 14) as usize & mask] |= 1 << ((key >> 8) % 64));
+        // Few of the earlier times are of these traces. A Bloom filter with three bits in one word rules nearly all others out.
+        let mut filter = vec![0_u64; traces.len().div_ceil(2).next_power_of_two()];
+        let mask = filter.len() - 1;
+        let place_of = |key: u64| {
+            let mixed = key.wrapping_mul(0x9e37_79b9_7f4a_7c15);
+            (
+                (key >> 8) as usize & mask,
+                1 << (mixed >> 58) | 1 << ((mixed >> 52) % 64) | 1_u64 << ((mixed >> 46) % 64),
+            )
+        };
+        traces.iter().map(|it| place_of(it.0)).for_each(|(word, bits)| filter[word] |= bits);
         for run in &mut self.earlier {
             while let Some(times) = run.take(arena, below, &mut buffer)? {
                 for stored in times {
                     let key = key_of(stored);
-                    if bits[(key >> 14) as usize & mask] >> ((key >> 8) % 64) & 1 == 1
+                    let (word, bits) = place_of(key);
+                    if filter[word] & bits == bits
                         && let Ok(at) = traces.binary_search_by_key(&key, |it| it.0)
                     {
                         traces[at].1 = traces[at].1.and(range_of(stored));
