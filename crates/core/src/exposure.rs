@@ -2,7 +2,7 @@
 //!
 //! A span has come by two [routes](Route): its connection, and its resource at its receiver's slot. A row remembers the routes of
 //! its spans. If a route fails, the plans have an [`Exposure`] for it, and the traces under way that have a span from it are *exposed*. They are
-//! held until the exposure ends. All other traces go on.
+//! held until the exposure ends. All other traces go on, unless [`Route::ALL`] has an exposure too.
 //!
 //! # Invariants
 //!
@@ -28,6 +28,9 @@ use crate::{ConnectionId, ResourceId};
 pub struct Route(u32);
 
 impl Route {
+    /// That of every span. Plans before version 14 have no exposure for it.
+    pub const ALL: Self = Self(ConnectionId::UNKNOWN.0);
+
     /// That of all spans on `connection`.
     pub fn of_connection(connection: ConnectionId) -> Self {
         Self(connection.0)
@@ -113,7 +116,7 @@ impl Exposures {
             let from = self.all.partition_point(|it| it.route < route);
             self.all[from..].iter().take_while(move |it| it.route == route)
         };
-        let all = routes.iter().flat_map(of_route);
+        let all = routes.iter().chain([&Route::ALL]).flat_map(of_route);
         all.filter(move |it| it.during.start < under_way.end && under_way.start < it.during.end)
     }
 }

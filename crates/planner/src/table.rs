@@ -92,6 +92,7 @@ impl Planner {
             listed,
             &self.setup.settings,
             &self.cuts.faults,
+            self.version(),
         )
     }
 

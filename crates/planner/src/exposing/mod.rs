@@ -1,12 +1,13 @@
 //! Makes [exposures](Exposures) of the [notices](etg_core::Notice) in the log of requests, and of the failures of receivers.
 //!
-//! `deliveries` remembers what the notices say, `rules` begins and ends the exposures, and `progress` is for the status.
+//! `deliveries` remembers what the notices say, `rules` begins and ends the exposures, `bystanders` extends them to other traces, and `progress` is for the status.
 
+mod bystanders;
 mod deliveries;
 mod progress;
 mod rules;
 
-use etg_core::{BlockEntry, Exposures, Plan, Settings};
+use etg_core::{BlockEntry, Exposures, Plan, Settings, Version};
 use etg_senders::Faults;
 use etg_stream::LogicalTime;
 
@@ -54,6 +55,7 @@ impl SenderEvidence {
         (blocks, now): (&[BlockEntry], LogicalTime),
         settings: &Settings,
         faults: &Faults,
+        version: Version,
     ) -> (Exposures, bool) {
         let (reach_millis, none) =
             (settings.bounds.reach.millis.unwrap_or(0), Exposures::default());
@@ -62,6 +64,7 @@ impl SenderEvidence {
             deliveries: &self.deliveries,
             lost: &settings.senders.lost_receivers(faults),
             reach_millis,
+            version,
             failover_millis: settings.senders.failover_millis,
             hold_millis: settings.hold.as_ref().map_or(0, |it| it.millis).max(reach_millis),
             lookback_millis: settings.bounds.behind().millis.unwrap_or(0),

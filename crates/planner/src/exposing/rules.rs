@@ -18,13 +18,14 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use etg_core::{BlockEntry, Exposure, Exposures, Failed, Notice, ResourceId, Route};
+use etg_core::{BlockEntry, Exposure, Exposures, Failed, Notice, ResourceId, Route, Version};
 use etg_senders::{
     Backoff, FIRST_RETRY_MILLIS, LOSS_MILLIS_MIN, LostReceiver, SECOND_REST_MILLIS,
     THIRD_TIMEOUT_MILLIS,
 };
 use etg_stream::{LogicalTime, StreamId};
 
+use super::bystanders::expose_bystanders;
 use super::deliveries::{
     Deliveries, Heard, LAST_WRITE_MILLIS, MOVED_WITHIN_MILLIS, QUIET_MILLIS_MAX,
 };
@@ -45,6 +46,7 @@ pub struct Step<'a> {
     pub lookback_millis: u64,
     /// A failover that is declared ends every exposure, after one rest and a reach.
     pub failover_millis: Option<u64>,
+    pub version: Version,
 }
 
 impl Step<'_> {
@@ -61,7 +63,11 @@ impl Step<'_> {
                 all.extend(self.expose_resources(lost));
             }
         }
-        all.iter_mut().for_each(|it| self.follow(it));
+        let moved = Vec::from_iter(all.iter_mut().filter_map(|it| self.follow(it)));
+        all.extend(moved);
+        if self.version >= Version::V14 {
+            self.lost.iter().for_each(|lost| expose_bystanders(&mut all, lost, &self.time));
+        }
         all.sort_by_key(|it| it.during.end <= self.time.start);
         all.truncate(EXPOSURES_MAX);
         Exposures::new(all)
@@ -118,9 +124,13 @@ impl Step<'_> {
         })
     }
 
-    /// Ends `exposure` if its sender has been heard elsewhere, or can no longer be stuck.
-    pub(super) fn follow(&self, exposure: &mut Exposure) {
-        let since = exposure.during.start;
+    /// Ends `exposure` if its sender has been heard elsewhere, or can no longer be stuck. If a stuck sender has come to another slot,
+    /// this returns an exposure of that route, by which the retries of one trace may come far apart.
+    pub(super) fn follow(&self, exposure: &mut Exposure) -> Option<Exposure> {
+        if exposure.route == Route::ALL {
+            return None;
+        }
+        let (since, mut moved_to) = (exposure.during.start, None);
         let (lost, heard) = match exposure.failed {
             None | Some(Failed::FormerReceiver) => (None, None),
             Some(Failed::Receiver(slot)) => {
@@ -143,10 +153,13 @@ impl Step<'_> {
                 let end = exposure.during.end.min(self.time.end);
                 (exposure.during.end, exposure.failed, exposure.is_lossy) = (end, None, false);
             }
-        } else if let Some(Heard { time, .. }) =
+        } else if let Some(Heard { time, slot }) =
             heard.filter(|_| self.time.start < exposure.during.end)
         {
             self.hear(exposure, time, lost);
+            let was_stuck = exposure.failed == Some(Failed::FormerReceiver)
+                && time.since(since) > FIRST_RETRY_MILLIS;
+            moved_to = was_stuck.then(|| Route::of_resource(exposure.resource, slot));
         }
         let declared = self
             .failover_millis
@@ -154,6 +167,9 @@ impl Step<'_> {
         if let Some(end) = declared.filter(|&it| it < exposure.during.end) {
             (exposure.during.end, exposure.is_lossy) = (end, true);
         }
+        moved_to
+            .filter(|&it| it != exposure.route)
+            .map(|route| Exposure { route, ..exposure.clone() })
     }
 
     /// The failure of the receiver of `slot` that explains why a connection to it has been failing `since` then.

@@ -39,6 +39,7 @@ fn step<'a>(
         hold_millis,
         lookback_millis,
         failover_millis: None,
+        version: Version::NEWEST,
     }
 }
 
@@ -222,7 +223,53 @@ fn a_declared_failover_ends_the_wait_with_a_mark() {
         hold_millis: 0,
         lookback_millis: 0,
         failover_millis,
+        version: Version::NEWEST,
     };
     step.follow(&mut exposure);
     assert_eq!((exposure.during.end, exposure.is_lossy), (LogicalTime(23_500), true));
+}
+
+/// The exposures at this `second`, after such `notices` as [`wait`] takes.
+fn exposures_at(second: u64, notices: &[(u64, u32, Notice)], lost: &[LostReceiver]) -> Exposures {
+    let mut deliveries = Deliveries::default();
+    (90..=second).fold(Exposures::default(), |last, second| {
+        let blocks =
+            Vec::from_iter(notices.iter().filter(|it| it.0 == second).map(|&it| block_with(it)));
+        blocks.iter().for_each(|block| deliveries.add(block));
+        let time = LogicalTime(second * 1_000 - 1_000)..LogicalTime(second * 1_000);
+        step(time, &deliveries, lost).exposures(&last, &blocks)
+    })
+}
+
+/// Whether a trace with a span from `route` at the start of these `seconds` is held at their end, and whether it is marked.
+fn fate(exposures: &Exposures, route: Route, seconds: Range<u64>) -> (bool, bool) {
+    let ([start, now], routes) =
+        ([seconds.start, seconds.end].map(|it| LogicalTime(it * 1_000)), [route]);
+    let own = || exposures.of_trace(&routes, start..start.plus(6_000));
+    (own().any(|it| now < it.during.end), own().any(|it| it.is_lossy))
+}
+
+fn another_route() -> Route {
+    Route::of_connection(ConnectionId(u32::MAX))
+}
+
+#[test]
+fn other_traces_are_marked_but_not_held_until_a_stuck_sender_is_heard() {
+    let notices = [95, 200].map(|second| (second, 0, Notice::Delivered(OWN)));
+    let fate = |it: Range<u64>| {
+        fate(&exposures_at(it.end, &notices, &lost_until(600)), another_route(), it)
+    };
+    assert_eq!(
+        [fate(180..186), fate(198..204), fate(201..207)],
+        [(false, true), (false, true), (false, false)]
+    );
+}
+
+#[test]
+fn a_stuck_sender_is_awaited_at_the_receiver_that_it_reaches_at_last() {
+    let notices = [(95, 0, Notice::Delivered(OWN)), (200, 1, Notice::Delivered(OWN))];
+    let route = Route::of_resource(OWN, StreamId(1));
+    let is_held =
+        |second| fate(&exposures_at(second, &notices, &lost_until(600)), route, 200..second).0;
+    assert_eq!([250, 251].map(is_held), [true, false]);
 }

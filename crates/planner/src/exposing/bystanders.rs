@@ -1,0 +1,35 @@
+//! What a stuck sender means for the traces that have no span from it yet. Any of them may have one in its queue.
+//!
+//! They do not wait for it, as it may have died with its receiver. They are marked for as long as it is unheard.
+
+use std::ops::Range;
+
+use etg_core::{Exposure, Failed, ResourceId, Route};
+use etg_senders::{FIRST_RETRY_MILLIS, LostReceiver};
+use etg_stream::LogicalTime;
+
+/// Brings the exposure of all traces to the `lost` receiver up to date, in the window that has this `time`.
+pub fn expose_bystanders(all: &mut Vec<Exposure>, lost: &LostReceiver, time: &Range<LogicalTime>) {
+    let since = lost.stuck.start;
+    let last_end = |failed| {
+        let own = all.iter().filter(|it| it.failed == Some(failed) && it.during.start == since);
+        own.map(|it| it.during.end).max()
+    };
+    let unheard_until = last_end(Failed::Receiver(lost.slot)).map(|end| end.min(time.end));
+    let unheard_until = unheard_until.filter(|it| it.since(since) > FIRST_RETRY_MILLIS);
+    if let Some(end) = unheard_until {
+        expose_all(all, since..end);
+    }
+}
+
+/// Marks all traces that are under way `during` this time, and holds them until its end. That replaces such a time with the same start.
+pub fn expose_all(all: &mut Vec<Exposure>, during: Range<LogicalTime>) {
+    all.retain(|it| (it.route, it.during.start) != (Route::ALL, during.start));
+    all.push(Exposure {
+        route: Route::ALL,
+        during,
+        resource: ResourceId(0),
+        failed: None,
+        is_lossy: true,
+    });
+}
