@@ -49,8 +49,7 @@ pub enum Cause {
         how: How,
         /// Some of its senders used gRPC.
         has_grpc_senders: bool,
-        /// It is cut off from its senders, and no other receiver has accepted a request since. All may be cut off, as one without a
-        /// connection cannot tell. No declaration covers that.
+        /// See [`Failure::may_be_total`]. No declaration covers that.
         #[serde(default)]
         may_be_total: bool,
     },
@@ -88,16 +87,39 @@ pub struct Failure {
     /// that rested throughout the return has met one long failure.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub relapsed_until: Option<LogicalTime>,
+    /// If its replies were lost, for how long all receivers may have been cut off with it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cut_off: Option<CutOff>,
     /// When requests hung in it or were refused, if that has gone on for long enough to cost one.
     pub loss: Option<Loss>,
 }
 
+/// A receiver has lost touch with all its senders, and nothing shows that they reach any other. One without a connection cannot
+/// notice a cut, and neither can a restarted one. So only a sender that is heard ends this, or the senders' patience.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CutOff {
+    /// The last cut that has found it going on, or the one that has found it over.
+    pub until: LogicalTime,
+    /// Whether it is over.
+    pub is_over: bool,
+}
+
 impl Failure {
+    /// Whether all receivers may still be [cut off](CutOff).
+    pub fn may_be_total(&self) -> bool {
+        self.cut_off.is_some_and(|it| !it.is_over)
+    }
+
+    /// By when its senders have all tried again, if they could not deliver `during` this time.
+    pub(super) fn caught_up(&self, during: Range<LogicalTime>) -> LogicalTime {
+        let backoff = Backoff::of_senders(self.has_grpc_senders);
+        during.end.plus(backoff.catch_up_millis(during.end.since(during.start)))
+    }
+
     /// By when all senders that it has held up `since` then have retried at its address, if a receiver is back there.
     pub(super) fn retried_by(&self, since: LogicalTime) -> Option<LogicalTime> {
         let back = self.back?.max(self.relapsed_until.unwrap_or_default());
-        let backoff = Backoff::of_senders(self.has_grpc_senders);
-        Some(back.plus(backoff.catch_up_millis(back.since(since))))
+        Some(self.caught_up(since..back))
     }
 }
 
@@ -191,7 +213,7 @@ impl Cause {
             (Self::Failure(it), Self::Failure(known)) => {
                 it.address = it.address.or(known.address);
                 it.slot = it.slot.or(known.slot);
-                it.relapsed_until = known.relapsed_until;
+                (it.relapsed_until, it.cut_off) = (known.relapsed_until, known.cut_off);
                 it.loss = it.loss.iter().chain(&known.loss).cloned().reduce(|a, b| a.and(&b));
             }
             _ => {}
@@ -324,15 +346,20 @@ impl Faults {
             Cause::Failure(failure) => Some((it.during.start, failure)),
             _ => None,
         });
-        failures.filter(move |(_, it)| it.back.is_none() || it.relapsed_until >= Some(time))
+        failures.filter(move |(_, it)| {
+            it.back.is_none() || it.relapsed_until >= Some(time) || it.may_be_total()
+        })
     }
 
     /// The failures after which no receiver is back at that address, with their starts.
     pub fn open_failures(&mut self) -> impl Iterator<Item = (LogicalTime, &mut Failure)> {
+        self.failures().filter(|(_, it)| it.back.is_none())
+    }
+
+    /// All failures that are listed, with their starts.
+    pub fn failures(&mut self) -> impl Iterator<Item = (LogicalTime, &mut Failure)> {
         self.recent.iter_mut().filter_map(|it| match &mut it.cause {
-            Cause::Failure(failure @ Failure { back: None, .. }) => {
-                Some((it.during.start, failure))
-            }
+            Cause::Failure(failure) => Some((it.during.start, failure)),
             _ => None,
         })
     }

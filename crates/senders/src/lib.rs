@@ -36,7 +36,7 @@ pub use backoff::{
     LOSS_MILLIS_MIN, ONE_RETRY_MILLIS, SECOND_REST_MILLIS, SENDER_TIMEOUT_MILLIS,
     THIRD_TIMEOUT_MILLIS,
 };
-pub use faults::{Break, Cause, Failure, Faults, How, Refusals, StreamsAway};
+pub use faults::{Break, Cause, CutOff, Failure, Faults, How, Refusals, StreamsAway};
 pub use losses::{Loss, UnderWay};
 pub use model::{LostReceiver, SenderModel};
 pub use outages::{OutageKind, Outages};

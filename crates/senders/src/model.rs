@@ -8,6 +8,7 @@
 //! |---|---|---|---|
 //! | A stall, or a slow write | Its end, and as long again for a stall | The same | The same |
 //! | A receiver fails | 20 s later. After that, one try and one rest later for as long as it is away | That time and one rest later | That time later |
+//! | It is cut off, and no other is reached | As if it had failed. Its senders are stuck until one is heard | The same | The same |
 //! | A receiver stops | As if it had failed, unless senders are balanced | Nothing | As if it had failed |
 //! | Refusals | One rest after the last | The same | The same |
 //! | No receiver, or a full log | One rest after its end | The same | The same |
@@ -52,8 +53,10 @@ pub struct SenderModel {
 pub struct LostReceiver {
     /// The slot that it had.
     pub slot: StreamId,
-    /// From the failure until no sender can be stuck there any longer. It is empty if senders are declared to leave.
+    /// From the failure until no sender can be stuck there any longer. It is empty if senders are declared to leave, and had somewhere to go.
     pub stuck: Range<LogicalTime>,
+    /// If all receivers may have been [cut off](super::CutOff) with it, and that is over: by when all senders have tried again.
+    pub all_retried_by: Option<LogicalTime>,
     /// See [`Failure::back`].
     pub back: Option<LogicalTime>,
     /// See [`Failure::fails_tries_at_once`].
@@ -105,7 +108,21 @@ impl SenderModel {
     fn stuck_until(&self, since: LogicalTime, failure: &Failure) -> LogicalTime {
         let given_up = since.plus(self.patience_millis);
         let end = failure.retried_by(since).map_or(given_up, |it| it.min(given_up));
-        if self.may_stay(failure.how) && failure.slot.is_some() { end } else { since }
+        match failure.slot {
+            None => since,
+            Some(_) if failure.may_be_total() => given_up,
+            Some(_) => {
+                let end = if self.may_stay(failure.how) { end } else { since };
+                self.all_retried_by(since, failure).map_or(end, |it| it.clamp(end, given_up))
+            }
+        }
+    }
+
+    /// See [`LostReceiver::all_retried_by`]. Another receiver that is reached within a timeout or the declared failover was not cut off.
+    fn all_retried_by(&self, since: LogicalTime, failure: &Failure) -> Option<LogicalTime> {
+        let millis = self.failover_millis.unwrap_or(0).max(SENDER_TIMEOUT_MILLIS);
+        let cut_off = failure.cut_off.filter(|it| it.is_over && it.until.since(since) > millis)?;
+        Some(failure.caught_up(since..cut_off.until))
     }
 
     /// The receivers that have failed, or stopped without their senders leaving.
@@ -116,6 +133,7 @@ impl SenderModel {
                 .then_some(LostReceiver {
                     slot: failure.slot?,
                     stuck: during.start..self.stuck_until(during.start, failure),
+                    all_retried_by: self.all_retried_by(during.start, failure),
                     back: failure.back,
                     fails_tries_at_once: failure.fails_tries_at_once,
                     is_slot_taken: failure.is_slot_taken,

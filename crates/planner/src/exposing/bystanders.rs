@@ -1,6 +1,9 @@
 //! What a stuck sender means for the traces that have no span from it yet. Any of them may have one in its queue.
 //!
 //! They do not wait for it, as it may have died with its receiver. They are marked for as long as it is unheard.
+//!
+//! But if no receiver was reached meanwhile, and the sender then comes back, it has not died: all receivers were cut off. Every sender
+//! has then backed off, and all traces wait for the retries as they do after a time without any receiver.
 
 use std::ops::Range;
 
@@ -17,14 +20,24 @@ pub fn expose_bystanders(all: &mut Vec<Exposure>, lost: &LostReceiver, time: &Ra
     };
     let unheard_until = last_end(Failed::Receiver(lost.slot)).map(|end| end.min(time.end));
     let unheard_until = unheard_until.filter(|it| it.since(since) > FIRST_RETRY_MILLIS);
-    if let Some(end) = unheard_until {
+    // Another sender that is still unheard may have backed off further than the first.
+    let caught_up = last_end(Failed::FormerReceiver).and_then(|heard| {
+        let end = last_end(Failed::Receiver(lost.slot)).map_or(heard, |it| it.max(heard));
+        Some(end.min(lost.all_retried_by?))
+    });
+    if let Some(end) = unheard_until.max(caught_up) {
         expose_all(all, since..end);
     }
 }
 
-/// Marks all traces that are under way `during` this time, and holds them until its end. That replaces such a time with the same start.
+/// Marks all traces that are under way `during` this time, and holds them until its end. That prolongs such a time with the same start.
 pub fn expose_all(all: &mut Vec<Exposure>, during: Range<LogicalTime>) {
-    all.retain(|it| (it.route, it.during.start) != (Route::ALL, during.start));
+    if let Some(known) =
+        all.iter_mut().find(|it| (it.route, it.during.start) == (Route::ALL, during.start))
+    {
+        known.during.end = known.during.end.max(during.end);
+        return;
+    }
     all.push(Exposure {
         route: Route::ALL,
         during,

@@ -44,7 +44,7 @@ pub struct Step<'a> {
     pub reach_millis: u64,
     pub hold_millis: u64,
     pub lookback_millis: u64,
-    /// A failover that is declared ends every exposure, after one rest and a reach.
+    /// A failover that is declared ends every exposure, after one rest and a reach, unless no other receiver could be reached.
     pub failover_millis: Option<u64>,
     pub version: Version,
 }
@@ -161,8 +161,12 @@ impl Step<'_> {
                 && time.since(since) > FIRST_RETRY_MILLIS;
             moved_to = was_stuck.then(|| Route::of_resource(exposure.resource, slot));
         }
+        let had_nowhere_to_go =
+            matches!(exposure.failed, Some(Failed::Receiver(_) | Failed::FormerReceiver))
+                && self.lost.iter().any(|it| it.stuck.contains(&since));
         let declared = self
             .failover_millis
+            .filter(|_| !had_nowhere_to_go)
             .map(|it| since.plus(it + Backoff::Sender.catch_up_millis(0) + self.reach_millis));
         if let Some(end) = declared.filter(|&it| it < exposure.during.end) {
             (exposure.during.end, exposure.is_lossy) = (end, true);

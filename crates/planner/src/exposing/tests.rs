@@ -19,6 +19,7 @@ fn lost_until(second: u64) -> Vec<LostReceiver> {
     vec![LostReceiver {
         slot: StreamId(0),
         stuck,
+        all_retried_by: None,
         back: None,
         fails_tries_at_once: true,
         is_slot_taken: false,
@@ -272,4 +273,18 @@ fn a_stuck_sender_is_awaited_at_the_receiver_that_it_reaches_at_last() {
     let is_held =
         |second| fate(&exposures_at(second, &notices, &lost_until(600)), route, 200..second).0;
     assert_eq!([250, 251].map(is_held), [true, false]);
+}
+
+#[test]
+fn after_a_cut_from_all_receivers_all_traces_wait_unless_the_sender_has_died() {
+    let lost =
+        [LostReceiver { all_retried_by: Some(LogicalTime(300_000)), ..lost_until(300).remove(0) }];
+    let is_held = |resource, second| {
+        let notices = [(95, 0, Notice::Delivered(OWN)), (200, 1, Notice::Delivered(resource))];
+        fate(&exposures_at(second, &notices, &lost), another_route(), 200..second).0
+    };
+    assert_eq!(
+        [is_held(OWN, 250), is_held(OWN, 251), is_held(ResourceId(8), 206)],
+        [true, false, false]
+    );
 }

@@ -2,7 +2,8 @@
 
 use etg_core::{ReceiverHealth, ReceiverReport, ReceiverState};
 use etg_senders::{
-    BACKOFF_MILLIS_FIRST, Cause, Failure, Faults, How, LOSS_MILLIS_MIN, Loss, SENDER_TIMEOUT_MILLIS,
+    BACKOFF_MILLIS_FIRST, Cause, CutOff, Failure, Faults, How, LOSS_MILLIS_MIN, Loss,
+    SENDER_TIMEOUT_MILLIS,
 };
 use etg_stream::{LogicalTime, Moment};
 
@@ -45,6 +46,7 @@ impl Receivers {
                     has_grpc_senders: process.saved.has_grpc_senders,
                     back,
                     relapsed_until: None,
+                    cut_off: None,
                     loss,
                 };
                 let until = if back.is_some() { since } else { times.answered };
@@ -102,6 +104,27 @@ impl Receivers {
             .then(|| Loss::new(since..end, ended, !is_long))
     }
 
+    /// Whether some receiver has accepted a request too long after a failure that began `since` then to have been under way before it.
+    fn is_any_reached(&self, since: LogicalTime) -> bool {
+        since.plus(ReceiverReport::SILENCE_MILLIS_MAX) <= self.shared.accepted_after
+    }
+
+    /// Begins a [`CutOff`] for each receiver whose replies are lost, and follows those that go on.
+    pub(super) fn record_cut_offs(&self, times: CutTimes, faults: &mut Faults) {
+        for (since, failure) in faults.failures() {
+            let state = self.known.get(&failure.process).and_then(|it| Some(it.report?.state));
+            let begins = failure.cut_off.is_none()
+                && failure.back.is_none()
+                && state == Some(ReceiverState::RepliesLost);
+            if begins && !self.is_any_reached(since) || failure.may_be_total() {
+                let is_over = self.is_any_reached(since)
+                    || state == Some(ReceiverState::Ready)
+                    || times.requested.since(since) >= times.patience_millis;
+                failure.cut_off = Some(CutOff { until: times.answered, is_over });
+            }
+        }
+    }
+
     /// Records that the senders of a failed receiver may have reached no other. If it is not known to have had any, that is
     /// only while it refuses requests or no other accepts one.
     pub(super) fn record_stranded(&self, times: CutTimes, faults: &mut Faults) {
@@ -112,18 +135,15 @@ impl Receivers {
             if refused_at.is_none() && times.requested.since(since) >= times.patience_millis {
                 return None;
             }
-            let is_another_reached =
-                since.plus(ReceiverReport::SILENCE_MILLIS_MAX) <= self.shared.accepted_after;
-            let state = process.and_then(|it| Some(it.report?.state));
             let is_relieved = failure.slot.is_none()
-                && is_another_reached
+                && self.is_any_reached(since)
                 && refused_at <= Some(self.shared.accepted_after);
             let start = if is_relieved { self.shared.accepted_after } else { since };
             let cause = Cause::Stranded {
                 since,
                 how: failure.how,
                 has_grpc_senders: failure.has_grpc_senders,
-                may_be_total: state == Some(ReceiverState::RepliesLost) && !is_another_reached,
+                may_be_total: failure.may_be_total(),
             };
             (failure.how != How::LogFull && !failure.was_never_used && (is_lull || !is_relieved))
                 .then_some((start, cause))

@@ -185,6 +185,7 @@ impl Receivers {
         self.judge_interruption(&departures, is_log_full, times, faults);
         self.record_refusals(times, faults);
         self.record_failures(times, faults);
+        self.record_cut_offs(times, faults);
         self.record_stranded(times, faults);
         self.prolong_failovers(faults, outages, times.reach_millis);
         let queued_from = self.await_orphaned_queue(&departures, outages);

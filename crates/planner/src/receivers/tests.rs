@@ -1,5 +1,7 @@
 //! Receivers as the planner sees them, with a cut every 400 ms and a reach of 6 s.
 
+mod retries;
+
 use etg_core::{Delay, LogRoom, ReceiverState};
 use etg_senders::UnderWay;
 use etg_stream::BootTime;
