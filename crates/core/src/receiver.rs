@@ -78,6 +78,9 @@ pub struct ReceiverReport {
     /// By how much `behind_millis` is higher because spans wait in the queue of one of its senders.
     #[serde(default)]
     pub queued_millis: u64,
+    /// In a drain, how long ago a sender last connected, which shows that its balancer still had this receiver. It is 0 if none has lately.
+    #[serde(default)]
+    pub connected_ago_millis: u64,
 }
 crate::growable!(ReceiverReport);
 
@@ -197,6 +200,9 @@ pub struct KnownReceivers {
     /// reached another.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub orphaned_queue: Option<Range<LogicalTime>>,
+    /// The part of a drain in which a load balancer may have had no receiver, as far as that is neither ruled out nor recorded as a fault.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub handover: Option<Range<LogicalTime>>,
 }
 
 /// Requests that have entered at very different times, but have the same logical time.

@@ -148,8 +148,13 @@ fn name(report: &ReceiverReport) -> String {
         ip_high,
         ip_low,
     ];
-    let queued = Some(report.queued_millis).filter(|&it| it > 0);
-    let numbers = Vec::from_iter(numbers.into_iter().chain(queued).map(in_base_36)).join("-");
+    // A name has room for only one of the two. Without the second, traces at worst wait longer.
+    let rare = match (report.queued_millis, report.connected_ago_millis) {
+        (0, 0) => vec![],
+        (0, connected_ago) => vec![0, connected_ago],
+        (queued, _) => vec![queued],
+    };
+    let numbers = Vec::from_iter(numbers.into_iter().chain(rare).map(in_base_36)).join("-");
     let end = report.written.end;
     format!(
         "{id:03}-{process:016x}-{uptime_millis:013}-{state}-{address:x}-{BASE_36}-{numbers}-{end}"
@@ -184,7 +189,7 @@ fn parse(name: &str) -> Option<ReceiverReport> {
     let [id, process, uptime, state, address] = [(); 5].map(|()| fields.next().unwrap_or_default());
     let base = if fields.next_if_eq(&BASE_36).is_some() { 36 } else { 10 };
     let mut number = || u64::from_str_radix(fields.next()?, base).ok();
-    Some(ReceiverReport {
+    let report = ReceiverReport {
         id: id.parse().ok()?,
         process: u64::from_str_radix(process, 16).ok()?,
         uptime_millis: uptime.parse().ok()?,
@@ -225,7 +230,10 @@ fn parse(name: &str) -> Option<ReceiverReport> {
         answers_at: address_of([(); 3].map(|()| number().unwrap_or(0))),
         is_answer: false,
         queued_millis: number().unwrap_or(0),
-    })
+        connected_ago_millis: 0,
+    };
+    let connected_ago_millis = number().filter(|_| report.queued_millis == 0).unwrap_or(0);
+    Some(ReceiverReport { connected_ago_millis, ..report })
 }
 
 #[cfg(test)]
@@ -248,6 +256,8 @@ mod tests {
         let queued = ReceiverReport { behind_millis: 86_400_000, queued_millis: 86_399_000, ..new };
         assert_eq!(parse(&name(&queued).replace("-1200000000", "-more-1200000000")), Some(queued));
         assert!(name(&queued).len() < 240, "{}", name(&queued));
+        let draining = ReceiverReport { connected_ago_millis: 1_250, ..new };
+        assert_eq!(parse(&name(&draining)), Some(draining));
         for address in ["10.1.2.3:8888", "[fd00:ffff::ffff:1:2:3]:65535"] {
             let asked = ReceiverReport { answers_at: address.parse().ok(), ..new };
             assert_eq!(parse(&name(&asked)), Some(asked));

@@ -387,6 +387,7 @@ impl Cuts {
             answered,
             elapsed_millis,
             patience_millis,
+            discovery_millis: schedule.senders.discovery_millis(),
             reach_millis,
         };
         let covered_before = self.covered_until;

@@ -32,6 +32,8 @@ const FAULTS_MAX: usize = 32;
 const STUCK_FAILURES_MAX: usize = 32;
 /// Once a slow write is done, a sender's next request has entered within this time.
 const NEXT_REQUEST_MILLIS: u64 = 500;
+/// Two checks at HAProxy's default interval take up to 4 s.
+const DISCOVERY_MILLIS_MIN: u64 = 5_000;
 
 /// What is assumed of the senders. By default that is the worst ordinary one, and an operator can declare better.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -92,6 +94,15 @@ impl SenderModel {
     /// Whether senders leave a receiver while it drains.
     pub fn follows_drains(&self) -> bool {
         self.is_balanced || self.failover_millis.is_some()
+    }
+
+    /// How long a load balancer may take to use a receiver that has become ready. One that is slow to drop a receiver is slow at that too.
+    /// A proxy that retries at once tries all that it has.
+    pub fn discovery_millis(&self) -> u64 {
+        match self.retry_millis {
+            Some(_) if !self.follows_drains() => 0,
+            _ => DISCOVERY_MILLIS_MIN.max(self.failover_millis.unwrap_or(0) / 2),
+        }
     }
 
     /// Whether senders are declared to leave a receiver that has failed.

@@ -393,6 +393,7 @@ mod tests {
             answers_at: None,
             is_answer: false,
             queued_millis: 0,
+            connected_ago_millis: 0,
             claim: None,
         };
         progress.receivers.push(ReceiverProgress {

@@ -20,6 +20,7 @@
 //! 5. **If no other receiver was accepting when one ceased to, that is a break** (`interruption`), and the clock stands still.
 //!    One that drains has ceased to in this sense, as balancers pass it by. It still confirms time for the requests that
 //!    do reach it. A full log is a break too, whichever receivers have noticed it so far (`full_log`).
+//!    A drain beside receivers that balancers may not have found yet costs a retry (`handover`).
 //! 6. **The order in which cuts found the reports decides which process replaces which**, and a wall clock that is
 //!    behind does not change that. Only where a report has come out of order does the clock of their common machine tell.
 //!
@@ -32,6 +33,7 @@
 
 mod failures;
 mod full_log;
+mod handover;
 mod interruption;
 mod process;
 mod queues;
@@ -184,6 +186,7 @@ impl Receivers {
         let is_log_full = self.judge_full_log(times, faults);
         self.judge_interruption(&departures, is_log_full, times, faults);
         self.record_refusals(times, faults);
+        let handed_over_from = self.judge_handover(times, faults);
         self.record_failures(times, faults);
         self.record_cut_offs(times, faults);
         self.record_stranded(times, faults);
@@ -196,7 +199,9 @@ impl Receivers {
         self.claimants = claimants.map(|it| (it.used_slot(), it.saved.process)).collect();
 
         let confirmed = self.accepting().map(|it| it.confirmed).fold(times.requested, Ord::min);
-        self.confirmed = self.confirmed.max(queued_from.map_or(confirmed, |it| it.min(confirmed)));
+        self.confirmed = self
+            .confirmed
+            .max(queued_from.into_iter().chain(handed_over_from).fold(confirmed, Ord::min));
         self.confirmed
     }
 

@@ -35,6 +35,8 @@ pub struct CutTimes {
     pub elapsed_millis: u64,
     /// How long senders keep trying.
     pub patience_millis: u64,
+    /// See [`SenderModel::discovery_millis`](etg_senders::SenderModel::discovery_millis).
+    pub discovery_millis: u64,
     pub reach_millis: u64,
 }
 

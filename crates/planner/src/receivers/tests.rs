@@ -70,6 +70,7 @@ impl Rig {
             answers_at: None,
             is_answer: false,
             queued_millis: 0,
+            connected_ago_millis: 0,
             behind_millis: 0,
             has_grpc_senders: false,
             is_draining: false,
@@ -128,6 +129,7 @@ impl Rig {
                 answered: self.time.plus(1),
                 elapsed_millis: CUT_MILLIS,
                 patience_millis: self.senders.patience_millis,
+                discovery_millis: self.senders.discovery_millis(),
                 reach_millis: REACH_MILLIS,
             };
             let reports = Vec::from_iter(self.processes.iter().map(|it| it.0));

@@ -56,3 +56,24 @@ fn a_declared_failover_holds_if_another_receiver_is_reached_in_that_time() {
     rig.run(CUT_MILLIS);
     assert!(!may_be_stuck(&rig));
 }
+
+/// The wait of a trace if the first receiver drains when the second has been back for `millis`, and has `accepted` so many requests.
+fn wait_in_a_handover(millis: u64, accepted: u64) -> u64 {
+    let mut rig = with_failover();
+    rig.drain(1);
+    rig.run(4_000);
+    rig.start(1);
+    rig.report(2).accepted_requests = accepted;
+    rig.run(millis);
+    rig.report(0).is_draining = true;
+    let (wait, is_marked) = rig.release(|_, _| ());
+    assert!(!is_marked);
+    wait
+}
+
+#[test]
+fn a_drain_costs_a_retry_only_while_the_balancer_may_know_no_other_receiver() {
+    let wait = wait_in_a_handover(CUT_MILLIS, 0);
+    assert!((2_000 + 7_500 + REACH_MILLIS..25_000).contains(&wait), "{wait}");
+    assert_eq!([wait_in_a_handover(CUT_MILLIS, 1), wait_in_a_handover(5_200, 0)], [6_400; 2]);
+}
