@@ -2,7 +2,8 @@
 //!
 //! | It begins when | Its sender is heard again when | Without that it ends |
 //! |---|---|---|
-//! | A connection falls silent, or a request on it is cut off | It answers, a new connection begins with its resource, or that comes to another receiver | After the hold, with a mark |
+//! | A connection to a healthy receiver falls silent | It answers | After the hold, with a mark |
+//! | A request on a connection is cut off, or it falls silent as its receiver fails | It answers, a new connection begins with its resource, or that comes to another receiver | After the hold, with a mark |
 //! | A receiver has failed that took its resource | That resource comes anywhere | Once its senders can no longer be stuck |
 //!
 //! It ends one backoff after its sender is heard again. An address alone never counts for that, as senders share addresses. Instances
@@ -140,6 +141,7 @@ impl Step<'_> {
                     lost.map_or(self.time.end.min(exposure.during.end), |it| it.stuck.end);
                 (lost, lost.and_then(|it| self.deliveries.heard_since(exposure.resource, it)))
             }
+            Some(Failed::Connection(slot)) if self.lost_with(slot, since).is_none() => (None, None),
             Some(Failed::Connection(slot) | Failed::Request(slot)) => {
                 let lost = self.lost_with(slot, since);
                 (lost, self.heard_on_another_connection(exposure, slot))
@@ -197,32 +199,29 @@ impl Step<'_> {
     }
 
     /// A delivery by the sender of `exposure` on another connection than the one to `slot` that has failed.
-    fn heard_on_another_connection(
-        &self,
-        exposure: &mut Exposure,
-        slot: StreamId,
-    ) -> Option<Heard> {
+    fn heard_on_another_connection(&self, exposure: &Exposure, slot: StreamId) -> Option<Heard> {
         let since = exposure.during.start;
         let late = since.plus(LOSS_MILLIS_MIN);
         let elsewhere = self
             .deliveries
             .earliest(exposure.resource, since, |at, came| at != slot && late < came.start);
-        if let Some((connection, heard)) = self.deliveries.last_opening(exposure.resource)
-            && Route::of_connection(connection) != exposure.route
-            && since <= heard.time
-        {
-            // A sender that opens another connection has given a request up.
-            exposure.failed = Some(Failed::Request(slot));
-            return elsewhere.into_iter().chain([heard]).min();
-        }
-        elsewhere
+        elsewhere.into_iter().chain(self.reopening(exposure)).min()
+    }
+
+    /// When another connection has begun with the resource of `exposure`. If that is its sender's, it has given a request up.
+    fn reopening(&self, exposure: &Exposure) -> Option<Heard> {
+        let (connection, heard) = self.deliveries.last_opening(exposure.resource)?;
+        let is_other = Route::of_connection(connection) != exposure.route;
+        (is_other && exposure.during.start <= heard.time).then_some(heard)
     }
 
     /// Lets `exposure` end once its sender has caught up, who was heard again at this `time`. Its receiver may be `lost`.
     fn hear(&self, exposure: &mut Exposure, time: LogicalTime, lost: Option<&LostReceiver>) {
         let (failed, millis) = (exposure.failed.take(), time.since(exposure.during.start));
         let caught_up = match failed {
-            Some(Failed::Connection(_)) if millis < LOSS_MILLIS_MIN => {
+            Some(Failed::Connection(_))
+                if millis < LOSS_MILLIS_MIN && self.reopening(exposure).is_none() =>
+            {
                 Backoff::Tcp.catch_up_millis(millis)
             }
             _ if lost.is_some_and(|it| {

@@ -127,16 +127,28 @@ fn a_connection_that_answers_again_is_waited_for_by_one_backoff() {
 }
 
 #[test]
-fn a_connection_that_stays_silent_is_waited_for_until_its_resource_has_moved() {
+fn a_request_that_was_cut_off_is_waited_for_until_its_resource_has_moved() {
     let other = ConnectionId(2);
-    assert_eq!(after_failure(false, &[(103, 1, Notice::Opened(other, OWN))]), (120, false));
+    assert_eq!(after_failure(true, &[(103, 1, Notice::Opened(other, OWN))]), (120, false));
+    assert_eq!(after_failure(true, &[(103, 1, Notice::Opened(other, ResourceId(8)))]), (161, true));
+    assert_eq!(after_failure(true, &[(103, 1, Notice::Delivered(OWN))]), (161, true));
+    assert_eq!(after_failure(true, &[(110, 0, Notice::Delivered(OWN))]), (161, true));
+    assert_eq!(after_failure(true, &[(110, 1, Notice::Delivered(OWN))]), (138, true));
+}
+
+/// Instances of a service can share a resource.
+#[test]
+fn a_connection_that_stays_silent_is_waited_for_whoever_else_has_its_resource() {
+    let opened = Notice::Opened(ConnectionId(2), OWN);
+    for other in [(103, 0, opened), (103, 1, opened), (110, 1, Notice::Delivered(OWN))] {
+        assert_eq!(after_failure(false, &[other]), (161, true));
+    }
+    let answer = (103, 0, Notice::Answered(CONNECTION));
     assert_eq!(
-        after_failure(false, &[(103, 1, Notice::Opened(other, ResourceId(8)))]),
-        (161, true)
+        after_failure(false, &[(102, 0, opened), answer]),
+        (120, false),
+        "it may have given a request up"
     );
-    assert_eq!(after_failure(false, &[(103, 1, Notice::Delivered(OWN))]), (161, true));
-    assert_eq!(after_failure(false, &[(110, 0, Notice::Delivered(OWN))]), (161, true));
-    assert_eq!(after_failure(false, &[(110, 1, Notice::Delivered(OWN))]), (138, true));
 }
 
 #[test]
