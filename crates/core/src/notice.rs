@@ -22,7 +22,7 @@ pub enum Notice {
     Delivered(ResourceId),
     /// The first request on a connection begins with this resource.
     Opened(ConnectionId, ResourceId),
-    /// A connection has stopped answering, or a request on it was cut off.
+    /// A connection has stopped answering, or a request on it was cut off. After a long failure this is repeated just before the answer.
     Failed {
         /// The connection.
         connection: ConnectionId,

@@ -42,6 +42,8 @@ struct Noted {
     resource: ResourceId,
     is_silent: bool,
     is_broken: bool,
+    /// When the failure began that has had no answer yet.
+    failed_at: Option<Instant>,
     /// Until then, TCP may still bring pieces of the requests that its sender gave up in a long silence.
     stale_until: Option<Instant>,
 }
@@ -79,7 +81,14 @@ impl Evidence {
         let noted = noted.get_or_insert_with(|| {
             state.last_id = state.last_id.wrapping_add(1).max(1);
             let (id, resource) = (ConnectionId(state.last_id), ResourceId(0));
-            Noted { id, resource, is_silent: false, is_broken: false, stale_until: None }
+            Noted {
+                id,
+                resource,
+                is_silent: false,
+                is_broken: false,
+                failed_at: None,
+                stale_until: None,
+            }
         });
         noted.resource = resources.first().copied().unwrap_or(noted.resource);
         records.iter_mut().for_each(|record| record.connection = noted.id);
@@ -106,7 +115,7 @@ impl Evidence {
     pub fn on_stored(&self, trail: &Trail) {
         if let Some(noted) = trail.0.lock().unwrap().as_mut().filter(|it| it.is_broken) {
             noted.is_broken = false;
-            self.push(Notice::Answered(noted.id));
+            self.note_answer(noted);
         }
     }
 
@@ -116,7 +125,7 @@ impl Evidence {
             && noted.stale_until < Some(began_at)
         {
             noted.is_broken = true;
-            self.push(noted.failure(began_at.elapsed()));
+            self.note_failure(noted, began_at.elapsed());
         }
     }
 
@@ -131,10 +140,24 @@ impl Evidence {
             return;
         }
         match silent_for {
-            Some(time) => self.push(noted.failure(time)),
+            Some(time) => self.note_failure(noted, time),
             None if noted.is_broken => {}
-            None => self.push(Notice::Answered(noted.id)),
+            None => self.note_answer(noted),
         }
+    }
+
+    fn note_failure(&self, noted: &mut Noted, lasted: Duration) {
+        noted.failed_at = noted.failed_at.or(Instant::now().checked_sub(lasted));
+        self.push(noted.failure(lasted));
+    }
+
+    /// The sender's backoff goes by the failure's real length, which a planner that was away cannot know.
+    fn note_answer(&self, noted: &mut Noted) {
+        let lasted = noted.failed_at.take().map(|it| it.elapsed()).unwrap_or_default();
+        if lasted.as_millis() >= LOSS_MILLIS_MIN.into() {
+            self.push(noted.failure(lasted));
+        }
+        self.push(Notice::Answered(noted.id));
     }
 
     fn push(&self, notice: Notice) {
@@ -216,7 +239,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn the_rest_of_an_upload_that_has_hung_in_a_silence_is_no_new_failure() {
-        for (seconds, notices) in [(25, 2), (35, 3)] {
+        for (seconds, notices) in [(25, 3), (35, 4)] {
             let log = Log::new(Arc::new(InMemory::new()));
             let evidence = Evidence::new(log.unstarted_appender(0, AppendLimits::default()).0);
             let trail = Trail::default();

@@ -87,6 +87,9 @@ pub struct Failure {
     /// that rested throughout the return has met one long failure.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub relapsed_until: Option<LogicalTime>,
+    /// So much real time may have passed in it while no planner made cuts.
+    #[serde(default)]
+    pub unseen_millis: u64,
     /// If its replies were lost, for how long all receivers may have been cut off with it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub cut_off: Option<CutOff>,
@@ -113,7 +116,10 @@ impl Failure {
     /// By when its senders have all tried again, if they could not deliver `during` this time.
     pub(super) fn caught_up(&self, during: Range<LogicalTime>) -> LogicalTime {
         let backoff = Backoff::of_senders(self.has_grpc_senders);
-        during.end.plus(backoff.catch_up_millis(during.end.since(during.start)))
+        during.end.plus(
+            backoff
+                .catch_up_millis(during.end.since(during.start).saturating_add(self.unseen_millis)),
+        )
     }
 
     /// By when all senders that it has held up `since` then have retried at its address, if a receiver is back there.
@@ -213,6 +219,11 @@ impl Cause {
             (Self::Failure(it), Self::Failure(known)) => {
                 it.address = it.address.or(known.address);
                 it.slot = it.slot.or(known.slot);
+                it.unseen_millis = if known.back.is_some() {
+                    known.unseen_millis
+                } else {
+                    it.unseen_millis.max(known.unseen_millis)
+                };
                 (it.relapsed_until, it.cut_off) = (known.relapsed_until, known.cut_off);
                 it.loss = it.loss.iter().chain(&known.loss).cloned().reduce(|a, b| a.and(&b));
             }

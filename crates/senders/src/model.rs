@@ -59,6 +59,8 @@ pub struct LostReceiver {
     pub stuck: Range<LogicalTime>,
     /// If all receivers may have been [cut off](super::CutOff) with it, and that is over: by when all senders have tried again.
     pub all_retried_by: Option<LogicalTime>,
+    /// See [`Failure::unseen_millis`].
+    pub unseen_millis: u64,
     /// See [`Failure::back`].
     pub back: Option<LogicalTime>,
     /// See [`Failure::fails_tries_at_once`].
@@ -145,6 +147,7 @@ impl SenderModel {
                     slot: failure.slot?,
                     stuck: during.start..self.stuck_until(during.start, failure),
                     all_retried_by: self.all_retried_by(during.start, failure),
+                    unseen_millis: failure.unseen_millis,
                     back: failure.back,
                     fails_tries_at_once: failure.fails_tries_at_once,
                     is_slot_taken: failure.is_slot_taken,

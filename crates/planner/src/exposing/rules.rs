@@ -80,6 +80,8 @@ impl Step<'_> {
             |it: &Exposure| matches!(it.failed, Some(Failed::Connection(_) | Failed::Request(_)));
         let open = all.iter().enumerate().filter(|(_, it)| is_open(it));
         let mut open = BTreeMap::from_iter(open.map(|(place, it)| (it.route, place)));
+        // The real length of each failure, which its receiver notes once more just before the answer.
+        let mut lengths = BTreeMap::new();
         for BlockEntry { indexed, entered, .. } in blocks {
             for &notice in &indexed.notices {
                 if let Notice::Failed { connection, resource, millis, is_broken } = notice {
@@ -98,6 +100,7 @@ impl Step<'_> {
                     });
                     let failed = if is_broken { Failed::Request } else { Failed::Connection };
                     all[place].failed = Some(failed(indexed.block.stream));
+                    lengths.insert(place, u64::from(millis));
                 } else if let Notice::Answered(connection) = notice
                     && let Some(place) = open.remove(&Route::of_connection(connection))
                 {
@@ -105,7 +108,8 @@ impl Step<'_> {
                     self.follow(&mut all[place]);
                     if is_open(&all[place]) {
                         let lost = self.lost_with(indexed.block.stream, all[place].during.start);
-                        self.hear(&mut all[place], entered.end, lost);
+                        let real_millis = lengths.remove(&place).unwrap_or(0);
+                        self.hear(&mut all[place], (entered.end, real_millis), lost);
                     }
                 }
             }
@@ -158,7 +162,8 @@ impl Step<'_> {
         } else if let Some(Heard { time, slot }) =
             heard.filter(|_| self.time.start < exposure.during.end)
         {
-            self.hear(exposure, time, lost);
+            let real_millis = time.since(since) + lost.map_or(0, |it| it.unseen_millis);
+            self.hear(exposure, (time, real_millis), lost);
             let was_stuck = exposure.failed == Some(Failed::FormerReceiver)
                 && time.since(since) > FIRST_RETRY_MILLIS;
             moved_to = was_stuck.then(|| Route::of_resource(exposure.resource, slot));
@@ -216,8 +221,15 @@ impl Step<'_> {
     }
 
     /// Lets `exposure` end once its sender has caught up, who was heard again at this `time`. Its receiver may be `lost`.
-    fn hear(&self, exposure: &mut Exposure, time: LogicalTime, lost: Option<&LostReceiver>) {
-        let (failed, millis) = (exposure.failed.take(), time.since(exposure.during.start));
+    /// The sender has backed off for at least `real_millis`, of which the logical clock leaves out the time without a planner.
+    fn hear(
+        &self,
+        exposure: &mut Exposure,
+        (time, real_millis): (LogicalTime, u64),
+        lost: Option<&LostReceiver>,
+    ) {
+        let (failed, millis) =
+            (exposure.failed.take(), time.since(exposure.during.start).max(real_millis));
         let caught_up = match failed {
             Some(Failed::Connection(_))
                 if millis < LOSS_MILLIS_MIN && self.reopening(exposure).is_none() =>

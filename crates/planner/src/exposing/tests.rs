@@ -20,6 +20,7 @@ fn lost_until(second: u64) -> Vec<LostReceiver> {
         slot: StreamId(0),
         stuck,
         all_retried_by: None,
+        unseen_millis: 0,
         back: None,
         fails_tries_at_once: true,
         is_slot_taken: false,
@@ -299,4 +300,13 @@ fn after_a_cut_from_all_receivers_all_traces_wait_unless_the_sender_has_died() {
         [is_held(OWN, 250), is_held(OWN, 251), is_held(ResourceId(8), 206)],
         [true, false, false]
     );
+}
+
+/// No planner has run for most of the 30 s, so that they are 3 s on the logical clock.
+#[test]
+fn a_connections_backoff_goes_by_the_real_length_of_its_failure() {
+    let length =
+        Notice::Failed { connection: CONNECTION, resource: OWN, millis: 30_000, is_broken: false };
+    let notices = [(103, 0, length), (103, 0, Notice::Answered(CONNECTION))];
+    assert_eq!(after_failure(false, &notices), (153, true));
 }

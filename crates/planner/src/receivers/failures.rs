@@ -32,28 +32,36 @@ impl Receivers {
             |is_log_full| if is_log_full && !have_others_room { How::LogFull } else { How::Failed };
         let mut lasting = Vec::new();
         for (process, heard) in self.known.values().zip(heard) {
-            let mut record = |since: LogicalTime, how, back: Option<LogicalTime>, loss| {
-                let failure = Failure {
-                    process: process.saved.process,
-                    address: process.address(),
-                    how,
-                    slot: process.used_slot(),
-                    is_slot_taken: self.accepting().any(|it| {
-                        it.used_slot() == process.used_slot() && it.address() != process.address()
-                    }),
-                    fails_tries_at_once: back.is_some() || since < process.saved.refused_at,
-                    was_never_used: process.was_never_used(),
-                    has_grpc_senders: process.saved.has_grpc_senders,
-                    back,
-                    relapsed_until: None,
-                    cut_off: None,
-                    loss,
+            let mut record =
+                |since: LogicalTime, how, back: Option<LogicalTime>, away_millis: u64, loss| {
+                    let seen_millis = back.unwrap_or(times.answered).since(since);
+                    let failure = Failure {
+                        process: process.saved.process,
+                        address: process.address(),
+                        how,
+                        slot: process.used_slot(),
+                        is_slot_taken: self.accepting().any(|it| {
+                            it.used_slot() == process.used_slot()
+                                && it.address() != process.address()
+                        }),
+                        fails_tries_at_once: back.is_some() || since < process.saved.refused_at,
+                        was_never_used: process.was_never_used(),
+                        has_grpc_senders: process.saved.has_grpc_senders,
+                        back,
+                        relapsed_until: None,
+                        unseen_millis: process
+                            .saved
+                            .unwatched_millis
+                            .min(away_millis.saturating_sub(seen_millis)),
+                        cut_off: None,
+                        loss,
+                    };
+                    let until = if back.is_some() { since } else { times.answered };
+                    faults.record_failure(since..until, failure, times.patience_millis);
                 };
-                let until = if back.is_some() { since } else { times.answered };
-                faults.record_failure(since..until, failure, times.patience_millis);
-            };
             if let Some(heard) = heard {
-                record(heard.since, how(heard.is_log_full), None, heard.loss);
+                let away_millis = process.report.map_or(0, |it| it.last_fault.millis);
+                record(heard.since, how(heard.is_log_full), None, away_millis, heard.loss);
             }
             let is_silent = process.is_silent(times.requested);
             let is_log_full = process.report.is_some_and(|it| it.state == ReceiverState::LogFull);
@@ -70,7 +78,8 @@ impl Receivers {
             let successor = self.successor(process).filter(|_| is_silent || how == How::Stopped);
             let successor = successor.map(|(report, found_at)| (report, found_at.max(since)));
             let loss = self.loss_in_silence(process, since, successor, times).filter(|_| is_silent);
-            record(since, how, successor.map(|it| it.1), loss);
+            let away_millis = successor.map_or(0, |it| process.millis_before(&it.0));
+            record(since, how, successor.map(|it| it.1), away_millis, loss);
             lasting.push((process.saved.process, since, how));
         }
         for (since, failure) in faults.open_failures() {
@@ -95,8 +104,7 @@ impl Receivers {
             let loss = Loss::new(since..times.answered.plus(SENDER_TIMEOUT_MILLIS), now, false);
             return (times.requested.since(since) >= LOSS_MILLIS_MIN).then_some(loss);
         };
-        let away_millis = successor.started.since(last.boot_time(last.made_at()));
-        let bound_millis = process.saved.unwatched_millis.min(away_millis.unwrap_or(u64::MAX));
+        let bound_millis = process.saved.unwatched_millis.min(process.millis_before(&successor));
         let is_long = successor.started_at >= last.made_at() + LOSS_MILLIS_MIN;
         let ended = Moment { time: found_at, at_millis: successor.started_at };
         let end = found_at.plus(BACKOFF_MILLIS_FIRST);

@@ -164,6 +164,12 @@ impl Process {
         next.report?.boot_time(next.saved.arrived.at_millis).since(self.saved.accepted_at)
     }
 
+    /// How long before the start of its `successor` it made its last report. It is `u64::MAX` unless both have run in one boot of one machine.
+    pub fn millis_before(&self, successor: &ReceiverReport) -> u64 {
+        let last = self.report.map(|it| it.boot_time(it.made_at()));
+        last.and_then(|it| successor.started.since(it)).unwrap_or(u64::MAX)
+    }
+
     /// It has made no report for too long. Returns when it was last accepting, if that is news.
     pub fn fall_silent(&mut self) -> Option<Moment> {
         let at_millis = self.report.map_or(self.saved.arrived.at_millis, |it| it.made_at());

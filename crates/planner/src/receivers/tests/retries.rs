@@ -77,3 +77,17 @@ fn a_drain_costs_a_retry_only_while_the_balancer_may_know_no_other_receiver() {
     assert!((2_000 + 7_500 + REACH_MILLIS..25_000).contains(&wait), "{wait}");
     assert_eq!([wait_in_a_handover(CUT_MILLIS, 1), wait_in_a_handover(5_200, 0)], [6_400; 2]);
 }
+
+#[test]
+fn a_sender_stays_stuck_for_the_backoff_of_an_absence_that_no_planner_saw() {
+    for (away_millis, is_stuck) in [(60_000, true), (1_000, false)] {
+        let mut rig = with_failover();
+        rig.senders.failover_millis = None;
+        rig.kill(0);
+        rig.pass(away_millis);
+        rig.start(0);
+        rig.change_planner();
+        rig.run(44_000);
+        assert_eq!(may_be_stuck(&rig), is_stuck);
+    }
+}
