@@ -2,7 +2,7 @@
 //!
 //! Each record has the ID of its connection. If that connection fails, a [`Notice`] says so, and just the traces that have a span from it
 //! wait. The planner's module `exposing` says for how long. A connection that has never delivered a span has no traces, so a stranger
-//! causes no notice.
+//! causes no notice. The [connections that its sender has just closed](crate::closed_connections) fail and answer with it.
 //!
 //! | A connection fails if | It has answered again once |
 //! |---|---|
@@ -14,7 +14,8 @@
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::convert::Infallible;
-use std::sync::Mutex;
+use std::net::IpAddr;
+use std::sync::{Mutex, OnceLock};
 use std::time::Duration;
 
 use etg_core::{ConnectionId, Notice, ResourceId};
@@ -23,27 +24,41 @@ use etg_senders::LOSS_MILLIS_MIN;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::closed_connections::{ClosedConnections, Identity};
+
 const REPEATED_AFTER: Duration = Duration::from_millis(Notice::REPEATED_AFTER_MILLIS);
 /// So many deliveries are noted in that time at most, which bounds the size of plans. A resource that is left out is noted later.
 const DELIVERIES_MAX: usize = 8 << 10;
 /// A resource has fallen quiet once it has not come for longer than an SDK's 5 s between exports.
 const QUIET_AFTER: Duration = Duration::from_secs(6);
 const QUIET_LOOK_INTERVAL: Duration = Duration::from_secs(2);
+/// While only replies are lost, each retransmission ends a silence. One that begins within this time after that is the same fault.
+const RELAPSE_WITHIN: Duration = Duration::from_secs(2);
 /// While the log cannot be written, so many failures and answers are kept.
 const UNWRITTEN_MAX: usize = 16 << 10;
 
 /// What the log says about one connection.
 #[derive(Default)]
-pub struct Trail(Mutex<Option<Noted>>);
+pub struct Trail {
+    /// That of its client.
+    pub address: OnceLock<IpAddr>,
+    noted: Mutex<Option<Box<Noted>>>,
+}
 
 struct Noted {
-    id: ConnectionId,
+    identity: Identity,
+    /// The closed connections of its sender that have failed with it, until it answers.
+    siblings: Vec<Identity>,
+    is_closed: bool,
     /// The first resource of its last request.
     resource: ResourceId,
     is_silent: bool,
     is_broken: bool,
     /// When the failure began that has had no answer yet.
     failed_at: Option<Instant>,
+    /// When the first was noticed of the failures that have followed each other, and when the last was answered.
+    noticed_at: Option<Instant>,
+    answered_at: Option<Instant>,
     /// Until then, TCP may still bring pieces of the requests that its sender gave up in a long silence.
     stale_until: Option<Instant>,
 }
@@ -56,6 +71,8 @@ pub struct Evidence {
 
 struct State {
     last_id: u32,
+    /// Those that have failed are added only once they have answered.
+    closed: ClosedConnections,
     /// When each resource was noted, within the last [`REPEATED_AFTER`], and when it last came.
     noted_at: HashMap<ResourceId, (Instant, Instant)>,
     /// The resources that were noted lately, in order, with each notice of an opening too.
@@ -68,37 +85,38 @@ struct State {
 
 impl Evidence {
     pub fn new(appender: Appender) -> Self {
-        let (noted_at, recent, unnoted, unwritten) = Default::default();
-        let state =
-            State { last_id: appender.process() as u32, noted_at, recent, unnoted, unwritten };
+        let (closed, noted_at, recent, unnoted, unwritten) = Default::default();
+        let state = State {
+            last_id: appender.process() as u32,
+            closed,
+            noted_at,
+            recent,
+            unnoted,
+            unwritten,
+        };
         Self { appender, state: Mutex::new(state), has_unwritten: Notify::new() }
     }
 
     /// Gives the `records` of a request their connection, and the notices for the request's `resources`.
     pub fn annotate(&self, trail: &Trail, records: &mut [Request], resources: &[ResourceId]) {
-        let (mut noted, mut state) = (trail.0.lock().unwrap(), self.state.lock().unwrap());
+        let (mut noted, mut state) = (trail.noted.lock().unwrap(), self.state.lock().unwrap());
         let (now, is_first) = (Instant::now(), noted.is_none());
         let noted = noted.get_or_insert_with(|| {
             state.last_id = state.last_id.wrapping_add(1).max(1);
-            let (id, resource) = (ConnectionId(state.last_id), ResourceId(0));
-            Noted {
-                id,
-                resource,
-                is_silent: false,
-                is_broken: false,
-                failed_at: None,
-                stale_until: None,
-            }
+            let mut new = Identity::new(ConnectionId(state.last_id), trail.address.get().copied());
+            new.add(resources, now);
+            Box::new(Noted::new(state.closed.take_one(&new, now).unwrap_or(new)))
         });
+        noted.identity.add(resources, now);
         noted.resource = resources.first().copied().unwrap_or(noted.resource);
-        records.iter_mut().for_each(|record| record.connection = noted.id);
+        records.iter_mut().for_each(|record| record.connection = noted.identity.id);
         let Some(Request { notices, .. }) = records.first_mut() else { return };
         state.forget_before(now.checked_sub(REPEATED_AFTER));
         for &resource in resources {
             if notices.len() == Request::NOTICES_MAX || state.recent.len() == DELIVERIES_MAX {
                 break;
             } else if is_first && notices.is_empty() {
-                notices.push(Notice::Opened(noted.id, resource));
+                notices.push(Notice::Opened(noted.identity.id, resource));
             } else if let Some((_, came_at)) = state.noted_at.get_mut(&resource) {
                 *came_at = now;
                 continue;
@@ -113,7 +131,7 @@ impl Evidence {
 
     /// A request that was [annotated](Self::annotate) is stored.
     pub fn on_stored(&self, trail: &Trail) {
-        if let Some(noted) = trail.0.lock().unwrap().as_mut().filter(|it| it.is_broken) {
+        if let Some(noted) = trail.noted.lock().unwrap().as_mut().filter(|it| it.is_broken) {
             noted.is_broken = false;
             self.note_answer(noted);
         }
@@ -121,7 +139,7 @@ impl Evidence {
 
     /// The client has cut off an upload that it began at this time.
     pub fn on_cut_off(&self, trail: &Trail, began_at: Instant) {
-        if let Some(noted) = trail.0.lock().unwrap().as_mut().filter(|it| !it.is_broken)
+        if let Some(noted) = trail.noted.lock().unwrap().as_mut().filter(|it| !it.is_broken)
             && noted.stale_until < Some(began_at)
         {
             noted.is_broken = true;
@@ -131,7 +149,7 @@ impl Evidence {
 
     /// The connection has been `silent_for` so long, or else is answering.
     pub fn on_probed(&self, trail: &Trail, silent_for: Option<Duration>) {
-        let mut noted = trail.0.lock().unwrap();
+        let mut noted = trail.noted.lock().unwrap();
         let Some(noted) = noted.as_mut() else { return };
         if let Some(time) = silent_for.filter(|it| it.as_millis() >= LOSS_MILLIS_MIN.into()) {
             noted.stale_until = Some(Instant::now() + time);
@@ -146,18 +164,42 @@ impl Evidence {
         }
     }
 
+    /// The connection has closed. If it is silent, it may yet be found to have [answered](Self::on_probed) by that.
+    pub fn on_closed(&self, trail: &Trail) {
+        if let Some(noted) = trail.noted.lock().unwrap().as_mut() {
+            noted.is_closed = true;
+            if !noted.is_silent && !noted.is_broken {
+                self.state.lock().unwrap().closed.add(noted.identity.clone());
+            }
+        }
+    }
+
     fn note_failure(&self, noted: &mut Noted, lasted: Duration) {
         noted.failed_at = noted.failed_at.or(Instant::now().checked_sub(lasted));
-        self.push(noted.failure(lasted));
+        noted.noticed_at.take_if(|_| {
+            noted.answered_at.take().is_some_and(|it| it.elapsed() > lasted + RELAPSE_WITHIN)
+        });
+        let noticed_at = *noted.noticed_at.get_or_insert_with(Instant::now);
+        noted
+            .siblings
+            .extend(self.state.lock().unwrap().closed.take_all(&noted.identity, noticed_at));
+        noted.ids().for_each(|id| self.push(noted.failure(id, lasted)));
     }
 
     /// The sender's backoff goes by the failure's real length, which a planner that was away cannot know.
     fn note_answer(&self, noted: &mut Noted) {
         let lasted = noted.failed_at.take().map(|it| it.elapsed()).unwrap_or_default();
-        if lasted.as_millis() >= LOSS_MILLIS_MIN.into() {
-            self.push(noted.failure(lasted));
+        for id in noted.ids() {
+            if lasted.as_millis() >= LOSS_MILLIS_MIN.into() {
+                self.push(noted.failure(id, lasted));
+            }
+            self.push(Notice::Answered(id));
         }
-        self.push(Notice::Answered(noted.id));
+        let (own, closed) = (
+            noted.is_closed.then(|| noted.identity.clone()),
+            &mut self.state.lock().unwrap().closed,
+        );
+        std::mem::take(&mut noted.siblings).into_iter().chain(own).for_each(|it| closed.add(it));
     }
 
     fn push(&self, notice: Notice) {
@@ -184,8 +226,30 @@ impl Evidence {
 }
 
 impl Noted {
-    fn failure(&self, lasted: Duration) -> Notice {
-        let Self { id: connection, resource, is_broken, .. } = *self;
+    fn new(identity: Identity) -> Self {
+        let (siblings, is_closed, is_silent, is_broken, failed_at, stale_until) =
+            Default::default();
+        Self {
+            identity,
+            siblings,
+            is_closed,
+            resource: ResourceId(0),
+            is_silent,
+            is_broken,
+            failed_at,
+            noticed_at: None,
+            answered_at: None,
+            stale_until,
+        }
+    }
+
+    /// Its own ID and those of its siblings.
+    fn ids(&self) -> impl Iterator<Item = ConnectionId> {
+        [&self.identity].into_iter().chain(&self.siblings).map(|it| it.id)
+    }
+
+    fn failure(&self, connection: ConnectionId, lasted: Duration) -> Notice {
+        let Self { resource, is_broken, .. } = *self;
         Notice::Failed { connection, resource, millis: lasted.as_millis() as u32, is_broken }
     }
 }
@@ -240,9 +304,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn the_rest_of_an_upload_that_has_hung_in_a_silence_is_no_new_failure() {
         for (seconds, notices) in [(25, 3), (35, 4)] {
-            let log = Log::new(Arc::new(InMemory::new()));
-            let evidence = Evidence::new(log.unstarted_appender(0, AppendLimits::default()).0);
-            let trail = Trail::default();
+            let (evidence, trail) = (evidence(), Trail::default());
             evidence.annotate(&trail, &mut [], &[ResourceId(1)]);
             evidence.on_probed(&trail, Some(Duration::from_secs(30)));
             evidence.on_probed(&trail, None);
@@ -250,5 +312,53 @@ mod tests {
             evidence.on_cut_off(&trail, Instant::now());
             assert_eq!(evidence.state.lock().unwrap().due_notices().len(), notices);
         }
+    }
+
+    /// A connection from the `host` with this number that has delivered these `resources`, and its ID.
+    fn connect(
+        evidence: &Evidence,
+        host: u8,
+        resources: impl IntoIterator<Item = u32>,
+    ) -> (Trail, ConnectionId) {
+        let trail = Trail { address: IpAddr::from([127, 0, 0, host]).into(), ..Trail::default() };
+        evidence.annotate(&trail, &mut [], &Vec::from_iter(resources.into_iter().map(ResourceId)));
+        let id = trail.noted.lock().unwrap().as_ref().unwrap().identity.id;
+        (trail, id)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_connections_that_a_sender_has_just_closed_fail_with_one_that_falls_silent() {
+        let evidence = evidence();
+        let old = connect(&evidence, 1, [1]);
+        let [silent, _open] = [(); 2].map(|()| connect(&evidence, 1, [1]));
+        let siblings = [connect(&evidence, 1, (1..500).rev()), connect(&evidence, 1, [2])];
+        let strangers = [connect(&evidence, 2, [1]), connect(&evidence, 1, [900])];
+        evidence.on_closed(&old.0);
+        sleep(Duration::from_secs(61)).await;
+        siblings.iter().chain(&strangers).for_each(|it| evidence.on_closed(&it.0));
+
+        evidence.on_probed(&silent.0, Some(Duration::from_secs(2)));
+        let ids = [silent.1, siblings[0].1, siblings[1].1];
+        assert!(
+            !ids.contains(&connect(&evidence, 1, [1]).1),
+            "a sender that is in touch is exposed"
+        );
+        evidence.on_probed(&silent.0, None);
+        let failure = |connection| Notice::Failed {
+            connection,
+            resource: ResourceId(1),
+            millis: 2_000,
+            is_broken: false,
+        };
+        assert_eq!(
+            evidence.state.lock().unwrap().due_notices(),
+            [ids.map(failure), ids.map(Notice::Answered)].concat()
+        );
+        assert_eq!(connect(&evidence, 1, [1]).1, siblings[0].1, "its retries are not exposed");
+    }
+
+    fn evidence() -> Evidence {
+        let log = Log::new(Arc::new(InMemory::new()));
+        Evidence::new(log.unstarted_appender(0, AppendLimits::default()).0)
     }
 }

@@ -27,6 +27,7 @@ mod allocator;
 mod backlog;
 mod bad_ids;
 mod body;
+mod closed_connections;
 mod connections;
 mod decompress;
 mod evidence;

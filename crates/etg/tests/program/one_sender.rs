@@ -1,6 +1,6 @@
 //! A fault of one sender's connection holds up that sender's traces, and no others.
 
-use std::io::Write;
+use std::io::{Read, Write};
 use std::net::{Shutdown, TcpStream};
 
 use etg_otlp::ExportTraceServiceRequest;
@@ -130,5 +130,23 @@ fn a_trace_waits_for_its_sender_that_stays_with_a_paused_receiver() {
     overtake(&world, &mut other, "other");
     paused.signal(etg_harness::Signal::CONT);
     acknowledged(&mut own, &from("own", 0, 1));
+    assert_eq!(second_trace(&world).1, 2);
+}
+
+/// A Collector on HTTP/1 closes most of its connections after one request.
+#[test]
+fn a_trace_waits_for_its_sender_although_its_own_connection_has_closed() {
+    let world = World::new(0);
+    let (_up, receiver) = start_one(&world, "");
+    let [mut kept, mut other] = [(); 2].map(|()| working_connection(&receiver));
+    acknowledged(&mut kept, &from("own", 2, 1));
+    let mut closed = TcpStream::connect(&receiver.addr).unwrap();
+    acknowledged(&mut closed, &from("own", 0, 2));
+    closed.shutdown(Shutdown::Write).unwrap();
+    closed.read_to_end(&mut Vec::new()).unwrap();
+    drop_incoming(&kept);
+    assert!(!overtake(&world, &mut other, "other"), "another sender's trace is marked");
+    SockRef::from(&kept).detach_filter().unwrap();
+    acknowledged(&mut kept, &from("own", 0, 1));
     assert_eq!(second_trace(&world).1, 2);
 }
