@@ -422,7 +422,7 @@ file=planner/src/receivers/full_log.rs
 plant 07-small-receiver-holds-the-output holds_traces_only_while_it_goes_on \
     'self.had_more_room()' 'false'
 file=senders/src/model.rs plant 07-small-receivers-senders-are-not-awaited holds_traces_only_while_it_goes_on \
-    'self.outages.prolong_refusals(during.clone(), 0)' '()'
+    'self.outages.prolong_refusals(self.full_log_backoff, during.clone(), 0)' '()'
 
 suite=etg_receive
 file=receive/src/run_queue.rs

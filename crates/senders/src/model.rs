@@ -188,7 +188,14 @@ impl SenderModel {
 
     fn derive(self, mut outages: Outages, faults: &[Fault], reach_millis: u64) -> Outages {
         outages.patience_millis = Some(self.patience_millis);
-        let mut derived = Derived { model: self, faults, reach_millis, outages, last_break: None };
+        let mut derived = Derived {
+            model: self,
+            faults,
+            reach_millis,
+            outages,
+            last_break: None,
+            full_log_backoff: Backoff::Sender,
+        };
         for Fault { during, cause } in faults {
             derived.add(during.clone(), cause);
         }
@@ -204,6 +211,8 @@ struct Derived<'a> {
     outages: Outages,
     /// When the last break ended, how far senders had backed off by then, and by when they had all tried again.
     last_break: Option<(LogicalTime, u64, LogicalTime)>,
+    /// Who has backed off when the log was last full.
+    full_log_backoff: Backoff,
 }
 
 impl Derived<'_> {
@@ -235,7 +244,7 @@ impl Derived<'_> {
             }
             Cause::Stranded { .. } => {}
             Cause::WriteOff(at_millis) => {
-                let rest_millis = Backoff::Sender.catch_up_millis(u64::MAX);
+                let rest_millis = self.full_log_backoff.catch_up_millis(u64::MAX);
                 let (since, time) = (self.outages.refused_since(start), end.plus(rest_millis));
                 self.outages.unite(Outage::new(OutageKind::WrittenOff, since..time));
                 self.outages.give_up_refused(start);
@@ -320,7 +329,7 @@ impl Derived<'_> {
             let end = during.end.plus(Backoff::Sender.catch_up_millis(retries.backed_off_millis));
             self.outages.add(retries.fail(end, culprit(retries.backed_off_millis)));
         }
-        self.outages.prolong_refusals(during, 0);
+        self.outages.prolong_refusals(self.full_log_backoff, during, 0);
     }
 
     /// Whether `culprit` may have had senders, and is not the receiver at `address`.
@@ -354,7 +363,7 @@ impl Derived<'_> {
         let end = during.end.plus(rest_millis.saturating_sub(refusals.unseen_millis));
         let culprit = Some(Culprit { address: address.unwrap_or(0), backed_off_millis, sizes });
         self.outages.add(retries.through(&during, millis).fail(end, culprit));
-        self.outages.prolong_refusals(during.clone(), 0);
+        self.outages.prolong_refusals(self.full_log_backoff, during.clone(), 0);
         if !has_failed {
             // The requests that wait behind a refused one in its sender get as long as after a failure.
             let end = during.end.plus(FAILOVER_MILLIS).plus(self.reach_millis);
@@ -366,8 +375,8 @@ impl Derived<'_> {
 
     fn add_break(&mut self, during: Range<LogicalTime>, it: Break) {
         let left = during.start;
-        // The receivers of a full log keep their connections.
-        let backoff = Backoff::of_senders(it.has_grpc_senders && !it.is_log_full);
+        // The receivers of a full log are not ready, so a balancer closes their connections too.
+        let backoff = Backoff::of_senders(it.has_grpc_senders);
         let earlier = self.last_break.filter(|&(.., caught_up)| left <= caught_up);
         let earlier_millis = earlier.map_or(0, |(back, millis, _)| millis + left.since(back));
         let backed_off_millis = earlier_millis.saturating_add(it.millis);
@@ -379,6 +388,7 @@ impl Derived<'_> {
         let rest_millis = backoff.catch_up_millis(failed_millis);
         let end = during.end.plus(rest_millis.saturating_sub(it.unseen_millis));
         if it.is_log_full {
+            self.full_log_backoff = backoff;
             // The retries may fill the log again, and some sender may be refused each time.
             self.outages.unite(Outage::new(OutageKind::FullLog, start..end));
         } else {
@@ -388,7 +398,11 @@ impl Derived<'_> {
             let culprit = Some(culprit).filter(|_| backoff == Backoff::Sender);
             let retries = Retries { due_since: start, ..retries }.through(&during, it.millis);
             self.outages.add(retries.fail(end.max(failovers.end), culprit));
-            self.outages.prolong_refusals(during.clone(), end.since(during.end));
+            self.outages.prolong_refusals(
+                self.full_log_backoff,
+                during.clone(),
+                end.since(during.end),
+            );
         }
         let Some(back) = it.back else { return };
         let caught_up = back.time.plus(backoff.catch_up_millis(backed_off_millis));

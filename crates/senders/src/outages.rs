@@ -194,11 +194,15 @@ impl Outages {
 
     /// Some other fault holds senders up `during` this time, also those that are retrying what a full log has refused. They
     /// then rest for at least `rest_millis`.
-    pub(super) fn prolong_refusals(&mut self, during: Range<LogicalTime>, rest_millis: u64) {
+    pub(super) fn prolong_refusals(
+        &mut self,
+        backoff: Backoff,
+        during: Range<LogicalTime>,
+        rest_millis: u64,
+    ) {
         let refused_millis = during.start.since(self.refused_since(during.start));
         if (1..self.patience_millis()).contains(&refused_millis) {
-            let end =
-                during.end.plus(Backoff::Sender.catch_up_millis(refused_millis).max(rest_millis));
+            let end = during.end.plus(backoff.catch_up_millis(refused_millis).max(rest_millis));
             self.unite(Outage::new(OutageKind::FullLog, during.start..end));
         }
     }

@@ -91,3 +91,16 @@ fn a_sender_stays_stuck_for_the_backoff_of_an_absence_that_no_planner_saw() {
         assert_eq!(may_be_stuck(&rig), is_stuck);
     }
 }
+
+/// A balancer closes the connections to receivers that are not ready.
+#[test]
+fn after_a_full_log_grpc_channels_get_time_to_connect() {
+    let mut rig = Rig::new(1);
+    (rig.report(0).has_grpc_senders, rig.report(0).state) = (true, ReceiverState::LogFull);
+    let due = rig.time.plus(REACH_MILLIS);
+    rig.run(120_000);
+    rig.report(0).state = ReceiverState::Ready;
+    rig.run(2_000);
+    let left_millis = rig.outages.last_retried(due, REACH_MILLIS).since(rig.time);
+    assert!(left_millis >= 90_000 + 45_000, "{left_millis}");
+}
