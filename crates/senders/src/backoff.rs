@@ -51,12 +51,22 @@ impl Backoff {
     /// How long after a fault that has `lasted_millis` all senders have tried again. Backoff is exponential, so the
     /// next try may be about as far off as the first one is past.
     pub fn catch_up_millis(self, lasted_millis: u64) -> u64 {
-        let share = |percent: u64| lasted_millis.saturating_mul(percent) / 100;
-        let retry_millis = (BACKOFF_MILLIS_FIRST + share(150)).min(BACKOFF_MILLIS_MAX);
+        let retry_millis =
+            (BACKOFF_MILLIS_FIRST + lasted_millis.saturating_mul(3) / 2).min(BACKOFF_MILLIS_MAX);
         match self {
             Self::Tcp => lasted_millis.min(SENDER_TIMEOUT_MILLIS),
             Self::Sender => retry_millis,
-            Self::GrpcSender => retry_millis + (1_000 + share(75)).min(RECONNECT_MILLIS_MAX),
+            Self::GrpcSender => retry_millis + self.reconnect_millis(lasted_millis),
+        }
+    }
+
+    /// For how long after such a fault requests may go on failing, as their channel has not tried to connect yet.
+    pub fn reconnect_millis(self, lasted_millis: u64) -> u64 {
+        match self {
+            Self::Tcp | Self::Sender => 0,
+            Self::GrpcSender => {
+                (1_000 + lasted_millis.saturating_mul(3) / 4).min(RECONNECT_MILLIS_MAX)
+            }
         }
     }
 }

@@ -408,6 +408,10 @@ impl Derived<'_> {
         let caught_up = back.time.plus(backoff.catch_up_millis(backed_off_millis));
         self.last_break = Some((back.time, backed_off_millis, caught_up));
         if backed_off_millis >= LOSS_MILLIS_MIN {
+            // To a sender, the break lasts until its channel has connected.
+            let millis = backoff.reconnect_millis(backed_off_millis);
+            let time = back.time.plus(millis.saturating_sub(it.unseen_millis));
+            let back = Moment { time, at_millis: back.at_millis.saturating_add(millis) };
             let dropped_by = back.time.plus(SENDER_TIMEOUT_MILLIS);
             let end = if it.is_clock_in_doubt { dropped_by.max(end) } else { dropped_by };
             let during = left.minus(earlier_millis).max(start)..end;

@@ -104,3 +104,21 @@ fn after_a_full_log_grpc_channels_get_time_to_connect() {
     let left_millis = rig.outages.last_retried(due, REACH_MILLIS).since(rig.time);
     assert!(left_millis >= 90_000 + 45_000, "{left_millis}");
 }
+
+#[test]
+fn traces_are_marked_for_as_long_as_a_grpc_channel_may_fail_their_requests() {
+    for (is_grpc, millis, is_marked) in
+        [(true, 85_000, true), (true, 105_000, false), (false, 15_000, false)]
+    {
+        let mut rig = Rig::new(1);
+        rig.report(0).has_grpc_senders = is_grpc;
+        rig.drain(0);
+        rig.run(120_000);
+        rig.start(0);
+        rig.run(millis);
+        let during = rig.time..rig.time.plus(REACH_MILLIS);
+        let (error_after, began_at_millis) = (rig.time, Some(rig.wall_millis));
+        let trace = UnderWay { during, error_after, began_at_millis, do_clocks_agree: true };
+        assert_eq!(rig.outages.may_have_lost(&trace), is_marked, "after {millis}");
+    }
+}
