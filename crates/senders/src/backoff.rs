@@ -48,6 +48,18 @@ impl Backoff {
         backed_off_millis.saturating_add(Self::Sender.catch_up_millis(backed_off_millis) / 3)
     }
 
+    /// How far a sender has backed off at each failure of a request. None comes sooner after the first than that.
+    pub(crate) fn at_each_failure() -> impl Iterator<Item = u64> {
+        std::iter::successors(Some(0), |&it| Some(Self::after_another_failure(it)))
+    }
+
+    /// The longest rest of a request that has been failing for `millis`. That is if its tries fail at once, and its earlier rests were the shortest.
+    pub(crate) fn longest_rest_millis(millis: u64) -> u64 {
+        let failures =
+            Self::at_each_failure().take_while(|&it| it <= millis.min(BACKOFF_SETTLED_MILLIS));
+        Self::Sender.catch_up_millis(failures.last().unwrap_or(0))
+    }
+
     /// How long after a fault that has `lasted_millis` all senders have tried again. Backoff is exponential, so the
     /// next try may be about as far off as the first one is past.
     pub fn catch_up_millis(self, lasted_millis: u64) -> u64 {

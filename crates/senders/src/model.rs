@@ -304,10 +304,15 @@ impl Derived<'_> {
             self.fail_retries(since..until, failure.address, culprit);
         }
         if failover_millis.is_some() {
-            // A try that meets a failed receiver takes time too, so only part of the failover goes into rests.
+            // A try that hangs takes time too, so only part of the failover goes into rests. But until the receiver is back, tries
+            // may also fail at once.
             let used_millis = used_until.min(hung_until).since(since);
-            let millis =
+            let hanging_millis =
                 used_millis.saturating_add(Backoff::Sender.catch_up_millis(used_millis / 5 * 2));
+            let away_millis =
+                failure.back.map_or(used_millis, |it| it.since(since).min(used_millis));
+            let millis =
+                hanging_millis.max(away_millis + Backoff::longest_rest_millis(away_millis));
             self.outages.add(outage(OutageKind::Failover, since.plus(millis), Some(millis)));
         } else {
             let end = since.plus(FAILOVER_MILLIS);

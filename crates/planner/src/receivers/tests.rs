@@ -934,7 +934,7 @@ fn a_refusal_after_an_outage_gets_the_backoff_of_that_outages_real_length() {
 #[test]
 fn a_senders_queue_is_awaited_for_a_whole_failover_after_its_receiver_is_lost() {
     for (failover_millis, changes_planner, awaited_millis) in
-        [(None, false, 20_000), (None, true, 20_000), (Some(30_000), false, 55_000)]
+        [(None, false, 20_000), (None, true, 20_000), (Some(30_000), false, 67_500)]
     {
         let mut rig = Rig::new(2);
         rig.senders.failover_millis = failover_millis;

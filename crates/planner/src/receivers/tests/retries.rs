@@ -122,3 +122,14 @@ fn traces_are_marked_for_as_long_as_a_grpc_channel_may_fail_their_requests() {
         assert_eq!(rig.outages.may_have_lost(&trace), is_marked, "after {millis}");
     }
 }
+
+/// It fails at 0, 2.5 and 10 s, and then rests for 16.9 s.
+#[test]
+fn a_declared_failover_allows_for_tries_that_fail_at_once() {
+    let mut rig = with_failover();
+    let killed_at = rig.time;
+    rig.kill(0);
+    assert!(rig.release(|_, _| ()).0 < 34_000);
+    let deadline = rig.outages.deadline(killed_at.minus(REACH_MILLIS), REACH_MILLIS);
+    assert!(deadline.since(killed_at) >= 26_875, "{deadline:?}");
+}
