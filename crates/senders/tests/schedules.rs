@@ -1,0 +1,104 @@
+//! Holds the model against every schedule of retries that a Collector can have, if each try hangs or fails at once.
+
+use etg_senders::{Break, Cause, Failure, Faults, How, SenderModel};
+use etg_stream::{LogicalTime, Moment, StreamId};
+
+/// Every fault begins at this time.
+const START: u64 = 100_000;
+const REACH_MILLIS: u64 = 6_000;
+
+/// When a request is delivered at the latest that is tried at `time`, having had so many `failures`. Its tries fail `until` that time, but
+/// no more than `failures_max` of them.
+fn delivered_by(time: u64, failures: i32, (until, failures_max): (u64, i32)) -> u64 {
+    if time > until || failures == failures_max {
+        return time;
+    }
+    let interval = (5_000.0 * 1.5_f64.powi(failures)).min(30_000.0) as u64;
+    let next_tries = [0, 5_000, 10_000].into_iter().flat_map(|hang_millis| {
+        let failed_at = (time + hang_millis).min(until);
+        let (soonest, latest) = (failed_at + interval / 2, failed_at + interval * 3 / 2);
+        [soonest, until.clamp(soonest, latest), latest]
+    });
+    next_tries.map(|it| delivered_by(it, failures + 1, (until, failures_max))).max().unwrap()
+}
+
+/// Checks that the requests which are due in the first 10 s of the `faults` are awaited.
+#[track_caller]
+fn assert_awaits(model: SenderModel, faults: &Faults, failing: (u64, i32)) {
+    let outages = model.outages(faults, REACH_MILLIS);
+    for due in (START + 1..START + 10_000).step_by(1_111) {
+        let deadline = outages.deadline(LogicalTime(due - REACH_MILLIS), REACH_MILLIS).0;
+        let delivered = delivered_by(due, 0, failing);
+        assert!(
+            delivered <= deadline,
+            "due at {due}, awaited until {deadline}, delivered at {delivered}: {failing:?}"
+        );
+    }
+}
+
+/// So many receivers fail, each `apart_millis` after the last, and are `back` at that time.
+fn failures(count: u64, apart_millis: u64, back: Option<u64>) -> Faults {
+    let mut faults = Faults::default();
+    for number in 0..count {
+        let failure = Failure {
+            process: number,
+            address: Some(number + 1),
+            how: How::Failed,
+            was_never_used: false,
+            slot: Some(StreamId(number as u32)),
+            is_slot_taken: false,
+            fails_tries_at_once: false,
+            has_grpc_senders: false,
+            back: back.map(LogicalTime),
+            relapsed_until: None,
+            unseen_millis: 0,
+            cut_off: None,
+            loss: None,
+        };
+        let during =
+            LogicalTime(START + number * apart_millis)..LogicalTime(back.unwrap_or(3 * START));
+        faults.record(during, Cause::Failure(failure));
+    }
+    faults
+}
+
+#[test]
+fn every_retry_within_a_declared_failover_is_awaited() {
+    for millis in [1_000, 3_000, 7_000, 10_000, 12_000, 21_000, 35_000] {
+        let model = SenderModel { failover_millis: Some(millis), ..SenderModel::default() };
+        assert_awaits(model, &failures(1, 0, None), (START + millis, i32::MAX));
+        let back = START + millis / 2;
+        assert_awaits(model, &failures(1, 0, Some(back)), (back, i32::MAX));
+    }
+}
+
+#[test]
+fn a_request_that_fails_once_at_each_lost_receiver_is_awaited() {
+    for (count, apart_millis) in
+        (1..=4).flat_map(|count| [0, 400, 3_000, 12_000].map(|it| (count, it)))
+    {
+        assert_awaits(
+            SenderModel::default(),
+            &failures(count, apart_millis, None),
+            (u64::MAX, count as i32),
+        );
+    }
+}
+
+#[test]
+fn every_retry_after_a_time_without_a_receiver_is_awaited() {
+    for millis in [1_000, 2_500, 6_250, 12_000, 21_000, 40_000] {
+        let (mut faults, time) = (Faults::default(), LogicalTime(START + millis));
+        let back = Some(Moment { time, at_millis: time.0 });
+        let cause = Break {
+            is_log_full: false,
+            has_grpc_senders: false,
+            millis,
+            back,
+            unseen_millis: 0,
+            is_clock_in_doubt: false,
+        };
+        faults.record(LogicalTime(START)..time, Cause::Break(cause));
+        assert_awaits(SenderModel::default(), &faults, (time.0, i32::MAX));
+    }
+}
