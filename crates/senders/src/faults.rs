@@ -147,7 +147,7 @@ pub struct Refusals {
     pub address: Option<u64>,
     /// It had failed, and was not just overloaded.
     pub has_failed: bool,
-    /// It was ready at one of them, so load balancers may have gone on using it.
+    /// It was ready at one of them, or between two failures just before, so load balancers may have gone on using it.
     #[serde(default)]
     pub seemed_ready: bool,
     /// How many requests were refused.
@@ -346,6 +346,14 @@ impl Faults {
             }
         }
         self.record(during, Cause::Failure(failure));
+    }
+
+    /// Whether the receiver at `address` has come back from a failure before `time`, and its senders may not all have retried by then.
+    pub fn has_just_returned(&self, address: Option<u64>, time: LogicalTime) -> bool {
+        self.recent.iter().any(|Fault { during, cause }| {
+            matches!(cause, Cause::Failure(it @ Failure { how: How::Failed, back: Some(back), .. })
+                if it.address == address && *back < time && Some(time) <= it.retried_by(during.start))
+        })
     }
 
     /// The failures whose senders still have no receiver at that address at `time`, with their starts.

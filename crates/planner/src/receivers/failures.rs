@@ -8,7 +8,7 @@ use etg_senders::{
 use etg_stream::{LogicalTime, Moment};
 
 use super::Receivers;
-use super::process::{CutTimes, Process};
+use super::process::{CutTimes, Process, Refused};
 
 /// Once no request has been accepted for this long, nothing shows that senders still reach a receiver.
 const LULL_MILLIS_MIN: u64 = 5_000;
@@ -17,8 +17,12 @@ impl Receivers {
     /// Records the refusals that reports have told of. Those of a log that is full for all receivers are a break.
     pub(super) fn record_refusals(&mut self, times: CutTimes, faults: &mut Faults) {
         let is_log_full = self.is_log_pinned() || self.shared.written_off_until.is_some();
-        for (since, refusals) in self.known.values_mut().filter_map(|it| it.refusals.take()) {
-            if !(is_log_full && refusals.has_failed) {
+        for Refused { since, mut refusals, is_unreported } in
+            self.known.values_mut().filter_map(|it| it.refusals.take())
+        {
+            // Senders leave a receiver that has failed. But one that keeps returning stays in use, and may refuse a request again and again.
+            refusals.seemed_ready |= faults.has_just_returned(refusals.address, times.requested);
+            if (refusals.seemed_ready || !is_unreported) && !(is_log_full && refusals.has_failed) {
                 faults.record_refusals(since..times.answered, refusals);
             }
         }

@@ -60,6 +60,15 @@ pub struct Heard {
     pub loss: Option<Loss>,
 }
 
+/// Refusals that a report has told of.
+#[derive(Clone, Debug)]
+pub struct Refused {
+    pub since: LogicalTime,
+    pub refusals: Refusals,
+    /// The receiver was neither ready nor able to report then. They are part of its failure, unless it keeps failing.
+    pub is_unreported: bool,
+}
+
 #[derive(Clone, Debug, Default)]
 pub struct Process {
     pub saved: KnownReceiver,
@@ -81,9 +90,9 @@ pub struct Process {
     unready_at: Option<LogicalTime>,
     /// For at least so long after that, requests have still come to it. This is only shown.
     pub used_millis: u64,
-    /// What its newest report has told, until that is recorded. The refusals come with the time after which they were.
+    /// What its newest report has told, until that is recorded.
     pub heard: Option<Heard>,
-    pub refusals: Option<(LogicalTime, Refusals)>,
+    pub refusals: Option<Refused>,
 }
 
 /// Whether its receiver has lately been paused or has failed. Its senders may have been held up for somewhat longer than it can
@@ -213,11 +222,12 @@ impl Process {
         let has_refused = count > 0 && (new_fault_millis > 0 || is_refusing);
         let is_overloaded = has_refused && was_accepting && !had_break;
         let seemed_ready = count > report.refused_unready.saturating_sub(last.refused_unready);
-        // What it has refused while it was neither ready nor able to report is part of its failure.
-        if has_refused && (seemed_ready || was_accepting || !self.is_silent(times.requested)) {
+        let is_unreported = !seemed_ready && !was_accepting && self.is_silent(times.requested);
+        if has_refused && !(is_unreported && times.requested.since(self.heard_at) > FAILOVER_MILLIS)
+        {
             let refusals =
                 Refusals { seemed_ready, ..self.refusals(&report, count, is_overloaded) };
-            self.refusals = Some((self.confirmed, refusals));
+            self.refusals = Some(Refused { since: self.confirmed, refusals, is_unreported });
         }
         if has_refused {
             self.saved.refused_at = times.requested;

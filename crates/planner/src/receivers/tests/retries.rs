@@ -145,3 +145,26 @@ fn a_request_is_awaited_that_times_out_at_each_of_two_lost_receivers() {
         assert!((38_750..40_000).contains(&late_millis), "{late_millis} if {apart_millis} apart");
     }
 }
+
+/// It is ready often enough for its balancer to keep it. If it `is_heard`, it can report its faults while they last.
+#[test]
+fn the_refusals_of_a_receiver_that_keeps_failing_add_to_the_backoff() {
+    for (mut rig, is_heard) in
+        [(with_failover(), true), (with_failover(), false), (Rig::new(2), false)]
+    {
+        let entered = rig.time.plus(10_000);
+        for _ in 0..12 {
+            (rig.processes[0].1, rig.report(0).state) = (is_heard, ReceiverState::LogUnavailable);
+            rig.run(3_200);
+            rig.processes[0].1 = true;
+            rig.pass(if is_heard { 100 } else { 3_200 });
+            let report = rig.report(0);
+            report.refused_requests += 3;
+            (report.refused_unready, report.state) =
+                (report.refused_requests, ReceiverState::Ready);
+            rig.run(1_600);
+        }
+        let left_millis = rig.outages.deadline(entered, REACH_MILLIS).since(rig.time);
+        assert!((45_000..55_000).contains(&left_millis), "{left_millis} if heard: {is_heard}");
+    }
+}
