@@ -44,7 +44,7 @@ For a failed receiver any delivery must count, since a sender that balances by i
 - A cut shows after 1.2 to 1.4 s. One that begins in about the last second of a trace's reach comes too late for it.
 - A trace that has no span from the failed sender yet. Its open ends hold it, if it has any.
 - A sender behind a proxy: the connection is the proxy's.
-- Over 2,048 exposures at once. The rest are dropped.
+- Over 32,768 exposures at once. All traces of that time are marked in place of the rest ([IN8](bugs/in8-only-2048-senders-are-awaited.md)).
 - A sender that has failed several times and then moved, if no request shows that within 25 s ([bug 900](bugs/900-sender-fails-again-and-moves.md)).
 
 The simulator's senders can have connections and resources (`Sender::is_connected`), in scripts and in six twists. In the twists each exports every 5 s, so that all limits on waits stay in force.

@@ -60,7 +60,7 @@ pub struct Exposure {
 }
 
 /// What has failed on a [`Route`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Failed {
     /// The connection, to the receiver of this slot, has stopped answering.
@@ -71,13 +71,37 @@ pub enum Failed {
     Receiver(StreamId),
     /// A receiver, but its sender has been heard since, and is catching up.
     FormerReceiver,
+    /// This route and others, for which the plan has no room. Only from version 14 on.
+    Many,
+}
+
+/// Many exposures that differ only in their routes and resources, in a fifth of the room. Plans before version 14 have none.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExposureGroup {
+    /// One of them.
+    pub like: Exposure,
+    /// The route and the resource of each, in order.
+    pub members: Vec<(Route, ResourceId)>,
+}
+
+impl ExposureGroup {
+    /// Each of its exposures.
+    pub fn iter(&self) -> impl Iterator<Item = Exposure> {
+        self.members.iter().map(|&(route, resource)| Exposure {
+            route,
+            resource,
+            ..self.like.clone()
+        })
+    }
 }
 
 /// All that bear on a window.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Exposures {
-    /// In the order of their routes.
-    pub all: Vec<Exposure>,
+    /// All that are in no group, in the order of their routes.
+    all: Vec<Exposure>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    groups: Vec<ExposureGroup>,
     /// From the first start to the last end of those that are due to a receiver.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     stuck: Option<Range<LogicalTime>>,
@@ -85,14 +109,20 @@ pub struct Exposures {
 
 impl Exposures {
     /// Collects exposures that come in any order.
-    pub fn new(mut all: Vec<Exposure>) -> Self {
+    pub fn new(mut all: Vec<Exposure>, groups: Vec<ExposureGroup>) -> Self {
         all.sort_by_key(|it| it.route);
         let stuck = all
             .iter()
+            .chain(groups.iter().map(|it| &it.like))
             .filter(|it| matches!(it.failed, Some(Failed::Receiver(_) | Failed::FormerReceiver)));
         let stuck =
             stuck.map(|it| it.during.clone()).reduce(|a, b| a.start.min(b.start)..a.end.max(b.end));
-        Self { all, stuck }
+        Self { all, groups, stuck }
+    }
+
+    /// Each exposure, whether or not it is in a group.
+    pub fn iter(&self) -> impl Iterator<Item = Exposure> {
+        self.all.iter().cloned().chain(self.groups.iter().flat_map(ExposureGroup::iter))
     }
 
     /// When a hold runs out that would otherwise `end` at this time. None does while a sender may be stuck at a failed receiver,
@@ -103,7 +133,7 @@ impl Exposures {
 
     /// Whether there is none.
     pub fn is_empty(&self) -> bool {
-        self.all.is_empty()
+        self.all.is_empty() && self.groups.is_empty()
     }
 
     /// Those that apply to a trace which has spans from these `routes`, and was `under_way` from its first span until a reach after its last.
@@ -117,6 +147,12 @@ impl Exposures {
             self.all[from..].iter().take_while(move |it| it.route == route)
         };
         let all = routes.iter().chain([&Route::ALL]).flat_map(of_route);
-        all.filter(move |it| it.during.start < under_way.end && under_way.start < it.during.end)
+        let Range { start, end } = under_way;
+        let overlaps = move |it: &Exposure| it.during.start < end && start < it.during.end;
+        let groups = self.groups.iter().filter(move |ExposureGroup { like, members }| {
+            overlaps(like)
+                && routes.iter().any(|route| members.binary_search_by_key(route, |it| it.0).is_ok())
+        });
+        all.filter(move |it| overlaps(it)).chain(groups.map(|it| &it.like))
     }
 }

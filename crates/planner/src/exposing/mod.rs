@@ -1,9 +1,11 @@
 //! Makes [exposures](Exposures) of the [notices](etg_core::Notice) in the log of requests, and of the failures of receivers.
 //!
-//! `deliveries` remembers what the notices say, `rules` begins and ends the exposures, `bystanders` extends them to other traces, and `progress` is for the status.
+//! `deliveries` remembers what the notices say, `rules` begins and ends the exposures, `bystanders` extends them to other traces,
+//! `packing` fits them into a plan, and `progress` is for the status.
 
 mod bystanders;
 mod deliveries;
+mod packing;
 mod progress;
 mod rules;
 

@@ -43,9 +43,9 @@ impl StuckSenders {
             plan.settings.hold.as_ref().map_or(0, |it| it.millis) + 2 * FAILOVER_MILLIS;
         let oldest = plan.table.as_ref().and_then(|it| it.finished.needs);
         let is_stalling = oldest.is_some_and(|it| now.since(it.owed_from) > usual_millis);
-        let exposures = plan.table.iter().flat_map(|it| &it.exposures.all);
+        let exposures = plan.table.iter().flat_map(|it| it.exposures.iter());
         let stuck = exposures.filter_map(|Exposure { during, failed, .. }| {
-            let Some(Failed::Receiver(slot)) = *failed else { return None };
+            let Some(Failed::Receiver(slot)) = failed else { return None };
             let [waited, left] = [now.since(during.start), during.end.since(now)];
             let is_stuck = waited > FIRST_RETRY_MILLIS && left > 0;
             let [waited, left] = [waited, left].map(Duration::from_millis);

@@ -30,9 +30,8 @@ use super::bystanders::expose_bystanders;
 use super::deliveries::{
     Deliveries, Heard, LAST_WRITE_MILLIS, MOVED_WITHIN_MILLIS, QUIET_MILLIS_MAX,
 };
+use super::packing::pack;
 
-/// A plan has no more exposures than this. Those that are over give way first.
-const EXPOSURES_MAX: usize = 2 << 10;
 /// Each end has all held rows examined, so ends are rounded up to multiples of this.
 const END_STEP_MILLIS: u64 = 500;
 
@@ -53,7 +52,7 @@ pub struct Step<'a> {
 impl Step<'_> {
     /// The exposures of the window that lists `blocks`, given those of the `last`.
     pub fn exposures(&self, last: &Exposures, blocks: &[BlockEntry]) -> Exposures {
-        let mut all = last.all.clone();
+        let mut all = Vec::from_iter(last.iter());
         all.retain(|it| {
             self.time.start < it.during.end.plus(if it.is_lossy { self.lookback_millis } else { 0 })
         });
@@ -69,9 +68,7 @@ impl Step<'_> {
         if self.version >= Version::V14 {
             self.lost.iter().for_each(|lost| expose_bystanders(&mut all, lost, &self.time));
         }
-        all.sort_by_key(|it| it.during.end <= self.time.start);
-        all.truncate(EXPOSURES_MAX);
-        Exposures::new(all)
+        pack(all, self.time.end, self.version)
     }
 
     /// Adds the connections to `all` that have failed according to `blocks`, and lets those end that have answered.
@@ -132,12 +129,12 @@ impl Step<'_> {
     /// Ends `exposure` if its sender has been heard elsewhere, or can no longer be stuck. If a stuck sender has come to another slot,
     /// this returns an exposure of that route, by which the retries of one trace may come far apart.
     pub(super) fn follow(&self, exposure: &mut Exposure) -> Option<Exposure> {
-        if exposure.route == Route::ALL {
+        if exposure.route == Route::ALL || exposure.failed == Some(Failed::Many) {
             return None;
         }
         let (since, mut moved_to) = (exposure.during.start, None);
         let (lost, heard) = match exposure.failed {
-            None | Some(Failed::FormerReceiver) => (None, None),
+            None | Some(Failed::FormerReceiver | Failed::Many) => (None, None),
             Some(Failed::Receiver(slot)) => {
                 let lost =
                     self.lost.iter().rfind(|it| it.slot == slot && it.stuck.contains(&since));
@@ -260,7 +257,6 @@ impl Step<'_> {
         let waits = |exposures: &Exposures, time| {
             Vec::from_iter(
                 exposures
-                    .all
                     .iter()
                     .filter(|it| time < it.during.end)
                     .map(|it| (it.route, it.during.start)),

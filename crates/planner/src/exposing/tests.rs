@@ -214,7 +214,7 @@ fn a_connection_that_flickers_at_a_failed_receiver_holds_nothing_for_long_if_its
         deliveries.add(&block);
         exposures = step(block.entered.clone(), &deliveries, &lost).exposures(&exposures, &[block]);
     }
-    assert_eq!(exposures.all.iter().map(|it| it.during.end).max(), Some(LogicalTime(120_500)));
+    assert_eq!(exposures.iter().map(|it| it.during.end).max(), Some(LogicalTime(120_500)));
 }
 
 #[test]
@@ -309,4 +309,45 @@ fn a_connections_backoff_goes_by_the_real_length_of_its_failure() {
         Notice::Failed { connection: CONNECTION, resource: OWN, millis: 30_000, is_broken: false };
     let notices = [(103, 0, length), (103, 0, Notice::Answered(CONNECTION))];
     assert_eq!(after_failure(false, &notices), (153, true));
+}
+
+/// So many connections fall silent around 100 s.
+fn silent_connections(count: u32) -> Vec<(u64, u32, Notice)> {
+    let failure = |it| Notice::Failed {
+        connection: ConnectionId(it),
+        resource: ResourceId(it),
+        millis: 1_200 + it % 999,
+        is_broken: false,
+    };
+    (1..=count).map(|it| (102, 0, failure(it))).collect()
+}
+
+#[test]
+fn each_of_thousands_of_silent_connections_is_awaited_until_it_answers() {
+    let mut notices = silent_connections(3_000);
+    notices.push((103, 0, Notice::Answered(ConnectionId(2_999))));
+    let exposures = exposures_at(130, &notices, &[]);
+    let is_held = |it: &u32| fate(&exposures, Route::of_connection(ConnectionId(*it)), 99..130).0;
+    assert_eq!(Vec::from_iter((1..=3_001).filter(|it| !is_held(it))), [2_999, 3_001]);
+    assert_eq!(fate(&exposures, another_route(), 99..130), (false, false));
+}
+
+#[test]
+fn each_of_thousands_of_stuck_resources_is_awaited_until_it_comes() {
+    let mut notices =
+        Vec::from_iter((1..=3_000).map(|it| (95, 0, Notice::Delivered(ResourceId(it)))));
+    notices.push((120, 1, Notice::Delivered(ResourceId(2_999))));
+    let exposures = exposures_at(130, &notices, &lost_until(600));
+    let is_held =
+        |it: &u32| fate(&exposures, Route::of_resource(ResourceId(*it), StreamId(0)), 99..130).0;
+    assert_eq!(Vec::from_iter((1..=3_001).filter(|it| !is_held(it))), [2_999, 3_001]);
+    assert_eq!(exposures.hold_limit(LogicalTime(160_000)), LogicalTime(600_000));
+}
+
+#[test]
+fn beyond_the_cap_on_exposures_all_traces_of_their_time_are_marked() {
+    for (count, is_marked) in [(32_768, false), (32_769, true)] {
+        let exposures = exposures_at(108, &silent_connections(count), &[]);
+        assert_eq!(fate(&exposures, another_route(), 99..108), (false, is_marked));
+    }
 }
