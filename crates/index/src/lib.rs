@@ -13,6 +13,7 @@
 mod bits;
 mod block_index;
 mod by_shard;
+mod context;
 mod end_times;
 mod entry;
 mod examples;
@@ -30,6 +31,7 @@ mod size_check;
 
 pub use block_index::BlockIndex;
 pub use by_shard::ShardOf;
+pub use context::resource_id;
 pub use entry::{Entry, EntryHash, EntryKind};
 pub use examples::{Example, Examples};
 pub use filter::Filter;
@@ -37,5 +39,5 @@ pub use fingerprint_set::FingerprintSet;
 pub use frame::{Contexts, Frame};
 pub use key_list::KeyList;
 pub use open_record::{OpenRecord, PendingFrame};
-pub use record_index::{RecordIndex, resource_id};
+pub use record_index::RecordIndex;
 pub use size_check::{RECORD_INDEX_BYTES_MAX, RequestOutline, SpanCounts};

@@ -7,9 +7,10 @@ use etg_span::Format;
 use etg_span::otlp::{self, BadSpan, Facts, Level, Visitor};
 
 use super::block_index::BlockIndex;
+use super::context::context_hash;
 use super::entry::{Entry, EntryHash, EntryKind};
 use super::frame::Frame;
-use super::record_index::{context_hash, separator};
+use super::record_index::separator;
 
 /// A record, and where its spans lie. Opening it decodes no span.
 #[derive(Debug)]

@@ -5,8 +5,8 @@ use std::ops::{Range, RangeInclusive};
 use etg_core::ResourceId;
 use etg_span::otlp::{self, BadSpan, Facts, Level, Operation, Visitor};
 use etg_span::{Format, Malformed, RequestId, Rules, Secret, TraceId, TraceKey};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::context::context_hash;
 use super::end_times::EndTimes;
 use super::entry::{Entry, EntryHash, EntryKind};
 use super::examples::{Example, Examples};
@@ -207,16 +207,6 @@ impl RecordIndex {
             ),
         })
     }
-}
-
-/// The hash of the other fields of a message of `level`, as [`otlp::Item::context`] has them.
-pub(super) fn context_hash(level: Level, fields: &[u8]) -> u64 {
-    xxh3_64_with_seed(fields, level as u64)
-}
-
-/// The ID of the resource that has these `fields` around a span, at [`Level::Resource`].
-pub fn resource_id(fields: &[u8]) -> ResourceId {
-    ResourceId(context_hash(Level::Resource, fields) as u32)
 }
 
 /// What stands between two runs of fields when they are joined.

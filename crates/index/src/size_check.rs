@@ -11,6 +11,7 @@ use etg_core::{ErrorSpan, ResourceId};
 use etg_span::otlp::{self, BadSpan, EXPANDED_BYTES_MAX, Facts, Level, Visitor};
 use etg_span::{Fingerprint, Format, Malformed, Rules};
 
+use super::context::resource_id;
 use super::end_times::EndTimes;
 
 /// A record that needs a larger index is refused, so that none can break a memory budget. That takes
@@ -34,6 +35,8 @@ const USUAL_RUNS_MAX: u64 = 2;
 /// Each further run counts as this much besides its own size, because it is copied by itself. Millions of
 /// runs of two bytes would otherwise keep a collector busy for many seconds.
 const UNUSUAL_RUN_BYTES: u64 = 1 << 10;
+/// No more of a resource is copied to hash it. If the sender of a larger one is stuck, its traces are marked but do not wait.
+const RESOURCE_BYTES_MAX: usize = 1 << 20;
 
 /// Measures the size of a record's spans as items, in which each has its own copy of the other fields
 /// of the messages around it. That is what pulling, sorting and storing the record can cost.
@@ -117,6 +120,18 @@ struct Sizes<'a> {
     fields: [usize; 3],
     has_fields: [bool; 3],
     expansion: Expansion,
+    /// Only a receiver needs them.
+    resources: Option<Resources>,
+}
+
+/// Finds the resources that have spans in a request in protobuf.
+#[derive(Default)]
+struct Resources {
+    ids: Vec<ResourceId>,
+    /// The first [`RESOURCE_BYTES_MAX`] of the fields of the resource that has not ended yet.
+    fields: Vec<u8>,
+    /// How many spans came before that.
+    spans_before: usize,
 }
 
 impl Visitor for Sizes<'_> {
@@ -135,6 +150,10 @@ impl Visitor for Sizes<'_> {
     }
 
     fn fields(&mut self, level: Level, bytes: Range<usize>) {
+        if let (Level::Resource, Some(Resources { fields, .. })) = (level, &mut self.resources) {
+            fields
+                .extend(self.record[bytes.clone()].iter().take(RESOURCE_BYTES_MAX - fields.len()));
+        }
         self.expansion.fields(level, bytes);
         self.fields[level as usize] += 1;
         self.has_fields[level as usize] = true;
@@ -142,6 +161,12 @@ impl Visitor for Sizes<'_> {
 
     fn close(&mut self, level: Level) {
         self.expansion.close(level);
+        if let (Level::Resource, Some(resources)) = (level, &mut self.resources) {
+            if std::mem::replace(&mut resources.spans_before, self.spans) < self.spans {
+                resources.ids.push(resource_id(&resources.fields));
+            }
+            resources.fields.clear();
+        }
         let level = level as usize;
         self.messages[level] += usize::from(std::mem::take(&mut self.has_fields[level]));
     }
@@ -149,8 +174,13 @@ impl Visitor for Sizes<'_> {
 
 impl<'a> Sizes<'a> {
     /// Counts what the index of `record` will hold, unless the record must be refused.
-    fn of(format: Format, record: &'a [u8], rules: Option<&Rules>) -> Result<Self, Malformed> {
-        let mut sizes = Self { format, record, ..Self::default() };
+    fn of(
+        format: Format,
+        record: &'a [u8],
+        rules: Option<&Rules>,
+        resources: Option<Resources>,
+    ) -> Result<Self, Malformed> {
+        let mut sizes = Self { format, record, resources, ..Self::default() };
         otlp::walk(format, record, rules, &mut sizes).ok_or(Malformed::Record)?;
         let (entries, Self { spans, linking_spans, messages, fields, .. }) =
             (sizes.entries(), &sizes);
@@ -199,7 +229,7 @@ pub struct RequestOutline {
     pub errors: usize,
     /// Whether one of them [has a bad ID](Facts::has_bad_id).
     pub has_bad_ids: bool,
-    /// The resources that have spans, in order. They are known only if the request was indexed.
+    /// The resources that have spans, in order.
     pub resources: Vec<ResourceId>,
     /// When its newest span ended, in milliseconds on its host's clock. Spans that end far later than most are left out.
     pub ended_millis: Option<u64>,
@@ -212,14 +242,14 @@ impl RequestOutline {
     }
 
     fn in_format(format: Format, request: &[u8], rules: Option<&Rules>) -> Result<Self, Malformed> {
-        let Sizes { spans, invalid_spans, errors, has_bad_ids, ends, expansion, .. } =
-            Sizes::of(format, request, rules)?;
+        let Sizes { spans, invalid_spans, errors, has_bad_ids, ends, expansion, resources, .. } =
+            Sizes::of(format, request, rules, rules.map(|_| Resources::default()))?;
         expansion.check_request(request.len())?;
         Ok(Self {
             spans: SpanCounts { valid: spans, invalid: invalid_spans },
             errors,
             has_bad_ids,
-            resources: Vec::new(),
+            resources: resources.unwrap_or_default().ids,
             ended_millis: ends.newest_millis(),
         })
     }
@@ -231,5 +261,5 @@ pub(super) fn count(
     record: &[u8],
     rules: &Rules,
 ) -> Result<(usize, usize), Malformed> {
-    Sizes::of(format, record, Some(rules)).map(|sizes| (sizes.entries(), sizes.errors))
+    Sizes::of(format, record, Some(rules), None).map(|sizes| (sizes.entries(), sizes.errors))
 }
