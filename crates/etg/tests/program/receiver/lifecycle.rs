@@ -56,3 +56,11 @@ fn a_port_that_is_taken_gets_one_clear_line() {
     let log = world.etg(&format!("receiver --store store --listen-otlp {address}")).fails();
     assert!(log.lines().count() == 1 && log.contains(&format!("{address}, as the port is taken")));
 }
+
+#[test]
+fn a_receiver_lets_no_sender_hang_before_it_has_reached_the_store() {
+    let (world, address) = (World::new(0), etg_harness::free_address().unwrap());
+    let receiver = world.etg(&format!("receiver --store store --listen-otlp {address}"));
+    wait_for("it to wait", || receiver.stderr().contains("waiting for a store").then_some(()));
+    assert!(TcpStream::connect(&address).is_err(), "it takes connections");
+}

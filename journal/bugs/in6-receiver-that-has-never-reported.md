@@ -1,0 +1,17 @@
+# IN6. A receiver that has never reported is not waited for
+
+**Status:** partly fixed
+**Known issue:** If senders start long before a store's first receiver, traces of that time can come out partial and unmarked. Their other spans become late records.
+
+**How it showed.** In an independent check of the intake, in two ways. A receiver was added while it could not reach the bucket, and let a request hang for 10 s. And senders that had started 82 s before a new store's receiver left about 130 of 144 traces partial.
+
+**Cause.** The ports were open before the receiver had reached the store. And the time before a store's first receiver counts as no fault.
+
+**Fix.** `etg receiver` opens its ports only once it has read the store and the log. Until then a sender fails at once, as it did before the process began.
+
+**What remains.** The second form, whose case still fails. To count every first start as an outage would delay the first traces of each new store by 51 s or more. The only other evidence is that the first spans are old. But so are those of a slow clock or a replay, which must not cost the 10 s.
+A receiver that can read the log but not write it is not waited for either.
+
+**Cost.** In the moment of a receiver's start, a connection is refused where it used to wait.
+
+**Tests.** `receiver::lifecycle::a_receiver_lets_no_sender_hang_before_it_has_reached_the_store`, and the cases IN6.
