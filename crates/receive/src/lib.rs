@@ -34,6 +34,7 @@ mod evidence;
 #[cfg(test)]
 mod fuzz;
 mod header_table;
+mod health_checks;
 mod host;
 mod http2;
 mod limits;

@@ -20,10 +20,11 @@
 //!
 //! A sender that has no connection cannot be seen, because its handshake never completes. That is the state of
 //! every sender once it has timed out. So replies stay lost until some client is heard to get one, or until
-//! nothing has shown the fault for as long as senders retry.
+//! nothing has shown the fault for as long as senders retry. A balancer that was cut off is also heard by its
+//! [health checks](crate::health_checks).
 
 use std::cmp::Reverse;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::convert::Infallible;
 use std::os::fd::RawFd;
 use std::sync::Arc;
@@ -100,6 +101,8 @@ struct Detector {
     unanswered_since: Option<Instant>,
     /// While replies are lost: when that last showed.
     lost_at: Option<Instant>,
+    /// A client that had fallen silent has resumed its health checks since the last look.
+    is_checked_again: bool,
 }
 
 impl Detector {
@@ -114,6 +117,7 @@ impl Detector {
         let last_look = self.looked_at.replace(now).unwrap_or(now);
         let mut is_heard =
             std::mem::replace(&mut self.newest_proven, newest_proven) < newest_proven;
+        is_heard |= self.is_checked_again;
         let mut has_fallen_silent = false;
         for (id, counters) in all {
             let (last, repeats) = before.get(&id).copied().unwrap_or_default();
@@ -203,6 +207,8 @@ pub async fn watch(receiver: &Receiver) -> Infallible {
     let Receiver { connections, appender, evidence, .. } = receiver;
     let mut silent = HashMap::<u64, (Arc<Connection>, Duration)>::new();
     let (mut detector, mut was_lost) = (Detector::default(), false);
+    // The clients that have been silent since replies were last arriving.
+    let mut cut_off = HashSet::new();
     let mut glanced = Vec::<(u64, RawFd)>::new();
     let hold_time_back =
         |detector: &Detector| appender.set_unheard_since(detector.unheard_since(Instant::now()));
@@ -240,9 +246,15 @@ pub async fn watch(receiver: &Receiver) -> Infallible {
                 evidence.on_probed(&connection.trail, None);
             }
         }
+        cut_off.extend(silent.values().filter_map(|it| it.0.trail.address.get().copied()));
+        let resumed = detector.looked_at.map(|it| receiver.health_checks.resumed_after(it));
+        detector.is_checked_again = resumed.iter().flatten().any(|it| cut_off.contains(it));
         detector.patience = receiver.sender_patience();
         let replies =
             detector.observe(Instant::now(), all.into_iter(), connections.newest_proven());
+        if replies == Replies::Arriving {
+            cut_off.clear();
+        }
         let is_lost = replies == Replies::Lost;
         if !std::mem::replace(&mut was_lost, is_lost) && is_lost {
             warn!("senders get no packets from this receiver, so traces wait for them to retry");

@@ -1,7 +1,7 @@
 //! What every node reports about itself: its readiness, its resource usage and the calls it has served.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, OnceLock};
 
@@ -45,6 +45,7 @@ pub struct Monitor {
     pub(crate) watch: OnceLock<Arc<Watch>>,
     pub(crate) more_metrics: OnceLock<MoreMetrics>,
     pub(crate) reporting: OnceLock<Reporting>,
+    pub(crate) health_check_hook: OnceLock<Box<dyn Fn(IpAddr) + Send + Sync>>,
     address: OnceLock<SocketAddr>,
     /// For each file of certificates in use, the Unix time at which the first of them expires.
     pub(crate) certificates: Mutex<BTreeMap<String, i64>>,
@@ -79,6 +80,7 @@ impl Monitor {
             watch,
             more_metrics: OnceLock::new(),
             reporting: OnceLock::new(),
+            health_check_hook: OnceLock::new(),
             address: OnceLock::new(),
             certificates: Mutex::default(),
         })
@@ -115,6 +117,11 @@ impl Monitor {
         answer: impl Fn(String) -> BoxFuture<'static, Option<Vec<u8>>> + Send + Sync + 'static,
     ) {
         _ = self.reporting.set(Box::new(answer));
+    }
+
+    /// Has `note` told of each client that asks for `/readyz`.
+    pub fn set_health_check_hook(&self, note: impl Fn(IpAddr) + Send + Sync + 'static) {
+        _ = self.health_check_hook.set(Box::new(note));
     }
 
     /// Records where the metrics are served.
