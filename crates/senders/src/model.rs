@@ -8,13 +8,11 @@
 //! |---|---|---|---|
 //! | A stall, or a slow write | Its end, and as long again for a stall | The same | The same |
 //! | A receiver fails | 20 s later. After that, one try and one rest later for as long as it is away | That time and one rest later | That time later |
-//! | It fails while others are lost | One try and one rest later for each of them | As if it were alone | As if it were alone |
 //! | It is cut off, and no other is reached | As if it had failed. Its senders are stuck until one is heard | The same | The same |
 //! | A receiver stops | As if it had failed, unless senders are balanced | Nothing | As if it had failed |
 //! | Refusals | One rest after the last | The same | The same |
 //! | No receiver, or a full log | One rest after its end | The same | The same |
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 use etg_stream::{LogicalTime, Moment, StreamId};
@@ -32,8 +30,6 @@ use super::retries::Retries;
 const FAULTS_MAX: usize = 32;
 /// That spares so many failures whose senders may still be stuck, the oldest first. The traces of any others are marked.
 const STUCK_FAILURES_MAX: usize = 32;
-/// A request is awaited while it times out at so many lost receivers in a row, which takes 101 s. Traces of that time are marked anyway.
-const LOST_IN_A_ROW_MAX: usize = 4;
 /// Once a slow write is done, a sender's next request has entered within this time.
 const NEXT_REQUEST_MILLIS: u64 = 500;
 /// Two checks at HAProxy's default interval take up to 4 s.
@@ -321,54 +317,8 @@ impl Derived<'_> {
         } else {
             let end = since.plus(FAILOVER_MILLIS);
             self.outages.begin_failover(outage(OutageKind::Failover, end, None));
-            if !failure.was_never_used {
-                self.fail_at_each_lost(&during, failure);
-            }
             self.outages.unite(outage(OutageKind::Absence, hung_until, None));
         }
-    }
-
-    /// A request that meets this `failure` may go on to each other receiver that is lost at its start, and time out there too.
-    fn fail_at_each_lost(&mut self, during: &Range<LogicalTime>, failure: &Failure) {
-        let hangs_until = |during: &Range<LogicalTime>, it: &Failure| {
-            it.back.unwrap_or(during.end.plus(SENDER_TIMEOUT_MILLIS))
-        };
-        let (since, own_until) = (during.start, hangs_until(during, failure));
-        let mut lost = BTreeMap::from([(failure.address, own_until)]);
-        for Fault { during, cause } in self.faults.iter().take_while(|it| it.during.start <= since)
-        {
-            if let Cause::Failure(other @ Failure { how: How::Failed, was_never_used: false, .. }) =
-                cause
-                && other.address != failure.address
-                && since < hangs_until(during, other)
-            {
-                lost.insert(other.address, hangs_until(during, other));
-            }
-        }
-        // It is latest if it tries those first that are back first.
-        let mut ends = Vec::from_iter(lost.into_values().map(|it| it.since(since)));
-        ends.sort_unstable();
-        let (mut count, mut millis, mut backed_off_millis) = (0, 0, 0);
-        let mut failures = Backoff::at_each_failure().take(LOST_IN_A_ROW_MAX).peekable();
-        for away_millis in ends {
-            if let Some(earliest) = failures.next_if(|&it| it <= away_millis) {
-                millis = (millis + SENDER_TIMEOUT_MILLIS).min(away_millis)
-                    + Backoff::Sender.catch_up_millis(earliest);
-                (count, backed_off_millis) = (count + 1, earliest);
-            }
-        }
-        // What a full log has refused is awaited through any number of failures anyway.
-        if count == 1 || self.outages.refused_since(since) < since {
-            return;
-        }
-        let culprit =
-            failure.address.map(|address| Culprit { address, backed_off_millis, sizes: 0 });
-        // A request that was due earlier may have begun with one of the others.
-        let counts = |it: Culprit| self.is_another_in_use(it, failure.address);
-        let due_since = self.outages.retries_at(since, self.reach_millis, counts).due_since;
-        let end = own_until.min(since.plus(SENDER_TIMEOUT_MILLIS)).plus(millis);
-        let outage = Outage::new(OutageKind::Failover, due_since.max(since.minus(millis))..end);
-        self.outages.add(Outage { delay_millis: Some(millis), culprit, ..outage });
     }
 
     /// The requests that other faults have sent to the receiver at `address` may fail there too, `during` this time.

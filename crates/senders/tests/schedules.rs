@@ -73,6 +73,11 @@ fn every_retry_within_a_declared_failover_is_awaited() {
 }
 
 #[test]
+fn a_request_that_fails_once_at_a_lost_receiver_is_awaited() {
+    assert_awaits(SenderModel::default(), &failures(1, 0, None), (u64::MAX, 1));
+}
+
+#[test]
 fn a_request_that_fails_once_at_each_lost_receiver_is_awaited() {
     for (count, apart_millis) in
         (1..=4).flat_map(|count| [0, 400, 3_000, 12_000].map(|it| (count, it)))

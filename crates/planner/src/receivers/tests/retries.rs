@@ -134,18 +134,6 @@ fn a_declared_failover_allows_for_tries_that_fail_at_once() {
     assert!(deadline.since(killed_at) >= 26_875, "{deadline:?}");
 }
 
-#[test]
-fn a_request_is_awaited_that_times_out_at_each_of_two_lost_receivers() {
-    for apart_millis in [0, CUT_MILLIS, 60_000] {
-        let mut rig = Rig::new(3);
-        rig.kill(0);
-        rig.run(apart_millis);
-        rig.kill(1);
-        let late_millis = rig.release(|_, _| ()).0 - REACH_MILLIS;
-        assert!((38_750..40_000).contains(&late_millis), "{late_millis} if {apart_millis} apart");
-    }
-}
-
 /// It is ready often enough for its balancer to keep it. If it `is_heard`, it can report its faults while they last.
 #[test]
 fn the_refusals_of_a_receiver_that_keeps_failing_add_to_the_backoff() {
