@@ -73,28 +73,36 @@ impl Writer<'_> {
     }
 
     /// Deletes as many of the oldest segments as `count` says, and returns whether that was any.
-    fn drop_segments(&mut self, count: impl FnOnce(&Snapshot) -> usize) -> Result<bool> {
-        let dropped = self.index.update(|snapshot| {
-            let dropped = Vec::from_iter(snapshot.segments.drain(..count(snapshot)));
-            if let Some(last) = dropped.last() {
-                let failed = dropped.iter().rev().find_map(|it| it.head.last_failed);
-                self.progress.dropped_until = failed.or(self.progress.dropped_until);
-                snapshot.progress.dropped_until = self.progress.dropped_until;
-                let watched_from = &mut self.progress.watched_from_millis;
-                *watched_from = last.head.progress.checkpoint_millis.max(*watched_from);
-                snapshot.progress.watched_from_millis = *watched_from;
-                (snapshot.first_row, snapshot.expired) = (last.head.rows().end, Vec::new());
-            }
-            dropped
-        });
-        self.index.retire(&dropped);
-        if !dropped.is_empty() {
+    ///
+    /// Their traces leave the groups' tallies at the same moment, so that no request counts what it cannot find.
+    fn drop_segments(&mut self, count: impl Fn(&Snapshot) -> usize) -> Result<bool> {
+        loop {
+            let mut rest = Snapshot::clone(&self.index.snapshot());
+            let oldest = Vec::from_iter(rest.segments.drain(..count(&rest)));
+            let Some(last) = oldest.last().map(|it| &it.head) else { return Ok(false) };
+            (rest.first_row, rest.expired) = (last.rows().end, Vec::new());
             // Retention may have deleted the dropped ones from the store, so their groups cannot be subtracted.
-            let groups =
-                self.index.snapshot().tally_groups().inspect_err(|_| self.index.discard())?;
-            self.index.update(|it| it.groups = groups);
+            let groups = rest.tally_groups().inspect_err(|_| self.index.discard())?;
+            let dropped = self.index.update(|snapshot| {
+                // A merge may have joined the last of them with a newer one meanwhile.
+                let place =
+                    snapshot.segments.iter().position(|it| it.head.link.to == last.link.to)?;
+                let (progress, failed) =
+                    (&mut self.progress, oldest.iter().rev().find_map(|it| it.head.last_failed));
+                progress.dropped_until = failed.or(progress.dropped_until);
+                progress.watched_from_millis =
+                    progress.watched_from_millis.max(last.progress.checkpoint_millis);
+                snapshot.progress.dropped_until = progress.dropped_until;
+                snapshot.progress.watched_from_millis = progress.watched_from_millis;
+                (snapshot.first_row, snapshot.expired, snapshot.groups) =
+                    (rest.first_row, Vec::new(), groups);
+                Some(Vec::from_iter(snapshot.segments.drain(..=place)))
+            });
+            if let Some(dropped) = dropped {
+                self.index.retire(&dropped);
+                return Ok(true);
+            }
         }
-        Ok(!dropped.is_empty())
     }
 
     /// Forgets the first `rows`. Those that their segment counts are `expired`.
