@@ -358,9 +358,15 @@ fn so_it_does_if_sampled_traces_expire_first_and_their_segments_leave_the_store(
     model.divides = true;
     model.serve(second.path(), |model, app| {
         model.write_windows(130);
+        // A segment that begins to expire in memory is never saved, and nothing is shared until it has expired as a whole.
+        model.check(app);
+        app.source().unwrap().index.save().unwrap();
         model.expire_sampled_below(141);
         model.check(app);
         share_now(app);
+        // This expiry may overtake the follower.
+        model.write_windows(30);
+        model.expire_sampled_below(271);
     });
     let pieces = model.runtime.block_on(model.store.index_pieces()).unwrap();
     let links = pieces.iter().map(|it| Link::of_name(&it.name).unwrap());
