@@ -139,7 +139,7 @@ async fn request(
         );
         let change = args.change(sources, &history, manifest)?;
         let settings = bounds::apply(&change.values, current, manifest.input)?;
-        let settings = policies::for_version(settings, manifest.version)?;
+        let settings = policies::for_store(settings, store).await?;
         if manifest.log.is_some() {
             bounds::check_log_drains(&settings)?;
         }

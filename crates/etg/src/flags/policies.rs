@@ -130,6 +130,14 @@ pub fn join(values: &Values, input: Format, has_table: bool) -> Result<Option<St
     Ok(Some(policies.stored().into()))
 }
 
+/// These `settings`, with their policies in the dialect that `store` has now. Its manifest may have been raised since it was opened,
+/// or restored from before that, so its newest plan counts too.
+pub async fn for_store(settings: Settings, store: &etg_store::Store) -> Result<Settings> {
+    let planned = store.latest_plan().await?.map(|plan| plan.version);
+    let stated = store.manifest().await?.map(|manifest| manifest.version);
+    for_version(settings, planned.max(stated).context("the store has lost its manifest")?)
+}
+
 /// These `settings`, with their policies in the dialect of a store that has this `version`.
 pub fn for_version(mut settings: Settings, version: Version) -> Result<Settings> {
     if let Some(stored) = &mut settings.analysis.policies {

@@ -358,9 +358,23 @@ fn policies_get_the_collectors_meaning_with_an_upgrade_and_not_before() {
     assert!(reconfigure(r"[\w-.]").fails().contains("etg upgrade"));
     reconfigure(r"\w").succeeds();
     assert!(!has_new_meaning());
+    let old_manifest = fs::read(world.path("store/manifest")).unwrap();
     world.etg("upgrade --store store --force").succeeds();
     assert!(has_new_meaning());
     reconfigure(r"[\w-.]").succeeds();
+
+    // A manifest from a backup does not take that meaning away again.
+    let flags = format!("--listen-otlp {} --collectors 1 {LONG}", Sender::new().address);
+    let mut up = world.etg(&format!("up --store store --run-dir run {flags}"));
+    up.runs_until("a plan of the new version", || {
+        let plan = with_store(&world, async |store| store.latest_plan().await.unwrap());
+        plan.is_some_and(|it| it.version.0 > 13)
+    });
+    up.signal(etg_harness::Signal::TERM);
+    up.exits();
+    fs::write(world.path("store/manifest"), old_manifest).unwrap();
+    reconfigure(r"\d").succeeds();
+    assert!(has_new_meaning());
 }
 
 #[test]
