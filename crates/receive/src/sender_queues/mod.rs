@@ -29,6 +29,7 @@ mod senders;
 mod track;
 
 use std::collections::HashMap;
+use std::ops::Range;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
@@ -168,10 +169,10 @@ impl SenderQueues {
         });
     }
 
-    /// The log has answered a request with these `resources`, which had `arrived_at` this time.
-    pub fn on_answer(&self, pace: &Pace, arrived_at: Instant, resources: &[ResourceId]) {
+    /// The log has answered a request with these `resources`, whose `upload` took this time.
+    pub fn on_answer(&self, pace: &Pace, upload: Range<Instant>, resources: &[ResourceId]) {
         self.state.lock().unwrap().senders.for_each_track(pace, resources, |track| {
-            track.iter_mut().for_each(|it| it.on_answer(arrived_at, Instant::now()));
+            track.iter_mut().for_each(|it| it.on_answer(&upload, Instant::now()));
         });
     }
 

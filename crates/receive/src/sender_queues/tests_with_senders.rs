@@ -168,7 +168,7 @@ impl Rig {
     fn answer(&mut self) {
         for Sent { receiver, pace, resource, arrived_at } in self.sent.drain(..) {
             let Process { queues, idle, .. } = &mut self.receivers[receiver];
-            queues.on_answer(&pace, arrived_at, &resource);
+            queues.on_answer(&pace, arrived_at..arrived_at, &resource);
             let is_kept = self.habits.connections == Connections::Churning && idle.len() < 2;
             idle.extend(is_kept.then_some(pace));
             self.rests_until = self.now_millis + self.habits.rest_millis;
@@ -451,4 +451,22 @@ async fn a_slow_replay_is_not_awaited_although_it_waits_for_each_answer() {
         rig.assert_awaited(100).await;
     }
     Rig::new(Habits { skew_millis, ..OVERLOADED }, 1).assert_awaited(150).await;
+}
+
+/// The link carries two requests a second, of four that are made. Each is answered at once.
+#[tokio::test(start_paused = true)]
+async fn a_collector_behind_a_slow_link_is_awaited_but_no_sender_that_trickles_one_request() {
+    for (in_flight, is_awaited) in [(10, true), (1, false)] {
+        let (queues, pace, resource) = (SenderQueues::default(), Pace::default(), [ResourceId(1)]);
+        tokio::time::advance(Duration::from_secs(10)).await;
+        let mut held = None;
+        for number in 0..80 {
+            tokio::time::advance(Duration::from_millis(500)).await;
+            let began_at = Instant::now() - Duration::from_millis(490 * in_flight);
+            queues.on_request(&pace, began_at, &resource, WALL_MILLIS_AT_START + 250 * number);
+            queues.on_answer(&pace, began_at..Instant::now(), &resource);
+            held = queues.look(Duration::ZERO, false).map(|it| it.elapsed().as_secs());
+        }
+        assert_eq!(held, is_awaited.then_some(19));
+    }
 }

@@ -11,6 +11,7 @@
 //!
 //! Half of the time is enough, because a balancer may show this receiver only one of a Collector's ten requests in flight.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use tokio::time::Instant;
@@ -37,6 +38,9 @@ const FOLLOWS_WITHIN: Duration = Duration::from_millis(50);
 /// and must not delay the output without bound. A Collector's default queue holds 100 requests for each, which take under a minute.
 /// Beyond the cap, time is held back by just that much, and the rest of the queue makes late records.
 const DEBT_PER_REQUEST_MAX: Duration = Duration::from_secs(60);
+/// A sender that has had more requests in flight than an SDK has a queue, and also counts as waiting while it uploads. The slow link
+/// may be the receiver's own. One that trickles a request or two delays nobody.
+const SDK_IN_FLIGHT_MAX: u32 = 2;
 
 /// What a receiver knows beyond one sender.
 pub struct Surroundings<'a> {
@@ -171,13 +175,14 @@ impl Track {
         }
     }
 
-    /// A request that had `arrived_at` this time is answered.
-    pub fn on_answer(&mut self, arrived_at: Instant, now: Instant) {
-        let (idle, waited) =
-            (arrived_at - self.answered_at, now - arrived_at.max(self.answered_at));
+    /// A request is answered whose `upload` took this time.
+    pub fn on_answer(&mut self, upload: &Range<Instant>, now: Instant) {
+        let in_flight = self.lag.count_since(upload.start) as u32;
+        self.in_flight_max = self.in_flight_max.max(in_flight);
+        let since = if self.in_flight_max > SDK_IN_FLIGHT_MAX { upload.start } else { upload.end };
+        let (idle, waited) = (since - self.answered_at, now - since.max(self.answered_at));
         self.surplus = (self.surplus.saturating_sub(idle) + waited).min(SURPLUS_MAX);
-        self.in_flight_max = self.in_flight_max.max(self.lag.count_since(arrived_at) as u32);
-        (self.answered_at, self.last_wait) = (now, now - arrived_at);
+        (self.answered_at, self.last_wait) = (now, now - upload.end);
     }
 
     pub fn usual_lag_millis(&self) -> Option<i64> {
