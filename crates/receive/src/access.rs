@@ -12,8 +12,9 @@ use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_rustls::rustls::server::WebPkiClientVerifier;
-use tokio_rustls::rustls::{RootCertStore, ServerConfig, crypto};
+use tokio_rustls::rustls::{self, RootCertStore, ServerConfig, crypto};
 use tracing::warn;
+use x509_parser::certificate::Validity;
 
 use crate::host;
 use crate::refusal::Refusal;
@@ -35,7 +36,7 @@ pub struct TlsFiles {
 /// without TLS.
 #[derive(Default)]
 pub struct Credentials {
-    tls: Option<Arc<ServerConfig>>,
+    tls: Option<Tls>,
     needs_certificate: bool,
     /// If this is set, each request needs one of these, even if there is none.
     tokens: Option<Vec<String>>,
@@ -43,12 +44,18 @@ pub struct Credentials {
     hosts: Option<Vec<String>>,
 }
 
+struct Tls {
+    config: Arc<ServerConfig>,
+    /// Those of the certificate and of its intermediate ones.
+    validities: Vec<Validity>,
+}
+
 impl Credentials {
     /// Reads and checks the files. `token_file` holds one token on each line, so that an old and a
     /// new one can both be valid while clients change over.
     pub fn load(tls: Option<&TlsFiles>, token_file: Option<&Path>) -> Result<Self> {
         Ok(Self {
-            tls: tls.map(server_config).transpose()?.map(Arc::new),
+            tls: tls.map(server_config).transpose()?,
             needs_certificate: tls.is_some_and(|it| it.client_authorities.is_some()),
             tokens: token_file.map(read_sound_tokens).transpose()?,
             hosts: None,
@@ -87,7 +94,7 @@ impl Access {
             Ok(())
         });
         let tls = tls.map(server_config).transpose()?;
-        self.0.lock().unwrap().tls = tls.map(Arc::new);
+        self.0.lock().unwrap().tls = tls;
         tokens
     }
 
@@ -98,7 +105,15 @@ impl Access {
     }
 
     pub(crate) fn acceptor(&self) -> Option<TlsAcceptor> {
-        self.0.lock().unwrap().tls.clone().map(TlsAcceptor::from)
+        self.0.lock().unwrap().tls.as_ref().map(|it| it.config.clone().into())
+    }
+
+    /// Whether a client has ended its handshake with this `error` while the receiver's certificate is not valid.
+    pub(crate) fn is_to_blame_for(&self, error: &std::io::Error) -> bool {
+        let cause = error.get_ref().and_then(|it| it.downcast_ref());
+        let is_invalid = |tls: &Tls| tls.validities.iter().any(|it| !it.is_valid());
+        matches!(cause, Some(rustls::Error::AlertReceived(_) | rustls::Error::DecryptError))
+            && self.0.lock().unwrap().tls.as_ref().is_some_and(is_invalid)
     }
 
     /// Fails unless the request has a valid token or needs none, and names a host that passes.
@@ -146,7 +161,7 @@ fn check_tokens(tokens: &[String], file: &Path) -> Result<()> {
     Ok(())
 }
 
-fn server_config(files: &TlsFiles) -> Result<ServerConfig> {
+fn server_config(files: &TlsFiles) -> Result<Tls> {
     let provider = Arc::new(crypto::aws_lc_rs::default_provider());
     let verifier = match &files.client_authorities {
         None => WebPkiClientVerifier::no_client_auth(),
@@ -161,13 +176,16 @@ fn server_config(files: &TlsFiles) -> Result<ServerConfig> {
     let (certificate, key) = (files.certificate.display(), files.key.display());
     let private_key = PrivateKeyDer::from_pem_file(&files.key)
         .with_context(|| format!("cannot read a private key from {key}"))?;
+    let chain = read_certificates(&files.certificate)?;
+    let parsed = chain.iter().filter_map(|it| x509_parser::parse_x509_certificate(it).ok());
+    let validities = parsed.map(|(_, it)| it.validity().clone()).collect();
     let mut config = ServerConfig::builder_with_provider(provider)
         .with_safe_default_protocol_versions()?
         .with_client_cert_verifier(verifier)
-        .with_single_cert(read_certificates(&files.certificate)?, private_key)
+        .with_single_cert(chain, private_key)
         .with_context(|| format!("{key} is not the key of a certificate in {certificate}"))?;
     config.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
-    Ok(config)
+    Ok(Tls { config: config.into(), validities })
 }
 
 fn read_certificates(file: &Path) -> Result<Vec<CertificateDer<'static>>> {
