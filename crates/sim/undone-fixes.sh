@@ -214,7 +214,7 @@ plant 16-sealed-log-takes-requests all_that_is_acknowledged_while \
 
 file=etg/src/node/following.rs
 plant 16-store-ends-beside-a-receiver a_store_is_not_ended_beside \
-    'self.has_live_receiver().await?' 'false'
+    'live_receivers(&log, |_| true)' 'live_receivers(&log, |_| false)'
 
 file=export/src/otlp/mod.rs
 plant 17-any-exporter-takes-the-checkpoint an_export_with_another_token \
@@ -950,7 +950,7 @@ plant_in_chart() {
 }
 plant_in_chart 66-readers-keep-the-old-store an_upgrade_to_another_store readers.yaml 'sha256sum' 'kindOf'
 plant_in_chart 66-upgrade-reconfigures-nothing an_upgrade_to_other_settings hooks.yaml 'pre-upgrade' 'test'
-plant_in_chart 214-numbers-stay-numbers a_number_among readers.yaml '(toJson .)' '.'
+plant_in_chart 214-numbers-stay-numbers a_number_among _exporters.tpl '(include "etg.text" .)' '.'
 
 suite=scripted
 file=log/src/writer.rs
