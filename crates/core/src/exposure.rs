@@ -125,6 +125,16 @@ impl Exposures {
         self.all.iter().cloned().chain(self.groups.iter().flat_map(ExposureGroup::iter))
     }
 
+    /// Routes that are high, among them one of each exposure or group that has any. All above a route that `is_high` must be so too.
+    pub fn high_routes(
+        &self,
+        is_high: impl Fn(Route) -> bool + Copy,
+    ) -> impl Iterator<Item = &Route> {
+        let singles = self.all.iter().rev().map(|it| &it.route).take_while(move |&&it| is_high(it));
+        let highest = self.groups.iter().filter_map(|it| Some(&it.members.last()?.0));
+        singles.chain(highest.filter(move |&&it| is_high(it)))
+    }
+
     /// When a hold runs out that would otherwise `end` at this time. None does while a sender may be stuck at a failed receiver,
     /// since that sender may have the awaited span of any trace. A single connection's fault prolongs no hold.
     pub fn hold_limit(&self, end: LogicalTime) -> LogicalTime {

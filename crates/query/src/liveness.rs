@@ -79,7 +79,7 @@ fn heard_until(plan: &Plan) -> Option<LogicalTime> {
 
 /// Until when senders may be unable to deliver: in an outage, or while they are stuck at a receiver that has failed.
 fn fault_until(plan: &Plan) -> LogicalTime {
-    let exposures = plan.table.iter().flat_map(|it| &it.exposures.all);
+    let exposures = plan.table.iter().flat_map(|it| it.exposures.iter());
     let stuck = exposures.filter(|it| matches!(it.failed, Some(Failed::Receiver(_))));
     let is_stranded = plan.outages.stranded_since(plan.time, 0) < plan.time;
     let ends = stuck.map(|it| it.during.end).chain(is_stranded.then_some(plan.time));

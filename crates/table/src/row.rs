@@ -708,9 +708,8 @@ impl Row {
         let began = self.pulled.oldest.as_ref().map(|it| it.start).unwrap_or_default();
         let under_way = began..self.pulled.newest.plus(window.reach());
         let (exposures, version) = (&window.table.exposures, window.plan.version);
-        let highest_first = exposures.all.iter().rev().map(|it| &it.route);
-        let forgotten = highest_first
-            .take_while(move |&&it| version >= Version::V14 && self.pulled.may_have_forgotten(it));
+        let forgotten = exposures
+            .high_routes(move |it| version >= Version::V14 && self.pulled.may_have_forgotten(it));
         let routes = [self.pulled.routes()].into_iter().chain(forgotten.map(std::slice::from_ref));
         routes.flat_map(move |routes| exposures.of_trace(routes, under_way.clone()))
     }

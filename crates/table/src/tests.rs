@@ -346,7 +346,7 @@ fn a_row_with_more_routes_than_it_remembers_is_exposed_by_any_of_them() {
             failed: None,
             is_lossy: false,
         };
-        let exposures = etg_core::Exposures::new(vec![exposure]);
+        let exposures = etg_core::Exposures::new(vec![exposure], Vec::new());
         let scene = Scene::at(16).with(|it| it.table.as_mut().unwrap().exposures = exposures);
         let mut row = scene.row(&[]);
         (1..=routes).for_each(|number| row.pulled.add_route(route(number)));
