@@ -19,6 +19,6 @@
 
 **Cost.** In such a fault a plan grows by up to 0.8 MB, and a connection's failure counts as up to 0.5 s longer.
 
-**Not covered.** A row keeps 2,048 routes, and a receiver notes 8,192 resources in 10 s. Neither marks what is beyond.
+**Not covered.** A receiver notes 8,192 resources in 10 s, and marks nothing beyond that.
 
 **Tests.** `cargo test -p etg-planner each_of_thousands`, `beyond_the_cap_on_exposures`, and the cases IN8.
