@@ -30,3 +30,5 @@ That alone left waits of up to 16.6 s. So the comparison with the `decision_wait
 **Tests.** `times::tests::the_earlier_times_are_read_about_once_however_small_the_memory_is`, and the script `sampled::a_takeover_finds_the_times_of_the_lookback_in_the_store`.
 
 **What remains.** Each reach still scans the times of the lookback once, so the work grows with the lookback. Its window waits for that scan. Without the policy, the last run had 7.4 s, 8.1 s and 63 s of CPU. The case `policies/slow_load.py` in `lab/checks` allows 15 s, and so may still fail on a busy machine. New shards cannot use the old ones' times, and fetch them from the collectors while traces wait.
+
+At first new shards also inherited the files of times, and read them only to discard them. The log is kept until that is done, so the frozen `log_is_trimmed_late_after_churn` failed by 4 s. They are no longer inherited.

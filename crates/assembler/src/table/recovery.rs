@@ -413,7 +413,8 @@ impl Indexes {
         let has_records = checkpoints().all(|it| it.records_from <= table_of(plan).records_from);
         state.unknown_before = checkpoints().map(|it| it.unknown_before).max().unwrap_or_default();
         for (folder, checkpoint) in &earlier {
-            let files = checkpoint.files.iter();
+            // Times are of no use to another shard, and the log is not trimmed until all inherited files are read.
+            let files = checkpoint.files.iter().filter(|it| it.kind != IndexKind::Times);
             state
                 .files
                 .extend(files.map(|about| {
