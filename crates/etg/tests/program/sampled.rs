@@ -132,6 +132,35 @@ fn sampled_traces_push_no_error_trace_out_and_that_stays_repairable() {
     assert!(output(&world, "sampled") == sampled && output(&world, "error") == [(1, 1)].into());
 }
 
+/// The first trace awaits its parent until the streams end. By then, the window of its trigger has no sampled traces any more.
+#[test]
+fn a_repair_keeps_the_trigger_of_a_held_trace_in_a_part_whose_sampled_traces_have_expired() {
+    let world = World::new(1);
+    let flags = "--input otlp-json --reach-time 300ms --hold 4m --keep-percent 100";
+    let mut up = world.up_live(&format!("{flags} --collectors 1 --retain-sampled-size 1MB"));
+    world.append(
+        0,
+        bulky(1, 0).replacen(r#""spanId""#, r#""parentSpanId":"00000000000000ff","spanId""#, 1),
+    );
+    let mut sent = 0;
+    while sent < 200 || output(&world, "sampled").contains_key(&2) {
+        (sent..sent + 50).for_each(|trace| world.append(0, bulky(2 + trace, 0)));
+        sent += 50;
+        world.await_status("the traces", |it| it["counts"]["sampled_traces"] == sent);
+    }
+    world.end_streams();
+    up.succeeds();
+    let sampled = output(&world, "sampled");
+    assert!(sampled.contains_key(&1));
+
+    [world.stored("part"), world.stored("page")]
+        .iter()
+        .flatten()
+        .for_each(|it| fs::remove_file(it).unwrap());
+    world.etg("repair --streams streams --store store").succeeds();
+    assert!(output(&world, "sampled") == sampled);
+}
+
 /// Sampled traces use up limits that error traces share, an error trace may supersede one, and the hashes of their late spans are
 /// among the common records.
 #[test]
