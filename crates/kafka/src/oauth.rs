@@ -104,7 +104,9 @@ fn token_request(url: Url, properties: &Properties) -> io::Result<RequestBuilder
     let secret = properties.require("sasl.oauthbearer.client.secret")?;
     let mut form = vec![("grant_type", "client_credentials")];
     form.extend(properties.get("sasl.oauthbearer.scope").map(|scope| ("scope", scope)));
-    let http = http.timeout(ENDPOINT_TIMEOUT).build().map_err(http_failure)?;
+    // A pooled connection of HTTP/2 outlives a timeout, so each of these rare requests opens its own.
+    let http =
+        http.pool_max_idle_per_host(0).timeout(ENDPOINT_TIMEOUT).build().map_err(http_failure)?;
     Ok(http.post(url).basic_auth(id, Some(secret)).form(&form))
 }
 

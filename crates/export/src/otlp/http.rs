@@ -1,6 +1,7 @@
 //! OTLP over HTTP, as protobuf.
 
 use std::io::Read;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
@@ -20,44 +21,56 @@ const PATH: &str = "/v1/traces";
 /// A longer answer is cut off, so it is not understood as a success.
 const ANSWER_BYTES_MAX: usize = 4 << 20;
 
+/// Clones share their connections.
 #[derive(Clone)]
 pub struct Client {
-    client: reqwest::Client,
+    pool: Arc<Mutex<reqwest::Client>>,
+    target: Arc<Target>,
     url: Url,
-    is_gzipped: bool,
+}
+
+fn new_pool(target: &Target) -> reqwest::Result<reqwest::Client> {
+    // Do not follow redirects. One can turn the POST into a GET, whose success would be
+    // mistaken for a delivery.
+    let mut builder = reqwest::Client::builder()
+        .redirect(Policy::none())
+        .user_agent(USER_AGENT)
+        .timeout(target.timeout)
+        .default_headers(target.headers.clone());
+    if let Some(pem) = &target.authority_pem {
+        builder = builder.tls_certs_only(Certificate::from_pem_bundle(pem)?);
+    }
+    if let Some((certificate, key)) = &target.identity_pem {
+        builder = builder.identity(Identity::from_pem(&[certificate, &b"\n"[..], key].concat())?);
+    }
+    builder.build()
 }
 
 impl Client {
     pub fn new(target: &Target) -> reqwest::Result<Self> {
-        // Do not follow redirects. One can turn the POST into a GET, whose success would be
-        // mistaken for a delivery.
-        let mut builder = reqwest::Client::builder()
-            .redirect(Policy::none())
-            .user_agent(USER_AGENT)
-            .timeout(target.timeout)
-            .default_headers(target.headers.clone());
-        if let Some(pem) = &target.authority_pem {
-            builder = builder.tls_certs_only(Certificate::from_pem_bundle(pem)?);
-        }
-        if let Some((certificate, key)) = &target.identity_pem {
-            builder =
-                builder.identity(Identity::from_pem(&[certificate, &b"\n"[..], key].concat())?);
-        }
-        let client = builder.build()?;
-        let mut url = client.post(&target.endpoint).build()?.url().clone();
+        let pool = new_pool(target)?;
+        let mut url = pool.post(&target.endpoint).build()?.url().clone();
         if !target.has_path {
             add_path(&mut url);
         }
-        Ok(Self { client, url, is_gzipped: target.is_gzipped })
+        Ok(Self { pool: Mutex::new(pool).into(), target: target.clone().into(), url })
     }
 
     pub async fn send(&self, body: Bytes) -> Outcome {
-        self.post(body).await.unwrap_or_else(|error| Outcome::unanswered(&error.without_url()))
+        self.post(body).await.unwrap_or_else(|error| {
+            // A timeout leaves a connection of HTTP/2 open, and idle ones may lead to the same dead replica.
+            if error.is_timeout()
+                && let Ok(pool) = new_pool(&self.target)
+            {
+                *self.pool.lock().unwrap() = pool;
+            }
+            Outcome::unanswered(&error.without_url())
+        })
     }
 
     async fn post(&self, body: Bytes) -> reqwest::Result<Outcome> {
-        let request = self.client.post(self.url.clone());
-        let request = match self.is_gzipped {
+        let request = self.pool.lock().unwrap().post(self.url.clone());
+        let request = match self.target.is_gzipped {
             true => request.header(CONTENT_ENCODING, "gzip").body(gzip(&body)),
             false => request.body(body),
         };

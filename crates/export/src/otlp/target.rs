@@ -18,6 +18,7 @@ pub enum Protocol {
 }
 
 /// An OTLP receiver. It holds secrets, and therefore does not implement `Debug`.
+#[derive(Clone)]
 pub struct Target {
     /// Its URL. `https` means TLS.
     pub endpoint: String,

@@ -58,8 +58,9 @@ pub fn start(app: &Arc<App>, destinations: &[Destination], page: &str) -> Result
 
 fn start_one(app: Arc<App>, destination: Destination, name: String, page: String) -> Result<()> {
     // A redirect can turn the POST into a GET, whose success would be mistaken for a delivery.
-    let client =
-        Client::builder().redirect(redirect::Policy::none()).timeout(SEND_TIMEOUT).build()?;
+    let client = Client::builder().redirect(redirect::Policy::none());
+    // A pooled connection of HTTP/2 outlives a timeout, and would take every later request to the same dead replica.
+    let client = client.pool_max_idle_per_host(0).timeout(SEND_TIMEOUT).build()?;
     let mut notifier = Notifier {
         app,
         destination,
