@@ -73,12 +73,19 @@ impl Properties {
 
     /// Refuses settings that only this crate's client supports. librdkafka is built without the HTTP
     /// client that its OAuth needs, and would fail with a message that does not say so.
-    pub fn for_librdkafka(self) -> io::Result<Self> {
+    ///
+    /// It also names the system's certificate authorities unless others are given, as the vendored OpenSSL does not find them.
+    pub fn for_librdkafka(mut self) -> io::Result<Self> {
         if self.get("sasl.mechanism").is_some_and(|it| it.eq_ignore_ascii_case("OAUTHBEARER")) {
             return Err(failure(
                 "this command cannot log in with OAUTHBEARER; give it a --kafka-config with SCRAM, \
                  PLAIN or a client certificate",
             ));
+        }
+        if self.get("ssl.ca.location").or(self.get("ssl.ca.pem")).is_none()
+            && let Some(file) = openssl_probe::probe().cert_file
+        {
+            self.set("ssl.ca.location", &file.to_string_lossy());
         }
         Ok(self)
     }
@@ -153,6 +160,19 @@ mod tests {
         properties.add_lines("group.id=secret\nclient.id=secret").unwrap();
         let warning = properties.ignored().unwrap();
         assert!(warning.contains("client.id, group.id") && !warning.contains("secret"));
+    }
+
+    #[test]
+    fn librdkafka_trusts_the_systems_authorities_unless_others_are_given() {
+        let authorities = |line: &str| {
+            let mut properties = Properties::default();
+            properties.add_lines(&format!("security.protocol=ssl\n{line}")).unwrap();
+            properties.for_librdkafka().unwrap().get("ssl.ca.location").map(Into::into)
+        };
+        let of_system: Option<std::path::PathBuf> = authorities("");
+        assert_eq!(of_system, openssl_probe::probe().cert_file);
+        assert_eq!(authorities("ssl.ca.location=own.pem"), Some("own.pem".into()));
+        assert_eq!(authorities("ssl.ca.pem=own"), None);
     }
 
     #[test]
