@@ -99,7 +99,12 @@ impl Client {
 fn outcome_of(status: &Status) -> Outcome {
     // A status has a source only if the client made it up, that is, if the server never responded.
     if let Some(cause) = status.source() {
-        return Outcome::unanswered(cause);
+        return match std::iter::successors(Some(cause), |&it| it.source()).any(is_not_http2) {
+            true => Outcome::Foreign(
+                "with something that is not gRPC; check the port, or give --protocol http".into(),
+            ),
+            false => Outcome::unanswered(cause),
+        };
     }
     let reason = format!("{:?}: {}", status.code(), status.message());
     let hint = status.get_details_retry_info().map(|info| info.retry_delay.unwrap_or_default());
@@ -119,6 +124,12 @@ fn outcome_of(status: &Status) -> Outcome {
         }
         _ => Outcome::Refused(reason),
     }
+}
+
+/// Whether the server has answered in another protocol. Read as a frame's header, a text such as `HTTP/1.1` has an impossible length.
+fn is_not_http2(error: &(dyn Error + 'static)) -> bool {
+    let error = error.downcast_ref::<h2::Error>();
+    error.is_some_and(|it| it.is_library() && it.reason() == Some(h2::Reason::FRAME_SIZE_ERROR))
 }
 
 struct AsBytes;
