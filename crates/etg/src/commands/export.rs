@@ -325,12 +325,13 @@ async fn to_otlp(args: OtlpArgs) -> Result<()> {
     let reports = format!("exports/{}/rejected", settings.name);
     let (reporting, health) = report_on(&args.store, ExporterName::Otlp(settings.name.clone()))?;
     let exported = otlp::run(&store, &manifest, settings, &health).await;
-    let otlp::Losses { rejected_spans, has_any } =
+    let otlp::Losses { rejected_spans, has_rejections, has_any } =
         reporting.finish(exported.map_err(Into::into))?;
     ensure!(
         rejected_spans == 0,
         "{rejected_spans} spans were rejected; see {reports} in the store"
     );
+    ensure!(!has_rejections, "spans were rejected in an earlier run; see {reports} in the store");
     // `etg up` promises that a run which succeeds has forwarded every trace.
     ensure!(
         !(has_any && supervised::is_supervised()),

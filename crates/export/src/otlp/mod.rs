@@ -27,8 +27,8 @@ mod target;
 mod variables;
 
 use std::cell::Cell;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::slice;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use etg_store::{ExporterName, Manifest, Share, Store, StoreError};
@@ -109,10 +109,13 @@ impl Settings {
 }
 
 /// What a finished export lacks.
+#[derive(Clone, Copy, Default)]
 pub struct Losses {
     /// How many spans the receiver has dropped from requests that it accepted, in this run.
     pub rejected_spans: u64,
-    /// Whether that has happened in any run, or retention has deleted traces before they were accepted.
+    /// Whether that has happened in any run.
+    pub has_rejections: bool,
+    /// Whether that has happened, or retention has deleted traces before they were accepted.
     pub has_any: bool,
 }
 
@@ -142,11 +145,11 @@ pub async fn run(
     settings.check()?;
     retry_while_unavailable(async || register(store, manifest, &settings).await).await?;
     let shares = (claim(store, manifest, &settings).await?, settings.shares);
-    let has_losses = Arc::<AtomicBool>::default();
-    let noted = has_losses.clone();
+    let losses = Arc::<Mutex<Losses>>::default();
+    let noted = losses.clone();
     let export = async move |job: &Job| export(job, &settings, &noted).await;
     sharing::run((store, manifest), shares, health, export).await?;
-    Ok(Losses { rejected_spans: health.rejected_spans(), has_any: has_losses.load(Relaxed) })
+    Ok(Losses { rejected_spans: health.rejected_spans(), ..*losses.lock().unwrap() })
 }
 
 /// Takes the export's name for its target, which displaces every process that has another.
@@ -174,11 +177,11 @@ async fn claim(
     Ok(claim)
 }
 
-/// Exports one share. If that is finished and lacks spans, it sets `has_losses`.
+/// Exports one share. If that is finished and lacks spans, it notes that in `losses`.
 async fn export(
     job: &Job,
     settings: &Settings,
-    has_losses: &AtomicBool,
+    losses: &Mutex<Losses>,
 ) -> Result<Ended, ExportError> {
     let Settings { ref target, ref name, request_bytes_max, stops_on_rejection, .. } = *settings;
     let (Source { store, manifest, share, .. }, client) = (&job.source, Client::new(target)?);
@@ -223,7 +226,9 @@ async fn export(
     // The share that this one was cut from may have set more aside before it stopped.
     exporter.set_aside.list().await?;
     exporter.finish(patience).await?;
-    has_losses.fetch_or(exporter.progress.has_losses, Relaxed);
+    let mut losses = losses.lock().unwrap();
+    losses.has_any |= exporter.progress.has_losses;
+    losses.has_rejections |= exporter.progress.has_rejections;
     Ok(Ended::Finished)
 }
 
@@ -406,7 +411,8 @@ impl Exporter<'_> {
         let Self {
             delivery, registration, progress, job: Job { health, source, claim, .. }, ..
         } = self;
-        progress.has_losses |= health.has_lost_traces() || health.rejected_spans() > 0;
+        progress.has_rejections |= health.rejected_spans() > 0;
+        progress.has_losses |= health.has_lost_traces() || progress.has_rejections;
         delivery.rejections.save(&registration.log).await?;
         let oldest = progress.backlog.start().unwrap_or(progress.position.checkpoint).window;
         while registration.saved.as_ref() != Some(progress) {

@@ -23,6 +23,9 @@ pub struct Progress {
     pub backlog: Backlog,
     /// Whether some spans will never arrive, because the receiver has dropped them or the store has deleted them.
     pub has_losses: bool,
+    /// Whether the receiver has dropped some.
+    #[serde(default)]
+    pub has_rejections: bool,
 }
 
 impl Progress {
@@ -32,7 +35,14 @@ impl Progress {
         target: u32,
     ) -> Result<Self, StoreError> {
         let position = Position::oldest(store, manifest).await?;
-        Ok(Self { target, position, spans_read: 0, backlog: Backlog::default(), has_losses: false })
+        Ok(Self {
+            target,
+            position,
+            spans_read: 0,
+            backlog: Backlog::default(),
+            has_losses: false,
+            has_rejections: false,
+        })
     }
 
     /// Whether it is as `etg migrate` wrote it. The old store did not record who has got the spans before its position.

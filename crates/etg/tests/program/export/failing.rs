@@ -329,6 +329,13 @@ fn a_kafka_exporter_without_its_brokers_is_named() {
 }
 
 #[test]
+fn a_rejection_fails_later_runs_too() {
+    let (world, receiver) = (finished_world(), Receiver::start(|_, _| Answer::Partial));
+    export(&world, &receiver, "http", "").fails();
+    assert!(export(&world, &receiver, "http", "").fails().contains("rejected in an earlier run"));
+}
+
+#[test]
 fn reports_of_rejections_take_bounded_room() {
     let world = finished_world();
     let folder = world.path("store/exports/grpc/rejected");
