@@ -48,8 +48,12 @@ impl Health {
         worst(self.shares().iter().filter_map(|share| share.with(|state| state.report())))
     }
 
+    /// Whether some share has been failing for so long, or has been waiting without any result.
     pub(crate) fn has_been_in_trouble_for(&self, time: Duration) -> bool {
-        let is_long = |state: &mut State| state.trouble.is_some() && state.well_at.elapsed() > time;
+        let is_long = |state: &mut State| {
+            state.trouble.is_some() && state.well_at.elapsed() > time
+                || state.duty == Duty::Working && state.progressed_at.elapsed() > time
+        };
         self.shares().iter().any(|share| share.with(is_long))
     }
 
@@ -69,7 +73,8 @@ impl Health {
         let process = &mut *self.0.lock().unwrap();
         process.exporter = Some(exporter.clone());
         let health = process.shares.entry(share).or_default().clone();
-        health.with(|state| (state.duty, state.caught_up_at) = (Duty::Working, Instant::now()));
+        health.set_caught_up(Instant::now());
+        health.take_over();
         health
     }
 
@@ -116,6 +121,8 @@ struct State {
     trouble: Option<String>,
     /// When it last had no trouble.
     well_at: Instant,
+    /// See [`ShareHealth::note_progress`].
+    progressed_at: Instant,
     rejected_spans: u64,
     /// The spans that the backend has not accepted yet, and those of them that the store has lost meanwhile.
     waiting_spans: u64,
@@ -134,6 +141,7 @@ impl Default for ShareHealth {
             overtaken: None,
             trouble: None,
             well_at: Instant::now(),
+            progressed_at: Instant::now(),
             rejected_spans: 0,
             waiting_spans: 0,
             expired_spans: 0,
@@ -176,6 +184,12 @@ impl ShareHealth {
 
     pub(crate) fn set_caught_up(&self, at: Instant) {
         self.with(|state| state.caught_up_at = at);
+    }
+
+    /// The target has taken something, or there was nothing to send. A target that drops packets causes no error for a long
+    /// time, so only the absence of these calls shows that the share is stuck.
+    pub(crate) fn note_progress(&self) {
+        self.with(|state| state.progressed_at = Instant::now());
     }
 
     pub(crate) fn set_position(&self, position: &Position) {
@@ -248,7 +262,7 @@ impl ShareHealth {
     }
 
     pub(crate) fn take_over(&self) {
-        self.with(|state| state.duty = Duty::Working);
+        self.with(|state| (state.duty, state.progressed_at) = (Duty::Working, Instant::now()));
     }
 
     fn leave_off(&self, duty: Duty) {

@@ -5,8 +5,7 @@
 //! processes run one share for a while, Kafka fences one of them, and an OTLP backend gets some traces twice.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use etg_store::{ExporterName, Manifest, Member, Share, Store, StoreError};
@@ -32,12 +31,15 @@ const FAILING_TIME: Duration = Duration::from_secs(60);
 /// A share that is given up has this long to finish its requests and save its checkpoint.
 const GRACE: Duration = Duration::from_secs(2);
 
+/// When a job was told to stop, once it was.
+type GivenUpAt = Arc<OnceLock<Instant>>;
+
 /// The work on one share.
 pub struct Job {
     pub source: Source,
     pub health: ShareHealth,
     pub claim: Arc<Claim>,
-    is_given_up: Arc<AtomicBool>,
+    given_up_at: GivenUpAt,
 }
 
 /// Why the work on a share has ended.
@@ -52,7 +54,7 @@ pub enum Ended {
 impl Job {
     /// Whether the share is to go to another process, or to be divided.
     pub fn is_given_up(&self) -> bool {
-        self.is_given_up.load(Relaxed)
+        self.given_up_at.get().is_some()
     }
 
     async fn overdue(&self) {
@@ -74,13 +76,12 @@ pub async fn run(
         (Arc::new(export), Arc::new(manifest.clone()), Budget::default());
     let (mut team, claim) = (Team::new(store, claim.name.clone()), Arc::new(claim));
     team.divide(shares).await?;
-    let (mut jobs, mut running) = (JoinSet::new(), BTreeMap::<Share, Arc<AtomicBool>>::new());
+    let (mut jobs, mut running) = (JoinSet::new(), BTreeMap::<Share, GivenUpAt>::new());
     let mut wanted = BTreeSet::from_iter((team.count == 1).then_some(Share::WHOLE));
     let mut result = Ok(());
     while result.is_ok() && !Share::all(team.count).all(|share| team.finished.contains(&share)) {
-        running
-            .iter()
-            .for_each(|(share, flag)| _ = flag.fetch_or(!wanted.contains(share), Relaxed));
+        let unwanted = running.iter().filter(|(share, _)| !wanted.contains(share));
+        unwanted.for_each(|(_, given_up_at)| _ = given_up_at.set(Instant::now()));
         for &share in wanted.difference(&team.finished) {
             running.entry(share).or_insert_with(|| {
                 let source = Source {
@@ -92,9 +93,9 @@ pub async fn run(
                     budget: budget.clone(),
                 };
                 let health = health.begin(&team.name, share);
-                let job = Job { source, health, claim: claim.clone(), is_given_up: Arc::default() };
+                let job = Job { source, health, claim: claim.clone(), given_up_at: Arc::default() };
                 let (flag, export, runtime) =
-                    (job.is_given_up.clone(), export.clone(), Handle::current());
+                    (job.given_up_at.clone(), export.clone(), Handle::current());
                 jobs.spawn_blocking(move || (share, runtime.block_on(run_job(&job, &*export))));
                 flag
             });
@@ -123,7 +124,7 @@ pub async fn run(
         result = result.and(claim.check());
     }
     // A thread that is still at work would panic when the runtime shuts down, unless it is blocked in a call to Kafka.
-    running.values().for_each(|flag| flag.store(true, Relaxed));
+    running.values().for_each(|given_up_at| _ = given_up_at.set(Instant::now()));
     _ = timeout(2 * (BEAT_INTERVAL + GRACE), jobs.join_all()).await;
     result?;
     // A share that a process with another target has finished is not finished for this one.
@@ -177,9 +178,9 @@ impl<'a> Team<'a> {
     }
 
     /// Writes a heartbeat, reads those of the others, and returns the shares that this process should run now.
-    async fn look<T>(
+    async fn look(
         &mut self,
-        running: &BTreeMap<Share, T>,
+        running: &BTreeMap<Share, GivenUpAt>,
         health: &Health,
     ) -> Result<BTreeSet<Share>, StoreError> {
         self.looked_at = Instant::now();
@@ -190,10 +191,13 @@ impl<'a> Team<'a> {
         if health.has_been_in_trouble_for(TROUBLE_TIME) {
             self.failing_until = self.looked_at + FAILING_TIME;
         }
+        // A job that is blocked in a call to Kafka cannot stop in time. Its successor need not wait, as that fences it.
+        let is_overdue = |at: &Instant| at.elapsed() > BEAT_INTERVAL + GRACE;
+        let running = running.iter().filter(|(_, at)| !at.get().is_some_and(is_overdue));
         self.own = Member {
             id: self.own.id,
             beat: self.own.beat + 1,
-            running: running.keys().copied().collect(),
+            running: running.map(|(&share, _)| share).collect(),
             finished: self.finished.iter().copied().collect(),
             is_failing: self.looked_at < self.failing_until,
             health: health.of_this_process(),

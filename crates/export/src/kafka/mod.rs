@@ -144,10 +144,12 @@ async fn fill_transaction(
     writer: &mut RecordWriter<'_>,
     mut ready: Ready<Pieces>,
     batches: &mut Batches<Pieces>,
+    health: &ShareHealth,
 ) -> Result<Batch, Failure> {
     let deadline = Instant::now() + TRANSACTION_TIME;
     loop {
         writer.send(&ready.batch, &ready.encoded)?;
+        health.note_progress();
         let is_within_a_trace = ready.batch.ends_within_a_trace();
         let sent = Batch { traces: Vec::new(), ..ready.batch };
         drop(ready);
@@ -172,7 +174,13 @@ fn is_too_large(error: &KafkaError) -> bool {
 impl Exporter<'_> {
     async fn run_session(&mut self) -> Result<Ended, Failure> {
         let (destination, partitions_now) = self.prepare().await?;
+        // A new session would fence the process that has taken the share meanwhile.
+        if self.job.is_given_up() {
+            return Ok(Ended::GivenUp);
+        }
+        self.job.health.note_progress();
         let session = Session::begin(&self.settings, &self.identity)?;
+        self.job.health.note_progress();
         self.standby_backoff =
             (2 * self.standby_backoff).min(STANDBY_BACKOFF_MAX.max(self.settings.takeover));
         let Some(mut receipt) = self.recover(&session, destination, partitions_now).await? else {
@@ -228,6 +236,7 @@ impl Exporter<'_> {
         let mut writer = RecordWriter::new(session, topic, encoding, used);
         let mut last_commit = Instant::now();
         while !self.job.is_given_up() {
+            health.note_progress();
             // This blocks while the store is unavailable. Heartbeats then stop, so that a standby
             // that can reach the store takes over.
             let first = batches.next().await?;
@@ -238,7 +247,7 @@ impl Exporter<'_> {
             }
             session.open()?;
             let Batch { position, caught_up_at, is_last, .. } =
-                fill_transaction(&mut writer, first, &mut batches).await?;
+                fill_transaction(&mut writer, first, &mut batches, health).await?;
             self.checkpoints.send(session, &Committed::At(Progress { position, partitions }))?;
             let committed = session.commit();
             if let Ok(()) | Err(Failure::CommitRepeated) = committed {

@@ -1,5 +1,7 @@
 //! A client for an OTLP receiver, over either transport.
 
+use std::time::{Duration, Instant};
+
 use bytes::Bytes;
 
 use super::outcome::Outcome;
@@ -7,32 +9,67 @@ use super::target::{Protocol, Target};
 use super::{grpc, http as over_http};
 use crate::ExportError;
 
+/// A request that fails after this long has [stalled](Attempt::has_stalled), also if the timeout is longer.
+const STALL_TIME: Duration = Duration::from_secs(5);
+
 /// A clone that is made before the first request gets a gRPC connection of its own.
 #[derive(Clone)]
-pub enum Client {
+pub struct Client {
+    pub transport: Transport,
+    stall_time: Duration,
+}
+
+#[derive(Clone)]
+pub enum Transport {
     Grpc(Box<grpc::Client>),
     Http(over_http::Client),
+}
+
+/// What has become of one request.
+pub struct Attempt {
+    pub outcome: Outcome,
+    /// It has failed only after a long wait, as by our timeout or a gateway's. So each further attempt is costly.
+    pub has_stalled: bool,
 }
 
 impl Client {
     /// Creates a client, which connects on the first request and reconnects as needed.
     pub fn new(target: &Target) -> Result<Self, ExportError> {
-        let client = match target.protocol {
+        let transport = match target.protocol {
             Protocol::Grpc => grpc::Client::new(target)
                 .map(Box::new)
-                .map(Self::Grpc)
+                .map(Transport::Grpc)
                 .map_err(|it| format!("{it:?}")),
             Protocol::Http => {
-                over_http::Client::new(target).map(Self::Http).map_err(|it| format!("{it:?}"))
+                over_http::Client::new(target).map(Transport::Http).map_err(|it| format!("{it:?}"))
             }
         };
-        client.map_err(|why| ExportError::Refused(format!("check the URL and certificates: {why}")))
+        let transport = transport.map_err(|why| {
+            ExportError::Refused(format!("check the URL and certificates: {why}"))
+        })?;
+        Ok(Self { transport, stall_time: STALL_TIME.min(target.timeout) })
+    }
+
+    /// Drops a gRPC connection that is suspect because another has stalled. With HTTP, a timeout drops all of them.
+    pub fn disconnect(&mut self) {
+        if let Transport::Grpc(client) = &mut self.transport {
+            client.disconnect();
+        }
     }
 
     pub async fn send(&mut self, body: Bytes) -> Outcome {
-        match self {
-            Self::Grpc(client) => client.send(body).await,
-            Self::Http(client) => client.send(body).await,
+        match &mut self.transport {
+            Transport::Grpc(client) => client.send(body).await,
+            Transport::Http(client) => client.send(body).await,
         }
+    }
+
+    /// As [`Self::send`], but it also tells whether the request has stalled.
+    pub async fn attempt(&mut self, body: Bytes) -> Attempt {
+        let began = Instant::now();
+        let outcome = self.send(body).await;
+        let has_stalled = began.elapsed() >= self.stall_time
+            && matches!(outcome, Outcome::Retry { after: Duration::ZERO, .. } | Outcome::Failed(_));
+        Attempt { outcome, has_stalled }
     }
 }

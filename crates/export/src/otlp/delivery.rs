@@ -1,15 +1,21 @@
 //! Sends a request, and halves it as need be, until each span is accepted or is known to be left over.
+//!
+//! Halving is too slow if each failure takes a timeout. So a request that has [stalled](Attempt::has_stalled) is
+//! *scattered* instead: its traces are sent in 32 groups at once. New traces wait for one such round at most, and the groups
+//! that stall again are left over. Once those are set aside, they are scattered further, beside the sending of new traces.
 
 use std::cell::{Cell, LazyCell};
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use futures::future::join_all;
 use tokio::time::{sleep, sleep_until};
 use tracing::warn;
 
 use super::backlog::{RETRY_BACKOFF_MAX, backoff};
-use super::client::Client;
+use super::client::{Attempt, Client};
+use super::in_flight::REQUESTS_MAX;
 use super::outcome::Outcome;
 use super::rejections::{Rejections, describe};
 use super::request::{Request, Spans};
@@ -44,11 +50,14 @@ pub enum Origin {
 
 /// The spans of a request that the backend has not accepted.
 pub struct Leftover<'a, T> {
-    /// Each has spans of one trace, and has failed by itself.
+    /// Each has failed by itself. It has spans of only one trace, unless it has stalled.
     pub failed: Vec<Request<'a, T>>,
     /// These follow all others, and have not been sent by themselves.
     pub untried: Vec<Request<'a, T>>,
 }
+
+/// Requests, with the next one last. Those that were sent already have their result.
+type Stack<'a, T> = Vec<(Request<'a, T>, Option<Attempt>)>;
 
 /// What became of the requests for one batch.
 #[derive(Default)]
@@ -59,6 +68,8 @@ pub struct Tally {
     foreign: u32,
     /// Whether the backend has asked for a retry, or has not answered.
     pub is_retry_asked: bool,
+    /// Whether some request has stalled.
+    pub has_stalled: bool,
 }
 
 pub struct Delivery {
@@ -120,18 +131,56 @@ impl Delivery {
         &mut self,
         request: Request<'a, T>,
         origin: Origin,
-        mut answer: Option<Outcome>,
+        answer: Option<Attempt>,
     ) -> Result<(Tally, Leftover<'a, T>), ExportError> {
-        let mut failed = Vec::new();
-        let (mut unsent, mut tally, mut refusals_in_a_row) = (vec![request], Tally::default(), 0);
+        self.deliver_all(vec![(request, answer)], origin).await
+    }
+
+    /// As [`Self::deliver`], for spans that are known to stall when they are sent together.
+    pub async fn deliver_scattered<'a, T: Spans>(
+        &mut self,
+        request: Request<'a, T>,
+        origin: Origin,
+    ) -> Result<(Tally, Leftover<'a, T>), ExportError> {
+        let groups = self.scatter(&request).await;
+        self.deliver_all(groups, origin).await
+    }
+
+    /// Sends the traces of `request` in groups, all at once, but for groups that are too large. The result has the accepted
+    /// groups on top, so that no run of refusals leaves them over.
+    async fn scatter<'a, T: Spans>(&mut self, request: &Request<'a, T>) -> Stack<'a, T> {
+        self.await_end_of_pause().await;
+        self.client.disconnect();
+        let this = &*self;
+        let send = |group: Request<'a, T>| async move {
+            let body = group.encode();
+            if body.len() > this.size_limit.bytes() {
+                return (group, None);
+            }
+            (group, Some(this.client.clone().attempt(body.into()).await))
+        };
+        let mut groups = join_all(request.groups(REQUESTS_MAX).into_iter().map(send)).await;
+        groups.reverse();
+        groups.sort_by_key(|it| it.1.as_ref().is_some_and(|it| it.outcome.failure().is_none()));
+        groups
+    }
+
+    async fn deliver_all<'a, T: Spans>(
+        &mut self,
+        mut unsent: Stack<'a, T>,
+        origin: Origin,
+    ) -> Result<(Tally, Leftover<'a, T>), ExportError> {
+        let (mut failed, mut tally, mut refusals_in_a_row) = (Vec::new(), Tally::default(), 0);
         while refusals_in_a_row < REFUSALS_IN_A_ROW_MAX
-            && let Some(request) = unsent.pop()
+            && let Some((request, answer)) = unsent.pop()
         {
             let body = LazyCell::new(|| Bytes::from(request.encode()));
             let mut halves = request.halve();
             if answer.is_some() || body.len() <= self.size_limit.bytes() || halves.is_none() {
                 let is_first = origin == Origin::New && tally.accepted + tally.refused == 0;
-                match self.send(|| Bytes::clone(&body), answer.take(), is_first).await {
+                let Attempt { outcome, has_stalled } =
+                    self.send(|| Bytes::clone(&body), answer, is_first).await;
+                match outcome {
                     Outcome::Refused(_) => return Err(self.refusal()),
                     Outcome::TooLarge(reason) if halves.is_some() => {
                         self.size_limit.suspect(body.len(), reason, unsent.len());
@@ -152,10 +201,20 @@ impl Delivery {
                             (tally.refused + 1, tally.is_retry_asked || is_retry);
                         tally.foreign += u32::from(matches!(failure, Outcome::Foreign(_)));
                         refusals_in_a_row += if is_retry { REFUSALS_PER_RETRY } else { 1 };
-                        // Several traces are halved, so that a bad one does not take the others with it.
-                        if request.parts.len() == 1
-                            && !(halves.is_some() && self.splits_trace(&failure, origin))
-                        {
+                        let may_scatter =
+                            !tally.has_stalled || matches!(origin, Origin::SetAside(_));
+                        tally.has_stalled |= has_stalled;
+                        // Several traces are split, so that a bad one does not take the others with it.
+                        let is_split = match request.parts.len() {
+                            1 => halves.is_some() && self.splits_trace(&failure, origin),
+                            _ if has_stalled && may_scatter => {
+                                self.size_limit.acquit();
+                                unsent.extend(self.scatter(&request).await);
+                                continue;
+                            }
+                            _ => !has_stalled,
+                        };
+                        if !is_split {
                             self.note_failure(&request, &failure, origin)?;
                             self.size_limit.acquit();
                             drop(body);
@@ -165,11 +224,11 @@ impl Delivery {
                     }
                 }
             }
-            unsent.extend(halves.into_iter().flatten().rev());
+            unsent.extend(halves.into_iter().flatten().rev().map(|half| (half, None)));
         }
         self.conclude(&tally, origin)?;
-        unsent.reverse();
-        Ok((tally, Leftover { failed, untried: unsent }))
+        let untried = unsent.into_iter().rev().map(|it| it.0).collect();
+        Ok((tally, Leftover { failed, untried }))
     }
 
     /// The largest request that may be sent right now. That is none while the backend has asked for a pause.
@@ -238,7 +297,7 @@ impl Delivery {
         (tally.accepted == 0 && tally.refused > 0).then_some(rest.min(RETRY_BACKOFF_MAX))
     }
 
-    /// Reports a single trace that has failed.
+    /// Reports a request that has failed by itself.
     fn note_failure(
         &mut self,
         request: &Request<impl Spans>,
@@ -252,7 +311,8 @@ impl Delivery {
             self.note_rejection(request.span_count(), &ids, reason)?;
         }
         if matches!(origin, Origin::New | Origin::Backlog(0)) {
-            warn!("trace {} will be sent again later: {}", ids[0], self.last_failure);
+            let others = if ids.len() > 1 { ", with the others of its request," } else { "" };
+            warn!("trace {}{others} will be sent again later: {}", ids[0], self.last_failure);
         }
         Ok(())
     }
@@ -270,42 +330,51 @@ impl Delivery {
         Ok(())
     }
 
+    async fn await_end_of_pause(&self) {
+        for time in std::iter::once(&self.quiet_until).chain(&self.leader_quiet_until) {
+            sleep_until(time.get().into()).await;
+        }
+    }
+
     /// Sends `body` for as long as the backend cannot be reached, which is never the fault of the spans. The first
     /// request of a batch is also repeated once if the backend asks for that.
     async fn send(
         &mut self,
         body: impl Fn() -> Bytes,
-        mut answer: Option<Outcome>,
+        mut answer: Option<Attempt>,
         mut may_repeat: bool,
-    ) -> Outcome {
+    ) -> Attempt {
         let mut attempts = 0;
         loop {
-            let outcome = match answer.take() {
-                Some(outcome) => outcome,
+            let attempt = match answer.take() {
+                Some(attempt) => attempt,
                 None => {
-                    for time in std::iter::once(&self.quiet_until).chain(&self.leader_quiet_until) {
-                        sleep_until(time.get().into()).await;
-                    }
-                    self.client.send(body()).await
+                    self.await_end_of_pause().await;
+                    self.client.attempt(body()).await
                 }
             };
-            let Some(reason) = outcome.failure() else {
+            let Some(reason) = attempt.outcome.failure() else {
                 (self.has_accepted, self.unavailable_batches) = (true, 0);
                 self.health.set_trouble(None);
-                return outcome;
+                self.health.note_progress();
+                return attempt;
             };
             self.last_failure = reason.into();
             let mut pause = backoff(attempts, BACKOFF_MAX);
-            match outcome {
+            match attempt.outcome {
                 Outcome::Unreachable(_) => {}
+                _ if attempt.has_stalled => {
+                    self.client.disconnect();
+                    return attempt;
+                }
                 Outcome::Retry { after, .. } => {
                     self.quiet_until.set(Instant::now() + after.min(QUIET_MAX));
                     pause = pause.max(after.min(QUIET_MAX));
                     if !std::mem::take(&mut may_repeat) {
-                        return outcome;
+                        return attempt;
                     }
                 }
-                _ => return outcome,
+                _ => return attempt,
             }
             warn!("trying again in {pause:.1?}: {reason}");
             if attempts > 0 {

@@ -63,6 +63,11 @@ impl Client {
         })
     }
 
+    /// Makes the next request open a new connection.
+    pub fn disconnect(&mut self) {
+        self.channel = None;
+    }
+
     pub async fn send(&mut self, body: Bytes) -> Outcome {
         let channel = self.channel.get_or_insert_with(|| self.endpoint.connect_lazy());
         // The client is given an empty message, whose body is then replaced. It would copy a real one, and compress it slowly.
@@ -89,7 +94,7 @@ impl Client {
             Ok(Err(status)) => outcome_of(&status),
             Err(elapsed) => {
                 // The connection may have died silently, so the next request opens a new one.
-                self.channel = None;
+                self.disconnect();
                 Outcome::unanswered(&elapsed)
             }
         }

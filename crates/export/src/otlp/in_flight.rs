@@ -2,60 +2,101 @@
 //!
 //! Each acceptance lets one more request be in flight, and any other answer leaves only one. So a backend that is
 //! slow gets many requests at once, and one that is unwell gets no more than it would from a single sender.
+//!
+//! A batch that is accepted gives its place up at once, even if an earlier one has no answer yet. So a request that hangs
+//! holds the checkpoint back until its timeout, but no later trace.
 
 use std::collections::VecDeque;
 
 use bytes::Bytes;
 use etg_store::StoreError;
-use tokio::task::JoinHandle;
+use tokio::task::JoinSet;
 
-use super::client::Client;
-use super::outcome::Outcome;
+use super::client::{Attempt, Client};
+use crate::health::ShareHealth;
 use crate::reading::{Batches, Ready};
 
-const REQUESTS_MAX: usize = 32;
+pub const REQUESTS_MAX: usize = 32;
+/// Beyond so many batches, or the memory for batches, new traces wait for the answer to the oldest request.
+const ENTRIES_MAX: usize = 4_096;
 
 /// A batch as one request, unless it is empty or too large for that.
 pub type Body = Option<Bytes>;
 
-struct Entry {
-    ready: Ready<Body>,
-    attempt: Option<JoinHandle<(Client, Outcome)>>,
+/// A batch, and what has become of it.
+pub struct Entry {
+    pub ready: Ready<Body>,
+    /// `None` if the batch is still to be sent.
+    pub attempt: Option<Attempt>,
+    is_awaited: bool,
     /// An earlier request has failed since this one was sent, so its own failure would be no news.
     is_outdated: bool,
+    /// Its request has stalled while the backend has accepted a later one.
+    pub is_overtaken: bool,
+}
+
+impl Entry {
+    fn is_accepted(&self) -> bool {
+        self.attempt.as_ref().is_some_and(|it| it.outcome.failure().is_none())
+    }
+
+    fn has_stalled(&self) -> bool {
+        self.attempt.as_ref().is_some_and(|it| it.has_stalled)
+    }
 }
 
 pub struct InFlight {
     batches: Batches<Body>,
     entries: VecDeque<Entry>,
+    /// How many entries have spans that are not accepted.
+    unaccepted: usize,
+    /// How many batches were handed on, which is the number of the first entry.
+    handed_on: usize,
+    /// Each ends with the number of its batch.
+    requests: JoinSet<(usize, Client, Attempt)>,
     requests_max: usize,
     /// A client that has never connected, and those that have and are idle.
     unused: Client,
     idle: Vec<Client>,
+    health: ShareHealth,
     is_within_a_trace: bool,
     /// Why no batch follows the entries, once that is so.
     end: Option<Result<(), StoreError>>,
 }
 
 impl InFlight {
-    pub fn new(batches: Batches<Body>, unused: Client) -> Self {
-        let (entries, idle, is_within_a_trace, end) = Default::default();
-        Self { batches, entries, requests_max: 1, unused, idle, is_within_a_trace, end }
+    pub fn new(batches: Batches<Body>, unused: Client, health: ShareHealth) -> Self {
+        Self {
+            batches,
+            entries: VecDeque::new(),
+            unaccepted: 0,
+            handed_on: 0,
+            requests: JoinSet::new(),
+            requests_max: 1,
+            unused,
+            idle: Vec::new(),
+            health,
+            is_within_a_trace: false,
+            end: None,
+        }
     }
 
-    /// The next batch, and what the backend has answered if it was sent. No body of over `bytes_max` is.
-    pub async fn next(
-        &mut self,
-        bytes_max: usize,
-    ) -> Result<(Ready<Body>, Option<Outcome>), StoreError> {
+    /// The next batch. No body of over `bytes_max` is sent.
+    pub async fn next(&mut self, bytes_max: usize) -> Result<Entry, StoreError> {
         loop {
-            let has_room = self.entries.len() < self.requests_max && self.end.is_none();
-            if self.entries.is_empty() {
-                self.end.take().transpose()?;
+            match self.entries.front() {
+                Some(first) if !first.is_awaited => return Ok(self.take_first()),
+                Some(_) => {}
+                None => _ = self.end.take().transpose()?,
             }
+            let has_room = self.unaccepted < self.requests_max
+                && self.entries.len() < ENTRIES_MAX
+                && self.end.is_none();
             tokio::select! {
                 biased;
-                answer = first_answer(&mut self.entries) => return Ok(self.take_first(answer)),
+                Some(joined) = self.requests.join_next() => {
+                    self.note_answer(joined.expect("a panic ends the process"));
+                }
                 ready = self.batches.next(), if has_room => match ready {
                     Ok(ready) => self.send(ready, bytes_max),
                     Err(error) => self.end = Some(Err(error)),
@@ -74,33 +115,49 @@ impl InFlight {
         // The pieces of a trace must arrive in order.
         let body =
             ready.encoded.take().filter(|it| it.len() <= bytes_max && !self.is_within_a_trace);
-        let attempt = body.map(|body| {
+        let (number, is_awaited) = (self.handed_on + self.entries.len(), body.is_some());
+        if let Some(body) = body {
             let mut client = self.idle.pop().unwrap_or_else(|| self.unused.clone());
-            tokio::spawn(async move {
-                let outcome = client.send(body).await;
-                (client, outcome)
-            })
-        });
+            self.requests.spawn(async move {
+                let attempt = client.attempt(body).await;
+                (number, client, attempt)
+            });
+        }
         self.is_within_a_trace = ready.batch.ends_within_a_trace();
         self.end = ready.batch.is_last.then_some(Ok(()));
-        self.entries.push_back(Entry { ready, attempt, is_outdated: false });
+        self.unaccepted += usize::from(!ready.batch.traces.is_empty());
+        let (attempt, is_outdated, is_overtaken) = Default::default();
+        self.entries.push_back(Entry { ready, attempt, is_awaited, is_outdated, is_overtaken });
     }
 
-    fn take_first(&mut self, answer: Option<(Client, Outcome)>) -> (Ready<Body>, Option<Outcome>) {
-        let Entry { ready, is_outdated, .. } = self.entries.pop_front().expect("it was awaited");
-        let Some((client, outcome)) = answer else { return (ready, None) };
+    fn note_answer(&mut self, (number, client, attempt): (usize, Client, Attempt)) {
+        let entry = &mut self.entries[number - self.handed_on];
+        (entry.attempt, entry.is_awaited) = (Some(attempt), false);
         self.idle.push(client);
-        if outcome.failure().is_none() {
-            self.requests_max = REQUESTS_MAX.min(self.requests_max + usize::from(!is_outdated));
-            return (ready, Some(outcome));
+        if entry.is_accepted() {
+            self.unaccepted -= 1;
+            self.requests_max =
+                REQUESTS_MAX.min(self.requests_max + usize::from(!entry.is_outdated));
+            self.health.note_progress();
+        } else if entry.has_stalled() {
+            // The idle connections may lead to the same dead replica.
+            self.idle.clear();
         }
-        self.requests_max = 1;
-        self.entries.iter_mut().for_each(|entry| entry.is_outdated = true);
-        (ready, Some(outcome).filter(|_| !is_outdated))
     }
-}
 
-async fn first_answer(entries: &mut VecDeque<Entry>) -> Option<(Client, Outcome)> {
-    let Some(first) = entries.front_mut() else { return std::future::pending().await };
-    Some(first.attempt.as_mut()?.await.expect("a panic ends the process"))
+    fn take_first(&mut self) -> Entry {
+        let mut first = self.entries.pop_front().expect("it was looked at");
+        self.handed_on += 1;
+        if first.is_accepted() || first.ready.batch.traces.is_empty() {
+            return first;
+        }
+        self.unaccepted -= 1;
+        first.is_overtaken = first.has_stalled() && self.entries.iter().any(Entry::is_accepted);
+        if first.attempt.is_some() && !first.is_overtaken {
+            self.requests_max = 1;
+            self.entries.iter_mut().for_each(|entry| entry.is_outdated = true);
+            first.attempt = first.attempt.filter(|_| !first.is_outdated);
+        }
+        first
+    }
 }

@@ -13,7 +13,7 @@ use etg_otlp::proto::resource::v1::Resource;
 use prost::Message;
 use reqwest::Url;
 
-use super::client::Client;
+use super::client::{Client, Transport};
 use super::metrics_round::Round;
 use super::target::{Protocol, Target};
 use crate::ExportError;
@@ -39,7 +39,7 @@ impl MetricsSender {
             (target.endpoint, target.has_path) = (url.into(), true);
         }
         let mut client = Client::new(&target)?;
-        if let Client::Grpc(client) = &mut client {
+        if let Transport::Grpc(client) = &mut client.transport {
             client.method = METHOD;
         }
         Ok(Self { client, resume_at: 0 })

@@ -34,14 +34,13 @@ use std::time::{Duration, Instant};
 use etg_store::{ExporterName, Manifest, Share, Store, StoreError};
 use futures::FutureExt;
 use tokio::time::sleep;
-use tracing::info;
+use tracing::{info, warn};
 
 use self::backlog::{Stretch, backoff};
-use self::client::Client;
+use self::client::{Attempt, Client};
 use self::delivery::{Delivery, Origin, Tally};
-use self::in_flight::{Body, InFlight};
+use self::in_flight::{Body, Entry, InFlight};
 pub use self::metrics::MetricsSender;
-use self::outcome::Outcome;
 use self::progress::Progress;
 use self::request::Request;
 pub use self::target::{Protocol, Target, parse_headers};
@@ -249,15 +248,27 @@ impl Exporter<'_> {
         let (Job { source, health, .. }, sizes) = (self.job, self.sizes);
         let encode = move |batch: &Batch| encode(batch, sizes.piece_bytes);
         let batches = Batches::start(source, (self.progress.position, sizes), health, encode);
-        let mut in_flight = InFlight::new(batches, client);
+        let mut in_flight = InFlight::new(batches, client, health.clone());
         while !self.job.is_given_up() || in_flight.drains() {
-            let (ready, answer) = in_flight.next(self.delivery.allowed_bytes()).await?;
+            let Entry { ready, attempt, is_overtaken, .. } =
+                in_flight.next(self.delivery.allowed_bytes()).await?;
             let (batch, mut rest) = (&ready.batch, Duration::ZERO);
             if let Some(request) = Request::of(&batch.traces, self.progress.spans_read) {
                 self.progress.spans_read += request.span_count();
-                let tally = self.deliver(request, Origin::New, answer).await?;
-                rest = self.delivery.rest(&tally);
+                if is_overtaken && self.set_aside.add(slice::from_ref(&request), true).await.is_ok()
+                {
+                    let reason = attempt.as_ref().and_then(|it| it.outcome.failure());
+                    let traces = request.parts.len();
+                    warn!(
+                        "{traces} traces will be sent again later: {}",
+                        reason.unwrap_or_default()
+                    );
+                } else {
+                    let tally = self.deliver(request, Origin::New, attempt).await?;
+                    rest = self.delivery.rest(&tally);
+                }
             }
+            health.note_progress();
             (self.progress.position, self.is_caught_up) =
                 (batch.position, batch.caught_up_at.is_some());
             if batch.is_last {
@@ -280,7 +291,7 @@ impl Exporter<'_> {
         &mut self,
         request: Request<'_>,
         origin: Origin,
-        answer: Option<Outcome>,
+        answer: Option<Attempt>,
     ) -> Result<Tally, ExportError> {
         let (sent, Progress { spans_read, backlog, .. }) = (request.stretch(), &mut self.progress);
         let (tally, leftover) = self.delivery.deliver(request, origin, answer).await?;
@@ -288,7 +299,7 @@ impl Exporter<'_> {
         let is_backend_well = || tally.accepted > 0 || backlog.spans_after(sent.end) < later_spans;
         let is_set_aside = !leftover.failed.is_empty()
             && is_backend_well()
-            && self.set_aside.add(&leftover.failed).await.is_ok();
+            && self.set_aside.add(&leftover.failed, tally.has_stalled).await.is_ok();
         if !is_set_aside {
             let failures = if let Origin::Backlog(failures) = origin { failures } else { 0 };
             leftover.failed.iter().for_each(|it| backlog.insert(it.stretch().postponed(failures)));

@@ -57,6 +57,8 @@ struct Entry {
     tried: u64,
     /// When to send it again. `None` is at once.
     due: Option<Instant>,
+    /// Its spans have stalled a request, so it would waste a timeout to send them together.
+    has_stalled: bool,
 }
 
 /// All that one share of an export has set aside.
@@ -94,6 +96,7 @@ impl Queue {
             failures: 1,
             tried: 0,
             due: None,
+            has_stalled: false,
         }));
         Ok(())
     }
@@ -118,13 +121,13 @@ impl Queue {
 
     /// Stores the spans of `requests`. It does not wait for a store that has no room, because only further sending
     /// can make some. After a failure it has taken none of them.
-    pub async fn add(&self, requests: &[Request<'_>]) -> Result<(), StoreError> {
+    pub async fn add(&self, requests: &[Request<'_>], has_stalled: bool) -> Result<(), StoreError> {
         let mut objects = Vec::new();
         let written = self.write(requests, &mut objects).await;
         for object in objects {
             let due = Some(Instant::now() + backoff(0, RETRY_BACKOFF_MAX));
             match written {
-                Ok(()) => self.put(Entry { object, failures: 1, tried: 0, due }),
+                Ok(()) => self.put(Entry { object, failures: 1, tried: 0, due, has_stalled }),
                 // A copy that stays is sent twice at worst.
                 Err(_) => _ = self.store.delete_set_aside(&object).await,
             }
@@ -196,7 +199,7 @@ impl Queue {
         delivery: &mut Delivery,
         job: &Job,
     ) -> Result<Option<Tally>, ExportError> {
-        let Some(Entry { object, failures, tried, .. }) = self.first_due(now) else {
+        let Some(Entry { object, failures, tried, has_stalled, .. }) = self.first_due(now) else {
             return Ok(None);
         };
         let traces = match retry_while_unavailable(async || {
@@ -224,8 +227,12 @@ impl Queue {
         let [mut kept, untried] = split(&traces, tried).map(Vec::from_iter);
         let (mut tally, mut unsent) = (Tally::default(), Vec::new());
         for request in untried {
+            let origin = Origin::SetAside(failures);
             let leftover;
-            (tally, leftover) = delivery.deliver(request, Origin::SetAside(failures), None).await?;
+            (tally, leftover) = match has_stalled {
+                true => delivery.deliver_scattered(request, origin).await?,
+                false => delivery.deliver(request, origin, None).await?,
+            };
             kept.extend(leftover.failed);
             unsent = leftover.untried;
         }
@@ -244,7 +251,9 @@ impl Queue {
         }
         let due = is_lap_over.then(|| Instant::now() + backoff(failures, RETRY_BACKOFF_MAX));
         let (failures, tried) = if is_lap_over { (failures + 1, 0) } else { (failures, tried) };
-        objects.into_iter().for_each(|object| self.put(Entry { object, failures, tried, due }));
+        for object in objects {
+            self.put(Entry { object, failures, tried, due, has_stalled: tally.has_stalled });
+        }
         Ok(Some(tally))
     }
 

@@ -12,6 +12,7 @@ pub mod receiver;
 mod retention;
 mod sampled;
 mod shares;
+mod stalls;
 mod topic;
 
 use std::collections::BTreeMap;

@@ -39,6 +39,8 @@ pub enum Answer {
     /// An internal error, which does not say whether the spans or the receiver are to blame.
     Fail,
     Unauthenticated,
+    /// Never answers.
+    Silence,
 }
 
 #[derive(Clone)]
@@ -74,7 +76,7 @@ impl Receiver {
         let port = listener.local_addr().unwrap().port();
         let over_http = service.clone();
         let over_http =
-            axum::routing::post(async move |headers, body| over_http.post(headers, &body));
+            axum::routing::post(async move |headers, body| over_http.post(headers, &body).await);
         let routes = tonic::service::Routes::new(
             TraceServiceServer::new(service.clone()).accept_compressed(CompressionEncoding::Gzip),
         );
@@ -105,7 +107,7 @@ impl Service {
         answer
     }
 
-    fn post(&self, headers: HeaderMap, body: &Bytes) -> axum::response::Response {
+    async fn post(&self, headers: HeaderMap, body: &Bytes) -> axum::response::Response {
         let mut plain = Vec::new();
         match headers.get("content-encoding") {
             Some(_) => _ = flate2::read::GzDecoder::new(&body[..]).read_to_end(&mut plain).unwrap(),
@@ -115,6 +117,7 @@ impl Service {
             answer @ (Answer::Accept | Answer::Partial) => {
                 success(answer).encode_to_vec().into_response()
             }
+            Answer::Silence => std::future::pending().await,
             Answer::Unavailable => StatusCode::SERVICE_UNAVAILABLE.into_response(),
             Answer::Throttle => {
                 (StatusCode::TOO_MANY_REQUESTS, [("retry-after", THROTTLE.as_secs())])
@@ -142,6 +145,7 @@ impl TraceService for Service {
             answer @ (Answer::Accept | Answer::Partial) => {
                 return Ok(Response::new(success(answer)));
             }
+            Answer::Silence => std::future::pending().await,
             Answer::Unavailable => Status::unavailable("busy"),
             Answer::Throttle => {
                 let pause = ErrorDetails::with_retry_info(Some(THROTTLE));
