@@ -22,6 +22,7 @@ mod records;
 mod session;
 mod settings;
 mod topics;
+mod transaction_size;
 
 use std::time::{Duration, Instant};
 
@@ -43,8 +44,10 @@ use self::records::{Encoding, Pieces, RecordWriter};
 use self::session::Session;
 pub use self::settings::Settings;
 use self::topics::Topics;
+use self::transaction_size::TransactionSize;
 use crate::claim::Claim;
 use crate::count::Count;
+use crate::health::ShareHealth;
 use crate::position::Position;
 use crate::reading::{BATCH_BYTES, Batch, Batches, Ready, Sizes, Source};
 use crate::sharing::{self, Ended, Job};
@@ -72,6 +75,7 @@ struct Exporter<'a> {
     /// nothing, so that two exporters whose transactions outlast the takeover time do not fence
     /// each other forever.
     standby_backoff: Duration,
+    transaction_size: TransactionSize,
 }
 
 /// Exports everything that `store` holds, and follows it until its streams end.
@@ -107,7 +111,15 @@ async fn export(job: &Job, settings: Settings) -> Result<Ended, ExportError> {
         passed: Count::of_share(pin.position.passed, *share),
         ..pin.position
     });
-    let mut exporter = Exporter { job, settings, identity, checkpoints, pin, standby_backoff };
+    let mut exporter = Exporter {
+        job,
+        settings,
+        identity,
+        checkpoints,
+        pin,
+        standby_backoff,
+        transaction_size: TransactionSize::UNLIMITED,
+    };
     while !job.is_given_up() {
         match exporter.run_session().await {
             Ok(ended) => return Ok(ended),
@@ -138,16 +150,18 @@ async fn export(job: &Job, settings: Settings) -> Result<Ended, ExportError> {
     Ok(Ended::GivenUp)
 }
 
-/// Sends `ready`, and the batches after it for as long as the store has more, up to [`TRANSACTION_TIME`]. All pieces of a
-/// trace go into one transaction. Returns the last batch.
+/// Sends `ready`, and the batches after it for as long as the store has more, up to [`TRANSACTION_TIME`] and `size`. All
+/// pieces of a trace go into one transaction. It adds up their `bytes`, and returns the last batch.
 async fn fill_transaction(
     writer: &mut RecordWriter<'_>,
+    (bytes, size): (&mut usize, TransactionSize),
     mut ready: Ready<Pieces>,
     batches: &mut Batches<Pieces>,
     health: &ShareHealth,
 ) -> Result<Batch, Failure> {
     let deadline = Instant::now() + TRANSACTION_TIME;
     loop {
+        *bytes += ready.batch.whole_bytes();
         writer.send(&ready.batch, &ready.encoded)?;
         health.note_progress();
         let is_within_a_trace = ready.batch.ends_within_a_trace();
@@ -156,6 +170,7 @@ async fn fill_transaction(
         ready = if is_within_a_trace {
             batches.next().await?
         } else if sent.caught_up_at.is_none()
+            && *bytes < size.0
             && Instant::now() < deadline
             && let Ok(next) = timeout_at(deadline.into(), batches.next()).await
         {
@@ -225,7 +240,7 @@ impl Exporter<'_> {
 
         let sizes = Sizes {
             piece_bytes: STORED_BYTES_PER_RECORD_BYTE * record_bytes_max,
-            batch_bytes: BATCH_BYTES,
+            batch_bytes: BATCH_BYTES.min(self.transaction_size.0),
         };
         let (Job { source, health, .. }, encoding) =
             (self.job, Encoding::new(format, record_bytes_max));
@@ -246,10 +261,17 @@ impl Exporter<'_> {
                 continue;
             }
             session.open()?;
+            let (opened_at, mut bytes) = (Instant::now(), 0);
+            let size = (&mut bytes, self.transaction_size);
+            let filled = fill_transaction(&mut writer, size, first, &mut batches, health).await;
+            let mut adapt =
+                |is_done| self.transaction_size.adapt(bytes, opened_at.elapsed(), is_done);
             let Batch { position, caught_up_at, is_last, .. } =
-                fill_transaction(&mut writer, first, &mut batches, health).await?;
-            self.checkpoints.send(session, &Committed::At(Progress { position, partitions }))?;
+                filled.inspect_err(|_| adapt(false))?;
+            let checkpoint = Committed::At(Progress { position, partitions });
+            self.checkpoints.send(session, &checkpoint).inspect_err(|_| adapt(false))?;
             let committed = session.commit();
+            adapt(committed.is_ok());
             if let Ok(()) | Err(Failure::CommitRepeated) = committed {
                 receipt.progress.position = position;
                 receipt.last_records.extend(session.take_last_records());
