@@ -9,3 +9,6 @@
 **Fix.** An exporter's checkpoint pins the low watermark. See [the design](../retention-behind-exporters.md).
 
 **Tests.** `program`: `export::retention`.
+
+**What remains.** An exporter that is gone for good pins retention until the disk is full, as the case 500 shows. It now makes the status `reader_failing` at once ([SH10](sh10-stopped-exporter-is-not-missed.md)).
+No automatic release was built. The store cannot tell such an exporter from one whose machine will come back, and to release that one would lose acknowledged traces, while a full disk only tells senders to retry.

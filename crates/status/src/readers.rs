@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use etg_store::{ReaderHealth, ReaderKind, ReaderReport};
+use etg_store::{ExporterName, ReaderHealth, ReaderKind, ReaderReport};
 use tokio::time::Instant;
 
 use crate::snapshot::{Condition, ReaderState, ReaderStatus, Verdict};
@@ -17,19 +17,50 @@ const BEHIND_SECONDS: f64 = 4.0;
 /// An absent index is forgotten after this long, as people start `etg query` on their own machines and
 /// close the lid. So is a command's report. An absent exporter is missed until an operator says otherwise.
 const INDEX_KEPT: Duration = Duration::from_secs(300);
+/// An exporter that has registered and has stopped before its first report is found within this time.
+const LISTING_INTERVAL: Duration = Duration::from_secs(120);
 
-/// The readers' reports as the leader has seen them, each with the time at which it was first seen.
+/// What the leader knows of the readers.
 #[derive(Default)]
-pub struct Readers(BTreeMap<String, (ReaderReport, Instant, Duration)>);
+pub struct Readers {
+    /// Each report, when it was first seen, and for how long it has been the same.
+    reports: BTreeMap<String, (ReaderReport, Instant, Duration)>,
+    /// The registered exporters without a report, since when, and for how long. One that gets SIGTERM deletes its report,
+    /// whether or not a successor will start.
+    unreported: BTreeMap<String, (Instant, Duration)>,
+    /// When the exporters were last listed, unless some report has vanished since.
+    listed_at: Option<Instant>,
+}
 
 impl Readers {
+    /// Whether to call [`Self::expect`] now. Listings cost money in a bucket, so they are rare while all exporters report.
+    pub fn is_listing_due(&self) -> bool {
+        !self.unreported.is_empty()
+            || self.listed_at.is_none_or(|at| at.elapsed() > LISTING_INTERVAL)
+    }
+
+    /// Takes in the `exporters` that should be running.
+    pub fn expect(&mut self, exporters: &[ExporterName]) {
+        let (before, now) = (std::mem::take(&mut self.unreported), Instant::now());
+        let names = exporters.iter().map(ToString::to_string);
+        for name in names.filter(|name| !self.reports.contains_key(name)) {
+            let since = before.get(&name).map_or(now, |it| it.0);
+            self.unreported.insert(name, (since, now - since));
+        }
+        self.listed_at = Some(now);
+    }
+
     /// Takes in the `reports` that a read has found, which began at `read_at`.
     pub fn update(&mut self, reports: Vec<ReaderReport>, read_at: Instant) {
-        let before = std::mem::take(&mut self.0);
+        let before = std::mem::take(&mut self.reports);
         for report in reports {
             let unchanged = before.get(&report.name).filter(|(old, ..)| old.nonce == report.nonce);
             let seen_at = unchanged.map_or_else(Instant::now, |&(_, seen_at, _)| seen_at);
-            self.0.insert(report.name.clone(), (report, seen_at, read_at - seen_at));
+            self.unreported.remove(&report.name);
+            self.reports.insert(report.name.clone(), (report, seen_at, read_at - seen_at));
+        }
+        if before.keys().any(|name| !self.reports.contains_key(name)) {
+            self.listed_at = None;
         }
     }
 
@@ -38,14 +69,15 @@ impl Readers {
         let is_obsolete = |(report, _, silence): &&(ReaderReport, _, Duration)| {
             report.kind != ReaderKind::Exporter && *silence >= INDEX_KEPT
         };
-        self.0.values().filter(is_obsolete).map(|(report, ..)| report.name.clone()).collect()
+        self.reports.values().filter(is_obsolete).map(|(report, ..)| report.name.clone()).collect()
     }
 
     /// The state of each reader, given that they report every `interval`.
     pub fn statuses(&self, interval: Duration) -> Vec<ReaderStatus> {
+        let silence_max = interval * MISSED_REPORTS_MAX;
         let status = |(report, _, silence): &(ReaderReport, _, Duration)| {
             let ReaderReport { name, kind, mut health, .. } = report.clone();
-            let is_silent = *silence >= interval * MISSED_REPORTS_MAX;
+            let is_silent = *silence >= silence_max;
             health.seconds_behind += if is_silent { silence.as_secs_f64() } else { 0.0 };
             let state = match health.trouble {
                 _ if is_silent => ReaderState::Absent,
@@ -55,7 +87,14 @@ impl Readers {
             };
             ReaderStatus { name, kind, state, health }
         };
-        self.0.values().map(status).collect()
+        let absent = self.unreported.iter().filter(|(_, (_, silence))| *silence >= silence_max);
+        let absent = absent.map(|(name, (_, silence))| ReaderStatus {
+            name: name.clone(),
+            kind: ReaderKind::Exporter,
+            state: ReaderState::Absent,
+            health: ReaderHealth { seconds_behind: silence.as_secs_f64(), ..<_>::default() },
+        });
+        self.reports.values().map(status).chain(absent).collect()
     }
 }
 

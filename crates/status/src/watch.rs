@@ -160,6 +160,10 @@ impl Watch {
                     pause *= NO_READER_FACTOR;
                 }
                 self.state.lock().unwrap().readers.update(reports, read_at);
+                let is_listing_due = self.state.lock().unwrap().readers.is_listing_due();
+                if is_listing_due && let Ok(exporters) = self.store.expected_exporters().await {
+                    self.state.lock().unwrap().readers.expect(&exporters);
+                }
             }
             let obsolete = self.state.lock().unwrap().readers.obsolete();
             join_all(obsolete.iter().map(|name| self.store.forget_reader(name))).await;

@@ -104,6 +104,21 @@ impl Store {
         Ok(folders.map(ExporterName::of_folder).collect())
     }
 
+    /// The exporters that are registered and not retired, and so are expected to run.
+    pub async fn expected_exporters(&self) -> Result<Vec<ExporterName>, StoreError> {
+        let mut expected = Vec::new();
+        for exporter in self.exporters().await? {
+            let listing = self.objects.list_with_delimiter(Some(&exporter.folder())).await?;
+            let names = || listing.objects.iter().map(|it| &it.location);
+            if names().any(|it| it.extension() == Some("checkpoint"))
+                && names().all(|it| it.filename() != Some(RETIRED))
+            {
+                expected.push(exporter);
+            }
+        }
+        Ok(expected)
+    }
+
     /// The pins of the registered exporters that are neither released nor retired, oldest first.
     pub async fn pins(&self) -> Result<Vec<Pin>, StoreError> {
         let mut pins = Vec::new();

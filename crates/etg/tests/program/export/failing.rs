@@ -296,7 +296,7 @@ fn a_backend_that_fails_two_requests_in_three_gets_every_trace_once() {
 }
 
 #[test]
-fn an_exporter_is_missed_unless_it_was_stopped_on_purpose_or_is_forgotten() {
+fn an_exporter_is_missed_until_it_is_forgotten_however_it_was_stopped() {
     let (world, receiver) = (World::new(2), Receiver::start(|_, _| Answer::Accept));
     let _up = world.up_live("--collectors 2 --reach-time 200ms");
     let await_readers = |count: usize| {
@@ -309,6 +309,9 @@ fn an_exporter_is_missed_unless_it_was_stopped_on_purpose_or_is_forgotten() {
     await_readers(2);
     stopped.signal(Signal::TERM);
     stopped.succeeds();
+    let status = world.await_condition("reader_failing");
+    assert!(sentence(&status).contains("etg status --forget otlp-grpc"), "{status}");
+    world.etg("status --store store --forget otlp-grpc").succeeds();
     await_readers(1);
 
     killed.signal(Signal::KILL);
