@@ -14,6 +14,7 @@
 //! Both marks keep the checkpoints, so an exporter that comes back repeats nothing, and can count what it has missed.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use derive_more::Display;
 use etg_core::{OutputCounts, WindowId};
@@ -22,7 +23,7 @@ use serde::Deserialize;
 
 use crate::envelope::Envelope;
 use crate::names::EXPORTS;
-use crate::{Checkpoint, CheckpointLog, History, Share, Store, StoreError};
+use crate::{Checkpoint, CheckpointLog, History, Share, Store, StoreError, StoredPlan};
 
 /// The name of an OTLP exporter has no underscore, so its folder never begins like this.
 const KAFKA_PREFIX: &str = "kafka_";
@@ -213,16 +214,33 @@ impl Store {
         if self.is_visible(name).await? { self.delete(name).await } else { Ok(()) }
     }
 
+    /// Whether the plans show that `windows` had no output, even if retention has deleted them. They must be recorded as
+    /// finished. It is also false if a later window with output was recorded together with the last of them.
+    pub async fn were_quiet(&self, windows: Range<WindowId>) -> Result<bool, StoreError> {
+        match self.first_plan_with_finished_below(windows.end).await {
+            Err(StoreError::Expired { .. } | StoreError::Damaged { .. }) => Ok(false),
+            plan => Ok(plan?.quiet().start <= windows.start),
+        }
+    }
+
+    async fn first_plan_with_finished_below(
+        &self,
+        window: WindowId,
+    ) -> Result<StoredPlan, StoreError> {
+        let mut plan = self.existing_plan(window).await?;
+        while plan.finished_below < window {
+            plan = self.existing_plan(plan.window.next()).await?;
+        }
+        Ok(plan)
+    }
+
     /// How many traces and late records the windows before `window` have had for exporters, also those that retention has deleted.
     /// Some plan must record those windows as finished, as one does for the low watermark.
     pub async fn output_before(&self, window: WindowId) -> Result<(u64, u64), StoreError> {
         if window == WindowId(0) {
             return Ok((0, 0));
         }
-        let mut plan = self.existing_plan(window).await?;
-        while plan.finished_below < window {
-            plan = self.existing_plan(plan.window.next()).await?;
-        }
+        let plan = self.first_plan_with_finished_below(window).await?;
         // No earlier plan knew of these parts, so this one lists all that its total has too many.
         let later = plan.part_summaries.iter().filter(|part| part.window >= window);
         let later = later.fold(OutputCounts::default(), |sum, part| sum.and(part.output));

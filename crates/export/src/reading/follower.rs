@@ -109,7 +109,13 @@ impl Follower {
         let Source { store, share, .. } = &self.source;
         let (low_watermark, expired) =
             retry_while_unavailable(async || count_expired(store).await).await?;
-        if !self.source.is_done_by_another(WindowId(low_watermark.0.saturating_sub(1))).await? {
+        // A share has no count of its own, so only the plans can tell that it has missed nothing.
+        let skipped = self.reader.output.awaited().0..low_watermark;
+        let is_nothing = self.passed.is_none()
+            && retry_while_unavailable(async || store.were_quiet(skipped.clone()).await).await?;
+        if !is_nothing
+            && !self.source.is_done_by_another(WindowId(low_watermark.0.saturating_sub(1))).await?
+        {
             self.health.count_skipped(self.passed.zip(expired), low_watermark);
             if self.passed.is_none() || self.passed != expired {
                 self.reader.sampled.sent = self.reader.sampled.sent.max(low_watermark);

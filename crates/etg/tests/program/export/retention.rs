@@ -145,6 +145,28 @@ fn retention_waits_again_for_a_released_exporter_that_has_caught_up_but_not_for_
 }
 
 #[test]
+fn a_share_reports_no_loss_of_windows_that_had_no_trace() {
+    let (world, receiver) = (World::new(1), Receiver::start(|_, _| Answer::Accept));
+    let mut up = world.up_live(&format!("{FLAGS} --lookback 1s"));
+    let mut exporter = export(&world, &receiver, "http", "--shares 2");
+    let has_begun = |share| world.path(format!("store/exports/http/share-{share}")).exists();
+    exporter.runs_until("both shares", || has_begun(2) && has_begun(3));
+    drop(exporter);
+    world.etg("export release --store store otlp-http").succeeds();
+    for _ in 0..3 {
+        let newest = world.stored("plan").into_iter().max();
+        up.runs_until("retention", || {
+            world.append(0, "f0|1|1|0|9|svc|op|h|\n");
+            world.stored("plan").into_iter().min() > newest
+        });
+    }
+    world.end_streams();
+    up.succeeds();
+    let log = export(&world, &receiver, "http", "").succeeds().stderr();
+    assert!(!log.contains("lost to this export"), "{log}");
+}
+
+#[test]
 fn retention_waits_for_a_kafka_exporter_that_has_never_reached_its_brokers() {
     let world = World::new(1);
     let mut run = ShortLived::start(&world, "");
