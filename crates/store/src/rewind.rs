@@ -121,7 +121,10 @@ impl Store {
             None => None,
         };
         let settings = before.as_ref().map_or(&manifest.settings, |it| &it.settings);
-        self.set_aside(rewind).make_readable(manifest, settings, rewind.first).await
+        let folder = self.set_aside(rewind);
+        folder.make_readable(manifest, settings, rewind.first).await?;
+        // Without it, readers would take the pages of expired sampled traces for lost.
+        self.copy_sampled_low_watermark(&folder).await
     }
 
     /// Deletes what is left below the low watermark, which is at `window`, and then the low watermarks. The first can be

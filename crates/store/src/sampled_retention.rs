@@ -88,6 +88,15 @@ impl Store {
         }
     }
 
+    /// Gives this store's watermark of the class sampled to an `other` one that has got some of its windows.
+    pub(crate) async fn copy_sampled_low_watermark(&self, other: &Self) -> Result<(), StoreError> {
+        let own = self.sampled_low_watermark().await?;
+        if own.window > WindowId(0) {
+            other.create(&name(own.window), &Envelope::of_json(&own)).await?;
+        }
+        Ok(())
+    }
+
     /// Raises the `current` watermark of the class sampled to the window of `first_kept`, which [must be allowed](Self::deletable_below).
     pub async fn raise_sampled_low_watermark(
         &self,

@@ -164,3 +164,32 @@ async fn a_plan_far_beyond_the_others_is_found() {
         assert!(fresh.check_unplanned(WindowId(2)).await.is_err());
     }
 }
+
+#[tokio::test]
+async fn deleted_windows_count_as_quiet_only_as_far_back_as_a_plan_says() {
+    let store = Store::new(std::sync::Arc::new(object_store::memory::InMemory::new()));
+    for window in 0..=9_u64 {
+        let quiet_windows = window.saturating_sub(4);
+        let plan = etg_core::Plan { quiet_windows, ..(*plan(window, 0)).clone() };
+        let newest = store.create_plan(plan.into(), &[]).await.unwrap().unwrap();
+        store.raise_low_watermark(&newest, false).await.unwrap();
+    }
+    assert!(store.were_quiet(WindowId(4)..WindowId(9)).await.unwrap());
+    assert!(!store.were_quiet(WindowId(3)..WindowId(9)).await.unwrap());
+}
+
+#[tokio::test]
+async fn rewound_windows_know_that_their_sampled_traces_have_expired() {
+    let objects = std::sync::Arc::new(object_store::memory::InMemory::new());
+    let store = Store::new(objects.clone());
+    let manifest = etg_store::Manifest::new(1, vec!["s".into()], plan(0, 0).settings.clone());
+    store.initialise(&manifest).await.unwrap();
+    for window in 0..4 {
+        store.create_plan(plan(window, 0), &[]).await.unwrap().unwrap();
+    }
+    store.raise_sampled_low_watermark(&plan(3, 0), Default::default()).await.unwrap();
+    let folder = store.rewind(&manifest, WindowId(1)).await.unwrap();
+    let folder = object_store::prefix::PrefixStore::new(objects, folder);
+    let rewound = Store::new(std::sync::Arc::new(folder));
+    assert_eq!(rewound.sampled_low_watermark().await.unwrap().window, WindowId(3));
+}
