@@ -16,6 +16,17 @@ use tokio::time::sleep;
 const PORTION_TIME: Duration = Duration::from_millis(500);
 const POLL_INTERVAL_MAX: Duration = Duration::from_millis(50);
 
+/// Makes what was flushed to the standard output durable, if that is a file. Otherwise a loss of power could keep a
+/// checkpoint and lose the traces before it.
+pub fn sync_stdout() -> io::Result<()> {
+    let out = stdout_file()?;
+    if out.metadata()?.is_file() { out.sync_data() } else { Ok(()) }
+}
+
+fn stdout_file() -> io::Result<File> {
+    io::stdout().as_fd().try_clone_to_owned().map(File::from)
+}
+
 pub struct Pipe {
     out: File,
     is_socket: bool,
@@ -27,7 +38,7 @@ pub struct Pipe {
 impl Pipe {
     /// `None` if the standard output keeps all that is written, as a file does. Only Linux tells a writer what is unread.
     pub fn of_stdout() -> io::Result<Option<Self>> {
-        let out = File::from(io::stdout().as_fd().try_clone_to_owned()?);
+        let out = stdout_file()?;
         let kind = out.metadata()?.file_type();
         if !(cfg!(target_os = "linux") && (kind.is_fifo() || kind.is_socket())) {
             return Ok(None);

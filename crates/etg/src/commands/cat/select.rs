@@ -10,7 +10,7 @@ use etg_trace::{Criteria, parse_duration_nanos, parse_time_nanos};
 use tracing::warn;
 
 use super::parallel::ParallelPrinter;
-use super::pipe::Pipe;
+use super::pipe::{Pipe, sync_stdout};
 use super::printer::Style;
 use super::resume::CheckpointFile;
 use super::retry::RetryPolicy;
@@ -118,7 +118,7 @@ impl Selection {
     }
 
     /// Gives `traces` to `out`. They start `at` that checkpoint, which moves only past what was flushed, and
-    /// taken from a pipe.
+    /// synced to a file or taken from a pipe.
     pub async fn copy(
         &self,
         (traces, sections): (&mut Traces, Sections),
@@ -167,6 +167,7 @@ impl Selection {
                     pipe.drain().await?;
                 }
                 if let Some(path) = self.checkpoint.as_ref().filter(|_| saved.0 != Some(at)) {
+                    sync_stdout().context("cannot sync the standard output")?;
                     let history = traces.output().history();
                     let save = CheckpointFile::after(history, at, sections).save(path);
                     save.with_context(|| format!("cannot write {}", path.display()))?;
