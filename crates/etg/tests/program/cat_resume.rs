@@ -130,3 +130,29 @@ fn a_file_that_is_saved_among_error_traces_makes_no_release_skip_one() {
     assert!(rest == all[2..] || rest == all[3..], "{saved} {rest:?}");
     assert!(cat(&world, "--class all --checkpoint earlier").0.ends_with(&rest), "{saved}");
 }
+
+#[test]
+fn a_start_beyond_the_end_of_a_finished_store_prints_nothing_and_is_no_damage() {
+    let world = World::new(1);
+    send(&world, 0, &[exception(1)]);
+    world.up(hold::FLAGS).succeeds();
+    for plan in world.stored("plan") {
+        File::open(plan).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+    }
+    for flags in
+        ["--from 9999-0-0", "--from 9999-0-5 --follow", "--since 1m", "--since 1m --follow"]
+    {
+        assert_eq!(world.etg(&format!("cat --store store {flags}")).succeeds().stdout(), b"");
+    }
+    assert_eq!(world.json("status")["verdict"]["condition"], "done");
+}
+
+#[test]
+fn no_checkpoint_is_saved_before_the_printed_file_is_durable() {
+    let world = World::new(1);
+    send(&world, 0, &[exception(1)]);
+    world.up(hold::FLAGS).succeeds();
+    let preload = [("LD_PRELOAD", &*world.library("unsyncable_stdout"))];
+    let log = world.etg_with("cat --store store --checkpoint place", &preload).fails();
+    assert!(log.contains("cannot sync") && !world.path("place").exists(), "{log}");
+}
