@@ -1,7 +1,12 @@
 //! Lets the traces pass that meet the user's conditions.
 
+use std::collections::BTreeSet;
+
+use etg_span::TraceId;
 use etg_store::{Manifest, TracePiece};
 use etg_trace::{Criteria, Decoder};
+
+use crate::commands::show::spellings;
 
 /// A very large trace is matched against the criteria by this much of its beginning, and is then
 /// printed either whole or not at all.
@@ -9,6 +14,8 @@ const MATCHED_BYTES_MAX: usize = 64 << 20;
 
 pub struct TraceFilter {
     criteria: Criteria,
+    /// The spellings of the wanted ID, if there is one.
+    ids: Option<BTreeSet<TraceId>>,
     decoder: Decoder,
     /// The pieces of the current trace, buffered until it is known whether the trace matches.
     buffered: Vec<TracePiece>,
@@ -18,7 +25,8 @@ pub struct TraceFilter {
 impl TraceFilter {
     pub fn new(criteria: Criteria, manifest: &Manifest) -> Self {
         let decoder = Decoder::new(manifest.input, manifest.rules());
-        Self { criteria, decoder, buffered: Vec::new(), passes: None }
+        let ids = criteria.id.map(|id| spellings(id, manifest.input));
+        Self { criteria, ids, decoder, buffered: Vec::new(), passes: None }
     }
 
     /// Takes the next piece, and returns those that are now known to pass.
@@ -35,7 +43,7 @@ impl TraceFilter {
     /// Whether the current trace matches, or `None` until enough of it is buffered.
     fn evaluate(&self) -> Option<bool> {
         let piece = self.buffered.last()?;
-        if self.criteria.id.is_some_and(|id| !id.equals_padded(piece.id)) {
+        if self.ids.as_ref().is_some_and(|ids| !ids.contains(&piece.id)) {
             return Some(false);
         }
         if self.criteria == (Criteria { id: self.criteria.id, ..Criteria::default() }) {

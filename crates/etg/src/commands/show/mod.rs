@@ -109,7 +109,7 @@ fn print_absent(args: &Args, absence: &Absence, input: Format, rules: Rules) -> 
 
 /// The spellings of `id` to search for. In the line format an ID is text, and must match exactly.
 /// OTLP and Jaeger add and drop leading zeros, so there every padding matches.
-fn spellings(id: TraceId, input: Format) -> BTreeSet<TraceId> {
+pub(super) fn spellings(id: TraceId, input: Format) -> BTreeSet<TraceId> {
     let text = id.to_string();
     if input == Format::Lines && text.len() < 32 {
         return [id].into();
