@@ -125,6 +125,15 @@ impl Encoder {
     /// Formats an item as a span line, without a newline. An OTLP span keeps its attributes but
     /// loses its events.
     pub fn line<'a>(&self, item: &'a [u8]) -> Cow<'a, [u8]> {
+        self.escaped_line(item, false)
+    }
+
+    /// As [`Self::line`], but percent-decoding a field of an OTLP span's line gives exactly the span's text.
+    pub fn reversible_line<'a>(&self, item: &'a [u8]) -> Cow<'a, [u8]> {
+        self.escaped_line(item, true)
+    }
+
+    fn escaped_line<'a>(&self, item: &'a [u8], is_reversible: bool) -> Cow<'a, [u8]> {
         if self.format == Format::Lines {
             return item.into();
         }
@@ -133,7 +142,7 @@ impl Encoder {
             .and_then(|parts| to_line::decode_shown(&parts));
         let lenient = || self.decoded_span(item).map(|(resource, _, span)| (resource, span));
         let Some((resource, span)) = strict.or_else(lenient) else { return Cow::default() };
-        to_line::line(&resource, &span, self.is_error(item)).into_bytes().into()
+        to_line::line(&resource, &span, self.is_error(item), is_reversible).into_bytes().into()
     }
 
     /// Whether this item is an error span, by its status or by the store's rules.

@@ -40,8 +40,12 @@ pub fn decode_shown(item: &Parts<'_>) -> Option<(Resource, Span)> {
     Some((Resource { attributes, ..Resource::default() }, Span::decode(&*item.span).ok()?))
 }
 
-/// Formats `span` as a line, without a newline.
-pub fn line(resource: &Resource, span: &Span, is_error: bool) -> String {
+/// Formats `span` as a line, without a newline. If that `is_reversible`, `%` is percent-encoded like the separators.
+pub fn line(resource: &Resource, span: &Span, is_error: bool, is_reversible: bool) -> String {
+    let push_escaped = |out: &mut String, text: &str, separators| match is_reversible {
+        true if text.contains('%') => push_escaped(out, &text.replace('%', "%25"), separators),
+        _ => push_escaped(out, text, separators),
+    };
     let resource = |key: &str| {
         resource.attributes.iter().find(|pair| pair.key == key).map(text).unwrap_or_default()
     };

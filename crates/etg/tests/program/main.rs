@@ -12,6 +12,7 @@ mod bad_network;
 mod bucket;
 mod capture;
 mod cat_resume;
+mod cat_text;
 mod chosen_ids;
 mod error_rules;
 mod export;

@@ -1,5 +1,6 @@
 //! Traces for people: a headline, then the call tree with its errors marked.
 
+use std::borrow::Cow;
 use std::collections::HashMap;
 use std::fmt::{self, Write as _};
 
@@ -12,6 +13,7 @@ use etg_store::TracePiece;
 use etg_trace::{
     Completeness, Identity, PossibleTimes, State, Timing, TreeNode, call_order, separate_shared_ids,
 };
+use percent_encoding::percent_decode;
 
 use super::late::LateSpans;
 use super::printer::{self, Shown};
@@ -77,7 +79,7 @@ impl printer::Style for Tree {
             trace.items.push(item.into());
         }
         if trace.held_bytes < DRAWN_BYTES_MAX * (1 + usize::from(is_error)) {
-            let line = encoder.line(item);
+            let line = encoder.reversible_line(item);
             let line = &line[..line.len().min(LINE_BYTES_MAX)];
             trace.held_bytes += line.len() + 1;
             trace.held.push((line.into(), is_error));
@@ -99,12 +101,13 @@ impl printer::Style for Tree {
             let items = trace.items.iter().map(Vec::as_slice);
             completeness = completeness.with_open_ends(self.input, items, &[]);
         }
-        out.extend(trace.draw(&completeness).expect("a string can grow").into_bytes());
+        out.extend(trace.draw(self.input, &completeness).expect("a string can grow").into_bytes());
     }
 }
 
 impl Undrawn {
-    fn draw(&self, completeness: &Completeness) -> Result<String, fmt::Error> {
+    fn draw(&self, input: Format, completeness: &Completeness) -> Result<String, fmt::Error> {
+        let printable = |field: &[u8]| printable(field, input);
         let held = self
             .held
             .iter()
@@ -118,7 +121,7 @@ impl Undrawn {
         };
         let possible = PossibleTimes::of(spans.iter().map(timing).zip(are_errors.iter().copied()));
         let first_micros = possible.as_ref().map_or(first.start_micros, |it| it.first_nanos / 1000);
-        let (id, time) = (Printable(first.trace_id), time(first_micros));
+        let (id, time) = (printable(first.trace_id), time(first_micros));
         let counts = format!(
             "{}, {}",
             several(self.spans as u64, "span"),
@@ -142,14 +145,14 @@ impl Undrawn {
             let start = shown(Some(span.start_micros.saturating_sub(first_micros)));
             let duration = shown(line::parse_u64(span.duration));
             let indent = "  ".repeat(depth.min(INDENT_MAX));
-            let (service, name) = (Printable(span.service), Printable(span.name));
+            let (service, name) = (printable(span.service), printable(span.name));
             write!(text, "{DIM}{:>11} {duration:>10}{DIM:#}  {indent}", format!("+{start}"))?;
             if are_errors[number] {
                 // The message first, as a narrow terminal cuts off what comes later.
                 let (message, tags) = message_and_other_tags(span.tags);
                 let colon = if message.is_empty() { "" } else { ": " };
                 let (message, host, tags) =
-                    (Printable(message), Printable(span.host), Printable(&tags));
+                    (printable(message), printable(span.host), printable(&tags));
                 write!(text, "{RED}✗ {service} {name}{colon}{message}{RED:#}")?;
                 writeln!(text, "  {DIM}{host}  {tags}{DIM:#}")?;
             } else {
@@ -185,13 +188,10 @@ fn millis(micros: u64) -> String {
     format!("{:.1} ms", micros as f64 / 1e3)
 }
 
-/// Displays a span's field truncated, and with terminal control characters escaped.
-struct Printable<'a>(&'a [u8]);
-
-impl fmt::Display for Printable<'_> {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(&sanitize(&String::from_utf8_lossy(self.0), FIELD_CHARS_MAX))
-    }
+/// A field of a span's line as its producer wrote it, but truncated, and with terminal control characters escaped.
+fn printable(field: &[u8], input: Format) -> String {
+    let text = if input == Format::Lines { Cow::from(field) } else { percent_decode(field).into() };
+    sanitize(&String::from_utf8_lossy(&text), FIELD_CHARS_MAX)
 }
 
 #[cfg(test)]
