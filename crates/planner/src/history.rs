@@ -235,6 +235,12 @@ impl History {
         self.summaries.range(self.place_of(position)..).find(|it| position < it.errors.end)
     }
 
+    /// A position at or before the first error span that the plan of `window` or a later one lists, if there is one.
+    pub fn first_error_listed_from(&self, window: WindowId) -> Option<Position> {
+        let listed = self.end_of_old(|it| it.last_listed_in < window);
+        Some(self.first_with_errors(listed)?.errors.start)
+    }
+
     /// About how many spans and bytes lie at `positions`, and at most how many error spans.
     pub fn estimate(&self, positions: &Positions) -> Counts {
         let oldest = self.summaries.front().map_or(Position(0), |it| it.positions.start);

@@ -66,9 +66,9 @@ pub struct StreamProgress {
     pub indexed_until: Option<Instant>,
     /// When its end was last seen to move, or else when the planner started.
     pub grown_at: Instant,
-    /// Every error span before this position is output.
+    /// Every error span before this position is output, unless its trace is held.
     pub output_position: Position,
-    /// About the offset of `output_position`.
+    /// About the offset of `output_position`, or of an earlier error span whose trace may still be held.
     pub output_offset: Offset,
     /// According to the stored plans, nothing before this offset will be read again. With a reach in time,
     /// that includes a repair of the newest finished window, as a takeover would need its records.
@@ -129,6 +129,9 @@ impl Planner {
         let repairable = self.repairable.iter().find(|plan| !is_idle(plan));
         let needed = repairable.map_or(oldest, |plan| plan.streams.get(index));
         let start_offset = self.setup.start_offsets.get(index).copied().unwrap_or(0);
+        let oldest_row = self.table.needs.filter(|_| self.table.held > 0);
+        let held = oldest_row.and_then(|it| history.first_error_listed_from(it.window));
+        let unreleased = output_position.min(held.unwrap_or(output_position));
         StreamProgress {
             totals: history.totals,
             has_ended: history.cursor.has_ended(),
@@ -138,7 +141,7 @@ impl Planner {
             indexed_until: self.cuts.entered_after(stream, covered).instant,
             grown_at: known.grown_at,
             output_position,
-            output_offset: history.offset_near(output_position),
+            output_offset: history.offset_near(unreleased),
             needed_offset: needed.map_or(start_offset, |it| it.needed_from.offset),
         }
     }

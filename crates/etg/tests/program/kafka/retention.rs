@@ -333,3 +333,28 @@ fn the_work_halts_if_offsets_do_not_tell_how_many_lines_they_have_lost() {
     let log = unevenly_trimmed(2).etg(TO_THE_END).fails();
     assert!(log.contains("several lines") && log.contains("--reach-time"), "{log}");
 }
+
+#[test]
+fn the_group_stays_before_an_error_whose_trace_is_held() {
+    let site = Site::new(1);
+    let mut up =
+        site.etg("up --run-dir run --collectors 1 --reach-time 1s --hold 10m --lookback 20m");
+    let (producer, [root, call]) = (site.producer(&[]), hold::timeout(1, "bank"));
+    let send = |span| {
+        site.world.truncate(0, 0);
+        hold::send(&site.world, 0, &[span]);
+        let file = fs::read(site.world.stream(0)).unwrap();
+        put(&producer, 0, Format::OtlpProto.items(&file).next().unwrap());
+        producer.flush(PATIENCE).unwrap();
+    };
+    up.runs_until("the group", || !site.group("etg").is_empty());
+    send(call);
+    for trace in 1..=5 {
+        send(hold::exception(100 + trace as u128));
+        up.runs_until("a later trace", || hold::cat(&site.world, "").0.len() == trace);
+    }
+    assert_eq!(site.group("etg"), [(0, 6)]);
+    send(root);
+    send(hold::callee(1));
+    up.runs_until("the group to move on", || site.group("etg") == [(8, 0)]);
+}
