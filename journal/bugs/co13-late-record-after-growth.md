@@ -1,0 +1,13 @@
+# CO13. After the topic grows, a late record is in another partition than its trace
+
+**Status:** open
+
+**Found by** an independent check of the exporters.
+
+**How it showed.** The topic grew from 2 to 4 partitions, and half of the late records went elsewhere.
+
+**Cause.** A key's partition depends on the present number of partitions.
+
+**Tests.** The case CO13 is expected to fail.
+
+**What remains.** Two fixes were weighed on paper, and none was built. Keeping the first number for ever would leave new partitions unused, and break the promise that keys are partitioned as by the Java client. Using the number at the trace's time needs the window of a late record's trace, which the exporter is not given, and a history of the numbers in its checkpoint.
