@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -20,7 +20,7 @@ use tokio::sync::{Semaphore, watch};
 use crate::api::Pairs;
 use crate::freshness::{CatchUp, Freshness};
 use crate::incidents::IncidentWatch;
-use crate::index::{Family, Index, Limits, Loaded, Loading, Period, Reader, View};
+use crate::index::{Family, Index, Limits, Loaded, Loading, Period, Reader, View, now_micros};
 use crate::liveness::Liveness;
 use crate::reply::{Replies, Reply};
 use crate::traffic::TrafficWatch;
@@ -83,6 +83,8 @@ pub struct App {
     /// For each destination of notifications, why it is not being told.
     pub notification_troubles: Mutex<BTreeMap<String, Option<String>>>,
     pub catch_up: watch::Sender<CatchUp>,
+    /// When the index last caught up. The moves of traces before that were only the store's past, read again.
+    pub caught_up_micros: AtomicU64,
 }
 
 /// A store that is open, with its index.
@@ -136,6 +138,7 @@ impl App {
             is_index_full: AtomicBool::new(false),
             notification_troubles: Mutex::default(),
             catch_up: watch::Sender::new(CatchUp::begin()),
+            caught_up_micros: AtomicU64::new(0),
         }
     }
 
@@ -222,7 +225,12 @@ impl App {
     }
 
     pub fn mark_caught_up(&self) {
-        self.catch_up.send_if_modified(|it| !std::mem::replace(&mut it.is_done, true));
+        self.catch_up.send_if_modified(|it| {
+            if !it.is_done {
+                self.caught_up_micros.store(now_micros(), Relaxed);
+            }
+            !std::mem::replace(&mut it.is_done, true)
+        });
     }
 
     pub fn has_caught_up(&self) -> bool {

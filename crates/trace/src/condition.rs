@@ -54,6 +54,10 @@ pub struct Condition {
 pub(crate) enum Test {
     /// In lower case.
     Text(String),
+    /// The trace's ID has these digits in a row.
+    IdPart(String),
+    /// The two readings of a word that is ambiguous.
+    Either(Box<[Test; 2]>),
     Service(Pattern),
     Operation(Pattern),
     Origin(Pattern),
@@ -90,16 +94,25 @@ impl Comparison {
 }
 
 impl Condition {
-    pub(crate) fn holds(&self, trace: &Trace) -> bool {
+    pub(crate) fn holds(&self, trace: &Trace, captions: &[String]) -> bool {
+        self.test.passes(trace, captions) != self.is_negated
+    }
+}
+
+impl Test {
+    fn passes(&self, trace: &Trace, captions: &[String]) -> bool {
         let any = |test: &dyn Fn(&Span) -> bool| trace.spans().iter().any(test);
-        let passes = match &self.test {
-            Test::Text(text) => {
-                trace.id.to_string().contains(text) || any(&|it| mentions(it, text))
+        match self {
+            Self::Text(text) => {
+                any(&|it| mentions(it, text))
+                    || captions.iter().any(|it| it.to_lowercase().contains(text))
             }
-            Test::Service(pattern) => any(&|it| pattern.matches(&it.service)),
-            Test::Operation(pattern) => any(&|it| pattern.matches(&it.operation)),
-            Test::Origin(pattern) => pattern.matches(&trace.origin().service),
-            Test::Tag { is_at_origin, key, comparison } => {
+            Self::IdPart(digits) => trace.id.to_string().contains(digits),
+            Self::Either(readings) => readings.iter().any(|it| it.passes(trace, captions)),
+            Self::Service(pattern) => any(&|it| pattern.matches(&it.service)),
+            Self::Operation(pattern) => any(&|it| pattern.matches(&it.operation)),
+            Self::Origin(pattern) => pattern.matches(&trace.origin().service),
+            Self::Tag { is_at_origin, key, comparison } => {
                 let is_key = |name: &str| synonyms(key).any(|it| it == name);
                 if *is_at_origin {
                     let mut tags = trace.tags_at(trace.origin_index());
@@ -115,8 +128,7 @@ impl Condition {
                     })
                 }
             }
-        };
-        passes != self.is_negated
+        }
     }
 }
 
@@ -131,12 +143,20 @@ fn mentions(span: &Span, lower_case: &str) -> bool {
 impl fmt::Display for Condition {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(if self.is_negated { "not " } else { "" })?;
-        match &self.test {
-            Test::Text(text) => write!(f, "the text “{text}”"),
-            Test::Service(pattern) => write!(f, "the service {pattern}"),
-            Test::Operation(pattern) => write!(f, "the operation {pattern}"),
-            Test::Origin(pattern) => write!(f, "the origin {pattern}"),
-            Test::Tag { is_at_origin, key, comparison } => {
+        self.test.fmt(f)
+    }
+}
+
+impl fmt::Display for Test {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Text(text) => write!(f, "the text “{text}”"),
+            Self::IdPart(digits) => write!(f, "an ID with {digits}"),
+            Self::Either(readings) => write!(f, "{} or {}", readings[0], readings[1]),
+            Self::Service(pattern) => write!(f, "the service {pattern}"),
+            Self::Operation(pattern) => write!(f, "the operation {pattern}"),
+            Self::Origin(pattern) => write!(f, "the origin {pattern}"),
+            Self::Tag { is_at_origin, key, comparison } => {
                 write!(f, "the {}tag {key}", if *is_at_origin { "origin's " } else { "" })?;
                 match comparison {
                     Comparison::Is(pattern) => write!(f, "={pattern}"),

@@ -3,6 +3,7 @@
 use etg_conventions::synonyms;
 use etg_span::TraceId;
 
+use crate::condition::Test;
 use crate::{Condition, Span, Trace};
 
 /// Conditions that must all hold. The default has none.
@@ -13,7 +14,7 @@ use crate::{Condition, Span, Trace};
 pub struct Criteria {
     /// The trace has this ID, ignoring leading zeros.
     pub id: Option<TraceId>,
-    /// The trace's ID has these hex digits in a row, in lower case.
+    /// Hex digits in lower case, which the trace has in its ID or else [as text](Self::with_id_part_as_text).
     pub id_part: Option<String>,
     /// A span ran in this service.
     pub service: Option<String>,
@@ -43,23 +44,40 @@ impl Criteria {
             && self.origin.as_ref().is_none_or(|service| trace.origin().service == *service)
             && self.allows_times(trace.start_nanos(), trace.duration_nanos())
             && spans().any(|span| self.allows_names(span))
-            && self.id_part.as_ref().is_none_or(|part| trace.id.to_string().contains(part))
+            && self.id_part.as_ref().is_none_or(|part| {
+                trace.id.to_string().contains(part)
+                    || self.with_id_part_as_text().meets_conditions(trace, &[])
+            })
             && self.tags.iter().all(|(key, value)| {
                 synonyms(key).any(|key| spans().any(|span| span.has_tag(key, value)))
             })
-            && self.meets_conditions(trace)
+            && self.meets_conditions(trace, &[])
     }
 
-    /// Whether `trace` meets [`Self::conditions`].
-    pub fn meets_conditions(&self, trace: &Trace) -> bool {
-        self.conditions.iter().all(|condition| condition.holds(trace))
+    /// Whether `trace` meets [`Self::conditions`]. Text is also sought in its `captions`: what lists say of it, such as `HTTP 503`.
+    pub fn meets_conditions(&self, trace: &Trace, captions: &[String]) -> bool {
+        self.conditions.iter().all(|condition| condition.holds(trace, captions))
+    }
+
+    /// The criteria for those matches that have [`Self::id_part`] only as text. Among a million random IDs, four in five
+    /// numbers of six digits are part of one. So a match in an ID does not show that the user meant an ID.
+    #[must_use]
+    pub fn with_id_part_as_text(&self) -> Self {
+        let mut criteria = self.clone();
+        if let Some(digits) = criteria.id_part.take() {
+            criteria.conditions.extend([
+                Condition { is_negated: true, test: Test::IdPart(digits.clone()) },
+                Condition { is_negated: false, test: Test::Text(digits) },
+            ]);
+        }
+        criteria
     }
 
     /// How the words of a search were read, except for its bounds in time.
     pub fn readings(&self) -> Vec<String> {
         let named = [
             ("the ID", self.id.map(|id| id.to_string())),
-            ("an ID with", self.id_part.clone()),
+            ("an ID or a text with", self.id_part.clone()),
             ("the service", self.service.clone()),
             ("the operation", self.operation.clone()),
             ("the origin", self.origin.clone()),

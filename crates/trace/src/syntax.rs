@@ -61,17 +61,33 @@ impl<'a> Word<'a> {
         head.iter().copied().eq(start.chars().map(|it| (it, true))).then_some(Self(rest))
     }
 
-    /// The key, the operator and the value. The page's links put a whole `key=value` in quotes.
+    /// The key, the operator and the value, if there is an operator outside quotes.
     fn comparison(self) -> Option<(Self, &'static str, Self)> {
         let at = |start: usize| {
             let (key, rest) = self.0.split_at(start);
             OPERATORS.into_iter().find_map(|it| Some((Self(key), it, Self(rest).after(it)?)))
         };
-        let quoted = || {
-            let at = self.0.iter().position(|it| it.0 == '=')?;
-            Some((Self(&self.0[..at]), "=", Self(&self.0[at + 1..])))
+        (0..self.0.len()).find_map(at)
+    }
+
+    /// The same for a whole `key=value` in quotes.
+    fn quoted_comparison(self) -> Option<(Self, &'static str, Self)> {
+        let at = self.0.iter().position(|it| it.0 == '=')?;
+        Some((Self(&self.0[..at]), "=", Self(&self.0[at + 1..])))
+    }
+
+    /// The test for it as text. A quoted `key=value` also finds that tag.
+    fn as_text(self) -> Result<Test, CriteriaError> {
+        let pieces = self.pattern().pieces;
+        let [text] = Vec::from_iter(pieces.iter().filter(|it| !it.is_empty()))[..] else {
+            return Err(CriteriaError(format!("`*` is not supported within text; {QUOTE_IT}")));
         };
-        (0..self.0.len()).find_map(at).or_else(quoted)
+        let text = Test::Text(text.to_lowercase());
+        let Some((key, _, value)) = self.quoted_comparison() else { return Ok(text) };
+        let comparison = Comparison::Is(value.pattern());
+        Ok(Test::Either(
+            [text, Test::Tag { is_at_origin: false, key: key.text(), comparison }].into(),
+        ))
     }
 
     fn is_like_id(self) -> bool {
@@ -80,12 +96,16 @@ impl<'a> Word<'a> {
 }
 
 fn words(text: &str) -> Result<Vec<Vec<(char, bool)>>, CriteriaError> {
-    let (mut words, mut is_quoted, mut characters) = (vec![Vec::new()], false, text.chars());
+    let (mut words, mut is_quoted, mut characters) =
+        (vec![Vec::new()], false, text.chars().peekable());
     while let Some(character) = characters.next() {
         let word = words.last_mut().expect("there is always a word");
         match character {
             '"' => is_quoted = !is_quoted,
-            '\\' if is_quoted => word.extend(characters.next().map(|it| (it, false))),
+            '\\' if is_quoted => {
+                // Any other backslash is text, as in a path or in the name of a PHP class.
+                word.push((characters.next_if(|it| "\"\\".contains(*it)).unwrap_or('\\'), false));
+            }
             _ if character.is_whitespace() && !is_quoted => words.push(Vec::new()),
             _ => word.push((character, !is_quoted)),
         }
@@ -120,7 +140,7 @@ impl Criteria {
             bare.iter().filter(|(is_negated, word)| !is_negated && !word.is_like_id()).count();
         for (is_negated, word) in bare {
             let (text, is_like_id) = (word.text(), word.is_like_id());
-            let may_be_name = is_like_id || is_negated || names == 1;
+            let may_be_name = word.is_plain() && (is_like_id || is_negated || names == 1);
             let test = match if may_be_name { meaning(&text, is_like_id) } else { Meaning::Text } {
                 Meaning::Id if !is_negated => {
                     set(&mut criteria.id, text.parse()?)?;
@@ -131,18 +151,10 @@ impl Criteria {
                     continue;
                 }
                 Meaning::Service => Test::Service(Pattern { pieces: vec![text] }),
-                _ => {
-                    match &Vec::from_iter(word.pattern().pieces.iter().filter(|it| !it.is_empty()))
-                        [..]
-                    {
-                        [text] => Test::Text(text.to_lowercase()),
-                        _ => {
-                            return Err(CriteriaError(format!(
-                                "`*` is not supported within text; {QUOTE_IT}"
-                            )));
-                        }
-                    }
+                Meaning::Id | Meaning::PartOfId => {
+                    Test::Either([Test::IdPart(text.to_ascii_lowercase()), word.as_text()?].into())
                 }
+                Meaning::Text => word.as_text()?,
             };
             criteria.add(Condition { is_negated, test });
         }
@@ -227,7 +239,8 @@ fn test(word: Word) -> Result<Option<Test>, CriteriaError> {
         return unsupported(&format!("`{text}`"), QUOTE_IT);
     }
     let at_origin = word.after("origin:");
-    let Some((key, operator, value)) = at_origin.unwrap_or(word).comparison() else {
+    let comparison = at_origin.unwrap_or(word).comparison();
+    let Some((key, operator, value)) = comparison.or_else(|| at_origin?.quoted_comparison()) else {
         let prefix = text.split_once(':').filter(|(key, value)| {
             let is_key = key.chars().all(|it| it.is_ascii_alphabetic() || "._".contains(it));
             is_key

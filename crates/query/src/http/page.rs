@@ -1,7 +1,6 @@
 //! The page's lists: the state of the index and the cluster, groups and traces.
 
 use std::cell::Cell;
-use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -15,7 +14,7 @@ use serde_json::{Value, json};
 
 use crate::api::{ApiError, Pairs, Parameters};
 use crate::app::App;
-use crate::index::{Period, Search, View};
+use crate::index::{Cursor, Pager, Period, Search, View};
 
 const PERIOD_SECONDS_DEFAULT: u32 = 900;
 const LIST_DEFAULT: usize = 100;
@@ -156,33 +155,33 @@ pub async fn traces(
     State(app): State<Arc<App>>,
     params: Parameters,
 ) -> Result<Json<Value>, ApiError> {
-    let (group, before, limits) = (params.parsed("group")?, params.parsed("before")?, app.limits);
+    let (group, limits) = (params.parsed("group")?, app.limits);
+    let cursor = params.parsed("before")?.unwrap_or_else(Cursor::begin);
     let limit = params.parsed("limit")?.unwrap_or(LIST_DEFAULT).clamp(1, LIST_MAX);
     let is_over_limit = params.parsed("over_limit")?;
-    let mut search = Search { group, before, is_over_limit, ..search(&app, &params).await? };
-    let is_named =
-        group.is_some() || search.criteria.id.is_some() || search.criteria.id_part.is_some();
-    if !is_named {
-        search.classes = params.parsed_by("class", classes)?.unwrap_or(&[Class::Error]);
+    let mut search = Search { group, is_over_limit, ..search(&app, &params).await? };
+    if group.is_none() {
+        let is_named = search.criteria.id.is_some() || search.criteria.id_part.is_some();
+        let by_default: &[Class] = if is_named { &[] } else { &[Class::Error] };
+        search.classes = params.parsed_by("class", classes)?.unwrap_or(by_default);
     }
     let (readings, is_in_period) = (search.criteria.readings(), search.seconds.is_some());
+    let since_micros = cursor.begun_micros.max(app.caught_up_micros.load(Relaxed));
     let found = app.read(move |source, reader| {
-        let mut traces = Vec::new();
-        let stopped_at = reader.find(&search, source.loading(limits), |trace| {
-            traces.push(trace);
-            Ok(if traces.len() < limit {
-                ControlFlow::Continue(())
-            } else {
-                ControlFlow::Break(())
-            })
-        })?;
-        let next = stopped_at.or(traces.get(limit - 1).map(|trace| trace.place));
-        Ok((traces, next.map(|it| it.to_string())))
+        let mut pager =
+            Pager { reader, loading: source.loading(limits), moved: Default::default() };
+        let knows_all_moves = source.index.moved_since(since_micros, &mut pager.moved);
+        let (traces, next) = pager.page(&search, cursor, limit)?;
+        Ok((traces, next.map(|it| it.to_string()), !knows_all_moves))
     });
-    let (traces, next) = found.await?;
-    Ok(Json(
-        json!({"traces": traces, "next": next, "readings": readings, "is_in_period": is_in_period}),
-    ))
+    let (traces, next, may_skip) = found.await?;
+    Ok(Json(json!({
+        "traces": traces,
+        "next": next,
+        "may_skip": may_skip,
+        "readings": readings,
+        "is_in_period": is_in_period,
+    })))
 }
 
 /// The words in `q`, within the seconds from `start` up to `end`. Those do not count if the words give an ID or a time.
@@ -200,9 +199,8 @@ async fn search(app: &App, params: &Pairs) -> Result<Search, ApiError> {
     let criteria = parsed.await?.unwrap_or(without_index).map_err(ApiError::bad_request)?;
     let second = |name| Ok::<_, ApiError>(params.parsed::<u32>(name)?.map(i64::from));
     let (start, end) = (second("start")?, second("end")?);
-    let has_own_time = criteria.id.is_some()
-        || criteria.id_part.is_some()
-        || criteria.since_nanos.or(criteria.until_nanos).is_some();
+    let has_own_time =
+        criteria.id.is_some() || criteria.since_nanos.or(criteria.until_nanos).is_some();
     let seconds = (!has_own_time && start.or(end).is_some())
         .then(|| start.unwrap_or(0)..end.unwrap_or(i64::MAX));
     Ok(Search { criteria, seconds, ..Search::default() })

@@ -9,6 +9,7 @@ use foldhash::HashMap;
 use serde::Serialize;
 
 use super::load::Loading;
+use super::paging::{Cursor, Pager};
 use super::reader::Reader;
 use super::search::Search;
 use super::survey::Survey;
@@ -52,20 +53,16 @@ pub struct Comparison {
 
 impl Reader {
     pub fn detail(&self, search: &Search, loading: Loading) -> Result<Detail> {
+        let pager = Pager { reader: self, loading, moved: HashMap::default() };
         let (mut entries, mut reasons, mut example) =
             (HashMap::<_, usize>::default(), Vec::new(), None);
-        self.find(search, loading, |trace| {
+        for trace in pager.page(search, Cursor::begin(), DETAIL_TRACES)?.0 {
             *entries
                 .entry((trace.entry_service, without_ids(&trace.entry_operation)))
                 .or_default() += 1;
             reasons.push(trace.message);
             example.get_or_insert(trace.id);
-            Ok(if reasons.len() < DETAIL_TRACES {
-                ControlFlow::Continue(())
-            } else {
-                ControlFlow::Break(())
-            })
-        })?;
+        }
         let (traces, entry_count, mut entries) =
             (reasons.len(), entries.len(), Vec::from_iter(entries));
         entries.sort_by(|a, b| b.1.cmp(&a.1).then_with(|| a.0.cmp(&b.0)));

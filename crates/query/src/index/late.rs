@@ -169,9 +169,10 @@ impl Writer<'_> {
     /// up meanwhile.
     fn replace(&mut self, builder: &mut ChunkBuilder, replaced: Vec<Removal>) -> Result<()> {
         let (chunk, snapshot, mut removals) = (builder.take(), self.index.snapshot(), Vec::new());
-        for ((row, (_, brief)), old) in (self.progress.rows..).zip(&chunk.briefs).zip(replaced) {
+        for ((row, (id, brief)), old) in (self.progress.rows..).zip(&chunk.briefs).zip(replaced) {
             let is_listed = snapshot.brief_if_listed(old.row)?.is_some();
             let has_expired = matches!(brief.kind, Kind::Merged(own) if own < snapshot.first_row);
+            self.note_replacement(*id, old, brief);
             removals.extend(is_listed.then_some(old));
             removals.extend((has_expired || !is_listed).then(|| brief.removal(row)));
         }

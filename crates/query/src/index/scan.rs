@@ -26,16 +26,17 @@ const ZONES_PER_THREAD: usize = 8;
 /// About so many briefs fill a block.
 const BLOCK_ROWS: u64 = 1_024;
 
-/// A place in the order of all lists, which is by the time of failure, and then by row.
+/// A place in the order of all lists, which is by the time of failure, and then by the trace's ID. It is the same in every index.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Place {
     pub(super) failed: i64,
-    pub(super) row: u64,
+    /// See [`Brief::rank`].
+    pub(super) rank: u64,
 }
 
 impl fmt::Display for Place {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}-{}", self.failed, self.row)
+        write!(f, "{}-{}", self.failed, self.rank)
     }
 }
 
@@ -43,8 +44,8 @@ impl FromStr for Place {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let place = |(failed, row): (&str, &str)| {
-            Some(Self { failed: failed.parse().ok()?, row: row.parse().ok()? })
+        let place = |(failed, rank): (&str, &str)| {
+            Some(Self { failed: failed.parse().ok()?, rank: rank.parse().ok()? })
         };
         text.split_once('-').and_then(place).ok_or("give the `next` of an earlier reply")
     }
@@ -67,10 +68,13 @@ pub struct Filter {
     pub id_part: Option<String>,
 }
 
+/// A row that was found, with its number.
+pub type Match = (Place, u64, Brief);
+
 /// The result of one step.
 pub struct Found {
     /// Newest first.
-    pub rows: Vec<(Place, Brief)>,
+    pub rows: Vec<Match>,
     /// Any further rows come before this.
     pub rest: Option<Place>,
 }
@@ -92,7 +96,7 @@ impl<'a> Scan<'a> {
 
     /// The newest rows `before` a place, up to `count` of them. There may be fewer once the `deadline` has passed.
     pub fn step(&mut self, before: Place, count: usize, deadline: Instant) -> Result<Found> {
-        let (all, mut rows) = (self.candidates(before), Vec::<(Place, Brief)>::new());
+        let (all, mut rows) = (self.candidates(before), Vec::<Match>::new());
         let (mut left, mut at_once) = (&all[..], 1);
         while let Some(&(latest, ..)) = left.first() {
             if rows.get(count - 1).is_some_and(|it| it.0.failed > latest) {
@@ -102,7 +106,7 @@ impl<'a> Scan<'a> {
                 && Instant::now() > deadline
             {
                 rows.retain(|it| it.0.failed > latest);
-                return Ok(Found { rows, rest: Some(Place { failed: latest + 1, row: 0 }) });
+                return Ok(Found { rows, rest: Some(Place { failed: latest + 1, rank: 0 }) });
             }
             let zones = self.next_zones(&mut left, at_once)?;
             let threads =
@@ -120,7 +124,7 @@ impl<'a> Scan<'a> {
 
     fn candidates(&self, before: Place) -> Vec<Candidate<'a>> {
         let Filter { earliest_failure, starts, earliest_end, .. } = &self.filter;
-        let times = *earliest_failure..before.failed.saturating_add(i64::from(before.row > 0));
+        let times = *earliest_failure..before.failed.saturating_add(i64::from(before.rank > 0));
         let mut all = Vec::new();
         for segment in
             self.snapshot.segments.iter().rev().filter(|it| it.failed.last_in(&times).is_some())
@@ -199,12 +203,7 @@ impl<'a> Scan<'a> {
         Ok(all)
     }
 
-    fn rows_in(
-        &self,
-        segment: &Segment,
-        zone: &Zone,
-        before: Place,
-    ) -> Result<Vec<(Place, Brief)>> {
+    fn rows_in(&self, segment: &Segment, zone: &Zone, before: Place) -> Result<Vec<Match>> {
         let (filter, first_row, matches) =
             (&self.filter, segment.head.first_row, &self.matches[&segment.number]);
         let mut wanted = Vec::from_iter(
@@ -227,13 +226,13 @@ impl<'a> Scan<'a> {
             runs(&wanted).flat_map(|rows| self.snapshot.listed_in(segment, rows, is_wanted))
         {
             let (row, brief) = entry?;
-            let place = Place { failed: brief.failed, row };
+            let place = Place { failed: brief.failed, rank: brief.rank };
             let fits = place < before
                 && brief.failed >= filter.earliest_failure
                 && brief.end() >= filter.earliest_end
                 && filter.starts.contains(&brief.start())
                 && filter.durations.contains(&brief.duration);
-            found.extend(fits.then_some((place, brief)));
+            found.extend(fits.then_some((place, row, brief)));
         }
         Ok(found)
     }

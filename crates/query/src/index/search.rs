@@ -5,22 +5,22 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use etg_conventions::synonyms;
-use etg_diagnosis::Class;
+use etg_diagnosis::{Class, Group, reason};
 use etg_span::{Format, TraceId};
 use etg_trace::{Criteria, Meaning, State, Trace};
 use serde::Serialize;
 
 use super::load::{Loading, PREFETCHED_MAX};
 use super::reader::Reader;
-use super::scan::{Clause, Filter, Found, Place, Scan};
+use super::scan::{Clause, Filter, Found, Match, Place, Scan};
 use super::schema::{in_nanos, signed};
 use super::snapshot::Snapshot;
-use super::storage::rows::{Brief, Kind};
+use super::storage::rows::Kind;
 use super::storage::segment::Tab;
 use super::terms::{Fact, duration_class};
 
 /// A search stops after this long, and returns the place from which it can be continued.
-const SEARCH_TIME_MAX: Duration = Duration::from_secs(5);
+pub(super) const SEARCH_TIME_MAX: Duration = Duration::from_secs(5);
 /// The first step of a search finds up to so many matches, and each further one four times as many, up to the maximum.
 const FIRST_STEP_ROWS: usize = 128;
 const STEP_ROWS_MAX: usize = 8_192;
@@ -114,10 +114,21 @@ impl Reader {
         let (criteria, loads_traces) = (&search.criteria, !search.criteria.conditions.is_empty());
         self.search(&Search { loads_traces, ..search.clone() }, |trace| {
             let is_match = !loads_traces
-                || self.look_at(loading, &trace, |it| criteria.meets_conditions(it))? == Some(true);
+                || self
+                    .look_at(loading, &trace, |it| criteria.meets_conditions(it, &captions(it)))?
+                    == Some(true);
             if is_match { visit(trace) } else { Ok(ControlFlow::Continue(())) }
         })
     }
+}
+
+/// The words that lists have for the failure of `trace`. No span need have them: `ECONNREFUSED` is listed as `connection refused`.
+fn captions(trace: &Trace) -> Vec<String> {
+    if !trace.origin().is_error {
+        return Vec::new();
+    }
+    let title = Group::of(trace).to_string();
+    vec![reason(trace.origin()), title.replace(" -> ", " → "), title]
 }
 
 impl Snapshot {
@@ -152,7 +163,7 @@ impl Snapshot {
     }
 
     /// Calls `visit` for each match, newest first, until it breaks. If the search times out first, this returns the value
-    /// of `before` with which to continue. It ignores [`Criteria::conditions`].
+    /// of `before` with which to continue. It ignores [`Criteria::conditions`], and seeks [`Criteria::id_part`] only in IDs.
     pub fn search(
         &self,
         search: &Search,
@@ -167,7 +178,7 @@ impl Snapshot {
         }
         let deadline = Instant::now() + SEARCH_TIME_MAX;
         let times = in_nanos(&search.seconds.clone().unwrap_or(0..i64::MAX));
-        let end = Place { failed: times.end, row: 0 };
+        let end = Place { failed: times.end, rank: 0 };
         let (mut before, mut count) =
             (search.before.map_or(end, |it| it.min(end)), FIRST_STEP_ROWS);
         let (mut scan, mut at_once) = (Scan::new(self, self.filter(search, times.start)), 1);
@@ -177,8 +188,7 @@ impl Snapshot {
             while let Some(some) =
                 rows.split_off(..at_once.min(rows.len())).filter(|it| !it.is_empty())
             {
-                let mut summaries =
-                    self.read_each(some, |&(place, brief)| self.summary(place, brief))?;
+                let mut summaries = self.read_each(some, |&found| self.summary(found))?;
                 summaries
                     .retain(|it| search.criteria.id.is_none_or(|id| id.equals_padded(it.trace_id)));
                 if search.loads_traces {
@@ -205,16 +215,15 @@ impl Snapshot {
         }
     }
 
-    fn summary(&self, place: Place, brief: Brief) -> Result<Summary> {
-        let row = self.row(place.row)?;
+    fn summary(&self, (place, number, brief): Match) -> Result<Summary> {
+        let row = self.row(number)?;
         let group = self.groups.get(&brief.group).map(|it| it.group.clone());
         let group = group.filter(|it| it.class.has_failed()).unwrap_or_default();
         let is_open_ended = row.marks.is_open_ended == Some(true);
         Ok(Summary {
             place,
             trace_id: row.id,
-            rows: (if let Kind::Merged(first) = row.kind { first } else { place.row })
-                ..place.row + 1,
+            rows: (if let Kind::Merged(first) = row.kind { first } else { number })..number + 1,
             id: row.id.to_string(),
             failed_ms: place.failed as f64 / 1e6,
             start_ms: brief.start() as f64 / 1e6,

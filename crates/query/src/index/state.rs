@@ -3,10 +3,12 @@
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Condvar, Mutex, Weak};
 
+use etg_span::TraceId;
 use foldhash::HashMap;
 
 use super::build::common::Common;
 use super::folder::Folder;
+use super::moves::Moves;
 use super::reader::Reader;
 use super::snapshot::Snapshot;
 use super::storage::chain::{Boundary, Link};
@@ -25,6 +27,7 @@ pub struct Index {
     pub(super) changed: Condvar,
     /// Where the chain in the store ended when this index last took it over or extended it.
     pub(super) shared_end: Mutex<Option<Boundary>>,
+    pub(super) moves: Mutex<Moves>,
     is_discarded: AtomicBool,
     damaged: Mutex<Option<Link>>,
 }
@@ -57,6 +60,7 @@ impl Index {
             state,
             changed,
             shared_end,
+            moves: Mutex::default(),
             is_discarded,
             damaged,
         }
@@ -76,6 +80,13 @@ impl Index {
             Some(sampled) => Snapshot::joined(sampled.snapshot(), self.snapshot()),
             None => self.snapshot(),
         })
+    }
+
+    /// As [`Moves::since`], for both families.
+    pub fn moved_since(&self, micros: u64, earlier: &mut HashMap<TraceId, i64>) -> bool {
+        let has_all_sampled =
+            self.sampled.as_ref().is_none_or(|it| it.moved_since(micros, earlier));
+        self.moves.lock().unwrap().since(micros, earlier) && has_all_sampled
     }
 
     /// Applies `change` at once for all later readers. The snapshot is copied only if someone still reads it.

@@ -15,7 +15,7 @@ use super::build::chunk::Chunk;
 use super::state::Index;
 use super::storage::chain::{Boundary, Link};
 use super::storage::extent::Extent;
-use super::storage::rows::{Kind, Progress, Removal, Source};
+use super::storage::rows::{Brief, Kind, Progress, Removal, Source};
 use super::storage::segment::{Backend, Body, Head, Segment, Tab};
 use super::terms::Fact;
 
@@ -32,13 +32,16 @@ pub struct Writer<'a> {
     /// The one listed snapshot of each held trace. The second map has the same by row.
     arriving: HashMap<TraceId, Removal>,
     arriving_rows: BTreeMap<u64, (TraceId, WindowId)>,
+    /// The traces that the next segment moves, each with its time of failure so far.
+    moving: Vec<(TraceId, i64)>,
 }
 
 impl<'a> Writer<'a> {
     pub fn new(index: &'a Index) -> Result<Self> {
         let (snapshot, (arriving, arriving_rows)) = (index.snapshot(), Default::default());
         let (backend, progress, end) = (snapshot.backend.clone(), snapshot.progress, snapshot.end);
-        let mut writer = Self { index, backend, progress, end, arriving, arriving_rows };
+        let mut writer =
+            Self { index, backend, progress, end, arriving, arriving_rows, moving: Vec::new() };
         for row in snapshot.rows_from(progress.arriving_from, Fact::Kind(Kind::Arriving)) {
             let row = row?;
             if let Some(brief) = snapshot.brief_if_listed(row)? {
@@ -51,6 +54,11 @@ impl<'a> Writer<'a> {
     fn note_snapshot(&mut self, id: TraceId, removal: Removal, window: WindowId) {
         self.arriving.insert(id, removal);
         self.arriving_rows.insert(removal.row, (id, window));
+    }
+
+    /// Notes that the next segment lists the trace `id` by a `new` row, instead of the `old` one.
+    pub(super) fn note_replacement(&mut self, id: TraceId, old: Removal, new: &Brief) {
+        self.moving.extend((old.failed != new.failed).then_some((id, old.failed)));
     }
 
     pub fn has_snapshots(&self) -> bool {
@@ -68,9 +76,11 @@ impl<'a> Writer<'a> {
                 continue;
             }
             traces += 1;
-            removals.extend(
-                self.arriving.remove(&id).inspect(|it| _ = self.arriving_rows.remove(&it.row)),
-            );
+            if let Some(old) = self.arriving.remove(&id) {
+                self.arriving_rows.remove(&old.row);
+                self.note_replacement(id, old, &brief);
+                removals.push(old);
+            }
             // Beyond the limit a held trace is listed only once it is released, as one without a snapshot is.
             if brief.kind == Kind::Arriving && self.arriving.len() >= snapshots_max {
                 removals.push(brief.removal(row));
@@ -131,6 +141,10 @@ impl<'a> Writer<'a> {
         let segment =
             Segment::new(&self.backend, head, Body::Memory(bytes.clone()), bytes.len() as u64);
         self.index.update(|snapshot| {
+            // Under the same lock, so that every reader from after the time of a move has that move.
+            for (id, failed) in self.moving.drain(..) {
+                self.index.moves.lock().unwrap().add(id, failed);
+            }
             for (id, tally) in chunk.groups {
                 snapshot.groups.entry(id).and_modify(|it| it.add(&tally)).or_insert(tally);
             }

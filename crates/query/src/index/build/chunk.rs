@@ -171,7 +171,15 @@ impl<'a> ChunkBuilder<'a> {
         let whole =
             Row { id, kind, marks, keeping, spans, late_spans, errors, entry, message, pointer };
         self.chunk.writer.add_encoded((row.into(), 0), &whole).expect("it writes to memory");
-        let brief = Brief { kind, window, group, failed, run: failed - start, duration };
+        let brief = Brief {
+            kind,
+            window,
+            group,
+            failed,
+            rank: Brief::rank_of(id),
+            run: failed - start,
+            duration,
+        };
         self.chunk.briefs.push((id, brief));
     }
 

@@ -8,6 +8,7 @@ use etg_diagnosis::{Class, Group};
 use etg_span::TraceId;
 use etg_store::{Checkpoint, PageMap};
 use serde::{Deserialize, Deserializer, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// What a row stands for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,12 +30,20 @@ pub struct Brief {
     pub group: i64,
     /// When its origin ended. A trace is listed and counted under this time.
     pub failed: i64,
+    /// Orders the traces that failed in the same instant. It comes from the ID, since each server numbers its rows differently.
+    pub rank: u64,
     /// How long it had run by then.
     pub run: i64,
     pub duration: i64,
 }
 
 impl Brief {
+    /// The [rank](Self::rank) of the trace `id`. In lines, `a` and `0a` are two traces.
+    pub fn rank_of(id: TraceId) -> u64 {
+        let zeros = (u32::from(id.digits()) + id.value().leading_zeros() / 4).into();
+        xxh3_64_with_seed(&id.to_otlp()[..8], zeros).wrapping_add(id.value() as u64)
+    }
+
     pub fn start(&self) -> i64 {
         self.failed - self.run
     }

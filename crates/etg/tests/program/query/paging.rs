@@ -1,0 +1,62 @@
+//! Each match of a search is on exactly one of its pages.
+
+use super::{Query, list, text};
+use crate::harness::{World, span, wait_for};
+
+const FLAGS: &str = "--collectors 1 --reach-time 200ms --lookback 10m";
+
+/// The IDs on all pages from `before` on, which the `servers` give in turn.
+pub fn pages(servers: &[&Query], parameters: &str, before: &str) -> Vec<String> {
+    let (mut ids, mut before) = (Vec::new(), before.to_owned());
+    for server in servers.iter().cycle() {
+        let page = server.get(&format!("/api/etg/traces?{parameters}&before={before}"));
+        ids.extend(list(&page["traces"]).iter().map(|it| text(&it["id"])));
+        before = text(&page["next"]);
+        if before.is_empty() {
+            break;
+        }
+    }
+    ids
+}
+
+fn await_late_spans(query: &Query, traces: usize) {
+    wait_for("the late spans", || (query.search("op:late").len() == traces).then_some(()));
+}
+
+#[test]
+fn two_servers_page_alike_through_traces_that_failed_in_one_instant() {
+    let world = World::new(1);
+    let (first, _up) = (Query::start(&world, "--index first"), world.up_live(FLAGS));
+    let fail =
+        |ids: [&str; 3]| world.append(0, ids.map(|id| span(id, 1, "pay", "error=1")).concat());
+    fail(["1", "2", "3"]);
+    first.await_traces(3);
+    world.append(0, "1|2|2|1f|9|mail|late|h|\n");
+    await_late_spans(&first, 1);
+    fail(["4", "5", "6"]);
+    first.await_traces(6);
+    let second = Query::start(&world, "--index second");
+    second.await_traces(6);
+    await_late_spans(&second, 1);
+    for servers in [[&first, &second], [&second, &first]] {
+        assert_eq!(pages(&servers, "limit=1", ""), ["6", "5", "4", "3", "2", "1"]);
+    }
+}
+
+#[test]
+fn a_late_error_between_two_pages_neither_hides_nor_repeats_its_trace() {
+    let world = World::new(1);
+    let (query, _up) = (Query::start(&world, ""), world.up_live(FLAGS));
+    world.append(
+        0,
+        String::from_iter((1..=6).map(|n| span(&n.to_string(), n * 10_000, "pay", "error=1"))),
+    );
+    query.await_traces(6);
+    let next = text(&query.get("/api/etg/traces?limit=3")["next"]);
+    world.append(0, "1|90000|2|1f|9|db|late|h|error=1\n6|1|2|1f|9|db|late|h|error=1\n");
+    await_late_spans(&query, 2);
+    for parameters in ["limit=1", "limit=100", "q=text:pay"] {
+        assert_eq!(pages(&[&query], parameters, &next), ["3", "2", "1"]);
+    }
+    assert_eq!(query.search(""), ["1", "5", "4", "3", "2", "6"]);
+}
