@@ -51,12 +51,7 @@ export function createCountPlot() {
   return { element: plot.element, show };
 }
 
-export function timeOf(overview) {
-  return {
-    start: overview.start_second,
-    end: overview.start_second + overview.counts.length * overview.slot_seconds,
-  };
-}
+export const timeOf = (overview) => overview.period;
 
 /** The time that the panels of a group describe: that of its incident, or else the period. */
 const timeOfGroup = ({ surge }, overview) => (surge ? { start: surge.start_second, end: surge.end_second } : timeOf(overview));

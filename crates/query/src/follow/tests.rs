@@ -281,6 +281,9 @@ impl Model {
             for group in &survey.groups {
                 let mut counts = vec![0; survey.frame.slot_count()];
                 let origins = kept().map(|it| origin(&it.1.2));
+                let origins = origins.filter(|it| {
+                    it.second as i64 > survey.frame.newest_second - i64::from(seconds)
+                });
                 for origin in
                     origins.filter(|it| group.group.cause == format!("Cause{}x", it.cause.unwrap()))
                 {

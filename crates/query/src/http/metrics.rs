@@ -35,8 +35,7 @@ pub async fn metrics(State(app): State<Arc<App>>) -> Result<impl IntoResponse, A
 fn text(reader: &Reader, survey: &Survey) -> anyhow::Result<String> {
     let Survey { frame, now, groups, .. } = survey;
     // The frame ends at the newest trace, which may be long ago.
-    let passed_slots =
-        (now - i64::from(PERIOD_SECONDS) - frame.seconds().start).max(0) / frame.width;
+    let passed_slots = (now - i64::from(PERIOD_SECONDS) - frame.start_of(0)).max(0) / frame.width;
     let recent = |it: &Surveyed| {
         it.counts.iter().skip(passed_slots as usize).copied().map(u64::from).sum::<u64>()
     };

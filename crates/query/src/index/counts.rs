@@ -53,18 +53,31 @@ impl Snapshot {
         seconds: Range<i64>,
         is_wanted: impl Fn(i64) -> bool + Sync,
     ) -> Result<u64> {
-        let (mut left, mut traces) = (seconds.start.max(0)..seconds.end.min(END_SECOND), 0);
+        let mut traces = 0;
+        self.for_each_bin_within(i64::MAX, seconds, is_wanted, |_, bin| traces += bin.traces)?;
+        Ok(traces)
+    }
+
+    /// Visits bins of up to `width_max` that cover exactly these `seconds`, in no order.
+    pub(super) fn for_each_bin_within(
+        &self,
+        width_max: i64,
+        seconds: Range<i64>,
+        is_wanted: impl Fn(i64) -> bool + Sync,
+        mut visit: impl FnMut(i64, Bin),
+    ) -> Result<()> {
+        let mut left = seconds.start.max(0)..seconds.end.min(END_SECOND);
         // Each width takes the margins that the next one cannot.
         for (number, &width) in COUNT_WIDTHS.iter().enumerate() {
-            let wider = COUNT_WIDTHS.get(number + 1);
+            let wider = COUNT_WIDTHS.get(number + 1).filter(|&&it| it <= width_max);
             let inner = wider.map(|it| (left.start + it - 1) / it * it..left.end / it * it);
             let inner = inner.filter(|it| !it.is_empty()).unwrap_or(left.end..left.end);
             for margin in [left.start..inner.start, inner.end..left.end] {
-                self.for_each_bin(width, margin, &is_wanted, |_, bin| traces += bin.traces)?;
+                self.for_each_bin(width, margin, &is_wanted, &mut visit)?;
             }
             left = inner;
         }
-        Ok(traces)
+        Ok(())
     }
 
     /// The first or the last of these `seconds` in which a trace has failed.

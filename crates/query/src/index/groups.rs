@@ -8,7 +8,7 @@ use etg_diagnosis::{Class, Group, Incident};
 use serde::Serialize;
 
 use super::rates::FailureRate;
-use super::schema::{COUNT_WIDTHS, NANOS_PER_SECOND};
+use super::schema::NANOS_PER_SECOND;
 use super::search::Search;
 use super::snapshot::Snapshot;
 use super::survey::{Survey, Surveyed};
@@ -18,6 +18,8 @@ const GROUPS_SHOWN: usize = 100;
 /// The groups of a period. `docs/query.md` describes its fields.
 #[derive(Debug, Default, Serialize)]
 pub struct Overview {
+    /// The seconds that are counted. The first slot and the last may reach beyond them.
+    period: Range<i64>,
     start_second: i64,
     slot_seconds: i64,
     /// When the newest trace failed, ignoring traces with wrong clocks.
@@ -90,7 +92,8 @@ impl Snapshot {
         shown.truncate(GROUPS_SHOWN);
         shown.sort_by_key(|(rank, _)| *rank);
         Ok(Overview {
-            start_second: frame.seconds().start,
+            period: frame.seconds(),
+            start_second: frame.start_of(0),
             slot_seconds: frame.width,
             newest_ms: Some(frame.newest_second * 1000),
             counts,
@@ -126,8 +129,12 @@ impl Snapshot {
                 let seconds = survey.seconds_of(it.surge);
                 return Ok(if is_last { seconds.end - 1 } else { seconds.start });
             };
-            let start = frame.seconds().start + frame.width * slot as i64;
-            self.outer_second(it.id, start..start + frame.width, is_last)
+            let Range { start, end } = frame.seconds();
+            self.outer_second(
+                it.id,
+                start.max(frame.start_of(slot))..end.min(frame.start_of(slot + 1)),
+                is_last,
+            )
         };
         let first = second_in(it.counts.iter().position(|&n| n > 0), false)?;
         let last = second_in(it.counts.iter().rposition(|&n| n > 0), true)?;
@@ -174,11 +181,17 @@ impl Snapshot {
 
     /// The first or the last second with a trace of `group`, within one `slot` that has one.
     fn outer_second(&self, group: i64, mut slot: Range<i64>, is_last: bool) -> Result<i64> {
-        let widest = slot.end - slot.start;
-        for width in COUNT_WIDTHS.into_iter().rev().filter(|&it| it < widest) {
-            let bins = self.bins_of(group, width, slot.clone())?;
-            let outer = if is_last { bins.last() } else { bins.first() };
-            slot = outer.map_or(slot, |it| it.start..it.start + width);
+        while slot.end - slot.start > 1 {
+            let (mut bins, narrower) = (Vec::new(), slot.end - slot.start - 1);
+            self.for_each_bin_within(
+                narrower,
+                slot.clone(),
+                |it| it == group,
+                |_, bin| bins.push(bin),
+            )?;
+            let outer = bins.iter().max_by_key(|it| if is_last { it.start } else { -it.start });
+            let Some(outer) = outer else { break };
+            slot = outer.start..outer.start + outer.seconds;
         }
         Ok(slot.start)
     }

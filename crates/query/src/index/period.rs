@@ -13,6 +13,7 @@ use super::storage::rows::Progress;
 
 /// A plot uses the finest slot width at which it has at most this many slots.
 const SLOTS_MAX: i64 = 180;
+const DAY_SECONDS: i64 = 86_400;
 /// The current time of the spans is estimated from this many of the newest traces.
 const CLOCK_TRACES: usize = 200;
 /// A trace is treated as having a wrong clock if it starts this much later than both the median
@@ -47,6 +48,7 @@ pub struct Frame {
     /// The width of a slot, in seconds.
     pub width: i64,
     pub slots: RangeInclusive<i64>,
+    seconds: Range<i64>,
     /// The second in which the newest trace failed, ignoring traces with wrong clocks.
     pub newest_second: i64,
     /// The index has every failure from this second on.
@@ -58,9 +60,14 @@ pub struct Frame {
 }
 
 impl Frame {
-    /// The seconds of all its slots.
+    /// The seconds that are counted. The first slot and the last may reach beyond them.
     pub fn seconds(&self) -> Range<i64> {
-        self.slots.start() * self.width..(self.slots.end() + 1) * self.width
+        self.seconds.clone()
+    }
+
+    /// The second at which the slot with this index begins.
+    pub fn start_of(&self, slot: usize) -> i64 {
+        (self.slots.start() + slot as i64) * self.width
     }
 
     pub fn slot_count(&self) -> usize {
@@ -87,13 +94,15 @@ impl Snapshot {
         let shown_from = if is_cut { oldest_second } else { watched_from };
         let start = wanted.max(shown_from.min(first_second)).min(end - 1);
         let fits = |width: &i64| (end - start) / width <= SLOTS_MAX;
-        let width = COUNT_WIDTHS.into_iter().find(fits).unwrap_or(86_400);
-        let last_slot = (end - 1) / width;
-        let slots = (start / width).max(last_slot - SLOTS_MAX)..=last_slot;
+        let in_days = ((end - start) / DAY_SECONDS / SLOTS_MAX + 1) * DAY_SECONDS;
+        let width = COUNT_WIDTHS.into_iter().find(fits).unwrap_or(in_days);
+        let slots = start / width..=(end - 1) / width;
+        let counted = wanted.max(slots.start() * width)..end;
         let newest_second = newest_period.0 + seconds - 1;
         Ok(Some(Frame {
             width,
             slots,
+            seconds: counted,
             newest_second,
             watched_from,
             sampled_from,

@@ -153,14 +153,14 @@ impl Snapshot {
         });
         let none = || vec![0u32; frame.slot_count()];
         let mut by_group = HashMap::from_iter(failing.map(|it| (it.0.id(), none())));
-        self.for_each_bin(
+        self.for_each_bin_within(
             frame.width,
             frame.seconds(),
             |_| true,
             |group, bin| {
-                by_group.entry(group).or_insert_with(none)
-                    [(bin.start / frame.width - frame.slots.start()) as usize] =
-                    bin.traces.try_into().unwrap_or(u32::MAX);
+                let slot = (bin.start / frame.width - frame.slots.start()) as usize;
+                let count = &mut by_group.entry(group).or_insert_with(none)[slot];
+                *count = count.saturating_add(bin.traces.try_into().unwrap_or(u32::MAX));
             },
         )?;
         let Range { start, end } = frame.seconds();

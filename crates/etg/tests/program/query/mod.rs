@@ -4,6 +4,7 @@
 mod access;
 mod blame;
 mod browser;
+mod caps;
 mod catch_up;
 mod dense;
 mod held;

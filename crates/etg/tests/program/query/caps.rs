@@ -1,0 +1,33 @@
+//! No cap and no coarse bucket changes an answer in silence.
+
+use serde_json::json;
+
+use super::*;
+use crate::harness::span;
+
+fn served(lines: String, flags: &str) -> (World, Query) {
+    let world = World::new(1);
+    world.append(0, lines);
+    world.run("--collectors 1");
+    let query = Query::of_ended(&world, flags);
+    (world, query)
+}
+
+#[test]
+fn a_period_counts_its_own_seconds_however_wide_its_slots_are() {
+    const END: u64 = 1_780_000_123;
+    let lengths = [905, 7 * 86_400, 400 * 86_400];
+    let bounds = lengths.iter().map(|it| END - it).chain([END]);
+    let mut seconds = Vec::from_iter(bounds.flat_map(|it| [it - 1, it]));
+    seconds.sort_unstable();
+    let lines = seconds.iter().map(|it| span(&it.to_string(), it * 1_000_000, "pay", "error=1"));
+    let (_world, query) = served(lines.collect(), "");
+    for (length, traces) in lengths.into_iter().zip([2, 4, 6]) {
+        let group =
+            query.get(&format!("/api/etg/groups?seconds={length}&end={END}"))["groups"][0].take();
+        assert_eq!(
+            json!([group["traces"], group["first_ms"], group["last_ms"]]),
+            json!([traces, (END - length) * 1000, (END - 1) * 1000])
+        );
+    }
+}
