@@ -10,10 +10,6 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::cause::{Cause, is_call, peer};
 use crate::text::truncated;
 
-/// Limits the cardinality of groups. Beyond this many, all new groups of a service share one. Beyond twice as many, all
-/// new services do.
-const GROUPS_MAX: usize = 10_000;
-
 /// Why a trace is in the store.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -102,28 +98,6 @@ impl Group {
             Class::Slow | Class::Sampled => hash(self.class as u64, ""),
         };
         (hash >> 12) as i64
-    }
-
-    /// The group itself, or a wider one if there are too many `groups` to add another.
-    pub fn within_limit(self, groups: usize, mut is_known: impl FnMut(i64) -> bool) -> Self {
-        if groups < GROUPS_MAX || !self.class.has_failed() || is_known(self.id()) {
-            return self;
-        }
-        let rest = Self {
-            service: self.service,
-            operation: "(other operations)".into(),
-            class: self.class,
-            ..Self::default()
-        };
-        if groups < 2 * GROUPS_MAX || is_known(rest.id()) {
-            return rest;
-        }
-        Self { service: "(other services)".into(), class: self.class, ..Self::default() }
-    }
-
-    /// Whether so many `groups` leave no room for another.
-    pub fn is_at_limit(groups: usize) -> bool {
-        groups >= GROUPS_MAX
     }
 
     /// Whether it began in one of these `services`, or in a call to one.

@@ -126,9 +126,7 @@ impl<'a, 'b> Division<'a, 'b> {
             }
             drop(turn);
             if let Some(stretches) = self.await_result(&name, patience)? {
-                self.index
-                    .common
-                    .add_groups(stretches.iter().flat_map(|it| it.chunk.groups.keys().copied()));
+                stretches.iter().for_each(|it| self.index.common.add_groups(&it.chunk.groups));
                 self.app.parts_from_others.fetch_add(1, Relaxed);
                 deliver(stretches);
                 return Ok(());

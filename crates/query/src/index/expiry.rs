@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use etg_core::WindowId;
-use etg_diagnosis::Group;
+use etg_diagnosis::GroupLimit;
 
 use super::build::chunk::typical_of_last;
 use super::schema::NANOS_PER_SECOND;
@@ -137,8 +137,8 @@ impl Writer<'_> {
                 );
             }
         }
-        if !Group::is_at_limit(snapshot.groups.len()) {
-            self.index.common.set_groups(snapshot.groups.keys().copied());
+        if !GroupLimit::is_reached_by(snapshot.groups.len()) {
+            self.index.common.set_groups(&snapshot.groups);
         }
         self.remove(removals)
     }

@@ -47,7 +47,7 @@ impl Index {
         common: Common,
         snapshot: Snapshot,
     ) -> Self {
-        common.set_groups(snapshot.groups.keys().copied());
+        common.set_groups(&snapshot.groups);
         let (merging, changed, is_discarded, damaged) = Default::default();
         let shared = snapshot.segments.iter().take_while(|it| it.is_shared.load(Relaxed));
         let shared_end = shared.last().map(|it| it.head.link.to).into();

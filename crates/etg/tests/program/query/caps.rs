@@ -31,3 +31,20 @@ fn a_period_counts_its_own_seconds_however_wide_its_slots_are() {
         );
     }
 }
+
+#[test]
+fn a_service_with_many_span_names_costs_no_other_its_groups() {
+    let noise =
+        (1..=10_100).map(|n| span(&format!("{n}"), n, &format!("GET /user/x{n}"), "error=1"));
+    let world = World::new(1);
+    world.append(0, String::from_iter(noise));
+    let (query, _up) =
+        (Query::start(&world, ""), world.up_live("--collectors 1 --reach-time 200ms"));
+    query.await_traces(10_100);
+    world.append(0, "a|20000|1|0|9|pay|charge|h|error=1&exception.type=KeyError\n");
+    query.await_traces(10_101);
+    assert_eq!(
+        query.get("/api/etg/groups?services=pay")["groups"][0]["title"],
+        "pay charge: KeyError"
+    );
+}

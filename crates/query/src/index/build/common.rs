@@ -2,16 +2,17 @@
 
 use std::sync::{Arc, Mutex};
 
-use etg_diagnosis::{Group, is_about_errors};
+use etg_diagnosis::{Group, GroupLimit, is_about_errors};
 use etg_otlp::{KEPT_TEXT_BYTES, abbreviate, weighted_bytes};
 use etg_span::Format;
 use etg_span::otlp::{Level, write_item};
 use etg_trace::{Decoder, Tag, Value};
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 
 use crate::index::allowance::Size;
 use crate::index::schema::Limits;
 use crate::index::storage::cache::Cache;
+use crate::index::storage::rows::GroupTally;
 use crate::index::terms::{Fact, Terms};
 use crate::index::turn::Turn;
 
@@ -94,7 +95,7 @@ pub struct Common {
     pub terms: Terms,
     pub limits: Limits,
     contexts: Cache<ContextKey, Arc<Context>>,
-    groups: Mutex<HashSet<i64>>,
+    groups: Mutex<GroupLimit>,
 }
 
 impl Common {
@@ -156,20 +157,20 @@ impl Common {
 
     /// The `group` itself, or a wider one if there are too many.
     pub fn admit(&self, group: Group) -> Group {
-        let mut known = self.groups.lock().unwrap();
-        let group = group.within_limit(known.len(), |id| known.contains(&id));
-        known.insert(group.id());
-        group
+        self.groups.lock().unwrap().admit(group)
     }
 
     /// Counts these `groups`, which another process has admitted, towards that limit.
-    pub fn add_groups(&self, groups: impl Iterator<Item = i64>) {
-        self.groups.lock().unwrap().extend(groups);
+    pub fn add_groups(&self, groups: &HashMap<i64, GroupTally>) {
+        let mut limit = self.groups.lock().unwrap();
+        groups.iter().for_each(|(&id, tally)| limit.add(id, &tally.group));
     }
 
     /// Replaces the groups that count towards that limit.
-    pub fn set_groups(&self, groups: impl Iterator<Item = i64>) {
-        *self.groups.lock().unwrap() = groups.collect();
+    pub fn set_groups(&self, groups: &HashMap<i64, GroupTally>) {
+        let mut limit = GroupLimit::default();
+        groups.iter().for_each(|(&id, tally)| limit.add(id, &tally.group));
+        *self.groups.lock().unwrap() = limit;
     }
 }
 
