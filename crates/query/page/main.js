@@ -149,7 +149,7 @@ async function watchCluster() {
   setTimeout(watchCluster, 2 * POLL_INTERVAL_MS);
 }
 
-function showStatus({ has_store: hasStore, has_caught_up: hasCaughtUp, sampled_seconds_behind: sampledLag, traces, index }) {
+function showStatus({ has_store: hasStore, has_caught_up: hasCaughtUp, sampled_seconds_behind: sampledLag, size_warning: sizeWarning, traces, index }) {
   const isBehind = !index.has_ended && index.seconds_behind > BEHIND_SECONDS_MAX;
   const isHeldUp = hasStore && ['warn', 'bad'].includes(cluster.tone);
   const [tone, words] = isPaused
@@ -171,6 +171,7 @@ function showStatus({ has_store: hasStore, has_caught_up: hasCaughtUp, sampled_s
   refill(
     notices,
     index.trouble && h('p.bad', `New traces are not being indexed: ${index.trouble}.`),
+    sizeWarning && h('p.warn', `The index is incomplete: ${sizeWarning}.`),
     (!hasCaughtUp || (isBehind && !index.trouble)) &&
       h(
         'p.warn',

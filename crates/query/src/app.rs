@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -78,8 +78,6 @@ pub struct App {
     replies: Arc<Replies>,
     pub source: Mutex<Option<Arc<Source>>>,
     freshness: [Mutex<Freshness>; 2],
-    /// Whether traces that the store still has were dropped to keep to the limit on the index's size.
-    pub is_index_full: AtomicBool,
     /// For each destination of notifications, why it is not being told.
     pub notification_troubles: Mutex<BTreeMap<String, Option<String>>>,
     pub catch_up: watch::Sender<CatchUp>,
@@ -135,7 +133,6 @@ impl App {
             trace_workers: Arc::new(Semaphore::new(TRACE_WORKERS)),
             source: Mutex::default(),
             freshness: Default::default(),
-            is_index_full: AtomicBool::new(false),
             notification_troubles: Mutex::default(),
             catch_up: watch::Sender::new(CatchUp::begin()),
             caught_up_micros: AtomicU64::new(0),
@@ -173,6 +170,14 @@ impl App {
 
     pub fn source(&self) -> Option<Arc<Source>> {
         self.source.lock().unwrap().clone()
+    }
+
+    /// What to tell users while the index lacks traces that the store has.
+    pub fn size_warning(&self) -> Option<&'static str> {
+        let index = &self.source()?.index;
+        let is_cut =
+            std::iter::once(index).chain(index.sampled.as_deref()).any(|it| it.snapshot().is_cut());
+        is_cut.then_some("it has reached --index-size and dropped the oldest traces, which `etg show` still finds")
     }
 
     /// A view of all groups in `period`, with the nodes' word on whether a silence is a calm.

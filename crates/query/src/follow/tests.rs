@@ -442,7 +442,7 @@ fn the_index_keeps_to_its_size_beside_a_search_that_goes_on() {
             }
         };
         let mut rounds_to_fill = 0;
-        while !app.is_index_full.load(Relaxed) {
+        while app.size_warning().is_none() {
             grow();
             rounds_to_fill += 1;
         }

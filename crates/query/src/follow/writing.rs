@@ -1,7 +1,6 @@
 //! Takes the results of the pages in order, joins the traces that lie across pages, and appends them to the index.
 
 use std::sync::MutexGuard;
-use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::Result;
 use etg_store::{Checkpoint, StoredPlan};
@@ -59,7 +58,7 @@ impl<'a, 'b> Writing<'a, 'b> {
                         Some(plan.time.since(<_>::default()) as i64);
                 }
                 writer.add_window(has_sampled, PART_EFFORT)?;
-                self.app.is_index_full.fetch_or(writer.make_room()?, Relaxed);
+                writer.make_room()?;
             }
             Work::DropSuperseded(reached) => {
                 let Follower { source, index, writer, .. } = self.follower;
@@ -146,7 +145,7 @@ impl<'a, 'b> Writing<'a, 'b> {
         }
         let has_news = writer.add(chunk, &source, effort)?;
         liveness.note_traces(plan, has_news && self.app.has_caught_up());
-        self.app.is_index_full.fetch_or(writer.make_room()?, Relaxed);
+        writer.make_room()?;
         self.freshness().trouble = None;
         Ok(())
     }

@@ -43,6 +43,7 @@ pub async fn status(State(app): State<Arc<App>>) -> Result<Json<Value>, ApiError
         "sampled_seconds_behind": app.sampled_lag().as_secs_f64(),
         "parts_from_others": app.parts_from_others.load(Relaxed),
         "index": freshness,
+        "size_warning": app.size_warning(),
         "otlp_endpoint": app.options.otlp_endpoint,
     })))
 }

@@ -54,22 +54,25 @@ impl Writer<'_> {
         self.drop_dependents()
     }
 
-    /// Forgets the oldest traces if the index is near its limit, and returns whether it did.
-    pub fn make_room(&mut self) -> Result<bool> {
+    /// Forgets the oldest traces if the index is near its limit.
+    pub fn make_room(&mut self) -> Result<()> {
         // The last quarter is for the copy of the newest output, and for the results of merges.
         let disk_bytes = self.index.disk_bytes();
         let bytes_max = (disk_bytes / 4 * 3)
             .saturating_sub(self.index.retired_bytes())
             .clamp(disk_bytes / 4, disk_bytes / 2);
         if own_bytes(&self.index.snapshot().segments) <= bytes_max {
-            return Ok(false);
+            return Ok(());
         }
         self.index.drop_copies();
         let is_cut = self.drop_segments(|it| {
             (0..).find(|&first| own_bytes(&it.segments[first..]) <= bytes_max).unwrap_or(0)
         })?;
-        self.progress.is_cut |= is_cut;
-        self.drop_dependents().map(|()| is_cut)
+        if is_cut {
+            self.progress.cut_to_bytes = Some(self.index.common.limits.disk_bytes);
+            self.index.update(|it| it.progress.cut_to_bytes = self.progress.cut_to_bytes);
+        }
+        self.drop_dependents()
     }
 
     /// Deletes as many of the oldest segments as `count` says, and returns whether that was any.
@@ -145,6 +148,12 @@ impl Writer<'_> {
 }
 
 impl Snapshot {
+    /// Whether one family lacks traces that the store still has, because of the limit on the index's size.
+    pub fn is_cut(&self) -> bool {
+        let start = self.segments.first().map_or(self.end, |it| it.head.link.from);
+        self.progress.cut_to_bytes.is_some() && start.window > self.low_watermark
+    }
+
     /// Whether a row that has no brief is of a window below the low watermark.
     fn has_expired(&self, row: u64) -> Result<bool> {
         let whole = self.row(row)?;

@@ -62,7 +62,7 @@ impl Opening<'_> {
         let mut links = Vec::new();
         let mut open_family = |family: Family| {
             let snapshot = loop {
-                match self.assemble(family, &folder, &backend, unusable) {
+                match self.assemble(family, limits[family as usize], &folder, &backend, unusable) {
                     Ok(snapshot) => break snapshot,
                     Err(error) => unusable.push(error.downcast::<Damaged>()?.0),
                 }
@@ -80,6 +80,7 @@ impl Opening<'_> {
     fn assemble(
         &self,
         family: Family,
+        limits: Limits,
         folder: &Folder,
         backend: &Arc<Backend>,
         unusable: &[Link],
@@ -91,10 +92,10 @@ impl Opening<'_> {
             own.iter().chain(shared.keys()).filter(|it| !unusable.contains(it)).copied(),
         );
         let mut chain = best_chain(&all, low_watermark);
-        // An index that has reached its size is taken as it is, as building it again would give no more.
+        // An index that has reached its size is taken as it is, unless the limit is larger now, so that building it again gives more.
         if let Some(newest) = own.iter().filter(|it| all.contains(it)).max_by_key(|it| it.to)
             && chain.last().is_none_or(|best| best.to < newest.to)
-            && folder.open(backend, *newest)?.head.progress.is_cut
+            && folder.open(backend, *newest)?.head.progress.cut_to_bytes >= Some(limits.disk_bytes)
         {
             chain = chain_to(&all, newest.to, low_watermark);
         }

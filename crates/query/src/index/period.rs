@@ -132,7 +132,7 @@ impl Snapshot {
         let (of_sampled, of_errors) = (of(sampled)?, of(errors)?);
         let of_either = of_sampled.min(of_errors);
         let is_sampled_shorter =
-            sampled.low_watermark > errors.low_watermark || sampled.progress.is_cut;
+            sampled.low_watermark > errors.low_watermark || sampled.progress.cut_to_bytes.is_some();
         Ok([
             if is_sampled_shorter { of_sampled } else { of_either },
             if errors.progress.dropped_until.is_some() { of_errors } else { of_either },

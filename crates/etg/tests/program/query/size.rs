@@ -79,3 +79,22 @@ fn only_the_indexs_own_folder_counts_as_etgs_and_not_the_one_that_was_given() {
     });
     assert!(std::path::Path::new(&recorded).join("etg-index.lock").exists(), "{recorded}");
 }
+
+#[test]
+fn an_index_that_was_cut_says_so_after_a_restart_and_is_whole_under_a_larger_limit() {
+    const TRACES: u64 = 150_000;
+    let (world, limit) = (World::new(1), format!("--index-size {LIMIT_BYTES}"));
+    let trace = |n: u64| {
+        let tags = String::from_iter((1..9).map(|key| format!("&k{key}={:x}", noise(n, key))));
+        span(&format!("{:016x}", noise(n, 0)), n, "pay", &format!("error=1{tags}"))
+    };
+    world.append(0, String::from_iter((0..TRACES).map(trace)));
+    world.run("--collectors 1");
+    for _ in 0..2 {
+        let query = Query::of_ended(&world, &limit);
+        assert!(query.get("/api/etg/status")["traces"].as_u64() < Some(TRACES));
+        browser::after(&browser::open(&world, &query.url), "", "#notices", "--index-size");
+    }
+    let status = Query::of_ended(&world, "--index-size 10GB").get("/api/etg/status");
+    assert!(status["traces"] == TRACES && status["size_warning"].is_null(), "{status}");
+}

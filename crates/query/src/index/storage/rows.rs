@@ -186,8 +186,8 @@ pub struct Progress {
     pub checkpoint_millis: i64,
     /// When the newest traces failed that are no longer in the index.
     pub dropped_until: Option<i64>,
-    /// Whether traces that the store still had were dropped to keep to the limit on the index's size.
-    pub is_cut: bool,
+    /// The limit on the index's size, if traces that the store still had were dropped to keep to it.
+    pub cut_to_bytes: Option<u64>,
     /// No snapshot before this row is still listed.
     pub arriving_from: u64,
     /// All late records before this row are merged into their traces.
