@@ -41,13 +41,36 @@ impl Query {
         reader: &Reader,
         bytes_max: usize,
     ) -> Result<(Vec<Loaded>, bool)> {
+        let (mut found, mut bytes) = (Vec::new(), 0);
+        let is_cut_short = self.for_each(source, reader, bytes_max, |loaded| {
+            bytes += loaded.bytes();
+            found.push(loaded);
+            bytes < bytes_max
+        })?;
+        // No client would show that an empty list is not the whole answer.
+        ensure!(
+            !is_cut_short || !found.is_empty(),
+            "the search ran out of time before it found a trace; narrow it"
+        );
+        Ok((found, is_cut_short))
+    }
+
+    /// Passes the newest matching traces to `take`, which returns whether it has room for more. Returns whether the search
+    /// stopped early, for lack of that room or of time.
+    pub fn for_each(
+        &self,
+        source: &Source,
+        reader: &Reader,
+        bytes_max: usize,
+        mut take: impl FnMut(Loaded) -> bool,
+    ) -> Result<bool> {
         let search = Search {
             criteria: self.criteria.clone(),
             scope: Scope::Span,
             loads_traces: true,
             ..Search::default()
         };
-        let (mut found, mut ids, mut bytes) = (Vec::new(), HashSet::new(), 0);
+        let (mut ids, mut has_room) = (HashSet::new(), true);
         let stopped_at = reader.search(&search, |summary| {
             let is_new = !ids.contains(&summary.trace_id);
             let load = || {
@@ -66,20 +89,13 @@ impl Query {
                 spans.any(|span| self.criteria.matches_span(&span))
             };
             if let Some(loaded) = loaded.filter(is_match) {
-                bytes += loaded.bytes();
                 ids.insert(summary.trace_id);
-                found.push(loaded);
+                has_room = take(loaded);
             }
-            let wants_more = found.len() < self.limit && bytes < bytes_max;
+            let wants_more = ids.len() < self.limit && has_room;
             Ok(if wants_more { ControlFlow::Continue(()) } else { ControlFlow::Break(()) })
         })?;
-        let is_cut_short = found.len() < self.limit && (stopped_at.is_some() || bytes >= bytes_max);
-        // No client would show that an empty list is not the whole answer.
-        ensure!(
-            !is_cut_short || !found.is_empty(),
-            "the search ran out of time before it found a trace; narrow it"
-        );
-        Ok((found, is_cut_short))
+        Ok(ids.len() < self.limit && (stopped_at.is_some() || !has_room))
     }
 }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use axum::Json;
 use axum::extract::{Path, State};
 use axum::response::{IntoResponse, Response};
@@ -82,10 +82,23 @@ pub async fn summaries(
 ) -> Result<Json<Value>, Failure> {
     let (query, bytes_max) = (query(&params)?, app.limits.trace_bytes);
     let summaries = app.read(move |source, reader| {
-        let (found, _) = query.run(source, reader, bytes_max)?;
-        let format = source.manifest.input;
-        let traces = found.iter().filter_map(|it| it.decoder(format).trace(it.items(format)));
-        Ok(traces.map(|trace| summary(&trace)).collect::<Vec<_>>())
+        let (format, mut summaries, mut bytes) = (source.manifest.input, Vec::new(), 0);
+        let is_cut_short = query.for_each(source, reader, bytes_max, |loaded| {
+            if let Some(trace) = loaded.decoder(format).trace(loaded.items(format)) {
+                let summary = summary(&trace, loaded.spans_left_out(format));
+                bytes += summary.to_string().len();
+                summaries.push(summary);
+            }
+            // As a tree of values, JSON takes over ten times its length.
+            bytes < bytes_max / 2
+        })?;
+        // This reply has no place for a warning.
+        ensure!(
+            !is_cut_short,
+            "the search stopped early, after {} traces; narrow it, or ask for no more than that",
+            summaries.len()
+        );
+        Ok(summaries)
     });
     Ok(Json(json!({"summaries": summaries.await?})))
 }
@@ -135,7 +148,7 @@ fn otlp(source: &Source, traces: &[Loaded], remarks: &[&str]) -> Option<Vec<u8>>
     (!traces.is_empty()).then_some(json)
 }
 
-fn summary(trace: &Trace) -> Value {
+fn summary(trace: &Trace, spans_left_out: usize) -> Value {
     let mut services = BTreeMap::<&str, (usize, usize)>::new();
     for span in trace.spans() {
         let (spans, errors) = services.entry(&span.service).or_default();
@@ -150,7 +163,7 @@ fn summary(trace: &Trace) -> Value {
         "rootOperationName": trace.entry().operation,
         "minStartTimeUnixNano": trace.start_nanos().to_string(),
         "maxEndTimeUnixNano": (trace.start_nanos() + trace.duration_nanos()).to_string(),
-        "spanCount": trace.spans().len(),
+        "spanCount": trace.spans().len() + spans_left_out,
         "errorSpanCount": trace.errors(),
         "orphanSpanCount": trace.call_order().iter().filter(|place| place.is_orphan).count(),
         "services": services.collect::<Value>(),

@@ -48,3 +48,16 @@ fn a_service_with_many_span_names_costs_no_other_its_groups() {
         "pay charge: KeyError"
     );
 }
+
+#[test]
+fn summaries_are_not_limited_by_the_size_of_their_traces() {
+    let tags = format!("error=1&statement={}", "x".repeat(400_000));
+    let lines = (1..=50).map(|n| span(&format!("{n}"), n, "pay", &tags));
+    let (_world, query) = served(lines.collect(), "--memory 256MiB");
+    let times =
+        "query.start_time_min=1970-01-01T00:00:00Z&query.start_time_max=1971-01-01T00:00:00Z";
+    assert_eq!(
+        list(&query.get(&format!("/api/v3/trace-summaries?{times}"))["summaries"]).len(),
+        50
+    );
+}
