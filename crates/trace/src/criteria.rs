@@ -1,6 +1,9 @@
 //! Search criteria for traces. The module `syntax` reads them from text.
 
+use std::borrow::Cow;
+
 use etg_conventions::synonyms;
+use etg_otlp::{KEPT_TEXT_BYTES, abbreviate};
 use etg_span::TraceId;
 
 use crate::condition::Test;
@@ -104,7 +107,14 @@ impl Criteria {
     }
 
     fn allows_names(&self, span: &Span) -> bool {
-        self.service.as_ref().is_none_or(|service| span.service == *service)
-            && self.operation.as_ref().is_none_or(|operation| span.operation == *operation)
+        let allows = |wanted: &Option<String>, name: &str| {
+            wanted.as_deref().is_none_or(|it| it == name || it == listed_name(name))
+        };
+        allows(&self.service, &span.service) && allows(&self.operation, &span.operation)
     }
+}
+
+/// The `name` of a service or an operation in a list to choose from. Beyond 4 KiB it ends in a hash, and [`Criteria`] take that too.
+pub fn listed_name(name: &str) -> Cow<'_, str> {
+    abbreviate(name, KEPT_TEXT_BYTES)
 }

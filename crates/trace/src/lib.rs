@@ -34,7 +34,7 @@ mod tree;
 pub use call_order::{TreeNode, call_order};
 pub use completeness::{Completeness, State, silent_peer_flag};
 pub use condition::{Condition, Pattern};
-pub use criteria::Criteria;
+pub use criteria::{Criteria, listed_name};
 pub use decode::{DECISIVE_KEYS, Decoder};
 pub use shared_ids::{Identity, separate_shared_ids};
 pub use span::{Event, Link, Span, Tag, Value, without_ids};

@@ -5,7 +5,6 @@ use std::ops::RangeInclusive;
 use std::sync::{Arc, Mutex};
 
 use anyhow::Result;
-use etg_diagnosis::truncated;
 
 use super::schema::{CALLS_SLOT_NANOS, signed};
 use super::snapshot::Snapshot;
@@ -14,7 +13,9 @@ use super::storage::segment::{Segment, Tab};
 use super::storage::table::keys;
 use super::terms::Fact;
 
+/// A list of names ends after so many, or after so many bytes. A search still finds the names that come later in the alphabet.
 const NAMES_MAX: usize = 20_000;
+const NAMES_BYTES_MAX: usize = 8 << 20;
 
 impl Snapshot {
     pub fn services(&self) -> Result<Vec<String>> {
@@ -23,7 +24,7 @@ impl Snapshot {
     }
 
     pub(super) fn has_service(&self, name: &str) -> Result<bool> {
-        let hash = self.terms.hash(Fact::Service(truncated(name)));
+        let hash = self.terms.hash(Fact::Service(name));
         Ok(!self.names(Tab::Services, hash..=hash)?.is_empty())
     }
 
@@ -47,20 +48,22 @@ impl Snapshot {
         tab: Tab,
         range: RangeInclusive<u64>,
     ) -> Result<BTreeMap<(String, String), i64>> {
-        let all = Mutex::new(BTreeMap::new());
+        let all = Mutex::new((BTreeMap::new(), 0));
+        let length = |names: &(String, String)| names.0.len() + names.1.len();
         self.read_each(&self.segments, |segment: &Arc<Segment>| {
             for entry in segment.scan(tab, keys(range.clone())).entries() {
                 let (_, Names { names, calls, last_window }) = entry?;
-                let mut all = all.lock().unwrap();
+                let (all, bytes) = &mut *all.lock().unwrap();
                 if last_window >= self.family_of(segment.head.first_row).low_watermark {
+                    *bytes += if all.contains_key(&names) { 0 } else { length(&names) };
                     *all.entry(names).or_default() += calls;
                 }
-                if all.len() > NAMES_MAX {
-                    all.pop_last();
+                while all.len() > NAMES_MAX || *bytes > NAMES_BYTES_MAX {
+                    *bytes -= all.pop_last().map_or(0, |it| length(&it.0));
                 }
             }
             Ok(())
         })?;
-        Ok(all.into_inner().unwrap())
+        Ok(all.into_inner().unwrap().0)
     }
 }

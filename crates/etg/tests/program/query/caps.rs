@@ -61,3 +61,21 @@ fn summaries_are_not_limited_by_the_size_of_their_traces() {
         50
     );
 }
+
+#[test]
+fn jaegers_api_finds_each_long_name_that_it_lists() {
+    let line = |(id, bytes): (usize, usize)| {
+        let name = "n".repeat(bytes);
+        format!("{}|1|1|0|9|{name}|{name}|h|error=1\n", id + 1)
+    };
+    let (_world, query) = served([367, 368, 5_000].into_iter().enumerate().map(line).collect(), "");
+    let services = query.get("/api/services")["data"].take();
+    assert_eq!(list(&services).len(), 3);
+    for service in list(&services).iter().map(|it| escape(&text(it))) {
+        let operation =
+            escape(&text(&query.get(&format!("/api/services/{service}/operations"))["data"][0]));
+        assert_eq!(operation, service);
+        let found = query.get(&format!("/api/traces?service={service}&operation={operation}"));
+        assert_eq!(list(&found["data"]).len(), 1);
+    }
+}

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use etg_core::WindowId;
 use etg_diagnosis::{Group, reason, truncated};
 use etg_span::TraceId;
-use etg_trace::{Span, Trace};
+use etg_trace::{Span, Trace, listed_name};
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -223,7 +223,8 @@ impl<'a> ChunkBuilder<'a> {
         let hash = |text: &str, seed| xxh3_64_with_seed(text.as_bytes(), seed);
         for place in trace.call_order() {
             let span = &trace.spans()[place.span];
-            let (service, operation) = (truncated(&span.service), truncated(&span.operation));
+            let (service, operation) =
+                (&*listed_name(&span.service), &*listed_name(&span.operation));
             let of_service = self.common.terms.hash(Fact::Service(service));
             let key = (of_service, hash(span.kind, hash(operation, of_service)));
             self.operations.entry(key).or_insert_with(|| {
@@ -231,7 +232,7 @@ impl<'a> ChunkBuilder<'a> {
                 names(operation, span.kind)
             });
             if let Some(parent) = place.parent.filter(|_| counts_calls) {
-                let caller = truncated(&trace.spans()[parent].service);
+                let caller = &*listed_name(&trace.spans()[parent].service);
                 let call = self.calls.entry((slot, hash(caller, of_service)));
                 call.or_insert_with(|| names(caller, service)).calls += 1;
             }
