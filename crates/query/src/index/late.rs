@@ -15,9 +15,10 @@ use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use etg_span::TraceId;
+use etg_span::{Format, TraceId};
 
 use super::build::chunk::{About, ChunkBuilder};
+use super::load::Loaded;
 use super::reader::Reader;
 use super::snapshot::Snapshot;
 use super::state::Index;
@@ -145,7 +146,9 @@ fn add_merged_row(
     )?;
     let Some(loaded) = loaded else { return Ok(None) };
     let completeness = loaded.completeness(format);
+    take_back_calls(&loaded, format, row, builder);
     let Some(trace) = loaded.decoder(format).trace(loaded.items(format)) else { return Ok(None) };
+    builder.add_calls(&trace, loaded.records[0].checkpoint.window, 1);
     trace.spans().iter().for_each(|span| builder.add_span_terms(span));
     let about = About {
         kind: Kind::Merged(*first_row),
@@ -162,6 +165,19 @@ fn add_merged_row(
     };
     builder.add_row(&trace, about);
     Ok(Some(loaded.bytes()))
+}
+
+/// Takes back the calls that were counted for the `listed` row of a trace, which may have been `loaded` with further late spans.
+pub(super) fn take_back_calls(
+    loaded: &Loaded,
+    format: Format,
+    listed: &Row,
+    builder: &mut ChunkBuilder,
+) {
+    let counted = loaded.items(format).take((listed.spans + listed.late_spans) as usize);
+    if let Some(trace) = loaded.decoder(format).trace(counted) {
+        builder.add_calls(&trace, loaded.records[0].checkpoint.window, -1);
+    }
 }
 
 impl Writer<'_> {

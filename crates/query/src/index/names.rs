@@ -38,7 +38,7 @@ impl Snapshot {
     pub fn calls(&self, since_nanos: u64, until_nanos: u64) -> Result<Vec<(String, String, i64)>> {
         let [first, last] =
             [since_nanos, until_nanos].map(|nanos| (signed(nanos) / CALLS_SLOT_NANOS) as u64);
-        let calls = self.names(Tab::Calls, first..=last)?.into_iter();
+        let calls = self.names(Tab::Calls, first..=last)?.into_iter().filter(|it| it.1 > 0);
         Ok(calls.map(|((caller, callee), calls)| (caller, callee, calls)).collect())
     }
 

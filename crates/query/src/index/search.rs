@@ -223,7 +223,7 @@ impl Snapshot {
         Ok(Summary {
             place,
             trace_id: row.id,
-            rows: (if let Kind::Merged(first) = row.kind { first } else { number })..number + 1,
+            rows: row.rows(number),
             id: row.id.to_string(),
             failed_ms: place.failed as f64 / 1e6,
             start_ms: brief.start() as f64 / 1e6,

@@ -3,12 +3,17 @@
 //! Either family may be ahead of the other. So the writer of the sampled traces goes through the error traces that supersede
 //! one, but only as far as it has come itself. After a restart it may do some again, which removes nothing twice.
 
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 
 use anyhow::Result;
 use etg_core::WindowId;
 use etg_span::TraceId;
+use tracing::warn;
 
+use super::build::chunk::{Chunk, ChunkBuilder};
+use super::late::take_back_calls;
+use super::load::PREFETCHED_MAX;
+use super::reader::Reader;
 use super::snapshot::Snapshot;
 use super::state::Index;
 use super::storage::rows::{Kind, Removal};
@@ -86,10 +91,36 @@ impl Writer<'_> {
         let snapshot = self.index.snapshot();
         let found =
             snapshot.read_each(errors, |&(id, window)| snapshot.removal_before(id, window))?;
-        drop(snapshot);
         let mut removals = Vec::from_iter(found.into_iter().flatten());
         removals.sort_unstable();
         removals.dedup();
-        self.remove(removals)
+        if removals.is_empty() {
+            return Ok(());
+        }
+        let chunk = self.without_calls_of(snapshot, &removals)?;
+        self.append(chunk, removals, 0)
+    }
+
+    /// A chunk that takes back the calls of the `removed` traces, as the error traces count them now.
+    fn without_calls_of(&self, snapshot: Arc<Snapshot>, removed: &[Removal]) -> Result<Chunk> {
+        let common = &self.index.common;
+        let mut builder = ChunkBuilder::new(common);
+        for some in removed.chunks(PREFETCHED_MAX) {
+            let traces = snapshot.read_each(some, |it| Ok((it.row, snapshot.row(it.row)?)))?;
+            snapshot
+                .prefetch_traces(traces.iter().map(|(number, row)| (row.id, row.rows(*number))))?;
+            for (number, row) in traces {
+                let (reader, bytes_max) =
+                    (Reader::new(snapshot.clone()), common.limits.trace_bytes);
+                match reader.load_as_listed(common.format, row.id, row.rows(number), bytes_max) {
+                    Ok(Some(loaded)) => take_back_calls(&loaded, common.format, &row, &mut builder),
+                    Ok(None) => {}
+                    Err(error) if snapshot.backend.seems_down() => return Err(error),
+                    // A part that is missing or damaged must not stop the indexing of newer ones.
+                    Err(error) => warn!("the calls of trace {} count twice: {error:#}", row.id),
+                }
+            }
+        }
+        Ok(builder.take())
     }
 }

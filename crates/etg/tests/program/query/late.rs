@@ -6,7 +6,9 @@ use std::time::UNIX_EPOCH;
 use etg_otlp::proto::trace::v1::span::SpanKind;
 use etg_span::Format;
 use etg_store::{PartWriter, Section, Store};
+use serde_json::json;
 
+use super::sampled::request;
 use super::{Query, escape, get, get_bytes, list, text};
 use crate::harness::{World, count_traces, span, wait_for};
 use crate::hold;
@@ -151,4 +153,43 @@ fn a_new_trace_is_listed_without_waiting_for_long_jobs_to_be_merged() {
     wait_for("every merge", || {
         (query.search(&format!("round={round}")).len() == JOBS).then_some(())
     });
+}
+
+fn await_calls(query: &Query, expected: serde_json::Value) {
+    let calls =
+        || query.get("/api/dependencies?endTs=4000000000000&lookback=4000000000000")["data"].take();
+    wait_for(&format!("the calls {expected}"), || (calls() == expected).then_some(()));
+}
+
+#[test]
+fn a_call_counts_once_whether_its_caller_or_its_callee_came_late() {
+    let world = World::new(1);
+    let (query, _up) = (Query::start(&world, ""), world.up_live(WITH_LOOKBACK));
+    world.append(
+        0,
+        "a|1|1|0|9|shop|order|h|error=1\na|2|2|1|9|mail|send|h|\na|3|5|4|9|mail|send|h|\n",
+    );
+    query.await_traces(1);
+    for (calls, late) in [(2, "a|4|3|1|9|mail|send|h|\n"), (3, "a|5|4|0|9|shop|retry|h|\n")] {
+        world.append(0, late);
+        await_calls(&query, json!([{"parent": "shop", "child": "mail", "callCount": calls}]));
+    }
+}
+
+#[test]
+fn the_calls_of_a_sampled_trace_that_fails_later_count_once() {
+    let world = World::new(1);
+    let _up = world.up_live(&format!("{WITH_LOOKBACK} --input otlp-json --keep-percent 100"));
+    let query = Query::start(&world, "");
+    let call = |child| json!({"parent": "web", "child": child, "callCount": 1});
+    world.append(
+        0,
+        request(10, [1, 0], [1_000, 5], "web|browse|h|")
+            + &request(10, [2, 1], [1_001, 2], "db|select|h|"),
+    );
+    wait_for("the sampled trace", || {
+        (query.get("/api/etg/status")["sampled_traces"] == 1).then_some(())
+    });
+    world.append(0, request(10, [3, 1], [1_002, 2], "ledger|book|h|error=1"));
+    await_calls(&query, json!([call("db"), call("ledger")]));
 }

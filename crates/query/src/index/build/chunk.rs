@@ -158,8 +158,11 @@ impl<'a> ChunkBuilder<'a> {
             self.ids.add(self.common.terms.hash(Fact::Superseding), row);
         }
         if !matches!(kind, Kind::Merged(_)) {
-            // A snapshot's calls are counted when its trace is output, or they would count twice.
-            self.add_names(trace, window, kind == Kind::Trace && !keeping.supersedes);
+            self.add_names(trace, window);
+        }
+        // A snapshot's calls are counted when its trace is output, or they would count twice.
+        if kind == Kind::Trace {
+            self.add_calls(trace, window, 1);
         }
         self.other_bytes += ENTRY_BYTES * (1 + about.unanswered_peers.len());
         if !about.unanswered_peers.is_empty() {
@@ -214,28 +217,31 @@ impl<'a> ChunkBuilder<'a> {
         id
     }
 
-    fn add_names(&mut self, trace: &Trace, last_window: WindowId, counts_calls: bool) {
-        let slot = (signed(trace.start_nanos()) / CALLS_SLOT_NANOS) as u64;
-        let mut names = |first: &str, second: &str| {
-            self.other_bytes += ENTRY_BYTES + first.len() + second.len();
-            Names { names: (first.into(), second.into()), calls: 0, last_window }
-        };
-        let hash = |text: &str, seed| xxh3_64_with_seed(text.as_bytes(), seed);
-        for place in trace.call_order() {
-            let span = &trace.spans()[place.span];
-            let (service, operation) =
-                (&*listed_name(&span.service), &*listed_name(&span.operation));
-            let of_service = self.common.terms.hash(Fact::Service(service));
-            let key = (of_service, hash(span.kind, hash(operation, of_service)));
+    fn add_names(&mut self, trace: &Trace, window: WindowId) {
+        let bytes = &mut self.other_bytes;
+        for span in trace.spans() {
+            let (service, operation) = (listed_name(&span.service), listed_name(&span.operation));
+            let of_service = self.common.terms.hash(Fact::Service(&service));
+            let key = (of_service, hash(span.kind, hash(&operation, of_service)));
             self.operations.entry(key).or_insert_with(|| {
-                self.services.entry((of_service, 0)).or_insert_with(|| names(service, ""));
-                names(operation, span.kind)
+                let entry = self.services.entry((of_service, 0));
+                entry.or_insert_with(|| new_names([&service, ""], window, bytes));
+                new_names([&operation, span.kind], window, bytes)
             });
-            if let Some(parent) = place.parent.filter(|_| counts_calls) {
-                let caller = &*listed_name(&trace.spans()[parent].service);
-                let call = self.calls.entry((slot, hash(caller, of_service)));
-                call.or_insert_with(|| names(caller, service)).calls += 1;
-            }
+        }
+    }
+
+    /// Counts each call of a `trace` that was output in `window` so many `times`. With -1 that takes them back.
+    pub fn add_calls(&mut self, trace: &Trace, window: WindowId, times: i64) {
+        let slot = (signed(trace.start_nanos()) / CALLS_SLOT_NANOS) as u64;
+        for place in trace.call_order() {
+            let Some(parent) = place.parent else { continue };
+            let [caller, callee] =
+                [parent, place.span].map(|it| listed_name(&trace.spans()[it].service));
+            let key = (slot, hash(&caller, self.common.terms.hash(Fact::Service(&callee))));
+            let new = || new_names([&caller, &callee], window, &mut self.other_bytes);
+            let names = self.calls.entry(key).or_insert_with(new);
+            (names.calls, names.last_window) = (names.calls + times, names.last_window.max(window));
         }
     }
 
@@ -292,6 +298,16 @@ impl<'a> ChunkBuilder<'a> {
         tables[Tab::Calls as usize] = writer.table_of(self.calls.drain())?;
         Ok(())
     }
+}
+
+fn hash(text: &str, seed: u64) -> u64 {
+    xxh3_64_with_seed(text.as_bytes(), seed)
+}
+
+/// An entry without calls, whose memory is added to `bytes`.
+fn new_names([first, second]: [&str; 2], last_window: WindowId, bytes: &mut usize) -> Names {
+    *bytes += ENTRY_BYTES + first.len() + second.len();
+    Names { names: (first.into(), second.into()), calls: 0, last_window }
 }
 
 /// The median of the last few `times`, since a single trace may have a wrong clock.

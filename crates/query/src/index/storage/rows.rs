@@ -75,6 +75,13 @@ pub struct Row {
     pub pointer: Pointer,
 }
 
+impl Row {
+    /// The rows among which its trace has its records, if this row has that `number`.
+    pub fn rows(&self, number: u64) -> Range<u64> {
+        (if let Kind::Merged(first) = self.kind { first } else { number })..number + 1
+    }
+}
+
 /// What a part says about one of its traces.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Marks {
@@ -160,14 +167,15 @@ impl GroupTally {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Names {
     pub names: (String, String),
-    /// How many calls there were between the two services.
+    /// How many calls there were between the two services. It is negative if a segment takes back calls of an earlier one.
     pub calls: i64,
     pub last_window: WindowId,
 }
 
 impl Names {
     pub fn add(&mut self, later: &Self) {
-        (self.calls, self.last_window) = (self.calls + later.calls, later.last_window);
+        (self.calls, self.last_window) =
+            (self.calls + later.calls, self.last_window.max(later.last_window));
     }
 }
 
