@@ -78,7 +78,9 @@ impl Completeness {
 
     /// Whether [`Self::with_open_ends`] looks at the spans.
     pub fn needs_spans(&self) -> bool {
-        self.may_have_open_ends() || self.is_end_inferred && self.is_open_ended != Some(false)
+        // What the store has noted at the output says nothing of the spans that came later.
+        let is_known_closed = self.is_open_ended == Some(false) && self.late_spans == 0;
+        self.may_have_open_ends() || self.is_end_inferred && !is_known_closed
     }
 
     /// Finds the open ends among the trace's `items`, if it may have any. Late spans belong among

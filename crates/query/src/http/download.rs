@@ -43,7 +43,16 @@ pub async fn download(
         }
     };
 
-    let state = loaded.completeness(source.manifest.input).state();
+    let format = source.manifest.input;
+    let mut state = loaded.completeness(format).state();
+    // Only the spans tell whether late ones have opened an end or closed one.
+    if loaded.records.iter().any(|it| it.is_late()) {
+        let find = app.finder(id, &params, app.limits.trace_bytes);
+        let by_spans = app.read(move |source, reader| {
+            Ok(find(source, reader)?.map(|it| it.completeness(format).state()))
+        });
+        state = by_spans.await?.unwrap_or(state);
+    }
     let (mut sender, pieces) = mpsc::channel(0);
     tokio::spawn(async move {
         let _permit = DOWNLOADS.acquire().await;

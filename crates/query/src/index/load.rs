@@ -123,6 +123,13 @@ impl Loaded {
             is_open_ended: Some(records().any(|record| record.marks.is_open_ended == Some(true))),
             ..Completeness::default()
         };
+        // A span that was left out for its size would look like one that never came.
+        if marks.is_open_ended == Some(false)
+            && !marks.may_have_open_ends()
+            && self.spans_left_out(format) > 0
+        {
+            return marks;
+        }
         marks.with_open_ends(format, self.items(format), silent_peers.unwrap_or_default())
     }
 

@@ -193,3 +193,21 @@ fn the_calls_of_a_sampled_trace_that_fails_later_count_once() {
     world.append(0, request(10, [3, 1], [1_002, 2], "ledger|book|h|error=1"));
     await_calls(&query, json!([call("db"), call("ledger")]));
 }
+
+#[test]
+fn a_late_span_without_its_parent_opens_an_end_in_the_trace_its_row_and_its_download() {
+    let world = World::new(1);
+    let _up = world.up_live(&format!("{} --lookback 10m", hold::FLAGS));
+    let query = Query::start(&world, "");
+    let listed = || query.get("/api/etg/traces")["traces"][0].clone();
+    hold::send(&world, 0, &[hold::exception(1)]);
+    query.await_traces(1);
+    wait_for("the output", || (listed()["state"] == "complete").then_some(()));
+    hold::send(&world, 0, &[hold::span(1, 2, 77, SpanKind::Server)]);
+    wait_for("the late span", || (listed()["late_spans"] == 1).then_some(()));
+    assert_eq!(listed()["state"], "open_ended");
+    assert_eq!(query.get("/api/etg/traces/1")["completeness"]["state"], "open_ended");
+    let download =
+        super::agent().get(format!("{}/api/etg/traces/1/download", query.url)).call().unwrap();
+    assert!(download.headers()["content-disposition"].to_str().unwrap().contains("open_ended"));
+}
