@@ -84,8 +84,15 @@ pub fn is_about_errors(key: &str) -> bool {
     key.contains("error") || matches!(key, "exception.type" | "exception.message")
 }
 
+/// Whether `span` has asked a peer for something. Node.js makes an internal span for each attempt to connect. An internal span
+/// with an HTTP method is a part of a server's work instead, and its address is that server's own.
 pub(crate) fn is_call(span: &Span) -> bool {
-    matches!(span.role(), "client" | "producer")
+    let has = |key| span.attribute(key).is_some();
+    match span.role() {
+        "client" | "producer" => true,
+        "internal" => (has(Key::ServerAddress) || has(Key::PeerAddress)) && !has(Key::HttpMethod),
+        _ => false,
+    }
 }
 
 fn unreached(span: &Span, ending: Ending) -> Option<&'static str> {

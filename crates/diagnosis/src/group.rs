@@ -218,4 +218,14 @@ mod tests {
         );
         assert!(call.is_named_by(&[Pattern::new("* -> fraud*: timeout")]));
     }
+
+    #[test]
+    fn an_internal_span_that_connects_is_a_call() {
+        let tags = "span.kind=internal&server.address=bank&error.message=connect ECONNREFUSED";
+        assert_eq!(group("tcp.connect", tags).to_string(), "shop -> bank: connection refused");
+        assert_eq!(
+            group("handler", &format!("{tags}&http.method=GET")).to_string(),
+            "shop handler"
+        );
+    }
 }

@@ -10,6 +10,7 @@
 //!   refusal, and a refusal before a cancellation.
 //! - Of children that failed one after another, as retries do, the last was not handled. Of those that ran at the same
 //!   time as that one, the first to fail may have ended the others.
+//! - But an internal span, such as Node.js's `dns.lookup`, is only a step of a call beside it that failed with the same message.
 //!
 //! So if a checkout gets a 404 for a coupon, and then cannot reach the pricing service, its failure began in the second call.
 
@@ -93,7 +94,20 @@ fn likeliest(spans: &[Span], siblings: &[Suspect]) -> Option<Suspect> {
     let last = likely().max_by_key(|it| spans[it.span].end_nanos())?;
     let concurrent =
         likely().filter(|it| spans[it.span].end_nanos() > spans[last.span].start_nanos);
-    Some(*concurrent.min_by_key(|it| spans[it.span].end_nanos()).unwrap_or(last))
+    let first = concurrent.clone().min_by_key(|it| spans[it.span].end_nanos()).unwrap_or(last);
+    let step = &spans[first.origin];
+    let is_its_call = |it: &&Suspect| {
+        let call = &spans[it.origin];
+        (step.role(), call.role()) == ("internal", "client")
+            && !step.message.is_empty()
+            && call.message == step.message
+    };
+    Some(
+        *concurrent
+            .filter(is_its_call)
+            .min_by_key(|it| spans[it.span].end_nanos())
+            .unwrap_or(first),
+    )
 }
 
 #[cfg(test)]
@@ -150,5 +164,14 @@ mod tests {
         let cancelled = "1|2|1|9|other|error=1&error.message=context canceled";
         assert_eq!(origin(&[cancelled, "1|3|1|10|db|error=1", "20|4|1|5|rollback|"]), "db");
         assert_eq!(origin(&["1|2|1|10|layer|", "2|3|2|5|db|error=1", "20|4|1|5|rollback|"]), "db");
+    }
+
+    #[test]
+    fn a_call_comes_before_its_own_step_beside_it() {
+        let call = "1|2|1|9|fetch|error=1&span.kind=client&error.message=ENOTFOUND bank";
+        let step =
+            |message| format!("1|3|1|5|lookup|error=1&span.kind=internal&error.message={message}");
+        assert_eq!(origin(&[call, &step("ENOTFOUND bank")]), "fetch");
+        assert_eq!(origin(&[call, &step("out of memory")]), "lookup");
     }
 }

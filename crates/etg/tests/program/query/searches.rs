@@ -64,3 +64,26 @@ fn an_id_is_not_listed_under_another_class() {
         assert_eq!(["slow", "error", ""].map(count), [0, 1, 1]);
     }
 }
+
+#[test]
+fn the_spans_that_node_makes_beside_a_failed_call_do_not_hide_its_peer() {
+    let world = World::new(1);
+    for (id, step, peer, message) in [
+        ("a", "tcp.connect|h|server.address=bank", "bank", "ECONNREFUSED"),
+        ("b", "dns.lookup|h|", "fraud", "ENOTFOUND"),
+    ] {
+        let error = format!("error=1&error.message={message}");
+        world.append(0, format!("{id}|1|1|0|42|web|GET /|h|error=1\n"));
+        world.append(
+            0,
+            format!("{id}|2|2|1|17|web|GET|h|span.kind=client&server.address={peer}&{error}\n"),
+        );
+        world.append(0, format!("{id}|2|3|1|13|web|{step}&span.kind=internal&{error}\n"));
+    }
+    world.run("--collectors 1");
+    let overview = Query::of_ended(&world, "").get("/api/etg/groups");
+    let mut titles =
+        Vec::from_iter(list(&overview["groups"]).iter().map(|it| super::text(&it["title"])));
+    titles.sort();
+    assert_eq!(titles, ["web -> bank: connection refused", "web -> fraud: name not resolved"]);
+}
