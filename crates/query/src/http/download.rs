@@ -2,7 +2,7 @@
 //! size.
 
 use std::collections::VecDeque;
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use axum::body::Body;
@@ -13,16 +13,11 @@ use etg_otlp::{Encoder, JsonWriter};
 use etg_span::{Format, TraceId};
 use etg_store::{Checkpoint, NextTrace, Traces};
 use etg_trace::State as TraceState;
-use futures::SinkExt;
-use futures::channel::mpsc;
-use tokio::sync::Semaphore;
 
+use super::outlet::Outlet;
 use crate::api::{ApiError, Parameters, trace_id};
 use crate::app::{App, Source};
 use crate::index::Loaded;
-
-/// Limits concurrent downloads, because each holds a page of a part in memory.
-static DOWNLOADS: LazyLock<Semaphore> = LazyLock::new(|| Semaphore::new(2));
 
 pub async fn download(
     State(app): State<Arc<App>>,
@@ -53,13 +48,10 @@ pub async fn download(
         });
         state = by_spans.await?.unwrap_or(state);
     }
-    let (mut sender, pieces) = mpsc::channel(0);
+    let (mut outlet, pieces) = Outlet::new();
     tokio::spawn(async move {
-        let _permit = DOWNLOADS.acquire().await;
-        if let Err(error) = send(&app, &source, loaded, as_lines, &mut sender).await {
-            // Abort the response, so that the client cannot mistake a partial trace for a whole
-            // one.
-            _ = sender.send(Err(error)).await;
+        if let Err(error) = send(&app, source, loaded, as_lines, &mut outlet).await {
+            outlet.abort(error).await;
         }
     });
     let (extension, content_type) =
@@ -82,10 +74,10 @@ pub(super) fn attachment(id: TraceId, state: TraceState, extension: &str) -> Str
 
 async fn send(
     app: &App,
-    source: &Source,
+    source: Arc<Source>,
     loaded: Loaded,
     as_lines: bool,
-    sender: &mut mpsc::Sender<Result<Vec<u8>>>,
+    outlet: &mut Outlet,
 ) -> Result<()> {
     let mut json = JsonWriter::default();
     let (format, backend) = (source.manifest.input, source.index.backend());
@@ -107,12 +99,16 @@ async fn send(
             records = app.read(move |_, reader| reader.records(id, record.row)).await?.into();
             ensure!(!records.is_empty(), "the index no longer has this trace");
         }
+        if !record.is_tiny() {
+            outlet.take_turn().await?;
+        }
         if record.is_small()
             && let Some(framed) = record.read_in_place(&backend).await
         {
-            sender.send(Ok(encode(&encoder, framed))).await?;
+            outlet.send(encode(&encoder, framed)).await?;
             continue;
         }
+        outlet.take_turn().await?;
         let from_here = || {
             Traces::of_part(source.store.clone(), source.manifest.input, record.checkpoint)
                 .with_sections(record.sections())
@@ -127,7 +123,7 @@ async fn send(
             };
             (is_last, reached) = (piece.is_last, piece.end);
             encoder.follow(&piece.plan);
-            sender.send(Ok(encode(&encoder, piece.framed.into()))).await?;
+            outlet.send(encode(&encoder, piece.framed.into())).await?;
         }
     }
     let mut end = Vec::new();
@@ -135,5 +131,5 @@ async fn send(
         json.finish(&mut end);
     }
     end.push(b'\n');
-    Ok(sender.send(Ok(end)).await?)
+    outlet.send(end).await
 }

@@ -4,6 +4,7 @@ mod download;
 mod guard;
 mod listen;
 mod metrics;
+mod outlet;
 mod page;
 mod ready;
 mod recent;

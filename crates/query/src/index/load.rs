@@ -71,6 +71,11 @@ impl Stored {
         self.pointer.weight_kib <= PREFETCHED_KIB_MAX * PREFETCHED_MAX
     }
 
+    /// Whether it takes about as little memory as a connection's buffers do.
+    pub fn is_tiny(&self) -> bool {
+        self.pointer.weight_kib <= PREFETCHED_KIB_MAX
+    }
+
     /// The sections that a reader must read to find it at its checkpoint.
     pub fn sections(&self) -> Sections {
         if self.keeping.class.has_failed() { Sections::WithArriving } else { Sections::Everything }

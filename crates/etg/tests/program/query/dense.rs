@@ -80,11 +80,13 @@ fn query_of_a_large_trace() -> (World, Query) {
 }
 
 fn ask_for_trace(url: &str) -> TcpStream {
+    ask_for(url, "/api/traces/a")
+}
+
+fn ask_for(url: &str, path: &str) -> TcpStream {
     let mut client =
         TcpStream::connect(url.trim_start_matches("http://").trim_end_matches('/')).unwrap();
-    client
-        .write_all(b"GET /api/traces/a HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n")
-        .unwrap();
+    write!(client, "GET {path} HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n").unwrap();
     client
 }
 
@@ -132,4 +134,19 @@ fn a_large_value_in_deeply_nested_maps_is_indexed_within_the_memory_budget() {
         let value = (0..maps).fold(text, |value, _| field(6, &field(1, &pair(value))));
         assert_within_budget(&world_with(&field(9, &pair(value))), "otlp-proto", &"a".repeat(32));
     }
+}
+
+#[test]
+fn downloads_that_nobody_reads_make_way_for_another() {
+    const PATH: &str = "/api/etg/traces/a/download";
+    let (_world, query) = query_of_a_large_trace();
+    let mut stalled = [(); 2].map(|()| ask_for(&query.url, PATH));
+    stalled.iter_mut().for_each(|client| client.read_exact(&mut [0; 4_096]).unwrap());
+    let is_whole = |mut client: TcpStream| {
+        let mut response = Vec::new();
+        client.set_read_timeout(Some(Duration::from_secs(90))).unwrap();
+        client.read_to_end(&mut response).is_ok() && response.ends_with(b"\r\n0\r\n\r\n")
+    };
+    assert!(is_whole(ask_for(&query.url, PATH)));
+    assert_ne!(stalled.map(is_whole), [true; 2]);
 }
