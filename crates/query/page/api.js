@@ -67,6 +67,12 @@ export function go(address) {
   dispatchEvent(new PopStateEvent('popstate'));
 }
 
+/** Like `go`, but Back passes over the current address. */
+export function redirect(address) {
+  history.replaceState({ ...history.state, key: Math.random() }, '', address);
+  dispatchEvent(new PopStateEvent('popstate'));
+}
+
 export const change = (changes) =>
   go(withParameters(location.pathname, { ...parameters(), trace: null, span: null, ...changes }));
 export const back = () => (history.state?.canGoBack ? history.back() : go(link('/')));

@@ -6,29 +6,35 @@ import { quoted } from './format.js';
 
 const SUGGESTIONS_MAX = 50;
 const WHOLE_ID = /^(?:id:([0-9a-f]{1,32})|([0-9a-f]{16}|[0-9a-f]{32}))$/i;
-const LOCAL_TIME = /(?<=(?:^|\s)(?:since|until):)\d{4}-\d\d-\d\dT\d\d:\d\d(?::\d\d)?(?=\s|$)/g;
+const TRACEPARENT = /^(?:traceparent: *)?[0-9a-f]{2}-([0-9a-f]{32})-[0-9a-f]{16}-[0-9a-f]{2}$/i;
+/** Captures the year, month, day, hour, minute, second and fraction. */
+const LOCAL_TIME = /(?<=(?:^|\s)(?:since|until):)"?(\d{4})-(\d\d?)-(\d\d?)[Tt ] *(\d\d?):(\d\d?)(?::(\d\d?)(\.\d+)?)?"?(?=\s|$)/g;
 
 /**
  * The page shows local times, so it reads a time without a zone as one. The offset goes into the address, which then means
  * the same to a colleague elsewhere.
- * @param {string} time
+ * @param {string} words
  */
-function withOffset(time) {
-  const minutes = -new Date(time).getTimezoneOffset();
-  if (Number.isNaN(minutes)) return time;
-  const parts = [Math.floor(Math.abs(minutes) / 60), Math.abs(minutes) % 60].map((it) => String(it).padStart(2, '0'));
-  return `${time.padEnd(19, ':00')}${minutes < 0 ? '-' : '+'}${parts.join(':')}`;
-}
+export const withOffsets = (words) =>
+  words.replace(LOCAL_TIME, (typed, year, month, day, hour, minute, second = 0, fraction = '') => {
+    /** @param {(string | number)[]} numbers */
+    const padded = (...numbers) => numbers.map((it) => String(it).padStart(2, '0'));
+    const time = `${padded(year, month, day).join('-')}T${padded(hour, minute, second).join(':')}`;
+    const minutes = -new Date(time).getTimezoneOffset();
+    if (Number.isNaN(minutes)) return typed;
+    return `${time}${fraction}${minutes < 0 ? '-' : '+'}${padded(Math.floor(Math.abs(minutes) / 60), Math.abs(minutes) % 60).join(':')}`;
+  });
 
 /**
  * A search from the list of a group or a class stays within that.
  * @param {string} words
  */
 export function addressOfSearch(words) {
-  const id = WHOLE_ID.exec(words);
-  if (id) return link(`/trace/${(id[1] ?? id[2]).toLowerCase()}`);
+  const id = WHOLE_ID.exec(words) ?? TRACEPARENT.exec(words);
+  // Bare digits may be a value too. If no trace has them as its ID, that view goes on to search for `q`.
+  if (id) return link(`/trace/${(id[1] ?? id[2]).toLowerCase()}`, { q: id[2] });
   const { group, any, class: kind } = path() === '/traces' ? parameters() : {};
-  return link('/traces', { q: words.replace(LOCAL_TIME, withOffset), group, any, class: kind });
+  return link('/traces', { q: withOffsets(words), group, any, class: kind });
 }
 
 /**

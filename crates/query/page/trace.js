@@ -1,6 +1,6 @@
 // One trace: a heading, the waterfall, and beside it one span or the evidence for its state.
 
-import { back, get, link, newestOnly, parameters, path, remember, ROOT } from './api.js';
+import { back, get, link, newestOnly, parameters, path, redirect, remember, ROOT } from './api.js';
 import { caption, contrast, fetchHealthy } from './beside.js';
 import { empty, fill, h } from './dom.js';
 import { count, date, duration, plural } from './format.js';
@@ -230,7 +230,7 @@ function notFound(id) {
     ' is not in the store. It was not kept, has expired, or is still on its way, and then it appears here by itself. ',
     h('code', 'etg show'),
     ' can tell which. ',
-    id.length < 32 && h('a', { href: link('/traces', { q: id, any: 1 }) }, 'Search for it as a part of an ID or a span’s ID.'),
+    h('a', { href: link('/traces', { q: id, any: 1 }) }, 'Search for it as a value, a span’s ID or a part of an ID.'),
   );
 }
 
@@ -256,6 +256,13 @@ export function createTraceView(id) {
     isShown = await trace.show(id, parameters().span, null, 'recent');
     [searchAt, pauseMs] = [performance.now() + pauseMs, 2 * pauseMs];
   }
+  let { q: typedWords } = parameters();
+  async function searchAsValue() {
+    const q = typedWords;
+    typedWords = null;
+    const { traces } = await get('/etg/traces', { q, class: 'all', limit: 1 });
+    if (traces.length > 0 && trace.element.isConnected) redirect(link('/traces', { q, any: 1 }));
+  }
   return {
     title: `Trace ${id}`,
     element: h('.view', trace.element),
@@ -263,6 +270,7 @@ export function createTraceView(id) {
       if (isShown) await trace.update();
       else isShown = await trace.show(id, parameters().span);
       if (status.has_caught_up && (isShown ? trace.mayGrowInStreams() : trace.isAbsent())) await searchStreams();
+      if (status.has_caught_up && !isShown && typedWords) await searchAsValue();
     },
     keys: { ...trace.keys, j: trace.keys.J, k: trace.keys.K, Escape: back },
   };

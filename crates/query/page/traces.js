@@ -4,6 +4,7 @@ import { get, go, link, newestOnly, parameters, period, remember } from './api.j
 import { empty, fill, h, markRow, onRowPicked, refill, row, stepRow } from './dom.js';
 import { createCountPlot, timeOf } from './failures.js';
 import { count, date, duration, moment, plural } from './format.js';
+import { withOffsets } from './search.js';
 import { createTrace, limitBadge, policyBadge } from './trace.js';
 
 /** The values of the parameter `class`, with their names. */
@@ -46,6 +47,8 @@ export function createTraces() {
   const { q, group, any, unfolded, trace: linked, span: linkedSpan, class: kind } = parameters();
   // A search hides nothing, since its one match may be over the limit.
   const isFolded = !q && !unfolded;
+  const isOfOneClass = (kind ?? 'kept') !== 'kept';
+  const listedClass = isOfOneClass ? kind : q || any ? 'all' : 'kept';
   const [classes, heads, fold, list, more] = ['.classes', '.heads', '.heads.fold', '.list.traces', '.more'].map((it) => h(it));
   const [plot, trace] = [createCountPlot(), createTrace({ onSpan: (trace, span) => remember({ trace, span }) })];
   const element = h(
@@ -82,7 +85,7 @@ export function createTraces() {
     refill(classes, !group && totals.sampled + totals.dropped > 0 && Object.entries(CLASSES).map(tab));
     const isStill = asked && (isHeld || list.scrollTop > 0 || (traces.length > 0 && list.matches(':hover')));
     if (!isStill) {
-      asked = { q, group, class: kind ?? 'kept', ...(any || !overview.counts.length ? {} : timeOf(overview)) };
+      asked = { q: q && withOffsets(q), group, class: listedClass, ...(any || !overview.counts.length ? {} : timeOf(overview)) };
       await Promise.all([load(null), !q && showFold()]);
     }
     await trace.update();
@@ -124,15 +127,20 @@ export function createTraces() {
         empty(
           hasCaughtUp ? 'No trace matches' : 'No match so far: the index is catching up',
           found.readings.length > 0 && [`Looked for ${found.readings.join(', and ')}.`, h('br')],
-          found.is_in_period && h('a', { href: link('/traces', { q, group, any: 1, class: kind }) }, 'Search all that is stored'),
+          (found.is_in_period || isOfOneClass || Boolean(group)) && h('a', { href: link('/traces', { q, any: 1 }) }, 'Search all that is stored'),
         ),
       );
     }
     const further = found.traces.length ? 'Look further back' : 'The search has paused. Look further back';
-    fill(list, traces.map(traceRow), next && fill(more, h('button', { onclick: loadMore }, further)));
+    const doubt = found.may_skip && h('p.callout.warn', 'Many traces have changed since this list was begun, so it may lack or repeat some.');
+    fill(list, traces.map(traceRow), doubt, next && fill(more, h('button', { onclick: loadMore }, further)));
     // A search that reads each trace may need several requests to find the first.
     isHeld ||= !traces.length;
-    if (!chosen && traces.length) await choose(traces[0].id, false);
+    if (!chosen && traces.length) {
+      // The same search has another first match later.
+      if ((q || group) && element.isConnected) remember({ trace: traces[0].id });
+      await choose(traces[0].id, false);
+    }
     markRow(list, chosen, false);
   }
 

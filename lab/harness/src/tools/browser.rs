@@ -71,11 +71,16 @@ impl Browser {
     pub fn resize(&self, width: u32, height: u32) -> Result<()> {
         let size =
             json!({"width": width, "height": height, "deviceScaleFactor": 1, "mobile": false});
-        self.post(
-            "/goog/cdp/execute",
-            json!({"cmd": "Emulation.setDeviceMetricsOverride", "params": size}),
-        )
-        .map(drop)
+        self.devtools("Emulation.setDeviceMetricsOverride", size)
+    }
+
+    /// Puts the page into a time `zone` such as `Asia/Tokyo`.
+    pub fn set_time_zone(&self, zone: &str) -> Result<()> {
+        self.devtools("Emulation.setTimezoneOverride", json!({"timezoneId": zone}))
+    }
+
+    fn devtools(&self, command: &str, parameters: Value) -> Result<()> {
+        self.post("/goog/cdp/execute", json!({"cmd": command, "params": parameters})).map(drop)
     }
 
     /// Clicks the first element that `selector` picks.

@@ -19,6 +19,7 @@ mod rates;
 mod rules;
 mod sampled;
 mod sampled_apart;
+mod search_box;
 mod searches;
 mod sharing;
 mod size;

@@ -4,7 +4,7 @@ use super::{Query, list};
 use crate::harness::{World, span};
 
 /// A finished store with a failing span for each ID and its tags, a second apart.
-fn served(traces: &[(&str, &str)]) -> (World, Query) {
+pub fn served(traces: &[(&str, &str)]) -> (World, Query) {
     let world = World::new(1);
     for (second, (id, tags)) in (1_780_000_000_u64..).zip(traces) {
         world.append(0, span(id, second * 1_000_000, "pay", &format!("error=1&{tags}")));
