@@ -64,6 +64,12 @@ export function onRowPicked(list, pick) {
   });
 }
 
+let isMouseInUse = false;
+for (const type of ['pointerdown', 'pointermove']) addEventListener(type, (event) => (isMouseInUse = event.pointerType === 'mouse'));
+
+/** Whether a mouse is over `element`. On a touch screen, `:hover` stays true of whatever was tapped last. */
+export const isUnderMouse = (element) => isMouseInUse && element.matches(':hover');
+
 export function markRow(list, key, reveal) {
   for (const row of list.querySelectorAll('.row')) {
     const isIt = row.dataset.key === String(key);

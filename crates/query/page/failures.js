@@ -2,7 +2,7 @@
 
 import { change, go, link, newestOnly, parameters, period, remember, ROOT, subject } from './api.js';
 import { howToConnect } from './connect.js';
-import { empty, figure, fill, h, markRow, onRowPicked, refill, row, stepRow } from './dom.js';
+import { empty, figure, fill, h, isUnderMouse, markRow, onRowPicked, refill, row, stepRow } from './dom.js';
 import { age, count, gist, moment, percent, plural, rate } from './format.js';
 import { differences, facets, failureRate, name, shareOfCalls } from './group.js';
 import { createPlot, sparkline } from './plot.js';
@@ -197,7 +197,7 @@ export function createFailures() {
     const later = overview.later_traces > 0 && ` · without ${plural(overview.later_traces, 'trace')} over two hours ahead`;
     fill(total, ` · ${count(overview.group_count)}`, later);
     // Do not reorder the rows while the pointer is over them.
-    if (!list.matches(':hover') || !list.firstChild) fill(list, overview.groups.map((it) => groupRow(it, overview.newest_ms)), foldOf(dropped, isUnfolded));
+    if (!isUnderMouse(list) || !list.firstChild) fill(list, overview.groups.map((it) => groupRow(it, overview.newest_ms)), foldOf(dropped, isUnfolded));
     await choose(false);
     await trace.update();
   }

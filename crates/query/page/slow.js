@@ -1,7 +1,7 @@
 // The view of slow traces: where they lose their time, and an example with its critical path.
 
 import { go, link, newestOnly, parameters, remember, subject } from './api.js';
-import { empty, figure, fill, h, markRow, onRowPicked, refill, row, stepRow } from './dom.js';
+import { empty, figure, fill, h, isUnderMouse, markRow, onRowPicked, refill, row, stepRow } from './dom.js';
 import { createCountPlot, createServicesBox } from './failures.js';
 import { age, count, duration, moment, percent, plural, rate } from './format.js';
 import { differences, name } from './group.js';
@@ -104,7 +104,7 @@ export function createSlow() {
     slow = overview.slow;
     plot.show({ ...overview, counts: overview.slow.counts }, undefined, 'Slow');
     refill(heads, h('span', 'Where the time is lost'), h('span', `Of the newest ${plural(slowness.traces, 'slow trace')}`));
-    if (!list.matches(':hover') || !list.firstChild) fill(list, slowness.sites.map((it) => siteRow(it, slowness)));
+    if (!isUnderMouse(list) || !list.firstChild) fill(list, slowness.sites.map((it) => siteRow(it, slowness)));
     await choose(false);
     await trace.update();
   }

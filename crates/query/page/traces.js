@@ -1,7 +1,7 @@
 // The live list of traces, and searches.
 
 import { get, go, link, newestOnly, parameters, period, remember } from './api.js';
-import { empty, fill, h, markRow, onRowPicked, refill, row, stepRow } from './dom.js';
+import { empty, fill, h, isUnderMouse, markRow, onRowPicked, refill, row, stepRow } from './dom.js';
 import { createCountPlot, timeOf } from './failures.js';
 import { count, date, duration, moment, plural } from './format.js';
 import { withOffsets } from './search.js';
@@ -83,7 +83,7 @@ export function createTraces() {
     const tab = ([key, words]) =>
       totals[key] !== 0 && h('a.button', { href: link('/traces', { q, any, class: key }), 'aria-current': key === shown }, words);
     refill(classes, !group && totals.sampled + totals.dropped > 0 && Object.entries(CLASSES).map(tab));
-    const isStill = asked && (isHeld || list.scrollTop > 0 || (traces.length > 0 && list.matches(':hover')));
+    const isStill = asked && (isHeld || list.scrollTop > 0 || (traces.length > 0 && isUnderMouse(list)));
     if (!isStill) {
       asked = { q: q && withOffsets(q), group, class: listedClass, ...(any || !overview.counts.length ? {} : timeOf(overview)) };
       await Promise.all([load(null), !q && showFold()]);

@@ -91,6 +91,22 @@ impl Browser {
         self.post(&format!("/element/{id}/click"), json!({})).map(drop)
     }
 
+    /// Touches the first element that `selector` picks with a finger.
+    pub fn tap(&self, selector: &str) -> Result<()> {
+        let place = self.eval(&format!(
+            "document.querySelector({}).getBoundingClientRect()",
+            json!(selector)
+        ))?;
+        let [x, y] = ["x", "y"].map(|it| place[it].as_f64().unwrap_or_default() as i64 + 10);
+        let steps = json!([
+            {"type": "pointerMove", "x": x, "y": y},
+            {"type": "pointerDown", "button": 0},
+            {"type": "pointerUp", "button": 0},
+        ]);
+        let finger = json!({"type": "pointer", "id": "finger", "parameters": {"pointerType": "touch"}, "actions": steps});
+        self.post("/actions", json!({"actions": [finger]})).map(drop)
+    }
+
     /// The value of a JavaScript expression.
     pub fn eval(&self, expression: &str) -> Result<Value> {
         self.post("/execute/sync", json!({"script": format!("return {expression}"), "args": []}))

@@ -67,3 +67,16 @@ fn the_address_of_a_search_shows_the_same_trace_later() {
     after(&browser, "", ".heads", "2 traces");
     assert_eq!(browser.text(SHOWN_ID).unwrap(), "a1");
 }
+
+#[test]
+fn a_tap_does_not_freeze_the_list_of_groups() {
+    let world = World::new(1);
+    let (query, _up) =
+        (Query::start(&world, ""), world.up_live("--collectors 1 --reach-time 200ms"));
+    world.append(0, span("a1", 1, "pay", "error=1"));
+    let browser = open(&world, &query.url);
+    after(&browser, "", SHOWN_ID, "a1");
+    browser.tap(".groups .row").unwrap();
+    world.append(0, span("a2", 2, "refund", "error=1"));
+    after(&browser, "", ".groups .row", "refund");
+}
