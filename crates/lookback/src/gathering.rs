@@ -18,8 +18,10 @@ pub struct RecentTrace {
     pub is_too_large: bool,
     /// It is known to have had spans that the streams no longer have.
     pub has_lost_start: bool,
-    /// Its newest span is less than a reach older than the newest block that was searched.
+    /// The newest block that was searched is less than a reach after its newest span, or an outage may still hold spans of it up.
     pub may_grow: bool,
+    /// For how long before that block it has had no new span.
+    pub quiet_millis: u64,
 }
 
 /// The spans of a trace that were found so far.

@@ -65,11 +65,18 @@ impl Lookback {
         let listed_spans = gathering.spans();
         let may_grow = !latest.has_ended() && {
             let has_all = self.gather_unlisted(&latest, &mut gathering).await?;
+            let (outages, reach) = (&latest.outages, reach_millis(&latest));
             !has_all
                 || gathering.spans() > listed_spans
-                || grown_at.plus(reach_millis(&latest)) > until
+                || outages.last_retried(outages.deadline(grown_at, reach), reach) > until
         };
-        Ok(gathering.finish().map(|it| RecentTrace { has_lost_start, may_grow, ..it }))
+        let quiet_millis = until.0.saturating_sub(grown_at.0);
+        Ok(gathering.finish().map(|it| RecentTrace {
+            has_lost_start,
+            may_grow,
+            quiet_millis,
+            ..it
+        }))
     }
 
     async fn candidates(&self, key: TraceKey, latest: &Plan) -> Result<Candidates, StoreError> {

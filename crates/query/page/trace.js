@@ -8,6 +8,7 @@ import { describeEvidence, describeSpan } from './inspector.js';
 import { createWaterfall } from './waterfall.js';
 
 const FIRST_PAUSE_MS = 4000;
+const PAUSE_MS_MAX = 60_000;
 
 const toneOf = ({ state, is_noteworthy: isNoteworthy }) =>
   state === 'still_arriving' ? 'info' : isNoteworthy ? 'warn' : 'good';
@@ -42,6 +43,20 @@ function badges(trace, onclick) {
 }
 
 const isComparable = (trace) => !['sampled', 'recent'].includes(trace.class);
+
+/** Why a trace from the streams is not among the stored ones. */
+function fateOfRecent({ spans, completeness }) {
+  if (spans.some((span) => span.is_error)) return 'This trace has failed. Unless it has expired, it appears in the lists once it is output.';
+  if (completeness.state === 'still_arriving') return 'It is not decided yet whether this trace is kept.';
+  return 'This trace has not been kept so far.';
+}
+
+/** Whether a `fresh` reading of the streams adds to the `shown` one. Spans that have left the lookback since are no news. */
+function hasNews(fresh, shown) {
+  const known = new Set(shown.spans.map((span) => span.id));
+  if (fresh.spans.length > shown.spans.length || fresh.spans.some((span) => !known.has(span.id))) return true;
+  return fresh.spans.length === shown.spans.length && fresh.completeness.state !== shown.completeness.state;
+}
 
 /** Sets what stands between backticks as code. */
 const withCode = (text) => text.split('`').map((piece, at) => (at % 2 ? h('code', piece) : piece));
@@ -115,7 +130,7 @@ export function createTrace({ extras, onSpan } = {}) {
       ),
       origin.is_error &&
         h('p.callout.state.began.bad', h('b', origin.service), ' ', origin.operation, origin.message && `: ${origin.message}`),
-      isRecent() && h('p.callout.state.info', 'This trace has not been kept. It was read from the streams, which have it only for the lookback.'),
+      isRecent() && h('p.callout.state.info', fateOfRecent(trace), ' It was read from the streams, which have it only for the lookback.'),
       typeof healthy === 'string' && h('p.callout.state.info', withCode(healthy)),
       trace.isGone && h('p.callout.state.warn', 'This trace has expired, and is no longer in the store.'),
       trace.completeness.is_noteworthy &&
@@ -145,13 +160,13 @@ export function createTrace({ extras, onSpan } = {}) {
     return true;
   }
 
-  /** Shows the trace anew if it has gained spans or was released, and keeps the selection. */
-  async function update() {
+  /** Shows the trace anew if it has gained spans or was released, and keeps the selection. `route` is as for `show`. */
+  async function update(route = 'traces') {
     if (!waterfall || loading > 0) return;
     const shown = trace;
     let fresh;
     try {
-      fresh = await get(`/etg/traces/${shown.id}`, { unless: shown.version });
+      fresh = await get(`/etg/${route}/${shown.id}`, { unless: shown.version });
     } catch (error) {
       if (error.status !== 404 || isRecent() || trace !== shown || loading > 0 || shown.isGone) return;
       // A trace that has expired may stay on the screen. One that was given up is no longer arriving.
@@ -159,6 +174,7 @@ export function createTrace({ extras, onSpan } = {}) {
       fresh = { ...shown, isGone: true };
     }
     if (!fresh || trace !== shown || loading > 0 || !waterfall) return;
+    if (route === 'recent' && !hasNews(fresh, shown)) return;
     if (healthy && !fresh.isGone) return void (await show(fresh.id, waterfall.chosen().id, slowest));
     const [chosen, showedEvidence] = [waterfall.chosen(), showsEvidence];
     const followsOrigin = chosen === shown.spans[shown.origin];
@@ -212,15 +228,14 @@ export function createTrace({ extras, onSpan } = {}) {
     z: () => waterfall.zoom(),
     c: () => waterfall.lineUp(),
     f: () => finder.focus(),
-    b: toggleHealthy,
+    b: () => isComparable(trace) && toggleHealthy(),
     w: toggleEvidence,
     d: () => download.click(),
   };
   const keys = Object.fromEntries(
     Object.entries(actions).map(([key, act]) => [key, () => waterfall && act()]),
   );
-  const mayGrowInStreams = () => isRecent() && trace.completeness.state === 'still_arriving';
-  return { element, show, update, keys, mayGrowInStreams, isAbsent: () => isAbsent, isShown: () => Boolean(waterfall) && !trace.isGone };
+  return { element, show, update, keys, isRecent, isAbsent: () => isAbsent, isShown: () => Boolean(waterfall) && !trace.isGone };
 }
 
 function notFound(id) {
@@ -253,8 +268,9 @@ export function createTraceView(id) {
   async function searchStreams() {
     if (performance.now() < searchAt) return;
     if (!searchAt) fill(trace.element, empty('Looking in the streams', h('code', id), ' is not among the stored traces.'));
-    isShown = await trace.show(id, parameters().span, null, 'recent');
-    [searchAt, pauseMs] = [performance.now() + pauseMs, 2 * pauseMs];
+    if (isShown) await trace.update('recent');
+    else isShown = await trace.show(id, parameters().span, null, 'recent');
+    [searchAt, pauseMs] = [performance.now() + pauseMs, Math.min(2 * pauseMs, isShown ? PAUSE_MS_MAX : Infinity)];
   }
   let { q: typedWords } = parameters();
   async function searchAsValue() {
@@ -269,7 +285,7 @@ export function createTraceView(id) {
     refresh: async (status) => {
       if (isShown) await trace.update();
       else isShown = await trace.show(id, parameters().span);
-      if (status.has_caught_up && (isShown ? trace.mayGrowInStreams() : trace.isAbsent())) await searchStreams();
+      if (status.has_caught_up && (isShown ? trace.isRecent() : trace.isAbsent())) await searchStreams();
       if (status.has_caught_up && !isShown && typedWords) await searchAsValue();
     },
     keys: { ...trace.keys, j: trace.keys.J, k: trace.keys.K, Escape: back },

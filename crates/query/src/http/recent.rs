@@ -33,6 +33,7 @@ struct Found {
     trace: RecentTrace,
     format: Format,
     settings: Settings,
+    has_ended: bool,
 }
 
 impl Found {
@@ -45,7 +46,7 @@ impl Found {
     }
 
     fn completeness(&self) -> Completeness {
-        let RecentTrace { is_too_large, has_lost_start, may_grow, .. } = self.trace;
+        let RecentTrace { is_too_large, has_lost_start, may_grow, quiet_millis, .. } = self.trace;
         let doubts = Doubts::default()
             .with(Doubt::BeganBeforeLookback, has_lost_start)
             .with(Doubt::TooLargeToHold, is_too_large);
@@ -56,7 +57,21 @@ impl Found {
             is_end_inferred,
             ..Completeness::default()
         };
-        known.with_open_ends(self.format, self.items(), &[])
+        // As for an error trace, a span that it points to is awaited for the hold.
+        let hold = self
+            .settings
+            .reach_and_hold()
+            .map(|it| it.1)
+            .filter(|it| !self.has_ended && quiet_millis < it.millis);
+        let held = hold.map(|hold| {
+            Completeness { is_arriving: true, ..known.clone() }.with_open_ends(
+                self.format,
+                self.items(),
+                &hold.silent_peers,
+            )
+        });
+        held.filter(|it| !it.open_ends.is_empty())
+            .unwrap_or_else(|| known.with_open_ends(self.format, self.items(), &[]))
     }
 }
 
@@ -82,6 +97,7 @@ async fn find(app: &App, id: TraceId) -> Result<Option<Found>> {
         trace,
         format,
         settings: plan.settings.clone(),
+        has_ended: plan.has_ended(),
     }))
 }
 

@@ -16,6 +16,7 @@ mod odd_spans;
 mod on_call;
 mod paging;
 mod rates;
+mod recent;
 mod rules;
 mod sampled;
 mod sampled_apart;

@@ -1,0 +1,38 @@
+//! Traces that are read from the streams, as they are not in the store, or not yet.
+
+use super::Query;
+use super::browser::{after, open};
+use super::sampled::request;
+use crate::harness::World;
+
+const FLAGS: &str = "--input otlp-json --collectors 1 --lookback 30m --hold 20m";
+const HEADER: &str = ".trace header";
+
+#[test]
+fn a_trace_that_has_just_failed_is_not_said_to_be_unkept() {
+    let world = World::new(1);
+    let _up = world.up_live(&format!("{FLAGS} --reach-time 5m"));
+    world.append(0, request(10, [1, 0], [1_000, 5], "web|pay|h|error=1"));
+    let query = Query::start(&world, "--streams streams");
+    let browser = open(&world, &format!("{}/trace/a", query.url));
+    after(&browser, "", HEADER, "1 error");
+    assert!(!browser.text(HEADER).unwrap().contains("not been kept"));
+}
+
+#[test]
+fn a_healthy_trace_awaits_its_parent_and_is_refreshed_even_once_it_seems_complete() {
+    let world = World::new(1);
+    let _up = world.up_live(&format!("{FLAGS} --reach-time 200ms"));
+    let query = Query::start(&world, "--streams streams");
+    world.append(0, request(10, [2, 1], [1_001, 2], "db|select|h|"));
+    // Once a later trace is output, the reach of the first has passed.
+    world.append(0, request(11, [1, 0], [1_000, 5], "web|pay|h|error=1"));
+    query.await_traces(1);
+    assert_eq!(query.get("/api/etg/recent/a")["completeness"]["state"], "still_arriving");
+    let browser = open(&world, &format!("{}/trace/a", query.url));
+    after(&browser, "", HEADER, "not decided yet");
+    world.append(0, request(10, [1, 0], [1_000, 5], "web|browse|h|"));
+    after(&browser, "", HEADER, "Complete");
+    world.append(0, request(10, [3, 1], [1_002, 1], "mail|send|h|"));
+    after(&browser, "b", HEADER, "3 spans");
+}
