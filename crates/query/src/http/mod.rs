@@ -85,14 +85,14 @@ fn router(app: Arc<App>, guard: Guard) -> Router {
         .route("/api/etg/traces", get(page::traces))
         .route("/api/etg/traces/{id}", get(trace::trace))
         .route("/api/etg/traces/{id}/download", get(download::download))
+        .route("/api/etg/recent/{id}", get(recent::trace))
+        .route("/api/etg/recent/{id}/download", get(recent::download))
         .route("/metrics", get(metrics::metrics))
         .merge(jaeger::router())
         .route_layer(middleware::from_fn_with_state(Arc::clone(&app), ready::check));
     router
         .route("/api/etg/status", get(page::status))
         .route("/api/etg/cluster", get(page::cluster))
-        .route("/api/etg/recent/{id}", get(recent::trace))
-        .route("/api/etg/recent/{id}/download", get(recent::download))
         .merge(from_index)
         .layer(middleware::from_fn_with_state(guard, guard::check))
         // Outside the guard, as a probe has no token.

@@ -46,7 +46,8 @@ pub async fn check(
     next: Next,
 ) -> Response {
     let route = route.as_str();
-    let accepts_partial = route.contains("/traces/{id}") || params.text("incomplete").is_some();
+    let is_lookup = route.contains("/traces/{id}") || route.contains("/recent/{id}");
+    let accepts_partial = is_lookup || params.text("incomplete").is_some();
     // No route reads a body or changes anything, so a request can be run more than once.
     let (head, _) = request.into_parts();
     let run = || next.clone().run(Request::from_parts(head.clone(), Body::empty()));

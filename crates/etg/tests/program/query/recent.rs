@@ -36,3 +36,10 @@ fn a_healthy_trace_awaits_its_parent_and_is_refreshed_even_once_it_seems_complet
     world.append(0, request(10, [3, 1], [1_002, 1], "mail|send|h|"));
     after(&browser, "b", HEADER, "3 spans");
 }
+
+#[test]
+fn no_trace_is_denied_before_the_server_has_read_the_store() {
+    let store = super::catch_up::Holed::new();
+    let query = Query::start(&store.world, "");
+    assert_eq!(super::get(&query.url, &format!("/api/etg/recent/{}", store.last_id)).0, 503);
+}
