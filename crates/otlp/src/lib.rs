@@ -19,6 +19,7 @@
 
 mod abbreviate;
 mod abridge;
+mod binary_text;
 mod encoder;
 mod from_json;
 mod from_line;
@@ -35,6 +36,7 @@ pub use proto::collector::trace::v1::ExportTraceServiceRequest;
 
 pub use self::abbreviate::{KEPT_TEXT_BYTES, abbreviate, mentions_cancellation};
 pub use self::abridge::{Kept, abridge, abridge_keeping};
+pub use self::binary_text::BinaryText;
 pub use self::encoder::{Encoder, JsonWriter};
 pub use self::from_json::{InvalidValue, JsonError, request_from_json, request_from_record};
 pub use self::parts::StoredSpan;

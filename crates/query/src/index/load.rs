@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
 use etg_core::{Doubt, Doubts};
-use etg_otlp::{Encoder, weighted_bytes};
+use etg_otlp::{BinaryText, Encoder, weighted_bytes};
 use etg_span::{Format, Rule, Rules, TraceId};
 use etg_store::{Checkpoint, NextTrace, Sections, StoreError, Traces};
 use etg_trace::{Completeness, Decoder};
@@ -373,6 +373,7 @@ impl Reader {
             rules.into_iter().map(|it| it.parse()).collect::<Result<Vec<Rule>, _>>()?;
         let decoder = std::cell::LazyCell::new(|| Decoder::new(format, Rules::new(&error_rules)));
         let (mut allowance, mut is_full) = (Allowance::new(bytes_max), bytes_max == 0);
+        let mut binary_text = BinaryText::within(bytes_max);
         for some in records.chunks_mut(PREFETCHED_MAX) {
             if some.len() > 1 && !is_full && self.backend.store.is_billed() {
                 self.prefetch(some.iter())?;
@@ -384,7 +385,9 @@ impl Reader {
                         Size { bytes: item.len(), weighted_bytes: weighted_bytes(format, item) };
                     if allowance.admits(size, || decoder.is_error(item)) {
                         self.memory.add(size.weighted_bytes - size.bytes, bytes_max);
-                        format.frame(item, |bytes| framed.extend_from_slice(bytes));
+                        format.frame(&binary_text.item(format, item), |bytes| {
+                            framed.extend_from_slice(bytes)
+                        });
                     } else {
                         is_full = true;
                     }

@@ -150,3 +150,12 @@ fn downloads_that_nobody_reads_make_way_for_another() {
     assert!(is_whole(ask_for(&query.url, PATH)));
     assert_ne!(stalled.map(is_whole), [true; 2]);
 }
+
+#[test]
+fn binary_data_in_a_list_of_strings_stays_within_the_memory_budget() {
+    for strings in [1, 15_000] {
+        let list = field(5, &field(1, &field(1, &vec![0; 15_000_000 / strings])).repeat(strings));
+        let message = [field(1, b"exception.message"), field(2, &list)].concat();
+        assert_within_budget(&world_with(&field(9, &message)), "otlp-proto", &"a".repeat(32));
+    }
+}

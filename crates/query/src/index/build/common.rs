@@ -3,7 +3,7 @@
 use std::sync::{Arc, Mutex};
 
 use etg_diagnosis::{Group, GroupLimit, is_about_errors};
-use etg_otlp::{KEPT_TEXT_BYTES, abbreviate, weighted_bytes};
+use etg_otlp::{BinaryText, KEPT_TEXT_BYTES, abbreviate, weighted_bytes};
 use etg_span::Format;
 use etg_span::otlp::{Level, write_item};
 use etg_trace::{Decoder, Tag, Value};
@@ -136,6 +136,7 @@ impl Common {
         let item = item_with(self.format, level, fields);
         let size = Size { bytes: item.len(), weighted_bytes: weighted_bytes(self.format, &item) };
         let _turn = turn.or_else(|| self.turn_for(size.weighted_bytes));
+        let item = BinaryText::within(self.limits.trace_bytes).item(self.format, &item);
         let span = (!size.is_too_dense(self.limits.trace_bytes)).then(|| decoder.span(&item));
         let span = span.flatten().unwrap_or_default();
         let short = |text: &str| abbreviate(text, KEPT_TEXT_BYTES).into_owned();

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use etg_otlp::weighted_span_bytes;
+use etg_otlp::{BinaryText, weighted_span_bytes};
 use etg_span::TraceId;
 use etg_trace::Decoder;
 
@@ -22,6 +22,7 @@ pub struct Gathered {
     spans: Vec<(Range<usize>, [usize; 2])>,
     pub contexts: Vec<Arc<Context>>,
     allowance: Allowance,
+    binary_text: BinaryText,
     /// Weighing a span costs as much as decoding it. So lengths stand in for weights, while the trace is so short that
     /// it cannot be heavy.
     is_weighed: bool,
@@ -33,7 +34,8 @@ impl Gathered {
     pub fn new(common: &Common) -> Self {
         let (id, bytes, spans, contexts, is_weighed, left_out) = Default::default();
         let allowance = Allowance::new(common.limits.trace_bytes);
-        Self { id, bytes, spans, contexts, allowance, is_weighed, left_out }
+        let binary_text = BinaryText::within(common.limits.trace_bytes);
+        Self { id, bytes, spans, contexts, allowance, binary_text, is_weighed, left_out }
     }
 
     /// Makes it ready for the next trace.
@@ -91,8 +93,13 @@ impl Gathered {
         let size = Size { bytes, weighted_bytes }.and(contexts[0].size).and(contexts[1].size);
         if self.allowance.admits(size, || decoder.is_bare_error(span)) {
             let places = contexts.map(|it| self.place_of(it));
-            self.spans.push((self.bytes.len()..self.bytes.len() + bytes, places));
-            self.bytes.extend_from_slice(span);
+            let span = if self.is_weighed {
+                self.binary_text.span(common.format, span)
+            } else {
+                span.into()
+            };
+            self.spans.push((self.bytes.len()..self.bytes.len() + span.len(), places));
+            self.bytes.extend_from_slice(&span);
         } else {
             self.left_out.0 += 1;
             self.left_out.1 += u64::from(decoder.is_bare_error(span));
