@@ -22,6 +22,8 @@ pub struct RecentTrace {
     pub may_grow: bool,
     /// For how long before that block it has had no new span.
     pub quiet_millis: u64,
+    /// How long before its newest span the lookback begins, unless nothing has left that yet.
+    pub covered_millis: Option<u64>,
 }
 
 /// The spans of a trace that were found so far.

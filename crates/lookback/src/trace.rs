@@ -65,16 +65,18 @@ impl Lookback {
         let listed_spans = gathering.spans();
         let may_grow = !latest.has_ended() && {
             let has_all = self.gather_unlisted(&latest, &mut gathering).await?;
-            let (outages, reach) = (&latest.outages, reach_millis(&latest));
             !has_all
                 || gathering.spans() > listed_spans
-                || outages.last_retried(outages.deadline(grown_at, reach), reach) > until
+                || all_entered_by(&latest, grown_at) > until
         };
+        let covered_millis =
+            (latest.reads_from.0 > 0).then(|| grown_at.0.saturating_sub(latest.reads_from.0));
         let quiet_millis = until.0.saturating_sub(grown_at.0);
         Ok(gathering.finish().map(|it| RecentTrace {
             has_lost_start,
             may_grow,
             quiet_millis,
+            covered_millis,
             ..it
         }))
     }
@@ -127,6 +129,41 @@ impl Lookback {
     }
 }
 
+/// When all spans of a trace will have entered, if it has `grown_at` this time. Its senders are not known here, so it
+/// waits for the faults of all.
+fn all_entered_by(plan: &Plan, grown_at: LogicalTime) -> LogicalTime {
+    let reach = reach_millis(plan);
+    let after_outages = plan.outages.last_retried(plan.outages.deadline(grown_at, reach), reach);
+    let exposures = plan.table.iter().flat_map(|it| it.exposures.iter());
+    let begun = exposures.filter(|it| it.during.start < grown_at.plus(reach));
+    begun.map(|it| it.during.end).fold(after_outages, Ord::max)
+}
+
 fn reach_millis(plan: &Plan) -> u64 {
     plan.settings.bounds.reach.millis.unwrap_or(0)
+}
+
+#[cfg(test)]
+mod tests {
+    use etg_core::{Bounds, ConnectionId, Exposure, Exposures, ResourceId, Route, Settings};
+
+    use super::*;
+
+    #[test]
+    fn a_trace_may_grow_until_a_sender_that_failed_within_its_reach_has_caught_up() {
+        let mut plan = Plan::empty(WindowId(0), Settings::new(Bounds::lines(0), Vec::new()), 1);
+        plan.settings.bounds.reach.millis = Some(5_000);
+        plan.table.get_or_insert_default().exposures = Exposures::new(
+            vec![Exposure {
+                route: Route::of_connection(ConnectionId(1)),
+                during: LogicalTime(10_000)..LogicalTime(60_000),
+                resource: ResourceId(1),
+                failed: None,
+                is_lossy: false,
+            }],
+            Vec::new(),
+        );
+        let entered_by = [1_000, 9_000, 70_000].map(|it| all_entered_by(&plan, LogicalTime(it)).0);
+        assert_eq!(entered_by, [6_000, 60_000, 75_000]);
+    }
 }

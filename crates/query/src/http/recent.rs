@@ -45,10 +45,19 @@ impl Found {
         Rules::new(&self.settings.error_rules)
     }
 
+    /// Whether a span lasted so long that its first children may have left the lookback. No two clocks are compared for that.
+    fn outlasts_lookback(&self) -> bool {
+        let decoder = Decoder::new(self.format, self.rules());
+        let mut spans = self.items().filter_map(|item| decoder.span(item));
+        self.trace
+            .covered_millis
+            .is_some_and(|covered| spans.any(|it| it.duration_nanos / 1_000_000 > covered))
+    }
+
     fn completeness(&self) -> Completeness {
         let RecentTrace { is_too_large, has_lost_start, may_grow, quiet_millis, .. } = self.trace;
         let doubts = Doubts::default()
-            .with(Doubt::BeganBeforeLookback, has_lost_start)
+            .with(Doubt::BeganBeforeLookback, has_lost_start || self.outlasts_lookback())
             .with(Doubt::TooLargeToHold, is_too_large);
         let is_end_inferred = self.settings.reach_and_hold().is_some();
         let known = Completeness {

@@ -3,7 +3,7 @@
 use super::Query;
 use super::browser::{after, open};
 use super::sampled::request;
-use crate::harness::World;
+use crate::harness::{World, wait_for};
 
 const FLAGS: &str = "--input otlp-json --collectors 1 --lookback 30m --hold 20m";
 const HEADER: &str = ".trace header";
@@ -42,4 +42,22 @@ fn no_trace_is_denied_before_the_server_has_read_the_store() {
     let store = super::catch_up::Holed::new();
     let query = Query::start(&store.world, "");
     assert_eq!(super::get(&query.url, &format!("/api/etg/recent/{}", store.last_id)).0, 503);
+}
+
+#[test]
+fn a_healthy_job_that_began_before_the_lookback_is_possibly_incomplete() {
+    let world = World::new(1);
+    let _up = world
+        .up_live("--input otlp-json --collectors 1 --reach-time 200ms --hold 1s --lookback 8s");
+    let query = Query::start(&world, "--streams streams");
+    let mut id = 0;
+    // The first jobs end while nothing has left the lookback yet, and are rightly complete.
+    wait_for("a job to be marked", || {
+        id += 2;
+        world.append(0, request(id, [1, 0], [1_000, 3_600_000], "batch|job|h|"));
+        world.append(0, request(id + 1, [1, 0], [1_000, 5], "web|pay|h|error=1"));
+        query.await_traces(id / 2);
+        let job = super::get(&query.url, &format!("/api/etg/recent/{id:x}")).1;
+        (job["completeness"]["state"] == "possibly_incomplete").then_some(())
+    });
 }
