@@ -5,10 +5,11 @@ use std::ops::RangeInclusive;
 use std::sync::{Arc, Mutex};
 
 use anyhow::Result;
+use etg_core::WindowId;
 
 use super::schema::{CALLS_SLOT_NANOS, signed};
 use super::snapshot::Snapshot;
-use super::storage::rows::Names;
+use super::storage::rows::{CallCounts, Names};
 use super::storage::segment::{Segment, Tab};
 use super::storage::table::keys;
 use super::terms::Fact;
@@ -51,12 +52,18 @@ impl Snapshot {
         let all = Mutex::new((BTreeMap::new(), 0));
         let length = |names: &(String, String)| names.0.len() + names.1.len();
         self.read_each(&self.segments, |segment: &Arc<Segment>| {
+            let low_watermark = self.family_of(segment.head.first_row).low_watermark;
+            let expired = if tab == Tab::Calls {
+                calls_before(segment, low_watermark)?
+            } else {
+                CallCounts::new()
+            };
             for entry in segment.scan(tab, keys(range.clone())).entries() {
-                let (_, Names { names, calls, last_window }) = entry?;
+                let (key, Names { names, calls, last_window }) = entry?;
                 let (all, bytes) = &mut *all.lock().unwrap();
-                if last_window >= self.family_of(segment.head.first_row).low_watermark {
+                if last_window >= low_watermark {
                     *bytes += if all.contains_key(&names) { 0 } else { length(&names) };
-                    *all.entry(names).or_default() += calls;
+                    *all.entry(names).or_default() += calls - expired.get(&key).unwrap_or(&0);
                 }
                 while all.len() > NAMES_MAX || *bytes > NAMES_BYTES_MAX {
                     *bytes -= all.pop_last().map_or(0, |it| length(&it.0));
@@ -66,4 +73,15 @@ impl Snapshot {
         })?;
         Ok(all.into_inner().unwrap().0)
     }
+}
+
+/// The calls that `segment` counts for the traces of the windows before `end`.
+fn calls_before(segment: &Segment, end: WindowId) -> Result<CallCounts> {
+    let mut sum = CallCounts::new();
+    let Some(last) = end.0.checked_sub(1) else { return Ok(sum) };
+    for entry in segment.scan(Tab::CallsByWindow, keys(0..=last)).entries() {
+        let (_, of_window): (_, CallCounts) = entry?;
+        of_window.into_iter().for_each(|(key, calls)| *sum.entry(key).or_default() += calls);
+    }
+    Ok(sum)
 }

@@ -211,3 +211,27 @@ fn a_late_span_without_its_parent_opens_an_end_in_the_trace_its_row_and_its_down
         super::agent().get(format!("{}/api/etg/traces/1/download", query.url)).call().unwrap();
     assert!(download.headers()["content-disposition"].to_str().unwrap().contains("open_ended"));
 }
+
+#[test]
+fn the_calls_of_a_trace_expire_with_it() {
+    let world = World::new(1);
+    let mut up = world.up_live("--collectors 1 --reach-time 200ms --lookback 1s --retain 8s");
+    let (query, mut id) = (Query::start(&world, ""), 0);
+    let mut send_until = |oldest_traces: usize| {
+        wait_for("the oldest trace to come or go", || {
+            id += 1;
+            world.append(
+                0,
+                format!("{id}|1|1|0|9|shop|order|h|error=1\n{id}|2|2|1|9|mail|send|h|\n"),
+            );
+            (query.search("id:1").len() == oldest_traces).then_some(())
+        })
+    };
+    send_until(1);
+    send_until(0);
+    world.end_streams();
+    up.succeeds();
+    let stored = count_traces(&world.cat());
+    let link = json!({"parent": "shop", "child": "mail", "callCount": stored});
+    await_calls(&query, (stored > 0).then_some(link).into_iter().collect());
+}

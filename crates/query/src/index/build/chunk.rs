@@ -15,7 +15,9 @@ use super::common::{Common, Context};
 use super::postings::Postings;
 use crate::index::schema::{CALLS_SLOT_NANOS, NANOS_PER_SECOND, count_keys, signed};
 use crate::index::storage::extent::Extent;
-use crate::index::storage::rows::{Brief, GroupTally, Keeping, Kind, Marks, Names, Pointer, Row};
+use crate::index::storage::rows::{
+    Brief, CallCounts, GroupTally, Keeping, Kind, Marks, Names, Pointer, Row,
+};
 use crate::index::storage::segment::{Head, Tab, Zone};
 use crate::index::storage::table::{Key, TableWriter};
 use crate::index::terms::{Fact, duration_class};
@@ -61,6 +63,7 @@ pub struct ChunkBuilder<'a> {
     operations: HashMap<Key, Names>,
     services: HashMap<Key, Names>,
     calls: HashMap<Key, Names>,
+    calls_by_window: HashMap<Key, CallCounts>,
     /// About the memory that all but the postings take.
     other_bytes: usize,
 }
@@ -78,6 +81,7 @@ impl<'a> ChunkBuilder<'a> {
             operations,
             services,
             calls,
+            calls_by_window: HashMap::default(),
             other_bytes: 0,
         }
     }
@@ -242,6 +246,8 @@ impl<'a> ChunkBuilder<'a> {
             let new = || new_names([&caller, &callee], window, &mut self.other_bytes);
             let names = self.calls.entry(key).or_insert_with(new);
             (names.calls, names.last_window) = (names.calls + times, names.last_window.max(window));
+            *self.calls_by_window.entry((window.0, 0)).or_default().entry(key).or_default() +=
+                times;
         }
     }
 
@@ -296,6 +302,7 @@ impl<'a> ChunkBuilder<'a> {
         tables[Tab::Services as usize] = writer.table_of(self.services.drain())?;
         tables[Tab::Operations as usize] = writer.table_of(self.operations.drain())?;
         tables[Tab::Calls as usize] = writer.table_of(self.calls.drain())?;
+        tables[Tab::CallsByWindow as usize] = writer.table_of(self.calls_by_window.drain())?;
         Ok(())
     }
 }

@@ -14,7 +14,7 @@ use strum::VariantArray;
 
 use super::chain::Link;
 use super::extent::Extent;
-use super::rows::{GroupTally, Names, Removal};
+use super::rows::{CallCounts, GroupTally, Names, Removal};
 use super::segment::{Head, Segment, Tab, Zone, postings};
 use super::table::{Key, TableWriter, put_varint, take_varint};
 use crate::index::schema::count_keys;
@@ -131,6 +131,12 @@ impl Merger<'_> {
             Tab::Counts => self.add_up(tab, |sum: &mut i64, more| *sum += more, has_any_left),
             Tab::Groups => {
                 self.add_up(tab, GroupTally::add, |key, it| has_any_left(key, &mut it.traces))
+            }
+            Tab::CallsByWindow => {
+                let add = |sum: &mut CallCounts, more: &CallCounts| {
+                    more.iter().for_each(|(key, calls)| *sum.entry(*key).or_default() += calls)
+                };
+                self.add_up(tab, add, |_, _| true)
             }
             Tab::Services | Tab::Operations | Tab::Calls => {
                 self.add_up(tab, Names::add, |_, _| true)

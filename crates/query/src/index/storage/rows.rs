@@ -1,5 +1,6 @@
 //! The values in a segment's tables. Times and durations are nanoseconds, unless their names say otherwise.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -9,6 +10,8 @@ use etg_span::TraceId;
 use etg_store::{Checkpoint, PageMap};
 use serde::{Deserialize, Deserializer, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::table::Key;
 
 /// What a row stands for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -178,6 +181,9 @@ impl Names {
             (self.calls + later.calls, self.last_window.max(later.last_window));
     }
 }
+
+/// Numbers of calls, by their keys in the table of calls.
+pub type CallCounts = BTreeMap<Key, i64>;
 
 /// How far the store was read, at the end of a segment.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

@@ -67,6 +67,8 @@ pub enum Tab {
     Operations,
     /// A slot of time, and the hash of a caller with its callee.
     Calls,
+    /// A window: what its traces have added under each key of [`Self::Calls`]. That is subtracted once the window has expired.
+    CallsByWindow,
 }
 
 /// Consecutive rows, with the bounds by which a search passes over them.
@@ -86,7 +88,7 @@ pub struct Head {
     pub first_window: WindowId,
     pub progress: Progress,
     /// In the order of [`Tab`].
-    pub tables: [Table; 12],
+    pub tables: [Table; 13],
     pub zones: Vec<Zone>,
     /// The rows that it removes, but that some table still counts. They are sorted.
     pub removals: Vec<Removal>,
