@@ -8,10 +8,10 @@
 
 **Cause.** A late error, or a further span of a held trace, can change the time of failure, and so carry a trace past the cursor.
 
-**Fix.** The cursor says when its list was begun. Each server remembers the last 32,768 moves, and lists a trace that has moved since then at its earlier place. If it has forgotten some, the reply has `may_skip`, and the page says so. Keeping a trace at its first time for ever was rejected: lists and counts would then disagree with the trace itself.
+**Fix.** The cursor says when its list was begun. Each server remembers the last 32,768 moves, and lists a trace that has moved since then at its earlier place. If it has forgotten some, or has started since, the reply has `may_skip`, and the page says so. Keeping a trace at its first time for ever was rejected: lists and counts would then disagree with the trace itself.
 
 **Cost.** Up to 2 MB of memory for each family, and a lookup for each moved trace within a page.
 
-**Tests.** In `cargo test -p etg --test program`: `query::paging::a_late_error`.
+**Tests.** In `cargo test -p etg --test program`: `query::paging::a_late_error`, `query::paging::the_page`.
 
-**What remains.** Moves are not remembered through a restart, and two servers learn of one at slightly different times. A sampled trace that fails between two pages of all classes can still be missed or repeated. None of these sets `may_skip`.
+**What remains.** Two servers learn of a move at slightly different times. A sampled trace that fails between two pages of all classes can still be missed or repeated. Neither sets `may_skip`.

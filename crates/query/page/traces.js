@@ -132,7 +132,7 @@ export function createTraces() {
       );
     }
     const further = found.traces.length ? 'Look further back' : 'The search has paused. Look further back';
-    const doubt = found.may_skip && h('p.callout.warn', 'Many traces have changed since this list was begun, so it may lack or repeat some.');
+    const doubt = found.may_skip && h('p.callout.warn', 'The server has lost track of what has changed since this list was begun, so it may lack or repeat some.');
     fill(list, traces.map(traceRow), doubt, next && fill(more, h('button', { onclick: loadMore }, further)));
     // A search that reads each trace may need several requests to find the first.
     isHeld ||= !traces.length;

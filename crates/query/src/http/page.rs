@@ -168,12 +168,13 @@ pub async fn traces(
     }
     let (readings, is_in_period) = (search.criteria.readings(), search.seconds.is_some());
     let since_micros = cursor.begun_micros.max(app.caught_up_micros.load(Relaxed));
+    let has_watched = params.text("before").is_none() || since_micros == cursor.begun_micros;
     let found = app.read(move |source, reader| {
         let mut pager =
             Pager { reader, loading: source.loading(limits), moved: Default::default() };
         let knows_all_moves = source.index.moved_since(since_micros, &mut pager.moved);
         let (traces, next) = pager.page(&search, cursor, limit)?;
-        Ok((traces, next.map(|it| it.to_string()), !knows_all_moves))
+        Ok((traces, next.map(|it| it.to_string()), !(has_watched && knows_all_moves)))
     });
     let (traces, next, may_skip) = found.await?;
     Ok(Json(json!({

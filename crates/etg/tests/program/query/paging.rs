@@ -1,5 +1,6 @@
 //! Each match of a search is on exactly one of its pages.
 
+use super::browser::{after, open};
 use super::{Query, list, text};
 use crate::harness::{World, span, wait_for};
 
@@ -59,4 +60,31 @@ fn a_late_error_between_two_pages_neither_hides_nor_repeats_its_trace() {
         assert_eq!(pages(&[&query], parameters, &next), ["3", "2", "1"]);
     }
     assert_eq!(query.search(""), ["1", "5", "4", "3", "2", "6"]);
+
+    let may_skip =
+        |query: &Query| query.get(&format!("/api/etg/traces?before={next}"))["may_skip"].take();
+    assert_eq!(may_skip(&query), false);
+    let restarted = Query::start(&world, "");
+    wait_for("it to catch up", || {
+        (restarted.get("/api/etg/status")["has_caught_up"] == true).then_some(())
+    });
+    assert_eq!(may_skip(&restarted), true);
+}
+
+#[test]
+fn the_page_looks_further_back_without_missing_a_trace_that_has_moved_up() {
+    let world = World::new(1);
+    let (query, _up) = (Query::start(&world, ""), world.up_live(FLAGS));
+    world.append(
+        0,
+        String::from_iter((1..=110).map(|n| span(&n.to_string(), n * 10_000, "pay", "error=1"))),
+    );
+    query.await_traces(110);
+    // A link to a trace pauses the list.
+    let browser = open(&world, &format!("{}/traces?trace=110", query.url));
+    after(&browser, "", ".heads", "100+ traces");
+    world.append(0, "1|900000|2|1f|9|db|late|h|error=1\n");
+    await_late_spans(&query, 1);
+    browser.click(".more button").unwrap();
+    after(&browser, "", ".heads", "110 traces");
 }
