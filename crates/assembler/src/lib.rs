@@ -21,6 +21,7 @@ mod table;
 mod times;
 mod triggers;
 mod window_rule;
+mod work;
 
 pub use guesses::Guesses;
 pub use limits::{
@@ -30,6 +31,7 @@ pub use limits::{
 pub use node::Assembler;
 pub use stages::Stages;
 pub use table::saved_in_parts;
+pub use work::Work;
 
 /// The planner and the probes share the thread, so long loops let them in every few milliseconds.
 async fn yield_now_and_then(steps: &mut usize) {

@@ -57,6 +57,8 @@ pub struct Assembler {
     pub is_leaving: AtomicBool,
     /// The times of its own stages, and of its coordinator's.
     pub stages: crate::Stages,
+    /// The work of its tables on held rows.
+    pub work: Arc<crate::Work>,
     /// A call keeps the list that it began with.
     collectors: Mutex<Arc<Collectors>>,
     /// How it spends its memory.
@@ -97,6 +99,7 @@ impl Assembler {
             place: Mutex::default(),
             clock: Mutex::default(),
             stages: Default::default(),
+            work: Arc::default(),
             waited: (Duration::ZERO, Instant::now()),
             last_cut: Mutex::default(),
             store,

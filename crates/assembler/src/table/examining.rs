@@ -5,6 +5,7 @@
 
 use std::borrow::Cow;
 use std::collections::BTreeSet;
+use std::sync::atomic::Ordering::Relaxed;
 
 use etg_core::{
     Awaited, Doubt, Doubts, Draw, Export, Lack, Plan, Tallies, TraceNotes, Verdicts, Version,
@@ -266,6 +267,7 @@ impl<'p, 'a> Examiner<'p, 'a> {
         origin: &Origin,
         kept: &Kept,
     ) -> Result<(Findings, Examined), CallError> {
+        self.assembler.work.surveys.fetch_add(1, Relaxed);
         let (mut services, about) =
             (std::mem::take(&mut self.services), (self.window, origin, self.verdicts));
         let mut survey = Survey::new(self.format, &kept.row, about, &mut services);

@@ -1,5 +1,7 @@
 //! Touches the rows that a window must look at although it has nothing new of them. `holds` says where they are.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use etg_core::Version;
 use etg_rpc::protocol::CallError;
 use etg_span::TraceId;
@@ -48,6 +50,7 @@ impl Table<'_> {
     ) -> Result<(), CallError> {
         for run in self.holds.runs(group) {
             let ids = self.holds.ids(run).map_err(SpillError::from)?;
+            self.assembler.work.row_checks.fetch_add(ids.len() as u64, Relaxed);
             for ids in ids.chunks(self.batch_length()) {
                 self.complete_members(window, group, ids, may_be_wanted).await?;
                 for &id in ids {
