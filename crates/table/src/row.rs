@@ -140,9 +140,9 @@ impl Window<'_> {
         own.max(self.plan.lookback_millis(entered)).unwrap_or(0)
     }
 
-    fn is_ripe(&self, block: BlockId) -> bool {
-        self.has_ended
-            || self.has_come(self.plan.outages.deadline(self.unowned[&block].end, self.reach()))
+    /// Whether a block that had `entered` by this time is old enough to be owned. Only a backlog leaves such blocks unowned.
+    pub fn is_ripe(&self, entered: LogicalTime) -> bool {
+        self.has_ended || self.has_come(self.plan.outages.deadline(entered, self.reach()))
     }
 }
 
@@ -504,7 +504,13 @@ impl Row {
     /// second can be false only in a backlog, which is owned a piece at a time.
     pub fn is_ready(&self, window: &Window) -> bool {
         self.as_pending().is_some_and(|it| !window.unowned.contains_key(&it.first_error.1))
-            && !self.blocks_ahead().any(|block| window.is_ripe(block))
+            && self.backlog_entered(window).is_none()
+    }
+
+    /// If it has entries in a [ripe](Window::is_ripe) block that is not owned yet, the time by which one such block had entered.
+    pub fn backlog_entered(&self, window: &Window) -> Option<LogicalTime> {
+        let unowned = self.blocks_ahead().filter_map(|block| window.unowned.get(&block));
+        unowned.map(|entered| entered.end).find(|&entered| window.is_ripe(entered))
     }
 
     fn spans_ahead(&self) -> impl Iterator<Item = (BlockId, EntryHash)> {

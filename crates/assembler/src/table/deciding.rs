@@ -96,7 +96,6 @@ impl<'a> Table<'a> {
         let key = id.key(self.secret);
         let look = |Kept { row, .. }: &mut Kept| {
             row.pass_owned(window);
-            self.holds.note(row);
             let Some(pending) = row.as_pending() else { return Some(false) };
             let is_error_new = owned.binary_search(&pending.first_error.1).is_ok();
             let may_act = || {
@@ -104,7 +103,11 @@ impl<'a> Table<'a> {
                     || row.next_step(window) != NextStep::Wait
                     || row.wants_snapshot(window, is_error_new)
             };
-            (row.is_ready(window) && may_act()).then_some(is_error_new)
+            let is_due = row.is_ready(window) && may_act();
+            if !is_due {
+                self.holds.note(row, window);
+            }
+            is_due.then_some(is_error_new)
         };
         let is_error_new = self.rows.with(key, id, look)?.flatten();
         let draw = self.picker.thinning().draw(key);
@@ -142,8 +145,8 @@ impl<'a> Table<'a> {
         let (mut wanted, mut kept) = (Wanted::default(), Vec::with_capacity(batch.len()));
         for mut due @ Due { key, id, .. } in batch.drain(..) {
             let look = |Kept { row, .. }: &mut Kept| {
-                self.holds.note(row);
                 if row.as_pending().is_some() && !row.is_ready(window) {
+                    self.holds.note(row, window);
                     return false;
                 }
                 due.is_chosen = row.wants_snapshot(window, due.is_error_new)
@@ -154,7 +157,11 @@ impl<'a> Table<'a> {
                         wanted.add(block, &self.listed[&block].entry, [key]);
                     }
                 }
-                step != NextStep::Wait || due.is_chosen
+                let is_kept = step != NextStep::Wait || due.is_chosen;
+                if !is_kept {
+                    self.holds.note(row, window);
+                }
+                is_kept
             };
             let is_kept = self.rows.with(key, id, look).map_err(SpillError::from)?;
             kept.extend((is_kept == Some(true)).then_some(due));
@@ -269,6 +276,7 @@ impl<'a> Table<'a> {
             return Ok(fate);
         }
         if fate == Fate::Held {
+            self.holds.note(&kept.row, window);
             if kept.row.lacks_snapshot(window) {
                 self.holds.set_unshown(pending.first_error, Some(0));
             }

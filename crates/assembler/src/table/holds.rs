@@ -6,6 +6,11 @@
 //! only bounds, which tell when none of its rows can be due. Otherwise its rows are looked at, and that makes the
 //! bounds exact again.
 //!
+//! Holds run out by how far the streams are indexed, but a row grows only as blocks are owned. In a backlog, a row whose
+//! next span is listed and not owned would thus seem due in every window, and the work would grow with the backlog.
+//! Nothing can be decided on such a row, and the window that owns the block touches it anyway. So until then it does not
+//! count towards its group's bounds.
+//!
 //! A table that was rebuilt starts with looser bounds than one that has been running. It looks at more rows, but
 //! touches the same: those that [are due](Row::is_due), and the first that [lack a snapshot](Row::lacks_snapshot).
 
@@ -27,6 +32,7 @@ const ID_BYTES: usize = 1 + size_of::<u128>();
 const MEMORY_DIVISOR: usize = 64;
 /// A run has at most so many IDs, which are read at once.
 const RUN_LENGTH_MAX: usize = 4096;
+const NEVER: LogicalTime = LogicalTime(u64::MAX);
 
 pub struct Holds {
     groups: BTreeMap<FirstError, Group>,
@@ -38,11 +44,13 @@ struct Group {
     rows: u64,
     /// The IDs of all rows that have ever been in it.
     runs: Vec<Extent>,
-    /// No row had its last new span before this time.
+    /// No row had its last new span before this time. It is [`NEVER`] if all wait for a backlog.
     grown_at: LogicalTime,
     /// None had it after this time.
     grown_by: LogicalTime,
     may_have_large: bool,
+    /// The latest [`Row::backlog_entered`] of the rows that the bounds above leave out.
+    backlog_entered: Option<LogicalTime>,
     /// Set if a row may lack a snapshot. Up to version 11, so many of the block's errors come before the first such row.
     unshown_from: Option<usize>,
 }
@@ -71,7 +79,7 @@ impl Holds {
             None => group.runs.push(added),
         }
         (group.rows, group.grown_at) = (group.rows + 1, LogicalTime(0));
-        group.grown_by = LogicalTime(u64::MAX);
+        group.grown_by = NEVER;
         group.may_have_large |= is_unknown;
         group.unshown_from = (is_unknown && !is_shown).then_some(0).or(group.unshown_from);
         Ok(())
@@ -106,10 +114,14 @@ impl Holds {
         }
     }
 
-    /// Loosens the bounds of its group as far as `row` needs. Call it whenever a row has gained something.
-    pub fn note(&mut self, row: &Row) {
+    /// Loosens the bounds of its group as far as `row` needs. Call it for each row that `window` has looked at and goes on holding.
+    pub fn note(&mut self, row: &Row, window: &Window) {
         let Some(pending) = row.as_pending() else { return };
         let group = self.groups.get_mut(&pending.first_error).expect("each row is counted");
+        if let entered @ Some(_) = row.backlog_entered(window) {
+            group.backlog_entered = group.backlog_entered.max(entered);
+            return;
+        }
         group.may_have_large |= row.pulled.is_large();
         group.grown_by = group.grown_by.max(row.pulled.newest);
         if group.grown_at > pending.first_error.0 {
@@ -138,17 +150,20 @@ impl Holds {
         self.ids.forget_before(oldest.unwrap_or(self.ids.end()));
         let mut due = Vec::new();
         for (&first_error @ (entered, block), group) in &mut self.groups {
-            let has_expired = |grown_at| window.has_come(window.hold_end(entered, grown_at));
+            let has_expired =
+                |grown_at| grown_at != NEVER && window.has_come(window.hold_end(entered, grown_at));
             let may_settle = |it: &Range<LogicalTime>| {
                 !it.is_empty() && it.start < group.grown_by && entered <= it.end
             };
+            // An outage that is recorded later can make a ripe block wait again.
             let may_be_due = window.table.examines_all
+                || group.backlog_entered.is_some_and(|it| !window.is_ripe(it))
                 || window.table.settles.as_ref().is_some_and(may_settle)
                 || group.may_have_large && window.is_log_short()
                 || window.may_have_expired(entered) && has_expired(group.grown_at);
             if may_be_due && !window.unowned.contains_key(&block) {
-                (group.grown_at, group.may_have_large) = (LogicalTime(u64::MAX), false);
-                group.grown_by = LogicalTime(0);
+                (group.grown_at, group.may_have_large) = (NEVER, false);
+                (group.grown_by, group.backlog_entered) = (LogicalTime(0), None);
                 due.push(first_error);
             }
         }

@@ -55,7 +55,7 @@ impl Table<'_> {
                 self.complete_members(window, group, ids, may_be_wanted).await?;
                 for &id in ids {
                     let look = member(group, |kept| {
-                        self.holds.note(&kept.row);
+                        self.holds.note(&kept.row, window);
                         if is_wanted(&kept.row) {
                             kept.touch(window.plan.window, &mut self.touched);
                         }
