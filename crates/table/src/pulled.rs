@@ -241,7 +241,7 @@ impl Pulled {
     }
 
     /// How many entries it has had, copies included.
-    pub(super) fn entries(&self) -> u64 {
+    pub fn entries(&self) -> u64 {
         self.totals.0
     }
 

@@ -28,6 +28,7 @@ use etg_table::{
 use super::arrival;
 use super::exporting::Limiter;
 use super::indexes::{Additions, Indexes};
+use super::last_survey::LastSurvey;
 use super::panel::Panel;
 use super::reader::{SpanReader, Stored};
 use super::rows::{Kept, KeyMap};
@@ -176,6 +177,7 @@ impl<'p, 'a> Examiner<'p, 'a> {
             return Ok(Fate::Held);
         }
         let (findings, examined) = self.survey(spans, origin, kept).await?;
+        kept.last_survey = LastSurvey::new(number, &kept.row, &findings);
         match kept.row.decide(window, &findings, is_chosen) {
             Decision::Release(mut doubts) => {
                 let can_look_up = window.table.expired_postings.kept_from().is_some();

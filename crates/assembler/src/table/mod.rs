@@ -26,6 +26,7 @@ mod holds;
 mod indexes;
 mod intake;
 mod keys;
+mod last_survey;
 mod late_rows;
 mod listing;
 mod nearness;
@@ -145,6 +146,8 @@ pub struct Table<'a> {
     rows_saved: RowsSaved,
     /// The plan that has the verdicts of the current window.
     verdicts_in: Option<Arc<Plan>>,
+    /// Since this window, the verdicts have been the same, and the plans have had this version and these settings.
+    surveys_alike_from: Option<(WindowId, etg_core::Version, etg_core::Settings)>,
     /// Of the traces that it has released since the last were handed on.
     tallies: Tallies,
     picker: Picker,
@@ -280,11 +283,18 @@ impl<'a> Table<'a> {
     }
 
     async fn read_verdicts(&mut self, plan: &Plan) -> Result<(), CallError> {
-        let window = table_of(plan).verdicts_in;
+        let (window, before) = (table_of(plan).verdicts_in, self.verdicts_in.clone());
         self.verdicts_in.take_if(|it| Some(it.window) != window);
         if let Some(window) = window.filter(|_| self.verdicts_in.is_none()) {
             self.verdicts_in = Some(self.assembler.plans.outline(window).await?.plan.clone());
         }
+        let has_learned = before.as_ref().map(|it| it.window) != window
+            && verdicts_of(before.as_deref()) != verdicts_of(self.verdicts_in.as_deref());
+        self.surveys_alike_from.take_if(|(_, version, settings)| {
+            has_learned || *version != plan.version || *settings != plan.settings
+        });
+        self.surveys_alike_from
+            .get_or_insert_with(|| (plan.window, plan.version, plan.settings.clone()));
         Ok(())
     }
 

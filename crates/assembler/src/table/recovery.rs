@@ -114,6 +114,7 @@ impl<'a> Table<'a> {
             assembler,
             guesses: None,
             is_standby: false,
+            surveys_alike_from: None,
             sharding: table.sharding,
             shard,
             secret: assembler.manifest.secret(),

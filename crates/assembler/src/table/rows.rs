@@ -13,6 +13,8 @@ use etg_table::{BlockId, Row};
 use rusqlite::{Connection, OptionalExtension};
 use serde::{Deserialize, Serialize};
 
+use super::last_survey::LastSurvey;
+
 /// What the map and the allocator take for each key.
 const OVERHEAD_BYTES: usize = 96;
 /// The filter of the overflow takes this share of the memory.
@@ -64,6 +66,7 @@ pub struct Kept {
     pub gained: Option<LogicalTime>,
     /// The blocks that a search has found for it, and that are not pulled yet.
     pub unpulled: Vec<BlockId>,
+    pub last_survey: Option<LastSurvey>,
 }
 
 /// How much of a row is saved, as a whole copy and its increments.
@@ -90,6 +93,7 @@ impl Kept {
             saved: SavedSoFar::default(),
             gained: None,
             unpulled: Vec::new(),
+            last_survey: None,
         }
     }
 

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use etg_core::Version;
 use etg_rpc::protocol::CallError;
 use etg_span::TraceId;
-use etg_table::{Pending, Row, Window};
+use etg_table::{Pending, Window};
 use futures::TryStreamExt;
 
 use super::Table;
@@ -18,22 +18,27 @@ use crate::sorter::SpillError;
 const UNSHOWN_BATCH_MAX: usize = 512;
 
 impl Table<'_> {
-    /// Touches the rows that [are due](etg_table::Row::is_due), or all if the plan says so.
+    /// Touches the rows that [are due](etg_table::Row::is_due), or all if the plan says so. It leaves out those whose
+    /// [last survey](super::last_survey) shows that they stay held.
     pub(super) async fn touch_due(&mut self, window: &Window<'_>) -> Result<(), CallError> {
+        let alike_from = self.surveys_alike_from.as_ref().map_or(window.plan.window, |it| it.0);
+        let is_due = |Kept { row, last_survey, .. }: &Kept| {
+            (window.table.examines_all || row.is_due(window))
+                && !last_survey.is_some_and(|it| it.still_holds(row, window, alike_from))
+        };
         for group in self.holds.take_due(window) {
-            let is_due = |row: &Row| window.table.examines_all || row.is_due(window);
             self.touch_members(window, group, |_| true, is_due).await?;
         }
         Ok(())
     }
 
-    /// Touches the rows that [lack a snapshot](Row::lacks_snapshot). Any that stays without one is noted again afterwards.
+    /// Touches the rows that [lack a snapshot](etg_table::Row::lacks_snapshot). Any that stays without one is noted again afterwards.
     pub(super) async fn touch_unshown(&mut self, window: &Window<'_>) -> Result<(), CallError> {
         if window.plan.version < Version::V12 {
             return self.touch_oldest_unshown(window).await;
         }
         for (group, _) in Vec::from_iter(self.holds.unshown(window)) {
-            let lacks_snapshot = |row: &Row| row.lacks_snapshot(window);
+            let lacks_snapshot = |kept: &Kept| kept.row.lacks_snapshot(window);
             self.touch_members(window, group, |it| it.shown.is_none(), lacks_snapshot).await?;
             self.holds.set_unshown(group, None);
         }
@@ -46,7 +51,7 @@ impl Table<'_> {
         window: &Window<'_>,
         group: FirstError,
         may_be_wanted: fn(&Pending) -> bool,
-        is_wanted: impl Fn(&Row) -> bool,
+        is_wanted: impl Fn(&Kept) -> bool,
     ) -> Result<(), CallError> {
         for run in self.holds.runs(group) {
             let ids = self.holds.ids(run).map_err(SpillError::from)?;
@@ -56,7 +61,7 @@ impl Table<'_> {
                 for &id in ids {
                     let look = member(group, |kept| {
                         self.holds.note(&kept.row, window);
-                        if is_wanted(&kept.row) {
+                        if is_wanted(kept) {
                             kept.touch(window.plan.window, &mut self.touched);
                         }
                     });
