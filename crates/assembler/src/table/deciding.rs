@@ -12,7 +12,7 @@ use etg_table::{
     BlockId, Class, IndexKind, NextStep, Record, SnapshotAllowance, Window, late_span_key,
 };
 
-use super::examining::{Due, Examiner, Fate};
+use super::examining::{Due, Examiner, Fate, copies_max};
 use super::panel::analysers_of;
 use super::rows::Kept;
 use super::wanted::Wanted;
@@ -59,8 +59,13 @@ impl<'a> Table<'a> {
             self.complete(&window, &mut batch).await?;
             self.pull_ahead(&window, &mut batch, &mut allowance).await?;
             self.find_superseded(plan, &mut batch).await?;
-            let copies = self.late_copies(plan, &batch).await?;
+            let (mut copies, mut looked_up) = (BTreeSet::new(), 0);
             for place in 0..batch.len() {
+                if place == looked_up {
+                    copies.clear();
+                    looked_up += self.rows_whose_copies_fit(plan, &batch[place..])?;
+                    copies = self.late_copies(plan, &batch[place..looked_up]).await?;
+                }
                 while self.conclude(&window, batch[place], &copies, &mut examiner).await?
                     == Fate::MayHaveExpired
                 {
@@ -168,6 +173,23 @@ impl<'a> Table<'a> {
         }
         *batch = kept;
         self.pull(wanted).await
+    }
+
+    /// How many of the first rows of `batch` get their [copies](Self::late_copies) looked up together, which is at least one.
+    /// In a replay, every span of theirs is a copy and takes memory.
+    fn rows_whose_copies_fit(&mut self, plan: &Plan, batch: &[Due]) -> Result<usize, SpillError> {
+        let mut room = copies_max(&self.assembler.limits) as u64;
+        for (count, due) in (1..).zip(batch) {
+            let entries = |Kept { row, .. }: &mut Kept| {
+                due.copies_from(row, plan).map(|_| row.pulled.entries())
+            };
+            room = room
+                .saturating_sub(self.rows.with(due.key, due.id, entries)?.flatten().unwrap_or(0));
+            if room == 0 {
+                return Ok(count);
+            }
+        }
+        Ok(batch.len())
     }
 
     /// The [`late_span_key`]s of those spans in `batch` that were output already, by a released row or as a sampled

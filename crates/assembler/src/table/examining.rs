@@ -83,6 +83,11 @@ const RECORDED: [IndexKind; 3] =
 /// Each lookup of copies may read much of an index, so none is for fewer spans than this.
 const LOOKED_UP_MIN: usize = 16 << 10;
 
+/// About how many spans are checked for being copies at once. Further ones get a lookup of their own.
+pub fn copies_max(limits: &crate::AssemblerLimits) -> usize {
+    (limits.set_bytes / 16).max(LOOKED_UP_MIN)
+}
+
 /// How the sorter has a span of a large trace.
 mod form {
     /// As its start and its size in the arena, which has it in memory.
@@ -600,7 +605,7 @@ impl<'p, 'a> Examiner<'p, 'a> {
     ) -> Result<(Sorter, u64), CallError> {
         let (row, format, plan) = (&kept.row, self.format, self.window.plan);
         let copies_from = due.copies_from(row, plan).filter(|_| row.pulled.has_overflowed);
-        let batch_length = (self.assembler.limits.set_bytes / 16).max(LOOKED_UP_MIN);
+        let batch_length = copies_max(&self.assembler.limits);
         let (mut sorter, mut unknown) = (Sorter::new(self.assembler.limits.sort_bytes), 0);
         let (mut scout, mut reader, mut steps) =
             (SpanReader::new(spans, kept), SpanReader::new(spans, kept), 0);
