@@ -604,7 +604,7 @@ plant held-traces-never-fall-due a_hold_expires_on_silent_streams \
 
 file=assembler/src/table/search.rs
 plant lookback-is-not-searched 'the_lookback_of_lost_collectors an_error_that_is_retried' \
-    'is_in_lookback(it)' 'false'
+    'blocks.get(block)' 'blocks.get(block).filter(|_| false)'
 plant dropped-block-marks-nothing 'a_shorter_lookback_marks a_short_log_marks' \
     'has_dropped = true' '()'
 plant every-trace-has-lost-a-block 'a_shorter_lookback_marks a_short_log_marks' \
@@ -612,7 +612,7 @@ plant every-trace-has-lost-a-block 'a_shorter_lookback_marks a_short_log_marks' 
 plant lost-postings-mark-nothing whose_saved_table_is_lost \
     'from < unknown_before' 'false'
 plant spans-from-before-the-lookback-are-pulled 'keeps_the_old_spans_that_its_snapshot pulled_by_chance' \
-    'blocks.get(&block).is_some_and(|it| it.entered.end >= from)' 'blocks.get(&block).is_some_and(|it| it.entered.end >= from.min(plan.reads_from))'
+    'it.entered.end >= needs.looks_back_from' 'it.entered.end >= needs.looks_back_from.min(plan.reads_from)'
 
 file=assembler/src/table/nearness.rs
 plant nothing-is-marked look_back_on_deleted_records \

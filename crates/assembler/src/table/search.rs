@@ -21,7 +21,7 @@ use etg_core::{BlockEntry, Doubt, Look, Needs, Plan, WindowId};
 use etg_rpc::protocol::CallError;
 use etg_span::{TraceId, TraceKey};
 use etg_stream::LogicalTime;
-use etg_table::{BlockId, IndexKind, Posting, Row, State};
+use etg_table::{BlockId, IndexKind, Origin, Posting, Row, State};
 use futures::future::BoxFuture;
 use futures::{FutureExt, TryStreamExt};
 
@@ -38,6 +38,11 @@ use crate::sorter::SpillError;
 /// The pairs of a row and a block are pulled as soon as they are found if, in all shards together, they are no more
 /// than a batch divided by this. That is about a thousand.
 const PULLED_AT_ONCE_DIVISOR: usize = 32;
+
+/// About the memory that a search takes for a block, from its description to the call for its spans.
+const SEARCHED_BLOCK_BYTES: usize = 2 << 10;
+/// A search takes on at least so many blocks at once, as each piece costs a round of calls.
+const SEARCHED_BLOCKS_MIN: usize = 1 << 10;
 
 /// No more of a rare trace is pulled than its newest so many blocks, or than have so many entries.
 const RARE_BLOCKS_MAX: usize = 16;
@@ -76,6 +81,14 @@ pub fn lacks(row: &Row, block: BlockId, unowned: &BTreeMap<BlockId, Range<Logica
     !unowned.contains_key(&block)
         && row.pulled.blocks.binary_search(&block).is_err()
         && row.wants(block)
+}
+
+/// How far back `row` reaches, in the window of `plan`.
+fn needs_of(row: &Row, origins: &BTreeMap<WindowId, (Origin, u64)>, plan: &Plan) -> Needs {
+    match &row.state {
+        State::Pending(pending) => origins[&pending.origin].0.needs,
+        State::Released(_) => Needs::of(table_of(plan)),
+    }
 }
 
 /// The postings that `windows` have made of the sorted `keys`, unless they take too much memory.
@@ -183,19 +196,30 @@ impl<'a> Table<'a> {
         );
         pairs.sort_unstable();
         pairs.dedup();
-        for (key, place) in pairs {
-            let (want, mut is_awaited) = (&mut wants[place], false);
+        for of_key in pairs.chunk_by(|a, b| a.0 == b.0) {
+            let key = of_key[0].0;
+            let mut blocks =
+                Vec::from_iter(of_key.iter().map(|&(_, place)| (wants[place].block, place, false)));
+            blocks.sort_unstable();
+            // If two jobs have one block, only the first brings its spans.
+            let mut claim = |block: &BlockId| {
+                let first = blocks.partition_point(|it| it.0 < *block);
+                let pulled = blocks.get_mut(first).filter(|it| it.0 == *block);
+                pulled.map(|(.., is_awaited)| *is_awaited = true).is_some()
+            };
             let note = |rows: &mut Vec<Kept>| {
                 for Kept { row, unpulled, .. } in
-                    rows.iter_mut().filter(|it| it.unpulled.contains(&want.block))
+                    rows.iter_mut().filter(|it| !it.unpulled.is_empty())
                 {
-                    unpulled.retain(|&block| block != want.block);
+                    unpulled.retain(|block| !claim(block));
                     unpulled.shrink_to(2 * unpulled.len());
-                    (row.pulled.is_complete, is_awaited) = (unpulled.is_empty(), true);
+                    row.pulled.is_complete = unpulled.is_empty();
                 }
             };
             self.rows.with_key(key, note).map_err(SpillError::from)?;
-            want.stale.extend((!is_awaited).then_some(key));
+            for (_, place, is_awaited) in blocks {
+                wants[place].stale.extend((!is_awaited).then_some(key));
+            }
         }
         self.finish_pull(jobs).await
     }
@@ -266,6 +290,8 @@ impl<'a> Table<'a> {
         Ok(())
     }
 
+    /// Adds what the rows of `traces` lack to `wanted`, or defers it. They may lack something from every block of the
+    /// lookback. So the blocks are described a piece at a time, oldest first, and are pulled whenever enough have gathered.
     async fn take_postings(
         &mut self,
         plan: &Plan,
@@ -274,19 +300,31 @@ impl<'a> Table<'a> {
         wanted: &mut Wanted,
     ) -> Result<(), CallError> {
         let found = Found(found.sorted().collect(), plan.first_plan_needed);
-        let (blocks, pairs) = self.lacking_blocks(plan, traces, &found).await?;
+        let mut pairs = self.lacking_blocks(plan, traces, &found)?;
         let shards = self.sharding.count as usize;
-        let defers = may_defer && pairs * shards > self.batch_length() / PULLED_AT_ONCE_DIVISOR;
-        self.choose_blocks(plan, traces, (&found, &blocks), defers, wanted)?;
-        let (deferred_bytes, set_bytes) =
-            (self.searches.deferred.bytes(), self.assembler.limits.set_bytes);
-        if wanted.bytes() + deferred_bytes > 2 * set_bytes
-            || deferred_bytes > self.share(8 * set_bytes)
-        {
-            wanted.append(std::mem::take(&mut self.searches.deferred));
-            self.pull_found(self.jobs_for(std::mem::take(wanted))).await?;
+        let defers =
+            may_defer && pairs.len() * shards > self.batch_length() / PULLED_AT_ONCE_DIVISOR;
+        let set_bytes = self.assembler.limits.set_bytes;
+        let blocks_max = (set_bytes / SEARCHED_BLOCK_BYTES).max(SEARCHED_BLOCKS_MIN);
+        let mut rest = &mut pairs[..];
+        loop {
+            let piece;
+            let length = rest.chunk_by(|a, b| a.0 == b.0).take(blocks_max).map(<[_]>::len).sum();
+            (piece, rest) = rest.split_at_mut(length);
+            let blocks = BTreeSet::from_iter(piece.iter().map(|it| it.0));
+            let blocks = self.describe(plan, &blocks).await?;
+            self.choose_blocks(plan, traces, (piece, blocks), defers, wanted)?;
+            let deferred_bytes = self.searches.deferred.bytes();
+            if wanted.bytes() + deferred_bytes > 2 * set_bytes
+                || deferred_bytes > self.share(8 * set_bytes)
+            {
+                wanted.append(std::mem::take(&mut self.searches.deferred));
+                self.pull_found(self.jobs_for(std::mem::take(wanted))).await?;
+            }
+            if rest.is_empty() {
+                return Ok(());
+            }
         }
-        Ok(())
     }
 
     /// Finds the blocks of the [rare](super::rare) traces of some `looks`, after the window of `plan`.
@@ -335,87 +373,85 @@ impl<'a> Table<'a> {
         Ok(wanted)
     }
 
-    /// The blocks that the rows of `traces` lack, and how many pairs of a row and a block that makes.
-    async fn lacking_blocks(
+    /// Takes in the postings that were `found` for the rows of `traces`. Returns the blocks that the rows lack in order, each
+    /// with a row's place in `traces`. The rows count as complete until some of those are [chosen](Self::choose_blocks).
+    fn lacking_blocks(
         &mut self,
         plan: &Plan,
         traces: &[(TraceKey, TraceId)],
         found: &Found<'_>,
-    ) -> Result<(BTreeMap<BlockId, BlockEntry>, usize), CallError> {
-        let (mut lacking, mut pairs) = (BTreeSet::new(), 0);
-        for &(key, id) in traces {
-            let note = |it: &mut Kept| {
-                let blocks = found
-                    .of(key)
-                    .map(|it| it.block)
-                    .filter(|&block| lacks(&it.row, block, &self.unowned));
-                lacking.extend(blocks.inspect(|_| pairs += 1));
+    ) -> Result<Vec<(BlockId, usize)>, SpillError> {
+        let (mut pairs, unowned) = (Vec::new(), &self.unowned);
+        let (unknown_before, found_in) = self.indexes.state.lock().unwrap().unknown_before;
+        for (place, &(key, id)) in traces.iter().enumerate() {
+            let note = |Kept { row, .. }: &mut Kept| {
+                let blocks = found.of(key).map(|it| it.block).filter(|&it| lacks(row, it, unowned));
+                pairs.extend(blocks.map(|block| (block, place)));
+                let has_dropped =
+                    needs_of(row, &self.origins, plan).looks_back_from < unknown_before;
+                self.is_degraded |= has_dropped && plan.window <= found_in;
+                let since = row.as_pending().map_or(WindowId(0), |it| it.since);
+                let earlier = found.of(key).filter(|it| it.block.window() < since);
+                row.set_earlier_ahead(earlier.filter(|it| unowned.contains_key(&it.block)));
+                row.pulled.doubts = row.pulled.doubts.with(Doubt::LookbackShortened, has_dropped);
+                row.pulled.is_complete = true;
             };
-            self.rows.with(key, id, note).map_err(SpillError::from)?;
+            self.rows.with(key, id, note)?;
         }
-        Ok((self.describe(plan, &lacking).await?, pairs))
+        pairs.sort_unstable();
+        Ok(pairs)
     }
 
-    /// Adds what the rows of `traces` lack to `wanted`. If it `defers`, it does so only
-    /// for those whose error is owned, as the others are not needed yet.
+    /// Adds some of the [lacking](Self::lacking_blocks) `pairs` to `wanted`. If it `defers`, it does so only
+    /// for the rows whose error is owned, as the others are not needed yet.
     fn choose_blocks(
         &mut self,
         plan: &Plan,
         traces: &[(TraceKey, TraceId)],
-        (found, blocks): (&Found, &BTreeMap<BlockId, BlockEntry>),
+        (pairs, blocks): (&mut [(BlockId, usize)], BTreeMap<BlockId, BlockEntry>),
         defers: bool,
         wanted: &mut Wanted,
     ) -> Result<(), CallError> {
-        let unowned = self.unowned.clone();
-        let (unknown_before, found_in) = self.indexes.state.lock().unwrap().unknown_before;
-        for &(key, id) in traces {
-            let complete = |Kept { row, unpulled, .. }: &mut Kept| {
-                let (needs, since) = match &row.state {
-                    State::Pending(it) => (self.origins[&it.origin].0.needs, it.since),
-                    State::Released(_) => (Needs::of(table_of(plan)), WindowId(0)),
-                };
-                let can_wait = defers
-                    && row.as_pending().is_some_and(|it| unowned.contains_key(&it.first_error.1));
-                let from = needs.looks_back_from;
-                let is_in_lookback =
-                    |block: BlockId| blocks.get(&block).is_some_and(|it| it.entered.end >= from);
-                let (mut has_dropped, mut has_lost) = (from < unknown_before, false);
-                self.is_degraded |= has_dropped && plan.window <= found_in;
-                for block in found
-                    .of(key)
-                    .map(|it| it.block)
-                    .filter(|&it| lacks(row, it, &unowned) && is_in_lookback(it))
-                {
-                    match &blocks[&block] {
-                        entry if self.gaps.has_lost(&entry.indexed.block) => {}
-                        entry if entry.entered.end < needs.searches_from => has_dropped = true,
-                        // The row was saved with these spans, but that copy is lost.
-                        entry if entry.entered.end < plan.reads_from => {
-                            if row.as_pending().is_some_and(|it| {
-                                it.first_error.1 == block && it.class == etg_table::Class::Error
-                            }) {
-                                return Err(lost(id));
+        pairs.sort_unstable_by_key(|&(block, place)| (place, block));
+        for of_row in pairs.chunk_by(|a, b| a.1 == b.1) {
+            let (key, id) = traces[of_row[0].1];
+            let complete =
+                |Kept { row, unpulled, .. }: &mut Kept| {
+                    let needs = needs_of(row, &self.origins, plan);
+                    let can_wait = defers
+                        && row
+                            .as_pending()
+                            .is_some_and(|it| self.unowned.contains_key(&it.first_error.1));
+                    let is_in_lookback = |block: &BlockId| {
+                        blocks.get(block).is_some_and(|it| it.entered.end >= needs.looks_back_from)
+                    };
+                    let (mut has_dropped, mut has_lost) = (false, false);
+                    for block in of_row.iter().map(|it| it.0).filter(is_in_lookback) {
+                        match &blocks[&block] {
+                            entry if self.gaps.has_lost(&entry.indexed.block) => {}
+                            entry if entry.entered.end < needs.searches_from => has_dropped = true,
+                            // The row was saved with these spans, but that copy is lost.
+                            entry if entry.entered.end < plan.reads_from => {
+                                if row.as_pending().is_some_and(|it| {
+                                    it.first_error.1 == block && it.class == etg_table::Class::Error
+                                }) {
+                                    return Err(lost(id));
+                                }
+                                has_lost = true;
                             }
-                            has_lost = true;
-                        }
-                        entry => {
-                            if can_wait { &mut self.searches.deferred } else { &mut *wanted }.add(
-                                block,
-                                entry,
-                                [key],
-                            );
-                            unpulled.push(block);
+                            entry => {
+                                if can_wait { &mut self.searches.deferred } else { &mut *wanted }
+                                    .add(block, entry, [key]);
+                                unpulled.push(block);
+                            }
                         }
                     }
-                }
-                let earlier = found.of(key).filter(|it| it.block.window() < since);
-                row.set_earlier_ahead(earlier.filter(|it| unowned.contains_key(&it.block)));
-                row.pulled.doubts =
-                    row.pulled.doubts.with(Doubt::LookbackShortened, has_dropped || has_lost);
-                row.pulled.is_complete = unpulled.is_empty();
-                self.is_degraded |= has_lost;
-                Ok(())
-            };
+                    row.pulled.doubts =
+                        row.pulled.doubts.with(Doubt::LookbackShortened, has_dropped || has_lost);
+                    row.pulled.is_complete = unpulled.is_empty();
+                    self.is_degraded |= has_lost;
+                    Ok(())
+                };
             self.rows.with(key, id, complete).map_err(SpillError::from)?.transpose()?;
         }
         Ok(())

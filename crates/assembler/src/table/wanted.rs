@@ -89,9 +89,9 @@ impl Wanted {
         }
     }
 
-    /// About the memory that it takes.
+    /// About the memory that it takes. The map's nodes stay half empty.
     pub fn bytes(&self) -> usize {
-        self.keys * size_of::<TraceKey>() + self.blocks.len() * size_of::<Target<Want>>()
+        self.keys * size_of::<TraceKey>() + 2 * self.blocks.len() * size_of::<Target<Want>>()
     }
 }
 
