@@ -1,6 +1,8 @@
 //! What incidents cost a store that holds OTLP traces, in bytes that are fetched, pulled and stored.
 
-use etg_sim::Fault::{Crash, Slow};
+use std::sync::atomic::Ordering::Relaxed;
+
+use etg_sim::Fault::{Crash, SenderCut, Slow};
 use etg_sim::Host::Assembler;
 use etg_sim::Role::{Internal, Server};
 use etg_sim::{Script, SdkSpan};
@@ -103,4 +105,19 @@ fn errors_come_after_half_a_minute(cached_seconds: usize) -> Script {
 #[test]
 fn a_burst_of_late_errors_is_prompt_although_its_spans_have_left_the_caches() {
     errors_come_after_half_a_minute(2).waits_at_most(10.0).check();
+}
+
+/// Each time that a sender has caught up, a plan has all rows examined.
+#[test]
+fn a_sender_that_keeps_failing_has_no_held_trace_of_another_decoded_again() {
+    let script = with_defaults(Script::receivers(1)).hold_seconds(240.0).connected_senders();
+    let script = steadily(script, 1, 240, |at| {
+        (1..6).map(|it| SdkSpan::new(Server).enters(it, at + 3.0)).collect()
+    });
+    let calm = steadily(script, 20, 5, |at| timeout(at + 3.0));
+    let cuts = (0..20).map(|it| (1 + it % 5, 30.0 + 9.0 * it as f64));
+    let failing =
+        cuts.fold(calm.clone(), |it, (sender, at)| it.fault(at..at + 4.0, SenderCut(sender)));
+    let [calm, failing] = [calm, failing].map(|it| it.check().work.surveys.load(Relaxed));
+    assert!(failing <= 2 * calm, "{failing} surveys, against {calm} without the faults");
 }
