@@ -1,6 +1,6 @@
 # A long incident
 
-**All changes below were undone.** They are f23a4a5d to a2ebb225. With them, a backlog in Kafka was fetched 3.3 times in place of 2.2, against a test's limit of 3. Undoing only their changes to searching made it 3.9.
+**All changes below were undone**, and only the fourth is back. They are f23a4a5d to a2ebb225. With them, a backlog in Kafka was fetched 3.3 times in place of 2.2, against a test's limit of 3. Undoing only their changes to searching made it 3.9.
 So this page's figures for the new build, and its bounds on memory, do not describe today's code.
 
 **The problem.** Ten minutes of `target-incident` at 2M spans/s [ended 8 minutes behind](twelve-million.md), with steps of over 10 s. Timeouts waited 35 s. And a reading suspected that replies which are fetched ahead could break an assembler's budget.
