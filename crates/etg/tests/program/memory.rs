@@ -161,3 +161,31 @@ fn hundreds_of_streams_that_all_keep_growing() {
     });
     finish_within_budget(&world, &mut up);
 }
+
+/// Each table has replies waiting for its next step: of the blocks that ripen, and of the old ones that late errors want.
+#[test]
+fn an_assembler_that_stands_in_for_seven_others_in_a_burst_with_late_errors() {
+    const STREAMS: u64 = 8;
+    const TRACES: u64 = 6_000;
+    const BUDGET_BYTES: u64 = 512_000_000;
+    let world = World::new(STREAMS);
+    let mut up = world.up_live(&format!(
+        "--reach-time 2s --collectors 8 --assemblers 8 --assembler-memory {BUDGET_BYTES} --no-restart"
+    ));
+    let assemblers = world.assemblers();
+    assemblers[1..].iter().for_each(|node| node.kill());
+    let send = |stream, traces: std::ops::Range<u64>, bytes, tag| {
+        world.append(
+            stream,
+            String::from_iter(traces.map(|it| long_span(&format!("{:x}", it + 1), bytes, tag))),
+        );
+    };
+    (0..STREAMS).for_each(|stream| send(stream, 0..TRACES, 8_000, "error=0"));
+    send(0, 2 * TRACES..2 * TRACES + 1, 100, "error=1");
+    world.await_traces(&mut up, 1);
+    send(0, 0..TRACES, 100, "error=1");
+    (0..STREAMS).for_each(|stream| send(stream, TRACES..2 * TRACES, 8_000, "error=1"));
+    world.await_status("every trace", |status| status["counts"]["traces"] == 2 * TRACES + 1);
+    let peak_bytes = assemblers[0].peak_memory_bytes().unwrap();
+    assert!(peak_bytes <= BUDGET_BYTES, "its peak is {peak_bytes} bytes");
+}
