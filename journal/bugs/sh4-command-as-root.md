@@ -10,6 +10,6 @@
 
 **Fix.** Root makes files as the owner of the store's folder (`ownership.rs`). It keeps its own rights: becoming that user would not work, as systemd closes the folder above to all but root.
 
-**Cost.** Other files of that command, such as a checkpoint of `etg cat`, belong to that user too.
+**Cost.** Other files of that command, such as a new folder for `--index`, belong to that user too.
 
 **Tests.** `cargo test -p etg --test program what_root_writes`, which needs root.

@@ -12,7 +12,7 @@ pub fn create_exclusive(path: &Path) -> io::Result<File> {
 
 /// The same, for a file that only its owner may read.
 pub fn create_private(path: &Path) -> io::Result<File> {
-    create_with_mode(path, 0o600)
+    crate::ownership::as_caller(|| create_with_mode(path, 0o600))
 }
 
 fn create_with_mode(path: &Path, mode: u32) -> io::Result<File> {
