@@ -196,6 +196,11 @@ impl Config {
             keys.extend(table.iter().filter(|(key, _)| is_meant(key)));
             section = names.get(depth).and_then(|&name| table.get(name)?.as_table());
         }
+        // The receivers of `etg up` read no file, and must not store what their section redacts.
+        let of_receivers = self.table.get("receiver").and_then(Value::as_table);
+        if let (["up"], Some(section)) = (names, of_receivers) {
+            keys.extend(section.iter().filter(|(key, _)| key.starts_with("redact")));
+        }
         flags_of(command, keys.into_iter())
     }
 }
@@ -302,5 +307,7 @@ mod tests {
         let config = Config { table: file.parse().unwrap() };
         let flags = config.flags(&crate::cli::definition(), &["receiver"]).unwrap();
         assert_eq!(flags, ["--id=2", "--redact=a", "--redact=b"]);
+        let flags = config.flags(&crate::cli::definition(), &["up"]).unwrap();
+        assert_eq!(flags, ["--redact=a", "--redact=b"]);
     }
 }
