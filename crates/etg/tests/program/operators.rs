@@ -116,6 +116,11 @@ fn what_root_writes_into_another_users_store_belongs_to_that_user() {
     let mut find = Command::new("find");
     find.arg(world.path("store")).args(["-uid", "0", "-o", "-gid", "0"]);
     assert_eq!(run(&mut find).unwrap(), "");
+    let cache = world.path("cache");
+    world
+        .etg_with("groups --store store", &[("XDG_CACHE_HOME", cache.to_str().unwrap())])
+        .succeeds();
+    assert_eq!(fs::metadata(cache).unwrap().uid(), 0);
 }
 
 #[test]
@@ -148,4 +153,21 @@ fn a_pause_does_not_count_towards_retention() {
     nodes.iter().for_each(|it| send(it.pid, Signal::CONT));
     linger(3);
     assert_eq!(count_traces(&world.cat()), 2);
+}
+
+#[test]
+fn the_store_can_be_its_own_run_folder_and_a_file_that_is_elsewhere_is_not_called_changed() {
+    let world = World::new(2);
+    let mut up =
+        world.etg("up --streams streams --store store --run-dir store --follow --reach 100");
+    up.runs_until("its list", || world.path("store/nodes.json").exists());
+    fail(&world, "a");
+    world.pad_streams(300);
+    world.await_traces(&mut up, 1);
+    up.signal(Signal::INT);
+    up.exits();
+    fs::remove_file(world.stream(1)).unwrap();
+    let mut search = world.etg("accept-gap --streams streams --store store --dry-run");
+    search.exits();
+    assert!(!search.stderr().contains("cannot be given up"), "{}", search.stderr());
 }

@@ -23,7 +23,7 @@ use etg_core::{Gap, Gaps, WindowId};
 use etg_kafka::{Address, Edge};
 use etg_log::{Log, Rescue, SlotDamage};
 use etg_recovery::{PartId, RebuildError, Repair};
-use etg_source::{Files, check_cursor};
+use etg_source::{Change, Files, SourceError, check_cursor};
 use etg_span::Shard;
 use etg_status::words::several;
 use etg_store::{
@@ -127,9 +127,12 @@ async fn search_all(search: &Search) -> Result<()> {
     let has_found =
         search.give_up_parts(repair).await? || has_gap || search.try_window(repair).await?;
     let has_lost_settings = search.give_up_settings().await?;
+    // A file that is not here may be on another machine.
+    let is_change =
+        |it: SourceError| matches!(it, SourceError::Changed(Change::Shrunk | Change::Replaced));
     match (has_found || has_lost_plans || has_lost_settings, search.has_mended.load(Relaxed)) {
         (true, _) => {}
-        (false, _) if let Some(change) = search.changed_file().await? => {
+        (false, _) if let Some(change) = search.changed_file(is_change).await? => {
             bail!("{change}, and that cannot be given up; restore the file, or start a new store")
         }
         (false, true) => say!("nothing had to be given up"),
@@ -174,19 +177,19 @@ impl Search {
             None if args.yes => return Ok(()),
             None => "Give the store's own folder, or add --yes if this is it".into(),
         };
-        match self.changed_file().await? {
+        match self.changed_file(|_| true).await? {
             Some(change) => bail!("nothing was given up: {change}. {advice}"),
             None => Ok(()),
         }
     }
 
-    /// A clause about the first file that no longer has what the store has last read from it.
-    async fn changed_file(&self) -> Result<Option<String>> {
+    /// A clause about the first file that fails, with an error that `counts`, where the store has last read it.
+    async fn changed_file(&self, counts: fn(SourceError) -> bool) -> Result<Option<String>> {
         let Some(folder) = self.folder() else { return Ok(None) };
         let Some(plan) = self.store.latest_plan().await? else { return Ok(None) };
         let files = Files::new(folder, &self.manifest.streams, false);
         for (id, stream) in (0..).map(StreamId).zip(&plan.streams) {
-            if check_cursor(&files, id, stream.indexed).await.is_err() {
+            if check_cursor(&files, id, stream.indexed).await.is_err_and(counts) {
                 let (name, folder) = (self.manifest.stream_name(id), folder.display());
                 return Ok(Some(format!(
                     "stream {name} in {folder} is not what the store has read"
