@@ -8,7 +8,7 @@
 
 **Cause.** All of root's files got the store's owner. Any failure to read a file counted as a change. The lock on the run folder met that on the store's.
 
-**Fix.** The cache and checkpoints are made as the caller. Only a file that has shrunk or was replaced counts. The lock is on a file of its own.
+**Fix.** The cache and checkpoints are made as the caller. Only a file that has shrunk counts. The lock is on a file of its own.
 
 The same check saw that `etg up` ignored what `[receiver]` redacts. It now obeys that.
 
