@@ -1,17 +1,15 @@
-# NK6. Some indented JSON in Kafka was cut into malformed lines
+# NK6. Some indented JSON in Kafka is cut into malformed lines
 
-**Status:** fixed, for new stores
+**Status:** open
 
 **Found by** an independent check of the connectors.
 
 **How it showed.** An indented request lost its spans if it had a byte-order mark, or its first key on the line of its brace. The status warned.
 
-**Cause.** Indented JSON was known only by a lone `{` on the first line.
+**Cause.** Indented JSON is known only by a lone `{` on the first line.
 
-**Fix.** A newline is joined if it lies within an object (`kafka/src/json_layout.rs`). That also reads several indented requests in one record. The manifest says which rule a store has, since its positions depend on that.
+**What was tried.** Every newline within an object was joined, by a count of brackets. That passed the check, but a torn line then swallowed all later lines of its record ([NS2](ns2-torn-line-swallows-its-record.md)). That loses valid lines in a documented form, so it was undone.
 
-**Cost.** The first 4 KiB of each JSON record are scanned once more, and all of one that has a newline there. Within one record, a line that is torn outside of a string takes the following ones with it, with a warning and marks.
+Starting anew at a `{` that cannot continue the object does not suffice: after `:`, `[` or `,` it can. Only the bytes after the newline tell, and a value is rewritten in place, a few bytes at a time. A fix needs to look ahead.
 
-**What remains.** A store that has begun keeps the old rule. A request whose first line has over 4 KiB must be on one line, as scanning every record would slow the usual case.
-
-**Tests.** `program`'s `kafka::reading::a_request_in_json_is_read_wherever_its_lines_are_broken`, and the check NK6.
+**Tests.** The check NK6, which is expected to fail.

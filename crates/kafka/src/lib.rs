@@ -28,7 +28,6 @@ mod dwindling;
 mod fetch_size;
 mod hung_writes;
 mod in_touch;
-mod json_layout;
 mod metadata;
 mod nearest;
 mod oauth;

@@ -13,7 +13,6 @@ use etg_stream::Cursor;
 use kafka_protocol::messages::fetch_response::AbortedTransaction;
 
 use crate::batch::{Batch, Values};
-use crate::json_layout::{Brackets, Layout};
 use crate::unzstd::ZstdBudget;
 
 /// Once a read has this much, it ends with the current batch. The caller may later fetch again from
@@ -46,10 +45,8 @@ impl Decoders {
 pub enum Delimiter {
     /// A newline after it, unless it ends in one.
     Newline,
-    /// As [`Self::Newline`], but a value whose first line is a lone `{` becomes one line, with spaces in place of its newlines.
+    /// As [`Self::Newline`], but a value of indented JSON becomes one line, with spaces in place of its newlines.
     NewlineAfterJson,
-    /// The same for each JSON object of a value, however its lines are broken.
-    NewlineAfterEachObject,
     /// Its length before it, in four bytes, big-endian.
     Length,
 }
@@ -84,6 +81,33 @@ struct Record {
     layout: Layout,
     /// How many of these bytes lie before the cursor.
     unwanted_bytes: usize,
+}
+
+/// What the first bytes of a value have shown. It is indented JSON if its first line is a lone `{`.
+#[derive(Clone, Copy, PartialEq)]
+enum Layout {
+    Unknown,
+    AfterBrace,
+    Indented,
+    Plain,
+}
+
+impl Layout {
+    /// Takes in the next `bytes` of the value, and turns the newlines of indented JSON into spaces.
+    fn join_lines(&mut self, bytes: &mut [u8]) {
+        for byte in bytes {
+            *self = match (*self, *byte) {
+                (Self::Plain, _) => return,
+                (Self::AfterBrace | Self::Indented, b'\n') => {
+                    *byte = b' ';
+                    Self::Indented
+                }
+                (Self::Indented, _) | (_, b' ' | b'\t' | b'\r' | b'\n') => *self,
+                (Self::Unknown, b'{') => Self::AfterBrace,
+                _ => Self::Plain,
+            };
+        }
+    }
 }
 
 impl Records {
@@ -234,10 +258,10 @@ impl Records {
                 length_left: if self.delimiter == Delimiter::Length { 4 } else { 0 },
                 value_left: value_bytes,
                 owes_newline: self.delimiter != Delimiter::Length,
-                layout: match self.delimiter {
-                    Delimiter::NewlineAfterJson => Layout::Unknown,
-                    Delimiter::NewlineAfterEachObject => Layout::ByBrackets(Brackets::default()),
-                    Delimiter::Newline | Delimiter::Length => Layout::Plain,
+                layout: if self.delimiter == Delimiter::NewlineAfterJson {
+                    Layout::Unknown
+                } else {
+                    Layout::Plain
                 },
                 unwanted_bytes: self.cursor.skip_bytes as usize,
             });

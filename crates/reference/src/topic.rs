@@ -88,35 +88,18 @@ impl Partition {
         if self.input == Input::OtlpProto {
             self.framed.extend((value.len() as u32).to_be_bytes());
         }
-        match self.input {
-            Input::OtlpJson => self.framed.extend(with_objects_on_one_line(value)),
-            _ => self.framed.extend(value),
+        let first_line =
+            value.trim_ascii_start().split(|&byte| byte == b'\n').next().unwrap_or_default();
+        let is_indented = self.input == Input::OtlpJson && first_line.trim_ascii() == b"{";
+        match is_indented {
+            true => self.framed.extend(value.iter().map(|&it| if it == b'\n' { b' ' } else { it })),
+            false => self.framed.extend(value),
         }
         if self.input != Input::OtlpProto && !self.framed.ends_with(b"\n") {
             self.framed.push(b'\n');
         }
         Ok(())
     }
-}
-
-/// `value` with a space for each newline that lies within a JSON object which begins a line.
-fn with_objects_on_one_line(value: &[u8]) -> Vec<u8> {
-    let (mut joined, mut rest) = (Vec::new(), value);
-    while !rest.is_empty() {
-        let text = rest.strip_prefix("\u{feff}".as_bytes()).unwrap_or(rest);
-        let first_line = text.split(|&byte| byte == b'\n').next().unwrap_or_default();
-        let mut values =
-            serde_json::Deserializer::from_slice(text).into_iter::<serde::de::IgnoredAny>();
-        if first_line.trim_ascii().starts_with(b"{") && matches!(values.next(), Some(Ok(_))) {
-            let object;
-            (object, rest) = rest.split_at(rest.len() - text.len() + values.byte_offset());
-            joined.extend(object.iter().map(|&it| if it == b'\n' { b' ' } else { it }));
-        }
-        let line = rest.split_inclusive(|&byte| byte == b'\n').next().unwrap_or_default();
-        joined.extend(line);
-        rest = &rest[line.len()..];
-    }
-    joined
 }
 
 impl BufRead for Partition {

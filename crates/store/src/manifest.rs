@@ -60,9 +60,6 @@ pub struct TopicOrigin {
     /// count each of its lines.
     #[serde(default)]
     pub joins_indented_json: bool,
-    /// Whether that goes for any JSON object of several lines, and not only for a record whose first line is a lone `{`.
-    #[serde(default)]
-    pub joins_any_json: bool,
 }
 
 /// Which log of requests a store was made from.

@@ -412,27 +412,6 @@ fn a_record_of_over_16_mib_marks_the_traces_near_it_and_shows_in_the_status() {
 }
 
 #[test]
-fn a_request_in_json_is_read_wherever_its_lines_are_broken() {
-    let site = Site::new(1);
-    let request = |trace| {
-        let span = crate::otlp::span(trace, 1, "a \"}]\\", true);
-        String::from_utf8(crate::otlp::record(etg_span::Format::OtlpJson, &[span])).unwrap()
-    };
-    let records = [
-        format!("\u{feff}{}", request(1).replace('{', "{\n")),
-        request(2).replace(',', ",\r\n"),
-        request(3).replace('{', "{\n") + &request(4).replace('{', "{\n"),
-        format!("{}Starting {{\n{}\n{}", request(5), &request(9)[..5], request(6)),
-    ];
-    let producer = site.producer(&[]);
-    records.iter().for_each(|it| super::put(&producer, 0, it.as_bytes()));
-    producer.flush(PATIENCE).unwrap();
-    site.etg("up --run-dir run --input otlp-json --collectors 1 --stop-at-end").succeeds();
-    let verdict = String::from_utf8(site.etg("verify").succeeds().stdout()).unwrap();
-    assert!(verdict.contains("6 traces output, 6 expected"), "{verdict}");
-}
-
-#[test]
 fn a_record_of_over_16_mib_that_has_many_spans_loses_none() {
     use etg_span::Format;
 
@@ -458,4 +437,22 @@ fn a_record_of_over_16_mib_that_has_many_spans_loses_none() {
             "{verdict}"
         );
     }
+}
+
+#[test]
+fn a_torn_line_of_json_costs_no_other_line_of_its_record() {
+    use crate::otlp::{record, span};
+
+    let site = Site::new(1);
+    let line = |trace| record(etg_span::Format::OtlpJson, &[span(trace, 1, "op", true)]);
+    let (producer, torn) = (site.producer(&[]), line(u128::MAX));
+    // A lone brace would begin indented JSON.
+    let cuts = 2..torn.trim_ascii_end().len();
+    for cut in cuts.clone() {
+        put(&producer, 0, &[&torn[..cut], b"\n", &line(cut as u128)].concat());
+    }
+    producer.flush(PATIENCE).unwrap();
+    site.etg("up --run-dir run --input otlp-json --collectors 1 --stop-at-end").succeeds();
+    let verdict = String::from_utf8(site.etg("verify").succeeds().stdout()).unwrap();
+    assert!(verdict.contains(&format!("{0} traces output, {0} expected", cuts.len())), "{verdict}");
 }
