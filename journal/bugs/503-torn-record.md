@@ -12,7 +12,7 @@
 It is torn if that lies in a string which is no UTF-8. That costs one vectorised pass over files of protobuf, which was not timed.
 
 **A halt that was left.** A span that quotes a whole record halted the cluster, if its writer paused after the quote or a malformed record followed. Now an unfinished record gets 15 s to be finished, so a real tear halts that much later.
-And a valid record is torn only if the records in it follow each other up to its end.
+And a valid record is torn only if the records in it follow each other up to its end, or as [NS1](ns1-second-tear-costs-whole-records.md) says.
 
 **What cannot be fixed.** Two pairs of files have the same bytes, so no reader can be right about both of a pair.
 

@@ -7,7 +7,10 @@
 //! A record that cannot be used is therefore *torn* if a valid one begins within it. Nothing marks a start, but next to no
 //! other place has a length that is followed by a request of just that size with spans in it, and then by another length.
 //! The record before is searched too, since one that is torn within its last field still looks valid. But that one may only quote
-//! records in an attribute. So it is torn only if those follow each other up to its end.
+//! records in an attribute. So it is torn only if those follow each other up to its end, or if no record begins at that end and the
+//! length that is read there covers a valid one.
+//!
+//! A tear always ends at the first valid record in it, since a second tear may lie between that record and the later ones.
 
 use std::fs::File;
 use std::io;
@@ -69,17 +72,23 @@ impl RecordFile {
             let end = start + LENGTH_BYTES + self.length_at(start)?;
             if end <= self.size && self.is_sound(start..end)? {
                 if seems_filled(&self.read(start + LENGTH_BYTES..end)?)
-                    && let Some(next) = self.first_of_run_to_end(start..end)?
+                    && self.has_run_to_end(start..end)?
+                    && let Some(next) = self.first_valid(start + 1..end)?
                 {
                     return Ok(Some(start..next));
                 }
                 previous = Some(start);
-            } else if let Some(first) = previous.take()
-                && let Some(next) = self.first_of_run_to_end(first..start)?
-            {
-                return Ok(Some(first..next));
-            } else if let Some(next) = self.first_valid(start + 1..end.min(until))? {
-                return Ok(Some(start..next));
+            } else {
+                let covered = self.first_valid(start + 1..end.min(until))?;
+                if let Some(first) = previous.take()
+                    && (covered.is_some() && !self.may_begin_record(start)?
+                        || self.has_run_to_end(first..start)?)
+                    && let Some(next) = self.first_valid(first + 1..start)?
+                {
+                    return Ok(Some(first..next));
+                } else if let Some(next) = covered {
+                    return Ok(Some(start..next));
+                }
             }
             start = end;
         }
@@ -91,21 +100,25 @@ impl RecordFile {
         Ok(start + LENGTH_BYTES + self.length_at(start)? > self.size)
     }
 
-    /// The first valid record within `record` from which others follow each other at least up to its end.
-    fn first_of_run_to_end(&self, record: Range<Offset>) -> io::Result<Option<Offset>> {
+    fn may_begin_record(&self, start: Offset) -> io::Result<bool> {
+        Ok(begins_record(&self.read(start..start + LENGTH_BYTES + 1)?))
+    }
+
+    /// Whether `record` has a valid one within it, from which others follow each other at least up to its end.
+    fn has_run_to_end(&self, record: Range<Offset>) -> io::Result<bool> {
         let mut next = record.start + 1;
         while let Some(first) = self.first_valid(next..record.end)? {
-            next = first;
-            while next + LENGTH_BYTES <= record.end
-                && begins_record(&self.read(next..next + LENGTH_BYTES + 1)?)
-            {
-                next += LENGTH_BYTES + self.length_at(next)?;
+            let (mut last, mut end) = (first, first);
+            while end + LENGTH_BYTES <= record.end && self.may_begin_record(end)? {
+                (last, end) = (end, end + LENGTH_BYTES + self.length_at(end)?);
             }
-            if next >= record.end || begins_record(&self.read(next..next + LENGTH_BYTES + 1)?) {
-                return Ok(Some(first));
+            if end >= record.end || self.may_begin_record(end)? {
+                return Ok(true);
             }
+            // The last of this run may be torn too, and cover the start of the next run.
+            next = last + 1;
         }
-        Ok(None)
+        Ok(false)
     }
 
     /// The first of `offsets` at which a valid record with spans begins.
@@ -245,6 +258,21 @@ mod tests {
                     "{kept}: {found:?}"
                 );
             }
+        }
+    }
+
+    #[test]
+    fn a_second_tear_within_the_length_of_the_first_costs_no_whole_record() {
+        let (long, whole) = (record(&[b'x'; 900]), record(b"short"));
+        let (kept, size) = (long.len() - 800, whole.len());
+        for (between, kept_of_second) in (2..14).flat_map(|it| (5..size).map(move |at| (it, at))) {
+            let (run, second) = (whole.repeat(between), &whole[..kept_of_second]);
+            let found = first_tear(&[&long[..kept], &run, second, &whole.repeat(30)]);
+            let is_filled = (800 - kept_of_second).is_multiple_of(size) && found.is_none();
+            assert!(
+                found == Some(0..kept as u64) || is_filled,
+                "{between}, {kept_of_second}: {found:?}"
+            );
         }
     }
 
