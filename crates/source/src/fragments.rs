@@ -19,6 +19,10 @@ use crate::tears::RecordFile;
 
 /// So much of a fragment's end is looked at, which is more than a trace ID.
 const TAIL_BYTES_MAX: u64 = 64;
+/// The lines in so many bytes before that show how long the stream's trace IDs are.
+const SAMPLE_BYTES_MAX: u64 = 64 << 10;
+/// If there are no such lines, IDs are taken to have 64 or 128 bits.
+const USUAL_ID_DIGITS: [usize; 2] = [16, 32];
 
 /// The interval to index in place of `interval`, whose start may follow a fragment. It is empty while too little has been written to tell.
 pub async fn settle_start(
@@ -60,25 +64,42 @@ fn starts_line(
     Interval { from, until, .. }: Interval,
     fragment_bytes: u64,
 ) -> Result<Option<bool>, SourceError> {
-    let start = from.offset.saturating_sub(fragment_bytes.min(TAIL_BYTES_MAX));
+    let tail_start = from.offset.saturating_sub(fragment_bytes.min(TAIL_BYTES_MAX));
+    let start = tail_start.saturating_sub(SAMPLE_BYTES_MAX);
     let end = until.offset.min(from.offset + LINE_BYTES_MAX as u64);
     let mut bytes = vec![0; (end - start) as usize];
     file.read_exact_at(&mut bytes, start).map_err(SourceError::of_read)?;
-    let (tail, next) = bytes.split_at((from.offset - start) as usize);
+    let (sample, rest) = bytes.split_at((tail_start - start) as usize);
+    let (tail, next) = rest.split_at((from.offset - tail_start) as usize);
+    let earlier = sample.split(|&byte| byte == b'\n').skip(usize::from(start > 0));
+    let id_digits =
+        Vec::from_iter(earlier.filter_map(|it| Some(Span::parse(it).ok()?.trace_id.len())));
+    let id_digits = if id_digits.is_empty() { &USUAL_ID_DIGITS } else { &id_digits[..] };
     let is_all = until.is_final || end < until.offset;
     let line = format.split_first(next).map(|(line, _)| line).or(is_all.then_some(next));
-    Ok(line.map(|line| is_own_line(format, tail, line)))
+    Ok(line.map(|line| is_own_line(format, id_digits, tail, line)))
 }
 
-/// Whether `line` is not the rest of the fragment that ends with `tail`.
-fn is_own_line(format: Format, tail: &[u8], line: &[u8]) -> bool {
+/// Whether `line` is not the rest of the fragment that ends with `tail`, in a stream whose other IDs have these numbers of digits.
+fn is_own_line(format: Format, id_digits: &[usize], tail: &[u8], line: &[u8]) -> bool {
     match format {
         _ if matches!(line, b"" | b"\r") => true,
-        // The rest of a line that was cut within its trace ID is a valid span too.
-        Format::Lines => Span::parse(line)
-            .is_ok_and(|it| TraceId::parse(&[tail, it.trace_id].concat()).is_none()),
+        // The rest of a line that was cut within its trace ID is a valid span too. Its ID is then shorter than the others.
+        Format::Lines => Span::parse(line).is_ok_and(|span| {
+            let oddness = |id: &[u8]| id_digits.iter().map(|it| it.abs_diff(id.len())).min();
+            let joined = [tail, span.trace_id].concat();
+            TraceId::parse(&joined).is_none() || oddness(span.trace_id) < oddness(&joined)
+        }),
+        _ if begins_request(line) => true,
         _ => line.starts_with(b"{\"") && !matches!(tail.trim_ascii_end(), [.., b'[' | b',' | b':']),
     }
+}
+
+/// Whether `line` begins with a key that only the outermost object of a request has.
+fn begins_request(line: &[u8]) -> bool {
+    let text = line.strip_prefix("\u{feff}".as_bytes()).unwrap_or(line).trim_ascii_start();
+    let members = text.strip_prefix(b"{").unwrap_or_default().trim_ascii_start();
+    members.starts_with(b"\"resourceSpans\"") || members.starts_with(b"\"resource_spans\"")
 }
 
 #[cfg(test)]
@@ -91,10 +112,11 @@ mod tests {
         for (format, line) in
             [(Format::Lines, &b"a1b2|7|1f|0|3|pay|op|host|error=1"[..]), (Format::OtlpJson, json)]
         {
+            let is_own = |tail, rest| is_own_line(format, &[4], tail, rest);
             for (tail, rest) in (1..line.len()).map(|cut| line.split_at(cut)) {
-                assert!(!is_own_line(format, tail, rest), "after {}", tail.escape_ascii());
+                assert!(!is_own(tail, rest), "after {}", tail.escape_ascii());
             }
-            assert!(is_own_line(format, line, b"") && is_own_line(format, line, line));
+            assert!(is_own(line, b"") && is_own(line, line));
         }
     }
 }

@@ -171,3 +171,23 @@ fn a_new_record_at_the_old_end_is_not_joined_to_half_of_another() {
         assert_eq!(output, ["1", "3"].map(|it| it.repeat(32)), "{format}");
     }
 }
+
+#[test]
+fn nor_is_it_if_it_could_go_on_from_there() {
+    let (format, torn) = (Format::OtlpJson, failing(Format::OtlpJson, 2));
+    for last in *b":[," {
+        let cut = torn.iter().position(|&it| it == last).unwrap();
+        let output = output_around_an_end(format, &torn[..=cut], &failing(format, 3));
+        assert_eq!(output, ["1", "3"].map(|it| it.repeat(32)), "after {}", last as char);
+    }
+}
+
+#[test]
+fn the_length_of_other_ids_tells_a_new_line_from_the_rest_of_an_id() {
+    let [second, third] = ["2", "3"].map(|it| span(&it.repeat(16), 1, "op", "error=1"));
+    for after in [&third[..], &third[14..]] {
+        let before = format!("{second}{}", &third[..14]);
+        let output = output_around_an_end(Format::Lines, before.as_bytes(), after.as_bytes());
+        assert_eq!(output, ["1".repeat(32), "2".repeat(16), "3".repeat(16)]);
+    }
+}
