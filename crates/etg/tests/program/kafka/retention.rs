@@ -358,3 +358,21 @@ fn the_group_stays_before_an_error_whose_trace_is_held() {
     send(hold::callee(1));
     up.runs_until("the group to move on", || site.group("etg") == [(8, 0)]);
 }
+
+#[test]
+fn an_uneven_past_that_is_all_deleted_shifts_no_partition() {
+    let mut site = Site { record_lines: 1, ..Site::new(2) };
+    for (stream, past) in [(0, 600), (1, 900)] {
+        let tags = |number| if stream == 0 && number % 200 == 0 { "error=1" } else { "" };
+        let line = |number| span(&format!("a{number}"), stream, "op", tags(number));
+        site.world.append(stream, span("b", 1, "op", "").repeat(past));
+        site.world.append(stream, String::from_iter((0..200_000).map(line)));
+    }
+    site.send();
+    site.delete_before(&[600, 900]);
+    site.etg("up --run-dir run --input lines --reach 100 --collectors 2 --stop-at-end").succeeds();
+    let output = String::from_utf8(site.world.cat()).unwrap();
+    for number in (0..200_000).step_by(200) {
+        assert_eq!(output.matches(&format!("a{number}|")).count(), 2, "trace {number}");
+    }
+}
