@@ -10,7 +10,7 @@
 
 **Fix.** Each stream has a lag of its own, in the plans too. It falls only when all of that stream's copies have just reached a cut of this leader, or when the stream has ended or has one working copy.
 
-**Cost.** If a copy was late with a file's last line, all traces wait that much longer until the file grows again. To let the lag expire instead would be this bug again.
+**Cost.** If a copy was late twice in a row with a file's last lines ([NS8](ns8-single-delay-of-a-copy-stays.md)), all traces wait that much longer until the file grows again. To let the lag expire instead would be this bug again.
 
 **What remains.** A copy that is made in rounds can show a short lag by chance, at the first line after a quiet time.
 

@@ -13,6 +13,8 @@
 //!   that is shorter than the time between two cuts goes unseen.
 //! - A stream's lag falls only on evidence about that stream: all its copies answer, and have just got some bytes sooner. So a quiet
 //!   stream keeps its lag, unless it has ended or has only one copy left. Plans pass it on.
+//! - But a single delay is no lag. Once a stream's copies are level, evidence about any stream lowers it to what its last two separate
+//!   deliveries have both shown. Otherwise one hitch in copying a quiet file would slow all traces for good.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::iter::from_fn;
@@ -53,6 +55,10 @@ struct StreamLag {
     was_behind: bool,
     /// The recent measurements that no later one equals or exceeds: when each was made, and its milliseconds.
     peaks: VecDeque<(LogicalTime, u64)>,
+    /// How long the last two deliveries took, in milliseconds. Bytes that were under way together are one delivery, as one hitch delays them all.
+    deliveries: [u64; 2],
+    /// When the first bytes of the last delivery were in every copy.
+    delivered_at: LogicalTime,
 }
 
 impl CopyLag {
@@ -62,6 +68,8 @@ impl CopyLag {
             unreached: [(last.time, it.indexed.offset)].into(),
             was_behind: false,
             peaks: [(last.time, it.copy_lag_millis.unwrap_or(0))].into(),
+            deliveries: [it.copy_lag_millis.unwrap_or(0); 2],
+            delivered_at: last.time,
         };
         Self {
             found: None,
@@ -77,7 +85,7 @@ impl CopyLag {
 
     /// The lag of one `stream`, if it has any.
     pub fn millis_of(&self, stream: usize) -> Option<u64> {
-        Some(self.streams.get(stream)?.peaks.front()?.1).filter(|&millis| millis > 0)
+        self.streams.get(stream)?.peaks.iter().map(|it| it.1).max().filter(|&millis| millis > 0)
     }
 
     /// A cut is answered at `time`. It has `new_ends` if any stream has grown.
@@ -86,15 +94,21 @@ impl CopyLag {
         let (shortest, alone) = (BTreeMap::from_iter(shortest), BTreeSet::from_iter(alone));
         let new_ends = new_ends.unwrap_or_default();
         self.streams.resize_with(self.streams.len().max(new_ends.len()), StreamLag::default);
+        let mut has_evidence = false;
         for (stream, lag) in (0..).map(StreamId).zip(&mut self.streams) {
             let length = shortest.get(&stream).copied();
             let reached = lag.measure(time, length.unwrap_or(Offset::MAX));
             let cannot_lag = length.is_none() || alone.contains(&stream) && !lag.was_behind;
             // What an earlier planner has found may be of any age, so its arrival shows no lag to be short.
-            if are_all_seen && (reached > self.resumed_at || cannot_lag) {
+            let has_arrived = reached > self.resumed_at;
+            has_evidence |= are_all_seen && has_arrived && !cannot_lag;
+            if are_all_seen && (has_arrived || cannot_lag) {
                 lag.forget_old_peaks(time, reach_millis);
             }
             new_ends.get(stream.index()).inspect(|end| lag.await_copies(time, end.offset));
+        }
+        for lag in self.streams.iter_mut().filter(|it| has_evidence && it.unreached.is_empty()) {
+            lag.forget_single_delay(time, reach_millis);
         }
     }
 
@@ -117,14 +131,24 @@ impl StreamLag {
         let millis = if is_behind || was_behind { time.since(oldest) } else { 0 };
         self.peaks.retain(|&(_, peak)| peak > millis);
         self.peaks.push_back((time, millis));
+        if reached.is_some() {
+            if oldest > self.delivered_at {
+                (self.deliveries, self.delivered_at) = ([self.deliveries[1], 0], time);
+            }
+            self.deliveries[1] = self.deliveries[1].max(millis);
+        }
         reached.map(|(answered_at, _)| answered_at)
     }
 
-    /// What has just got to the slowest copy is owed a reach. And a copy that is made in rounds falls as far behind again.
     fn forget_old_peaks(&mut self, time: LogicalTime, reach_millis: u64) {
-        let is_over =
-            |&mut (at, millis): &mut (LogicalTime, u64)| at.plus(reach_millis).plus(millis) < time;
-        while self.peaks.pop_front_if(is_over).is_some() {}
+        while self.peaks.pop_front_if(|peak| is_over(*peak, time, reach_millis)).is_some() {}
+    }
+
+    fn forget_single_delay(&mut self, time: LogicalTime, reach_millis: u64) {
+        let repeated = self.deliveries[0].min(self.deliveries[1]);
+        for peak in self.peaks.iter_mut().filter(|peak| is_over(**peak, time, reach_millis)) {
+            peak.1 = peak.1.min(repeated);
+        }
     }
 
     /// The cut at `time` has found a copy of this `length`.
@@ -137,6 +161,11 @@ impl StreamLag {
             self.unreached = pairs.map(|it| (it[0].0, it[it.len() - 1].1)).collect();
         }
     }
+}
+
+/// What has just got to the slowest copy is owed a reach. And a copy that is made in rounds falls as far behind again.
+fn is_over((at, millis): (LogicalTime, u64), time: LogicalTime, reach_millis: u64) -> bool {
+    at.plus(reach_millis).plus(millis) < time
 }
 
 #[cfg(test)]
@@ -166,6 +195,13 @@ mod tests {
     #[test]
     fn a_lag_outlasts_a_quiet_time() {
         assert_eq!(least_lag(|second| [with_pause(second); 2]), 8_000);
+    }
+
+    #[test]
+    fn a_single_delay_of_a_quiet_stream_is_forgotten_beside_a_busy_one() {
+        assert_eq!(least_lag(|second| [second, second.min(1)]), 0);
+        assert_eq!(least_lag(|second| [second, second.min(5)]), 0);
+        assert_eq!(least_lag(|second| [0, second.min(5)]), 8_000);
     }
 
     #[test]

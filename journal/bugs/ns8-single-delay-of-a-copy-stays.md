@@ -1,0 +1,19 @@
+# NS8. One delay in copying a quiet file slowed all traces for good
+
+**Status:** fixed, unless the leader changes just after the delay
+
+**Found by** an independent check of the fix of [NF3](nf3-lag-of-copies-forgotten.md), which had caused it. No release had it.
+
+**How it showed.** A quiet file's only line took 20 s to be copied. A minute later, a busy file's trace waited 24 s with a reach of 3 s.
+
+**Cause.** A stream's lag fell only when that stream grew.
+
+**Fix.** Once a stream's copies are level, bytes that reach all copies of any stream lower its old lag to what its last two separate deliveries have both shown. So a steady lag stays, and a single delay goes.
+
+**Options that were not taken.** Undoing the fix of NF3, or letting every lag expire, would trade a wait for partial traces without a mark.
+
+**Cost.** A file whose lag has shown in only one burst loses it beside a busy file. If the fresh copy is lost during the next burst, traces can be cut short, as before the fix of NF3.
+
+**What remains.** Plans pass on the lag, but not whether it was seen twice. So a leader that takes over before it has fallen keeps it until the file grows, which the check shows with `restart=1`. Two separate delays in a row stay too.
+
+**Tests.** `copy_lag` in `etg-planner`, and the check NS8.
