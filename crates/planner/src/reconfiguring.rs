@@ -24,7 +24,7 @@ const REPLACED_MAX: usize = 3;
 
 impl Planner {
     /// The version of the next plan. It never falls, even if this leader has yet to notice an upgrade.
-    pub(super) fn version(&self) -> Version {
+    pub fn version(&self) -> Version {
         let stored = self.stored.as_ref().map(|plan| plan.version).unwrap_or_default();
         self.setup.version.max(stored).written()
     }

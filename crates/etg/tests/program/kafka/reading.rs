@@ -389,6 +389,24 @@ fn a_record_of_indented_json_is_one_request_and_an_ignored_setting_is_named() {
     assert!(verdict.contains("3 traces output, 3 expected"), "{verdict}");
 }
 
+/// The release before could not read its block again after a rollback.
+#[test]
+fn a_store_of_version_13_still_skips_a_record_of_over_16_mib() {
+    let (site, format) = (Site::new(1), etg_span::Format::OtlpProto);
+    site.etg("init").succeeds();
+    let path = site.world.path("store/manifest");
+    let json = zstd::decode_all(fs::File::open(&path).unwrap()).unwrap();
+    let mut manifest: serde_json::Value = serde_json::from_slice(&json).unwrap();
+    manifest["format"] = 13.into();
+    fs::write(path, etg_store::Envelope::of_json(&manifest).bytes()).unwrap();
+    let producer =
+        site.producer(&[("compression.type", "zstd"), ("message.max.bytes", "30000000")]);
+    put(&producer, 0, format.split_first(&crate::otlp::long_record(format)).unwrap().0);
+    producer.flush(PATIENCE).unwrap();
+    let log = site.etg("up --run-dir run --collectors 1 --stop-at-end").succeeds().stderr();
+    assert!(log.contains("longer than 16777216 bytes"), "{log}");
+}
+
 /// It compresses so well that a broker takes it by default.
 #[test]
 fn a_record_of_over_16_mib_marks_the_traces_near_it_and_shows_in_the_status() {
