@@ -201,7 +201,7 @@ plant copies-are-not-compared 'only_a_copy_that_lags a_lone_trace_on_quiet the_c
 
 file=planner/src/copy_lag.rs
 plant lag-falls-without-evidence the_lag_of_copies_is_remembered \
-    'are_all_seen && (reached > self.resumed_at || cannot_lag)' 'reached > self.resumed_at || cannot_lag'
+    'are_all_seen && (has_arrived || cannot_lag)' 'has_arrived || cannot_lag'
 
 file=leader/src/copies.rs
 plant broken-copy-is-awaited a_copy_that_stands_still \
