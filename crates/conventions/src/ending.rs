@@ -25,6 +25,9 @@ const WORDS: [&str; 5] = ["timeout", "cancelled", "by_proxy", "unanswered", "una
 /// The attributes of an event that describe an exception.
 pub const EXCEPTION_KEYS: [&[u8]; 2] = [b"exception.type", b"exception.message"];
 
+/// The attributes that name the peer of a call, and that a reason for its failure may quote.
+pub const PEER_KEYS: [Key; 4] = [Key::ServerAddress, Key::PeerService, Key::RpcService, Key::Url];
+
 /// What the attributes of one span say about the end of its request.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Ending {
@@ -79,12 +82,18 @@ impl Ending {
     }
 
     /// Takes in a reason that a failed call gives: its status message, or the value of one of the [`EXCEPTION_KEYS`].
-    /// Words with a slash are left out, as a URL may well have `/cancel` or `?timeout=5s` in it.
-    pub fn read_reason(&mut self, text: &[u8]) {
+    /// Words with a slash are left out, as a URL may well have `/cancel` or `?timeout=5s` in it. So are the names of
+    /// its peer, which may be called `cancellations`. `peer` has the values of the span's [`PEER_KEYS`].
+    pub fn read_reason(&mut self, text: &[u8], peer: &[&[u8]]) {
         self.blames_timeout |= has_one_of(text, &["timed out"]);
-        for word in text.split(u8::is_ascii_whitespace).filter(|it| !it.contains(&b'/')) {
-            self.blames_timeout |= has_one_of(word, &["timeout", "timedout", "deadline"]);
-            self.blames_cancellation |= has_one_of(word, &["cancel", "aborterror"]);
+        let pieces = text.split(u8::is_ascii_whitespace).filter(|it| !it.contains(&b'/'));
+        for word in pieces.flat_map(words_of) {
+            let is_timeout = has_one_of(word, &["timeout", "timedout", "deadline"]);
+            let is_cancellation = has_one_of(word, &["cancel", "aborterror"]);
+            if (is_timeout || is_cancellation) && !is_name_of(peer, word) {
+                self.blames_timeout |= is_timeout;
+                self.blames_cancellation |= is_cancellation;
+            }
         }
     }
 
@@ -189,6 +198,17 @@ impl Ending {
     }
 }
 
+fn words_of(text: &[u8]) -> impl Iterator<Item = &[u8]> {
+    text.split(|it| !it.is_ascii_alphanumeric() && !b"-_".contains(it))
+}
+
+/// Whether `word` is part of a name of the `peer`. The bare words of libraries never are, since a URL may have those too.
+fn is_name_of(peer: &[&[u8]], word: &[u8]) -> bool {
+    let is_word = |it: &[u8]| it.eq_ignore_ascii_case(word);
+    !["timeout", "deadline", "canceled", "cancelled"].iter().any(|it| is_word(it.as_bytes()))
+        && peer.iter().copied().flat_map(words_of).any(is_word)
+}
+
 /// Whether `text` contains one of `words`, in upper or lower case.
 fn has_one_of(text: &[u8], words: &[&str]) -> bool {
     let has = |word: &[u8]| text.windows(word.len()).any(|it| it.eq_ignore_ascii_case(word));
@@ -206,6 +226,22 @@ mod tests {
             ending.read(Key::of(name.as_bytes()).unwrap(), value.into());
         }
         [ending.is_timeout(), ending.is_cancelled(), ending.is_refusal()]
+    }
+
+    #[test]
+    fn the_name_of_the_peer_is_no_reason() {
+        let is_abandoned = |peer: &str, reason: &str| {
+            let mut ending = Ending::default();
+            ending.read_reason(reason.as_bytes(), &[peer.as_bytes()]);
+            ending.says_abandoned()
+        };
+        assert!(!is_abandoned("cancellations", "Connect to cancellations:8080 failed: refused"));
+        assert!(!is_abandoned(
+            "http://deadline-api.prod/",
+            "Pool(host='deadline-api.prod'): reset"
+        ));
+        assert!(is_abandoned("cancellations", "call to cancellations:8080: context canceled"));
+        assert!(is_abandoned("http://stock/?timeout=5s", "dial tcp: i/o timeout"));
     }
 
     #[test]

@@ -31,7 +31,7 @@ mod renamed;
 mod times;
 mod value;
 
-pub use ending::{EXCEPTION_KEYS, Ending};
+pub use ending::{EXCEPTION_KEYS, Ending, PEER_KEYS};
 pub use grpc::GrpcStatus;
 pub use key::{Key, synonyms};
 pub use renamed::{is_header, names_of_the_same_data, with_other_prefixes};

@@ -4,7 +4,7 @@
 //! the callee's spans have come. The values that say so are replaced like any other. The span then gets an attribute that has the
 //! conclusion alone: `error=true`, or [`Key::Ending`].
 
-use etg_conventions::{EXCEPTION_KEYS, Ending, Key};
+use etg_conventions::{EXCEPTION_KEYS, Ending, Key, PEER_KEYS};
 use etg_span::attribute::Attribute;
 use etg_span::otlp::protobuf::Fields;
 use etg_span::otlp::{Facts, SpanFields, key_and_value};
@@ -73,7 +73,17 @@ fn ending_in_words(span: &[u8]) -> String {
     });
     let fields = fields.unwrap_or_default();
     if fields.kind == CLIENT && fields.status_code == STATUS_ERROR {
-        exceptions(&fields).chain([fields.status_message]).for_each(|it| ending.read_reason(it));
+        let mut peer = Vec::new();
+        _ = SpanFields::read(span, |pair| {
+            if let Some((name, Attribute::Text(text))) = key_and_value(pair)
+                && Key::of(name).is_some_and(|it| PEER_KEYS.contains(&it))
+            {
+                peer.push(text);
+            }
+        });
+        exceptions(&fields)
+            .chain([fields.status_message])
+            .for_each(|it| ending.read_reason(it, &peer));
     }
     ending.in_words(fields.status_message)
 }
