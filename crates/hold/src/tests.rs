@@ -96,6 +96,18 @@ fn the_parent_of_an_entry_span_is_awaited_until_it_is_excused_or_its_service_is_
     assert_eq!(open_ends(&local, &BTreeSet::new(), &["edge".into()]), parents(&[1]));
 }
 
+#[test]
+fn healthy_traces_do_not_show_who_turns_a_request_away() {
+    let awaits = |verdict, status| {
+        let reply =
+            [NEW_GET, ("server.address", text("cart")), ("http.status_code", Integer(status))];
+        let spans = [failed_call(&reply)];
+        after(&spans, verdict, &spans).len()
+    };
+    assert_eq!([200, 500, 401, 429].map(|it| awaits(Verdict::UsualIfHealthy, it)), [1, 1, 0, 0]);
+    assert_eq!(awaits(Verdict::Usual, 429), 1);
+}
+
 fn of(service: &str, span: SpanFacts<'static>) -> SpanFacts<'static> {
     SpanFacts { service: Some(service.into()), ..span }
 }

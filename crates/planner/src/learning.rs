@@ -12,7 +12,7 @@
 //!   One that was too large to tell starts that count again.
 //! - A message awaits as many consumers as its destination has had within a day, in the sample too.
 //! - A call that got its reply awaits its server span if three quarters of at least ten recent traces had one. Until ten
-//!   have failed, that goes by the sample.
+//!   have failed, that goes by the sample, except for the statuses with which a gateway turns a request away.
 //!
 //! A verdict that goes by a share is revoked only once that has moved by an eighth, so that it does not flap. Only
 //! verdicts are stored. A new leader starts its counts from those, and its day anew.
@@ -113,12 +113,13 @@ impl History {
     fn of(verdict: Verdict, now: LogicalTime) -> Self {
         let (traces, answered) = match verdict {
             Verdict::Excused | Verdict::Unconfirmed | Verdict::Rare => (ENOUGH, 0),
-            Verdict::Seen | Verdict::Answered(_) => (0, 0),
+            Verdict::Seen | Verdict::Answered(_) | Verdict::UsualIfHealthy => (0, 0),
             Verdict::Usual => (ENOUGH, ENOUGH),
         };
+        let sampled = if verdict.is_usual() { ENOUGH } else { 0 };
         Self {
             released: Recent { traces, answered },
-            sampled: Recent { traces: answered, answered },
+            sampled: Recent { traces: sampled, answered: sampled },
             drawn: if verdict == Verdict::Excused { Draw::CONFIRMING_WEIGHT } else { 0 },
             most: (verdict.answers(), now),
             has_reply: verdict.excuses(),
@@ -154,7 +155,7 @@ impl History {
         let is_lacking = is_enough && released.mostly_lack(was_excused);
         let witnesses = if is_enough { released } else { sampled };
         let is_usual = witnesses.traces >= ENOUGH
-            && witnesses.are_most(witnesses.answered, verdict == Some(Verdict::Usual));
+            && witnesses.are_most(witnesses.answered, verdict.is_some_and(Verdict::is_usual));
         let is_recurring = verdict.is_some_and(|it| it != Verdict::Seen)
             || most > 1
             || released.traces + sampled.traces >= RECURRING
@@ -169,6 +170,7 @@ impl History {
             _ if !is_recurring => Some(Verdict::Seen),
             (Awaited::Parent, _) if !sampled.mostly_lack(was_excused) => Some(Verdict::Usual),
             (Awaited::Parent, _) if is_lacking => Some(Verdict::Rare),
+            (Awaited::Callee, _) if is_usual && !is_enough => Some(Verdict::UsualIfHealthy),
             (Awaited::Callee, _) if is_usual => Some(Verdict::Usual),
             _ => Some(Verdict::Answered(most)),
         }
@@ -239,8 +241,11 @@ impl Learner {
             let verdict = self.signatures.remove(&signature).and_then(|it| it.verdict);
             let merged =
                 self.signatures.entry(Signature::of_forgotten(signature.awaited())).or_default();
-            merged.verdict =
-                merged.verdict.into_iter().chain(verdict).max_by_key(|it| it.answers());
+            merged.verdict = merged
+                .verdict
+                .into_iter()
+                .chain(verdict)
+                .max_by_key(|&it| (it.answers(), it == Verdict::Usual));
             merged.seen_at = merged.seen_at.max(seen_at);
         }
     }
@@ -285,8 +290,11 @@ impl Learner {
         table.verdicts_in = if is_due { Some(plan.window) } else { self.published.map(|it| it.0) };
         table.verdicts = if is_due { self.verdicts() } else { Verdicts::NONE };
         if plan.version < Version::V14 {
-            // An older node would ignore these, and decide otherwise.
-            let all = table.verdicts.as_slice().iter().copied();
+            // An older node cannot read the newer verdict. It would ignore those for the forgotten, and decide otherwise.
+            let all = table.verdicts.as_slice().iter().map(|&(it, verdict)| match verdict {
+                Verdict::UsualIfHealthy => (it, Verdict::Usual),
+                _ => (it, verdict),
+            });
             table.verdicts = all.filter(|it| !it.0.is_of_forgotten()).collect();
         }
         table.answers =
