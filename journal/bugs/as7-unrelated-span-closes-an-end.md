@@ -9,11 +9,10 @@
 **Cause.** Any nested request served a call, and any entry span below a producer consumed its message.
 
 **Fix.** A nested request stands for a call that has timed out only if it, or its server span, lasted until a tenth before the end. A server span with 429, 502, 503 or `UNAVAILABLE` that took under half of the call does not serve it either, since libraries also retry without a span for each attempt.
-The server span of a call is no consumer, unless it or the call names a queue. A late one counts as no further group. The search by clues, for giant traces, follows the same rules.
+The plain server span of a request that has not carried the message is no consumer ([NA4](na4-plain-worker-is-no-consumer.md)). A late one counts as no further group. The search by clues, for giant traces, follows the same rules.
 
 **Options not taken.** Requiring every server span to last as long as its call would hold the traces whose request had merely waited in a queue. The rule is not applied to calls that have failed in an unknown way, as libraries often work on for a while after a reply.
 
-**Cost.** A call whose deadline passed between two attempts waits for the hold and is marked. A queue whose consumers get plain HTTP requests with the sending request as their parent is awaited in vain until it is excused.
-If version 13 has counted a registry as a consumer group, that queue's failing traces wait for the hold and are marked for a day after the upgrade.
+**Cost.** A call whose deadline passed between two attempts waits for the hold and is marked.
 
 **Tests.** The hold's `tests::stand_ins`.

@@ -67,3 +67,15 @@ fn the_server_span_of_a_call_beneath_a_producer_is_no_consumer() {
     }
     assert_eq!(Vec::from_iter(late.finish(|_| false).0.into_values()), [1]);
 }
+
+#[test]
+fn a_plain_server_span_beneath_the_call_that_has_sent_a_message_is_its_consumer() {
+    let is_consumed = |end, call: Attributes| {
+        let call = during(0, end, with(call, span(2, 1, Client)));
+        awaited(&[span(1, 0, Producer), call, of("worker", span(3, 2, Server))]).is_empty()
+    };
+    let post = [("http.request.method", text("POST")), status("200")];
+    assert!(is_consumed(100, &[("db.system", text("redis"))]));
+    assert!(is_consumed(900, &post));
+    assert!(!is_consumed(100, &post), "the producer went on to send");
+}
