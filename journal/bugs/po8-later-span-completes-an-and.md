@@ -1,6 +1,6 @@
 # PO8. An `and` policy misses a trace that a later span completes
 
-**Status:** fixed from version 14 on
+**Status:** fixed from version 14 on, for traces of up to 1,000 spans
 
 **Found by** an independent check of the policies.
 
@@ -18,4 +18,5 @@
 
 **Test.** The script `sampled::a_trace_is_judged_again_when_a_later_span_completes_an_and`.
 
-**What remains.** Spans that are over a lookback apart are not judged together, nor are spans beyond a reach without a lookback.
+**What remains.** A trace that was dropped with over 1,000 spans is judged again only at a trigger ([NA2](na2-judging-again-delays-errors.md)). The script `sampled::a_later_span_completes_an_and_in_a_larger_trace` is expected to fail.
+Spans that are over a lookback apart are not judged together, nor are spans beyond a reach without a lookback.

@@ -122,6 +122,21 @@ impl Policies {
         verdict
     }
 
+    /// Whether a further span that is no trigger could make a policy keep this `trace`, which none has kept.
+    ///
+    /// A policy whose limit has refused it does not count. The traces that the limit took stand for this one already.
+    pub fn awaits_more(&self, id: [u8; 16], trace: &Evidence) -> bool {
+        let mut without_limits = |lot: Lot| match lot {
+            Lot::Draw(draw) => draw.takes(id).then_some(draw.probability),
+            Lot::Limit(_) => Some(1.0),
+        };
+        self.list().iter().any(|it| {
+            it.test.questions() > 1
+                && it.triggers.iter().any(|it| it.fires(id, trace))
+                && it.test.chance(trace, &mut without_limits).is_none()
+        })
+    }
+
     /// The verdict on the next trace of a stream, whose earlier traces have made this `demand` in about a `window`. It adds the
     /// trace to that.
     pub fn next_verdict(

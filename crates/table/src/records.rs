@@ -198,6 +198,8 @@ enum Event {
     Vetoed,
     /// The row for its first error has replaced a sampled row that this window had made.
     Inherited { origin: WindowId },
+    /// As [`Self::Dropped`], but any further span makes a row again. Since version 14.
+    Undecided,
 }
 
 impl Record {
@@ -251,6 +253,11 @@ impl Record {
     /// No policy has kept the trace.
     pub fn dropped(id: TraceId, window: WindowId) -> Self {
         Self::new(id, window, Event::Dropped)
+    }
+
+    /// No policy has kept the trace, but one may after a further span that is no trigger.
+    pub fn undecided(id: TraceId, window: WindowId) -> Self {
+        Self::new(id, window, Event::Undecided)
     }
 
     /// A `drop` policy has matched the trace.
@@ -319,6 +326,9 @@ pub struct Past {
     pub shown: Option<(WindowId, u32)>,
     /// The last window that has [dropped](Record::dropped) it.
     pub dropped_in: Option<WindowId>,
+    /// The last of those that has left it [undecided](Record::undecided). Rows have no use for that, and do not store it.
+    #[serde(skip)]
+    pub undecided_in: Option<WindowId>,
     /// The origin that its last row has [inherited](Record::inherited).
     pub inherited: Option<WindowId>,
     /// What exporters do with it.
@@ -368,6 +378,10 @@ impl Past {
             Event::Inherited { origin } => self.inherited = self.inherited.max(Some(origin)),
             Event::Exported(export) => self.export = export,
             Event::Dropped | Event::Vetoed => self.dropped_in = self.dropped_in.max(window),
+            Event::Undecided => {
+                self.dropped_in = self.dropped_in.max(window);
+                self.undecided_in = self.undecided_in.max(window);
+            }
             Event::Shown { spans } => self.shown = self.shown.max(Some((record.window, spans))),
         }
     }

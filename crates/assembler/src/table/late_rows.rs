@@ -26,7 +26,7 @@ const KINDS: [IndexKind; 2] = [IndexKind::Records, IndexKind::SampledRecords];
 #[derive(Clone, Copy)]
 pub enum Sought {
     Released,
-    /// Those that a trigger has had assembled, and that no policy has kept.
+    /// Those that a trigger has had assembled, and that no policy has kept yet.
     Dropped,
 }
 
@@ -165,7 +165,7 @@ impl Table<'_> {
         Ok(())
     }
 
-    /// A trigger for each block in which `lists` have the key of a trace among `pasts` that was dropped before the block was listed.
+    /// A trigger for each block in which `lists` have the key of a trace among `pasts` that was left undecided before the block was listed.
     fn regrown(
         &self,
         plan: &Plan,
@@ -181,7 +181,7 @@ impl Table<'_> {
             }
         }
         let triggers = |((key, id), past): ((TraceKey, TraceId), Past)| {
-            let dropped_in = past.dropped_in?;
+            let dropped_in = past.undecided_in.filter(|&it| Some(it) == past.dropped_in)?;
             let later =
                 lists.iter().filter(|(block, keys)| block.window() > dropped_in && has(keys, key));
             let entered = later.map(|it| (it.0, self.listed[&it.0].entry.entered.clone()));

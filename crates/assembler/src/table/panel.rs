@@ -15,6 +15,10 @@ use super::spans::Span;
 use crate::judging::Judge;
 use crate::sorter::SpillError;
 
+/// A further verdict pulls the whole trace again, while error traces wait. So once a trace is dropped with more spans than
+/// this, only a trigger has it judged again.
+const UNDECIDED_SPANS_MAX: u64 = 1_000;
+
 /// The rate limits of each set of policies, by its [hash](Judge::policies_hash).
 pub type Budgets = std::collections::BTreeMap<u64, RateLimits>;
 
@@ -101,6 +105,14 @@ impl<'a> Panel<'a> {
             Some(judge) if !is_error => judge.allow_for(shedding, notes),
             _ => notes,
         }
+    }
+
+    /// Whether the trace `id`, which it has just judged and not kept, is to be judged again after any further span.
+    pub fn is_undecided(&self, id: TraceId) -> bool {
+        let judges = self.sitting.iter().filter_map(|it| self.judges[it.0].as_ref());
+        judges.map(Judge::last_trial).any(|it| {
+            it.trace.spans <= UNDECIDED_SPANS_MAX && it.policies.awaits_more(id.to_otlp(), it.trace)
+        })
     }
 
     /// What its verdicts add to the counts of a part, which has the matches of the current policies only.

@@ -9,7 +9,7 @@
 //! the whole lookback. Up to version 13, each window compares them with those of the `decision_wait` instead.
 //!
 //! Only one part of an `and` is a trigger, and the span that meets another may come after the row was dropped. So with such a
-//! policy, any further span of a dropped trace is a trigger too. It is found when its block is owned, as late spans are.
+//! policy, any further span of an [undecided](Record::undecided) trace is a trigger too. It is found when its block is owned, as late spans are.
 //!
 //! Each new row is recorded as a [`Trigger`], in the part and in the indexes. A takeover reads those, and need not ask the
 //! collectors for old triggers.

@@ -3,6 +3,7 @@
 use etg_sim::{Fault, Host, Record, Role, Script, SdkSpan, seconds, stored_policies};
 
 const SLOW: &str = "{name: slow, type: latency, latency: {threshold_ms: 2000}}";
+const ROOT: &str = "{type: ottl_condition, ottl_condition: {span: ['IsRootSpan()']}}";
 const ALL: &str = "{name: all, type: always_sample}";
 
 fn sampling(policies: &[&str]) -> Script {
@@ -401,4 +402,40 @@ fn sampled_traces_do_not_make_an_error_trace_await_an_unusual_span() {
     let failing = [call(30.0), vec![at(30.0).child_of(0).failed()]].concat();
     let record = script.sdk_trace(&failing).sdk_trace(&[at(70.0)]).true_clocks().check();
     assert_eq!((record.counts.traces, record.counts.possibly_incomplete), (1, 0));
+}
+
+/// How many traces a policy keeps that asks for a root and one span more than those that come at first.
+fn kept_after_one_more_than(spans: usize) -> usize {
+    let both = format!(
+        "{{name: both, type: and, and: {{and_sub_policy: [{ROOT}, {{type: span_count, span_count: {{min_spans: {}}}}}]}}}}",
+        spans + 1
+    );
+    let mut trace = vec![at(1.0)];
+    trace.extend((1..spans).map(|_| at(1.0).child_of(0)).chain([at(20.0).child_of(0)]));
+    sampling(&[&both]).sdk_trace(&trace).true_clocks().check().sampled.len()
+}
+
+#[test]
+fn a_later_span_completes_an_and_in_a_trace_of_a_thousand() {
+    assert_eq!(kept_after_one_more_than(1_000), 1);
+}
+
+#[test]
+fn a_later_span_completes_an_and_in_a_larger_trace() {
+    assert_eq!(kept_after_one_more_than(1_001), 1, "the large trace is not judged again");
+}
+
+#[test]
+fn a_further_span_gives_no_second_chance_with_a_rate_limit() {
+    let and = |name: &str, other: &str| {
+        format!("{{name: {name}, type: and, and: {{and_sub_policy: [{ROOT}, {other}]}}}}")
+    };
+    let limited = and("limited", "{type: rate_limiting, rate_limiting: {spans_per_second: 4}}");
+    let unrelated = "{name: unrelated, type: and, and: {and_sub_policy: [\
+        {type: string_attribute, string_attribute: {key: tenant, values: [a]}}, {type: span_count, span_count: {min_spans: 9}}]}}";
+    let script = (0..200).fold(sampling(&[&limited, unrelated]).true_clocks(), |script, it| {
+        script.sdk_trace(&[at(1.0), at(30.0 + f64::from(it)).child_of(0)])
+    });
+    let kept = sampled(&script.check());
+    assert!(kept.contains(&(false, 1)) && !kept.contains(&(false, 2)), "{kept:?}");
 }
