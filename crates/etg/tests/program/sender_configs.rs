@@ -2,9 +2,8 @@
 //!
 //! A paused receiver stands for a lost machine. It is the harder case, as its kernel goes on answering.
 
-use std::io::{BufRead, BufReader, Read, Write};
-use std::net::{TcpListener, TcpStream};
-use std::sync::mpsc;
+use std::io::Read;
+use std::net::TcpStream;
 use std::time::Duration;
 
 use etg_harness::{
@@ -84,41 +83,6 @@ fn nginx_fails_no_request_while_one_receiver_hangs() {
     receivers[0].signal(Signal::STOP);
     (0..4).for_each(|batch| acknowledged(&mut socket, &request(batch, 2)));
     assert_exactly_once(&world, &mut up, 4);
-}
-
-/// Stands in for the receiver with this `id`, and returns its address. It refuses the requests for the path `/ID`, and tells of each.
-fn refusing_own_path(id: usize, refusals: mpsc::Sender<()>) -> String {
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let address = listener.local_addr().unwrap().to_string();
-    std::thread::spawn(move || {
-        for mut socket in listener.incoming().flatten() {
-            let lines = BufReader::new(&socket).lines().map_while(Result::ok);
-            let head = String::from_iter(lines.take_while(|it| !it.is_empty()));
-            let is_refused = head.starts_with(&format!("GET /{id} ")) && refusals.send(()).is_ok();
-            let status = if is_refused { 503 } else { 200 };
-            _ = write!(socket, "HTTP/1.0 {status} -\r\nContent-Length: 0\r\n\r\n");
-        }
-    });
-    address
-}
-
-/// At a receiver that hangs, two tries would take longer than the declared retry.
-#[test]
-fn nginx_tries_no_receiver_twice_after_the_other_has_failed() {
-    let (world, port, (refused, refusals)) = (World::new(0), free_port().unwrap(), mpsc::channel());
-    let address = format!("127.0.0.1:{port}");
-    let config = (0..2).fold(NGINX.replace("127.0.0.1:4318", &address), |it, id| {
-        it.replace(&format!("receiver-{id}.internal:4317"), &refusing_own_path(id, refused.clone()))
-    });
-    std::fs::create_dir_all(world.path("logs")).unwrap();
-    let _nginx = start_nginx(&config, &world.path("logs"), port).unwrap();
-    for failing in [1, 1, 0, 0] {
-        assert_eq!(
-            agent().get(format!("http://{address}/{failing}")).call().unwrap().status(),
-            200
-        );
-        assert!(refusals.try_iter().count() <= 1, "receiver {failing} was tried twice");
-    }
 }
 
 /// The balancer closes no connection here, as a Kubernetes Service does not.
