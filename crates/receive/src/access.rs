@@ -46,8 +46,8 @@ pub struct Credentials {
 
 struct Tls {
     config: Arc<ServerConfig>,
-    /// Those of the certificate and of its intermediate ones.
-    validities: Vec<Validity>,
+    /// That of the receiver's own certificate. Its file may also have expired ones that no client needs.
+    validity: Option<Validity>,
 }
 
 impl Credentials {
@@ -111,8 +111,9 @@ impl Access {
     /// Whether a client has ended its handshake with this `error` while the receiver's certificate is not valid.
     pub(crate) fn is_to_blame_for(&self, error: &std::io::Error) -> bool {
         let cause = error.get_ref().and_then(|it| it.downcast_ref());
-        let is_invalid = |tls: &Tls| tls.validities.iter().any(|it| !it.is_valid());
+        let is_invalid = |tls: &Tls| tls.validity.iter().any(|it| !it.is_valid());
         matches!(cause, Some(rustls::Error::AlertReceived(_) | rustls::Error::DecryptError))
+            && cause != Some(&rustls::Error::AlertReceived(rustls::AlertDescription::UnknownCA))
             && self.0.lock().unwrap().tls.as_ref().is_some_and(is_invalid)
     }
 
@@ -177,15 +178,15 @@ fn server_config(files: &TlsFiles) -> Result<Tls> {
     let private_key = PrivateKeyDer::from_pem_file(&files.key)
         .with_context(|| format!("cannot read a private key from {key}"))?;
     let chain = read_certificates(&files.certificate)?;
-    let parsed = chain.iter().filter_map(|it| x509_parser::parse_x509_certificate(it).ok());
-    let validities = parsed.map(|(_, it)| it.validity().clone()).collect();
+    let parsed = chain.first().and_then(|it| x509_parser::parse_x509_certificate(it).ok());
+    let validity = parsed.map(|(_, it)| it.validity().clone());
     let mut config = ServerConfig::builder_with_provider(provider)
         .with_safe_default_protocol_versions()?
         .with_client_cert_verifier(verifier)
         .with_single_cert(chain, private_key)
         .with_context(|| format!("{key} is not the key of a certificate in {certificate}"))?;
     config.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
-    Ok(Tls { config: config.into(), validities })
+    Ok(Tls { config: config.into(), validity })
 }
 
 fn read_certificates(file: &Path) -> Result<Vec<CertificateDer<'static>>> {

@@ -17,7 +17,10 @@ fn access_until(year: i32) -> Access {
     let mut params = rcgen::CertificateParams::new(["localhost".to_owned()]).unwrap();
     params.not_after = rcgen::date_time_ymd(year, 1, 1);
     let file = folder.path().join("both.pem");
-    std::fs::write(&file, params.self_signed(&key).unwrap().pem() + &key.serialize_pem()).unwrap();
+    let own = params.self_signed(&key).unwrap().pem();
+    params.not_after = rcgen::date_time_ymd(2000, 1, 1);
+    let unneeded = params.self_signed(&key).unwrap().pem();
+    std::fs::write(&file, own + &unneeded + &key.serialize_pem()).unwrap();
     let files = TlsFiles { certificate: file.clone(), key: file, client_authorities: None };
     let access = Access::default();
     access.set(Credentials::load(Some(&files), None).unwrap());
