@@ -188,6 +188,7 @@ impl Evidence {
 
     /// The sender's backoff goes by the failure's real length, which a planner that was away cannot know.
     fn note_answer(&self, noted: &mut Noted) {
+        noted.answered_at = Some(Instant::now());
         let lasted = noted.failed_at.take().map(|it| it.elapsed()).unwrap_or_default();
         for id in noted.ids() {
             if lasted.as_millis() >= LOSS_MILLIS_MIN.into() {
