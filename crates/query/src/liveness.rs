@@ -77,12 +77,16 @@ fn heard_until(plan: &Plan) -> Option<LogicalTime> {
     }
 }
 
+/// A sender that has been unheard for longer has more likely exited, and keeps no incident open.
+const STUCK_MILLIS_MAX: u64 = 600_000;
+
 /// Until when senders may be unable to deliver: in an outage, or while they are stuck at a receiver that has failed.
 fn fault_until(plan: &Plan) -> LogicalTime {
     let exposures = plan.table.iter().flat_map(|it| it.exposures.iter());
     let stuck = exposures.filter(|it| matches!(it.failed, Some(Failed::Receiver(_))));
-    let is_stranded = plan.outages.stranded_since(plan.time, 0) < plan.time;
-    let ends = stuck.map(|it| it.during.end).chain(is_stranded.then_some(plan.time));
+    let stranded = plan.outages.stranded_since(plan.time, 0)..plan.time;
+    let times = stuck.map(|it| it.during.clone()).chain([stranded]).filter(|it| !it.is_empty());
+    let ends = times.map(|it| it.end.min(it.start.plus(STUCK_MILLIS_MAX)));
     ends.fold(plan.outages.end_with_refusals(), Ord::max)
 }
 
