@@ -80,7 +80,10 @@ impl KnownIncidents {
             let heard =
                 (at - usual.at.max(history.hearing.fault_until)).clamp(0, REMEMBERED_SECONDS_MIN);
             (usual.seconds, usual.at) = (REMEMBERED_SECONDS_MAX.min(usual.seconds + heard), at);
-            usual.rate += (rate - usual.rate) * heard as f64 / usual.seconds.max(1) as f64;
+            // Only a history that retention has shortened is averaged with what is remembered.
+            let weight =
+                if seconds >= usual.seconds { 1.0 } else { heard as f64 / usual.seconds as f64 };
+            usual.rate += (rate - usual.rate) * weight;
         }
         if !courses.is_empty() {
             self.groups.insert(group.id(), (group.clone(), courses));
