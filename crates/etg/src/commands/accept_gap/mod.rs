@@ -128,7 +128,8 @@ async fn search_all(search: &Search) -> Result<()> {
         search.give_up_parts(repair).await? || has_gap || search.try_window(repair).await?;
     let has_lost_settings = search.give_up_settings().await?;
     // A file that is not here may be on another machine, and one whose start was freed looks replaced.
-    let is_change = |it: SourceError| matches!(it, SourceError::Changed(Change::Shrunk));
+    let is_change =
+        |it: SourceError| matches!(it, SourceError::Changed(Change::Short | Change::Shrunk));
     match (has_found || has_lost_plans || has_lost_settings, search.has_mended.load(Relaxed)) {
         (true, _) => {}
         (false, _) if let Some(change) = search.changed_file(is_change).await? => {
