@@ -49,8 +49,6 @@ pub struct ReadingState {
     sampled_window: Option<WindowId>,
     policies_hash: Option<u64>,
     checked_at: Option<Instant>,
-    /// When it was last seen whether that check is due. The index is fresh as of no later time, as retention may have moved since.
-    considered_at: Option<Instant>,
     /// The newest window at the start, until the follower has passed it. Catching up is measured
     /// against this fixed goal, because during a burst the end of the output keeps moving away.
     goal: Option<WindowId>,
@@ -162,14 +160,12 @@ impl Reading<'_, '_> {
     /// Tells the writer that there was nothing from the `awaited` window on when the store was polled `at` some time. Without
     /// a time, the index of the error traces says so.
     fn send_complete(&self, awaited: WindowId, at: Option<Instant>, has_ended: bool) -> Result<()> {
-        let at = at.min(self.state.considered_at.or(at));
         if let Some(at) = at.filter(|_| self.index.family == Family::Errors) {
             return self.send(Work::Complete { at, has_ended });
         }
         // The snapshot is taken second, so that it has all that the freshness covers.
         let Freshness { complete_at, has_caught_up, has_ended: have_errors_ended, .. } =
             self.app.freshness_of(Family::Errors).clone();
-        let complete_at = complete_at.min(self.state.considered_at);
         let errors = self.source.index.snapshot();
         let next = errors.next_sampled_window(awaited.max(self.state.low_watermark));
         let reached = next.unwrap_or(errors.progress.checkpoint.window);
@@ -313,7 +309,6 @@ impl Reading<'_, '_> {
 
     /// Returns `false` if the store was replaced or the index was discarded.
     fn check_if_due(&mut self, awaited: WindowId, is_idle: bool, has_ended: bool) -> Result<bool> {
-        self.state.considered_at = Some(Instant::now());
         let is_unused = self.index.family == Family::Sampled
             && !self.index.snapshot().has_segments()
             && self
@@ -322,8 +317,11 @@ impl Reading<'_, '_> {
                 .snapshot()
                 .next_sampled_window(awaited.max(self.state.low_watermark))
                 .is_none();
-        if !is_unused && self.state.checked_at.is_none_or(|at| at.elapsed() > self.check_interval())
-        {
+        // Rows that were read after retention had passed them must go before the index counts as complete.
+        let has_expired_rows = self.state.dropped_below < self.state.low_watermark
+            && self.state.low_watermark <= awaited;
+        let is_due = self.state.checked_at.is_none_or(|at| at.elapsed() > self.check_interval());
+        if !is_unused && (is_due || has_expired_rows) {
             self.state.checked_at = Some(Instant::now());
             if !self.check_store(awaited, is_idle)? {
                 return Ok(false);
