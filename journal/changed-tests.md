@@ -916,10 +916,25 @@ Independent checks read the tests that the fixes have changed, and found them as
 
 | Test | Objection |
 |---|---|
-| `reconfigure::declarations_about_the_senders_…` | The old assertion was right, and the new one demands NP1 |
 | `a_full_log_is_pulled_and_then_holds_the_clock_…` | It no longer covers refusals that go on beyond the patience (NI1) |
 | `sampled::sampled_traces_push_no_error_trace_out…` | It no longer has the default patience. Only the check NI2 does |
 | `policy/src/export_limit/tests.rs` | It no longer tests the limit of version 13, which serves stores until their upgrade |
 | The planted bugs `one-copy-halts-all` and `leaving-collector-is-no-witness` | One was rewritten and one deleted, so none touches `is_change_confirmed` |
 
 Two changes have had no such reading. `an_export_with_another_token_…` now demands one request without spans. `each_incident_fires_and_resolves_once_…` takes its destinations down only once both were told, as it could otherwise wait for ever.
+
+## A reading of the changes from 9d94acac to 91a2fbd9
+
+An independent check found these less strict, and all others as strict as before. The first two objections **still stand**.
+
+| Test | Judgement |
+|---|---|
+| `follow::tests::so_it_does_if_sampled_traces_expire_first_…` | Eased. It saves the index by hand, which hides [a flaw](bugs/index-is-fresh-before-its-expiry.md) |
+| `incident::tests::bounds_from_wide_bins_…` | Deleted with its function, whose successor has no unit test |
+| `sim/src/checkers/lessons.rs` | It permits more waits and marks, which AS4 needs. Accepted |
+| Two of the planner's tests of waits | They follow the recorded costs of D3 and IN7. Accepted |
+| `named_settings` | Its retries are 9 to 11 s, so that no failover withdraws one. Accepted |
+
+It accepted the arguments for US5 and US13. That for US2 does not show that no fix is possible, as the traces near such a line could be marked, so US2 stays open.
+
+Three later changes have had no such reading. `an_exporter_is_missed_until_it_is_forgotten_…` had demanded SH10, and the model in `check_plots` had QU11's mistake. `no_span_is_lost_with_all_plans_…` no longer tries to damage a plan that retention has deleted.

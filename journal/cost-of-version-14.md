@@ -29,3 +29,15 @@ Of 1,070 seeds of all kinds from 842000000, on 94d941d5, four failed. None was t
 | 2188842000085 | `parts_are_reproducible` | [SD1](bugs/sd1-new-table-skips-expired-blocks.md) |
 | 3105842000049 | `progress_after_faults` | [Bug 156](bugs/156-large-records-and-tiny-limits.md). It passes if the collector's cache of indexes has 20 MB in place of 2 kB |
 | 3316842000118 | `output_resumes_after_faults` | [Bug 154](bugs/154-no-sender-is-left.md). The only receiver's replies are lost until 223 s, and its senders have dropped their last request at 55 s |
+
+The second of those is fixed (SD1), the first is open (SD2), and the others are bugs 156 and 154. These have failed since, and are neither traced nor frozen:
+
+| Seed | Breaks | Also before the change under test |
+|---|---|---|
+| 1108072000048 | `progress_after_faults`, `every_error_trace` | Yes |
+| 3166072000069 | `the_log_is_trimmed` | Yes |
+| 285072000112, 396000700055 | `wait_is_bounded` | Yes |
+| 3326072000122 | `each_plan_is_read_few_times` | Yes |
+| 2169071300070 | `only_a_fault_stops_the_log` | Yes |
+| 8007720005 | `other_marks_are_truthful` | Not tried |
+| 8007720067 | `parts_are_reproducible` | Not tried |

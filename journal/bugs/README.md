@@ -259,7 +259,7 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md).
 | 1102 | [Retention reads the same plans in every pass](1102-retention-rereads-plans.md) | fixed |
 | 1103 | [Span metrics wait for good for records that were given up](1103-counting-waits-for-a-gap.md) | fixed |
 | 1104 | [Two fresh seeds pass their limits on time](1104-two-delays-in-fresh-seeds.md) | open |
-| 1105 | [A part that is made again has another digest](1105-part-differs-after-a-stall.md) | open |
+| 1105 | [A part that is made again has another digest](1105-part-differs-after-a-stall.md) | fixed |
 | 1106 | [Output stands still while damaged tables are rebuilt again and again](1106-table-is-rebuilt-again-and-again.md) | fixed |
 | 1020 | [No trace opened on the page while the store was down](1020-no-trace-opens-without-the-store.md) | fixed |
 | 1021 | [A trace whose part was given up stayed on the page's lists](1021-given-up-trace-stays-listed.md) | fixed |
@@ -314,7 +314,7 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md).
 | IN3, D2 | [A queue that a fault has caused is not waited for](in3-queue-outlasts-its-fault.md) | fixed |
 | IN9, D5 | [One wrong end time hides a sender's queue](in9-wrong-end-hides-a-queue.md) | fixed |
 | IN15 and AS3 | [A collector that started with a slow clock drops delayed spans](in15-slow-clock-drops-delayed-spans.md) | fixed |
-| NC3 | [An idle receiver hides that all are cut off](nc3-idle-receiver-hides-a-cut.md) | partly fixed |
+| NC3 | [An idle receiver hides that all are cut off](nc3-idle-receiver-hides-a-cut.md) | fixed |
 | NK4 | [A bucket that is away for a moment is taken for lost objects](nk4-absent-bucket-taken-for-a-loss.md) | fixed |
 | NK5 | [Span metrics stay behind while the streams are quiet](nk5-counted-spans-are-not-saved.md) | fixed |
 | NT2 | [A repair deleted a page that it could not rebuild](nt2-repair-deletes-a-page.md) | fixed |
@@ -363,5 +363,168 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md).
 | PO16 | [Error rules miss in silence, also by the advice of `etg`](po16-error-rules-miss.md) | fixed |
 | US1 | [Lines that followed a `.done` file were skipped in silence](us1-lines-after-the-end-are-skipped.md) | fixed |
 | NF1 | [Opening a stream again loses other streams' error traces](nf1-reopening-hides-errors.md) | fixed |
-| NI3 | [One sender's own lag delays every trace](ni3-a-senders-own-lag-delays-all-traces.md) | open |
+| NI3 | [One sender's own lag delays every trace](ni3-a-senders-own-lag-delays-all-traces.md) | partly fixed |
 | NI8 | [Adding a receiver delays all traces if a sender's clock is slow](ni8-slow-clock-at-an-added-receiver.md) | fixed |
+| 984 | [Span metrics count a span twice if it is sent again in another batch](984-span-in-another-batch.md) | open |
+| AS4 | [Healthy traces teach neither consumer groups nor usual peers](as4-healthy-traces-teach-nothing.md) | fixed |
+| AS5 | [Common timeouts are not awaited](as5-timeouts-are-not-awaited.md) | fixed |
+| AS6 | [What was learned is dropped beyond 4,096 signatures](as6-verdicts-are-displaced.md) | fixed |
+| AS7 | [An unrelated span closes an open end](as7-unrelated-span-closes-an-end.md) | fixed |
+| AS8 | [A silent peer excuses the missing parents of other branches](as8-silent-peer-excuses-other-branches.md) | fixed |
+| AS9 | [A large trace that is still growing is released as whole](as9-growing-giant-seems-quiet.md) | fixed |
+| AS10 | [Errors whose spans lie in many old blocks take an assembler over its budget](as10-search-holds-every-block.md) | partly fixed |
+| AS12 | [A replay of output traces exceeds a small assembler's budget](as12-replay-exceeds-the-budget.md) | fixed |
+| AS13 | [With a reach in lines, copies are output twice](as13-copies-with-one-start-time.md) | fixed |
+| AS14 | [Copies count towards the cap on a trace](as14-copies-count-towards-the-cap.md) | fixed |
+| AS17 | [A message awaits at most 32 consumer groups](as17-at-most-32-consumer-groups.md) | fixed |
+| CO5 | [Uneven retention broke a reach in lines](co5-uneven-retention-breaks-the-reach.md) | fixed |
+| CO6 | [A copy that is cut off from its target keeps its shares](co6-cut-off-copy-keeps-its-shares.md) | fixed |
+| CO8 and US7 | [`etg cat` calls a sound, finished store damaged](co8-start-beyond-the-end.md) | fixed |
+| CO9 | [Lines that `--export-limit` has thinned get no `th`](co9-lines-get-no-threshold.md) | fixed |
+| CO11 | [A restart forgets a rejection](co11-restart-forgets-a-rejection.md) | fixed |
+| CO12 | [The Kafka group `etg` is ahead of an error whose trace is held](co12-group-passes-a-held-error.md) | fixed |
+| CO13 | [After the topic grows, a late record is in another partition than its trace](co13-late-record-after-growth.md) | open |
+| CO14 | [gRPC to a port with only HTTP/1.1 is retried for ever](co14-grpc-to-an-http-1-port.md) | fixed |
+| CO15 | [One trace that gets no answer holds up all others](co15-one-unanswered-trace.md) | fixed |
+| D3 | [The declared failover is too short for a killed receiver](d3-declared-failover-is-too-short.md) | fixed |
+| F7 | [All webhook messages share one key](f7-one-group-key.md) | fixed |
+| IN4 | [A Collector on HTTP/1 is cut off from a healthy receiver](in4-collector-on-http1-is-cut-off.md) | fixed |
+| IN5 | [A sender still backs off after its receiver is back](in5-sender-backs-off-after-the-return.md) | partly fixed |
+| IN6 | [A receiver that has never reported is not waited for](in6-receiver-that-has-never-reported.md) | partly fixed |
+| IN7 | [Another instance ends the wait for a sender that is cut off](in7-another-instance-ends-the-wait.md) | fixed |
+| IN8 | [Only 2,048 senders are waited for](in8-only-2048-senders-are-awaited.md) | fixed |
+| IN10 | [Spans that are dropped in gRPC's backoff leave no mark](in10-dropped-in-grpc-backoff.md) | fixed |
+| IN11 | [A stuck sender whose batches have over 8 MiB is not waited for](in11-large-batches-have-no-resources.md) | fixed |
+| IN12 | [Two receivers are lost at once](in12-two-receivers-lost-at-once.md) | open |
+| IN13 | [A sender is cut off while no assembler runs](in13-cut-while-no-assembler-runs.md) | fixed |
+|  | [The index counts as complete while it has expired rows](index-is-fresh-before-its-expiry.md) | fixed |
+| NA1 | [Rare failures are not exported beside a storm of equally large traces](na1-rare-giants-share-a-loan.md) | open |
+| NA2 | [Judging dropped traces again delays error traces](na2-judging-again-delays-errors.md) | fixed |
+| NA3 | [A trace that a rate limit has left out gets a second chance](na3-second-chance-with-a-rate-limit.md) | fixed |
+| NA4 | [A worker's plain server span is no consumer](na4-plain-worker-is-no-consumer.md) | fixed |
+| NA5, NA10, NA11 | [Traces around a change of the policies](na5-around-a-change-of-policies.md) | open |
+| NA6 | [A host's name is taken for a cancellation](na6-host-named-like-a-cancellation.md) | fixed |
+| NA7 | [Traces wait for a usual peer although a gateway has answered](na7-gateway-answers-for-a-usual-peer.md) | fixed |
+| NA9 | [A trace that is kept at a second verdict counts nearly twice](na9-second-verdict-counts-twice.md) | open |
+| NB1 | [An exporter over HTTPS stays with a paused replica](nb1-exporter-stays-with-a-paused-replica.md) | fixed |
+| NB4 | [`recent/ID` says "trace not found" until the server has opened the store](nb4-recent-before-the-store.md) | fixed |
+| NB5 | [The Kafka exporter does not trust the system's authorities](nb5-system-authorities-for-kafka.md) | fixed |
+| NB6 | [A large held trace is not on the page](nb6-large-held-trace-is-not-shown.md) | open |
+| NC1 | [A rolling restart outruns the balancer](nc1-rolling-restart-outruns-the-balancer.md) | fixed |
+| NC2 | [After a full log, gRPC's backoff is not waited for](nc2-grpc-backoff-after-a-full-log.md) | fixed |
+| NC4 | [The shipped nginx.conf does not make `--sender-retry 3s` true](nc4-nginx-tries-a-receiver-twice.md) | open |
+| NC5 | [A receiver keeps losing the bucket, beside a healthy one](nc5-flapping-receiver.md) | fixed |
+| NC6 | [A receiver that was cut off stays failed while it gets no traffic](nc6-cut-off-receiver-stays-failed.md) | fixed |
+| NF2 | [A stream stayed ended until it grew, although its `.done` file was gone](nf2-removed-end-stays-in-force.md) | fixed |
+| NF3 | [The lag of a file's copies was forgotten in a quiet time](nf3-lag-of-copies-forgotten.md) | fixed |
+| NF6 | [Opening a stream that was ended within a record lost that record](nf6-reopened-within-a-record.md) | fixed |
+| NI1 | [A Collector's queue outlives the pin of a full log](ni1-queue-outlives-the-patience.md) | open |
+| NK1 and NK2 | [A broker that the topic could do without cut traces short](nk1-absent-broker-cuts-traces-short.md) | fixed |
+| NK3 | [Behind a producer quota, the Kafka exporter commits nothing of a backlog](nk3-backlog-behind-a-quota.md) | fixed |
+| NK6 | [Some indented JSON in Kafka is cut into malformed lines](nk6-indented-json-in-kafka.md) | open |
+| NP1 | [A restart does not take a declaration back](np1-declaration-is-not-taken-back.md) | fixed |
+| NP2 | [Held error traces of a small kind are not exported after a storm](np2-held-traces-after-a-storm.md) | fixed |
+| NP3 | [One large trace shuts a rate limit for all others](np3-giant-shuts-a-rate-limit.md) | fixed |
+| NP4 | [A flag beside a file for `etg up` removes an error rule](np4-flag-beside-a-file-for-up.md) | fixed |
+| NP5 | [Sampled traces push error traces out of the export](np5-sampled-traces-push-errors-out.md) | fixed |
+| NP7 | [Hosts with different clocks defeat `--export-limit` after a calm](np7-clocks-defeat-the-limit.md) | fixed |
+| NP8 | [`--keep-slower-than` makes error traces fall behind](np8-slow-policy-delays-errors.md) | partly fixed |
+| NQ1 | [A receiver with a slow link cuts traces short](nq1-receiver-on-a-slow-link.md) | partly fixed |
+| NQ2 | [A receiver's expired certificate loses acknowledged spans](nq2-expired-certificate.md) | fixed |
+| NQ3, NQ4 | [A receiver's link loses large packets, or very many](nq3-link-drops-large-packets.md) | open |
+| NQ5 | [`etg cat --checkpoint` skips traces after a loss of power](nq5-checkpoint-outlives-the-output.md) | fixed |
+| NQ6 | [A loss of power halts a store whose files were not synced](nq6-unsynced-files-after-a-loss-of-power.md) | open |
+| NR2, NR7 | [Failed handshakes count too readily, and not always](nr2-handshakes-and-expired-certificates.md) | partly fixed |
+| NR3, NR10 | [One sender delays or marks all traces](nr3-costs-that-delay-or-mark-others.md) | open |
+| NR4, NR5, NR6, NR11 | [Four regressions of the alerts](nr4-alerts-after-their-fixes.md) | partly fixed |
+| NR8, NR9 | [A second cut, and a receiver on `[::]`](nr8-second-cut-and-dual-stack.md) | fixed |
+| NS1 | [A second tear cost the whole records before it](ns1-second-tear-costs-whole-records.md) | fixed |
+| NS2 | [A torn line of JSON swallowed the rest of its Kafka record](ns2-torn-line-swallows-its-record.md) | fixed |
+| NS3 | [A new writer's first line was joined to a fragment](ns3-new-line-joined-to-a-fragment.md) | fixed |
+| NS4 | [Uneven offsets shifted partitions whose lines were level](ns4-offsets-taken-for-positions.md) | fixed |
+| NS5 | [A long Kafka record halted the earlier release after a rollback](ns5-long-record-halts-a-rollback.md) | fixed |
+| NS6, NS9, NS10 | [Three regressions of the commands](ns6-three-regressions-of-commands.md) | fixed |
+| NS8 | [One delay in copying a quiet file slowed all traces for good](ns8-single-delay-of-a-copy-stays.md) | fixed |
+| NS11 | [A collector that starts beside a paused broker does not wait for it](ns11-restart-beside-a-paused-broker.md) | open |
+| NS12 | [A queue is not awaited if its hosts' clocks differ widely](ns12-queue-behind-scattered-clocks.md) | open |
+| NT4 | [`rewound/N` cannot be exported once sampled traces have expired](nt4-rewound-sampled-traces.md) | fixed |
+| NT11 | [After the oldest plans are given up, `--retain-size` is off](nt11-retention-after-lost-plans.md) | fixed |
+| NU1, NU5 | [A retry that is redacted differently doubles its spans](nu1-retry-is-redacted-differently.md) | open |
+| NU2 | [After a rollback, nodes refuse a file that the new release has applied](nu2-rollback-refuses-the-file.md) | open |
+| NU3, NU4 | [`etg reconfigure` gives the policies their old meaning again](nu3-old-manifest-lowers-the-dialect.md) | fixed |
+| NU6 | [A repair leaves out sampled records that still count](nu6-repair-drops-sampled-records.md) | fixed |
+| O2 | [Alertmanager drops an incident that is told afterwards](o2-alertmanager-drops-late-incident.md) | fixed |
+| O6 | [One refused request stops all later span metrics](o6-refusal-stops-the-metrics.md) | fixed |
+| O7 | [The chart's alerts name the wrong service](o7-alerts-name-the-page.md) | fixed |
+| O9 | [The Collector's `kafka` receiver gets traces twice](o9-collector-reads-uncommitted.md) | partly fixed |
+| OP10 | [`etg upgrade` goes ahead beside older nodes](op10-upgrade-beside-older-nodes.md) | fixed |
+| OP11 | [`--retain` counts a pause as work](op11-retention-counts-a-pause.md) | fixed |
+| OP14 | [`etg verify` never reads sampled traces](op14-verify-skips-sampled-traces.md) | fixed |
+| OP15 | [`etg status` reports on the wrong cluster, or misses one](op15-status-of-another-cluster.md) | fixed |
+|  | [Two suspected losses with Kafka](partitions-gained-and-kafka-gap-read.md) | partly fixed |
+| PG1 | [The address of a search does not name its trace](pg1-address-of-a-search.md) | fixed |
+| PG2 | [Quoted text with `=` in it finds nothing](pg2-quoted-text.md) | fixed |
+| PG3, NB2, NB3 | [A trace from the streams is called unkept or complete too early](pg3-recent-traces.md) | fixed |
+| PG4 | [A number that some trace's ID has is sought nowhere else](pg4-digits-only-in-ids.md) | fixed |
+| PG5 | [A cause is not found in the words of the list](pg5-cause-not-found.md) | fixed |
+| PG6 | [Paging skips and repeats traces that get late errors](pg6-late-errors-in-paging.md) | fixed |
+| PG7 | [A search keeps or ignores the class at the wrong times](pg7-classes-in-searches.md) | fixed |
+| PG8 | [Some spellings of a local time are read as UTC](pg8-local-times.md) | fixed |
+| PG9 | [A value of 16 digits is only tried as an ID](pg9-value-like-an-id.md) | fixed |
+| PG15 | [Slow blames an unchanged span](pg15-usual-from-within.md) | fixed |
+| PG16 | [A paused receiver resolves the alert](pg16-paused-receiver.md) | fixed |
+| PG17 | [A link opens under another incident's headline](pg17-other-headline.md) | fixed |
+| PG18 | [An alert's link shows a later incident](pg18-link-without-time.md) | fixed |
+| PG19 | [A tap freezes the list](pg19-tap-freezes-list.md) | fixed |
+| PG20 | [A group's first incident counts as a surge of a known failure](pg20-first-bin.md) | fixed |
+| PG21 | [The reasons are those of an earlier incident](pg21-reasons-of-period.md) | fixed |
+| PG22 | ["Of all errors" includes an earlier incident](pg22-share-by-slots.md) | fixed |
+| PG23 | [A second cause of slowness fires no alert](pg23-second-slowness.md) | fixed |
+| PG24 | ["What is different" misses a flag, and names a good version](pg24-lacking-key.md) | fixed |
+| PO6 | [New policies apply to traces that were acknowledged before](po6-new-policies-judge-old-traces.md) | fixed |
+| PO8 | [An `and` policy misses a trace that a later span completes](po8-later-span-completes-an-and.md) | fixed |
+| PO10 = F8, F11, O3 | [`th` is not the chance that such a trace is exported](po10-threshold-is-not-the-chance.md) | fixed |
+| PO11 | [`--export-limit` thins a rare failure whose name is like a frequent one's](po11-versions-taken-for-ids.md) | fixed |
+| PO12 | [Spans of an existing series are counted as overflow](po12-series-counted-as-overflow.md) | fixed |
+| PO14 | [One leaked trace ID defeats `--export-limit`](po14-leaked-trace-defeats-the-limit.md) | fixed |
+| PO17 | [A sampled job loses its first spans by failing](po17-sampled-job-fails-later.md) | fixed |
+| QU1 | [An incident that goes on is resolved once retention deletes its beginning](qu1-retention-resolves.md) | fixed |
+| QU2 | [A new failure does not alert beside 250 steady groups](qu2-many-groups.md) | fixed |
+| QU3 | [A search for text also matches trace IDs](qu3-text-matches-ids.md) | fixed |
+| QU4 | [An index that once reached `--index-size` stays cut, and loses its warning](qu4-index-stays-cut.md) | fixed |
+| QU5 | [A restart of the page resolves an incident](qu5-restart-resolves.md) | fixed |
+| QU7 | [The store's ID is in logs, and in a file that all can read](qu7-store-id-in-logs.md) | fixed |
+| QU8 | [Two webhooks share a ledger](qu8-shared-ledger.md) | fixed |
+| QU9 | [One service with many span names takes the detail from all later groups](qu9-group-limit.md) | fixed |
+| QU10 | [Jaeger's `trace-summaries` is cut short in silence](qu10-summaries-cut-short.md) | fixed |
+| QU11 | [The counts of a period include traces from outside it](qu11-counts-beyond-the-period.md) | fixed |
+| QU12 | [`etg groups --json` passes escape sequences to the terminal](qu12-groups-json-on-a-terminal.md) | fixed |
+| QU13 | [One span takes `etg query` beyond its budget](qu13-binary-strings.md) | fixed |
+| QU14 | [Two downloads that nobody reads block all others](qu14-stalled-downloads.md) | fixed |
+| QU15 | [A page that cannot ask the nodes never resolves an alert](qu15-page-without-tls.md) | fixed |
+| QU17 | [Jaeger's API lists an operation that it cannot find](qu17-long-names.md) | fixed |
+| QU18, NB7, NB8 | [Jaeger's dependencies are not those of the stored traces](qu18-dependencies.md) | fixed |
+| QU20 | [Paging through two servers repeats and skips traces](qu20-paging-through-two-servers.md) | fixed |
+| QU21 | [A trace stays complete when a late span shows that its parent is missing](qu21-late-open-end.md) | fixed |
+| QU22 | [A first trace with a wrong clock hides the next incident](qu22-first-trace-wrong-clock.md) | fixed |
+| QU23 | [A host's wrong clock keeps alerts from firing or resolving](qu23-wrong-clock.md) | fixed |
+| SD1 | [After a takeover, a trace that began before the lookback can lack its mark](sd1-new-table-skips-expired-blocks.md) | fixed |
+| SD2 | [Senders that cannot be told apart stay at a paused receiver, beside one that looks healthy](sd2-senders-avoid-a-healthy-receiver.md) | open |
+| SH4 | [One command as root keeps the service from starting](sh4-command-as-root.md) | fixed |
+| SH5 | [The chart's check passes values with which pods cannot start](sh5-check-passes-bad-values.md) | fixed |
+| SH8 | [No alert fires when a sender has the wrong path](sh8-no-alert-for-a-wrong-path.md) | fixed |
+| SH9 | [An image's tag of digits breaks at the next upgrade](sh9-tag-of-digits.md) | fixed |
+| SH10 | [Nothing reports an exporter that was stopped and never came back](sh10-stopped-exporter-is-not-missed.md) | fixed |
+| SH11 | [Four leaks by the chart and the Debian package](sh11-leaks-by-the-chart-and-the-package.md) | fixed |
+| ST3 | [An assembler that falls behind by nearly the hold all but stops](st3-backlog-wakes-held-rows.md) | fixed |
+| ST5 | [A whole job with over 32,768 linked messages is held and marked](st5-many-links-are-forgotten.md) | fixed |
+|  | [The index briefly counts traces that it has dropped](tallies-of-dropped-segments.md) | fixed |
+| US2 and US13 | [Valid lines hid an error in silence](us2-lines-that-hide-an-error.md) | open |
+| US4 | [A second `etg up` takes the first one's monitoring with it](us4-second-run-takes-the-lists.md) | fixed |
+| US5 | [An empty further file keeps `etg up` from resuming](us5-empty-further-file.md) | open |
+| US6 | [`follow = true` in the configuration file makes `etg cat` wait for ever](us6-follow-in-the-file.md) | fixed |
+| US8 | [A host that is ahead is left out of the groups](us8-clock-ahead.md) | fixed |
+| US9 | [With Node's SDK, refused connections lose their peer and cause](us9-node-connections.md) | fixed |
+| US10 | [`etg cat --id 0a` prints the trace `a`](us10-cat-prints-another-id.md) | fixed |
+| US11 | [The tree of `etg cat` alters messages and URLs](us11-tree-alters-texts.md) | fixed |
+| US12 | [At a truncated file, two commands say what is not so](us12-advice-at-a-truncated-file.md) | fixed |

@@ -1,6 +1,6 @@
 # US2 and US13. Valid lines hid an error in silence
 
-**Status:** such lines are reported. Their reading cannot change
+**Status:** open. Such lines are counted and reported, and their errors are still lost.
 
 **Found by** an independent check of plain use.
 

@@ -22,6 +22,8 @@ def sh(line):
 
 
 class Node:
+    listens_on = None  # the address for OTLP, if not its own
+
     def __init__(self, cluster, role, number, *flags):
         self.cluster, self.role, self.number, self.flags = cluster, role, number, list(flags)
         self.name, self.process, self.peak, self.exits = f"{role}{number}", None, 0, []
@@ -41,7 +43,8 @@ class Node:
         shutil.rmtree(self.tmp, ignore_errors=True)  # it always comes back with an empty disk
         self.tmp.mkdir()
         own = {
-            "receiver": ["--listen-otlp", f"{self.ip}:4317"] + ([] if "--id" in self.flags else ["--id", str(self.number)]),
+            "receiver": ["--listen-otlp", f"{self.listens_on or self.ip}:4317"]
+            + ([] if "--id" in self.flags else ["--id", str(self.number)]),
             "collector": ["--listen", f"{self.ip}:7400"],
             "assembler": ["--listen", f"{self.ip}:7400", "--id", str(self.number), *self.cluster.lists],
         }[self.role]

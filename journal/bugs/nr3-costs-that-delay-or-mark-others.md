@@ -1,0 +1,13 @@
+# NR3, NR10. One sender delays or marks all traces
+
+**Status:** open
+
+**Found by** an independent check of the fixes for senders and alerts.
+
+**How it showed.** A Collector on a slow link of its own made others wait 187 s (NR3). A job that had exited before its receiver went got all traces marked for an hour, and not for ten minutes (NR10).
+
+**Cause.** These are the costs of the fixes of NQ1 and IN5. A receiver cannot tell its own slow link from the sender's, or an exited sender from a stuck one.
+
+**Why the fixes stay.** Without them traces are partial and unmarked, which is worse. Other senders' prompt uploads could tell whose link is slow, if they are large enough.
+
+**Tests.** Both cases are expected failures.

@@ -1,0 +1,1 @@
+../query/common.py
