@@ -142,3 +142,5 @@ was doing other work too. Every answer was right.
 - [Standbys](standbys.md): what a takeover costs under load, and a second table for each shard.
 - [Our own decoders](own-decoders.md): what users would lose without those for zstd and snappy.
 - [12M spans a second](twelve-million.md): the target on many machines.
+- [The caps](caps.md): every limit between a request and the output, and what happens beyond it.
+- [Incidents as facts](incidents-as-facts.md): why an incident is stored, and what ends it.
