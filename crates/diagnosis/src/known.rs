@@ -80,9 +80,9 @@ impl KnownIncidents {
             let heard =
                 (at - usual.at.max(history.hearing.fault_until)).clamp(0, REMEMBERED_SECONDS_MIN);
             (usual.seconds, usual.at) = (REMEMBERED_SECONDS_MAX.min(usual.seconds + heard), at);
-            // Only a history that retention has shortened is averaged with what is remembered.
-            let weight =
-                if seconds >= usual.seconds { 1.0 } else { heard as f64 / usual.seconds as f64 };
+            // A history that retention has shortened, or that has a fault's silence, is only averaged in.
+            let is_whole = heard > 0 && (seconds - usual.seconds).abs() <= usual.seconds / 10;
+            let weight = if is_whole { 1.0 } else { heard as f64 / usual.seconds.max(1) as f64 };
             usual.rate += (rate - usual.rate) * weight;
         }
         if !courses.is_empty() {
