@@ -30,7 +30,7 @@ Of 1,070 seeds of all kinds from 842000000, on 94d941d5, four failed. None was t
 | 3105842000049 | `progress_after_faults` | [Bug 156](bugs/156-large-records-and-tiny-limits.md). It passes if the collector's cache of indexes has 20 MB in place of 2 kB |
 | 3316842000118 | `output_resumes_after_faults` | [Bug 154](bugs/154-no-sender-is-left.md). The only receiver's replies are lost until 223 s, and its senders have dropped their last request at 55 s |
 
-The second of those is fixed (SD1), the first is open (SD2), and the others are bugs 156 and 154. These have failed since, and are neither traced nor frozen:
+These have failed since, and are neither traced nor frozen:
 
 | Seed | Breaks | Also before the change under test |
 |---|---|---|
