@@ -12,4 +12,4 @@
 
 **What remains.** NR7, and any stranger's other alerts while the certificate has expired. Both need to know the addresses that have delivered spans.
 
-**Tests.** `cargo test -p etg-receive --test expired_certificate`. Both cases are expected failures.
+**Tests.** `cargo test -p etg-receive --test expired_certificate`, and the case NR2. That of NR7 is an expected failure.
