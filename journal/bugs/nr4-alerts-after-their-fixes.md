@@ -8,6 +8,8 @@
 
 **Cause.** A lost receiver counted as a fault for the senders' whole patience. The usual rate averaged averages since the start. Any later fault counts as having interrupted an incident (`diagnosis/src/course.rs`). The ledger resolves before it extends.
 
-**Fix.** A stuck sender counts for ten minutes at most. A history that is whole gives the usual rate by itself.
+**Fix.** A stuck sender counts for ten minutes at most.
 
-**Tests.** The case NR5. Those of NR4, NR6 and NR11 are expected failures.
+**Tried for NR5.** Taking the usual rate from the history alone made outages fire false alerts. Doing so only for a history without a fault left the case failing. Both were undone.
+
+**Tests.** The four cases are expected failures.

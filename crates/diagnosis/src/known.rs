@@ -80,10 +80,7 @@ impl KnownIncidents {
             let heard =
                 (at - usual.at.max(history.hearing.fault_until)).clamp(0, REMEMBERED_SECONDS_MIN);
             (usual.seconds, usual.at) = (REMEMBERED_SECONDS_MAX.min(usual.seconds + heard), at);
-            // A history that retention has shortened, or that has a fault's silence, is only averaged in.
-            let is_whole = heard > 0 && (seconds - usual.seconds).abs() <= usual.seconds / 10;
-            let weight = if is_whole { 1.0 } else { heard as f64 / usual.seconds.max(1) as f64 };
-            usual.rate += (rate - usual.rate) * weight;
+            usual.rate += (rate - usual.rate) * heard as f64 / usual.seconds.max(1) as f64;
         }
         if !courses.is_empty() {
             self.groups.insert(group.id(), (group.clone(), courses));
