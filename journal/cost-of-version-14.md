@@ -15,9 +15,22 @@ etg-lab bench real-sale real-burst sale --rate 2000000 --seconds 35 --seed SEED
 | `sale` | 57fcce70 | 0.29 | 0.43, 0.43, 0.43 | 243, 259, 240 | 34 |
 | | 5587299e | 0.29 | 0.44, 0.43, 0.43 | 263, 253, 254 | 34 |
 
-**The longest wait breaks the promise of 10 s, which is an open bug.** It hits 3% of the sale's traces, and 8 to 14% of the burst's.
+Those waits broke the promise of 10 s. A receiver took the SDKs' last batches for a queue, which [is fixed](bugs/ni3-a-senders-own-lag-delays-all-traces.md).
 
-It is not traced. A guess from the code: when the traffic ends, the SDKs' last batches bring spans that are up to 5 s old. Since [IN2's fix](bugs/in2-collector-falls-behind.md), a receiver takes that growing lag of a busy sender for a queue, as in NI3.
+## With the later fixes
+
+The same command then ran 57fcce70 and dc2879bd in turn, with the seeds 519465791, 534017508 and 281079743. Every answer was right. The fixes of exporters, searches and the assembler's backlog came later, and were not measured.
+
+| Scenario | Commit | Longest wait, s | CPU for a span, ns | Largest process, MB |
+|---|---|---|---|---|
+| `real-sale` | 57fcce70 | 7.66, 7.32, 7.33 | 2,622, 1,985, 1,927 | 186 |
+| | dc2879bd | 7.33, 7.34, 7.38 | 1,953, 2,127, 1,950 | 186 |
+| `real-burst` | 57fcce70 | 8.24, 8.15, 8.09 | 5,442, 4,938, 4,664 | 384 |
+| | dc2879bd | **15.69**, 8.11, 7.95 | 5,134, 4,988, 4,766 | 384 |
+| `sale` | 57fcce70 | 0.43, 0.43, 0.43 | 231, 249, 240 | 33 |
+| | dc2879bd | 0.43, 0.43, 0.43 | 262, 245, 251 | 34 |
+
+**One burst broke that promise for 29% of its traces, which is an open bug.** It was neither traced nor run again. The machine was shared, but 57fcce70 passed a round in which it was busier.
 
 ## Fresh seeds
 
