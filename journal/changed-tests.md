@@ -937,4 +937,11 @@ An independent check found these less strict, and all others as strict as before
 
 It accepted the arguments for US5 and US13. That for US2 does not show that no fix is possible, as the traces near such a line could be marked, so US2 stays open.
 
-Three later changes have had no such reading. `an_exporter_is_missed_until_it_is_forgotten_…` had demanded SH10, and the model in `check_plots` had QU11's mistake. `no_span_is_lost_with_all_plans_…` no longer tries to damage a plan that retention has deleted.
+Another check read the later changes, up to 07cb9143. It found that four tests had been wrong, and has these remarks, **which still stand**.
+
+| Test | Judgement |
+|---|---|
+| `an_exporter_is_missed_…`, `check_plots` | As strict. They had demanded SH10 and QU11 |
+| `lose_a_part_too` | Nearly as strict. It allows `receiver_outage` after 5 s, but overstates that time, and allows the mark on any trace |
+| `no_span_is_lost_with_all_plans_…` | As strict. It skips plans that retention has deleted, and should assert that one was damaged |
+| Those of NC4 and NK6 | Deleted with their undone fixes. So `etg verify` also overlooks NK6's records |
