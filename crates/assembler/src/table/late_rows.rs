@@ -14,6 +14,7 @@ use etg_table::{BlockId, IndexKind, Past, Row, State, Trigger};
 use super::indexes::Indexes;
 use super::pasts::{PastLookup, Pasts};
 use super::rows::{Kept, KeyMap};
+use super::sieve::{Sieve, Sought};
 use super::under_way::{Screened, Screening};
 use super::{Table, table_of};
 use crate::Assembler;
@@ -21,28 +22,6 @@ use crate::sorter::SpillError;
 use etg_rpc::protocol::CallError;
 
 const KINDS: [IndexKind; 2] = [IndexKind::Records, IndexKind::SampledRecords];
-
-/// Which traces get a row when they have grown.
-#[derive(Clone, Copy)]
-pub enum Sought {
-    Released,
-    /// Those that a trigger has had assembled, and that no policy has kept yet.
-    Dropped,
-}
-
-/// The screenings for one window.
-pub struct Sieve {
-    under_way: Vec<Screening>,
-    /// The blocks of the finished ones, in order, and those of their keys that have a record.
-    screened: Vec<BlockId>,
-    found: KeyMap<()>,
-}
-
-impl Sieve {
-    pub fn new(under_way: Vec<Screening>) -> Self {
-        Self { under_way, screened: Vec::new(), found: KeyMap::default() }
-    }
-}
 
 /// Whether a block's list of `keys` has this `key`.
 fn has(keys: &[TraceKey], key: TraceKey) -> bool {

@@ -26,12 +26,12 @@ use etg_table::{BlockId, Class, IndexKind, Record, Row, Trigger};
 use futures::TryStreamExt;
 
 use super::indexes::Additions;
-use super::late_rows::{Sieve, Sought};
 use super::listing::blocks_of;
 use super::panel::analysers_of;
 use super::pasts::PastLookup;
 use super::recent_times::{ListedTimes, RecentTimes};
 use super::rows::Kept;
+use super::sieve::{Sieve, Sought};
 use super::{Table, table_of};
 use crate::fetch::{Fetcher, Target};
 use crate::plan_log::Listing;

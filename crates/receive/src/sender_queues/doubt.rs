@@ -14,9 +14,9 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use super::IN_FLIGHT_MAX;
 use super::lag::{EXPORT_MILLIS, GROWTH_MILLIS_MIN, Lag, millis};
 use super::recovery::PROBATION;
+use super::saturation::IN_FLIGHT_MAX;
 
 /// Spans' times stand still if, in such a period, they advance by less than one part in so many of it.
 const PERIOD: Duration = Duration::from_millis(500);

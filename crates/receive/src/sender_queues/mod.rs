@@ -41,13 +41,10 @@ use self::faults::Faults;
 pub use self::faults::Reading;
 use self::lag::{Sample, millis};
 pub use self::saturation::APPEND_DELAY_MIN;
-use self::saturation::{QUIET_MAX, Saturation, TROUBLE_MIN};
+use self::saturation::{IN_FLIGHT_MAX, QUIET_MAX, Saturation, TROUBLE_MIN};
 pub use self::senders::Pace;
 use self::senders::Senders;
 use self::track::{Finding, Surroundings, Track};
-
-/// A Collector has no more requests in flight by default.
-const IN_FLIGHT_MAX: u32 = 10;
 
 /// Counts a request among those of its sender until it is dropped.
 pub struct InFlight<'a> {

@@ -17,6 +17,8 @@ use tokio::time::Instant;
 const BUSY_SHARE_MIN: f64 = 0.85;
 /// It is also while the log takes this much longer than the time between two writes.
 pub const APPEND_DELAY_MIN: Duration = Duration::from_millis(250);
+/// A Collector has no more requests in flight by default.
+pub const IN_FLIGHT_MAX: u32 = 10;
 pub const REPAYING_DIVISOR: u32 = 4;
 /// No sender gives a request up sooner, or pauses for longer while it has a backlog and no failure.
 pub const TROUBLE_MIN: Duration = Duration::from_secs(2);

@@ -1,6 +1,8 @@
 //! Keeps the incidents that were found, so that they outlast the counts. They are saved in the store too, for a new server and
 //! for `etg groups`. Each request and each notification starts from them.
 
+mod looking;
+
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -8,8 +10,6 @@ use anyhow::Result;
 use etg_diagnosis::{Course, KnownIncidents, Ledger};
 use etg_store::Store;
 
-use crate::app::App;
-use crate::index::Period;
 use crate::liveness::Heard;
 
 /// While incidents only grow, they are saved this often. Their beginnings and their ends are saved at once.
@@ -60,26 +60,6 @@ impl IncidentWatch {
                 }
             }
         }
-    }
-
-    /// Brings them up to date with the index of `app`.
-    pub async fn look(&self, app: &App, store: &Store) -> Result<()> {
-        self.load(store).await?;
-        let mut last_look = self.last_look.lock().await;
-        let view = app.view_as_heard(Period { seconds: 900, end_second: None });
-        let (heard, last) = (view.heard, *last_look);
-        let look = app.read(move |_, reader| {
-            let revision = reader.revision();
-            let is_unchanged = last.is_some_and(|it| {
-                it.0 == revision && (it.1 == heard || census(&view.known).1 == 0)
-            });
-            (!is_unchanged).then(|| Ok((reader.review(&view)?, revision))).transpose()
-        });
-        if let Some((known, revision)) = look.await? {
-            *self.known.lock().unwrap() = Some((Arc::new(known), true));
-            *last_look = Some((revision, heard));
-        }
-        Ok(())
     }
 
     /// Writes them to the `store` if that is due.
