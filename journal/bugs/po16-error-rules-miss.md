@@ -17,4 +17,4 @@ No list of spellings is complete. So a rule on an HTTP or gRPC status is also tr
 
 **Test.** The two tests `the_advised_rule_matches_…` take the advice from the message and run it. They and `a_rule_that_names_no_status_is_refused_but_still_opens` failed before.
 
-**What remains.** On other keys, a list of unquoted phrases with spaces cannot be told from one phrase, and is accepted. So is a rule on `exception.type`, which most SDKs put on events.
+**What remained** is in [NF7](nf7-advised-rules-miss.md): more forms of lists, and keys of events.

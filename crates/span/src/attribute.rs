@@ -183,7 +183,7 @@ fn is(value: Attribute<'_>, wanted: &[u8]) -> bool {
     }
 }
 
-fn escape_braces(pattern: &str) -> String {
+pub(crate) fn escape_braces(pattern: &str) -> String {
     let (mut escaped, mut rest) = (String::new(), pattern);
     while let Some(first) = rest.chars().next() {
         let mut bytes = first.len_utf8();

@@ -12,6 +12,7 @@ mod malformed;
 pub mod otlp;
 mod rule;
 mod rule_advice;
+mod rule_statuses;
 mod rules;
 pub mod skim;
 mod sort_key;

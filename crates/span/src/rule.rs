@@ -12,7 +12,10 @@ use serde_with::{DeserializeFromStr, SerializeDisplay};
 
 use crate::Format;
 use crate::attribute::{Attribute, AttributeTest, ValueTest, parse_i64};
-use crate::rule_advice::{corrected_pattern, pattern_for, status_class, unquoted};
+use crate::rule_advice::{
+    corrected_pattern, each_alternative, has_open_range, pattern_for, status_class, unquoted,
+};
+use crate::rule_statuses::Statuses;
 
 /// Names for what is no attribute of a span, in any format and in OTLP alone.
 const SPAN_FIELDS: [&str; 6] =
@@ -106,6 +109,18 @@ pub enum RuleError {
          Collector set an attribute on such spans, and test that. If spans do have this attribute, write '\"{0}\"{1}'"
     )]
     NoAttribute(String, String),
+    /// A key of an exception, which SDKs record as an event.
+    #[error(
+        "rules see only a span's own attributes, and not its events, in which SDKs record exceptions; have your Collector \
+         set the status or an attribute of such spans. If spans do have this attribute, write '\"{0}\"{1}'"
+    )]
+    OfEvent(String, String),
+    /// A value such as `500+`.
+    #[error(
+        "values have no open ranges; give a test such as '{0}>=500' an --error-rule of its own, or put the value in double \
+         quotes if it is meant literally"
+    )]
+    OpenRange(String),
     /// A key in the syntax of another language.
     #[error(
         "begin with the attribute's key alone, as in 'http.response.status_code>=500'. If the key is meant \
@@ -114,17 +129,19 @@ pub enum RuleError {
     Key,
     /// A wildcard, a list or a range.
     #[error(
-        "values have no wildcards, lists or ranges; write '{0}', or put the value in double quotes if it is meant literally"
+        "values have no wildcards, patterns, lists or ranges; write '{0}', or put the value in double quotes if it is meant literally"
     )]
     Value(String),
     /// A regular expression with what only a plain value or a list could mean.
     #[error(
-        "a regular expression has no classes such as 5xx, ranges or commas; write '{0}', or put it in double quotes if it is meant as it stands"
+        "a regular expression has no wildcards, ranges or classes such as 5xx, and only | separates its alternatives; write '{0}', or put it in double quotes if it is meant as it stands"
     )]
     NoPattern(String),
-    /// A test of a status code that no status passes, or that every status passes because it is negated.
-    #[error("it names no {0}. If spans do have such a value, put it in double quotes")]
-    NoStatus(&'static str),
+    /// A test of a status code that no status passes, or that every status passes because it is negated. It may be one alternative of a pattern.
+    #[error(
+        "{0} names no {1}. If spans do have such a value, put the rule's whole value in double quotes"
+    )]
+    NoStatus(String, &'static str),
 }
 
 impl FromStr for Rule {
@@ -186,9 +203,12 @@ impl Rule {
         if unquoted(key).is_none() {
             let is_otlp_field =
                 OTLP_FIELDS.contains(&key) || RESOURCE_KEYS.iter().any(|it| key.starts_with(it));
+            let test = format!("{}{}", self.operator, self.value);
             if SPAN_FIELDS.contains(&key) || input != Format::Lines && is_otlp_field {
-                let test = format!("{}{}", self.operator, self.value);
                 return Err(RuleError::NoAttribute(key.into(), test));
+            }
+            if input != Format::Lines && key.starts_with("exception.") {
+                return Err(RuleError::OfEvent(key.into(), test));
             }
             if key.is_empty()
                 || key.contains([' ', '"', '\'', '(', '*', '~'])
@@ -209,40 +229,52 @@ impl Rule {
             if joints[..if is_pattern { 2 } else { joints.len() }].iter().any(has_next_test) {
                 return Err(RuleError::Several);
             }
-            let advised = |pattern| format!("{key}{}~{pattern}", &operator[..1]);
+            if !is_pattern && has_open_range(value) {
+                return Err(RuleError::OpenRange(key.into()));
+            }
             let is_rpc_status = Key::of(self.name().as_bytes()) == Some(Key::RpcStatus);
-            let refusal = match operator {
-                "=" | "!=" => pattern_for(value, is_rpc_status).map(advised).map(RuleError::Value),
-                "=~" | "!~" => corrected_pattern(value).map(advised).map(RuleError::NoPattern),
+            let meant = match operator {
+                "=" | "!=" => pattern_for(value, is_rpc_status),
+                "=~" | "!~" => corrected_pattern(value),
                 _ => None,
             };
-            refusal.map_or_else(|| self.check_status(), Err)?;
+            // Advice must not lead to a rule that misses either.
+            self.check_statuses(meant.as_deref().or(is_pattern.then_some(value)))?;
+            if let Some(pattern) = meant {
+                // It is given in a shell's single quotes.
+                let advice = format!("{key}{}~{}", &operator[..1], pattern.replace('\'', r"\x27"));
+                return Err(if is_pattern {
+                    RuleError::NoPattern(advice)
+                } else {
+                    RuleError::Value(advice)
+                });
+            }
         }
         self.value_test().map(drop)
     }
 
-    /// Fails if the key is that of a status code, whose values are known, and the rule names none of them.
-    fn check_status(&self) -> Result<(), RuleError> {
-        let (operator, value) = self.operator_and_value();
-        // Browsers and proxies write 0, -1 or nothing if there was no response.
-        let is_plain = value.is_empty() || Attribute::Text(value.as_bytes()).number().is_some();
-        let (mut codes, kind) = match self.name() {
-            "rpc.grpc.status_code" | "grpc.status_code" => {
-                (0..17, "gRPC status, such as 14 or UNAVAILABLE")
-            }
-            _ if is_plain && !operator.ends_with('~') => return Ok(()),
-            name if Key::of(name.as_bytes()) == Some(Key::HttpStatus) => {
-                (100..1000, "HTTP status, such as 503 or 5xx")
-            }
-            _ => return Ok(()),
+    /// Fails if the key is that of a status code, whose values are known, and the rule names none of them. If its value is, or is
+    /// meant as, a `pattern`, each alternative of that must name one.
+    fn check_statuses(&self, pattern: Option<&str>) -> Result<(), RuleError> {
+        let Some(statuses) = Statuses::of(self.name()) else { return Ok(()) };
+        let check = |written: &str, test| match statuses
+            .allow(written, &AttributeTest::new(self.name(), test))
+        {
+            true => Ok(()),
+            false => Err(RuleError::NoStatus(written.into(), statuses.examples())),
         };
+        if let Some(pattern) = pattern {
+            let mut alternatives = each_alternative(pattern).into_iter();
+            return alternatives
+                .try_for_each(|(written, alone)| check(&written, whole_match(&alone)?));
+        }
         let named = match self.value_test()? {
             ValueTest::Not(test) => *test,
             test => test,
         };
-        let named = AttributeTest::new(self.name(), named);
-        let names_one = codes.any(|code| named.passes(Attribute::Integer(code)));
-        if names_one { Ok(()) } else { Err(RuleError::NoStatus(kind)) }
+        let value = self.operator_and_value().1;
+        let is_number = Attribute::Text(value.as_bytes()).number().is_some();
+        if is_number && statuses == Statuses::Http { Ok(()) } else { check(value, named) }
     }
 
     /// The key without spaces and quotes.
@@ -280,11 +312,7 @@ impl Rule {
             "<=" => ValueTest::at_most(number()?),
             ">" => ValueTest::Compares(&[Ordering::Greater], number()?),
             "<" => ValueTest::Compares(&[Ordering::Less], number()?),
-            "=~" | "!~" => {
-                // By itself first, because the anchors' brackets would balance those of `a)(b`.
-                let whole = |_| ValueTest::pattern(&format!("^(?:{value})$"));
-                ValueTest::pattern(value).and_then(whole).map_err(RuleError::Pattern)?
-            }
+            "=~" | "!~" => whole_match(value)?,
             _ => match status_class(written) {
                 Some((first, last)) => {
                     let below = ValueTest::Compares(&[Ordering::Less], i64::from(last + 1).into());
@@ -301,6 +329,13 @@ impl Rule {
         let is_negated = matches!(self.operator, Operator::IsNot | Operator::Unlike);
         if is_negated { ValueTest::Not(test.into()) } else { test }
     }
+}
+
+/// The test whether `pattern` matches all of a value.
+fn whole_match(pattern: &str) -> Result<ValueTest, RuleError> {
+    // By itself first, because the anchors' brackets would balance those of `a)(b`.
+    let whole = |_| ValueTest::pattern(&format!("^(?:{pattern})$"));
+    ValueTest::pattern(pattern).and_then(whole).map_err(RuleError::Pattern)
 }
 
 #[cfg(test)]
@@ -399,6 +434,83 @@ mod tests {
             let passes =
                 [meant, other].map(|it| rule.test().passes(Attribute::Text(it.as_bytes())));
             assert_eq!(passes, [true, false], "{text} as {rule}");
+        }
+    }
+
+    #[test]
+    fn each_item_of_a_list_keeps_its_meaning_in_the_advice() {
+        let of_statuses = [
+            "=429|5..",
+            r"=429|5\d\d",
+            "=429,50?",
+            "=429,50[234]",
+            "=~^(429|5xx)$",
+            "=~(?i)(?:429|5XX)",
+            "=~429 | 503",
+            "=~429|5*",
+            "=~42.|502-504",
+            "=[45][0-9]{2}",
+        ];
+        let keys = ["http.status_code", "code"];
+        let of_statuses = keys
+            .iter()
+            .flat_map(|key| of_statuses.map(|it| (format!("{key}{it}"), ["429", "503"], "200")));
+        let others = [
+            ("rpc.response.status_code=13 14", ["13", "UNAVAILABLE"], "OK"),
+            ("rpc.response.status_code=INTERNAL/UNAVAILABLE", ["13", "14"], "1"),
+            ("rpc.response.status_code=~13,14", ["13", "14"], "1"),
+            ("rpc.grpc.status_code=~4|13-15", ["4", "14"], "5"),
+            ("rpc.jsonrpc.error_code=-32099..-32000", ["-32099", "-32000"], "-32100"),
+            ("rpc.jsonrpc.error_code=-32000 to -32099", ["-32001", "-32099"], "32001"),
+            ("a=-2..2", ["-2", "0"], "3"),
+            ("error.type=~Timeout,Reset", ["Timeout", "Reset"], "Other"),
+            ("error.type=~.*Timeout.*, Re[s,t]{1,2}et", ["ReadTimeout", "Reset"], "Other"),
+            ("error.type=~Timeout*", ["Timeout", "TimeoutError"], "Other"),
+            (r"error.type=\w+Timeout|Reset", ["ReadTimeout", "Reset"], "Other"),
+            ("a=card declined, no funds", ["card declined", "no funds"], "card"),
+            ("a=no such file or directory", ["no such file or directory", "directory"], "file"),
+        ];
+        for (text, meant, other) in of_statuses.chain(others.map(|it| (it.0.into(), it.1, it.2))) {
+            let rule = advised(&text);
+            let passes = |it: &str| rule.test().passes(Attribute::Text(it.as_bytes()));
+            assert!(meant.into_iter().all(passes) && !passes(other), "{text} as {rule}");
+        }
+    }
+
+    #[test]
+    fn a_rule_is_refused_without_a_pattern_as_advice_if_one_of_its_items_would_miss() {
+        for text in [
+            "http.status_code=429,500+",
+            "retries=0,3+",
+            "http.status_code=429,server_error",
+            "http.status_code=~429|^5",
+            "http.status_code=~429|[500-599]",
+            "http.status_code=~429|50(2,3)",
+            "rpc.grpc.status_code=INTERNAL,UNAVAILBLE",
+            "rpc.connect_rpc.error_code=unavailble",
+            "rpc.response.status_code=DEADLINE",
+            "rpc.response.status_code=~INTERNAL|DEADLINE",
+        ] {
+            let refusal = refusal(text).unwrap_or_else(|| panic!("{text} is accepted"));
+            assert!(!refusal.contains("write '"), "{text}: {refusal}");
+        }
+        assert!(refusal("exception.type=Timeout").unwrap_or_default().contains("events"));
+        for text in [
+            r#""exception.type"=Timeout"#,
+            "http.status_code=~0|-1|5..",
+            r"http.status_code!~^(2\d{2}|3..|404)$",
+            "rpc.grpc.status_code=~(?i)internal|unavailable",
+            "rpc.connect_rpc.error_code=~canceled|deadline_exceeded",
+            "rpc.response.status_code=~SERVER_ERROR|-32603",
+            "response_flags=~(.*,)?UT(,.*)?",
+            "response_flags=~.*,UT,.*",
+            "a=~.*timed out.*|no such file or directory",
+            r#"a=~"x,y""#,
+            "a=1.2.3",
+            "a=C++",
+            "a=what?",
+        ] {
+            assert_eq!(refusal(text), None, "{text}");
         }
     }
 
