@@ -1,7 +1,9 @@
 //! What each kind of writer changes in a store's settings.
 
 use anyhow::Result;
+use etg_core::Distance;
 use etg_store::{Manifest, SettingsOrigin};
+use serde::Deserialize;
 use serde_json::Value;
 use strum::IntoEnumIterator;
 
@@ -40,6 +42,7 @@ impl Change {
             merge.edit(setting, &earlier, &Values::default());
             merge.impose(setting);
         }
+        merge.fit_lookback(&Values::default());
         merge.finish(SettingsOrigin::File(earlier.with(&news).0), false)
     }
 
@@ -55,6 +58,7 @@ impl Change {
             merge.edit(setting, &earlier, &file.all);
             merge.impose(setting);
         }
+        merge.fit_lookback(&file.all);
         let is_new = is_new(&file, Some(&earlier), history);
         Ok(merge.finish(SettingsOrigin::File(file.named.0.clone()), is_new))
     }
@@ -86,6 +90,7 @@ impl Change {
                 merge.edit(setting, &first, &beneath);
             }
         }
+        merge.fit_lookback(&file.all);
         merge.finish(SettingsOrigin::Rollout(file.named.0.clone()), is_new)
     }
 }
@@ -118,6 +123,7 @@ fn is_lacking(setting: Setting, file: &Wanted, history: &History) -> bool {
 /// Merges the settings that a file names into those of a store.
 struct Merge<'a> {
     named: &'a Values,
+    history: &'a History,
     current: &'a Values,
     merged: Values,
 }
@@ -125,7 +131,7 @@ struct Merge<'a> {
 impl<'a> Merge<'a> {
     fn new(history: &'a History, named: &'a Values) -> Self {
         let current = history.current_values();
-        Self { named, current, merged: current.clone() }
+        Self { named, history, current, merged: current.clone() }
     }
 
     /// Carries over how the file differs from an `earlier` one in `setting`.
@@ -144,7 +150,28 @@ impl<'a> Merge<'a> {
                 self.merged.set(setting, self.named.get(setting));
             }
         } else if earlier.get(setting) == self.current.get(setting) {
-            self.merged.set(setting, beneath.get(setting));
+            // A file that had counting on for the sake of a dimension takes back no more than it has done.
+            let was_implied = setting == Setting::SpanMetrics
+                && Setting::SPAN_METRICS_DETAILS.iter().any(|&it| earlier.names(it));
+            let own = self.history.apart_from_files(setting).filter(|_| was_implied);
+            self.merged.set(setting, own.or(beneath.get(setting)));
+        }
+    }
+
+    /// No lookback may be shorter than the reach. So a file that names none lengthens it as far as its reach needs, and for as long.
+    /// With 7m set by hand, a reach of 5m leaves it, one of 10m makes it 10m, and taking that out makes it 7m again.
+    fn fit_lookback(&mut self, defaults: &Values) {
+        use Setting::{Lookback, Reach};
+        let (current, merged) = (self.current, &self.merged);
+        let has_followed_reach = current.get(Lookback) == current.get(Reach)
+            && merged.get(Lookback) == current.get(Lookback)
+            && merged.get(Reach) != current.get(Reach);
+        let own = self.history.apart_from_files(Lookback).or(defaults.get(Lookback));
+        let lookback = own.filter(|_| has_followed_reach).or(merged.get(Lookback));
+        if !self.named.names(Lookback) && lookback.is_some_and(|it| !it.is_null()) {
+            let millis = |it: &&Value| Distance::deserialize(*it).ok()?.millis;
+            let longer = merged.get(Reach).into_iter().chain(lookback).max_by_key(millis).cloned();
+            self.merged.set(Lookback, longer);
         }
     }
 

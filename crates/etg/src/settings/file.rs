@@ -6,8 +6,8 @@ use anyhow::{Context, Result};
 use etg_store::{Location, Manifest};
 
 use crate::config::{self, Config};
+use crate::flags::Values;
 use crate::flags::bounds::{self, BoundsFlags};
-use crate::flags::{Setting, Values};
 
 /// The commands that take a store's settings. A key in the section of any of them is a setting of that store.
 const SECTIONS: [&str; 3] = ["up", "init", "reconfigure"];
@@ -65,11 +65,6 @@ pub struct Wanted {
 impl Wanted {
     pub fn new(named: &Values, manifest: &Manifest) -> Result<Self> {
         let settings = bounds::resolve(named, manifest.has_record_offsets(), manifest.input)?;
-        let mut named = named.clone();
-        // A reach beyond the default lookback takes the lookback along.
-        if settings.bounds.lookback == Some(settings.bounds.reach) {
-            named.set(Setting::Lookback, settings.bounds.lookback);
-        }
-        Ok(Self { named, all: bounds::values_of(&settings)? })
+        Ok(Self { named: named.clone(), all: bounds::values_of(&settings)? })
     }
 }

@@ -77,10 +77,12 @@ impl History {
     }
 
     /// The file that the store was made from. If flags have made it, they stand in for a file as far as `new` names the same
-    /// settings, so that moving them into a file and editing that is like any other edit.
+    /// settings, so that moving a value into a file is no edit. Their sets do not, as a file removes only its own items.
     pub(super) fn first_file(&self, new: &Values) -> Values {
         let first = &self.revisions[0];
-        first.presumed_file().unwrap_or_else(|| first.values.only(|it| new.names(it)))
+        first
+            .presumed_file()
+            .unwrap_or_else(|| first.values.only(|it| new.names(it) && !it.is_set()))
     }
 
     /// The file that was applied last, and that `new` replaces.
@@ -96,6 +98,20 @@ impl History {
             let is_rollout = matches!(revision.origin, SettingsOrigin::Rollout(_));
             revision.file().filter(|file| is_rollout || Some(file) == previous)
         })
+    }
+
+    /// The value of `setting`, unless a file that names it has set it. For a lookback that a file's reach has lengthened, it is
+    /// the value from before.
+    pub(super) fn apart_from_files(&self, setting: Setting) -> Option<&Value> {
+        let is_lengthened = |it: &Revision| {
+            setting == Setting::Lookback
+                && it.values.get(setting) == it.values.get(Setting::Reach)
+                && it.file().is_some_and(|file| file.names(Setting::Reach) && !file.names(setting))
+        };
+        let runs = self.revisions.chunk_by(|a, b| a.values.get(setting) == b.values.get(setting));
+        let setter = runs.map(|run| &run[0]).rfind(|it| !is_lengthened(it))?;
+        let is_by_file = setter.presumed_file().is_some_and(|file| file.names(setting));
+        setter.values.get(setting).filter(|_| !is_by_file)
     }
 
     /// What was set by anything but a rollout. Rollouts may have named it too, or have covered it

@@ -342,3 +342,42 @@ fn a_flag_beside_a_file_for_up_alone_undoes_nothing_that_flags_have_overridden()
     let after = site.beside_file("--store store --hold 3m");
     assert_eq!(values(&after, "error-rule"), ["a=1", "b=1", "c=1"]);
 }
+
+#[test]
+fn the_first_file_leaves_the_rules_and_peers_with_which_flags_have_made_the_store() {
+    for flags in ["", "--hold 2m", UPGRADE] {
+        let mut site = Site { world: World::new(0), keys: Keys::new(), section: "" };
+        let init = "init --store store --request-log --error-rule a=1 --silent-peer bank";
+        site.world.etg(init).succeeds();
+        let after = site.apply([("error-rule", "b=1"), ("silent-peer", "mail")], flags);
+        assert_eq!(values(&after, "error-rule"), ["a=1", "b=1"], "{flags}");
+        assert_eq!(values(&after, "silent-peer"), ["bank", "mail"], "{flags}");
+    }
+}
+
+#[test]
+fn span_metrics_go_off_with_a_files_dimension_only_if_that_has_turned_them_on() {
+    for flags in ["", UPGRADE, ROLLBACK] {
+        for is_on_by_hand in [false, true] {
+            let mut site = Site::new([]);
+            let before = site.by_flags(&format!("--span-metrics={is_on_by_hand}"));
+            site.apply([("span-metrics-dimension", "route")], flags);
+            assert_eq!(site.apply([], flags), before, "{flags}");
+        }
+    }
+}
+
+#[test]
+fn a_files_reach_lengthens_the_lookback_only_as_far_and_as_long_as_it_must() {
+    for flags in ["", UPGRADE, ROLLBACK] {
+        for (by_hand, beside_reach) in [("5m", "10m"), ("7m", "10m"), ("30m", "30m"), ("0s", "0s")]
+        {
+            let mut site = Site::new([]);
+            let before = site.by_flags(&format!("--lookback {by_hand}"));
+            site.apply([("reach-time", "20m")], flags);
+            let after = site.apply([("reach-time", "10m")], flags);
+            assert_eq!(values(&after, "lookback"), [beside_reach], "{flags}");
+            assert_eq!(site.apply([], flags), before, "{flags}");
+        }
+    }
+}
