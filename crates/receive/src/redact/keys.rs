@@ -1,10 +1,21 @@
 //! Chooses attributes by their keys, under every name that the semantic conventions have had for them.
 
-use etg_conventions::{is_header, names_of_the_same_data, with_other_prefixes};
+use etg_conventions::{is_header, names_of_the_same_data, synonyms, with_other_prefixes};
 use regex::bytes::RegexSet;
+
+/// Why an attribute is chosen. A later reason is the stronger.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+pub enum Choice {
+    /// It may hold the same data as one that is named.
+    Implied,
+    /// The user has named it, by a wildcard or by any name with the same meaning.
+    Named,
+}
 
 #[derive(Clone)]
 pub struct Keys {
+    named: RegexSet,
+    /// Those, and the names that they imply.
     exact: RegexSet,
     /// The same keys, with `-` and `_` standing for each other.
     of_headers: RegexSet,
@@ -19,12 +30,14 @@ impl Keys {
         let mut all = Vec::from_iter(renamed.flatten().copied());
         all.extend(keys.iter().map(String::as_str));
         let [exact, of_headers] = [false, true].map(|it| any_of(all.iter().copied(), it));
-        Ok((!keys.is_empty()).then_some(Self { exact: exact?, of_headers: of_headers? }))
+        let named = any_of(keys.iter().flat_map(|it| synonyms(it)), false)?;
+        Ok((!keys.is_empty()).then_some(Self { named, exact: exact?, of_headers: of_headers? }))
     }
 
-    pub fn has(&self, key: &[u8]) -> bool {
+    pub fn choice(&self, key: &[u8]) -> Option<Choice> {
         let keys = if is_header(key) { &self.of_headers } else { &self.exact };
-        keys.is_match(key) || with_other_prefixes(key).any(|it| keys.is_match(&it))
+        (keys.is_match(key) || with_other_prefixes(key).any(|it| keys.is_match(&it)))
+            .then(|| if self.named.is_match(key) { Choice::Named } else { Choice::Implied })
     }
 }
 

@@ -126,10 +126,9 @@ impl Redaction {
             fields.filter_map(|it| if let Value::Bytes(it) = it.1 { Some(it) } else { None }).last()
         };
         let key = last(KEY).filter(|&key| key != ERROR_KEY.as_bytes())?;
-        if self.masked_keys.as_ref().is_some_and(|keys| keys.has(key)) {
-            return Some(MASK.into());
-        }
-        let (_, hmac) = self.hashed_keys.as_ref().filter(|(keys, _)| keys.has(key))?;
+        let masked = self.masked_keys.as_ref().and_then(|keys| keys.choice(key));
+        let hashed = self.hashed_keys.as_ref().filter(|(keys, _)| keys.choice(key) > masked);
+        let Some((_, hmac)) = hashed else { return masked.map(|_| MASK.into()) };
         // One service may send an ID as a number, and another as text.
         let value: Cow<[u8]> = match Fields(last(VALUE)?).intact().last() {
             Some((_, Value::Bytes(bytes))) => bytes.into(),
@@ -282,7 +281,11 @@ mod tests {
     }
 
     fn apply(request: &[u8]) -> Vec<u8> {
-        redaction().apply(request, &Rules::new(&[]), usize::MAX).unwrap()
+        redacted(&redaction(), request)
+    }
+
+    fn redacted(redaction: &Redaction, request: &[u8]) -> Vec<u8> {
+        redaction.apply(request, &Rules::new(&[]), usize::MAX).unwrap()
     }
 
     #[test]
@@ -336,10 +339,7 @@ mod tests {
     fn masked(keys: &[&str], patterns: &[&str], request: &[u8]) -> Vec<u8> {
         let [keys, patterns] =
             [keys, patterns].map(|it| Vec::from_iter(it.iter().map(|&it| it.into())));
-        Redaction::masking(&keys, &patterns)
-            .unwrap()
-            .apply(request, &Rules::new(&[]), usize::MAX)
-            .unwrap()
+        redacted(&Redaction::masking(&keys, &patterns).unwrap(), request)
     }
 
     fn contains(bytes: &[u8], part: &[u8]) -> bool {
@@ -364,6 +364,22 @@ mod tests {
         ] {
             let stored = masked(&[chosen], &[], &request(sent, text("private"), ""));
             assert_eq!(contains(&stored, b"private"), !is_masked, "{chosen} and {sent}");
+        }
+    }
+
+    #[test]
+    fn a_key_that_is_named_for_hashing_is_not_masked_as_another_keys_other_name() {
+        for (masked, hashed, is_hashed) in [
+            ("enduser.*", "user.id", true),
+            ("http.*", "client.address", true),
+            ("*.x_user", "http.request.header.x-user", true),
+            ("user.*", "user.id", false),
+        ] {
+            let redaction = Redaction::masking(&[masked.into()], &[]).unwrap();
+            let redaction = redaction.hashing(&[hashed.into()], b"secret").unwrap();
+            let stored = redacted(&redaction, &request(hashed, text("private"), ""));
+            assert!(!contains(&stored, b"private"));
+            assert_eq!(contains(&stored, MASK), !is_hashed, "{masked} and {hashed}");
         }
     }
 
