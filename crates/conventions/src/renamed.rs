@@ -12,10 +12,6 @@ const RENAMED: &[&[&str]] = &[
     &["user.id", "enduser.id"],
     &["user.roles", "enduser.role"],
     &["user_agent.original", "http.user_agent", "user_agent", "browser.user_agent"],
-    &["server.address", "net.host.name", "http.server_name"],
-    &["server.port", "net.host.port"],
-    &["client.address", "net.peer.name"],
-    &["client.port", "net.peer.port"],
     &["network.local.address", "net.sock.host.addr", "net.host.ip"],
     &["network.local.port", "net.sock.host.port"],
     &["db.namespace", "db.cassandra.keyspace", "db.hbase.namespace", "db.redis.database_index"],
@@ -39,6 +35,15 @@ const RENAMED: &[&[&str]] = &[
     &["gen_ai.output.messages", "gen_ai.completion"],
 ];
 
+/// The same, but only on the side of a server. Earlier conventions named the two ends of a connection from where the span stands, so
+/// in a call `net.peer` is the server and `net.host` the client.
+const RENAMED_AT_SERVERS: &[&[&str]] = &[
+    &["server.address", "net.host.name", "http.server_name"],
+    &["server.port", "net.host.port"],
+    &["client.address", "net.peer.name"],
+    &["client.port", "net.peer.port"],
+];
+
 /// The same for the beginnings of names that end in the name of a parameter, or of gRPC's metadata.
 const RENAMED_PREFIXES: [&[&str]; 3] = [
     &["db.query.parameter.", "db.operation.parameter."],
@@ -50,9 +55,12 @@ const RENAMED_PREFIXES: [&[&str]; 3] = [
     ],
 ];
 
-/// Each set of names whose attributes may hold the same data. A name may be in several.
-pub fn names_of_the_same_data() -> impl Iterator<Item = &'static [&'static str]> {
-    Key::ALL.iter().map(|key| key.names()).chain(RENAMED.iter().copied())
+/// Each set of names whose attributes may hold the same data, in a place that `may_be_server` or else in a client's span. A name may be in several.
+pub fn names_of_the_same_data(
+    may_be_server: bool,
+) -> impl Iterator<Item = &'static [&'static str]> {
+    let renamed = RENAMED.iter().chain(if may_be_server { RENAMED_AT_SERVERS } else { &[] });
+    Key::ALL.iter().map(|key| key.names()).chain(renamed.copied())
 }
 
 /// `name` with each other prefix that its family of attributes has had.

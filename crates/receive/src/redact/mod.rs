@@ -11,7 +11,7 @@ use std::borrow::Cow;
 
 use etg_span::Rules;
 use etg_span::otlp::protobuf::{Fields, Value, field_bytes, put_header};
-use etg_span::otlp::{RECORD_BYTES_MAX, any_value};
+use etg_span::otlp::{RECORD_BYTES_MAX, SpanFields, any_value};
 use hmac::{Hmac, Mac};
 use sha2::Sha256;
 
@@ -114,20 +114,21 @@ impl Redaction {
     /// The redacted `request`, unless that takes more than `bytes_max`.
     fn apply(&self, request: &[u8], rules: &Rules, bytes_max: usize) -> Option<Vec<u8>> {
         let out = Vec::with_capacity(request.len());
-        let mut writer = Writer { redaction: self, rules, out, bytes_max };
+        let mut writer = Writer { redaction: self, rules, is_in_client: false, out, bytes_max };
         writer.message(Kind::Request, request, 0)?;
         Some(writer.out)
     }
 
     /// What replaces the whole value of an encoded `KeyValue`, if its key is one of the chosen.
-    fn replacement(&self, pair: &[u8]) -> Option<Cow<'static, [u8]>> {
+    fn replacement(&self, pair: &[u8], is_in_client: bool) -> Option<Cow<'static, [u8]>> {
         let last = |number| {
             let fields = Fields(pair).intact().filter(|it| it.0 == number);
             fields.filter_map(|it| if let Value::Bytes(it) = it.1 { Some(it) } else { None }).last()
         };
         let key = last(KEY).filter(|&key| key != ERROR_KEY.as_bytes())?;
-        let masked = self.masked_keys.as_ref().and_then(|keys| keys.choice(key));
-        let hashed = self.hashed_keys.as_ref().filter(|(keys, _)| keys.choice(key) > masked);
+        let masked = self.masked_keys.as_ref().and_then(|keys| keys.choice(key, is_in_client));
+        let hashed =
+            self.hashed_keys.as_ref().filter(|(keys, _)| keys.choice(key, is_in_client) > masked);
         let Some((_, hmac)) = hashed else { return masked.map(|_| MASK.into()) };
         // One service may send an ID as a number, and another as text.
         let value: Cow<[u8]> = match Fields(last(VALUE)?).intact().last() {
@@ -141,9 +142,17 @@ impl Redaction {
     }
 }
 
+/// Whether an encoded `Span` is a call, or a producer's or a consumer's, which are clients of their broker.
+fn is_client(span: &[u8]) -> bool {
+    const CLIENT_TO_CONSUMER: std::ops::RangeInclusive<i32> = 3..=5;
+    SpanFields::read(span, |_| {}).is_some_and(|it| CLIENT_TO_CONSUMER.contains(&it.kind))
+}
+
 struct Writer<'a> {
     redaction: &'a Redaction,
     rules: &'a Rules,
+    /// Whether it is within a span of which [`is_client`] holds.
+    is_in_client: bool,
     out: Vec<u8>,
     /// Each method returns `None` once the output is larger.
     bytes_max: usize,
@@ -154,13 +163,14 @@ impl Writer<'_> {
         let replacement = match kind {
             Kind::Text => return self.text(message),
             Kind::AnyValue if depth > DEPTH_MAX => return self.string_value(MASK),
-            Kind::KeyValue => self.redaction.replacement(message),
+            Kind::KeyValue => self.redaction.replacement(message, self.is_in_client),
             _ => None,
         };
         let is_searched = self.redaction.masked_text.is_some() && replacement.is_none();
         if kind == Kind::KeyValue && is_searched && outcome::is_flag_or_status(message) {
             return self.push(message);
         }
+        self.is_in_client |= kind == Kind::Span && is_client(message);
         let (message_start, mut fields) = (self.out.len(), Fields(message));
         while let before @ [_, ..] = fields.0 {
             let Some((number, value)) = fields.read() else { return self.push(&[NO_FIELD]) };
@@ -185,6 +195,7 @@ impl Writer<'_> {
             }
         }
         if kind == Kind::Span {
+            self.is_in_client = false;
             for (key, value) in outcome::hidden(message, &self.out[message_start..], self.rules) {
                 self.span_attribute(key, &value)?;
             }
@@ -273,6 +284,11 @@ mod tests {
         let scopes = json!([{"scope": {"attributes": all}, "spans": [span, span]}]);
         let request =
             json!({"resourceSpans": [{"resource": {"attributes": all}, "scopeSpans": scopes}]});
+        serde_json::from_value::<ExportTraceServiceRequest>(request).unwrap().encode_to_vec()
+    }
+
+    fn with_only(span: Json) -> Vec<u8> {
+        let request = json!({"resourceSpans": [{"scopeSpans": [{"spans": [span]}]}]});
         serde_json::from_value::<ExportTraceServiceRequest>(request).unwrap().encode_to_vec()
     }
 
@@ -384,6 +400,27 @@ mod tests {
     }
 
     #[test]
+    fn an_old_name_for_either_end_of_a_connection_is_masked_only_for_the_chosen_end() {
+        const UNKNOWN: u8 = 0;
+        const SERVER: u8 = 2;
+        const CLIENT: u8 = 3;
+        for (chosen, sent, kind, is_masked) in [
+            ("client.address", "net.peer.name", SERVER, true),
+            ("client.address", "net.peer.name", UNKNOWN, true),
+            ("client.address", "net.peer.name", CLIENT, false),
+            ("client.*", "net.peer.port", CLIENT, false),
+            ("net.host.*", "server.address", SERVER, true),
+            ("net.host.*", "server.address", CLIENT, false),
+            ("server.address", "net.peer.name", CLIENT, true),
+        ] {
+            let pair = json!({"key": sent, "value": text("private")});
+            let span = json!({"traceId": "01".repeat(16), "kind": kind, "attributes": [pair]});
+            let stored = masked(&[chosen], &[], &with_only(span));
+            assert_eq!(contains(&stored, b"private"), !is_masked, "{chosen}, {sent} and {kind}");
+        }
+    }
+
+    #[test]
     fn a_pattern_goes_on_over_bytes_that_are_not_utf8() {
         let mut sent = request("a", text("password=?private"), "password=??private");
         sent.iter_mut().skip(16).filter(|it| **it == b'?').for_each(|it| *it = 0xe4);
@@ -403,9 +440,7 @@ mod tests {
             json!({"key": key, "value": value.as_str().map_or(json!({"intValue": value.to_string()}), text)})
         }));
         let span = json!({"traceId": "01".repeat(16), "attributes": attributes, "status": {"message": message}});
-        let sent = json!({"resourceSpans": [{"scopeSpans": [{"spans": [span]}]}]});
-        let sent =
-            serde_json::from_value::<ExportTraceServiceRequest>(sent).unwrap().encode_to_vec();
+        let sent = with_only(span);
         let stored = redaction.apply(&sent, &rules, usize::MAX).unwrap();
         let span = [1, 2, 2]
             .iter()

@@ -1,0 +1,15 @@
+# NF8. Redaction hides a peer from `--silent-peer`
+
+**Status:** fixed
+
+**Found by** an independent check of [the fix of redaction](po9-redaction-leaves-secrets.md), which had caused it.
+
+**How it showed.** With `--redact client.address --silent-peer pay.example`, calls to `net.peer.name=pay.example` that timed out came after 62 s, and were marked.
+
+**Cause.** `net.peer.name` was taken for an old name of `client.address`. It is that only in a server's span. In a call it names the server.
+
+**Fix.** The four pairs of names that depend on the side are not applied to clients, producers and consumers. A span of any other kind, or of none, counts as a server's, which masks more.
+
+**Cost.** One more pass over each span's fields, for its kind.
+
+**Test.** `an_old_name_for_either_end_of_a_connection_…` in `receive/src/redact`.
