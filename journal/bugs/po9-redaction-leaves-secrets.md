@@ -16,7 +16,7 @@ Redaction could also hide that a span had failed or timed out, as with `--redact
 **Other options.** Both were rejected on paper. Adding `http.target` to the table of keys would change what stored rules and policies match, and so the digests of old parts. Exempting every attribute that a rule reads would store what the user asked to mask.
 
 **Cost.** A text with a match is searched twice for each pattern, and others once by all patterns together. That was not measured. `[0-9]{16}` also masks a double with 16 digits after the point. `http.*` also masks the new names of such attributes, as `server.address`.
-A request that is retried across a change of the error rules can count twice, if a rule reads a redacted value.
+It caused [NF4](nf4-new-rule-misses-masked-values.md), [NF5](nf5-hash-is-masked.md), [NF8](nf8-redaction-hides-a-silent-peer.md), [NU1 and NU5](nu1-retry-is-redacted-differently.md).
 
 **Test.** Five tests in `receive/src/redact`, all of which failed before. Two are properties: one plants a card number as text, as a number and in arrays, in every place and under overlapping patterns. The other compares the mask with each pattern and with their alternation.
 

@@ -9,6 +9,7 @@
 //! - A [`Value`] reads a number in any of its forms.
 //! - A [`GrpcStatus`] is known by its number or its name.
 //! - An [`Ending`] adds up the attributes that say how a request ended, including a proxy's word that it has timed out.
+//! - [`without_stamped`] leaves out the attributes that a receiver has added, which do not count when spans are compared.
 //! - [`duration_nanos`] and [`is_possible_time`] tell a time that is missing, or in the wrong unit.
 //!
 //! ```
@@ -28,6 +29,7 @@ mod ending;
 mod grpc;
 mod key;
 mod renamed;
+mod stamp;
 mod times;
 mod value;
 
@@ -35,5 +37,6 @@ pub use ending::{EXCEPTION_KEYS, Ending, PEER_KEYS};
 pub use grpc::GrpcStatus;
 pub use key::{Key, synonyms};
 pub use renamed::{is_header, names_of_the_same_data, with_other_prefixes};
+pub use stamp::{STAMP, without_stamped};
 pub use times::{duration_nanos, is_possible_time};
 pub use value::Value;

@@ -38,7 +38,7 @@ impl EntryHash {
     /// The hash of a `Span` message, before any of its context is [added](Self::within).
     #[inline]
     pub(super) fn of_span(span: &[u8]) -> Self {
-        Self(XxHash3_64::oneshot(span) & !Self::KIND_BITS)
+        Self(XxHash3_64::oneshot(etg_conventions::without_stamped(span)) & !Self::KIND_BITS)
     }
 
     /// The hash of this span inside a message whose other fields have the hash `context`.

@@ -52,6 +52,7 @@ mod route;
 mod run_queue;
 mod sender_queues;
 mod server;
+mod settings;
 mod split;
 mod stragglers;
 mod tcp;

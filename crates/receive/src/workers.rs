@@ -100,7 +100,7 @@ mod tests {
     #[tokio::test]
     async fn a_worker_takes_one_request_at_a_time_and_a_small_one_only_under_load() {
         let workers =
-            Workers::start([Validator::new(Secret::NONE, Rules::new(&[]), 0)].into_iter());
+            Workers::start([Validator::new(Secret::NONE, Rules::new(&[]).into(), 0)].into_iter());
         assert!(workers.take(BYTES_MIN).is_none());
         let worker = workers.take(LARGE_BYTES_MIN).unwrap();
         assert!(workers.take(LARGE_BYTES_MIN).is_none());

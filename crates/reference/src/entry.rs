@@ -16,7 +16,8 @@ pub(crate) struct Span<'a> {
 
 impl Span<'_> {
     pub fn digest(&self) -> Digest {
-        (u128::from_le_bytes(digest(self.bytes)) ^ u128::from_le_bytes(self.context)).to_le_bytes()
+        let sent = etg_conventions::without_stamped(self.bytes);
+        (u128::from_le_bytes(digest(sent)) ^ u128::from_le_bytes(self.context)).to_le_bytes()
     }
 }
 

@@ -3,10 +3,13 @@
 use std::fs;
 
 use etg_otlp::ExportTraceServiceRequest;
+use etg_otlp::proto::trace::v1::Span;
+use etg_otlp::proto::trace::v1::span::SpanKind;
 use prost::Message;
 use serde_json::json;
 
 use crate::harness::{Sender, World};
+use crate::hold::{cat, exception, span};
 
 const FLAGS: &str = r"--redact card.* --redact-matches \w+@\w+ --redact-by-hash user.id --redact-secret-file secret";
 
@@ -77,4 +80,38 @@ fn a_redaction_that_would_not_happen_is_refused() {
     {
         assert!(world.up_receiving(&Sender::new(), flags).fails().contains(reason));
     }
+}
+
+/// A root that has not failed, unless a rule says so of its `outcome`.
+fn payment(trace: u128, outcome: &str) -> Span {
+    let attributes = json!([{"key": "outcome", "value": {"stringValue": outcome}}]);
+    let attributes = serde_json::from_value(attributes).unwrap();
+    Span { attributes, ..span(trace, 1, 0, SpanKind::Server) }
+}
+
+#[test]
+fn a_retry_is_a_copy_although_a_rule_on_its_masked_value_has_come_or_gone() {
+    let (world, sender) = (World::new(0), Sender::new());
+    let flags = "--reach-time 300ms --redact outcome --error-rule outcome=old --span-metrics";
+    let mut up = world.up_receiving(&sender, flags);
+    let request = [payment(1, "old"), payment(2, "new")];
+    sender.send(&request);
+    world.etg("reconfigure --store store --error-rule outcome=new").succeeds();
+    up.runs_until("the trace of the new rule", || {
+        sender.send(&request);
+        cat(&world, "").0.len() == 2
+    });
+    sender.send(&[exception(3)]);
+    let totals = || String::from_utf8(world.etg("metrics --store store").succeeds().stdout());
+    up.runs_until("the last trace", || {
+        cat(&world, "").0.len() == 3 && totals().unwrap().contains("STATUS_CODE_ERROR")
+    });
+    let mut traces = cat(&world, "").0;
+    traces.sort();
+    assert_eq!(traces, ["1:1", "2:1", "3:1"]);
+    assert_eq!(cat(&world, "--late").0, [""; 0]);
+    let totals = totals().unwrap();
+    let calls = totals.lines().filter(|it| it.starts_with("traces_span_metrics_calls_total"));
+    let calls = calls.map(|it| it.rsplit_once(' ').unwrap().1.parse::<u64>().unwrap());
+    assert_eq!(calls.sum::<u64>(), 3);
 }

@@ -1,7 +1,7 @@
 //! Masks or hashes values in a request, before anything of it is stored.
 //!
 //! The request is rewritten field by field and not decoded, so unknown fields and text that is not UTF-8 stay as they
-//! are. Under the same error rules, the same request always gives the same bytes, so a retry at another receiver is still a copy.
+//! are. But for what [`outcome`] adds, the same request always gives the same bytes, so a retry at another receiver is still a copy.
 
 mod keys;
 mod outcome;
@@ -9,7 +9,8 @@ mod patterns;
 
 use std::borrow::Cow;
 
-use etg_span::Rules;
+use etg_conventions::STAMP;
+use etg_core::Version;
 use etg_span::otlp::protobuf::{Fields, Value, field_bytes, put_header};
 use etg_span::otlp::{RECORD_BYTES_MAX, SpanFields, any_value};
 use hmac::{Hmac, Mac};
@@ -19,6 +20,7 @@ use self::keys::Keys;
 use self::outcome::{ERROR_KEY, VALUE};
 use self::patterns::Patterns;
 use crate::refusal::Refusal;
+use crate::settings::SpanSettings;
 
 /// What the Collector's `redaction` processor writes.
 const MASK: &[u8] = b"****";
@@ -99,7 +101,7 @@ impl Redaction {
     pub(crate) fn apply_within(
         &self,
         request: &[u8],
-        rules: &Rules,
+        settings: &SpanSettings,
         bytes_max: usize,
         has_more: &dyn Fn(usize) -> bool,
     ) -> Result<Vec<u8>, Refusal> {
@@ -108,13 +110,13 @@ impl Redaction {
         if beyond_budget > 0 && !has_more(beyond_budget) {
             return Err(Refusal::Overloaded);
         }
-        self.apply(request, rules, bytes_max).ok_or(Refusal::TooLarge { bytes_max })
+        self.apply(request, settings, bytes_max).ok_or(Refusal::TooLarge { bytes_max })
     }
 
     /// The redacted `request`, unless that takes more than `bytes_max`.
-    fn apply(&self, request: &[u8], rules: &Rules, bytes_max: usize) -> Option<Vec<u8>> {
+    fn apply(&self, request: &[u8], settings: &SpanSettings, bytes_max: usize) -> Option<Vec<u8>> {
         let out = Vec::with_capacity(request.len());
-        let mut writer = Writer { redaction: self, rules, is_in_client: false, out, bytes_max };
+        let mut writer = Writer { redaction: self, settings, is_in_client: false, out, bytes_max };
         writer.message(Kind::Request, request, 0)?;
         Some(writer.out)
     }
@@ -150,7 +152,7 @@ fn is_client(span: &[u8]) -> bool {
 
 struct Writer<'a> {
     redaction: &'a Redaction,
-    rules: &'a Rules,
+    settings: &'a SpanSettings,
     /// Whether it is within a span of which [`is_client`] holds.
     is_in_client: bool,
     out: Vec<u8>,
@@ -196,7 +198,9 @@ impl Writer<'_> {
         }
         if kind == Kind::Span {
             self.is_in_client = false;
-            for (key, value) in outcome::hidden(message, &self.out[message_start..], self.rules) {
+            for (key, value) in
+                outcome::hidden(message, &self.out[message_start..], &self.settings.rules)
+            {
                 self.span_attribute(key, &value)?;
             }
         }
@@ -204,16 +208,20 @@ impl Writer<'_> {
     }
 
     fn span_attribute(&mut self, key: &str, text: &str) -> Option<()> {
-        let value_bytes = field_bytes(text.len());
-        put_header(
-            SPAN_ATTRIBUTE,
-            field_bytes(key.len()) + field_bytes(value_bytes),
-            &mut self.out,
-        );
+        let (start, value_bytes) = (self.out.len(), field_bytes(text.len()));
+        let stamp_bytes = if self.settings.version >= Version::V14 { STAMP.len() + 1 } else { 0 };
+        let pair_bytes = field_bytes(key.len()) + field_bytes(value_bytes) + stamp_bytes;
+        put_header(SPAN_ATTRIBUTE, pair_bytes, &mut self.out);
         put_header(KEY, key.len(), &mut self.out);
         self.push(key.as_bytes())?;
         put_header(VALUE, value_bytes, &mut self.out);
-        self.string_value(text.as_bytes())
+        self.string_value(text.as_bytes())?;
+        if stamp_bytes > 0 {
+            let bytes = u8::try_from(self.out.len() - start + stamp_bytes);
+            self.push(STAMP)?;
+            self.push(&[bytes.expect("a conclusion has only a few words")])?;
+        }
+        Some(())
     }
 
     /// Writes a `field` of an `AnyValue`. A number or a truth in whose text a pattern is found becomes a string.
@@ -258,6 +266,7 @@ impl Writer<'_> {
 #[cfg(test)]
 mod tests {
     use etg_otlp::ExportTraceServiceRequest;
+    use etg_span::Rules;
     use proptest::prelude::*;
     use prost::Message;
     use serde_json::{Value as Json, json};
@@ -301,7 +310,7 @@ mod tests {
     }
 
     fn redacted(redaction: &Redaction, request: &[u8]) -> Vec<u8> {
-        redaction.apply(request, &Rules::new(&[]), usize::MAX).unwrap()
+        redaction.apply(request, &Rules::new(&[]).into(), usize::MAX).unwrap()
     }
 
     #[test]
@@ -332,7 +341,7 @@ mod tests {
             [json!({"intValue": "-7"}), text("-7")].map(|it| request("user.id", it, ""));
         assert_eq!(apply(&number), apply(&digits));
         assert_eq!(
-            redaction().apply(&number, &Rules::new(&[]), number.len()),
+            redaction().apply(&number, &Rules::new(&[]).into(), number.len()),
             None,
             "hashes make it longer"
         );
@@ -441,7 +450,7 @@ mod tests {
         }));
         let span = json!({"traceId": "01".repeat(16), "attributes": attributes, "status": {"message": message}});
         let sent = with_only(span);
-        let stored = redaction.apply(&sent, &rules, usize::MAX).unwrap();
+        let stored = redaction.apply(&sent, &rules.clone().into(), usize::MAX).unwrap();
         let span = [1, 2, 2]
             .iter()
             .fold(&stored[..], |it, &number| Fields(it).all(number).next().unwrap());

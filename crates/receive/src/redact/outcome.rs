@@ -2,7 +2,7 @@
 //!
 //! A span that no longer fails would lose its trace, and one that no longer shows a timeout would have its trace released before
 //! the callee's spans have come. The values that say so are replaced like any other. The span then gets an attribute that has the
-//! conclusion alone: `error=true`, or [`Key::Ending`].
+//! conclusion alone: `error=true`, or [`Key::Ending`]. It is [stamped](etg_conventions::STAMP), so that a retry under other settings is still a copy.
 
 use etg_conventions::{EXCEPTION_KEYS, Ending, Key, PEER_KEYS};
 use etg_span::attribute::Attribute;
