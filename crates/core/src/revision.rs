@@ -105,6 +105,10 @@ impl Revision {
     /// `etg reconfigure` waits at least this long for a plan before it takes the cluster to be stopped.
     pub const UNANSWERED_AFTER: Duration = Duration::from_secs(3);
 
+    /// A receiver redacts a request by settings that it has read at most this long before the request came. So
+    /// `etg reconfigure` returns no sooner after a change of the error rules.
+    pub const RECEIVERS_LEASE: Duration = Duration::from_secs(2);
+
     /// How far back from `time` postings are still searched, for the sake of a lookback that was shortened.
     pub fn searched_millis(&self, time: LogicalTime) -> u64 {
         self.shortened_lookback.filter(|&(at, millis)| time < at.plus(millis)).map_or(0, |it| it.1)

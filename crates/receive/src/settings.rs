@@ -1,7 +1,21 @@
 //! The store's settings, as far as a receiver reads spans by them.
+//!
+//! Without redaction, a receiver may be late with the error rules: collectors then index its requests again. But a value that is
+//! masked is gone for good, so only the receiver can apply a rule to it, and it must not be late. It therefore holds a [`Lease`].
+//!
+//! # Invariant
+//!
+//! A request is redacted by settings whose reading began at most [`Revision::RECEIVERS_LEASE`] before it came, and `etg reconfigure`
+//! returns no sooner than that after it has stored new rules. So a span that is sent afterwards gets them, also at a receiver that
+//! has just started, or was paused or cut off. [`Lease::outlasts_outages`] is the one exception.
 
-use etg_core::{Settings, Version};
+use std::pin::pin;
+use std::sync::Mutex;
+
+use etg_core::{Revision, Settings, Version};
 use etg_span::Rules;
+use etg_store::StoreError;
+use tokio::time::{Instant, timeout};
 
 #[derive(Clone)]
 pub struct SpanSettings {
@@ -18,9 +32,73 @@ impl SpanSettings {
     }
 }
 
+/// Says for which requests the settings are recent enough.
+pub struct Lease {
+    /// Set if the log is kept apart from the store. While the store does not answer, the last settings then stay valid. Otherwise
+    /// every outage of the store would stop the intake, and senders would drop spans that the log could take.
+    outlasts_outages: bool,
+    renewed_at: Mutex<Option<Instant>>,
+}
+
+impl Lease {
+    pub fn new(outlasts_outages: bool) -> Self {
+        Self { outlasts_outages, renewed_at: Mutex::default() }
+    }
+
+    pub fn covers(&self, request_came_at: Instant) -> bool {
+        let renewed_at = *self.renewed_at.lock().unwrap();
+        renewed_at.is_some_and(|it| request_came_at < it + Revision::RECEIVERS_LEASE)
+    }
+
+    /// Runs `update`, which reads the newest settings and puts them in force.
+    pub async fn renew_by(&self, update: impl Future<Output = Result<(), StoreError>>) {
+        let (began_at, mut update) = (Instant::now(), pin!(update));
+        loop {
+            let outcome = timeout(Revision::RECEIVERS_LEASE / 2, &mut update).await;
+            let valid_at = match outcome {
+                Err(_) | Ok(Err(StoreError::Unavailable(_))) => {
+                    self.outlasts_outages.then(Instant::now)
+                }
+                // The leader does not adopt settings that are damaged either.
+                Ok(_) => Some(began_at),
+            };
+            let mut renewed_at = self.renewed_at.lock().unwrap();
+            *renewed_at = valid_at.max(*renewed_at);
+            if outcome.is_ok() {
+                return;
+            }
+        }
+    }
+}
+
 #[cfg(test)]
 impl From<Rules> for SpanSettings {
     fn from(rules: Rules) -> Self {
         Self { rules, version: Version::NEWEST }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use tokio::time::sleep;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_reading_that_hangs_renews_the_lease_only_beside_a_log_that_is_kept_apart() {
+        for is_log_apart in [false, true] {
+            let lease = Lease::new(is_log_apart);
+            assert!(!lease.covers(Instant::now()), "the manifest has only the first settings");
+            lease.renew_by(async { Ok(()) }).await;
+            assert!(lease.covers(Instant::now()));
+            let slow = async {
+                sleep(Duration::from_secs(60)).await;
+                Ok(())
+            };
+            lease.renew_by(slow).await;
+            assert_eq!(lease.covers(Instant::now()), is_log_apart);
+        }
     }
 }

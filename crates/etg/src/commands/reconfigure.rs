@@ -96,19 +96,22 @@ pub async fn run(args: Args) -> Result<()> {
         );
     }
     let (store, manifest) = args.cluster.store.open().await?;
-    let Some(Requested { revision, settings, observer }) =
+    let Some(Requested { revision, settings, observer, receivers_lease }) =
         request(&args, &sources, &store, &manifest).await?
     else {
         return Ok(());
     };
-    terminal::print(&match await_plan(&store, &observer, revision).await? {
+    let receivers_have_it = tokio::time::sleep(receivers_lease);
+    let outcome = match await_plan(&store, &observer, revision).await? {
         Some(plan) => {
             describe_adoption(&*await_times(&store, plan, &settings).await?, revision, &settings)
         }
         None => {
             format!("no cluster is running, so revision {revision} applies at the next start\n")
         }
-    })
+    };
+    receivers_have_it.await;
+    terminal::print(&outcome)
 }
 
 /// A revision whose adoption is to be waited for.
@@ -116,6 +119,8 @@ struct Requested {
     revision: u64,
     settings: Settings,
     observer: Observer,
+    /// For so long, receivers may still redact by other error rules.
+    receivers_lease: Duration,
 }
 
 /// Appends the changed settings to the log, unless they are its newest already. If another command appends first, the change
@@ -164,7 +169,15 @@ async fn request(
         })?;
         let revision = if appends { next } else { next - 1 };
         let observer = observer.filter(|_| revision > 0);
-        return Ok(observer.map(|observer| Requested { revision, settings, observer }));
+        let had_other_rules = history.log.iter().any(|it| it.error_rules != settings.error_rules);
+        let receivers_lease =
+            Revision::RECEIVERS_LEASE * u32::from(manifest.log.is_some() && had_other_rules);
+        return Ok(observer.map(|observer| Requested {
+            revision,
+            settings,
+            observer,
+            receivers_lease,
+        }));
     }
 }
 

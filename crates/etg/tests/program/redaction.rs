@@ -115,3 +115,20 @@ fn a_retry_is_a_copy_although_a_rule_on_its_masked_value_has_come_or_gone() {
     let calls = calls.map(|it| it.rsplit_once(' ').unwrap().1.parse::<u64>().unwrap());
     assert_eq!(calls.sum::<u64>(), 3);
 }
+
+#[test]
+fn a_rule_on_a_masked_value_applies_as_soon_as_the_command_has_returned() {
+    let (world, sender) = (World::new(0), Sender::new());
+    let mut up = world.up_receiving(&sender, "--reach-time 300ms --redact outcome");
+    sender.send(&[]);
+    let mut rules = String::new();
+    for trace in 1..=5 {
+        rules += &format!(" --error-rule outcome={trace}");
+        world.etg(&format!("reconfigure --store store {rules}")).succeeds();
+        sender.send(&[payment(trace, &trace.to_string())]);
+    }
+    sender.send(&[exception(6)]);
+    up.runs_until("the last trace", || cat(&world, "").0.contains(&"6:1".into()));
+    world.await_status("its window", |status| status["counts"]["windows_open"] == 0);
+    assert_eq!(cat(&world, "").0.len(), 6);
+}
