@@ -22,6 +22,9 @@ const ENVOY_CANCELLATIONS: [&[u8]; 2] = [b"DC", b"DR"];
 /// What [`Key::Ending`] may list.
 const WORDS: [&str; 5] = ["timeout", "cancelled", "by_proxy", "unanswered", "unavailable"];
 
+/// It lists this too if the span's peer, whose name was redacted, is one that the user has named as silent.
+pub const SILENT_PEER: &str = "silent_peer";
+
 /// The attributes of an event that describe an exception.
 pub const EXCEPTION_KEYS: [&[u8]; 2] = [b"exception.type", b"exception.message"];
 
@@ -40,6 +43,7 @@ pub struct Ending {
     /// These two stand for a status that was redacted.
     had_proxy_status: bool,
     was_unavailable: bool,
+    had_silent_peer: bool,
     /// What the [reasons](Self::read_reason) for its failure speak of.
     blames_timeout: bool,
     blames_cancellation: bool,
@@ -76,6 +80,7 @@ impl Ending {
                 self.is_by_proxy |= by_proxy;
                 self.had_proxy_status |= unanswered;
                 self.was_unavailable |= unavailable;
+                self.had_silent_peer |= has_one_of(words, &[SILENT_PEER]);
             }
             _ => {}
         }
@@ -188,6 +193,11 @@ impl Ending {
     pub fn is_unavailable_by_timeout(&self, message: &[u8]) -> bool {
         self.is_unavailable()
             && (self.blames_timeout || has_one_of(message, &["timeout", "timed out", " 504"]))
+    }
+
+    /// Whether it has the word [`SILENT_PEER`].
+    pub fn had_silent_peer(&self) -> bool {
+        self.had_silent_peer
     }
 
     /// Whether its callee has blamed the request, as with a 404.

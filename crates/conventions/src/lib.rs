@@ -33,7 +33,7 @@ mod stamp;
 mod times;
 mod value;
 
-pub use ending::{EXCEPTION_KEYS, Ending, PEER_KEYS};
+pub use ending::{EXCEPTION_KEYS, Ending, PEER_KEYS, SILENT_PEER};
 pub use grpc::GrpcStatus;
 pub use key::{Key, synonyms};
 pub use renamed::{is_header, names_of_the_same_data, with_other_prefixes};

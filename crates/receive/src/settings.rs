@@ -21,6 +21,7 @@ use tokio::time::{Instant, timeout};
 pub struct SpanSettings {
     /// Requests are indexed by these. If they are not those in force, or lack the synopses, collectors make their own indexes.
     pub rules: Rules,
+    pub silent_peers: Vec<String>,
     /// That of the store. Below 14, collectors may be of a release that knows no [stamp](etg_conventions::STAMP).
     pub version: Version,
 }
@@ -28,7 +29,8 @@ pub struct SpanSettings {
 impl SpanSettings {
     pub fn new(settings: &Settings, version: Version) -> Self {
         let rules = etg_synopsis::rules(&settings.error_rules, &settings.analysis);
-        Self { rules: rules.unwrap_or_else(|_| settings.rules()), version }
+        let silent_peers = settings.hold.clone().unwrap_or_default().silent_peers;
+        Self { rules: rules.unwrap_or_else(|_| settings.rules()), silent_peers, version }
     }
 }
 
@@ -74,7 +76,7 @@ impl Lease {
 #[cfg(test)]
 impl From<Rules> for SpanSettings {
     fn from(rules: Rules) -> Self {
-        Self { rules, version: Version::NEWEST }
+        Self { rules, silent_peers: Vec::new(), version: Version::NEWEST }
     }
 }
 

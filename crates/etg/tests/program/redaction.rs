@@ -9,7 +9,7 @@ use prost::Message;
 use serde_json::json;
 
 use crate::harness::{Sender, World};
-use crate::hold::{cat, exception, span};
+use crate::hold::{cat, exception, span, timeout};
 
 const FLAGS: &str = r"--redact card.* --redact-matches \w+@\w+ --redact-by-hash user.id --redact-secret-file secret";
 
@@ -131,4 +131,19 @@ fn a_rule_on_a_masked_value_applies_as_soon_as_the_command_has_returned() {
     up.runs_until("the last trace", || cat(&world, "").0.contains(&"6:1".into()));
     world.await_status("its window", |status| status["counts"]["windows_open"] == 0);
     assert_eq!(cat(&world, "").0.len(), 6);
+}
+
+#[test]
+fn a_silent_peer_whose_name_is_masked_is_not_awaited_and_any_other_is() {
+    let (world, sender) = (World::new(0), Sender::new());
+    let flags = "--reach-time 300ms --hold 3s --redact http.* --silent-peer bank.example";
+    let mut up = world.up_receiving(&sender, flags);
+    sender.send(&[timeout(1, "bank.example"), timeout(2, "stock")].concat());
+    up.runs_until("both traces", || cat(&world, "").0.len() == 2);
+    let warnings = cat(&world, "").1;
+    let has_expired = |trace: u128| {
+        warnings.lines().any(|it| it.contains(&format!("{trace:032x}")) && it.contains("hold"))
+    };
+    assert_eq!([1, 2].map(has_expired), [false, true], "{warnings}");
+    assert!(!String::from_utf8(world.cat()).unwrap().contains("bank"));
 }

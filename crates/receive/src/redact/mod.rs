@@ -198,8 +198,7 @@ impl Writer<'_> {
         }
         if kind == Kind::Span {
             self.is_in_client = false;
-            for (key, value) in
-                outcome::hidden(message, &self.out[message_start..], &self.settings.rules)
+            for (key, value) in outcome::hidden(message, &self.out[message_start..], self.settings)
             {
                 self.span_attribute(key, &value)?;
             }

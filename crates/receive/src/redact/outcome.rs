@@ -1,14 +1,19 @@
-//! Keeps redaction from hiding that a span has failed or timed out.
+//! Keeps redaction from hiding that a span has failed, has timed out, or has called a silent peer.
 //!
 //! A span that no longer fails would lose its trace, and one that no longer shows a timeout would have its trace released before
-//! the callee's spans have come. The values that say so are replaced like any other. The span then gets an attribute that has the
+//! the callee's spans have come. One that no longer names a silent peer would be held and marked for nothing.
+//! The values that say so are replaced like any other. The span then gets an attribute that has the
 //! conclusion alone: `error=true`, or [`Key::Ending`]. It is [stamped](etg_conventions::STAMP), so that a retry under other settings is still a copy.
 
-use etg_conventions::{EXCEPTION_KEYS, Ending, Key, PEER_KEYS};
+use etg_conventions::{EXCEPTION_KEYS, Ending, Key, PEER_KEYS, SILENT_PEER};
+use etg_core::Version;
+use etg_hold::{SpanFacts, SpanKind};
+use etg_span::Format;
 use etg_span::attribute::Attribute;
 use etg_span::otlp::protobuf::Fields;
 use etg_span::otlp::{Facts, SpanFields, key_and_value};
-use etg_span::{Format, Rules};
+
+use crate::settings::SpanSettings;
 
 /// This attribute makes its span an error, so it is never chosen by its key.
 pub const ERROR_KEY: &str = "error";
@@ -42,7 +47,12 @@ pub fn is_flag_or_status(pair: &[u8]) -> bool {
 }
 
 /// The keys and values to add to the `redacted` form of the span that was `sent`.
-pub fn hidden(sent: &[u8], redacted: &[u8], rules: &Rules) -> Vec<(&'static str, String)> {
+pub fn hidden(
+    sent: &[u8],
+    redacted: &[u8],
+    settings: &SpanSettings,
+) -> Vec<(&'static str, String)> {
+    let SpanSettings { rules, silent_peers, version } = settings;
     let mut attributes = Vec::new();
     if sent == redacted {
         return attributes;
@@ -52,8 +62,22 @@ pub fn hidden(sent: &[u8], redacted: &[u8], rules: &Rules) -> Vec<(&'static str,
     if fails(sent) && !fails(redacted) {
         attributes.push((ERROR_KEY, "true".into()));
     }
-    let words = ending_in_words(sent);
-    if !words.is_empty() && words != ending_in_words(redacted) {
+    let calls_silent_peer = |span| {
+        SpanFacts::of_span(Format::OtlpProto, span, *version).and_then(|it| it.1).is_some_and(
+            |it| {
+                matches!(it.kind, SpanKind::Client | SpanKind::Producer)
+                    && it.has_silent_peer(silent_peers)
+            },
+        )
+    };
+    let ending = ending_in_words(sent);
+    let is_ending_hidden = !ending.is_empty() && ending != ending_in_words(redacted);
+    let is_peer_hidden =
+        !silent_peers.is_empty() && calls_silent_peer(sent) && !calls_silent_peer(redacted);
+    let words = [is_ending_hidden.then_some(&*ending), is_peer_hidden.then_some(SILENT_PEER)];
+    let words = Vec::from_iter(words.into_iter().flatten()).join(",");
+    // Earlier versions do not read it, and it would make the span differ from its copy at a receiver of their release.
+    if !words.is_empty() && *version >= Version::V14 {
         attributes.push((Key::Ending.names()[0], words));
     }
     attributes
@@ -117,7 +141,8 @@ mod tests {
                 json!({"traceId": "01".repeat(16), "kind": 3, "events": events, "status": status});
             serde_json::from_value::<Span>(span).unwrap().encode_to_vec()
         };
-        let kept = |sent: Vec<u8>| hidden(&sent, &call("****", "****"), &Rules::new(&[]));
+        let kept =
+            |sent: Vec<u8>| hidden(&sent, &call("****", "****"), &etg_span::Rules::new(&[]).into());
         for sent in [call("Read timed out", ""), call("", "Read timed out")] {
             assert_eq!(kept(sent), [("etg.ending", "timeout".into())]);
         }
