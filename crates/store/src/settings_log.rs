@@ -21,10 +21,13 @@ struct Entry {
     settings: Settings,
     #[serde(default, skip_serializing_if = "SettingsOrigin::is_unknown")]
     origin: SettingsOrigin,
+    /// If this is set, it is the revision's settings, and the others are only [shown](Store::show_settings) to earlier releases.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    requested: Option<Settings>,
 }
 
 fn entry(settings: &Settings, origin: SettingsOrigin) -> Envelope {
-    Envelope::of_json(&Entry { settings: settings.clone(), origin })
+    Envelope::of_json(&Entry { settings: settings.clone(), origin, requested: None })
 }
 
 impl Store {
@@ -39,10 +42,8 @@ impl Store {
         manifest: &Manifest,
     ) -> Result<Vec<(Settings, SettingsOrigin)>, StoreError> {
         let mut log = vec![(manifest.settings.clone(), manifest.settings_origin.clone())];
-        while let Some(Entry { settings, origin }) =
-            self.get_as(&settings_name(log.len() as u64), |object| object.json()).await?
-        {
-            log.push((settings, origin));
+        while let Some(entry) = self.settings_entry(log.len() as u64).await? {
+            log.push((entry.requested.unwrap_or(entry.settings), entry.origin));
         }
         Ok(log)
     }
@@ -114,7 +115,35 @@ impl Store {
         self.make_durable(&settings_name(revision)).await
     }
 
+    /// Whether a release of version 13 or earlier finds just these `settings` in the log.
+    pub async fn shows_settings(
+        &self,
+        manifest: &Manifest,
+        settings: &Settings,
+    ) -> Result<bool, StoreError> {
+        let (mut shown, mut revision) = (Some(manifest.settings.clone()), 0);
+        while shown.as_ref().is_some_and(|it| it != settings) {
+            revision += 1;
+            shown = self.settings_entry(revision).await?.map(|it| it.settings);
+        }
+        Ok(shown.is_some())
+    }
+
+    /// Has such a release find `settings` as `revision`, which stays as it is for later ones. A newer revision must exist, and every
+    /// leader must know of it, so that none adopts this one any more.
+    pub async fn show_settings(&self, revision: u64, settings: Settings) -> Result<(), StoreError> {
+        let Some(entry) = self.settings_entry(revision).await? else { return Ok(()) };
+        let requested = entry.requested.or(Some(entry.settings));
+        let entry = Envelope::of_json(&Entry { settings, origin: entry.origin, requested });
+        self.replace(&settings_name(revision), &entry).await?;
+        self.make_durable(&settings_name(revision)).await
+    }
+
     async fn settings(&self, revision: u64) -> Result<Option<Settings>, StoreError> {
+        Ok(self.settings_entry(revision).await?.map(|it| it.requested.unwrap_or(it.settings)))
+    }
+
+    async fn settings_entry(&self, revision: u64) -> Result<Option<Entry>, StoreError> {
         self.get_as(&settings_name(revision), |object| object.json()).await
     }
 }
