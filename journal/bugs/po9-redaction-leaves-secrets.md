@@ -20,4 +20,4 @@ It caused [NF4](nf4-new-rule-misses-masked-values.md), [NF5](nf5-hash-is-masked.
 
 **Test.** Five tests in `receive/src/redact`, all of which failed before. Two are properties: one plants a card number as text, as a number and in arrays, in every place and under overlapping patterns. The other compares the mask with each pattern and with their alternation.
 
-**What remains.** `error="1"` is now kept under a pattern for digits, where it was masked. Patterns do not search keys, `tracestate` or the names of scopes. The table of renamed attributes is not the whole of the conventions.
+**What remains.** `error="1"` is now kept under a pattern for digits, where it was masked. Keys, `tracestate` and the names of scopes [came later](patterns-skip-keys.md). The table of renamed attributes is not the whole of the conventions.

@@ -14,7 +14,7 @@ pub struct RedactionFlags {
     #[arg(long, value_name = "KEY")]
     redact: Vec<String>,
     /// Store **** in place of whatever matches this regular expression, in any attribute's value, span or event
-    /// name, or status message. May be repeated
+    /// name, status message or tracestate, and in keys that are more than plain words. May be repeated
     #[arg(long, value_name = "REGEX")]
     redact_matches: Vec<String>,
     /// As --redact, but store a keyed hash, by which equal values can still be found

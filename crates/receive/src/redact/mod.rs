@@ -6,6 +6,7 @@
 mod keys;
 mod outcome;
 mod patterns;
+mod spared;
 
 use std::borrow::Cow;
 
@@ -60,6 +61,9 @@ enum Kind {
     Array,
     Map,
     Text,
+    /// A key, or the name of a scope.
+    Name,
+    TraceState,
 }
 
 impl Kind {
@@ -79,6 +83,8 @@ impl Kind {
             (AnyValue, 5) => Array,
             (AnyValue, 6) => Map,
             (AnyValue, 1 | 7) | (Event | Status, 2) | (Span, 5) => Text,
+            (KeyValue | Scope, 1) => Name,
+            (Span | Link, 3) => TraceState,
             _ => return None,
         })
     }
@@ -163,7 +169,12 @@ struct Writer<'a> {
 impl Writer<'_> {
     fn message(&mut self, kind: Kind, message: &[u8], depth: usize) -> Option<()> {
         let replacement = match kind {
-            Kind::Text => return self.text(message),
+            Kind::Name | Kind::TraceState if self.redaction.masked_text.is_none() => {
+                return self.push(message);
+            }
+            Kind::Name if spared::is_plain_name(message) => return self.push(message),
+            Kind::Text | Kind::Name => return self.text(message),
+            Kind::TraceState => return self.trace_state(message),
             Kind::AnyValue if depth > DEPTH_MAX => return self.string_value(MASK),
             Kind::KeyValue => self.redaction.replacement(message, self.is_in_client),
             _ => None,
@@ -189,8 +200,8 @@ impl Writer<'_> {
             self.push(header)?;
             let start = self.out.len();
             match &replacement {
-                Some(text) => self.string_value(text)?,
-                None => self.message(inner, content, depth + 1)?,
+                Some(text) if number == VALUE => self.string_value(text)?,
+                _ => self.message(inner, content, depth + 1)?,
             }
             if self.out.len() - start != content.len() {
                 self.correct_length(header, start);
@@ -250,6 +261,25 @@ impl Writer<'_> {
             })?;
         }
         self.push(&text[copied..])
+    }
+
+    /// Searches each member of a `tracestate` by itself. No key may have a mask in it, so a member whose key is matched is left out.
+    fn trace_state(&mut self, state: &[u8]) -> Option<()> {
+        let mut separator = &b""[..];
+        for member in state.split(|&it| it == b',') {
+            let start = self.out.len();
+            self.push(separator)?;
+            for (field, is_spared) in spared::fields_of_member(member) {
+                if is_spared { self.push(field) } else { self.text(field) }?;
+            }
+            let key = member.split_inclusive(|&it| it == b'=').next().unwrap_or_default();
+            if self.out[start + separator.len()..].starts_with(key) {
+                separator = b",";
+            } else {
+                self.out.truncate(start);
+            }
+        }
+        Some(())
     }
 
     fn string_value(&mut self, text: &[u8]) -> Option<()> {
@@ -426,6 +456,35 @@ mod tests {
             let stored = masked(&[chosen], &[], &with_only(span));
             assert_eq!(contains(&stored, b"private"), !is_masked, "{chosen}, {sent} and {kind}");
         }
+    }
+
+    #[test]
+    fn patterns_search_keys_scopes_and_trace_states_but_spare_plain_names_and_the_threshold() {
+        let request = |key: &str, state: &str| {
+            let all = json!([{"key": key, "value": text("")}]);
+            let links = json!([{"traceState": state, "attributes": all}]);
+            let span = json!({"traceState": state, "attributes": all, "links": links});
+            let scopes = json!([{"scope": {"name": key}, "spans": [span]}]);
+            let request = json!({"resourceSpans": [{"scopeSpans": scopes}]});
+            serde_json::from_value::<ExportTraceServiceRequest>(request).unwrap().encode_to_vec()
+        };
+        for (pattern, sent, stored) in [
+            (r"\w+@\w+", ["to.ann@example", "a=1, to=ann@example"], ["to.****", "a=1, to=****"]),
+            ("[0-9]+", ["card.41111111", "ot=th:08,a=41"], ["card.****", "ot=th:08,a=****"]),
+            ("[0-9]+", ["k8s.pod.name", "ot=th:8;id:41"], ["k8s.pod.name", "ot=th:8;id:****"]),
+            ("user=.*", ["user=ann", "user=ann,a=1"], ["****", "a=1"]),
+            (r"\w+@\w+", ["@scope/name", "ann@example=1,a=1"], ["@scope/name", "a=1"]),
+            (
+                ".+",
+                ["http.request.header.x-b3-traceid", ""],
+                ["http.request.header.x-b3-traceid", ""],
+            ),
+        ] {
+            let found = masked(&[], &[pattern], &request(sent[0], sent[1]));
+            assert!(found == request(stored[0], stored[1]), "{}", found.escape_ascii());
+        }
+        let stored = masked(&["card.*"], &["[0-9]+"], &request("card.41111111", ""));
+        assert!(contains(&stored, b"card.****") && !contains(&stored, b"4111"));
     }
 
     #[test]
