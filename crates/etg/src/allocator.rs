@@ -30,6 +30,11 @@ pub fn return_free_pages() {
     glibc::return_free_pages();
 }
 
+/// Gives back the program's code that was needed to start.
+pub fn return_code_pages() {
+    glibc::unmap_code();
+}
+
 /// For a process whose threads need several heaps. It allows one for each 32 MB of `budget_bytes`, and returns their
 /// free pages whenever the process has grown beyond a third of that.
 pub fn keep_heaps_within(budget_bytes: u64) {

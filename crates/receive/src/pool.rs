@@ -107,6 +107,14 @@ impl Pool {
         Upload { pool: self.clone(), id, announced_bytes, extended_at: Instant::now() }
     }
 
+    /// Charges so many `bytes` while `work` runs.
+    pub fn lend<T>(&self, bytes: usize, work: impl FnOnce() -> T) -> Result<T, Refusal> {
+        self.0.lock().unwrap().charge(bytes, bytes)?;
+        let result = work();
+        self.0.lock().unwrap().free_bytes += bytes;
+        Ok(result)
+    }
+
     /// Charges a complete body that was allocated elsewhere.
     pub fn adopt(&self, mut buffer: Vec<u8>) -> Result<Bytes, Refusal> {
         buffer.shrink_to_fit();

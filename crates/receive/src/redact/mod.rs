@@ -103,6 +103,11 @@ impl Redaction {
         Ok(Self { hashed_keys: Keys::new(keys)?.map(|keys| (keys, hmac)), ..self })
     }
 
+    /// The size beyond which a request of `request_bytes` is refused once it is redacted, if none may exceed `bytes_max`.
+    pub(crate) fn bytes_max(request_bytes: usize, bytes_max: usize) -> usize {
+        bytes_max.min(2 * request_bytes + GROWTH_BYTES)
+    }
+
     /// The redacted `request`, within the [`Room`](crate::validate::Room) that has these `bytes_max` and `has_more`.
     pub(crate) fn apply_within(
         &self,
@@ -111,7 +116,7 @@ impl Redaction {
         bytes_max: usize,
         has_more: &dyn Fn(usize) -> bool,
     ) -> Result<Vec<u8>, Refusal> {
-        let bytes_max = bytes_max.min(2 * request.len() + GROWTH_BYTES);
+        let bytes_max = Self::bytes_max(request.len(), bytes_max);
         let beyond_budget = (request.len() + bytes_max).saturating_sub(RECORD_BYTES_MAX);
         if beyond_budget > 0 && !has_more(beyond_budget) {
             return Err(Refusal::Overloaded);
