@@ -14,4 +14,6 @@
 
 **Tests.** `cargo test -p etg --test program secrets::`
 
-**What remains.** The path and query of `--forward-to`, and the patterns of `--redact-matches`, do not count as secrets, and are on the children's command lines.
+**The same mistake** was left for the path and query of `--forward-to`, which `etg up` also printed, and for the patterns of `--redact-matches`. They now go into files of mode 600 in the run folder (`up/private_flags.rs`).
+Variables would not do: a receiver that is started by hand from its `argv` would lack them, and store what it was to mask.
+`no_credential_of_a_running_cluster_…` gives a cluster every kind of credential but Kafka's, which `kafka::security` has.

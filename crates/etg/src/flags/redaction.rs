@@ -48,10 +48,14 @@ impl RedactionFlags {
         Ok(Some(masking.hashing(&self.redact_by_hash, secret.trim_ascii())?))
     }
 
-    /// The same flags, for a receiver's command line.
+    /// Those of `--redact-matches`. One may spell out the very secret that it masks.
+    pub fn patterns(&self) -> &[String] {
+        &self.redact_matches
+    }
+
+    /// The other flags, for a receiver's command line.
     pub fn words(&self) -> Result<Vec<String>> {
         let mut words = Vec::from_iter(self.redact.iter().map(|it| format!("--redact={it}")));
-        words.extend(self.redact_matches.iter().map(|it| format!("--redact-matches={it}")));
         words.extend(self.redact_by_hash.iter().map(|it| format!("--redact-by-hash={it}")));
         if let Some(file) = &self.redact_secret_file {
             words.push(format!("--redact-secret-file={}", std::path::absolute(file)?.display()));

@@ -24,7 +24,7 @@ fn request(trace: u32) -> serde_json::Value {
 }
 
 /// `bytes`, and the content of each zstd frame in them.
-fn with_frames_decompressed(bytes: &[u8]) -> String {
+pub fn with_frames_decompressed(bytes: &[u8]) -> String {
     let mut all = bytes.to_vec();
     for start in memchr::memmem::find_iter(bytes, b"\x28\xb5\x2f\xfd") {
         _ = std::io::copy(

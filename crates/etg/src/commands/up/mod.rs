@@ -7,6 +7,7 @@
 //! - `supervisor` starts and restarts each `process`, and `progress` draws a bar during a backlog.
 
 mod data_folder;
+mod private_flags;
 mod process;
 mod progress;
 mod services;

@@ -7,6 +7,7 @@ use std::path::Path;
 use anyhow::{Context, Result, anyhow, ensure};
 use etg_store::{Location, Manifest, Store};
 
+use super::private_flags::PrivateFlags;
 use super::process::{Port, Process, Role, path_text};
 use crate::commands::export;
 use crate::commands::receiver::{AccessFlags, RequestFlags, listen_address, log_bytes};
@@ -168,7 +169,7 @@ impl Services<'_> {
             None => say("See failures", &cat, ""),
         }
         if let Some(url) = &self.flags.forward_to {
-            say("Forwarding to", url, "");
+            say("Forwarding to", without_path(url), "");
         }
         format!("\n{text}\n")
     }
@@ -183,7 +184,11 @@ impl Services<'_> {
             let slot = id.to_string();
             let mut words = vec!["--store", inherited.store, "--id", &slot];
             words.extend(inherited.for_receivers.iter().chain(&own).map(String::as_str));
-            processes.push(Process::new(Role::Receiver, id, ports, &words)?);
+            let patterns = Some(self.flags.redaction.patterns()).filter(|it| !it.is_empty());
+            let patterns = patterns
+                .map(|it| PrivateFlags::new(inherited.run_dir, "redact-matches", it.to_vec()));
+            processes
+                .push(Process::new(Role::Receiver, id, ports, &words)?.with_private(patterns)?);
         }
         if let Some(port) = self.page {
             let index = path_text(&inherited.run_dir.join("index"))?;
@@ -197,11 +202,18 @@ impl Services<'_> {
         }
         if let Some(url) = &self.flags.forward_to {
             let name = export::forwarder_name(url);
-            let words = ["otlp", "--store", inherited.store, "--to", url, "--name", &name];
-            processes.push(Process::new(Role::Export, 0, Vec::new(), &words)?);
+            let words = ["otlp", "--store", inherited.store, "--name", &name];
+            let to = PrivateFlags::new(inherited.run_dir, "to", url.as_str());
+            processes
+                .push(Process::new(Role::Export, 0, Vec::new(), &words)?.with_private(Some(to))?);
         }
         Ok(processes)
     }
+}
+
+/// The scheme, host and port of `url`. Its path and query may hold a token.
+fn without_path(url: &str) -> &str {
+    url.match_indices(['/', '?', '#']).nth(2).map_or(url, |(end, _)| &url[..end])
 }
 
 /// A folder relative to the current one if it lies within that, and otherwise the whole location.
