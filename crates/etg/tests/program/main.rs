@@ -43,6 +43,7 @@ mod other_history;
 mod otlp;
 mod pace;
 mod parquet;
+mod planted_secrets;
 mod policies;
 mod previous_config;
 mod providers;
