@@ -13,6 +13,6 @@ In the order of harm, beyond the [known issues](../docs/known-issues.md), which 
 5. **Policies and readers.** `always_sample` delays error traces unless `--shed` is given (982). An export to one Kafka broker reaches 290,000 of the 385,000 spans/s that a burst needs.
    While the page's index of sampled traces lags, a trace that has failed since can be listed twice. The hour without a fault raised two alerts of slowness, on an overloaded machine.
 6. **Checks.** In `shares-backend-away`, retention stays pinned for 40 s, which is not traced. No commit has had 20,000 seeds. [Twenty planted bugs survive](fresh-seeds.md#planted-bugs-that-survive). `lab/checks/run` has never exited with 0. Seed 148091200000 gives a needless `delivered_late`, and is not frozen.
-   The readers of `etg migrate`, the page's index files and saved tables were not fuzzed. Unsigned bodies were not tried on a bucket with TLS, and `etg migrate` has not met Kafka.
+   The readers of `etg migrate`, the page's index files and saved tables have met [only blind changes](bugs/open-points-of-security.md), and no fuzzer.
 7. **Structure.** A node divides its memory into fixed shares, and has no single pool. The times for "how far back" are still separate fields. A mark is still called `Doubt` in the code.
 8. **Shipping.** A user's build takes 35 CPU-minutes, against an aim of 24. `docs/performance.md` has an earlier engine's figures for files and faults.
