@@ -404,15 +404,19 @@ impl Indexes {
             earlier.iter().map(|it| &it.1).chain(earlier.is_empty().then_some(&state.checkpoint))
         };
         let below = checkpoints().map(|it| it.below).fold(plan.window, Ord::min);
-        // Only a repair can be of so old a window that the files have let go of what it needs.
+        // Only a repair can be of so old a window that the files have since let go of what it needs, or lost it. It makes
+        // those postings again, and so finds out for itself whether any are lost.
         let postings_from = checkpoints().map(|it| it.postings_from).max().unwrap_or_default();
-        let has_postings = postings_from <= plan.first_plan_needed;
+        let loss @ (_, found_in) =
+            checkpoints().map(|it| it.unknown_before).max().unwrap_or_default();
+        let is_loss_later = found_in > plan.window;
+        let has_postings = postings_from <= plan.first_plan_needed && !is_loss_later;
         let has_expired =
             has_postings && below >= plan.first_plan_needed.min(table_of(plan).follows);
         state.postings_from = if has_expired { postings_from } else { plan.first_plan_needed };
         state.saved_postings = if has_postings { postings_from..below } else { below..below };
         let has_records = checkpoints().all(|it| it.records_from <= table_of(plan).records_from);
-        state.unknown_before = checkpoints().map(|it| it.unknown_before).max().unwrap_or_default();
+        state.unknown_before = if is_loss_later { Default::default() } else { loss };
         for (folder, checkpoint) in &earlier {
             // Times are of no use to another shard, and the log is not trimmed until all inherited files are read.
             let files = checkpoint.files.iter().filter(|it| it.kind != IndexKind::Times);
