@@ -43,14 +43,16 @@ Of 1,070 seeds of all kinds from 842000000, on 94d941d5, four failed. None was t
 | 3105842000049 | `progress_after_faults` | [Bug 156](bugs/156-large-records-and-tiny-limits.md). It passes if the collector's cache of indexes has 20 MB in place of 2 kB |
 | 3316842000118 | `output_resumes_after_faults` | [Bug 154](bugs/154-no-sender-is-left.md). The only receiver's replies are lost until 223 s, and its senders have dropped their last request at 55 s |
 
-These have failed since, and are neither traced nor frozen:
+These have failed since:
 
-| Seed | Breaks | Also before the change under test |
+| Seed | Breaks | Cause |
 |---|---|---|
-| 1108072000048 | `progress_after_faults`, `every_error_trace` | Yes |
-| 3166072000069 | `the_log_is_trimmed` | Yes |
-| 285072000112, 396000700055 | `wait_is_bounded` | Yes |
-| 3326072000122 | `each_plan_is_read_few_times` | Yes |
-| 2169071300070 | `only_a_fault_stops_the_log` | Yes |
-| 8007720005 | `other_marks_are_truthful` | Not tried |
-| 8007720067 | `parts_are_reproducible` | Not tried |
+| 8007720067 | `parts_are_reproducible` | [SD3](bugs/sd3-later-loss-spoils-a-repair.md), which is fixed |
+| 8007720005 | `other_marks_are_truthful` | The mark was right. The checker overlooked an undecodable span from before the lookback |
+| 1108072000048 | `progress_after_faults`, `every_error_trace` | Bug 156. Pulls were still being answered when the run was ended, so its traces were late and not lost |
+| 3166072000069 | `the_log_is_trimmed` | Bug 154 |
+| 2169071300070, 169000000100 | `only_a_fault_stops_the_log` | [Bug 105](bugs/105-calm-traffic-stops-a-small-log.md) |
+| 3326072000122, 3329931000122, 3199931000091, 285072000112 | `each_plan_is_read_few_times`, `wait_is_bounded` | [SD4](bugs/sd4-partial-cuts-between-nodes.md) |
+| 148091200000, 2239931000107 | The checkers of marks | [Bug 62](bugs/62-needless-marks.md): a clock is two days behind, or 8 s beside damaged tables |
+| 376931000133, 2379931000143 | `output_resumes_after_faults` | [Bug 459](bugs/459-sender-stays-with-a-failed-receiver.md). A stuck sender gives up after 10 s, and is awaited for the declared five minutes |
+| 396000700055 | `wait_is_bounded` | Not traced. A receiver flaps under `--sender-retry 3s` |

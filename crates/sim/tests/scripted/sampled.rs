@@ -310,6 +310,13 @@ fn policies_that_ask_for_too_much_are_shed_and_that_is_counted() {
     assert!((4_000..5_000).contains(&(counts.sampled_traces + counts.shed_traces)), "{counts:?}");
 }
 
+/// The cluster is assured of doing 1,200 of these traces.
+#[test]
+fn shedding_keeps_about_as_much_as_the_cluster_can_do() {
+    let Record { counts, .. } = with_all_restarted(shedding(beside_errors(150)), 20.0).check();
+    assert!((1_000..2_200).contains(&counts.sampled_traces), "it sheds too much: {counts:?}");
+}
+
 #[test]
 fn policies_that_ask_for_too_much_lose_no_trace_by_default() {
     let Record { counts, .. } = with_all_restarted(beside_errors(150), 20.0).check();

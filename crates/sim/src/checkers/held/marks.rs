@@ -159,7 +159,9 @@ pub fn other_marks_are_truthful(evidence: &Evidence) -> Result<(), String> {
             true => {
                 let lookback = evidence.least(history).lookback;
                 let is_lost = |(it, at)| at + lookback < error && !trace.spans.contains(&it);
-                oldest > lookback || history.entries().any(is_lost)
+                oldest > lookback
+                    || history.entries().any(is_lost)
+                    || history.undecodable.iter().any(|&at| at + lookback < error)
             }
             false => {
                 let has_earlier_spans =
