@@ -961,3 +961,11 @@ plant 190-old-holder-claims-again stops_before_the_old_holder_writes_again \
 file=log/src/rescue.rs
 plant 190-gap-hides-a-takeover 'before_the_lost_segments_are_planned that_is_lost_twice' \
     '!floors.is_sealed && floors.newest_claim(slot).epoch > 1' 'false'
+
+suite=seeds
+file=receive/src/sender_queues/faults.rs
+plant in3-seeds-miss-a-queue the_queue_of_a_shipped_collector \
+    '(began..=retried_by).contains(&appeared)' 'false'
+file=senders/src/faults.rs
+plant in1-a-new-process-ends-a-failure loses_no_span_in_a_crash_loop \
+    'earlier.relapsed_until.max(Some(until))' 'None'

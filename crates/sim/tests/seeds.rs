@@ -124,6 +124,20 @@ fn promises_hold_with_the_default_settings() {
     first_seeds(Kind::Defaults, 10);
 }
 
+#[test]
+fn the_queue_of_a_shipped_collector_is_awaited_after_any_fault() {
+    const QUEUE_UP: usize = 41;
+    let records = checked_seeds((Twist::first_seed(QUEUE_UP, Kind::Receivers)..).take(6));
+    assert!(records.iter().all(|it| it.counts.traces > 0 && it.counts.late_records == 0));
+}
+
+#[test]
+fn a_shipped_collector_loses_no_span_in_a_crash_loop() {
+    const CRASH_LOOP: usize = 42;
+    let records = checked_seeds((Twist::first_seed(CRASH_LOOP, Kind::Receivers)..).take(12));
+    assert!(records.iter().all(|it| it.counts.traces > 0 && it.log.dropped.is_empty()));
+}
+
 /// One seed of each twist, with one kind and one weather after another.
 #[test]
 fn promises_hold_with_each_twist() {

@@ -14,12 +14,12 @@ use crate::world::{Arrival, Role, SdkSpan, Sender};
 /// A Collector cancels a try after this long.
 const COLLECTOR_TIMEOUT: Duration = Duration::from_secs(5);
 
-fn change_senders(it: &mut Scenario, change: impl FnMut(&mut Sender)) {
+pub fn change_senders(it: &mut Scenario, change: impl FnMut(&mut Sender)) {
     it.world.sdk_traffic.iter_mut().flat_map(|traffic| &mut traffic.senders).for_each(change);
 }
 
 /// All senders rest between tries, and cancel them, as a Collector does.
-fn use_collectors(rng: &mut Rng, it: &mut Scenario) {
+pub fn use_collectors(rng: &mut Rng, it: &mut Scenario) {
     deployment::use_default_retries(rng, it);
     change_senders(it, |sender| {
         (sender.backs_off, sender.timeout) = (true, Some(COLLECTOR_TIMEOUT))
