@@ -5,7 +5,6 @@ use std::time::Duration;
 use etg_core::SpanMetrics;
 use etg_span::Format;
 
-use crate::fault::Fault;
 use crate::scenario::Scenario;
 
 /// Added to a seed, this turns span metrics on.
@@ -44,9 +43,7 @@ pub fn apply(seed: u64, scenario: &mut Scenario) {
         scenario.layout.analysis.policies =
             Some(stored_policies(&[&slow[..], &share, limited][..2 + usize::from(has_limit)]));
     }
-    // With retention comes a reader that lags behind, and that would rightly find a destroyed part damaged.
-    let loses_part = scenario.episodes.iter().any(|it| matches!(it.fault, Fault::PartLost(_)));
-    if seed >= EXPIRING && !loses_part {
+    if seed >= EXPIRING {
         let retention = &mut scenario.layout.retention;
         retention.sampled_age = Some(Duration::from_millis(1));
         retention.interval = retention.interval.max(Duration::from_millis(400));

@@ -81,6 +81,7 @@ pub async fn lose_part(sim: &Sim, seed: u64) {
     sim.objects.put(name, "damaged".into()).await.expect("memory does not fail");
     let shard = name.filename().and_then(|it| it.split(['-', '.']).nth(1)?.parse().ok());
     sim.state().lost_parts.extend(window_of(name).zip(shard));
+    sim.state().record.destroyed_part = window_of(name).zip(shard);
 }
 
 /// Gives the destroyed parts up, as if they could not be rebuilt. Only what is declared lost may be missing.
