@@ -357,7 +357,7 @@ async fn simulate(seed: u64, first_slot: u32) {
 /// `ETG_LOG_SEEDS` gives another number of seeds. Receivers of high slots list only their own.
 #[test]
 fn every_cut_has_all_that_was_acknowledged_before_it() {
-    for seed in 0..std::env::var("ETG_LOG_SEEDS").map_or(24, |it| it.parse().unwrap()) {
+    for seed in 0..std::env::var("ETG_LOG_SEEDS").map_or(40, |it| it.parse().unwrap()) {
         for first_slot in [0, 16] {
             let mut runtime = tokio::runtime::Builder::new_current_thread();
             let runtime = runtime.enable_time().start_paused(true).build().unwrap();

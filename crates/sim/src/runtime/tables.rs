@@ -92,7 +92,7 @@ pub async fn note_change(sim: &Sim, name: &Path, is_deleted: bool) {
         record.saved_rows_bytes =
             record.saved_rows_bytes.max(rows.map(|it| u64::from(it.index.end)).sum());
     }
-    if sim.state().record.tables_damaged > 0 {
+    if sim.state().record.tables_damaged > 0 || is_superseded(&store, since).await {
         return;
     }
     let folder = store.table(Sharding { since, count: 0 }, shard);
@@ -102,7 +102,7 @@ pub async fn note_change(sim: &Sim, name: &Path, is_deleted: bool) {
     for file in &newest.files {
         is_whole &= folder.read(file, file.index.clone()).await.is_ok();
     }
-    if !is_whole && !is_superseded(&store, since).await {
+    if !is_whole {
         let detail = format!("at {:?}, after a change of {name}", sim.now());
         sim.state().record.deletions.offences.push(("the_newest_checkpoint_is_whole", detail));
     }
