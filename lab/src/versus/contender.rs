@@ -37,7 +37,7 @@ impl Contender {
         up.arg("--run-dir").arg(folder);
         up.args(["--collectors", &trial.args.collectors.to_string()]);
         up.args(["--reach-time", &format!("{}ms", trial.args.reach.as_millis())]);
-        if !trial.args.no_silent_peers {
+        if trial.args.silent_peers {
             up.args(crate::silent_peers::SILENT_PEERS);
         }
         up.args(&trial.args.up_args);

@@ -18,9 +18,9 @@ pub struct Args {
     /// Share of traces that fail, from 0 to 1. The burst has 0.2
     #[arg(long, default_value_t = 0.005)]
     pub failing: f64,
-    /// Leave etg to learn which peers send no spans, as by default. Some traces then wait for the hold
+    /// Tell etg which peers send no spans. By default it learns that, and some traces wait for the hold meanwhile
     #[arg(long)]
-    pub no_silent_peers: bool,
+    pub silent_peers: bool,
     /// Give every trace this many spans [default: a heavy tail with a mean near 20]
     #[arg(long)]
     pub trace_spans: Option<u32>,

@@ -94,7 +94,7 @@ impl Trial<'_> {
     }
 
     fn hold(&self) -> Duration {
-        HOLD * u32::from(self.kind == Kind::Etg && self.args.no_silent_peers)
+        HOLD * u32::from(self.kind == Kind::Etg && !self.args.silent_peers)
     }
 
     fn client(&self) -> ClientConfig {
