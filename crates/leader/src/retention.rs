@@ -332,7 +332,7 @@ impl Retainer {
         if let Some(limit) = size_limit.filter(|&it| kept.bytes() > it) {
             let aim = limit - limit / u64::from(STEP_DIVISOR);
             let too_much = self.last(store, kept, |plan| kept.bytes_since(plan) > aim).await?;
-            by_size = Some(too_much.next().min(latest.window));
+            by_size = Some(self.plan(store, too_much.next().min(latest.window)).await?.window);
         }
         Ok([by_age, by_size])
     }
@@ -434,8 +434,17 @@ pub async fn oldest_remembered(
 }
 
 /// A plan without its blocks, as they may take megabytes.
-async fn read_plan(store: &Store, window: WindowId) -> Result<Arc<Plan>, StoreError> {
-    Ok(store.existing_outline(window).await?.shared())
+///
+/// The next intact plan stands for a damaged one, which so counts as a little younger than it is, and expires in its turn.
+async fn read_plan(store: &Store, mut window: WindowId) -> Result<Arc<Plan>, StoreError> {
+    loop {
+        match store.existing_outline(window).await {
+            Err(StoreError::Damaged { .. }) if Some(window) < store.newest_known_plan() => {
+                window = window.next();
+            }
+            outline => return Ok(outline?.shared()),
+        }
+    }
 }
 
 /// The last window up to `high` of whose plan `holds` is true, given that it is of `low`'s.

@@ -10,6 +10,7 @@ use std::time::{Duration, SystemTime};
 use etg_harness::Fate;
 use rustix::process::Signal;
 
+use crate::gaps::flip_a_bit;
 use crate::harness::{Process, Traffic, World, count_traces, linger, long_span, wait_for};
 
 const FLAGS: &str = "--collectors 2 --reach 100";
@@ -95,6 +96,21 @@ fn a_store_is_kept_near_its_size() {
     let bytes = bytes_on_disk(&[world.stored("plan"), world.stored("part")].concat());
     // A round is about 140 kB, and the newest windows are not counted yet.
     assert!((700_000..1_400_000).contains(&bytes), "the store holds {bytes} bytes");
+}
+
+/// A single plan would be restored from its copy in the next.
+#[test]
+fn damaged_plans_expire_like_any_others() {
+    let world = World::new(2);
+    let mut follower = world.follow();
+    let mut up = world.up_live(FLAGS);
+    (0..8).for_each(|round| add_round(&world, &mut up, &follower, round));
+    up.signal(Signal::TERM);
+    up.exits();
+    world.stored("plan")[..3].iter().for_each(|plan| flip_a_bit(plan, |bytes| bytes / 2));
+    let mut up = world.up_live(&format!("{FLAGS} --retain-size 1MB"));
+    outlive_all_windows(&world, &mut up, &follower, &mut 8);
+    finish(&world, &mut up, &mut follower);
 }
 
 fn bytes_on_disk(files: &[PathBuf]) -> u64 {
