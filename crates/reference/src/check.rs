@@ -6,6 +6,7 @@ use std::mem;
 
 use anyhow::{Context, Result};
 
+use crate::expected::FailingSpan;
 use crate::line::{Digest, TraceId};
 use crate::printed::{Printed, for_each_entry};
 use crate::{Expected, Flaw, Report};
@@ -147,7 +148,10 @@ impl Checker<'_> {
             }
             (0, 0) if pieces().all(is_sorted) => return,
             (1.., 0) if may_be_late && pieces().all(is_sorted) => {
-                (Flaw::Unrecorded, format!("and its late records lack {absent} of {spans} spans"))
+                let is_absent = |span: &FailingSpan| balance[&span.digest] < 0;
+                let is_final = is_any_passed_over(with_copies, is_absent);
+                let flaw = if is_final { Flaw::PassedOver } else { Flaw::Unrecorded };
+                (flaw, format!("and its late records lack {absent} of {spans} spans"))
             }
             (0, 0) => (Flaw::Misordered, format!("has all {spans} spans, in the wrong order")),
             (_, 0) => (Flaw::Partial, format!("lacks {absent} of its {spans} spans")),
@@ -182,4 +186,17 @@ impl Checker<'_> {
             self.expected.positions(trace).max()? - self.expected.positions(trace).min()?;
         (distance > reach).then_some(distance)
     }
+}
+
+/// Whether an absent one of a trace's `spans` can no longer come, as a span from a later record of its stream has been output.
+fn is_any_passed_over(spans: &[FailingSpan], is_absent: impl Fn(&FailingSpan) -> bool) -> bool {
+    // Of identical spans, nothing shows which one was output.
+    let mut occurrences = HashMap::<Digest, usize>::new();
+    spans.iter().for_each(|span| *occurrences.entry(span.digest).or_default() += 1);
+    let mut last_output = HashMap::<u32, u64>::new();
+    for span in spans.iter().filter(|span| !is_absent(span) && occurrences[&span.digest] == 1) {
+        let last = last_output.entry(span.stream).or_default();
+        *last = span.position.max(*last);
+    }
+    spans.iter().any(|it| is_absent(it) && Some(&it.position) < last_output.get(&it.stream))
 }

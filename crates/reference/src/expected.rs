@@ -21,8 +21,8 @@ pub(crate) struct FailingSpan {
     /// An index into `Expected::ids`.
     trace: u32,
     pub start: u64,
-    stream: u32,
-    position: u64,
+    pub stream: u32,
+    pub position: u64,
     /// The span's index among all spans of the stream. It orders the spans within one OTLP record.
     number: u64,
     pub digest: Digest,

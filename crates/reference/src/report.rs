@@ -17,6 +17,8 @@ pub enum Flaw {
     Partial,
     /// A trace that may have broken the reach lacks spans, and no late record has them.
     Unrecorded,
+    /// The same, and no late record can bring them any more, as later spans of their stream have been output.
+    PassedOver,
     /// A trace has the right spans in the wrong order.
     Misordered,
     /// A trace has no error span in the streams, or none as it was output.
@@ -45,6 +47,8 @@ pub struct Report {
     pub(crate) late_spans: u64,
     pub(crate) unchecked: u64,
     flaws: BTreeMap<Flaw, Cases>,
+    /// Traces that lack spans, for which there may be a good reason.
+    not_whole: Cases,
 }
 
 impl Report {
@@ -70,11 +74,25 @@ impl Report {
         self.flaws.keys().all(|&flaw| flaw == Flaw::Missing)
     }
 
-    /// The report without its missing traces and late records, for output that is known to be unfinished.
+    /// The report without its missing traces and late records, for output that is known to be unfinished. It still names the
+    /// traces that those records would complete.
     #[must_use]
     pub fn excuse_missing(mut self) -> Self {
         self.flaws.remove(&Flaw::Missing);
-        self.flaws.remove(&Flaw::Unrecorded);
+        self.excuse(Flaw::Unrecorded)
+    }
+
+    /// The report for a store that no longer has all its output. An earlier trace with the same ID may have had the spans
+    /// that a trace has passed over.
+    #[must_use]
+    pub fn excuse_passed_over(self) -> Self {
+        self.excuse(Flaw::PassedOver)
+    }
+
+    fn excuse(mut self, flaw: Flaw) -> Self {
+        let Cases { count, named } = self.flaws.remove(&flaw).unwrap_or_default();
+        self.not_whole.count += count;
+        self.not_whole.named.extend(named);
         self
     }
 
@@ -117,8 +135,14 @@ impl fmt::Display for Report {
         if self.late_records > 0 {
             write!(f, ", and {} spans in {} late records", self.late_spans, self.late_records)?;
         }
-        for (flaw, cases) in &self.flaws {
-            write!(f, "\n{}: {}", format!("{flaw:?}").to_lowercase(), cases.count)?;
+        let name = |flaw| match flaw {
+            Flaw::PassedOver => "passed over".into(),
+            _ => format!("{flaw:?}").to_lowercase(),
+        };
+        let flaws = self.flaws.iter().map(|(&flaw, cases)| (name(flaw), cases));
+        let not_whole = Some(("not whole so far".into(), &self.not_whole));
+        for (name, cases) in flaws.chain(not_whole.filter(|it| it.1.count > 0)) {
+            write!(f, "\n{name}: {}", cases.count)?;
             for case in &cases.named {
                 write!(f, "\n  {case}")?;
             }

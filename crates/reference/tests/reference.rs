@@ -179,6 +179,22 @@ fn files_are_ordered_bytewise_and_others_ignored() {
 }
 
 #[test]
+fn unfinished_output_is_not_excused_for_a_span_that_it_has_passed_over() {
+    let (error, other) = ("a1|1|s|p|1|a|b|h|error=1\n", "a1|2|s|p|1|a|b|h|\n");
+    let check = |stream: String| {
+        let expected = Expected::from_memory(&[stream], &Rules::default()).with_reach_in_time();
+        let expected = expected.with_late_records(&[][..]).unwrap();
+        expected.check(format!("{error}\n").as_bytes()).unwrap().excuse_missing()
+    };
+    assert!(!check(format!("{other}{error}")).is_right());
+    let may_come = check(format!("{error}{other}"));
+    assert!(
+        may_come.is_right() && may_come.to_string().contains("not whole so far: 1"),
+        "{may_come}"
+    );
+}
+
+#[test]
 fn a_trace_and_its_late_records_hold_each_span_once() {
     let [a, b, c] = ["1|s|p|1|a|b|h|error=1", "2|s|p|1|a|b|h|", "3|s|p|1|a|b|h|"]
         .map(|rest| format!("a1|{rest}\n"));

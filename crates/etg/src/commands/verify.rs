@@ -146,6 +146,7 @@ impl Limits {
             }
             _ => None,
         };
+        report = if cause.is_some() { report.excuse_passed_over() } else { report };
         let is_all_due = cause.is_none() && self.is_finished;
         match cause {
             Some(cause) => writeln!(out, "{cause}, so {absent} absent traces prove nothing")?,
