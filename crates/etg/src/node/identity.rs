@@ -10,24 +10,17 @@ use etg_core::WindowId;
 use etg_log::Log;
 use etg_status::Role;
 use etg_store::{Manifest, Store, StoreError, Witness};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 const FOLDER_INTERVAL: Duration = Duration::from_secs(2);
 /// Longer, because each request costs money.
 const BUCKET_INTERVAL: Duration = Duration::from_secs(10);
 
-/// A node that learns of no new plan waits for this share of the time that it has been idle, up to a limit.
-const IDLE_DIVISOR: u32 = 3;
-const IDLE_INTERVAL_MAX: Duration = Duration::from_secs(120);
-
 /// Returns once `store` has another manifest than this one, has a version that this release does not know, or has
 /// lost plans that a node of this `role` knows of.
 pub async fn store_is_replaced(store: &Store, manifest: &Manifest, role: Role) -> Error {
-    let (mut witness, mut newest) = (Witness::new(store.clone()), (None, Instant::now()));
+    let mut witness = Witness::new(store.clone());
     loop {
-        if newest.0 != store.newest_known_plan() {
-            newest = (store.newest_known_plan(), Instant::now());
-        }
         // Collectors may be a thousand, and the leader's calls tell them of the newest plans for free.
         if role != Role::Collector
             && let Ok(latest) = store.latest_window().await
@@ -49,11 +42,7 @@ pub async fn store_is_replaced(store: &Store, manifest: &Manifest, role: Role) -
                 );
             }
             Err(newer @ StoreError::Newer(_)) => return newer.into(),
-            _ if !store.is_billed() => sleep(FOLDER_INTERVAL).await,
-            _ => {
-                sleep((newest.1.elapsed() / IDLE_DIVISOR).clamp(BUCKET_INTERVAL, IDLE_INTERVAL_MAX))
-                    .await
-            }
+            _ => sleep(interval(store.is_billed())).await,
         }
     }
 }
@@ -70,4 +59,28 @@ pub async fn log_is_replaced(log: &Log) -> Error {
 
 fn interval(is_billed: bool) -> Duration {
     if is_billed { BUCKET_INTERVAL } else { FOLDER_INTERVAL }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use etg_core::{Bounds, Distance, Settings};
+    use object_store::memory::InMemory;
+    use tokio::time::timeout;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_node_that_has_long_been_idle_notices_another_store_in_a_bucket_within_ten_seconds() {
+        let store = Store::new(Arc::new(InMemory::new())).billed();
+        let settings =
+            Settings::new(Bounds { reach: Distance::millis(1), lookback: None }, Vec::new());
+        let [own, other] =
+            [1, 2].map(|id| Manifest::new(id, vec!["a.log".into()], settings.clone()));
+        let mut watch = std::pin::pin!(store_is_replaced(&store, &own, Role::Receiver));
+        assert!(timeout(Duration::from_secs(1_000), &mut watch).await.is_err());
+        store.initialise(&other).await.unwrap();
+        assert!(timeout(Duration::from_secs(10), watch).await.is_ok());
+    }
 }
