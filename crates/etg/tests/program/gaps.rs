@@ -690,7 +690,9 @@ fn no_span_is_lost_with_all_plans_up_to_less_than_a_reach_ago() {
     (0..4).for_each(|_| add_a_window(&mut up));
     world.kill_everything();
     // Retention deletes a plan only some time after it has written the low watermark.
-    lost.iter().filter(|it| it.exists()).for_each(|plan| flip_a_bit(plan, |bytes| bytes / 2));
+    let lost = Vec::from_iter(lost.iter().filter(|it| it.exists()));
+    assert!(!lost.is_empty(), "retention has left no plan to damage");
+    lost.iter().for_each(|plan| flip_a_bit(plan, |bytes| bytes / 2));
     let said = accept_gap(&world, "--streams streams");
     assert!(!said.contains("also gives up"), "spans that the stream has are given up: {said}");
     world.append(0, line("a", 2, "op", "error=1"));
