@@ -608,9 +608,9 @@ plant lookback-is-not-searched 'the_lookback_of_lost_collectors an_error_that_is
 plant dropped-block-marks-nothing 'a_shorter_lookback_marks a_short_log_marks' \
     'has_dropped = true' '()'
 plant every-trace-has-lost-a-block 'a_shorter_lookback_marks a_short_log_marks' \
-    'from < unknown_before' 'from < plan.reads_from'
+    'needs_of(row, &self.origins, plan).looks_back_from < unknown_before' 'needs_of(row, &self.origins, plan).looks_back_from < plan.reads_from'
 plant lost-postings-mark-nothing whose_saved_table_is_lost \
-    'from < unknown_before' 'false'
+    'needs_of(row, &self.origins, plan).looks_back_from < unknown_before' 'false'
 plant spans-from-before-the-lookback-are-pulled 'keeps_the_old_spans_that_its_snapshot pulled_by_chance' \
     'it.entered.end >= needs.looks_back_from' 'it.entered.end >= needs.looks_back_from.min(plan.reads_from)'
 
