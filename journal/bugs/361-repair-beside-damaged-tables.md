@@ -14,3 +14,5 @@ such trace, and the part came out with marks that it had not had.
 **Cost.** About 70 bytes in a part's last pages. No request.
 
 **Tests.** `cargo run -p etg-sim -- --frozen repair_is_refused_beside_damaged_tables`, and `repair::the_newest_part_is_verified_by_its_records_if_its_header_is_lost`.
+
+**Why the rest stays.** The part, the saved tables and the old segments are then all gone, and nothing else says which traces had a span there. A repair could only try every subset of the part's traces against the digest. It refuses rather than publish a trace with other marks than readers have seen.

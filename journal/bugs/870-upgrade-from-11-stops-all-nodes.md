@@ -10,3 +10,5 @@ If a receiver came first, old assemblers halted with "a damaged or missing segme
 **So far.** The manual now says to replace all nodes at once, and to give nothing up.
 
 **Test.** `OLD_ETG=… lab/checks/receivers/run ETG upgrade-rolling upgrade-any-order`, with a build of 8895fbfb.
+
+**Why it stays.** The nodes that exit are of a release that cannot be changed. They would go on only beside a release that also writes version 11 and speaks its protocol. That would be a second receiver, log and protocol, kept only so that old programs run. Stores of version 11 open whole.
