@@ -6,8 +6,9 @@
 //! - The queue is no older than the fault, less what the sender has made up since. That also bounds what a replay of old spans can cost.
 //! - A queue grows, shrinks, or has a request ready for each answer. Otherwise the lag is the sender's usual one, as with a slow clock, and ends the recovery.
 //!
-//! If the usual lag is unknown, the sender's clock is taken to be right. If its lag rules that out, only a shrinking lag shows a queue, which
-//! then counts as having been as old as the fault.
+//! If the usual lag is unknown, a lag that is shrinking shows a queue, which counts as having been as old as the fault. That holds whatever the
+//! sender's clock says: one that is 20 s ahead makes the last 20 s of a queue look prompt. While the lag is not shrinking, the clock is taken
+//! to be right, unless the lag rules that out.
 //!
 //! For example, the only receiver is away from 100 s to 160 s. At 170 s a Collector brings its successor spans that ended at 100 s, and at
 //! 200 s those of 160 s. Time is held back by 70 s and then by 40 s, until the Collector has caught up at 240 s.
@@ -24,6 +25,9 @@ use super::lag::{EXPORT_MILLIS, GROWTH_MILLIS_MIN, Lag};
 pub const PROBATION: Duration = Duration::from_secs(10);
 /// A lag has moved if it is this much beyond its last extreme.
 const STEP_MILLIS: i64 = 200;
+/// A queue is still draining if its lag has moved within this time, and so many requests have come. The median of fewer moves late.
+const DRAINING_WITHIN: Duration = Duration::from_secs(5);
+const DRAINING_REQUESTS_MIN: usize = 6;
 
 pub struct Recovery {
     began_at: Instant,
@@ -85,10 +89,14 @@ impl Recovery {
 
     /// The lag that the sender would have without its queue, if the recovery is excused. `expected_millis` is a guess at it, and is
     /// given only if the sender's usual lag is unknown.
-    pub fn base_millis(&self, lag: &Lag, expected_millis: Option<i64>) -> i64 {
+    pub fn base_millis(&self, lag: &Lag, expected_millis: Option<i64>, now: Instant) -> i64 {
+        let is_draining = self.has_shrunk
+            && now.checked_sub(DRAINING_WITHIN).is_some_and(|since| {
+                since < self.moved_at && lag.count_since(since) >= DRAINING_REQUESTS_MIN
+            });
         let floor = self.floor_millis.unwrap_or(self.unexplained_millis - EXPORT_MILLIS);
         let assumed = match expected_millis {
-            Some(expected) if self.is_plausible(lag, expected) => expected,
+            Some(expected) if !is_draining && self.is_plausible(lag, expected) => expected,
             Some(_) if self.has_shrunk => floor,
             _ => i64::MAX,
         };

@@ -470,3 +470,17 @@ async fn a_collector_behind_a_slow_link_is_awaited_but_no_sender_that_trickles_o
         assert_eq!(held, is_awaited.then_some(19));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_clock_that_is_ahead_by_less_than_an_outage_hides_none_of_its_queue() {
+    let skews: [fn(u64, u64) -> i64; 3] = [|_, _| 8_000, |_, _| 20_000, |_, _| 45_000];
+    for mut rig in
+        skews.into_iter().flat_map(|skew_millis| rigs(Habits { skew_millis, ..COLLECTOR }))
+    {
+        rig.run(10).await;
+        rig.restart(60).await;
+        rig.run(7).await;
+        rig.assert_awaited(100).await;
+        rig.assert_not_awaited(10).await;
+    }
+}

@@ -154,7 +154,7 @@ impl Track {
             .or(surroundings.prompt_millis)
             .filter(|_| !self.is_usual_lag_known);
         let base_millis =
-            self.recovery.as_ref().map(|it| it.base_millis(&self.lag, expected_millis));
+            self.recovery.as_ref().map(|it| it.base_millis(&self.lag, expected_millis, now));
         let recovering = base_millis.and_then(|it| self.lag.queued_for(it, was_behind));
         self.needs_excuse = recovering.is_some() && has_advanced && !is_excused;
         let by_fault = recovering.filter(|_| is_excused);
