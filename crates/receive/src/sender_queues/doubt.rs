@@ -5,7 +5,7 @@
 //! | Reason | Shows as | Explains an excess of |
 //! |---|---|---|
 //! | The traffic has stopped, and SDKs send what they still hold | Spans' times that stand still | One period of their timers |
-//! | Its hosts' clocks differ | Lags that scatter | A few times that scatter |
+//! | Its hosts' clocks differ | Lags that scatter | A few times that scatter. Its [fastest clock](super::fastest_clock) still shows a shorter queue |
 //! | It replays recorded spans slowly | Old spans, and a lag that has grown from its first request on | Any size |
 //!
 //! A real queue is noticed once it exceeds that. Doubt never ends a wait that has begun.

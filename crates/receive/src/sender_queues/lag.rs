@@ -121,6 +121,17 @@ impl Lag {
         DEVIATIONS * self.median(|it| (it.lag_millis - self.median_millis).abs())
     }
 
+    /// Whether a quarter of the recent lags are further from their median than SDKs' timers explain.
+    pub fn has_several_clocks(&self) -> bool {
+        let is_far = |it: &&Sample| (it.lag_millis - self.median_millis).abs() >= EXPORT_MILLIS;
+        self.recent.len() == RECENT_MAX
+            && self.recent.iter().filter(is_far).count() > RECENT_MAX / 4
+    }
+
+    pub fn recent(&self) -> &VecDeque<Sample> {
+        &self.recent
+    }
+
     pub fn usual_millis(&self) -> i64 {
         self.usual_millis + self.jumped_millis
     }

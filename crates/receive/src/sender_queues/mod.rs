@@ -5,7 +5,7 @@
 //!
 //! ```text
 //!  request --> senders --> track --> backlog --> the receiver's reports confirm no later time
-//!              (whose?)    |- lag         for how long was it queued?
+//!              (whose?)    |- lag         for how long was it queued, also by its `fastest_clock`?
 //!                          |- doubt       may that lag have another reason?
 //!                          |- saturation  was this receiver overloaded?
 //!                          '- recovery    does one of the `faults` of any receiver explain it?
@@ -21,6 +21,7 @@
 //! So only the time up to 130 s counts towards any trace's reach.
 
 mod doubt;
+mod fastest_clock;
 mod faults;
 mod lag;
 mod recovery;
@@ -44,7 +45,7 @@ pub use self::saturation::APPEND_DELAY_MIN;
 use self::saturation::{IN_FLIGHT_MAX, QUIET_MAX, Saturation, TROUBLE_MIN};
 pub use self::senders::Pace;
 use self::senders::Senders;
-use self::track::{Finding, Surroundings, Track};
+use self::track::{Finding, Surroundings, Track, TrackId};
 
 /// Counts a request among those of its sender until it is dropped.
 pub struct InFlight<'a> {
@@ -90,7 +91,7 @@ struct State {
     faults: Faults,
     senders: Senders,
     /// By the ID of the track, even if that is gone with its connection.
-    backlogs: HashMap<u64, Backlog>,
+    backlogs: HashMap<TrackId, Backlog>,
     last_track_id: u64,
     /// By how much the last look has held time back.
     held_back: Duration,
@@ -147,14 +148,12 @@ impl SenderQueues {
             recovered_millis,
             patience: state.patience,
         };
-        state.senders.for_each_track(pace, resources, |track| {
-            let Some(track) = track else {
-                state.last_track_id += 1;
-                *track = Some(Box::new(Track::new(state.last_track_id, began_at, sample)));
-                return;
-            };
+        // The usual lags of the other tracks are those of other clocks.
+        let for_twins =
+            Surroundings { expected_millis: None, recovered_millis: None, ..surroundings };
+        let mut judge = |track: &mut Track, sample, surroundings| {
             let known = state.backlogs.remove(&track.id);
-            let backlog = match track.on_request(began_at, sample, known.is_some(), &surroundings) {
+            let backlog = match track.on_request(began_at, sample, known.is_some(), surroundings) {
                 Finding::NoBacklog => None,
                 Finding::NoProgress => known.map(|it| Backlog { heard_at: now, ..it }),
                 Finding::Backlog { queued_for, owed } => now
@@ -163,6 +162,18 @@ impl SenderQueues {
             };
             state.backlogs.extend(backlog.map(|it| (track.id, it)));
             state.needs_reports |= track.needs_excuse;
+        };
+        state.senders.for_each_track(pace, resources, |track| {
+            let Some(track) = track else {
+                state.last_track_id += 1;
+                let id = TrackId::Plain(state.last_track_id);
+                *track = Some(Box::new(Track::new(id, began_at, sample)));
+                return;
+            };
+            judge(track, sample, &surroundings);
+            if let Some((twin, sample)) = track.twin_for(began_at, sample) {
+                judge(twin, sample, &for_twins);
+            }
         });
     }
 
@@ -177,8 +188,8 @@ impl SenderQueues {
     pub fn on_unanswered_probe(&self, pace: &Pace) {
         let state = &mut *self.state.lock().unwrap();
         state.senders.for_each_track(pace, &[], |track| {
-            if let Some(backlog) = track.as_ref().and_then(|it| state.backlogs.get_mut(&it.id)) {
-                backlog.heard_at = Instant::now();
+            for id in track.iter().flat_map(|it| it.ids()) {
+                state.backlogs.entry(id).and_modify(|it| it.heard_at = Instant::now());
             }
         });
     }

@@ -484,3 +484,19 @@ async fn a_clock_that_is_ahead_by_less_than_an_outage_hides_none_of_its_queue() 
         rig.assert_not_awaited(10).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn nor_do_a_few_clocks_that_are_far_apart_hide_a_short_queue() {
+    let skews: [fn(u64, u64) -> i64; 3] = [
+        |_, random| (random % 5) as i64 * -15_000,
+        |_, random| (random % 5) as i64 * 5_000,
+        |_, random| (random % 3) as i64 * 40_000 - 40_000,
+    ];
+    for skew_millis in skews {
+        let mut rig = Rig::new(Habits { skew_millis, ..COLLECTOR }, 1);
+        rig.run(20).await;
+        rig.habits.requests_per_second = OVERLOADED.requests_per_second;
+        let outcome = rig.run(100).await;
+        assert!(outcome.missed_millis < 6_000, "{outcome:?}");
+    }
+}

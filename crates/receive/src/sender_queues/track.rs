@@ -17,6 +17,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use super::doubt::Doubt;
+use super::fastest_clock::FastestClock;
 use super::faults::Faults;
 use super::lag::{EXPORT_MILLIS, GROWTH_MILLIS_MIN, Lag, Sample, millis};
 use super::recovery::{PROBATION, Recovery};
@@ -68,9 +69,21 @@ pub enum Finding {
     },
 }
 
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum TrackId {
+    /// A track of requests as they come.
+    Plain(u64),
+    /// The twin of that track, which gets them [redated](FastestClock::redate).
+    Twin(u64),
+}
+
 pub struct Track {
-    pub id: u64,
+    pub id: TrackId,
     lag: Lag,
+    /// Only while its sender forwards several clocks.
+    twin: Option<Box<(FastestClock, Track)>>,
+    /// A smaller excess begins no backlog.
+    margin: Duration,
     /// When its last request arrived, and when the last was acknowledged.
     arrived_at: Instant,
     answered_at: Instant,
@@ -104,13 +117,15 @@ pub struct Track {
 }
 
 impl Track {
-    pub fn new(id: u64, began_at: Instant, first: Sample) -> Self {
+    pub fn new(id: TrackId, began_at: Instant, first: Sample) -> Self {
         let lag = Lag::new(first);
         Self {
             id,
             doubt: Doubt::new(&lag, first.arrived_at),
             is_owed: false,
             lag,
+            twin: None,
+            margin: Duration::ZERO,
             arrived_at: first.arrived_at,
             answered_at: first.arrived_at,
             busy_since: began_at,
@@ -161,6 +176,7 @@ impl Track {
 
         let is_busy = was_behind || now - self.busy_since >= RUN_MIN || self.is_throttled();
         let grown = self.lag.queued_for(self.lag.usual_millis(), was_behind).filter(|_| is_busy);
+        let grown = grown.filter(|&it| was_behind || it >= self.margin);
         let is_replay =
             self.doubt.is_replay(&self.lag, surroundings.prompt_millis, self.in_flight_max);
         self.is_owed = by_fault.is_some()
@@ -175,8 +191,29 @@ impl Track {
         }
     }
 
+    /// Its twin, if one is to judge the request that this track has just taken in, and the request as the twin gets it.
+    pub fn twin_for(&mut self, began_at: Instant, sample: Sample) -> Option<(&mut Self, Sample)> {
+        let (TrackId::Plain(number), now) = (self.id, sample.arrived_at) else { return None };
+        self.twin.take_if(|it| !it.0.add(sample, &self.lag));
+        if self.twin.is_none() {
+            let clock = FastestClock::of(&self.lag, now)?;
+            let twin = Self::new(TrackId::Twin(number), began_at, clock.redate(sample));
+            self.twin = Some(Box::new((clock, twin)));
+            return None;
+        }
+        let (clock, twin) = self.twin.as_deref_mut()?;
+        twin.margin = clock.margin(now);
+        Some((twin, clock.redate(sample)))
+    }
+
+    /// Its own ID, and that of its twin.
+    pub fn ids(&self) -> impl Iterator<Item = TrackId> {
+        [self.id].into_iter().chain(self.twin.as_ref().map(|it| it.1.id))
+    }
+
     /// A request is answered whose `upload` took this time.
     pub fn on_answer(&mut self, upload: &Range<Instant>, now: Instant) {
+        self.twin.iter_mut().for_each(|it| it.1.on_answer(upload, now));
         let in_flight = self.lag.count_since(upload.start) as u32;
         self.in_flight_max = self.in_flight_max.max(in_flight);
         let since = if self.in_flight_max > SDK_IN_FLIGHT_MAX { upload.start } else { upload.end };
