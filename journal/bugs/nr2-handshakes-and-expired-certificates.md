@@ -1,6 +1,6 @@
 # NR2, NR7. Failed handshakes count too readily, and not always
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by** an independent check of the fixes for senders and alerts.
 
@@ -10,6 +10,14 @@
 
 **Fix.** Only the receiver's own certificate counts, and not the alert `unknown_ca`.
 
-**What remains.** NR7, and any stranger's other alerts while the certificate has expired. Both need to know the addresses that have delivered spans.
+A client that hangs up after it was shown the certificate counts too, also right after the handshake. Either kind counts only while some sender may be missing (`receive/src/locked_out.rs`). So a monitor no longer stops the output of a receiver whose senders all keep their connections.
 
-**Tests.** `cargo test -p etg-receive --test expired_certificate`, and the case NR2. That of NR7 is an expected failure.
+**Not chosen.** Counting only addresses that have delivered. A restarted sender often has a new address, and a monitor may share that of a sender.
+
+**What remains.** A client says nothing about itself before it turns the certificate down, so a monitor and a sender give the same bytes.
+
+- While a connection that has delivered is closed and not replaced, a monitor's rejections make traces wait.
+- While none is, a sender that starts for the first time is not awaited.
+- A balancer that passes TCP through has one address. If its last new connection put up with the certificate, a sender behind it that just hangs up is taken for a health check.
+
+**Tests.** `cargo test -p etg-receive --test expired_certificate`, `cargo test -p etg-receive locked_out`, and the cases NR2 and NR7.

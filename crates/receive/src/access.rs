@@ -12,7 +12,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_rustls::rustls::server::WebPkiClientVerifier;
-use tokio_rustls::rustls::{self, RootCertStore, ServerConfig, crypto};
+use tokio_rustls::rustls::{RootCertStore, ServerConfig, crypto};
 use tracing::warn;
 use x509_parser::certificate::Validity;
 
@@ -108,13 +108,10 @@ impl Access {
         self.0.lock().unwrap().tls.as_ref().map(|it| it.config.clone().into())
     }
 
-    /// Whether a client has ended its handshake with this `error` while the receiver's certificate is not valid.
-    pub(crate) fn is_to_blame_for(&self, error: &std::io::Error) -> bool {
-        let cause = error.get_ref().and_then(|it| it.downcast_ref());
+    /// Whether the receiver's certificate has expired, or is not valid yet.
+    pub(crate) fn has_expired(&self) -> bool {
         let is_invalid = |tls: &Tls| tls.validity.iter().any(|it| !it.is_valid());
-        matches!(cause, Some(rustls::Error::AlertReceived(_) | rustls::Error::DecryptError))
-            && cause != Some(&rustls::Error::AlertReceived(rustls::AlertDescription::UnknownCA))
-            && self.0.lock().unwrap().tls.as_ref().is_some_and(is_invalid)
+        self.0.lock().unwrap().tls.as_ref().is_some_and(is_invalid)
     }
 
     /// Fails unless the request has a valid token or needs none, and names a host that passes.

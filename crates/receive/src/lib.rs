@@ -39,6 +39,7 @@ mod host;
 mod http2;
 mod limits;
 mod lingering;
+mod locked_out;
 mod lost_replies;
 mod metrics;
 mod nap;

@@ -35,6 +35,12 @@ pub fn is_silent(socket: RawFd) -> bool {
     info(socket).is_some_and(|it| it.tcpi_bytes_received == 0)
 }
 
+/// Whether no data has been sent on `socket`.
+#[cfg(target_os = "linux")]
+pub fn has_sent_nothing(socket: RawFd) -> bool {
+    info(socket).is_none_or(|it| it.tcpi_data_segs_out == 0)
+}
+
 /// Whether the backlog of `listener` was full before the connection that has just been accepted left it.
 #[cfg(target_os = "linux")]
 pub fn was_backlog_full(listener: RawFd) -> bool {
@@ -55,6 +61,11 @@ pub fn silence(_: RawFd) -> Duration {
 #[cfg(not(target_os = "linux"))]
 pub fn is_silent(_: RawFd) -> bool {
     false
+}
+
+#[cfg(not(target_os = "linux"))]
+pub fn has_sent_nothing(_: RawFd) -> bool {
+    true
 }
 
 #[cfg(not(target_os = "linux"))]
