@@ -1,6 +1,6 @@
 # NQ1. A receiver with a slow link cuts traces short
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by** an independent check of the core.
 
@@ -10,8 +10,9 @@
 
 **Fix.** A sender that has had over two requests in flight also counts as waiting while it uploads.
 
-**Cost.** A receiver cannot tell whose link is slow. So a Collector on a slow link of its own delays all traces too, up to the cap on its debt.
+That left 4 to 7 partial traces over HTTP/1 at 100 kbit/s and less. Single connections starve there for 20 s, which no median shows. So [lost packets](nq3-link-drops-large-packets.md) now hold time back too.
+With those alone, 4 of 869 traces were still partial at 70 kbit/s, all from the seconds before the first loss. Round trips grow before that, and hold time back by up to 8 s.
 
-**What remains.** Over HTTP/1 at 100 kbit/s and less, 4 to 7 traces are still partial, where 62 to 114 were, and none loses a span. That is not traced. The case NQ1 is an expected failure.
+**Cost.** A Collector on a slow link of its own delays all traces too, unless [other senders](nr3-a-senders-own-slow-link.md) show whose link it is.
 
-**Tests.** `cargo test -p etg-receive a_collector_behind_a_slow_link`.
+**Tests.** `cargo test -p etg-receive a_collector_behind_a_slow_link`, `cargo test -p etg-receive uplink`, and the case NQ1.

@@ -1,13 +1,29 @@
 # NQ3, NQ4. A receiver's link loses large packets, or very many
 
-**Status:** open
+**Status:** NQ3 is fixed, and NQ4 partly
 
 **Found by** an independent check of the core.
 
 **How it showed.** With a wrong MTU for over a lookback, 8 to 20 traces lost acknowledged spans. With 30% of all packets lost, up to 49 of 605 were partial, some unmarked. The status stayed green.
 
-**Cause.** Probes are small and get their answers, so no connection counts as silent (`receive/src/lost_replies.rs`). That was read from the code.
+**Cause.** Probes are small and get their answers, so no connection counts as silent (`receive/src/lost_replies.rs`).
 
-**Not tried.** An upload that stands still on a proven connection could count as silence. That must not let one sender hold all others up.
+The kernel's counters, read five times a second, showed what does tell. Data that has come out of order lies unreadable behind a *gap*. With the wrong MTU, both connections had one from the second look on. With 30% loss, one was open in about half of the looks.
 
-**Tests.** The cases NQ3 and NQ4 are expected failures.
+**Fix.** A connection whose gap stands counts as silent, which exposes its traces. Unless other senders show that the link is sound, all traces wait too (`receive/src/uplink`): as for refusals if no large request arrives, and otherwise for one more retry.
+
+**Not chosen.**
+
+| Option | Why not |
+|---|---|
+| An upload that stands still counts as silence | Its headers may be in the lost packet. And any client can stall an upload |
+| Every long gap is a refusal | At 100 kbit/s, one connection's gap stood for over 20 s while the others delivered. The output would have stopped, and not just lagged |
+| The receiver ceases to be ready | It would get no more requests, and so never learn that its link is sound again |
+
+**What failed.** Ending the wait one backoff after the last gap. In one run of NQ4, the only connection fell silent for 50 s, and 71 of 609 traces were partial, 5 of them unmarked. A silence now prolongs the trouble that came before it.
+
+**Cost.** While the link is bad, traces wait up to 75 s beyond the senders' queues. So they do if the bad link is that of a receiver's only sender.
+
+**What remains.** At 30% loss, TCP sometimes backs off so far that the receiver is cut off from its only sender. That sender may as well have died, so the traces that have no span from it are marked, and do not wait. A lost packet leaves no gap unless a later one arrives.
+
+**Tests.** `cargo test -p etg-receive uplink`, `cargo test -p etg-receive tcp::`, and the cases NQ3 and NQ4. The last is an expected failure, as it fails now and then.

@@ -32,12 +32,21 @@ pub struct Identity {
     since: Instant,
     /// When its last request came.
     used_at: Instant,
+    /// When its sender's [own queue](crate::evidence::Evidence::on_own_queue) was last noted under this ID.
+    pub queue_noted_at: Option<Instant>,
 }
 
 impl Identity {
     pub fn new(id: ConnectionId, address: Option<IpAddr>) -> Self {
         let now = Instant::now();
-        Self { id, address, resources: Default::default(), since: now, used_at: now }
+        Self {
+            id,
+            address,
+            resources: Default::default(),
+            since: now,
+            used_at: now,
+            queue_noted_at: None,
+        }
     }
 
     /// Takes in the `resources` of a request that comes `now`.

@@ -41,6 +41,7 @@ use crate::allocator::{resident_bytes, return_freed_pages};
 use crate::evidence::Trail;
 use crate::limits::Spare;
 use crate::sender_queues::Pace;
+use crate::uplink::Meter;
 
 /// While it uploads, or has had no request accepted, a connection is safe for this long after it was last active.
 pub const GRACE: Duration = Duration::from_millis(250);
@@ -112,6 +113,7 @@ pub struct Connection {
     pub admitted_at: Instant,
     pub trail: Trail,
     pub pace: Pace,
+    pub meter: Meter,
     /// Since when the bytes that were last read from it may have lain [unread](crate::unread).
     pub unread_since: Mutex<Option<Instant>>,
 }
@@ -200,11 +202,12 @@ impl Connections {
         table.open.len() >= self.limit && uploads.count() > self.limit / 2
     }
 
-    /// Each connection that has had a request accepted, with its ID and its socket.
-    pub fn proven_sockets(&self) -> Vec<(u64, RawFd, Arc<Connection>)> {
+    /// Each connection that is being served, with its ID and its socket.
+    pub fn sockets(&self) -> Vec<(u64, RawFd, Arc<Connection>)> {
         let table = self.table.lock().unwrap();
-        let proven = table.open.iter().filter(|(_, connection)| connection.is_proven());
-        proven
+        table
+            .open
+            .iter()
             .filter_map(|(&id, connection)| {
                 Some((id, *connection.socket.get()?, connection.clone()))
             })
@@ -461,6 +464,7 @@ impl Connection {
             socket,
             trail,
             pace,
+            meter: Meter::default(),
             unread_since,
             admitted_at: Instant::now(),
         }

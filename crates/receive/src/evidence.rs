@@ -8,6 +8,8 @@
 //! |---|---|
 //! | A keep-alive probe or a reply has had no acknowledgement in time | One has, or the client has closed the connection |
 //! | Its client cuts an upload off | Another request on it is stored |
+//! | A lost packet has kept its data from being read for as long | That packet has come |
+//! | Its sender has a [queue](crate::sender_queues) for which other traces do not wait | At once. This is repeated while the queue lasts |
 //!
 //! A resource that keeps coming is noted once in 10 s. If it then falls quiet, its last delivery is noted afterwards, as that may be
 //! the only sign that its sender has left a failed receiver.
@@ -34,6 +36,8 @@ const QUIET_AFTER: Duration = Duration::from_secs(6);
 const QUIET_LOOK_INTERVAL: Duration = Duration::from_secs(2);
 /// While only replies are lost, each retransmission ends a silence. One that begins within this time after that is the same fault.
 const RELAPSE_WITHIN: Duration = Duration::from_secs(2);
+/// A sender's own queue is noted at least this often, which is well within the backoff that follows each answer.
+const QUEUE_NOTED_WITHIN: Duration = Duration::from_secs(15);
 /// While the log cannot be written, so many failures and answers are kept.
 const UNWRITTEN_MAX: usize = 16 << 10;
 
@@ -144,6 +148,19 @@ impl Evidence {
         {
             noted.is_broken = true;
             self.note_failure(noted, began_at.elapsed());
+        }
+    }
+
+    /// A request has come that was `queued_for` so long. The connection's traces since then may have more spans in that queue.
+    pub fn on_own_queue(&self, trail: &Trail, queued_for: Duration) {
+        let interval = QUEUE_NOTED_WITHIN.min(queued_for / 2);
+        if let Some(noted) =
+            trail.noted.lock().unwrap().as_mut().filter(|it| it.failed_at.is_none())
+            && noted.identity.queue_noted_at.is_none_or(|it| it.elapsed() >= interval)
+        {
+            noted.identity.queue_noted_at = Some(Instant::now());
+            self.push(noted.failure(noted.identity.id, queued_for));
+            self.push(Notice::Answered(noted.identity.id));
         }
     }
 
@@ -356,6 +373,28 @@ mod tests {
             [ids.map(failure), ids.map(Notice::Answered)].concat()
         );
         assert_eq!(connect(&evidence, 1, [1]).1, siblings[0].1, "its retries are not exposed");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_senders_own_queue_exposes_its_traces_from_the_queues_head_on_and_keeps_doing_so() {
+        let evidence = evidence();
+        let mut ids = Vec::new();
+        for _ in 0..20 {
+            let (trail, id) = connect(&evidence, 1, [1]);
+            evidence.on_own_queue(&trail, Duration::from_secs(90));
+            evidence.on_closed(&trail);
+            ids.push(id);
+            sleep(Duration::from_secs(1)).await;
+        }
+        let (connection, resource) = (ids[0], ResourceId(1));
+        let pair = |millis| {
+            [
+                Notice::Failed { connection, resource, millis, is_broken: false },
+                Notice::Answered(connection),
+            ]
+        };
+        let notices = evidence.state.lock().unwrap().due_notices();
+        assert_eq!(notices, [110_000, 95_000].map(pair).concat(), "they were noted 20 and 5 s ago");
     }
 
     fn evidence() -> Evidence {

@@ -19,7 +19,7 @@
 //! A receiver keeps no state of its own. If it dies, the requests that it has not yet acknowledged
 //! are retried by their senders, at this receiver or at any other. Traces wait for those retries,
 //! provided that its appender is [reported on](etg_log::Appender::report_until). They also wait if
-//! `lost_replies` finds that its packets do not reach the senders, or if a drain leaves `stragglers`.
+//! `lost_replies` finds that its packets do not reach the senders, if its `uplink` loses theirs, if senders are `locked_out` by its certificate, or if a drain leaves `stragglers`.
 //! If just one connection fails, `evidence` has only its own traces wait. In an overload and after a fault, all wait for the `sender_queues`.
 
 mod access;
@@ -59,6 +59,7 @@ mod stragglers;
 mod tcp;
 mod turns;
 mod unread;
+mod uplink;
 mod uploading;
 mod validate;
 mod wire;

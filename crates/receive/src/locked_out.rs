@@ -88,6 +88,12 @@ impl LockedOut {
         state.missed_at = Instant::now();
     }
 
+    /// Whether a client at `address` may be a sender: one has delivered from there, or none has yet from anywhere.
+    pub fn may_be_a_sender(&self, address: IpAddr) -> bool {
+        let known = &self.0.lock().unwrap().is_lenient;
+        known.contains_key(&address) || [0, ADDRESSES_MAX].contains(&known.len())
+    }
+
     /// Takes in a `rejection` of the expired certificate from `address`, and returns whether it may be a sender's.
     pub fn on_rejection(&self, address: IpAddr, rejection: Rejection, patience: Duration) -> bool {
         let state = &mut *self.0.lock().unwrap();

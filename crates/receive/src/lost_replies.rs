@@ -22,6 +22,8 @@
 //! every sender once it has timed out. So replies stay lost until some client is heard to get one, or until
 //! nothing has shown the fault for as long as senders retry. A balancer that was cut off is also heard by its
 //! [health checks](crate::health_checks).
+//!
+//! The same look at all connections finds the gaps by which the [uplink](crate::uplink) is judged.
 
 use std::cmp::Reverse;
 use std::collections::{HashMap, HashSet};
@@ -37,6 +39,8 @@ use tracing::warn;
 
 use crate::connections::Connection;
 use crate::receiver::Receiver;
+use crate::tcp::{self, PathQuality};
+use crate::uplink::{Gap, Survey, Uplink};
 
 const INTERVAL: Duration = Duration::from_millis(200);
 /// Between two looks at all connections, it looks so often at so many that are being sent something.
@@ -62,6 +66,9 @@ const UNANSWERED_MIN: u8 = 3;
 /// Retransmissions on a slow link can be far apart. So replies are also lost once they have been in doubt for this long.
 const DOUBT_TIME_MAX: Duration = Duration::from_secs(3);
 
+/// Of the connections that have had no request accepted, so many of the newest are searched for gaps. A link that drops packets does so for those too.
+const UNPROVEN_MAX: usize = 256;
+
 /// What the kernel has counted for one connection.
 #[derive(Clone, Copy, Default)]
 struct Counters {
@@ -70,6 +77,10 @@ struct Counters {
     bare_segments_in: Option<u32>,
     bytes_received: u64,
     bytes_acknowledged: u64,
+    /// Whether a packet has ever come out of order.
+    has_had_gap: bool,
+    round_trip_min: Duration,
+    path: PathQuality,
     /// Keep-alive probes or retransmissions in a row.
     unanswered: u8,
     /// Since when nothing has come, if a probe or a retransmission is overdue.
@@ -204,7 +215,7 @@ impl Detector {
 
 /// Keeps telling the `receiver`'s appender and its evidence what becomes of its replies.
 pub async fn watch(receiver: &Receiver) -> Infallible {
-    let Receiver { connections, appender, evidence, .. } = receiver;
+    let Receiver { connections, appender, evidence, uplink, .. } = receiver;
     let mut silent = HashMap::<u64, (Arc<Connection>, Duration)>::new();
     let (mut detector, mut was_lost) = (Detector::default(), false);
     // The clients that have been silent since replies were last arriving.
@@ -224,20 +235,25 @@ pub async fn watch(receiver: &Receiver) -> Infallible {
         sleep_until(next_look).await;
         let mut in_use = Vec::new();
         let (mut all, mut were_silent) = (Vec::new(), std::mem::take(&mut silent));
-        for (id, socket, connection) in connections.proven_sockets() {
+        let (proven, unproven) = connections.sockets().into_iter().partition(|it| it.2.is_proven());
+        let mut survey = survey_of(receiver, unproven);
+        for (id, socket, connection) in proven {
             if !detector.connections.contains_key(&id) {
                 keep_alive(socket);
             }
             detector.appoint(id);
             let Some(counters) = counters(socket) else { continue };
-            if were_silent.remove(&id).is_some() || counters.silent_for.is_some() {
-                receiver.note_probe(&connection, counters.silent_for);
-            }
             let last = detector.connections.get(&id).map_or(0, |it| it.0.bytes_received);
+            let has_gap = add_to(&mut survey, (id, socket), &connection, &counters);
+            let silent_for =
+                stuck_for(uplink, id, &counters, has_gap && counters.bytes_received == last);
+            if were_silent.remove(&id).is_some() || silent_for.is_some() {
+                receiver.note_probe(&connection, silent_for);
+            }
             if connection.is_appending() {
                 in_use.push((Reverse(counters.bytes_received.saturating_sub(last)), (id, socket)));
             }
-            silent.extend(counters.silent_for.map(|time| (id, (connection, time))));
+            silent.extend(silent_for.map(|time| (id, (connection, time))));
             all.push((id, counters));
         }
         // The rest have closed. If neither this receiver nor its kernel has given them up, their clients can be reached again.
@@ -260,6 +276,7 @@ pub async fn watch(receiver: &Receiver) -> Infallible {
             warn!("senders get no packets from this receiver, so traces wait for them to retry");
         }
         appender.set_replies(replies);
+        uplink.on_survey(&Survey { is_cut_off: is_lost, ..survey });
         receiver.look_at_queues(Handle::current().metrics().worker_total_busy_duration(0));
         hold_time_back(&detector);
         in_use.sort_unstable();
@@ -267,12 +284,63 @@ pub async fn watch(receiver: &Receiver) -> Infallible {
     }
 }
 
+/// Adds what the `counters` of a `connection` show to the `survey`. Returns whether it has a gap.
+fn add_to(
+    survey: &mut Survey,
+    (id, socket): (u64, RawFd),
+    connection: &Connection,
+    counters: &Counters,
+) -> bool {
+    let Some(&address) = connection.trail.address.get() else { return false };
+    if counters.path.is_congested() {
+        let longest = survey.congested.entry(address).or_default();
+        *longest = counters.path.peak_queueing.max(*longest);
+    }
+    let has_gap = counters.has_had_gap && tcp::has_gap(socket);
+    survey.gaps.extend(has_gap.then_some(Gap {
+        connection: id,
+        address,
+        position: counters.bytes_received,
+        round_trip: counters.round_trip_min,
+        is_silent: counters.silent_for.is_some(),
+    }));
+    has_gap
+}
+
+/// A survey of those `unproven` connections that may be a sender's. One that retries over HTTP/1 has no other.
+fn survey_of(receiver: &Receiver, mut unproven: Vec<(u64, RawFd, Arc<Connection>)>) -> Survey {
+    unproven.sort_unstable_by_key(|it| Reverse(it.0));
+    let mut survey = Survey::default();
+    for (id, socket, connection) in
+        unproven.into_iter().filter(|it| receiver.may_be_a_sender(&it.2)).take(UNPROVEN_MAX)
+    {
+        let has_gap =
+            counters(socket).is_some_and(|it| add_to(&mut survey, (id, socket), &connection, &it));
+        // Only probes show that its client has given it up, as that news waits behind the gap.
+        if has_gap && receiver.uplink.gap_age(id).is_none() {
+            keep_alive(socket);
+        }
+    }
+    survey
+}
+
+/// For how long the sender on the connection with this `id` has got nothing through. If it `is_behind_gap`, it may as well be cut off.
+fn stuck_for(
+    uplink: &Uplink,
+    id: u64,
+    counters: &Counters,
+    is_behind_gap: bool,
+) -> Option<Duration> {
+    let gap_age = if is_behind_gap { uplink.gap_age(id) } else { None };
+    counters.silent_for.max(gap_age.filter(|&it| it > PROBE_INTERVAL + ANSWER_TIME_MAX))
+}
+
 #[cfg(target_os = "linux")]
 fn counters(socket: RawFd) -> Option<Counters> {
     const ESTABLISHED: u8 = 1;
     /// The kernel counts these times in ticks of up to this length.
     const TICK_MILLIS: u64 = 10;
-    let (now, info) = (Instant::now(), crate::tcp::info(socket)?);
+    let (now, info) = (Instant::now(), tcp::info(socket)?);
     let sent_ago = Duration::from_millis(u64::from(info.tcpi_last_data_sent) + TICK_MILLIS);
     let is_acknowledged =
         info.tcpi_state == ESTABLISHED && info.tcpi_unacked == 0 && info.tcpi_bytes_acked > 0;
@@ -287,6 +355,9 @@ fn counters(socket: RawFd) -> Option<Counters> {
             .then_some(info.tcpi_segs_in.wrapping_sub(info.tcpi_data_segs_in)),
         bytes_received: info.tcpi_bytes_received,
         bytes_acknowledged: info.tcpi_bytes_acked,
+        has_had_gap: info.tcpi_rcv_ooopack > 0,
+        path: tcp::quality_of(&info),
+        round_trip_min: Duration::from_micros(info.tcpi_min_rtt.min(info.tcpi_rtt).into()),
         unanswered,
         silent_for: (unanswered > 0 && unheard > overdue).then_some(unheard),
         heard_after: now.checked_sub(sent_ago).filter(|_| is_acknowledged),

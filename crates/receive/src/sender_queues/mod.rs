@@ -14,7 +14,7 @@
 //! # Invariants
 //!
 //! 1. **While a sender has a backlog, the receiver confirms no time beyond what that sender has delivered.**
-//! 2. **It holds back no more time than `etg` owes that sender**, so a sender's own delays hold nobody up.
+//! 2. **It holds back no more time than `etg` owes that sender**, so a sender's own delays hold no other sender up.
 //! 3. **A backlog ends when its sender falls silent**, unless the sender may be cut off, or resting after trouble at this receiver.
 //!
 //! For example, acknowledgements take 2 s from 100 s on, and a Collector gets twice what it can send. At 160 s it delivers spans that ended at 130 s.
@@ -49,20 +49,30 @@ use self::track::{Finding, Surroundings, Track, TrackId};
 
 /// Counts a request among those of its sender until it is dropped.
 pub struct InFlight<'a> {
-    of_sender: &'a AtomicU32,
+    of_sender: Option<&'a AtomicU32>,
     queues: &'a SenderQueues,
     began_at: Instant,
 }
 
 impl Drop for InFlight<'_> {
     fn drop(&mut self) {
-        if self.of_sender.fetch_sub(1, Relaxed) == IN_FLIGHT_MAX {
+        if self.of_sender.is_some_and(|it| it.fetch_sub(1, Relaxed) == IN_FLIGHT_MAX) {
             self.queues.full_senders.fetch_sub(1, Relaxed);
         }
         if self.began_at.elapsed() >= TROUBLE_MIN {
             self.queues.on_trouble();
         }
     }
+}
+
+/// What a request shows of its sender.
+#[derive(Default)]
+pub struct Standing {
+    /// The same for the requests of one sender.
+    pub sender: u64,
+    pub is_behind: bool,
+    /// The age of its queue, if the traces of other senders do not wait for all of that.
+    pub unawaited: Option<Duration>,
 }
 
 struct Backlog {
@@ -101,6 +111,8 @@ struct State {
     prompt_millis: Option<i64>,
     patience: Duration,
     needs_reports: bool,
+    /// Whether other senders show that a slow link is not the receiver's.
+    is_link_sound: bool,
 }
 
 impl State {
@@ -115,7 +127,8 @@ impl SenderQueues {
     pub fn begin<'a>(&'a self, pace: &'a Pace, is_large_in_http1: bool) -> InFlight<'a> {
         let of_sender =
             if is_large_in_http1 { &self.large_http1_requests } else { &pace.in_flight };
-        if of_sender.fetch_add(1, Relaxed) + 1 == IN_FLIGHT_MAX {
+        let of_sender = Some(of_sender).filter(|_| !pace.is_self_limited.load(Relaxed));
+        if of_sender.is_some_and(|it| it.fetch_add(1, Relaxed) + 1 == IN_FLIGHT_MAX) {
             self.full_senders.fetch_add(1, Relaxed);
         }
         InFlight { of_sender, queues: self, began_at: Instant::now() }
@@ -129,7 +142,7 @@ impl SenderQueues {
         began_at: Instant,
         resources: &[ResourceId],
         ended_millis: u64,
-    ) {
+    ) -> Standing {
         let (state, now) = (&mut *self.state.lock().unwrap(), Instant::now());
         let ended_millis = ended_millis as i64;
         let lag_millis = state.lag_millis(now, ended_millis);
@@ -140,7 +153,12 @@ impl SenderQueues {
             expected_millis = expected_millis.or_else(|| track.as_ref()?.usual_lag_millis());
             recovered_millis = recovered_millis.or_else(|| track.as_ref()?.recovered_lag_millis());
         });
+        let is_link_bound = pace.read_group(|it| it.is_link_bound) == Some(true);
+        let has_own_slow_link = is_link_bound && state.is_link_sound;
+        pace.is_self_limited.store(has_own_slow_link, Relaxed);
+        let mut standing = Standing { is_behind: is_link_bound, ..Standing::default() };
         let surroundings = Surroundings {
+            has_own_slow_link,
             saturation: &state.saturation,
             faults: &state.faults,
             prompt_millis: state.prompt_millis,
@@ -156,9 +174,12 @@ impl SenderQueues {
             let backlog = match track.on_request(began_at, sample, known.is_some(), surroundings) {
                 Finding::NoBacklog => None,
                 Finding::NoProgress => known.map(|it| Backlog { heard_at: now, ..it }),
-                Finding::Backlog { queued_for, owed } => now
-                    .checked_sub(queued_for)
-                    .map(|due_at| Backlog { due_at, advanced_at: now, heard_at: now, owed }),
+                Finding::Backlog { queued_for, owed, exceeds_debt } => {
+                    standing.is_behind |= !owed.is_zero();
+                    standing.unawaited = standing.unawaited.max(exceeds_debt.then_some(queued_for));
+                    let due_at = now.checked_sub(queued_for);
+                    due_at.map(|due_at| Backlog { due_at, advanced_at: now, heard_at: now, owed })
+                }
             };
             state.backlogs.extend(backlog.map(|it| (track.id, it)));
             state.needs_reports |= track.needs_excuse;
@@ -175,6 +196,7 @@ impl SenderQueues {
                 judge(twin, sample, &for_twins);
             }
         });
+        Standing { sender: pace.read_group(|it| it.id.number()).unwrap_or(0), ..standing }
     }
 
     /// The log has answered a request with these `resources`, whose `upload` took this time.
@@ -205,6 +227,16 @@ impl SenderQueues {
         self.on_trouble();
         // A report tells only of its receiver's last fault, so each is noted before another follows.
         self.state.lock().unwrap().needs_reports = true;
+    }
+
+    /// The receiver's link is holding requests up, so that some may fail.
+    pub fn on_impaired_link(&self) {
+        self.on_delay(TROUBLE_MIN);
+    }
+
+    /// Notes whether other senders show that a slow link is not the receiver's.
+    pub fn set_link_is_sound(&self, is_sound: bool) {
+        self.state.lock().unwrap().is_link_sound = is_sound;
     }
 
     /// Senders may now fall silent because of this receiver, although they have queues.

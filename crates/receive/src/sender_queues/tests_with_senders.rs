@@ -75,6 +75,8 @@ struct Rig {
     sent: Vec<Sent>,
     rests_until: u64,
     random: u64,
+    /// The oldest queue for which only the sender's own traces were to wait.
+    unawaited: Option<Duration>,
 }
 
 #[derive(Debug, Default)]
@@ -89,7 +91,17 @@ impl Rig {
     fn new(habits: Habits, receivers: usize) -> Self {
         let (reports, now_millis, queue, sent, rests_until, random) = Default::default();
         let receivers = Vec::from_iter((0..receivers).map(|_| Process::default()));
-        Self { habits, receivers, reports, now_millis, queue, sent, rests_until, random }
+        Self {
+            habits,
+            receivers,
+            reports,
+            now_millis,
+            queue,
+            sent,
+            rests_until,
+            random,
+            unawaited: None,
+        }
     }
 
     fn random(&mut self) -> u64 {
@@ -160,7 +172,8 @@ impl Rig {
             let Process { queues, idle, .. } = &mut self.receivers[receiver];
             let pace = idle.pop().unwrap_or_default();
             idle.extend((self.habits.connections == Connections::One).then(|| pace.clone()));
-            queues.on_request(&pace, Instant::now(), &resource, ended_millis);
+            let standing = queues.on_request(&pace, Instant::now(), &resource, ended_millis);
+            self.unawaited = self.unawaited.max(standing.unawaited);
             self.sent.push(Sent { receiver, pace, resource, arrived_at: Instant::now() });
         }
     }
@@ -498,5 +511,36 @@ async fn nor_do_a_few_clocks_that_are_far_apart_hide_a_short_queue() {
         rig.habits.requests_per_second = OVERLOADED.requests_per_second;
         let outcome = rig.run(100).await;
         assert!(outcome.missed_millis < 6_000, "{outcome:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_its_own_traces_wait_for_a_collector_whose_slow_link_is_not_the_receivers() {
+    let (queues, pace) = (SenderQueues::default(), Pace::default());
+    queues.set_link_is_sound(true);
+    tokio::time::advance(Duration::from_secs(10)).await;
+    let (mut in_flight, mut unawaited) = (VecDeque::new(), None);
+    for number in 0..80 {
+        in_flight.resize_with(10, || queues.begin(&pace, false));
+        tokio::time::advance(Duration::from_millis(500)).await;
+        let held = queues.look(Duration::ZERO, false).map(|it| it.elapsed().as_secs());
+        assert!(held < Some(3), "{held:?}");
+        let (began_at, resource) =
+            (Instant::now() - Duration::from_millis(4_900), [ResourceId(number as u32 % 3)]);
+        unawaited = queues.on_request(&pace, began_at, &resource, 250 * number).unawaited;
+        queues.on_answer(&pace, began_at..Instant::now(), &resource);
+        in_flight.pop_front();
+    }
+    assert_eq!(unawaited.map(|it| it.as_secs()), Some(19));
+}
+
+#[tokio::test(start_paused = true)]
+async fn and_for_the_part_of_a_queue_that_is_beyond_the_cap_on_its_debt() {
+    let mut rig = Rig::new(Habits { requests_per_second: 8, in_flight: 1, ..COLLECTOR }, 1);
+    rig.run(150).await;
+    assert_eq!(rig.unawaited, None);
+    for _ in 0..10 {
+        rig.run(15).await;
+        assert!(rig.unawaited.take() > Some(Duration::from_secs(60)));
     }
 }

@@ -10,6 +10,9 @@
 //! | A fault | What its [recovery](super::recovery) allows |
 //!
 //! Half of the time is enough, because a balancer may show this receiver only one of a Collector's ten requests in flight.
+//!
+//! A sender is *link-bound* if it is uploading nearly all the time. If the receiver's [uplink](crate::uplink) is sound, the slow link is
+//! that sender's own, and it is not owed the time for which it is throttled. Only its own traces wait for such a queue, as they do for one beyond the cap.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -37,11 +40,13 @@ const BLOCKED_MIN: Duration = Duration::from_secs(2);
 const FOLLOWS_WITHIN: Duration = Duration::from_millis(50);
 /// The cap on a throttled sender's debt, for each request that it has had in flight. A sender that replays spans slowly looks just the same,
 /// and must not delay the output without bound. A Collector's default queue holds 100 requests for each, which take under a minute.
-/// Beyond the cap, time is held back by just that much, and the rest of the queue makes late records.
+/// Beyond the cap, time is held back by just that much, and only the sender's own traces wait for the rest.
 const DEBT_PER_REQUEST_MAX: Duration = Duration::from_secs(60);
 /// A sender that has had more requests in flight than an SDK has a queue, and also counts as waiting while it uploads. The slow link
 /// may be the receiver's own. One that trickles a request or two delays nobody.
 const SDK_IN_FLIGHT_MAX: u32 = 2;
+/// A sender is link-bound once it has uploaded for [`THROTTLED_MIN`] longer than so many times its pauses.
+const PAUSE_WEIGHT: u32 = 3;
 
 /// What a receiver knows beyond one sender.
 pub struct Surroundings<'a> {
@@ -55,6 +60,8 @@ pub struct Surroundings<'a> {
     pub recovered_millis: Option<i64>,
     /// For how long senders keep trying.
     pub patience: Duration,
+    /// Whether the request's sender is behind a slow link of its own.
+    pub has_own_slow_link: bool,
 }
 
 /// What a request shows of its sender's queue.
@@ -66,6 +73,8 @@ pub enum Finding {
         queued_for: Duration,
         /// So much of a wait is owed to the sender, besides the receiver's debt.
         owed: Duration,
+        /// Whether the queue is beyond doubt, and yet more than can be owed.
+        exceeds_debt: bool,
     },
 }
 
@@ -75,6 +84,13 @@ pub enum TrackId {
     Plain(u64),
     /// The twin of that track, which gets them [redated](FastestClock::redate).
     Twin(u64),
+}
+
+impl TrackId {
+    pub fn number(self) -> u64 {
+        let (Self::Plain(number) | Self::Twin(number)) = self;
+        number
+    }
 }
 
 pub struct Track {
@@ -94,6 +110,11 @@ pub struct Track {
     run_requests: usize,
     /// By how much the time in which it has waited for acknowledgements exceeds the other time, of late.
     surplus: Duration,
+    /// The same for the time in which it has uploaded, and when its last upload ended.
+    upload_surplus: Duration,
+    uploaded_at: Instant,
+    /// This stays set until the queue is gone that the link has caused.
+    pub is_link_bound: bool,
     /// How long it waited for its last answer.
     last_wait: Duration,
     /// When it last sent a request that no answer had just set free, and so had no queue.
@@ -132,6 +153,9 @@ impl Track {
             active_since: first.arrived_at,
             run_requests: 1,
             surplus: Duration::ZERO,
+            upload_surplus: Duration::ZERO,
+            uploaded_at: first.arrived_at,
+            is_link_bound: false,
             last_wait: Duration::ZERO,
             unblocked_at: first.arrived_at,
             in_flight_max: 1,
@@ -181,12 +205,18 @@ impl Track {
             self.doubt.is_replay(&self.lag, surroundings.prompt_millis, self.in_flight_max);
         self.is_owed = by_fault.is_some()
             || grown.is_some_and(|it| self.is_owed || !is_replay && !self.doubt.explains(it, now));
-        let debt = if self.is_owed { self.debt } else { Duration::ZERO };
+        self.is_link_bound =
+            self.upload_surplus >= THROTTLED_MIN || self.is_link_bound && self.is_owed;
+        let is_own = surroundings.has_own_slow_link;
+        let debt = if self.is_owed && !is_own { self.debt } else { Duration::ZERO };
         match grown.max(by_fault) {
             None => Finding::NoBacklog,
             Some(_) if !has_advanced => Finding::NoProgress,
             Some(queued_for) => {
-                Finding::Backlog { queued_for, owed: debt.max(by_fault.unwrap_or_default()) }
+                let owed = debt.max(by_fault.unwrap_or_default());
+                let exceeds_debt =
+                    self.is_owed && queued_for > owed && (is_own || self.debt >= self.debt_max());
+                Finding::Backlog { queued_for, owed, exceeds_debt }
             }
         }
     }
@@ -220,6 +250,11 @@ impl Track {
         let (idle, waited) = (since - self.answered_at, now - since.max(self.answered_at));
         self.surplus = (self.surplus.saturating_sub(idle) + waited).min(SURPLUS_MAX);
         (self.answered_at, self.last_wait) = (now, now - upload.end);
+        let (pause, uploaded) =
+            (upload.start - self.uploaded_at, upload.end - upload.start.max(self.uploaded_at));
+        self.upload_surplus =
+            (self.upload_surplus.saturating_sub(PAUSE_WEIGHT * pause) + uploaded).min(SURPLUS_MAX);
+        self.uploaded_at = self.uploaded_at.max(upload.end);
     }
 
     pub fn usual_lag_millis(&self) -> Option<i64> {
@@ -233,6 +268,10 @@ impl Track {
     /// When it last sent a request or got an answer.
     fn heard_at(&self) -> Instant {
         self.arrived_at.max(self.answered_at)
+    }
+
+    fn debt_max(&self) -> Duration {
+        DEBT_PER_REQUEST_MAX * self.in_flight_max
     }
 
     fn is_throttled(&self) -> bool {
@@ -258,7 +297,7 @@ impl Track {
         let period = now - std::mem::replace(&mut self.arrived_at, now);
         self.debt = match self.is_throttled() {
             true => {
-                let debt_max = self.debt.max(DEBT_PER_REQUEST_MAX * self.in_flight_max);
+                let debt_max = self.debt.max(self.debt_max());
                 (self.debt + period).clamp(self.surplus, debt_max)
             }
             false => self.debt.saturating_sub(period / REPAYING_DIVISOR),
