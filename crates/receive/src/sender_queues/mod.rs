@@ -7,6 +7,7 @@
 //!  request --> senders --> track --> backlog --> the receiver's reports confirm no later time
 //!              (whose?)    |- lag         for how long was it queued, also by its `fastest_clock`?
 //!                          |- doubt       may that lag have another reason?
+//!                          |- rhythm      does it send regardless of the answers?
 //!                          |- saturation  was this receiver overloaded?
 //!                          '- recovery    does one of the `faults` of any receiver explain it?
 //! ```
@@ -25,6 +26,7 @@ mod fastest_clock;
 mod faults;
 mod lag;
 mod recovery;
+mod rhythm;
 mod saturation;
 mod senders;
 mod track;
@@ -155,10 +157,13 @@ impl SenderQueues {
         });
         let is_link_bound = pace.read_group(|it| it.is_link_bound) == Some(true);
         let has_own_slow_link = is_link_bound && state.is_link_sound;
-        pace.is_self_limited.store(has_own_slow_link, Relaxed);
+        let has_own_pace =
+            pace.read_group(|it| it.has_own_pace(sample, state.faults.receivers)) == Some(true);
+        pace.is_self_limited.store(has_own_slow_link || has_own_pace, Relaxed);
         let mut standing = Standing { is_behind: is_link_bound, ..Standing::default() };
         let surroundings = Surroundings {
             has_own_slow_link,
+            has_own_pace,
             saturation: &state.saturation,
             faults: &state.faults,
             prompt_millis: state.prompt_millis,

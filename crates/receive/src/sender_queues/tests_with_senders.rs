@@ -544,3 +544,14 @@ async fn and_for_the_part_of_a_queue_that_is_beyond_the_cap_on_its_debt() {
         assert!(rig.unawaited.take() > Some(Duration::from_secs(60)));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_forwarder_that_sends_regardless_of_answers_is_not_awaited_when_its_source_lags() {
+    let skew_millis = |at: u64, _| -((at.saturating_sub(10_000) * 7 / 10).min(30_000) as i64);
+    let forwarder = Habits { requests_per_second: 40, in_flight: 100, skew_millis, ..COLLECTOR };
+    let mut rig = Rig::new(forwarder, 1);
+    rig.assert_not_awaited(120).await;
+
+    (rig.habits.in_flight, rig.habits.requests_per_second) = (10, 80);
+    rig.assert_awaited(60).await;
+}

@@ -6,7 +6,7 @@
 //! | Cause | Traces wait for at most |
 //! |---|---|
 //! | The receiver is [saturated](super::saturation) | The receiver's debt |
-//! | The sender is *throttled*: it waits for acknowledgements most of the time, and its lag is beyond [doubt](super::doubt) | The time for which it has been, up to a cap |
+//! | The sender is *throttled*: it waits for acknowledgements most of the time, its [rhythm](super::rhythm) may follow them, and its lag is beyond [doubt](super::doubt) | The time for which it has been, up to a cap |
 //! | A fault | What its [recovery](super::recovery) allows |
 //!
 //! Half of the time is enough, because a balancer may show this receiver only one of a Collector's ten requests in flight.
@@ -24,6 +24,7 @@ use super::fastest_clock::FastestClock;
 use super::faults::Faults;
 use super::lag::{EXPORT_MILLIS, GROWTH_MILLIS_MIN, Lag, Sample, millis};
 use super::recovery::{PROBATION, Recovery};
+use super::rhythm::Rhythm;
 use super::saturation::{REPAYING_DIVISOR, Saturation, TROUBLE_MIN};
 
 /// A sender that is busy pauses no longer between an answer and its next request.
@@ -62,6 +63,8 @@ pub struct Surroundings<'a> {
     pub patience: Duration,
     /// Whether the request's sender is behind a slow link of its own.
     pub has_own_slow_link: bool,
+    /// Whether it sends regardless of the answers.
+    pub has_own_pace: bool,
 }
 
 /// What a request shows of its sender's queue.
@@ -123,6 +126,9 @@ pub struct Track {
     /// Grows while it is throttled, and is repaid like the receiver's.
     debt: Duration,
     doubt: Doubt,
+    rhythm: Rhythm,
+    /// See [`Surroundings`].
+    has_own_pace: bool,
     /// Whether it has a backlog that is beyond that doubt, and so can draw on the debt.
     is_owed: bool,
     recovery: Option<Recovery>,
@@ -143,6 +149,8 @@ impl Track {
         Self {
             id,
             doubt: Doubt::new(&lag, first.arrived_at),
+            rhythm: Rhythm::new(first.arrived_at),
+            has_own_pace: false,
             is_owed: false,
             lag,
             twin: None,
@@ -178,6 +186,8 @@ impl Track {
         surroundings: &Surroundings,
     ) -> Finding {
         let now = sample.arrived_at;
+        self.rhythm.on_request(began_at, now);
+        self.has_own_pace = surroundings.has_own_pace;
         self.note_activity(began_at, now, surroundings.saturation.woke_at(now));
         let has_advanced = self.lag.add(sample, surroundings.prompt_millis);
         self.doubt.follow(&self.lag, now);
@@ -244,6 +254,7 @@ impl Track {
     /// A request is answered whose `upload` took this time.
     pub fn on_answer(&mut self, upload: &Range<Instant>, now: Instant) {
         self.twin.iter_mut().for_each(|it| it.1.on_answer(upload, now));
+        self.rhythm.on_answer(now);
         let in_flight = self.lag.count_since(upload.start) as u32;
         self.in_flight_max = self.in_flight_max.max(in_flight);
         let since = if self.in_flight_max > SDK_IN_FLIGHT_MAX { upload.start } else { upload.end };
@@ -255,6 +266,13 @@ impl Track {
         self.upload_surplus =
             (self.upload_surplus.saturating_sub(PAUSE_WEIGHT * pause) + uploaded).min(SURPLUS_MAX);
         self.uploaded_at = self.uploaded_at.max(upload.end);
+    }
+
+    /// Whether the sender of `sample` sends regardless of the answers of so many `receivers`. The rhythm is that of most requests, so it
+    /// says nothing about one with another lag, such as a Collector's among those of many SDKs behind a proxy.
+    pub fn has_own_pace(&self, sample: Sample, receivers: usize) -> bool {
+        self.rhythm.is_even(receivers, sample.arrived_at)
+            && (sample.lag_millis - self.lag.median_millis).abs() < GROWTH_MILLIS_MIN
     }
 
     pub fn usual_lag_millis(&self) -> Option<i64> {
@@ -275,7 +293,7 @@ impl Track {
     }
 
     fn is_throttled(&self) -> bool {
-        self.surplus >= THROTTLED_MIN
+        self.surplus >= THROTTLED_MIN && !self.has_own_pace
     }
 
     /// No sender counts as busy through the pause from which the receiver `woke_at` this time.
