@@ -21,6 +21,7 @@
 //! For example, acknowledgements take 2 s from 100 s on, and a Collector gets twice what it can send. At 160 s it delivers spans that ended at 130 s.
 //! So only the time up to 130 s counts towards any trace's reach.
 
+mod cut;
 mod doubt;
 mod fastest_clock;
 mod faults;
@@ -174,6 +175,7 @@ impl SenderQueues {
         // The usual lags of the other tracks are those of other clocks.
         let for_twins =
             Surroundings { expected_millis: None, recovered_millis: None, ..surroundings };
+        let mut left_by_cut = None;
         let mut judge = |track: &mut Track, sample, surroundings| {
             let known = state.backlogs.remove(&track.id);
             let backlog = match track.on_request(began_at, sample, known.is_some(), surroundings) {
@@ -197,11 +199,16 @@ impl SenderQueues {
                 return;
             };
             judge(track, sample, &surroundings);
+            left_by_cut = left_by_cut.max(track.queue_left_by_cut(now, surroundings.patience));
             if let Some((twin, sample)) = track.twin_for(began_at, sample) {
                 judge(twin, sample, &for_twins);
             }
         });
-        Standing { sender: pace.read_group(|it| it.id.number()).unwrap_or(0), ..standing }
+        Standing {
+            sender: pace.read_group(|it| it.id.number()).unwrap_or(0),
+            unawaited: standing.unawaited.max(left_by_cut),
+            ..standing
+        }
     }
 
     /// The log has answered a request with these `resources`, whose `upload` took this time.
@@ -211,14 +218,21 @@ impl SenderQueues {
         });
     }
 
-    /// The connection with this `pace` answers no probe, so its sender may be cut off with its queue.
-    pub fn on_unanswered_probe(&self, pace: &Pace) {
-        let state = &mut *self.state.lock().unwrap();
+    /// The connection with this `pace` answers no probe, so its sender may be cut off with its queue. Returns the age of that.
+    /// The sender may as well have died, so other traces wait for it no longer than [`QUIET_MAX`].
+    pub fn on_unanswered_probe(&self, pace: &Pace) -> Duration {
+        let (state, mut queued_for) = (&mut *self.state.lock().unwrap(), Duration::ZERO);
         state.senders.for_each_track(pace, &[], |track| {
-            for id in track.iter().flat_map(|it| it.ids()) {
-                state.backlogs.entry(id).and_modify(|it| it.heard_at = Instant::now());
+            let Some(track) = track else { return };
+            track.on_unanswered_probe(Instant::now());
+            for id in track.ids() {
+                if let Some(backlog) = state.backlogs.get_mut(&id) {
+                    backlog.heard_at = Instant::now();
+                    queued_for = queued_for.max(backlog.due_at.elapsed());
+                }
             }
         });
+        queued_for.min(state.held_back)
     }
 
     /// The receiver has just held a request up for this `time`, and may do so for as long again.

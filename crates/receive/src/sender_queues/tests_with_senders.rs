@@ -555,3 +555,31 @@ async fn a_forwarder_that_sends_regardless_of_answers_is_not_awaited_when_its_so
     (rig.habits.in_flight, rig.habits.requests_per_second) = (10, 80);
     rig.assert_awaited(60).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_own_traces_of_a_collector_that_is_cut_off_wait_for_its_queue_until_it_has_drained() {
+    let mut rig = Rig::new(Habits { connections: Connections::One, ..OVERLOADED }, 1);
+    rig.run(120).await;
+    (rig.habits.in_flight, rig.habits.requests_per_second) = (0, 25);
+    let probe = |it: &Process| it.queues.on_unanswered_probe(&it.idle[0]);
+    assert!(probe(&rig.receivers[0]) > Duration::from_secs(18));
+    for _ in 0..60 {
+        rig.run(1).await;
+        probe(&rig.receivers[0]);
+    }
+    rig.assert_not_awaited(1).await;
+    rig.habits.in_flight = 10;
+    rig.run(15).await;
+    while let Some(millis @ 10_000..) = rig.queue.front().map(|it| rig.now_millis - it) {
+        rig.unawaited = None;
+        rig.run(1).await;
+        assert!(
+            rig.unawaited > Some(Duration::from_millis(millis - MISSED_MILLIS_MAX)),
+            "{millis}"
+        );
+    }
+    rig.run(20).await;
+    rig.unawaited = None;
+    rig.assert_not_awaited(60).await;
+    assert_eq!(rig.unawaited, None);
+}

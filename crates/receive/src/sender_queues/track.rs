@@ -19,6 +19,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
+use super::cut::Cut;
 use super::doubt::Doubt;
 use super::fastest_clock::FastestClock;
 use super::faults::Faults;
@@ -132,6 +133,7 @@ pub struct Track {
     /// Whether it has a backlog that is beyond that doubt, and so can draw on the debt.
     is_owed: bool,
     recovery: Option<Recovery>,
+    cut: Option<Box<Cut>>,
     is_usual_lag_known: bool,
     /// Whether the last recovery that has ended was excused.
     has_recovered: bool,
@@ -169,6 +171,7 @@ impl Track {
             in_flight_max: 1,
             debt: Duration::ZERO,
             recovery: None,
+            cut: None,
             is_usual_lag_known: false,
             has_recovered: false,
             expected_millis: None,
@@ -244,6 +247,16 @@ impl Track {
         let (clock, twin) = self.twin.as_deref_mut()?;
         twin.margin = clock.margin(now);
         Some((twin, clock.redate(sample)))
+    }
+
+    pub fn on_unanswered_probe(&mut self, now: Instant) {
+        self.cut = Some(Box::new(Cut::new(self.cut.as_deref(), &self.lag, now)));
+    }
+
+    /// The age of the queue that the last request shows, if its sender has been cut off.
+    pub fn queue_left_by_cut(&mut self, now: Instant, patience: Duration) -> Option<Duration> {
+        self.cut.take_if(|it| !it.follow(&self.lag, now, patience));
+        self.cut.as_ref()?.queued_for(&self.lag, now)
     }
 
     /// Its own ID, and that of its twin.
