@@ -29,7 +29,8 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::closed_connections::{ClosedConnections, Identity};
 
 const REPEATED_AFTER: Duration = Duration::from_millis(Notice::REPEATED_AFTER_MILLIS);
-/// So many deliveries are noted in that time at most, which bounds the size of plans. A resource that is left out is noted later.
+/// Requests bring so many deliveries into the log in that time at most, which bounds the size of plans. As many again are noted afterwards, like those of
+/// quiet resources. One beyond that is noted with a later request, and is not exposed if the receiver fails before.
 const DELIVERIES_MAX: usize = 8 << 10;
 /// A resource has fallen quiet once it has not come for longer than an SDK's 5 s between exports.
 const QUIET_AFTER: Duration = Duration::from_secs(6);
@@ -38,7 +39,7 @@ const QUIET_LOOK_INTERVAL: Duration = Duration::from_secs(2);
 const RELAPSE_WITHIN: Duration = Duration::from_secs(2);
 /// A sender's own queue is noted at least this often, which is well within the backoff that follows each answer.
 const QUEUE_NOTED_WITHIN: Duration = Duration::from_secs(15);
-/// While the log cannot be written, so many failures and answers are kept.
+/// While the log cannot be written, so many failures and answers are kept. A further failure counts as a refusal, so that all traces wait.
 const UNWRITTEN_MAX: usize = 16 << 10;
 
 /// What the log says about one connection.
@@ -117,15 +118,20 @@ impl Evidence {
         let Some(Request { notices, .. }) = records.first_mut() else { return };
         state.forget_before(now.checked_sub(REPEATED_AFTER));
         for &resource in resources {
-            if notices.len() == Request::NOTICES_MAX || state.recent.len() == DELIVERIES_MAX {
-                break;
-            } else if is_first && notices.is_empty() {
+            let has_room =
+                notices.len() < Request::NOTICES_MAX && state.recent.len() < DELIVERIES_MAX;
+            if has_room && is_first && notices.is_empty() {
                 notices.push(Notice::Opened(noted.identity.id, resource));
             } else if let Some((_, came_at)) = state.noted_at.get_mut(&resource) {
                 *came_at = now;
                 continue;
-            } else {
+            } else if has_room {
                 notices.push(Notice::Delivered(resource));
+            } else {
+                if state.unnoted.len() < DELIVERIES_MAX {
+                    state.unnoted.entry(resource).or_insert(now);
+                }
+                continue;
             }
             state.noted_at.insert(resource, (now, now));
             state.unnoted.remove(&resource);
@@ -222,7 +228,11 @@ impl Evidence {
 
     fn push(&self, notice: Notice) {
         let unwritten = &mut self.state.lock().unwrap().unwritten;
-        unwritten.extend((unwritten.len() < UNWRITTEN_MAX).then_some((Instant::now(), notice)));
+        if unwritten.len() < UNWRITTEN_MAX {
+            unwritten.push_back((Instant::now(), notice));
+        } else if matches!(notice, Notice::Failed { .. }) {
+            self.appender.count_refusal();
+        }
         self.has_unwritten.notify_one();
     }
 
@@ -314,7 +324,7 @@ impl State {
 mod tests {
     use std::sync::Arc;
 
-    use etg_log::{AppendLimits, Log};
+    use etg_log::{AppendLimits, Compression, Log};
     use object_store::memory::InMemory;
 
     use super::*;
@@ -395,6 +405,36 @@ mod tests {
         };
         let notices = evidence.state.lock().unwrap().due_notices();
         assert_eq!(notices, [110_000, 95_000].map(pair).concat(), "they were noted 20 and 5 s ago");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_resources_for_which_requests_have_no_room_are_noted_afterwards() {
+        for (count, per_request) in
+            [(Request::NOTICES_MAX + 1, usize::MAX), (DELIVERIES_MAX + 1, 100)]
+        {
+            let (evidence, trail) = (evidence(), Trail::default());
+            let resources = Vec::from_iter((0..count as u32).map(ResourceId));
+            for resources in resources.chunks(per_request) {
+                let request = Request::new(Default::default(), Compression::None, 0);
+                evidence.annotate(&trail, &mut [request], resources);
+            }
+            sleep(QUIET_AFTER).await;
+            let last = Notice::LastDelivered(resources[count - 1], QUIET_AFTER.as_millis() as u32);
+            assert_eq!(evidence.state.lock().unwrap().due_notices(), [last]);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_failure_for_which_there_is_no_room_is_a_refusal() {
+        let log = Log::new(Arc::new(InMemory::new()));
+        let evidence = Evidence::new(log.appender(0, AppendLimits::default()));
+        for _ in 0..=UNWRITTEN_MAX {
+            evidence.on_cut_off(&connect(&evidence, 1, [1]).0, Instant::now());
+        }
+        let now = (std::time::SystemTime::now(), Default::default());
+        let identity = etg_log::Identity { now, address: "", answers_at: None };
+        evidence.appender.report_until(identity, std::future::ready(())).await;
+        assert_eq!(log.reports().await.unwrap()[0].refused_requests, 1);
     }
 
     fn evidence() -> Evidence {
