@@ -12,6 +12,7 @@
 
 That left 4 to 7 partial traces over HTTP/1 at 100 kbit/s and less. Single connections starve there for 20 s, which no median shows. So [lost packets](nq3-link-drops-large-packets.md) now hold time back too.
 With those alone, 4 of 869 traces were still partial at 70 kbit/s, all from the seconds before the first loss. Round trips grow before that, and hold time back by up to 8 s.
+At 6 Mbit/s they grow too little, and 2 of 603 traces were partial in one of two runs. So a sender that uploads nearly all the time holds 2 s back at once.
 
 **Cost.** A Collector on a slow link of its own delays all traces too, unless [other senders](nr3-a-senders-own-slow-link.md) show whose link it is.
 

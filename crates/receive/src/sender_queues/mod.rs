@@ -74,6 +74,8 @@ pub struct Standing {
     /// The same for the requests of one sender.
     pub sender: u64,
     pub is_behind: bool,
+    /// Whether it is uploading nearly all the time.
+    pub is_link_bound: bool,
     /// The age of its queue, if the traces of other senders do not wait for all of that.
     pub unawaited: Option<Duration>,
 }
@@ -161,7 +163,8 @@ impl SenderQueues {
         let has_own_pace =
             pace.read_group(|it| it.has_own_pace(sample, state.faults.receivers)) == Some(true);
         pace.is_self_limited.store(has_own_slow_link || has_own_pace, Relaxed);
-        let mut standing = Standing { is_behind: is_link_bound, ..Standing::default() };
+        let mut standing =
+            Standing { is_behind: is_link_bound, is_link_bound, ..Standing::default() };
         let surroundings = Surroundings {
             has_own_slow_link,
             has_own_pace,

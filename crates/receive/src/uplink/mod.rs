@@ -43,6 +43,8 @@ const LOSS_TIME_MIN: Duration = Duration::from_millis(LOSS_MILLIS_MIN);
 /// A request on a new connection takes up to so many round trips. One that takes longer than the next time shows in other ways.
 const ROUND_TRIPS_PER_REQUEST: u32 = 8;
 const ON_THE_WAY_MAX: Duration = Duration::from_secs(8);
+/// A shorter queue does not show in its spans. So a full link holds this much back, until it has not been full for as long.
+const UNSEEN_QUEUE_MAX: Duration = Duration::from_secs(2);
 
 /// What one look at all connections has found.
 #[derive(Default)]
@@ -64,6 +66,7 @@ struct State {
     trouble: Option<Trouble>,
     /// For so long, a request may have been waiting on a congested link.
     on_the_way: Option<Duration>,
+    full_at: Option<Instant>,
 }
 
 /// A time in which the receiver's link has held requests up.
@@ -101,6 +104,11 @@ impl Uplink {
         self.0.lock().unwrap().witnesses.add(delivery, Instant::now());
     }
 
+    /// A sender is uploading nearly all the time, so its queue may have begun to grow.
+    pub fn on_full_link(&self) {
+        self.0.lock().unwrap().full_at = Some(Instant::now());
+    }
+
     /// Takes in a survey. Call it before each [look](Self::look).
     pub fn on_survey(&self, Survey { gaps, congested, is_cut_off }: &Survey) {
         let state = &mut *self.0.lock().unwrap();
@@ -121,10 +129,14 @@ impl Uplink {
 
     /// Judges the link. The senders' queues that are waited for anyway have spans `queued_since` this time.
     pub fn look(&self, queued_since: Option<Instant>) -> Verdict {
-        let (State { gaps, witnesses, trouble, on_the_way }, now) =
+        let (State { gaps, witnesses, trouble, on_the_way, full_at }, now) =
             (&mut *self.0.lock().unwrap(), Instant::now());
         let impairment = gaps.impairment(now);
         let is_sound = witnesses.vouch(impairment.as_ref(), now);
+        let is_full = full_at.is_some_and(|it| now - it < UNSEEN_QUEUE_MAX)
+            && !is_sound
+            && !witnesses.is_receiver_busy();
+        let on_the_way = is_full.then_some(UNSEEN_QUEUE_MAX).max(*on_the_way);
         let queued_since =
             on_the_way.and_then(|it| now.checked_sub(it)).into_iter().chain(queued_since).min();
         let delivered_until = queued_since.unwrap_or(now);

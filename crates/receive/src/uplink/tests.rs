@@ -146,3 +146,17 @@ async fn a_lossy_link_that_falls_silent_has_its_backoff_after_the_silence() {
     }
     assert_eq!(effect(run(&uplink, 40, |_| None, Vec::new).await), (Some(75), false));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_full_link_holds_back_what_a_queue_can_hide_unless_it_is_sound_or_fast() {
+    for (delivery, held_seconds) in [
+        (strained(1), Some(2)),
+        (small(2), None),
+        (Delivery { bytes: 100 << 20, ..strained(1) }, None),
+    ] {
+        let uplink = Uplink::default();
+        uplink.on_delivery(delivery);
+        uplink.on_full_link();
+        assert_eq!(effect(uplink.look(None)), (held_seconds, false));
+    }
+}

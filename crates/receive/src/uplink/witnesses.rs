@@ -129,6 +129,10 @@ impl Witnesses {
         self.senders.extend((self.senders.len() < SENDERS_MAX).then_some((key, sender)));
     }
 
+    pub fn is_receiver_busy(&self) -> bool {
+        self.recent_bytes >= BYTES_PER_SECOND_MAX
+    }
+
     /// Whether some sender delivers without a long wait on its way, from an address that is not `congested`.
     pub fn has_prompt_one(&self, congested: &HashMap<IpAddr, Duration>) -> bool {
         self.senders.iter().any(|((address, _), it)| {
@@ -141,7 +145,7 @@ impl Witnesses {
         let period = now - self.decayed_at.replace(now).unwrap_or(now);
         self.recent_bytes *= (-period.as_secs_f64()).exp();
         self.senders.retain(|_, it| now - it.delivered_at < KEPT_FOR);
-        if self.recent_bytes >= BYTES_PER_SECOND_MAX {
+        if self.is_receiver_busy() {
             let addresses: HashSet<_> = self.senders.keys().map(|it| it.0).collect();
             return impairment.is_some_and(|it| {
                 addresses.difference(&it.addresses).count() >= it.addresses.len()
