@@ -168,6 +168,7 @@ impl SenderQueues {
         let surroundings = Surroundings {
             has_own_slow_link,
             has_own_pace,
+            follows_answers: pace.read_group(Track::follows_answers) == Some(true),
             saturation: &state.saturation,
             faults: &state.faults,
             prompt_millis: state.prompt_millis,

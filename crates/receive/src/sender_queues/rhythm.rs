@@ -85,6 +85,14 @@ impl Rhythm {
         self.crowded_share += (crowded as f32 / requests as f32 - self.crowded_share) / PERIODS;
     }
 
+    /// Whether most requests come in bursts, as they do if answers set them free.
+    pub fn is_bursty(&self) -> bool {
+        self.mean_gap < BATCH_GAP_MIN
+            && self.pause_share >= PAUSE_SHARE_MAX
+            && self.crowded_share >= CROWDED_SHARE_MAX
+            && self.arrived_at - self.period.began_at <= PERIOD_MAX
+    }
+
     /// Whether the requests come regardless of the answers of so many `receivers`.
     pub fn is_even(&self, receivers: usize, now: Instant) -> bool {
         now - self.period.began_at <= PERIOD_MAX

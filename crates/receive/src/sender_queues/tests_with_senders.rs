@@ -583,3 +583,15 @@ async fn the_own_traces_of_a_collector_that_is_cut_off_wait_for_its_queue_until_
     rig.assert_not_awaited(60).await;
     assert_eq!(rig.unawaited, None);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_faults_queue_that_keeps_its_length_is_awaited_although_its_sender_reacts_slowly() {
+    let mut rig = Rig::new(Habits { requests_per_second: 50, rest_millis: 60, ..COLLECTOR }, 1);
+    rig.run(10).await;
+    rig.restart(60).await;
+    rig.run(7).await;
+    rig.assert_awaited(200).await;
+    rig.habits.requests_per_second = 10;
+    rig.assert_awaited(100).await;
+    rig.assert_not_awaited(10).await;
+}

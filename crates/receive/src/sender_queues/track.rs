@@ -66,6 +66,8 @@ pub struct Surroundings<'a> {
     pub has_own_slow_link: bool,
     /// Whether it sends regardless of the answers.
     pub has_own_pace: bool,
+    /// See [`Track::follows_answers`]. One of its connections is too little to show that.
+    pub follows_answers: bool,
 }
 
 /// What a request shows of its sender's queue.
@@ -288,6 +290,11 @@ impl Track {
             && (sample.lag_millis - self.lag.median_millis).abs() < GROWTH_MILLIS_MIN
     }
 
+    /// Whether its requests seem to be set free by answers, however late they follow. They do so late if it is far away, or short of CPU.
+    pub fn follows_answers(&self) -> bool {
+        self.is_throttled() && self.rhythm.is_bursty()
+    }
+
     pub fn usual_lag_millis(&self) -> Option<i64> {
         self.is_usual_lag_known.then(|| self.lag.usual_millis())
     }
@@ -347,6 +354,7 @@ impl Track {
         }
         let is_unexplained = excess_millis - explained_millis >= GROWTH_MILLIS_MIN;
         self.unexplained_since = self.unexplained_since.or(Some(now)).filter(|_| is_unexplained);
+        let is_blocked = now - self.unblocked_at >= BLOCKED_MIN || surroundings.follows_answers;
         let Some(recovery) = &mut self.recovery else {
             if self.unexplained_since.take_if(|it| now - *it >= PROBATION).is_some() {
                 // It may be a queue after all, whose sender gets only a few requests through so far.
@@ -356,7 +364,7 @@ impl Track {
             return;
         };
         recovery.follow(&self.lag, surroundings.faults, now);
-        if recovery.is_over(now, surroundings.patience, now - self.unblocked_at >= BLOCKED_MIN) {
+        if recovery.is_over(now, surroundings.patience, is_blocked) {
             self.has_recovered = recovery.is_excused();
             // What is left of the queue stays because the acknowledgements allow no more.
             if self.has_recovered && self.is_throttled() {
