@@ -1,6 +1,6 @@
 # NR3, NR10. One sender delays or marks all traces
 
-**Status:** open
+**Status:** NR10 is open. NR3 is [fixed](nr3-a-senders-own-slow-link.md)
 
 **Found by** an independent check of the fixes for senders and alerts.
 
@@ -8,6 +8,6 @@
 
 **Cause.** These are the costs of the fixes of NQ1 and IN5. A receiver cannot tell its own slow link from the sender's, or an exited sender from a stuck one.
 
-**Why the fixes stay.** Without them traces are partial and unmarked, which is worse. Other senders' prompt uploads could tell whose link is slow, if they are large enough.
+**Why the fixes stay.** Without them traces are partial and unmarked, which is worse.
 
-**Tests.** Both cases are expected failures.
+**Tests.** The case NR10 is an expected failure.
