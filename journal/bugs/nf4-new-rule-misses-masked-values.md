@@ -15,7 +15,8 @@ Until the lease is renewed, requests wait and hold traces back. After 5 s they a
 
 **Cost.** A receiver that redacts makes one request a second to the store. The command takes at least 2 s on a store whose rules have ever changed.
 
-**Tests.** `program redaction::a_rule_on_a_masked_value_applies_…`, and one of the lease.
+**Tests.** `program redaction::a_rule_on_a_masked_value_applies_…`, and one of the lease. With the bucket paused for 2, 3, 5 and 20 s, all traces stayed whole, and about as many were marked as before the fix.
 
 **What remains.** If the log is kept apart from the store, a receiver that gets no answer from the store for a second goes on with its last rules. It cannot tell a store that is away for all, in which no rule can change, from one that only it cannot reach.
 Refusing would have senders drop spans in every outage of the store, after which traces are promised to be whole.
+The command could wait for such a receiver if its reports in the log named its revision. That was not tried. The case NF4b is an expected failure.
