@@ -275,9 +275,14 @@ impl Outages {
         self.failures().map(|it| it.end).max().unwrap_or_default()
     }
 
+    /// The times of the failovers, of the total outages, and of those of a full log.
+    pub fn failures_and_refusals(&self) -> impl Iterator<Item = &Range<LogicalTime>> {
+        self.failures().chain(self.of(&[OutageKind::FullLog]).map(|it| &it.during))
+    }
+
     /// When the last outage ended, counting those of a full log too.
     pub fn end_with_refusals(&self) -> LogicalTime {
-        self.of(&[OutageKind::FullLog]).map(|it| it.during.end).fold(self.end(), Ord::max)
+        self.failures_and_refusals().map(|it| it.end).max().unwrap_or_default()
     }
 
     /// The time from which nothing that enters is delayed or marked because of these outages.

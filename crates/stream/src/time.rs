@@ -107,6 +107,11 @@ impl Stops {
         self.0.is_empty()
     }
 
+    /// The time and the milliseconds of each, in order.
+    pub fn iter(&self) -> impl Iterator<Item = (LogicalTime, u64)> {
+        self.0.iter().copied()
+    }
+
     /// The clock has stood at `time` for a further so many `millis`.
     pub fn record(&mut self, time: LogicalTime, millis: u64) {
         match self.0.last_mut() {
