@@ -8,7 +8,9 @@
 //! 1. **It keeps its start and its usual rate** when the counts that gave them are gone.
 //! 2. **Only silence that was heard ends it.** That is the time since it last grew in which its traces would have been output.
 //!    It is measured by a [`Hearing`], on the store's clock, so neither a host's clock nor the delay of the output has a say.
-//! 3. **A fault starts the silence anew.** Senders may have dropped spans in it, so a hole in the counts is then no calm.
+//! 3. **A fault starts the silence anew.** Senders may have dropped spans in it, so a hole in the counts is then no calm. If the
+//!    group fails again before one heard stretch has settled the incident, that is still the same incident.
+//! 4. **It does not matter when anyone looks.** A fault after such a stretch changes nothing, even if one look learns of both.
 //!
 //! For example, a host that is 20 minutes behind fails until its clock shows 09:40:00, and that trace is output at the output
 //! time 500 s. Once the output is heard up to 512 s, the incident is judged as of 09:40:12. At 530 s it is settled.
@@ -17,8 +19,8 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::incident::{Finding, find, traces_within};
-use crate::{Bin, Incident};
+use crate::incident::{Finding, PAUSE_SECONDS_MAX, find, traces_within};
+use crate::{Bin, Hearing, Incident};
 
 /// An incident that is over is settled once it has been silent for this long.
 pub(crate) const SETTLING_SECONDS: i64 = 30;
@@ -33,27 +35,6 @@ const REFUTING_SECONDS: i64 = 600;
 const RAGGED_SECONDS: i64 = 60;
 /// Stands in for the calm before an incident of which only a notice is left.
 const ADOPTED_CALM_SECONDS: f64 = 600.0;
-
-/// How far the absence of traces is evidence that nothing has failed. An *output time* is the logical time of a window, in seconds.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Hearing {
-    /// The counts have every trace that was due by this output time.
-    pub until: i64,
-    /// For so many seconds no span has come at all, although it could have. There are no windows then.
-    pub idle_seconds: i64,
-    /// Up to this output time, a fault may keep senders from delivering.
-    pub fault_until: i64,
-    /// Whether the streams have ended. Only the spans' own times can then show a silence.
-    pub has_ended: bool,
-}
-
-impl Hearing {
-    /// The seconds that were heard since this output time.
-    pub fn since(&self, time: i64) -> i64 {
-        let heard = self.until - time;
-        heard.max(self.idle_seconds + heard.min(0)).max(0)
-    }
-}
 
 /// What the index has of one group.
 #[derive(Clone, Debug, Default)]
@@ -84,6 +65,18 @@ impl History<'_> {
         self.failed.end + self.hearing.since(self.newest_failure_output)
     }
 
+    /// The second whose failures are output at this output `time`, by that clock.
+    pub(crate) fn second_at(&self, time: i64) -> i64 {
+        self.failed.end + self.hearing.faults.real_seconds(self.newest_failure_output, time)
+    }
+
+    /// The output time of the failures of a past `second`, as far as the spans' times show it.
+    fn apparent_output_of(&self, second: i64) -> i64 {
+        let newest = self.newest_failure_output;
+        let seconds = self.apparent_silence(second) - self.hearing.since(newest);
+        self.hearing.faults.earlier_by(newest, seconds)
+    }
+
     /// The silence since the second `end`, as far as the spans' times show it.
     fn apparent_silence(&self, end: i64) -> i64 {
         let own_now = self.own_now();
@@ -107,8 +100,10 @@ pub struct Course {
     counted: (i64, u64),
     /// The output time at which it last grew.
     pub(crate) grown_at: i64,
-    /// The output time from which its silence counts, and how much of that was heard.
-    silent_from: i64,
+    /// The one at which that trace would have been output, had nothing delayed it more than those before it.
+    #[serde(default)]
+    due_at: i64,
+    /// The longest stretch that was heard since it grew. Once it is settled, all the time since then.
     silent_seconds: i64,
 }
 
@@ -116,15 +111,11 @@ impl Course {
     /// That of an `incident` which was going on at the output time `at`.
     pub(crate) fn adopted(incident: Incident, is_new: bool, at: i64) -> Self {
         Self {
-            finding: Finding {
-                incident,
-                calm_seconds: ADOPTED_CALM_SECONDS,
-                is_interrupted: false,
-            },
+            finding: Finding { incident, calm_seconds: ADOPTED_CALM_SECONDS },
             is_new,
             counted: (incident.end_second, incident.traces),
             grown_at: at,
-            silent_from: at,
+            due_at: at,
             silent_seconds: 0,
         }
     }
@@ -171,28 +162,22 @@ impl Course {
         history: &History,
     ) -> Self {
         let (Incident { start_second, end_second, traces, .. }, hearing) =
-            (finding.incident, history.hearing);
-        let growth = before.map_or(0, |it| end_second - it.incident().end_second);
-        let followed = before.filter(|it| !it.is_settled());
+            (finding.incident, &history.hearing);
+        let (due_at, grown_at) = Self::output_times(end_second, before, looked_at, history);
         let apparent = history.apparent_silence(end_second);
-        let grown_at = match before {
-            Some(before) if growth == 0 => before.grown_at,
-            _ if end_second >= history.failed.end => history.newest_failure_output,
-            _ if history.is_watched => history.latest_output,
-            Some(_) => history.latest_output.min(looked_at + growth + SETTLING_SECONDS),
-            None => history.latest_output.min(hearing.until - apparent),
+        let has_ended =
+            before.filter(|it| it.incident().end_second == end_second && !it.incident().is_ongoing);
+        let silence_from =
+            |time| hearing.longest_from(time).max(apparent * i64::from(hearing.has_ended));
+        let silent_seconds = match has_ended.filter(|it| it.is_settled()) {
+            Some(settled) => settled.silent_seconds.max(hearing.since(grown_at)),
+            None => silence_from(grown_at),
         };
-        let fault_until = followed.map_or(i64::MIN, |_| hearing.fault_until);
-        let silent_from = before.map_or(grown_at, |it| it.silent_from.max(grown_at));
-        let mut silent_seconds = hearing.since(silent_from.max(fault_until));
-        if hearing.has_ended {
-            silent_seconds = silent_seconds.max(apparent);
-        }
-        let has_ended = before.filter(|it| growth == 0 && !it.incident().is_ongoing);
-        if let Some(settled) = has_ended.filter(|it| it.is_settled()) {
-            silent_seconds = silent_seconds.max(settled.silent_seconds);
-        }
-        let now = end_second + if followed.is_some() { silent_seconds } else { apparent };
+        let now = match before.filter(|it| !it.is_settled()) {
+            Some(_) => end_second + silent_seconds,
+            // A backlog can reveal an incident that is long over.
+            None => end_second + apparent.min(silence_from(due_at)),
+        };
         let is_over_at = |second| finding.is_over_at(second, history.bins);
         let is_over =
             (has_ended.is_some() || is_over_at(now)) && history.as_of.is_none_or(is_over_at);
@@ -209,8 +194,48 @@ impl Course {
             is_new: before.is_none_or(|it| it.is_new) && history.failed.start >= start_second,
             counted,
             grown_at,
-            silent_from: silent_from.max(fault_until.min(hearing.until)),
+            due_at,
             silent_seconds,
+        }
+    }
+
+    /// The [`Self::due_at`] and the [`Self::grown_at`] of an incident that now ends at the second `end`.
+    ///
+    /// The index has the output time only of a group's newest trace. Other times are worked out from the last look, or from that.
+    fn output_times(
+        end: i64,
+        before: Option<&Self>,
+        looked_at: i64,
+        history: &History,
+    ) -> (i64, i64) {
+        let (due_at, by_pace) = match before.map(|it| (it, end - it.incident().end_second)) {
+            Some((before, 0)) => return (before.due_at, before.grown_at),
+            Some((before, growth)) => {
+                (before.grown_at + growth, looked_at + growth + PAUSE_SECONDS_MAX)
+            }
+            None => [history.apparent_output_of(end); 2].into(),
+        };
+        let grown_at = match history.is_watched {
+            _ if end >= history.failed.end => history.newest_failure_output,
+            true => history.latest_output,
+            false => history.latest_output.min(by_pace),
+        };
+        (due_at.min(grown_at), grown_at)
+    }
+
+    /// If a fault came before it was settled, the second at which it was. Up to then, a further surge is its continuation.
+    fn interrupted_until(&self, history: &History) -> i64 {
+        let (end, hearing) = (self.incident().end_second, &history.hearing);
+        let settling = hearing.stretches_from(self.due_at).find(|it| {
+            let seconds = it.end - it.start;
+            seconds >= SETTLING_SECONDS && self.finding.is_over_at(end + seconds, history.bins)
+        });
+        match settling {
+            Some(heard) if heard.start > self.due_at => {
+                end + hearing.faults.real_seconds(self.due_at, heard.start) + SETTLING_SECONDS
+            }
+            None if hearing.faults.has_any_after(self.due_at) => i64::MAX,
+            _ => i64::MIN,
         }
     }
 }
@@ -227,16 +252,24 @@ pub(crate) fn follow(
     // A store that was put back from a backup has an earlier time.
     let present = history.latest_output.max(history.hearing.until).max(looked_at);
     for it in &mut known {
-        (it.grown_at, it.silent_from) = (it.grown_at.min(present), it.silent_from.min(present));
-        it.finding.is_interrupted =
-            !it.is_settled() && it.silent_from.max(history.hearing.fault_until) > it.grown_at;
+        (it.grown_at, it.due_at) = (it.grown_at.min(present), it.due_at.min(present));
     }
+    let before = |finding: &Finding| {
+        known.iter().rfind(|it| finding.incident.seconds().contains(&it.incident().start_second))
+    };
+    let next = |finding: &Finding| Course::next(*finding, before(finding), looked_at, history);
+    let interrupted_until = |finding: &Finding| match before(finding) {
+        Some(it) if it.is_settled() && it.incident().end_second == finding.incident.end_second => {
+            i64::MIN
+        }
+        _ => next(finding).interrupted_until(history),
+    };
     let findings = Vec::from_iter(known.iter().map(|it| it.finding));
     let mut courses = Vec::<Course>::new();
-    for finding in find(history.bins, history.watched_from, &findings, remembered_rate) {
-        let seconds = finding.incident.seconds();
-        let before = known.iter().rfind(|it| seconds.contains(&it.incident().start_second));
-        let mut course = Course::next(finding, before, looked_at, history);
+    for finding in
+        find(history.bins, history.watched_from, &findings, remembered_rate, &interrupted_until)
+    {
+        let mut course = next(&finding);
         course.is_new &= courses.is_empty();
         courses.push(course);
     }

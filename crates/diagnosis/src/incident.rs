@@ -23,7 +23,7 @@ const END_EVIDENCE_MIN: f64 = 14.0;
 /// at least so many seconds.
 const SIZES_MIN: [(f64, i64); 2] = [(5.0, 3), (20.0, 1)];
 /// SDKs export every 5 s, each at its own moment, so a shorter pause says nothing.
-const PAUSE_SECONDS_MAX: i64 = 10;
+pub(crate) const PAUSE_SECONDS_MAX: i64 = 10;
 /// Without so much calm time before it, a rate cannot be called unusual.
 const CALM_SECONDS_MIN: f64 = 10.0;
 /// The rate must also be unusual for this much of the latest calm time, so that the morning's rise in traffic is none.
@@ -91,8 +91,6 @@ pub(crate) struct Finding {
     pub incident: Incident,
     /// How much calm time has given its usual rate.
     pub calm_seconds: f64,
-    /// Whether a fault may have kept traces out since its end so far. The next incident is then its continuation.
-    pub is_interrupted: bool,
 }
 
 impl Finding {
@@ -159,6 +157,7 @@ struct Scan<'a> {
     bins: &'a [Bin],
     watched_from: i64,
     remembered_rate: f64,
+    interrupted_until: &'a dyn Fn(&Finding) -> i64,
     /// For each bin and for their end, the traces in all bins before it.
     before: Vec<f64>,
     /// For each bin so far, the calm time before it.
@@ -175,16 +174,18 @@ struct Scan<'a> {
 pub fn incidents(bins: &[Bin], watched: Range<i64>) -> Vec<Incident> {
     let judged =
         |it: &Finding| Incident { is_ongoing: !it.is_over_at(watched.end, bins), ..it.incident };
-    find(bins, watched.start, &[], 0.0).iter().map(judged).collect()
+    find(bins, watched.start, &[], 0.0, &|_| i64::MIN).iter().map(judged).collect()
 }
 
 /// The `known` incidents as far as the `bins` prolong them, and those that the bins show between them. It does not judge
-/// whether they are over. `remembered_rate` is the usual rate that earlier counts have shown, or 0.
+/// whether they are over. `remembered_rate` is the usual rate that earlier counts have shown, or 0. An incident that begins by the second
+/// `interrupted_until` of the one before it is that one's continuation.
 pub(crate) fn find(
     bins: &[Bin],
     watched_from: i64,
     known: &[Finding],
     remembered_rate: f64,
+    interrupted_until: &dyn Fn(&Finding) -> i64,
 ) -> Vec<Finding> {
     let mut before = vec![0.0];
     bins.iter().for_each(|bin| before.push(before[before.len() - 1] + bin.traces as f64));
@@ -193,6 +194,7 @@ pub(crate) fn find(
         bins,
         watched_from,
         remembered_rate,
+        interrupted_until,
         before,
         calm,
         from,
@@ -245,10 +247,7 @@ impl Scan<'_> {
                 is_ongoing: true,
             };
             self.calm.truncate(first);
-            self.add(
-                Finding { incident, calm_seconds: calm.seconds, is_interrupted: false },
-                limit,
-            );
+            self.add(Finding { incident, calm_seconds: calm.seconds }, limit);
         }
     }
 
@@ -269,7 +268,8 @@ impl Scan<'_> {
         let Incident { start_second, end_second, traces, .. } = finding.incident;
         // A rate that falls, but not to the usual one, ends one interval and begins another.
         let goes_on = |it: &mut Finding| {
-            it.is_interrupted || start_second - it.incident.end_second <= PAUSE_SECONDS_MAX
+            start_second - it.incident.end_second <= PAUSE_SECONDS_MAX
+                || start_second <= (self.interrupted_until)(it)
         };
         if let Some(Finding { incident, calm_seconds, .. }) = self.found.pop_if(goes_on) {
             let between = traces_within(self.bins, incident.end_second..start_second);

@@ -4,21 +4,8 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::incident::traces_within;
-use crate::{Course, Group, History, Incident, course};
-
-/// A group's usual rate is remembered once it was watched for so many seconds of output. It is an average over at most so many,
-/// and is forgotten after as many without traces.
-const REMEMBERED_SECONDS_MIN: i64 = 45;
-const REMEMBERED_SECONDS_MAX: i64 = 3_600;
-
-/// A group's rate outside its incidents, as a moving average over so many `seconds` up to the output time `at`.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-struct Usual {
-    rate: f64,
-    seconds: i64,
-    at: i64,
-}
+use crate::usual::Usual;
+use crate::{Course, FaultTimes, Group, History, Incident, course};
 
 /// The incidents that have been found, which outlast the counts. It is stored, so new fields need defaults.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -30,20 +17,24 @@ pub struct KnownIncidents {
     /// By the ID of the group, oldest first.
     groups: BTreeMap<i64, (Group, Vec<Course>)>,
     usual: BTreeMap<i64, Usual>,
+    /// Those up to the look. A new server does not read the plans that its index has passed, and retention deletes them.
+    #[serde(default)]
+    pub faults: FaultTimes,
 }
 
 impl KnownIncidents {
     /// The next look, for which each group has yet to be [recorded](Self::record).
     #[must_use]
-    pub fn next_look(&self, now: Option<i64>, looked_at: i64) -> Self {
-        let mut usual = self.usual.clone();
-        usual.retain(|_, it| (looked_at - it.at).abs() <= REMEMBERED_SECONDS_MAX);
-        Self { now: now.or(self.now), looked_at, groups: BTreeMap::new(), usual }
+    pub fn next_look(&self, now: Option<i64>, looked_at: i64, faults: &FaultTimes) -> Self {
+        let (mut usual, mut faults) = (self.usual.clone(), faults.clone());
+        usual.retain(|_, it| it.is_recent_at(looked_at));
+        faults.truncate(looked_at);
+        Self { now: now.or(self.now), looked_at, groups: BTreeMap::new(), usual, faults }
     }
 
     /// Whether it has nothing that a later look would use.
     pub fn is_empty(&self) -> bool {
-        self.groups.is_empty() && self.usual.values().all(|it| it.seconds < REMEMBERED_SECONDS_MIN)
+        self.groups.is_empty() && self.usual.values().all(|it| it.rate().is_none())
     }
 
     /// The groups that have any.
@@ -58,30 +49,21 @@ impl KnownIncidents {
 
     /// What has become of those, and which further ones there are, now that the group has this `history`.
     pub fn follow(&self, group: i64, history: &History) -> Vec<Course> {
-        let usual = self.usual.get(&group).filter(|it| it.seconds >= REMEMBERED_SECONDS_MIN);
-        course::follow(self.of(group), self.looked_at, usual.map_or(0.0, |it| it.rate), history)
+        let follow = |rate| course::follow(self.of(group), self.looked_at, rate, history);
+        if let Some(rate) = self.usual.get(&group).and_then(Usual::rate) {
+            return follow(rate);
+        }
+        // At first sight too, the usual failures after the hole that a fault has left are no incident.
+        let courses = follow(0.0);
+        let is_in_doubt = !courses.is_empty() && history.hearing.faults.has_any_after(0);
+        let usual = is_in_doubt.then(|| Usual::default().updated(history, &courses));
+        usual.and_then(|it| it.rate()).map_or(courses, follow)
     }
 
     /// Records the `courses` of `group`, and the rate that its `history` has outside them.
     pub fn record(&mut self, group: &Group, history: &History, courses: Vec<Course>) {
-        let watched = history.watched_from..history.own_now();
-        let (mut traces, mut seconds) =
-            (traces_within(history.bins, watched.clone()), watched.end - watched.start);
-        for it in courses.iter().map(Course::incident) {
-            let inside = it.start_second.max(watched.start)..it.end_second.min(watched.end);
-            let touching =
-                history.bins.iter().filter(|it| it.start < inside.end && inside.start < it.end());
-            traces = traces.saturating_sub(touching.map(|it| it.traces).sum());
-            seconds -= (inside.end - inside.start).max(0);
-        }
-        if seconds > 0 {
-            let (rate, at) = (traces as f64 / seconds as f64, self.looked_at);
-            let usual = self.usual.entry(group.id()).or_insert(Usual { rate, seconds: 0, at });
-            let heard =
-                (at - usual.at.max(history.hearing.fault_until)).clamp(0, REMEMBERED_SECONDS_MIN);
-            (usual.seconds, usual.at) = (REMEMBERED_SECONDS_MAX.min(usual.seconds + heard), at);
-            usual.rate += (rate - usual.rate) * heard as f64 / usual.seconds.max(1) as f64;
-        }
+        let usual = self.usual.entry(group.id()).or_default();
+        *usual = usual.updated(history, &courses);
         if !courses.is_empty() {
             self.groups.insert(group.id(), (group.clone(), courses));
         }

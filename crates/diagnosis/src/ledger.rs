@@ -129,6 +129,15 @@ impl Told {
         })
     }
 
+    /// While it fires, takes in how its incident has grown.
+    fn extend<E>(
+        &mut self,
+        courses: &[Course],
+        describe: impl FnOnce(&Incident) -> Result<Notice, E>,
+    ) -> Result<(), E> {
+        if self.is_firing() { self.notice.extend(courses, describe) } else { Ok(()) }
+    }
+
     fn notices(&self) -> impl Iterator<Item = &Notice> {
         std::iter::once(&self.notice).chain(&self.further)
     }
@@ -192,8 +201,8 @@ impl Ledger {
                     told.covered = Some(covered_by(told, courses).map(Incident::seconds).collect());
                 }
             }
-            if let Some(told) = self.told.get_mut(&id).filter(|it| it.is_firing()) {
-                told.notice.extend(courses, |incident| describe(group, incident))?;
+            if let Some(told) = self.told.get_mut(&id) {
+                told.extend(courses, |incident| describe(group, incident))?;
             }
         }
         for (&id, told) in &mut self.told {
@@ -244,7 +253,7 @@ impl Ledger {
         &mut self,
         (group, courses): (&Group, &[Course]),
         course: &Course,
-        describe: impl FnOnce(&Group, &Incident) -> Result<Notice, E>,
+        mut describe: impl FnMut(&Group, &Incident) -> Result<Notice, E>,
     ) -> Result<(), E> {
         let mut incident = Incident { is_ongoing: true, ..*course.incident() };
         let mut covered = vec![incident.seconds()];
@@ -255,6 +264,7 @@ impl Ledger {
                 told.covered = Some(covered);
                 return Ok(());
             }
+            told.extend(courses, |incident| describe(group, incident))?;
             let told_until = told.covered_until(&incident).unwrap_or(i64::MIN);
             incident.start_second = incident.start_second.max(told_until);
             told.resolve(&mut self.unsent);
@@ -300,7 +310,7 @@ mod tests {
             };
             ledger.firing().for_each(|it| known.adopt(&it.group, it.incident, it.is_new));
             let courses = known.follow(group.id(), &history);
-            known = known.next_look(Some(now), now);
+            known = known.next_look(Some(now), now, &history.hearing.faults);
             known.record(&group, &history, courses);
             let dwell = dwells.then_some(Dwell { now, if_timely: 45, if_late: 330 });
             let describe =

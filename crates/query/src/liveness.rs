@@ -3,15 +3,16 @@
 //! The store has only error traces, so both look like silence. But an incident is over only if its traces would have come. There
 //! are two kinds of evidence for that, which make up a [`Hearing`]:
 //!
-//! - **The plans** that the index has passed say up to which time spans were output, and until when senders may be kept out.
+//! - **The plans** that the index has passed say up to which time spans were output, and when senders may have been kept out.
 //!   They are the same for every server, also after a restart, and take no call to a node.
 //! - **The nodes** can say that output is flowing while no span comes at all. No plans are made then.
 
+use std::ops::Range;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use etg_core::{Failed, Plan, WindowId};
-use etg_diagnosis::Hearing;
+use etg_diagnosis::{FaultTimes, Hearing};
 use etg_status::{ClusterStatus, Condition, Observer};
 use etg_stream::LogicalTime;
 
@@ -21,13 +22,13 @@ const PATIENCE: Duration = Duration::from_millis(300);
 const GRACE_MILLIS: u64 = 3_000;
 
 /// What was heard at some moment. A snapshot of the index that is taken afterwards has all of it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Heard {
     /// The time of the newest window from which the index has got traces.
     latest_output: LogicalTime,
     /// With a reach in lines, only some plans show how far the output has got.
     until: Option<LogicalTime>,
-    fault_until: LogicalTime,
+    faults: FaultTimes,
     idle_millis: u64,
     has_ended: bool,
     /// Whether a cluster has been seen at work.
@@ -35,24 +36,28 @@ pub struct Heard {
 }
 
 impl Heard {
-    /// What holds for a snapshot whose latest trace was output at this logical time.
-    pub fn hearing(&self, latest_output_millis: i64) -> Hearing {
-        let latest = LogicalTime(latest_output_millis as u64);
-        let seconds = |millis: u64| (millis / 1000) as i64;
+    /// What holds for a snapshot whose latest trace was output at this logical time. `earlier` are the faults of the last look.
+    pub fn hearing(&self, latest_output_millis: i64, earlier: &FaultTimes) -> Hearing {
+        let (latest, mut faults) = (LogicalTime(latest_output_millis as u64), earlier.clone());
+        faults.include(&self.faults);
         Hearing {
             until: seconds(self.until.unwrap_or(latest).0),
             idle_seconds: if latest <= self.latest_output { seconds(self.idle_millis) } else { 0 },
-            fault_until: seconds(self.fault_until.0),
+            faults: faults.into(),
             has_ended: self.has_ended,
         }
     }
 }
 
+fn seconds(millis: u64) -> i64 {
+    (millis / 1000) as i64
+}
+
 #[derive(Default)]
 struct State {
     heard: Heard,
-    /// The window that is being read, its time, and how far the output is heard once it is passed.
-    reading: Option<(WindowId, LogicalTime, Option<LogicalTime>)>,
+    /// The window that is being read, and how far the output is heard once it is passed.
+    reading: Option<(WindowId, Option<LogicalTime>)>,
     /// The time and the reach of the last plan that was passed.
     passed: (LogicalTime, u64),
     /// When the nodes last said that output is flowing, and for how long no stream had grown by then.
@@ -80,14 +85,15 @@ fn heard_until(plan: &Plan) -> Option<LogicalTime> {
 /// A sender that has been unheard for longer has more likely exited, and keeps no incident open.
 const STUCK_MILLIS_MAX: u64 = 600_000;
 
-/// Until when senders may be unable to deliver: in an outage, or while they are stuck at a receiver that has failed.
-fn fault_until(plan: &Plan) -> LogicalTime {
+/// When senders may be unable to deliver: in an outage, and from a receiver's failure until those that were stuck there have
+/// caught up. A receiver that has gone is no fault once its senders are heard elsewhere.
+pub fn faults_of(plan: &Plan) -> impl Iterator<Item = Range<LogicalTime>> {
     let exposures = plan.table.iter().flat_map(|it| it.exposures.iter());
-    let stuck = exposures.filter(|it| matches!(it.failed, Some(Failed::Receiver(_))));
-    let stranded = plan.outages.stranded_since(plan.time, 0)..plan.time;
-    let times = stuck.map(|it| it.during.clone()).chain([stranded]).filter(|it| !it.is_empty());
-    let ends = times.map(|it| it.end.min(it.start.plus(STUCK_MILLIS_MAX)));
-    ends.fold(plan.outages.end_with_refusals(), Ord::max)
+    let stuck = exposures
+        .filter(|it| matches!(it.failed, Some(Failed::Receiver(_) | Failed::FormerReceiver)));
+    let stuck = stuck.map(|it| it.during);
+    let stuck = stuck.map(|it| it.start..it.end.min(it.start.plus(STUCK_MILLIS_MAX)));
+    stuck.chain(plan.outages.failures_and_refusals().cloned())
 }
 
 fn reach_millis(plan: &Plan) -> u64 {
@@ -105,12 +111,15 @@ impl Liveness {
         if reading.is_some_and(|it| it.0 >= plan.window) {
             return;
         }
-        let (_, earlier_time, until) =
-            reading.replace((plan.window, plan.time, heard_until(plan))).unwrap_or_default();
+        let (_, until) = reading.replace((plan.window, heard_until(plan))).unwrap_or_default();
         heard.until = heard.until.max(until);
         // A fault may end sooner than an earlier plan had to assume.
-        heard.fault_until = heard.fault_until.min(earlier_time).max(fault_until(plan));
-        if heard.fault_until > plan.time.minus(1) {
+        heard.faults.truncate(seconds(plan.time.0));
+        faults_of(plan).for_each(|it| heard.faults.add(seconds(it.start.0)..seconds(it.end.0)));
+        for (time, millis) in plan.outages.stops.iter() {
+            heard.faults.add_stop(seconds(time.0), seconds(millis));
+        }
+        if heard.faults.has_any_after(seconds(plan.time.0) - 1) {
             *stirred_at = Some(Instant::now());
         }
     }
@@ -166,7 +175,7 @@ impl Liveness {
     pub fn heard(&self, complete_at: Option<Instant>) -> Heard {
         let State { heard, passed, flowing, stirred_at, .. } = &mut *self.state.lock().unwrap();
         let Some(((flowing_at, silence), complete_at)) = flowing.zip(complete_at) else {
-            return *heard;
+            return heard.clone();
         };
         // No error is overdue, even if that plan has owned nothing.
         if flowing_at.elapsed() < Duration::from_millis(GRACE_MILLIS) {
@@ -176,6 +185,6 @@ impl Liveness {
         let idle = silence.saturating_sub(flowing_at - until);
         let idle = stirred_at.map_or(idle, |at| idle.min(until.duration_since(at)));
         let idle_millis = (idle.as_millis() as u64).saturating_sub(passed.1 + GRACE_MILLIS);
-        Heard { idle_millis, ..*heard }
+        Heard { idle_millis, ..heard.clone() }
     }
 }

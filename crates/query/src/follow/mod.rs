@@ -15,6 +15,7 @@ mod dividing;
 mod follower;
 #[cfg(test)]
 mod incident_tests;
+mod quiet_windows;
 mod reading;
 #[cfg(test)]
 mod tests;

@@ -20,6 +20,7 @@ use futures::future::{OptionFuture, join4};
 use super::burst::Burst;
 use super::dividing::Division;
 use super::follower::Follower;
+use super::quiet_windows::QuietWindows;
 use super::work::{Job, Work, policies_hash};
 use crate::freshness::Freshness;
 use crate::index::Family;
@@ -58,6 +59,7 @@ pub struct ReadingState {
     has_begun: bool,
     /// Those that the writer has been told of.
     loss_notices: Vec<LossNotice>,
+    quiet: QuietWindows,
 }
 
 /// The time in which the store's windows had had spans by that of `plan`. If it has the first trace of a `family`, there had
@@ -100,6 +102,10 @@ impl Reading<'_, '_> {
         let (mut output, mut is_idle, mut has_ended) =
             (self.output_from((from.window, from.shard)), false, false);
         self.state.has_begun = from != Checkpoint::default();
+        if self.state.has_begun {
+            let time = LogicalTime(progress.checkpoint_millis as u64);
+            self.state.quiet = QuietWindows::after_traces(from.window, time);
+        }
         self.state.goal = self.app.runtime.block_on(store.latest_plan())?.map(|plan| plan.window);
         let check_interval = self.check_interval();
         loop {
@@ -140,7 +146,10 @@ impl Reading<'_, '_> {
                     has_ended = matches!(next?, Next::End);
                     let passed =
                         output.passed_plan().filter(|_| self.index.family == Family::Errors);
-                    passed.map_or(Ok(()), |plan| self.send(Work::Passed(plan.clone())))?;
+                    if let Some(plan) = passed {
+                        self.pass_quiet_windows(plan)?;
+                        self.send(Work::Passed(plan.clone()))?;
+                    }
                     self.send_complete(output.awaited().0, Some(polled_at), has_ended)?;
                     self.stop.sleep(POLL_INTERVAL.max(output.poll_interval()))?;
                 }
@@ -262,7 +271,18 @@ impl Reading<'_, '_> {
             ))?;
             self.send(Work::Lead(lead))?;
         }
+        if self.index.family == Family::Errors {
+            self.pass_quiet_windows(plan)?;
+            self.state.quiet = QuietWindows::after_traces(plan.window, plan.time);
+        }
         Ok(())
+    }
+
+    /// Tells the writer of the faults in the windows without error traces before that of the `next` plan.
+    fn pass_quiet_windows(&mut self, next: &Plan) -> Result<()> {
+        let Follower { app, source, .. } = self.follower;
+        let plans = app.runtime.block_on(self.state.quiet.plans_before(&source.store, next))?;
+        plans.into_iter().try_for_each(|plan| self.send(Work::Passed(plan.into())))
     }
 
     fn send(&self, work: Work) -> Result<()> {

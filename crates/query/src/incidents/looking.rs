@@ -15,11 +15,11 @@ impl IncidentWatch {
         self.load(store).await?;
         let mut last_look = self.last_look.lock().await;
         let view = app.view_as_heard(Period { seconds: 900, end_second: None });
-        let (heard, last) = (view.heard, *last_look);
+        let (heard, last) = (view.heard.clone(), last_look.clone());
         let look = app.read(move |_, reader| {
             let revision = reader.revision();
             let is_unchanged = last.is_some_and(|it| {
-                it.0 == revision && (it.1 == heard || census(&view.known).1 == 0)
+                it.0 == revision && (it.1 == view.heard || census(&view.known).1 == 0)
             });
             (!is_unchanged).then(|| Ok((reader.review(&view)?, revision))).transpose()
         });

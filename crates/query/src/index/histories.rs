@@ -121,7 +121,7 @@ impl Snapshot {
         view: &'a View,
         frame: Option<&'a Frame>,
     ) -> Histories<'a> {
-        let hearing = view.heard.hearing(self.latest_output_millis());
+        let hearing = view.heard.hearing(self.latest_output_millis(), &view.known.faults);
         let newest_output = self.groups.values().map(|it| it.last_output_millis).max().unwrap_or(0);
         let newest_end = frame.map_or(0, |it| it.newest_second + 1);
         let (present, end) = match view.period.end_second.map(i64::from) {
@@ -135,10 +135,10 @@ impl Snapshot {
             snapshot: self,
             view,
             frame,
-            hearing,
             first_millis,
             backlog_from: self.backlog_from(first_millis),
             now: newest_end + hearing.since(newest_output / 1000) * i64::from(!hearing.has_ended),
+            hearing,
             policies_changed: (self.progress.policies_changed_millis)
                 .map_or(0, |it| newest_end - 1 - (newest_output - it) / 1000),
             layout: layout(
@@ -160,6 +160,7 @@ impl Snapshot {
         let mut known = view.known.next_look(
             frame.as_ref().map(|_| histories.now),
             histories.hearing.until.max(self.latest_output_millis() / 1000),
+            &histories.hearing.faults,
         );
         histories.follow(&groups, i64::MIN, |group, history, courses| {
             known.record(group, history, courses)
@@ -246,7 +247,8 @@ impl Histories<'_> {
 
     /// The history of `group`, without its bins.
     fn outline(&self, group: &Group) -> History<'static> {
-        let (mut hearing, View { period, is_watched, sampled_lag, .. }) = (self.hearing, self.view);
+        let (mut hearing, View { period, is_watched, sampled_lag, .. }) =
+            (self.hearing.clone(), self.view);
         let family = family_of(group);
         if family == Family::Sampled {
             hearing.until -= sampled_lag;

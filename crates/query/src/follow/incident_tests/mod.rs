@@ -1,6 +1,8 @@
 //! Overlapping incidents whose truth is known, from a store through the index to a ledger. Each seed has its own incidents, wrong
 //! clocks, restarts and retention, a time in which the output stands still, and one in which senders drop their spans.
 
+mod calm;
+
 use std::ops::Range;
 
 use etg_core::{Bounds, Plan, Settings, WindowId};
@@ -20,6 +22,8 @@ const EPOCH: i64 = 1_700_000_000;
 const SECONDS: i64 = 1_000;
 const WINDOW_SECONDS: i64 = 5;
 const RETAINED_WINDOWS: u64 = 20;
+/// Plans remember a fault for this long.
+const LOOKBACK_MILLIS: u64 = 30_000;
 
 #[derive(Debug)]
 struct Service {
@@ -29,13 +33,17 @@ struct Service {
     incidents: Vec<Range<i64>>,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct Scenario {
     seed: u64,
     services: Vec<Service>,
     has_retention: bool,
     paused: Range<i64>,
     dropping: Range<i64>,
+    /// For so many further seconds of that outage, the logical clock stands still.
+    stopped_seconds: i64,
+    /// Whether a receiver has gone for good, and its senders have left it.
+    has_lost_receiver: bool,
 }
 
 impl Scenario {
@@ -58,7 +66,14 @@ impl Scenario {
             });
         }
         let [paused, dropping] = [(); 2].map(|()| random.i64(160..600)).map(|it| it..it + 60);
-        Self { seed, services, has_retention: seed % 2 == 1, paused, dropping }
+        Self { seed, services, has_retention: seed % 2 == 1, paused, dropping, ..Self::default() }
+    }
+
+    /// One service that fails only in these `incidents`, and no fault.
+    fn of_one(incidents: &[(i64, i64)]) -> Self {
+        let incidents = incidents.iter().map(|it| it.0..it.1).collect();
+        let services = vec![Service { clocks: [0, 0], usual_rate: 0.0, incidents }];
+        Self { services, ..Self::default() }
     }
 }
 
@@ -66,6 +81,7 @@ struct Run {
     scenario: Scenario,
     runtime: Runtime,
     store: Store,
+    manifest: Manifest,
     random: fastrand::Rng,
     now: i64,
     /// The traces that are not output yet.
@@ -76,12 +92,24 @@ struct Run {
 }
 
 impl Run {
+    fn new(scenario: Scenario) -> Self {
+        let manifest =
+            Manifest::new(1, vec!["s".into()], Settings::new(Bounds::lines(0), Vec::new()));
+        let (runtime, store, (now, waiting, ledger, told)) =
+            (Runtime::new().unwrap(), Store::in_memory(), Default::default());
+        runtime.block_on(store.initialise(&manifest)).unwrap();
+        let random = fastrand::Rng::with_seed(scenario.seed);
+        Self { scenario, runtime, store, manifest, random, now, waiting, ledger, told }
+    }
+
     fn fail_in(&mut self, second: i64) {
+        let Scenario { dropping, stopped_seconds, .. } = &self.scenario;
+        let real = EPOCH + second + if second > dropping.start { *stopped_seconds } else { 0 };
         for (number, service) in self.scenario.services.iter().enumerate() {
             let is_failing = service.incidents.iter().any(|it| it.contains(&second));
             let usual = usize::from(self.random.f64() < service.usual_rate);
             for host in 0..usual + if is_failing { self.random.usize(4..8) } else { 0 } {
-                let (id, time) = (self.random.u64(1..), EPOCH + second + service.clocks[host % 2]);
+                let (id, time) = (self.random.u64(1..), real + service.clocks[host % 2]);
                 self.waiting.push(format!("{id:x}|{time}000000|1|0|5|{number}|work|h|error=1"));
             }
         }
@@ -98,12 +126,18 @@ impl Run {
             Plan::empty(WindowId(window), Settings::new(Bounds::lines(0), Vec::new()), 1);
         (plan.first_plan_needed, plan.finished_below) = (plan.window, plan.window);
         (plan.time, plan.shards, plan.errors_max) = (time(self.now), 1, 1);
-        if dropping.start <= self.now {
+        if self.scenario.has_lost_receiver {
+            plan.outages.record(OutageKind::Stranded, time(0)..time(self.now + 10));
+        }
+        if !dropping.is_empty() && dropping.start <= self.now {
+            let stopped_millis = time(self.scenario.stopped_seconds).0;
+            plan.outages.stops.record(time(dropping.start), stopped_millis);
             plan.outages.record(
                 OutageKind::Total,
                 time(dropping.start)..time(dropping.end.min(self.now) + 10),
             );
         }
+        plan.outages.forget_before(plan.time.minus(LOOKBACK_MILLIS), 0);
         let is_flowing = !self.scenario.paused.contains(&self.now);
         plan.streams[0].owned = Position(window + u64::from(!is_flowing))..Position(window + 1);
         plan.streams[0].read = plan.streams[0].owned.clone();
@@ -127,26 +161,42 @@ impl Run {
         });
     }
 
-    /// Runs a server with a new index up to the second `until`.
-    fn serve(&mut self, manifest: &Manifest, until: i64) {
-        let (folder, runtime) = (tempfile::tempdir().unwrap(), self.runtime.handle().clone());
-        let app = runtime.block_on(async { App::new(options(folder.path())) });
-        let source = open(&app, self.store.clone(), manifest.clone(), &mut Vec::new()).unwrap();
-        super::tests::while_following(&app, &source, || {
-            while self.now < until {
-                self.write_window();
-                self.take_turn(&app);
+    /// Runs a server with a new index for as long as `work` takes.
+    fn with_server(&mut self, work: impl FnOnce(&mut Self, &App)) {
+        let folder = tempfile::tempdir().unwrap();
+        let app = self.runtime.block_on(async { App::new(options(folder.path())) });
+        let source =
+            open(&app, self.store.clone(), self.manifest.clone(), &mut Vec::new()).unwrap();
+        super::tests::while_following(&app, &source, || work(self, &app));
+    }
+
+    fn serve(&mut self, until: i64) -> &mut Self {
+        self.with_server(|run, app| {
+            while run.now < until {
+                run.write_window();
+                run.take_turn(app);
             }
-            self.check_links(&app);
+            run.check_links(app);
         });
+        self
+    }
+
+    /// Goes on without a server up to the second `until`.
+    fn stay_away(&mut self, until: i64) -> &mut Self {
+        while self.now < until {
+            self.write_window();
+        }
+        self
+    }
+
+    /// The start of each notice's incident, and whether it fires.
+    fn notices(&self) -> Vec<(i64, bool)> {
+        let incidents = self.told.iter().map(|it| it.1.incident);
+        incidents.map(|it| (it.start_second - EPOCH, it.is_ongoing)).collect()
     }
 
     fn take_turn(&mut self, app: &App) {
-        let began = Instant::now();
-        while !app.has_caught_up() || app.freshness_of(Family::Errors).complete_at < Some(began) {
-            assert!(began.elapsed() < Duration::from_secs(120), "{:?}", app.freshness());
-            thread::sleep(POLL_INTERVAL / 10);
-        }
+        await_index(app);
         self.runtime.block_on(app.watch_incidents(true)).unwrap();
         let known = app.source().unwrap().incidents.known().0;
         let updated = self.ledger.update(
@@ -206,16 +256,19 @@ impl Run {
     }
 }
 
+fn await_index(app: &App) {
+    let began = Instant::now();
+    while !app.has_caught_up() || app.freshness_of(Family::Errors).complete_at < Some(began) {
+        assert!(began.elapsed() < Duration::from_secs(120), "{:?}", app.freshness());
+        thread::sleep(POLL_INTERVAL / 10);
+    }
+}
+
 fn play(seed: u64) {
-    let manifest = Manifest::new(1, vec!["s".into()], Settings::new(Bounds::lines(0), Vec::new()));
-    let (runtime, store, (now, waiting, ledger, told)) =
-        (Runtime::new().unwrap(), Store::in_memory(), Default::default());
-    runtime.block_on(store.initialise(&manifest)).unwrap();
-    let (scenario, random) = (Scenario::new(seed), fastrand::Rng::with_seed(seed));
-    let mut run = Run { scenario, runtime, store, random, now, waiting, ledger, told };
+    let mut run = Run::new(Scenario::new(seed));
     while run.now < SECONDS {
         let until = run.now + run.random.i64(50..300);
-        run.serve(&manifest, until.min(SECONDS));
+        run.serve(until.min(SECONDS));
         (0..run.random.u8(..6)).for_each(|_| run.write_window());
     }
     run.check_notices();
