@@ -5,7 +5,8 @@
 //!
 //! - **The plans** that the index has passed say up to which time spans were output, and when senders may have been kept out.
 //!   They are the same for every server, also after a restart, and take no call to a node.
-//! - **The nodes** can say that output is flowing while no span comes at all. No plans are made then.
+//! - **The nodes** can say that output is flowing while no span comes at all. No plans are made then. The leader also keeps
+//!   writing that to the store, for a server that cannot ask it, as when it lacks their certificates.
 
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
@@ -13,13 +14,15 @@ use std::time::{Duration, Instant};
 
 use etg_core::{Failed, Plan, WindowId};
 use etg_diagnosis::{FaultTimes, Hearing};
-use etg_status::{ClusterStatus, Condition, Observer};
+use etg_status::{ClusterInfo, ClusterStatus, Observer, idle_time};
 use etg_stream::LogicalTime;
 
 /// A request waits this long for the nodes. If they take longer, it goes by their last answer.
 const PATIENCE: Duration = Duration::from_millis(300);
 /// Output is called flowing for the first seconds of a stall.
 const GRACE_MILLIS: u64 = 3_000;
+/// A leader writes the cluster info at least every 10 s. If that takes longer than this, it may not have been at work meanwhile.
+const INFO_INTERVAL_MAX: Duration = Duration::from_secs(25);
 
 /// What was heard at some moment. A snapshot of the index that is taken afterwards has all of it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -64,6 +67,29 @@ struct State {
     flowing: Option<(Instant, Duration)>,
     /// When a trace last came, or output was held up. No earlier time counts as idle.
     stirred_at: Option<Instant>,
+    /// While no leader answers: the time of writing of the last cluster info, and when that was first read.
+    info: Option<(u64, Instant)>,
+}
+
+impl State {
+    /// Takes in the [`idle_time`] that a leader has given just now.
+    fn note_idle(&mut self, idle: Option<Duration>) {
+        match idle {
+            Some(idle) => {
+                (self.flowing, self.heard.has_seen_work) = (Some((Instant::now(), idle)), true)
+            }
+            None => self.stirred_at = Some(Instant::now()),
+        }
+    }
+
+    /// Only an `info` that was seen to replace another is known to be recent, without comparing two machines' clocks.
+    fn note_info(&mut self, info: &ClusterInfo) {
+        if self.info.is_none_or(|it| it.0 != info.written_millis) {
+            let earlier = self.info.replace((info.written_millis, Instant::now()));
+            let is_in_time = earlier.is_some_and(|it| it.1.elapsed() <= INFO_INTERVAL_MAX);
+            self.note_idle(info.idle_millis.filter(|_| is_in_time).map(Duration::from_millis));
+        }
+    }
 }
 
 pub struct Liveness {
@@ -148,16 +174,15 @@ impl Liveness {
 
     /// The cluster's status, without its collectors.
     pub async fn status(&self) -> ClusterStatus {
-        use Condition::{Flowing, ReaderBehind, ReaderFailing};
         let status = self.observer.status().await;
+        let info = self.observer.info_in_place_of_an_answer().await;
         let state = &mut *self.state.lock().unwrap();
-        if matches!(status.verdict.condition, Flowing | ReaderBehind | ReaderFailing) {
-            let silences = status.streams.iter().map(|it| it.silent_seconds - it.lag_seconds);
-            let silence = Duration::try_from_secs_f64(silences.fold(f64::MAX, f64::min));
-            state.flowing = Some((Instant::now(), silence.unwrap_or_default()));
-            state.heard.has_seen_work = true;
+        if let Some(info) = info {
+            state.note_info(&info);
         } else {
-            state.stirred_at = Some(Instant::now());
+            // A leader that answers again may have been paused.
+            state.stirred_at = state.info.take().map(|_| Instant::now()).or(state.stirred_at);
+            state.note_idle(idle_time(status.verdict.condition, &status.streams));
         }
         status
     }

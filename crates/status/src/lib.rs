@@ -50,6 +50,7 @@ pub use report::{Addresses, ClusterInfo, now_millis};
 pub use snapshot::{
     ClusterStatus, Condition, Counts, NodeState, NodeStatus, ReaderState, ReaderStatus, Reasons,
     ReceiverState, ReceiverStatus, Role, Sample, StreamState, StreamStatus, Usage, Verdict,
+    idle_time,
 };
 pub use stored::StoredProgress;
 pub use watch::{Members, Watch};

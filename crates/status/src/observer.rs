@@ -63,12 +63,14 @@ struct State {
     last: Option<(Instant, ClusterStatus)>,
     /// When the store was last found to have the leader's output.
     compared_at: Option<Instant>,
+    /// What the latest snapshot has read from the store, as no leader answered.
+    info: Option<ClusterInfo>,
 }
 
 impl Observer {
     /// For `store`, whose nodes are called with `tls` if they use it.
     pub fn new(store: Store, manifest: Manifest, tls: Option<Tls>) -> Self {
-        let (remotes, addresses, collectors, pings, last, compared_at) = Default::default();
+        let (remotes, addresses, collectors, pings, last, compared_at, info) = Default::default();
         let credentials = Credentials { store_id: manifest.id, tls, zone: None };
         let state = Mutex::new(State {
             credentials,
@@ -78,6 +80,7 @@ impl Observer {
             pings,
             last,
             compared_at,
+            info,
         });
         Self { store, manifest, asks_collectors: true, state }
     }
@@ -103,6 +106,11 @@ impl Observer {
         let is_costly = self.store.is_billed() && !has_planner;
         let ttl = if is_costly { BILLED_TTL } else { STATUS_TTL };
         state.last.insert((Instant::now() + ttl, status)).1.clone()
+    }
+
+    /// What a leader has last written to the store, if none has answered for the last [`Self::status`].
+    pub async fn info_in_place_of_an_answer(&self) -> Option<ClusterInfo> {
+        self.state.lock().await.info.clone()
     }
 
     /// Whether any assembler answers, or at least takes a connection, as one does that is paused or asks for certificates.
@@ -139,6 +147,7 @@ impl Observer {
         }
         let overview = best_overview(&assemblers).cloned();
         let planner = overview.as_ref().filter(|overview| overview.is_planning);
+        state.info = info.clone().filter(|_| planner.is_none());
         if let Some(planner) = planner
             && self.is_behind(planner, state).await
         {

@@ -102,6 +102,8 @@ pub struct ClusterInfo {
     pub is_followed: Option<bool>,
     /// The Unix time of writing, so that each version differs from the last.
     pub written_millis: u64,
+    /// The [`idle_time`](crate::idle_time) then, for those who cannot ask the nodes.
+    pub idle_millis: Option<u64>,
 }
 
 impl ClusterInfo {

@@ -43,6 +43,14 @@ pub struct ClusterStatus {
     pub history: Vec<Sample>,
 }
 
+/// For how long none of the `streams` has grown. It is `None` unless a new error trace would be output in this `condition`.
+pub fn idle_time(condition: Condition, streams: &[StreamStatus]) -> Option<std::time::Duration> {
+    use Condition::{Flowing, ReaderBehind, ReaderFailing};
+    let silences = streams.iter().map(|it| it.silent_seconds - it.lag_seconds);
+    let silence = std::time::Duration::try_from_secs_f64(silences.fold(f64::MAX, f64::min));
+    matches!(condition, Flowing | ReaderBehind | ReaderFailing).then(|| silence.unwrap_or_default())
+}
+
 /// How things stand, for a program and for a person.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Verdict {

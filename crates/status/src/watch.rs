@@ -287,7 +287,9 @@ impl Watch {
     async fn write_info(&self) -> bool {
         let Some(own) = self.overview(false) else { return false };
         let age_millis = (own.oldest_error_seconds * 1e3) as u64;
+        let idle = crate::snapshot::idle_time(own.verdict.condition, &own.detail.streams);
         let info = ClusterInfo {
+            idle_millis: idle.map(|it| it.as_millis() as u64),
             addresses: own.detail.addresses,
             output_until_millis: now_millis().saturating_sub(age_millis),
             is_followed: self.state.lock().unwrap().is_followed,

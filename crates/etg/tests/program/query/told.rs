@@ -211,8 +211,19 @@ fn each_incident_has_a_key_of_its_own_and_each_webhook_a_ledger() {
 
 #[test]
 fn silence_ends_an_incident_from_before_the_pages_start_also_if_the_spans_clock_is_ahead() {
-    let (world, start) = (World::new(1), UNIX_EPOCH.elapsed().unwrap().as_secs() + 86_400);
-    let mut up = world.up_live("--collectors 1 --reach 0");
+    assert_silence_ends_an_incident(&World::new(1), "");
+}
+
+#[test]
+fn silence_ends_an_incident_for_a_page_that_cannot_ask_the_nodes() {
+    let world = World::new(1);
+    world.etg("certs tls").succeeds();
+    assert_silence_ends_an_incident(&world, "--tls tls");
+}
+
+fn assert_silence_ends_an_incident(world: &World, flags: &str) {
+    let start = UNIX_EPOCH.elapsed().unwrap().as_secs() + 86_400;
+    let mut up = world.up_live(&format!("--collectors 1 --reach 0 {flags}"));
     let usual = (0..300).map(|second| (second, "Usual"));
     let failures = usual.chain((0..50).map(|number| (300 + number / 5, "Sudden")));
     let line = |(id, (second, cause)): (u64, (u64, _))| {
@@ -221,7 +232,7 @@ fn silence_ends_an_incident_from_before_the_pages_start_also_if_the_spans_clock_
     };
     world.append(0, (1..).zip(failures).map(line).collect::<String>());
     world.await_traces(&mut up, 350);
-    let query = Query::start(&world, "");
+    let query = Query::start(world, "");
     query.await_traces(350);
     up.runs_until("the incident's end", || {
         get(&query.url, "/api/etg/groups").1["groups"][0]["surge"]["is_ongoing"] == false
