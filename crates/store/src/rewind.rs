@@ -106,6 +106,9 @@ impl Store {
     pub async fn finish_rewind(&self, manifest: &Manifest) -> Result<(), StoreError> {
         if let Some(rewind) = self.unfinished_rewind().await? {
             self.complete_folder(manifest, rewind).await?;
+            // The new windows take the numbers of those that were set aside, but their sampled traces have not expired.
+            let first_new = self.latest_window().await?.map_or(WindowId(0), WindowId::next);
+            self.lower_sampled_low_watermark(first_new).await?;
         }
         self.delete(&UNFINISHED.into()).await
     }

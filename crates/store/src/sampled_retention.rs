@@ -97,6 +97,32 @@ impl Store {
         Ok(())
     }
 
+    /// Lowers the watermark of the class sampled to `first`, from which on the windows are to be planned anew. The lower one is
+    /// recorded before the others go, so that invariant 1 holds if this is interrupted.
+    pub(crate) async fn lower_sampled_low_watermark(
+        &self,
+        first: WindowId,
+    ) -> Result<(), StoreError> {
+        let current = self.sampled_low_watermark().await?;
+        if current.window <= first {
+            return Ok(());
+        }
+        let [records_from, traces, records] =
+            [current.records_from, current.swept.traces, current.swept.records]
+                .map(|it| it.min(first));
+        let swept = SweptBelow { traces, records };
+        let lowered = SampledLowWatermark { window: first, records_from, swept };
+        self.replace(&name(first), &Envelope::of_json(&lowered)).await?;
+        self.make_durable(&name(first)).await?;
+        for higher in self.list_sampled_low_watermarks().await?.into_iter().filter(|&it| it > first)
+        {
+            self.delete(&name(higher)).await?;
+            self.make_durable(&name(higher)).await?;
+        }
+        self.sampled_expired_below.store(first.0, Relaxed);
+        Ok(())
+    }
+
     /// Raises the `current` watermark of the class sampled to the window of `first_kept`, which [must be allowed](Self::deletable_below).
     pub async fn raise_sampled_low_watermark(
         &self,

@@ -193,3 +193,30 @@ async fn rewound_windows_know_that_their_sampled_traces_have_expired() {
     let rewound = Store::new(std::sync::Arc::new(folder));
     assert_eq!(rewound.sampled_low_watermark().await.unwrap().window, WindowId(3));
 }
+
+#[tokio::test]
+async fn the_sampled_traces_of_windows_that_are_planned_anew_have_not_expired() {
+    // With a low watermark at the window 2, the store starts over.
+    for (kept_from, first_new) in [(0, 2), (2, 0)] {
+        let store = Store::in_memory();
+        let manifest = etg_store::Manifest::new(1, vec!["s".into()], plan(0, 0).settings.clone());
+        store.initialise(&manifest).await.unwrap();
+        for window in 0..6 {
+            store.create_plan(plan(window, 0), &[]).await.unwrap().unwrap();
+        }
+        if kept_from > 0 {
+            let first_kept = store.existing_plan(WindowId(kept_from)).await.unwrap();
+            store.raise_low_watermark(&first_kept, false).await.unwrap();
+        }
+        let mut sampled = store.sampled_low_watermark().await.unwrap();
+        for window in [4, 5] {
+            sampled = store.raise_sampled_low_watermark(&plan(window, 0), sampled).await.unwrap();
+            (sampled.swept.traces, sampled.swept.records) = (WindowId(4), WindowId(4));
+        }
+        store.rewind(&manifest, WindowId(2)).await.unwrap();
+        store.finish_rewind(&manifest).await.unwrap();
+        assert!(!store.has_sampled_expired(WindowId(first_new)).await.unwrap());
+        let now = store.sampled_low_watermark().await.unwrap();
+        assert_eq!([now.window, now.swept.traces, now.swept.records], [WindowId(first_new); 3]);
+    }
+}
