@@ -73,11 +73,7 @@ pub async fn explain(
     let status = observer.status().await;
     let pending = find_pending_error(store, ids, progress).await?;
     let name = |stream| sanitize(&manifest.stream_name(stream), NAME_CHARS_MAX);
-    let folders = observer.stream_folders().await;
-    let own_folder = folders.iter().map(PathBuf::from).find(|folder| folder.is_dir());
-    let config = KafkaConfigFlag { kafka_config: args.kafka.kafka_config.clone() };
-    let streams =
-        StreamsFlags { source: args.streams.clone().or(own_folder.map(Source::Folder)), config };
+    let streams = streams_of(args, &observer.stream_folders().await);
     let stored_at = (&args.cluster.store.location, store, manifest);
     let search =
         async |rules: &[Rule]| in_streams::find(&streams, stored_at, ids, progress, rules).await;
@@ -97,7 +93,11 @@ pub async fn explain(
         },
         false => None,
     };
-    let trace = found.as_mut().and_then(|it| it.trace.take());
+    let trace = match pending.is_some() && can_search {
+        // That it waits is known without the streams, so it is told even if they cannot be read.
+        true => in_streams::in_lookback(&streams, stored_at, args.id).await.ok().flatten(),
+        false => found.as_mut().and_then(|it| it.trace.take()),
+    };
     let low_watermark = store.low_watermark().await?.window;
     let (state, sentence) = match (pending, found) {
         (Some(PendingError::Held), _) => held(&status),
@@ -136,6 +136,13 @@ pub async fn explain(
         output_positions,
         trace,
     })
+}
+
+/// The streams that were named, or else the first of the collectors' `folders` that this machine has.
+fn streams_of(args: &Args, folders: &[String]) -> StreamsFlags {
+    let own_folder = folders.iter().map(PathBuf::from).find(|folder| folder.is_dir());
+    let config = KafkaConfigFlag { kafka_config: args.kafka.kafka_config.clone() };
+    StreamsFlags { source: args.streams.clone().or(own_folder.map(Source::Folder)), config }
 }
 
 /// For each stream, the position before which retention has deleted the traces of all errors.
@@ -178,7 +185,7 @@ fn waiting(place: &str, status: &ClusterStatus) -> (State, String) {
     (State::Waiting, format!("It has an error span {place}. {why}"))
 }
 
-/// Without a snapshot, the store does not show what a held trace is waiting for. A very large one never has any.
+/// Without a snapshot, the store does not show what a held trace is waiting for. A very large one may never have any.
 fn held(status: &ClusterStatus) -> (State, String) {
     let headline = Completeness { is_arriving: true, ..Completeness::default() }.headline();
     let mut sentences = vec![format!(

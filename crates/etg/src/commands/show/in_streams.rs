@@ -57,6 +57,16 @@ struct Search<'a> {
     bar: ProgressBar,
 }
 
+/// The spans of the trace `id` that the lookback has.
+pub async fn in_lookback(
+    flags: &StreamsFlags,
+    (location, store, manifest): (&Location, &Store, &Manifest),
+    id: TraceId,
+) -> Result<Option<RecentTrace>> {
+    let id = if manifest.input == Format::Lines { id } else { TraceId::new(id.value(), 32) };
+    Ok(flags.open_lookback(location, store, manifest).await?.trace(id, HELD_BYTES_MAX).await?)
+}
+
 /// Looks in the lookback alone, which is quick. Returns `None` if it takes a reading of all streams to tell more.
 pub async fn find_recent(
     flags: &StreamsFlags,
@@ -67,10 +77,7 @@ pub async fn find_recent(
     if progress.has_ended {
         return Ok(None);
     }
-    let id = if manifest.input == Format::Lines { id } else { TraceId::new(id.value(), 32) };
-    let Some(trace) =
-        flags.open_lookback(location, store, manifest).await?.trace(id, HELD_BYTES_MAX).await?
-    else {
+    let Some(trace) = in_lookback(flags, (location, store, manifest), id).await? else {
         let spans = progress.streams.iter().map(|it| it.totals.spans).sum::<u64>();
         let is_conclusive = manifest.log.is_some() && spans > READ_SPANS_MAX;
         return Ok(is_conclusive.then(|| TraceInStreams { is_trimmed: true, ..Default::default() }));

@@ -61,3 +61,20 @@ fn a_healthy_job_that_began_before_the_lookback_is_possibly_incomplete() {
         (job["completeness"]["state"] == "possibly_incomplete").then_some(())
     });
 }
+
+#[test]
+fn show_draws_a_failing_trace_that_is_not_output_yet() {
+    let world = World::new(1);
+    let _up = world.up_live(&format!("{FLAGS} --reach-time 5m"));
+    let root = request(10, [1, 0], [1_000, 5], "web|pay|h|error=1");
+    world.append(0, request(10, [2, 1], [1_001, 2], "db|select|h|") + &root);
+    let (store, runtime) = (
+        etg_store::Store::in_folder(&world.path("store")).unwrap(),
+        tokio::runtime::Runtime::new().unwrap(),
+    );
+    wait_for("its error to be planned", || {
+        runtime.block_on(store.latest_plan()).unwrap().filter(|it| it.streams[0].totals.spans == 2)
+    });
+    let shown = world.json("show a");
+    assert!(shown["state"] == "waiting" && super::list(&shown["spans"]).len() == 2, "{shown}");
+}
