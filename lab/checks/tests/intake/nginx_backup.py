@@ -1,6 +1,6 @@
 """The shipped nginx.conf with `--sender-retry 3s`. One receiver is restarted. A second after it is ready again, the other is paused. A
 Collector gets 50 small requests a second, and a second one two. Each trace has a failing root through the quiet one, and a child 4 s
-later through the busy one. Control: 12 s lie between the faults."""
+later through the busy one. Control: 12 s lie between the faults. With bucket=1 the store is in a bucket."""
 
 import itertools
 import random
@@ -11,7 +11,7 @@ from balancers import Rig
 from cluster import Exporter
 from harness import SERVER, background, new_trace, now, option, request, say, span, verdict
 
-rig = Rig("nginx", ("http", "http"), rate=1, tick=0.01)
+rig = Rig("nginx", ("http", "http"), rate=1, tick=0.01, bucket=option("bucket", 0))
 c, is_control = rig.cluster, option("control", 0)
 
 
