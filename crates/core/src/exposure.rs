@@ -57,6 +57,9 @@ pub struct Exposure {
     /// Whether the sender may have dropped spans, so that the traces are marked.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_lossy: bool,
+    /// Whether its resource had ceased to come before its receiver failed, so that the sender has probably exited. Only from version 14 on.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub had_ceased: bool,
 }
 
 /// What has failed on a [`Route`].

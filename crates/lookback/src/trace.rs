@@ -160,6 +160,7 @@ mod tests {
                 resource: ResourceId(1),
                 failed: None,
                 is_lossy: false,
+                had_ceased: false,
             }],
             Vec::new(),
         );

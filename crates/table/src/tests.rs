@@ -345,6 +345,7 @@ fn a_row_with_more_routes_than_it_remembers_is_exposed_by_any_of_them() {
             resource: etg_core::ResourceId(0),
             failed: None,
             is_lossy: false,
+            had_ceased: false,
         };
         let exposures = etg_core::Exposures::new(vec![exposure], Vec::new());
         let scene = Scene::at(16).with(|it| it.table.as_mut().unwrap().exposures = exposures);

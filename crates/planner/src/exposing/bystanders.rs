@@ -1,6 +1,6 @@
 //! What a stuck sender means for the traces that have no span from it yet. Any of them may have one in its queue.
 //!
-//! They do not wait for it, as it may have died with its receiver. They are marked for as long as it is unheard.
+//! They do not wait for it, as it may have died with its receiver. They are marked for as long as it is unheard and awaited.
 //!
 //! But if no receiver was reached meanwhile, and the sender then comes back, it has not died: all receivers were cut off. Every sender
 //! has then backed off, and all traces wait for the retries as they do after a time without any receiver.
@@ -44,5 +44,6 @@ pub fn expose_all(all: &mut Vec<Exposure>, during: Range<LogicalTime>) {
         resource: ResourceId(0),
         failed: None,
         is_lossy: true,
+        had_ceased: false,
     });
 }

@@ -38,6 +38,8 @@ struct Notes {
     last: Range<LogicalTime>,
     /// Since then no two were over [`GAP_MILLIS_MAX`] apart.
     steady_since: LogicalTime,
+    /// The longest of the gaps beyond that, or 0 if there was none.
+    longest_gap_millis: u64,
 }
 
 #[derive(Debug, Default)]
@@ -69,9 +71,14 @@ impl Deliveries {
             let came = entered.start.minus(ago_millis)..entered.end.minus(ago_millis);
             let key = (resource, indexed.block.stream);
             if self.delivered.len() < REMEMBERED_MAX || self.delivered.contains_key(&key) {
-                let Notes { last, steady_since } = self.delivered.entry(key).or_default();
-                if came.end.since(last.end) > GAP_MILLIS_MAX {
+                let Notes { last, steady_since, longest_gap_millis } =
+                    self.delivered.entry(key).or_default();
+                let gap_millis = came.end.since(last.end);
+                if gap_millis > GAP_MILLIS_MAX {
                     *steady_since = came.end;
+                    if *last != Range::default() {
+                        *longest_gap_millis = gap_millis.max(*longest_gap_millis);
+                    }
                 }
                 *last = last.start.max(came.start)..last.end.max(came.end);
             }
@@ -115,6 +122,19 @@ impl Deliveries {
         own.map(|((resource, _), _)| *resource)
     }
 
+    /// Whether `resource` had stopped coming by `time`, as that of a process does which has exited. At every slot it must have been
+    /// quiet for longer than a steady sender is, and for over twice as long as it has been before.
+    pub fn had_ceased(&self, resource: ResourceId, time: LogicalTime) -> bool {
+        self.notes_of(resource).all(|(_, notes)| {
+            time.since(notes.last.end) > GAP_MILLIS_MAX.max(2 * notes.longest_gap_millis)
+        })
+    }
+
+    fn notes_of(&self, resource: ResourceId) -> impl Iterator<Item = (StreamId, &Notes)> {
+        let all = self.delivered.range((resource, StreamId(0))..=(resource, StreamId(u32::MAX)));
+        all.map(|(&(_, slot), notes)| (slot, notes))
+    }
+
     /// The earliest known delivery of `resource` since its receiver was `lost`.
     pub fn heard_since(&self, resource: ResourceId, lost: &LostReceiver) -> Option<Heard> {
         self.heard_at(resource, lost, |_| true)
@@ -142,10 +162,9 @@ impl Deliveries {
         since: LogicalTime,
         counts: impl Fn(StreamId, &Range<LogicalTime>) -> bool,
     ) -> Option<Heard> {
-        let all = self.delivered.range((resource, StreamId(0))..=(resource, StreamId(u32::MAX)));
-        let counted = all.filter(|((_, slot), notes)| counts(*slot, &notes.last));
+        let counted = self.notes_of(resource).filter(|(slot, notes)| counts(*slot, &notes.last));
         let first = |it: &Notes| it.steady_since.max(since.plus(GAP_MILLIS_MAX)).min(it.last.end);
-        counted.map(|(&(_, slot), notes)| Heard { time: first(notes), slot }).min()
+        counted.map(|(slot, notes)| Heard { time: first(notes), slot }).min()
     }
 
     /// The last connection that has begun with `resource`, if that was recent.

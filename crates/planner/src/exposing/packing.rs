@@ -40,7 +40,7 @@ fn group(mut all: Vec<Exposure>) -> (Vec<Exposure>, Vec<ExposureGroup>) {
     left_out.extend(all.drain(all.len().min(MEMBERS_MAX)..));
     let mut groups = BTreeMap::new();
     for like in all.into_iter().map(widened) {
-        let key = (like.during.start, like.during.end, like.failed, like.is_lossy);
+        let key = (like.during.start, like.during.end, like.failed, like.is_lossy, like.had_ceased);
         if groups.len() < ENTRIES_MAX || groups.contains_key(&key) {
             let member = (like.route, like.resource);
             groups

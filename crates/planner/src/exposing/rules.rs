@@ -9,6 +9,8 @@
 //! It ends one backoff after its sender is heard again. An address alone never counts for that, as senders share addresses. Instances
 //! of a service can share a resource too, so one that comes on an old connection counts only from 5 s on, when the traces are marked anyway.
 //!
+//! A resource that [had ceased](Deliveries::had_ceased) before the failure is awaited only for as long as the receiver's absence marks all traces anyway.
+//!
 //! A sender that leaves a failed receiver at its first retry has not backed off. If its resource comes to another receiver within
 //! [`FIRST_RETRY_MILLIS`], its exposure ends at that time. But a sender whose requests fail again and again until its balancer moves it looks the same,
 //! except that those requests are older when they arrive. So one such request gives all senders of that receiver the full backoff.
@@ -31,6 +33,7 @@ use super::deliveries::{
     Deliveries, Heard, LAST_WRITE_MILLIS, MOVED_WITHIN_MILLIS, QUIET_MILLIS_MAX,
 };
 use super::packing::pack;
+use crate::receivers::ABSENT_KEPT_MILLIS;
 
 /// Each end has all held rows examined, so ends are rounded up to multiples of this.
 const END_STEP_MILLIS: u64 = 500;
@@ -92,6 +95,7 @@ impl Step<'_> {
                             resource,
                             failed: None,
                             is_lossy: true,
+                            had_ceased: false,
                         });
                         all.len() - 1
                     });
@@ -123,6 +127,8 @@ impl Step<'_> {
             resource,
             failed: Some(Failed::Receiver(lost.slot)),
             is_lossy: false,
+            had_ceased: self.version >= Version::V14
+                && self.deliveries.had_ceased(resource, lost.stuck.start),
         })
     }
 
@@ -140,6 +146,9 @@ impl Step<'_> {
                     self.lost.iter().rfind(|it| it.slot == slot && it.stuck.contains(&since));
                 exposure.during.end =
                     lost.map_or(self.time.end.min(exposure.during.end), |it| it.stuck.end);
+                if exposure.had_ceased {
+                    exposure.during.end = exposure.during.end.min(since.plus(ABSENT_KEPT_MILLIS));
+                }
                 (lost, lost.and_then(|it| self.deliveries.heard_since(exposure.resource, it)))
             }
             Some(Failed::Connection(slot)) if self.lost_with(slot, since).is_none() => (None, None),

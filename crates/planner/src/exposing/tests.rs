@@ -227,6 +227,7 @@ fn a_declared_failover_ends_the_wait_with_a_mark() {
         resource: OWN,
         failed,
         is_lossy: false,
+        had_ceased: false,
     };
     let (time, failover_millis) = (LogicalTime(0)..LogicalTime(1), Some(10_000));
     let step = Step {
@@ -246,7 +247,7 @@ fn a_declared_failover_ends_the_wait_with_a_mark() {
 /// The exposures at this `second`, after such `notices` as [`wait`] takes.
 fn exposures_at(second: u64, notices: &[(u64, u32, Notice)], lost: &[LostReceiver]) -> Exposures {
     let mut deliveries = Deliveries::default();
-    (90..=second).fold(Exposures::default(), |last, second| {
+    (1..=second).fold(Exposures::default(), |last, second| {
         let blocks =
             Vec::from_iter(notices.iter().filter(|it| it.0 == second).map(|&it| block_with(it)));
         blocks.iter().for_each(|block| deliveries.add(block));
@@ -277,6 +278,31 @@ fn other_traces_are_marked_but_not_held_until_a_stuck_sender_is_heard() {
         [fate(180..186), fate(198..204), fate(201..207)],
         [(false, true), (false, true), (false, false)]
     );
+}
+
+/// Whether the resource's own trace is still held, and whether another is marked, at this `second`. It has come in these `seconds`.
+fn long_after_a_loss(seconds: &[(u64, u32)], second: u64) -> (bool, bool) {
+    let notices = Vec::from_iter(seconds.iter().map(|it| (it.0, it.1, Notice::Delivered(OWN))));
+    let exposures = exposures_at(second, &notices, &lost_until(3_700));
+    let is_held = fate(&exposures, Route::of_resource(OWN, StreamId(0)), 99..second).0;
+    let now = LogicalTime(second * 1_000);
+    assert_eq!(now < exposures.hold_limit(now), is_held);
+    (is_held, fate(&exposures, another_route(), second - 6..second).1)
+}
+
+#[test]
+fn a_resource_that_had_ceased_before_its_receiver_failed_counts_for_ten_minutes() {
+    for seconds in [&[(60, 0)][..], &[(45, 0), (60, 0), (75, 0)], &[(20, 0), (45, 0)]] {
+        assert_eq!(long_after_a_loss(seconds, 690), (true, true));
+        assert_eq!(long_after_a_loss(seconds, 710), (false, false), "{seconds:?}");
+    }
+}
+
+#[test]
+fn a_resource_that_was_no_quieter_than_usual_counts_for_the_whole_patience() {
+    for seconds in [&[(85, 0)][..], &[(15, 0), (60, 0)], &[(60, 0), (95, 1)]] {
+        assert_eq!(long_after_a_loss(seconds, 3_690), (true, true), "{seconds:?}");
+    }
 }
 
 #[test]

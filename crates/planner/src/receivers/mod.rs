@@ -52,7 +52,7 @@ use self::process::Process;
 /// The last report of a receiver that was replaced, or has stopped behind a load balancer, is kept for this long.
 const GONE_KEPT_MILLIS: u64 = 90_000;
 /// That of any other silent receiver is kept for this long, so that `etg status` names it.
-const ABSENT_KEPT_MILLIS: u64 = 600_000;
+pub(crate) const ABSENT_KEPT_MILLIS: u64 = 600_000;
 /// The rows of held traces are saved within so many reaches. Their blocks can be dropped only then.
 const SAVING_REACHES: u64 = 5;
 /// A dead receiver's last report may be found so many cuts after its replacement's first, as writes overtake each other.
