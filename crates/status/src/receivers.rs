@@ -135,10 +135,31 @@ pub fn verdict(progress: &Progress) -> Option<Verdict> {
     if progress.senders.stuck.is_some_and(|it| it.is_stalling) {
         return stuck_senders(progress).map(|it| Condition::ReceiverFailing.because(it));
     }
+    if !progress.senders.retries_left.is_zero() {
+        return Some(Condition::ReceiverOutage.because(format!(
+            "Traces wait up to another {} for the senders of a receiver that had failed, as those may still be backing off.",
+            seconds(progress.senders.retries_left.as_secs_f64())
+        )));
+    }
+    if let Some(id) = undeclared_drain(progress) {
+        return Some(Condition::ReceiverFailing.because(format!(
+            "Receiver {id} is stopping, and traces will then wait 20 s for its senders. If a load balancer moves them all, \
+             `etg reconfigure --balanced` spares that."
+        )));
+    }
     let id = progress.receivers.iter().find(|it| it.is_overdue)?.report.id;
     Some(Condition::ReceiverFailing.because(format!(
         "Traces wait for receiver {id}, which is too slow to report, or has just fallen silent."
     )))
+}
+
+/// The ID of a receiver that drains, and whose stop will count as a failure. That delays the traces of the reach before it too.
+fn undeclared_drain(progress: &Progress) -> Option<u32> {
+    let senders = progress.settings.senders;
+    let is_draining =
+        |it: &&ReceiverProgress| it.report.is_draining && it.health == ReceiverHealth::Accepting;
+    let draining = progress.receivers.iter().find(is_draining)?;
+    (!senders.follows_drains() && !senders.leave_failed_receivers()).then_some(draining.report.id)
 }
 
 /// The verdict, if traces wait long for the spans in a sender's queue.
@@ -162,7 +183,7 @@ pub fn stuck_senders(progress: &Progress) -> Option<String> {
     let stuck = progress.senders.stuck?;
     Some(format!(
         "The receiver of slot {} failed {} ago, and {} that it had served reached no receiver since. Their traces, and all that \
-         lack an awaited span, wait for up to another {}. Start `etg receiver` at its address. If those senders are gone, or have \
+         lack an awaited span, wait for up to another {}, and others may be marked. Start `etg receiver` at its address. If those senders are gone, or have \
          left it, `etg reconfigure --failover 10s` or a shorter `--sender-patience` releases the traces.",
         stuck.slot.0,
         seconds(stuck.waited.as_secs_f64()),

@@ -411,6 +411,11 @@ mod tests {
         let Verdict { condition, sentence } = verdict(&progress, 1.0);
         assert_eq!(condition, Condition::Backlog);
         assert!(sentence.contains("a sender of receiver 7"), "{sentence}");
+        progress.receivers[0].report = ReceiverReport { is_draining: true, ..report };
+        assert_eq!(verdict(&progress, 1.0).condition, Condition::ReceiverFailing);
+        progress.settings.senders.is_balanced = true;
+        assert_eq!(verdict(&progress, 1.0).condition, Condition::Flowing);
+        progress.settings.senders.is_balanced = false;
         progress.receivers[0].report = report;
         progress.receivers[0].is_overdue = true;
         let Verdict { condition, sentence } = verdict(&progress, 1.0);
@@ -436,6 +441,15 @@ mod tests {
         assert_eq!(condition, Condition::ReceiverFailing);
         let parts = ["slot 1", "3 senders", "etg reconfigure --failover", "--sender-patience"];
         assert!(parts.iter().all(|it| sentence.contains(it)), "{sentence}");
+    }
+
+    #[test]
+    fn output_is_not_flowing_while_traces_wait_for_senders_that_back_off() {
+        let mut progress = progress(Distance::millis(6_000), &[stream(1, 0, 0); 2], &[]);
+        progress.senders.retries_left = Duration::from_secs(30);
+        let Verdict { condition, sentence } = verdict(&progress, 1.0);
+        assert_eq!(condition, Condition::ReceiverOutage);
+        assert!(sentence.contains("another 30 s"), "{sentence}");
     }
 
     #[test]

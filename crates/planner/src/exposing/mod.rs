@@ -80,7 +80,11 @@ impl SenderEvidence {
     /// What the status says of the senders, if `plan` is the newest.
     pub fn progress(&self, plan: &Plan) -> SendersProgress {
         let retried_late = self.retry_check.retried_late(&self.deliveries);
-        SendersProgress { stuck: StuckSenders::of(plan), retried_late }
+        SendersProgress {
+            stuck: StuckSenders::of(plan),
+            retries_left: progress::retries_left(plan),
+            retried_late,
+        }
     }
 }
 

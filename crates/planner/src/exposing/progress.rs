@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use etg_core::{Exposure, Failed, Plan, ResourceId};
-use etg_senders::{FAILOVER_MILLIS, FIRST_RETRY_MILLIS, LostReceiver, SenderModel};
+use etg_core::{Exposure, Failed, Plan, ResourceId, Route};
+use etg_senders::{FIRST_RETRY_MILLIS, LostReceiver, SenderModel};
 use etg_stream::{LogicalTime, StreamId};
 
 use super::deliveries::{Deliveries, MOVED_WITHIN_MILLIS};
@@ -16,6 +16,8 @@ const FOLLOWED_MAX: usize = 256;
 pub struct SendersProgress {
     /// Those that have delivered nowhere since.
     pub stuck: Option<StuckSenders>,
+    /// How much longer traces are held for those that have delivered again, but may still have requests to retry.
+    pub retries_left: Duration,
     /// The slot of a failed receiver whose senders delivered again, but far later than `--sender-retry` says.
     pub retried_late: Option<StreamId>,
 }
@@ -31,7 +33,7 @@ pub struct StuckSenders {
     pub waited: Duration,
     /// How much longer they are waited for.
     pub left: Duration,
-    /// Whether some trace has been held for longer than its hold and a failover explain.
+    /// Whether some trace has been held for longer than a sender's first retry explains.
     pub is_stalling: bool,
 }
 
@@ -39,10 +41,7 @@ impl StuckSenders {
     /// Those that `plan` waits for.
     pub(super) fn of(plan: &Plan) -> Option<Self> {
         let now = plan.indexed_until;
-        let usual_millis =
-            plan.settings.hold.as_ref().map_or(0, |it| it.millis) + 2 * FAILOVER_MILLIS;
-        let oldest = plan.table.as_ref().and_then(|it| it.finished.needs);
-        let is_stalling = oldest.is_some_and(|it| now.since(it.owed_from) > usual_millis);
+        let is_stalling = longest_hold_millis(plan) > FIRST_RETRY_MILLIS;
         let exposures = plan.table.iter().flat_map(|it| it.exposures.iter());
         let stuck = exposures.filter_map(|Exposure { during, failed, .. }| {
             let Some(Failed::Receiver(slot)) = failed else { return None };
@@ -58,6 +57,24 @@ impl StuckSenders {
         };
         stuck.reduce(both)
     }
+}
+
+/// See [`SendersProgress::retries_left`].
+pub(super) fn retries_left(plan: &Plan) -> Duration {
+    if longest_hold_millis(plan) == 0 {
+        return Duration::ZERO;
+    }
+    let exposures = plan.table.iter().flat_map(|it| it.exposures.iter());
+    let retrying =
+        exposures.filter(|it| it.failed == Some(Failed::FormerReceiver) || it.route == Route::ALL);
+    let end = retrying.map(|it| it.during.end).max().unwrap_or_default();
+    Duration::from_millis(end.since(plan.indexed_until))
+}
+
+/// How long ago the oldest trace that `plan` holds may have been due to enter, or 0 if it holds none.
+fn longest_hold_millis(plan: &Plan) -> u64 {
+    let finished = plan.table.as_ref().map(|it| &it.finished).filter(|it| it.held > 0);
+    finished.and_then(|it| it.needs).map_or(0, |it| plan.indexed_until.since(it.owed_from))
 }
 
 /// Checks a declared retry against the traffic. Most of a failed receiver's busy resources must come to another within that time,

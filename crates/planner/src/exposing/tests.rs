@@ -328,6 +328,29 @@ fn after_a_cut_from_all_receivers_all_traces_wait_unless_the_sender_has_died() {
     );
 }
 
+/// What the status is told at this `second` of a sender that is stuck from 100 s to 200 s, if so many traces of 99 s are `held`.
+fn progress_at(second: u64, held: u64) -> SendersProgress {
+    let notices = [95, 200].map(|second| (second, 0, Notice::Delivered(OWN)));
+    let settings = Settings::new(etg_core::Bounds::lines(0), Vec::new());
+    let mut plan = Plan::empty(etg_core::WindowId(0), settings, 1);
+    plan.indexed_until = LogicalTime(second * 1_000);
+    let table = plan.table.get_or_insert_default();
+    table.exposures = exposures_at(second, &notices, &lost_until(600));
+    table.owed_from = LogicalTime(99_000);
+    (table.finished.held, table.finished.needs) = (held, Some(etg_core::Needs::of(table)));
+    SenderEvidence::default().progress(&plan)
+}
+
+#[test]
+fn the_status_names_a_wait_for_senders_for_just_as_long_as_traces_are_held() {
+    let told = |(second, held)| {
+        let SendersProgress { stuck, retries_left, .. } = progress_at(second, held);
+        (stuck.is_some_and(|it| it.is_stalling), retries_left.as_secs())
+    };
+    assert_eq!([(126, 1), (210, 1), (251, 1)].map(told), [(true, 0), (false, 41), (false, 0)]);
+    assert_eq!([(190, 0), (210, 0)].map(told), [(false, 0); 2]);
+}
+
 /// No planner has run for most of the 30 s, so that they are 3 s on the logical clock.
 #[test]
 fn a_connections_backoff_goes_by_the_real_length_of_its_failure() {
