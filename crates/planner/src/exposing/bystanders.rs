@@ -1,6 +1,7 @@
 //! What a stuck sender means for the traces that have no span from it yet. Any of them may have one in its queue.
 //!
-//! They do not wait for it, as it may have died with its receiver. They are marked for as long as it is unheard and awaited.
+//! They do not wait for it, as it may have died with its receiver. They are marked while it is awaited, and until it has caught up.
+//! Its first delivery does not end that, since another sender with the same resource may still be backing off.
 //!
 //! But if no receiver was reached meanwhile, and the sender then comes back, it has not died: all receivers were cut off. Every sender
 //! has then backed off, and all traces wait for the retries as they do after a time without any receiver.
@@ -18,14 +19,20 @@ pub fn expose_bystanders(all: &mut Vec<Exposure>, lost: &LostReceiver, time: &Ra
         let own = all.iter().filter(|it| it.failed == Some(failed) && it.during.start == since);
         own.map(|it| it.during.end).max()
     };
-    let unheard_until = last_end(Failed::Receiver(lost.slot)).map(|end| end.min(time.end));
-    let unheard_until = unheard_until.filter(|it| it.since(since) > FIRST_RETRY_MILLIS);
+    // Marks that have ended do not begin again if the receiver returns much later.
+    let was_stuck = all.iter().any(|it| {
+        (it.route, it.during.start) == (Route::ALL, since) && time.start <= it.during.end
+    });
+    let retried_by = lost.back.map(|_| lost.stuck.end).or(last_end(Failed::FormerReceiver));
+    let at_risk_until = last_end(Failed::Receiver(lost.slot)).max(retried_by.filter(|_| was_stuck));
+    let marked_until = at_risk_until.map(|end| end.min(time.end));
+    let marked_until = marked_until.filter(|it| it.since(since) > FIRST_RETRY_MILLIS);
     // Another sender that is still unheard may have backed off further than the first.
     let caught_up = last_end(Failed::FormerReceiver).and_then(|heard| {
         let end = last_end(Failed::Receiver(lost.slot)).map_or(heard, |it| it.max(heard));
         Some(end.min(lost.all_retried_by?))
     });
-    if let Some(end) = unheard_until.max(caught_up) {
+    if let Some(end) = marked_until.max(caught_up) {
         expose_all(all, since..end);
     }
 }

@@ -269,15 +269,26 @@ fn another_route() -> Route {
 }
 
 #[test]
-fn other_traces_are_marked_but_not_held_until_a_stuck_sender_is_heard() {
+fn other_traces_are_marked_but_not_held_until_a_stuck_sender_has_caught_up() {
     let notices = [95, 200].map(|second| (second, 0, Notice::Delivered(OWN)));
     let fate = |it: Range<u64>| {
         fate(&exposures_at(it.end, &notices, &lost_until(600)), another_route(), it)
     };
     assert_eq!(
-        [fate(180..186), fate(198..204), fate(201..207)],
-        [(false, true), (false, true), (false, false)]
+        [fate(180..186), fate(198..204), fate(240..246), fate(252..258)],
+        [(false, true), (false, true), (false, true), (false, false)]
     );
+}
+
+/// The receiver is back at 199 s. Another sender with that resource has a gRPC channel, which may take until 320 s.
+#[test]
+fn after_a_stuck_senders_receiver_is_back_traces_are_marked_until_all_can_have_retried() {
+    let lost = [LostReceiver { back: Some(LogicalTime(199_000)), ..lost_until(320).remove(0) }];
+    let is_marked = |(heard_at, slot, second)| {
+        let notices = [(95, 0, Notice::Delivered(OWN)), (heard_at, slot, Notice::Delivered(OWN))];
+        fate(&exposures_at(second + 6, &notices, &lost), another_route(), second..second + 6).1
+    };
+    assert_eq!([(200, 0, 310), (200, 0, 321), (110, 1, 310)].map(is_marked), [true, false, false]);
 }
 
 /// Whether the resource's own trace is still held, and whether another is marked, at this `second`. It has come in these `seconds`.
