@@ -378,14 +378,23 @@ fn nor_does_one_whose_postings_have_given_way_to_heavy_traffic() {
 }
 
 /// No sender tries the first receiver while its replies would be lost, so that looks healthy.
-#[test]
-fn a_trace_stays_whole_while_its_senders_avoid_the_only_receiver_that_runs() {
+fn avoiding_the_only_receiver_that_runs() -> Script {
     let root = SdkSpan::new(Role::Server).failed().enters(0, 10.0);
     let call = SdkSpan::new(Role::Timeout).child_of(0).enters(0, 10.0);
     let callee = SdkSpan::new(Role::Server).child_of(1).enters(1, 27.0);
     let script = collectors(2).sdk_trace(&[root, call, callee]).true_clocks();
     let script = script.fault(20.0..220.0, RepliesLost(Receiver(0)));
-    script.fault(20.0..220.0, Pause(Receiver(1))).keeps_traces_whole().check();
+    script.fault(20.0..220.0, Pause(Receiver(1))).keeps_traces_whole()
+}
+
+#[test]
+fn a_trace_stays_whole_while_its_senders_avoid_the_only_receiver_that_runs() {
+    avoiding_the_only_receiver_that_runs().check();
+}
+
+#[test]
+fn a_trace_stays_whole_while_senders_that_have_delivered_before_avoid_that_receiver() {
+    with_steady_senders(avoiding_the_only_receiver_that_runs(), |_| 30.0).check();
 }
 
 /// Each fault begins while senders may be retrying after the last.
