@@ -18,6 +18,7 @@ const (
 	afterFault = 35.0 // the longest wait for a receiver's fault, and after the end of any other
 	caughtUp   = 45.0 // the longest that senders are given after no receiver accepted, which makes a wait of 55 s
 	noticed    = 6.0  // the 3 s until the status reports a fault, and as much again
+	cleared    = 3.0  // the status may go on naming a wait for so long after the traces are out
 	retried    = 20.0 // the time that senders may take to time out and retry
 	accepts    = 3.0  // for so long after SIGTERM, a receiver that drains must go on accepting
 	unready    = 2.6  // the 2 s until a receiver without a log is not ready, and two probes
@@ -29,6 +30,7 @@ type verdict struct {
 	findings []Finding
 	notes    map[string]int
 	waits    map[string]float64 // the longest, by promise
+	overruns map[string]overrun // by promise and kind
 	printed  map[ID][]Output
 	late     map[ID][]Output
 	refusals []Fault
@@ -42,8 +44,18 @@ func (v *verdict) broken(promise, kind, format string, values ...any) {
 	v.findings = append(v.findings, Finding{promise, kind, fmt.Sprintf(format, values...)})
 }
 
+// An overrun has the longest of the waits in the findings of one kind, and the most by which one has passed its limit.
+type overrun struct{ wait, excess float64 }
+
+// waitedTooLong is as broken, for a wait that has passed the limit.
+func (v *verdict) waitedTooLong(wait, limit float64, promise, kind, format string, values ...any) {
+	known := v.overruns[promise+" "+kind]
+	v.overruns[promise+" "+kind] = overrun{max(known.wait, wait), max(known.excess, wait-limit)}
+	v.broken(promise, kind, format, values...)
+}
+
 func judge(r *Record) *verdict {
-	v := &verdict{Record: r, findings: slices.Clone(r.Incidents), notes: map[string]int{}, waits: map[string]float64{}, printed: map[ID][]Output{}, late: map[ID][]Output{}}
+	v := &verdict{Record: r, findings: slices.Clone(r.Incidents), notes: map[string]int{}, waits: map[string]float64{}, overruns: map[string]overrun{}, printed: map[ID][]Output{}, late: map[ID][]Output{}}
 	if v.judgeRecord(); len(r.Statuses) == 0 {
 		return v
 	}
@@ -336,7 +348,11 @@ func (v *verdict) judgeRequests() {
 			if try.Status == 503 {
 				refused = append(refused, try)
 			} else if took := try.To - try.From - v.stalled(try.From, try.To); (try.isDropped() || took > 2) && !v.excused(try) {
-				v.broken("R22", "a receiver without a fault dropped a request, or held it for over 2 s", "at %.1f, receiver %d, %.1f s: %d %s", try.From, try.Receiver, took, try.Status, try.Text)
+				kind := "a receiver without a fault held a request for over 2 s"
+				if try.isDropped() {
+					kind = "a receiver without a fault dropped a request"
+				}
+				v.waitedTooLong(took, 2, "R22", kind, "at %.1f, receiver %d, %.1f s: %d %s", try.From, try.Receiver, took, try.Status, try.Text)
 			}
 		}
 	}
@@ -731,7 +747,7 @@ func (v *verdict) judgeTrace(t *Trace) {
 		if l.out < v.deadline(from, allowed, hold, v.retries...).at+v.stalled(from, l.out) {
 			kind += ", for retries that may have met a further fault (the cost of bug 103)"
 		}
-		v.broken(limit.promise, kind, "%.1f s, where %.1f are allowed: %s", l.out-from, limit.at-from, v.story(l))
+		v.waitedTooLong(l.out-from, limit.at-from, limit.promise, kind, "%.1f s, where %.1f are allowed: %s", l.out-from, limit.at-from, v.story(l))
 	}
 }
 
@@ -940,6 +956,18 @@ func (v *verdict) deadline(from, allowed, hold float64, more ...Fault) deadline 
 // The verdict while all nodes of a role are away.
 var causes = map[string]string{"collector": "no_collector", "assembler": "no_planner", "receiver": "no_receiver"}
 
+// isCanaryOverdue says whether a trace that was sent after some answer of the status has had its 10 s at that time, and is not out.
+func (v *verdict) isCanaryOverdue(at float64) bool {
+	for _, s := range v.Statuses {
+		if s.Canary >= 0 && s.To+v.Setup.Reach+overReach < at {
+			if outputs := v.printed[v.Traces[s.Canary].ID]; len(outputs) == 0 || outputs[0].At > at {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 func (v *verdict) judgeStatus() {
 	for i, s := range v.Statuses {
 		said := fmt.Sprintf("at %.1f: %s (%s) %v", s.From, s.Verdict.Condition, s.Verdict.Sentence, s.Warnings)
@@ -956,13 +984,12 @@ func (v *verdict) judgeStatus() {
 		waiting := slices.ContainsFunc(v.backoffs, func(it backoff) bool { return it.From < s.To && it.To+it.length+20 > s.From })
 		// A page without an index is behind until it has read the store.
 		waiting = waiting || s.Verdict.Condition == "reader_behind" && strings.HasPrefix(s.Verdict.Sentence, "The index ") && s.To > v.NewPage[0] && s.From < v.NewPage[1]
+		// So must it while senders retry through several faults, but only until the traces are out. Their waits are judged by themselves.
+		isOfWaits := s.Verdict.Condition == "receiver_outage" || s.Verdict.Condition == "overdue"
+		isInRetries := slices.ContainsFunc(v.retries, func(f Fault) bool { return f.From < s.To && s.From < f.To+v.Setup.Reach+overReach })
+		waiting = waiting || isOfWaits && isInRetries && v.isCanaryOverdue(s.From-cleared)
 		if !flowing && quiet && !waiting && (i == len(v.Statuses)-1 || i > 0 && v.Statuses[i-1].Verdict.Condition != "flowing") {
-			kind := "an alarm with no fault in the last 45 s"
-			isOfWaits := s.Verdict.Condition == "receiver_outage" || s.Verdict.Condition == "overdue"
-			if isOfWaits && slices.ContainsFunc(v.retries, func(f Fault) bool { return f.From < s.To && s.From < f.To+v.Setup.Reach+overReach }) {
-				kind += ", while traces wait for retries that may have met a further fault"
-			}
-			v.broken("R28", kind, "%s", said)
+			v.broken("R28", "an alarm with no fault in the last 45 s", "%s", said)
 		}
 		if roomy := v.Setup.LogSize == 0 && v.Setup.Disk >= 4e9; quiet && roomy && i > 0 && len(s.Warnings) > 0 && len(v.Statuses[i-1].Warnings) > 0 {
 			v.broken("R25", "a warning with no fault in the last 45 s", "%s", said)
@@ -1017,7 +1044,7 @@ func (v *verdict) judgeStatus() {
 			_, most, _ := v.settings(s.From, outputs[0].At)
 			fresh := slices.ContainsFunc(slices.Concat(v.Faults, v.refusals), func(f Fault) bool { return f.From > s.From-noticed && f.From < outputs[0].At })
 			if wait := outputs[0].At - s.To - v.stalled(s.To, outputs[0].At); wait > most.Reach+overReach+2+absent && !fresh {
-				v.broken("R24", "`flowing`, but a trace sent then was late", "it took %.1f s, %s; faults: %v", wait, said, v.faults(s.From-afterFault, s.To, Drain))
+				v.waitedTooLong(wait, most.Reach+overReach+2+absent, "R24", "`flowing`, but a trace sent then was late", "it took %.1f s, %s; faults: %v", wait, said, v.faults(s.From-afterFault, s.To, Drain))
 			}
 		}
 	}
@@ -1085,6 +1112,9 @@ func (v *verdict) print() int {
 	}
 	for _, name := range slices.Sorted(maps.Keys(groups)) {
 		examples := groups[name]
+		if it, is := v.overruns[name]; is {
+			name += fmt.Sprintf(" (up to %.0f s, and %.0f s beyond the limit)", math.Ceil(it.wait), math.Ceil(it.excess))
+		}
 		fmt.Printf("%s: %d\n", name, len(examples))
 		for _, at := range slices.Compact([]int{0, len(examples) / 2, len(examples) - 1}) {
 			fmt.Printf("    %.700s\n", examples[at])
