@@ -22,6 +22,8 @@ The first limit was 18 s. With real processes a single retry reached that, and t
 
 **Not covered.** If no retry at all arrives between 20 and 25 s, a later one comes after its trace, which is marked. That takes a failed receiver whose senders had only a few requests in all, or whose clocks are all ahead. c4ec0c4 waited 20 s in every such case.
 
-The case 900 shows that: its sender moves after 7 s, and one request follows after 33 s. Until then nothing tells it from a sender that has moved with all its requests, whose traces must be out within 35 s of their last span, and so from 29 s after the failure. No fix was built.
+The case 900 shows that: its sender moves after 7 s, and one request follows after 33 s. Until then the log is that of a sender which has moved with all its requests. A trace of that one, whose last span came a reach before the failure, must be out 29 s after it.
+So no rule gives both. It was tried to let no sender count as having left. That broke the 35 s in `senders_that_move_at_their_first_retry_…`, and the case still failed, as a backoff that counts from the move at 7 s ends by 31 s.
+[1241](1241-one-receiver-costs-over-35-seconds.md) has how often a late retry goes unannounced.
 
 **Tests.** `senders::traces_wait_for_their_sender_that_fails_repeatedly_and_then_moves`. That of 622 is unchanged.

@@ -9,8 +9,13 @@
 
 **Fix.** While a resource of a failed receiver is unheard, the plans have an exposure of *all* traces that ends at the present. It marks them and holds none. A stuck sender that turns up at another receiver now exposes its route there too.
 
-**What remains.** Those traces do not wait. Until it is heard, a stuck sender looks like one that was lost with its machine, and that may cost other traces no more than 35 s (`a_machine_that_is_lost_with_its_senders_…`). The case IN5 demands whole traces, and still fails.
+The marks at first ended with the resource's first delivery. But two Collectors can carry one resource, and the second may rest for a backoff more, which left traces partial and unmarked.
+They now last until all senders can have retried at the receiver that is back, or else for one backoff after that delivery.
 
-**Cost.** With nothing declared, a process that exits just before its receiver fails gets all traces marked until a backoff after that receiver's return, or for the patience if it never returns. It needs version 14.
+**What remains.** Those traces do not wait. It was tried to hold them all while a resource is unheard. The case IN5 then had all 158 traces whole, but `a_machine_that_is_lost_with_its_senders_…` failed.
+No rule can pass both. In one history the Collector is stuck, and in the other it was lost with its receiver's machine. The log and the reports are the same until it delivers again, here after 82 s or more.
+By then the second history's traces must have been out for 47 s. The receiver's return tells nothing either, as a machine that has rebooted has senders with new resources.
 
-**Tests.** `cargo test -p etg-planner stuck_sender`.
+**Cost.** Whole traces are marked for up to a backoff after a stuck sender is back. A process that exits just before its receiver fails gets them marked too ([NR10](nr10-exited-job-marks-all-traces.md)). It needs version 14.
+
+**Tests.** `cargo test -p etg-planner stuck_sender`, and the case `twin_backs_off.py`. The case `how=beside` demands whole traces, and is an expected failure.

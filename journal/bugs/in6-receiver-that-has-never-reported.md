@@ -10,6 +10,8 @@
 **Fix.** `etg receiver` opens its ports only once it has read the store and the log. Until then a sender fails at once, as it did before the process began.
 
 **What remains.** The second form, whose case still fails. To count every first start as an outage would delay the first traces of each new store by 51 s or more. The only other evidence is that the first spans are old. But so are those of a slow clock or a replay, which must not cost the 10 s.
+Nor need there be any old span. Let an SDK deliver a new trace's root 3 s after the start, while a Collector with its child reconnects only after a minute. Until then that is the log of a new store with one sender, whose trace is due within 10 s.
+So a rule on old spans would mend the case and not the bug, and none was built.
 A receiver that can read the log but not write it is not waited for either.
 
 **Cost.** In the moment of a receiver's start, a connection is refused where it used to wait.
