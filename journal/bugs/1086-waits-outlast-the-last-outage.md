@@ -1,6 +1,6 @@
 # 1086. After chained outages, traces wait for longer than the manual says
 
-**Status:** partly fixed
+**Status:** open
 
 **How it showed.** Random faults ended with one in which no receiver accepted. The manual allows 55 s after that. The traces were whole, and the waits were alike at loads of 20 and 300, and at 1089c6f6.
 
@@ -21,9 +21,8 @@
 No trace can be released sooner without knowing how long senders rest, except by the 3.3 s of the pause. That [counts towards no wait](../../docs/limits.md#outages-of-files-and-kafka), as the senders may have been paused too.
 The needless marks did not show again. They fit [bug 154](154-no-sender-is-left.md): only a sender that gets a reply shows that replies arrive.
 
-**A second backoff, which is fixed.** In `replies-lost-long`, no reply arrives for 70 s. Traces then waited up to 40 s beyond the limit, and about 50 had a needless mark, in three runs of three. The plans showed why.
+**A second backoff.** In `replies-lost-long`, no reply arrives for 70 s. Traces then waited up to 40 s beyond the limit, and about 50 had a needless mark, in three runs of three. The plans showed why.
 Senders had given their connections up in the cut, and were back on new ones at once. TCP found the old ones closed only at its next retransmission, 33 s later. That counted as the end of a long silence, so a full backoff began anew,
 also for the new connections that [take over their IDs](in4-collector-on-http1-is-cut-off.md).
-A receiver now leaves the length of a silence out if that began while it was itself cut off, the connection is closed, and its resource has come since. A connection that is still open keeps its backoff, as its sender may have hung on it until then.
 
-**Tests.** `cargo test -p etg-receive begins_no_second_backoff`, and `lab/checks/receivers/run ETG --seed SEED SCENARIO`. What remains is among the expected failures, with its bounds.
+**Tests.** `lab/checks/receivers/run ETG --seed SEED SCENARIO`. What remains is among the expected failures, with its bounds.

@@ -16,6 +16,9 @@
 
 The waits of minutes are what the fix of [bug 103](103-backoff-through-several-faults.md) costs. They are the price of an undeclared sender: no request says which others its sender still holds back.
 
+The seed 396000700055, frozen as `sender_stays_with_a_flapping_receiver`, is a known failure. One receiver is silent for 1.4 s in every 2 s, a sender stays with it for 25 s, and one of its traces waits 43 s.
+By a reading of the rules, that is the backoff of a sender which is heard only at the receiver that keeps failing. None of its tries had failed by then, but a try that fails there leaves no record.
+
 In the seed 199061013017 the log was trimmed late although no fault lasted. Short faults of four receivers followed each other for minutes while hardly any request was accepted, and the plans show their senders as stranded for all that time. So that is the cost of bug 163 too. The seed passes now, but not by a fix.
 
 **Cost.** A trace that is still growing when its prolonged hold runs out is marked `hold_expired`, as it would have been without the fault. So is a whole one whose last span that fault has delayed.

@@ -22,4 +22,6 @@ parent or callee of any trace may be in its queue. Traces without an open end an
 It was tried to give such senders up after 80 s. The case 459 then passed, but traces were cut short in `a_trace_waits_for_its_sender_that_stays_with_a_failed_receiver` and in a crash loop.
 Any limit below the patience does that to a sender that is stuck for a little longer, since neither sends anything until then. Only one that had fallen quiet before the failure can be told apart ([NR10](nr10-exited-job-marks-all-traces.md)).
 
+The seed 376931000133, frozen as `sender_drops_its_spans_at_a_full_disk`, is a known failure of the same kind. Its stuck sender drops each request after 10 s, and a trace waits for one of those spans for the whole patience.
+
 **Tests.** `cargo test -p etg-planner --lib exposing`, the scripts `a_machine_that_is_lost_with_its_senders_…` and `a_sender_whose_last_export_reaches_another_receiver_…`, and `one_sender::a_trace_waits_for_its_sender_that_stays_with_a_paused_receiver`.

@@ -1,6 +1,6 @@
 # NR3, NR10. One sender delays or marks all traces
 
-**Status:** NR10 is open. NR3 is [fixed](nr3-a-senders-own-slow-link.md)
+**Status:** NR10 is [partly fixed](nr10-exited-job-marks-all-traces.md). NR3 is [fixed](nr3-a-senders-own-slow-link.md)
 
 **Found by** an independent check of the fixes for senders and alerts.
 
@@ -10,4 +10,4 @@
 
 **Why the fixes stay.** Without them traces are partial and unmarked, which is worse.
 
-**Tests.** The case NR10 is an expected failure.
+**Tests.** The cases NR3 and NR10.

@@ -8,8 +8,10 @@
 The span came at 316 s and made a late record. Nothing was lost or unmarked, but waiting would have kept the trace whole.
 
 **Cause.** The simulated senders know that the second receiver cannot be heard, so none tries it, and it has no reply that could go missing. To the planner, one receiver has failed and another is accepting, so senders are taken to have moved.
-Only exposures hold traces for a sender that stays, and this seed's senders have neither connections nor resources to be exposed by. This is from reading the scenario and the senders' code. It was not confirmed by a run with connected senders.
+Only exposures hold traces for a sender that stays, and this seed's senders have neither connections nor resources to be exposed by. With senders that have resources and have delivered before, as real ones have, the same faults leave the trace whole (`…_senders_that_have_delivered_before_…`).
 
-**Options.** None was tried. The planner could count the failover as done only once the other receiver has accepted some request. That would stop the output of a quiet cluster for the senders' patience whenever one receiver is lost.
+**Options.** The planner could count the failover as done only once the other receiver has accepted some request. That would stop the output of a quiet cluster for the senders' patience whenever one receiver is lost.
+A milder form was tried: no hold runs out until some span enters after the failure, if the receiver had claimed a slot. The script still failed, probably as its paused receiver has never had a request.
+To count such a receiver too would hold an idle cluster's trace for the patience when a spare receiver is lost. That history has the same log and reports as the script's until the pause ends, and its trace is due after the hold.
 
 **Tests.** The simulator's `senders::a_trace_stays_whole_while_its_senders_avoid_the_only_receiver_that_runs` is a known failure. The seed is frozen as `senders_avoid_a_receiver_that_looks_healthy`. That has stopped failing after unrelated changes, for a reason that was not traced.
