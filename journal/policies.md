@@ -16,7 +16,7 @@ keeps nothing if a window's budget is below one trace. So a limit takes the shar
 
 **The stored form is the Collector's block**, resolved and as one JSON string. A serialised tree would have been a second format to keep stable. Later releases must accept all that this parser does.
 
-**YAML** comes from the events of `saphyr-parser`. A refusal needs the line of a value that came through an alias, a merge key or a string in a ConfigMap, and aliases must be weighed before they are followed.
+**YAML** comes from the events of `granit-parser` ([why that](bugs/f13-loosely-indented-yaml.md)). A refusal needs the line of a value that came through an alias, a merge key or a string in a ConfigMap, and aliases must be weighed before they are followed.
 
 ## Against the Collector
 

@@ -245,3 +245,29 @@ fn policies_that_version_13_has_stored_keep_their_meaning() {
         }
     }
 }
+
+#[test]
+fn brackets_and_quotes_may_be_indented_as_loosely_as_in_the_collector() {
+    let with = |values: &str| {
+        let policy = "name: x\n    type: string_attribute\n    string_attribute:\n      key: k";
+        meanings(&file(&[&format!("{policy}\n      values: {values}")]))
+    };
+    for values in [
+        "[\n        \"a b\",\n        \"c\",\n      ]",
+        "[\n      \"a b\",\n      c\n      ]",
+        "[\n\"a b\", c\n]",
+        "[\"a\n      b\", c]",
+    ] {
+        assert_eq!(with(values), with("[a b, c]"), "{values}");
+    }
+}
+
+#[test]
+fn a_tab_may_indent_within_brackets_and_a_comment_needs_no_space_after_them() {
+    for text in [
+        format!("a:\n  tail_sampling:\n    policies: [\n\t{ERRORS}]"),
+        format!("policies: [{ERRORS}]# all"),
+    ] {
+        assert!(read(&text).is_ok(), "the reader is stricter than the Collector's: {text}");
+    }
+}

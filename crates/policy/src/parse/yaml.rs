@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use saphyr_parser::{Event, Parser, ScalarStyle};
+use granit_parser::{Event, Parser, ScalarStyle};
 
 use super::node::{Content, Node, Refusal, Result};
 
@@ -39,23 +39,28 @@ pub fn documents(text: &str, lines_before: usize) -> Result<Vec<Node>> {
         let line = lines_before + place.start.line();
         let refusal = |problem: &str| Refusal { line, problem: problem.into() };
         let (value, anchor) = match event {
-            Event::SequenceStart(anchor, _) | Event::MappingStart(anchor, _) => {
+            Event::SequenceStart { anchor_id: anchor, .. }
+            | Event::MappingStart { anchor_id: anchor, .. } => {
                 open.push(Open { line, anchor, items: Vec::new() });
                 continue;
             }
-            Event::SequenceEnd | Event::MappingEnd => {
+            Event::SequenceEnd { .. } | Event::MappingEnd { .. } => {
                 let ended = open.pop().expect("the parser has opened it");
-                (close(&ended, event == Event::MappingEnd)?, ended.anchor)
+                (close(&ended, matches!(event, Event::MappingEnd { .. }))?, ended.anchor)
             }
-            Event::Scalar(text, style, anchor, _) => {
-                let is_null = style == ScalarStyle::Plain
+            Event::Scalar { value: text, style, anchor_id: anchor, .. } => {
+                let is_null = matches!(style, ScalarStyle::Plain { .. })
                     && ["", "~", "null", "Null", "NULL"].contains(&&*text);
                 let content = if is_null { Content::Null } else { Content::Text((*text).into()) };
+                // A block of text begins with its `|` or `>`, on the line before its content.
+                let is_block =
+                    matches!(style, ScalarStyle::Literal { .. } | ScalarStyle::Folded { .. });
+                let line = line - usize::from(is_block && !text.trim().is_empty());
                 let weight = NODE_WEIGHT + text.len();
                 total_weight += weight;
                 (Weighed { node: Node { line, content }, weight, depth: 0 }, anchor)
             }
-            Event::Alias(anchor) => {
+            Event::Alias { anchor_id: anchor, .. } => {
                 let value: &Weighed = anchors
                     .get(&anchor)
                     .ok_or_else(|| refusal("this alias lies within its own anchor"))?;
