@@ -271,3 +271,31 @@ fn a_tab_may_indent_within_brackets_and_a_comment_needs_no_space_after_them() {
         assert!(read(&text).is_ok(), "the reader is stricter than the Collector's: {text}");
     }
 }
+
+/// Whether `policy` keeps a trace of one span with these `members`.
+fn keeps(policy: &str, members: &Value) -> bool {
+    let policies = Policies::from_stored(policies(&[policy]).stored()).unwrap();
+    let evidence = evidence(&policies, members.clone());
+    !policies.verdict([1; 16], &evidence, &Shares::default()).kept_by.is_empty()
+}
+
+fn ottl(context: &str, condition: &str) -> String {
+    format!("{{name: x, type: ottl_condition, ottl_condition: {{{context}: ['{condition}']}}}}")
+}
+
+#[test]
+fn an_operand_may_stand_in_parentheses() {
+    let span = json!({"name": "a", "startTimeUnixNano": "1", "endTimeUnixNano": "2000000001"});
+    for (condition, holds) in [
+        (r#"(end_time - start_time) > Duration("1s")"#, true),
+        (r#"((end_time - start_time)) > (Duration("3s"))"#, false),
+        (r#"Duration("1s") < (span.end_time - span.start_time)"#, true),
+        (r#"((end_time - start_time) > Duration("1s") and (name == "a"))"#, true),
+        (r#"not (end_time_unix_nano - start_time_unix_nano) > (5)"#, false),
+        (r#"(IsMatch(name, "b")) or (IsRootSpan() and (true))"#, true),
+    ] {
+        assert_eq!(keeps(&ottl("span", condition), &span), holds, "{condition}");
+    }
+    let deep = format!("1 < {}kind", "(".repeat(100_000));
+    assert!(read(&file(&[&ottl("span", &deep)])).is_err());
+}

@@ -3,8 +3,8 @@
 //! ```text
 //! condition  = term { "or" term }
 //! term       = factor { "and" factor }
-//! factor     = "not" factor | "(" condition ")" | operand [ comparison operand ]
-//! operand    = path [ "-" path ] | literal | enum | function
+//! factor     = "not" factor | operand [ comparison operand ]
+//! operand    = path [ "-" path ] | literal | enum | function | "(" operand ")" | "(" condition ")"
 //! ```
 //!
 //! A comparison has a path on one side and a constant on the other.
@@ -31,6 +31,7 @@ const ENUMS: [(&str, i64); 9] = [
     ("SPAN_KIND_PRODUCER", 4),
     ("SPAN_KIND_CONSUMER", 5),
 ];
+const COMPARISONS: [&str; 6] = ["==", "!=", ">=", "<=", ">", "<"];
 /// Each ordering operator, with the outcomes that it accepts as written, and with its sides swapped.
 const ORDERINGS: [(&str, &[Ordering], &[Ordering]); 4] = [
     (">", &[Greater], &[Less]),
@@ -65,7 +66,7 @@ enum Type {
 
 enum Operand {
     Path(Path),
-    /// A function's result.
+    /// A function's result, or a condition in parentheses.
     Truth(Condition),
     Nil,
     Bool(bool),
@@ -165,26 +166,39 @@ impl<'a> Parser<'a> {
         })
     }
 
-    fn factor(&mut self) -> Result<Condition> {
+    fn nested<T>(&mut self, inner: fn(&mut Self) -> Result<T>) -> Result<T> {
         self.depth += 1;
-        let condition = if self.depth > DEPTH_MAX {
+        if self.depth >= DEPTH_MAX {
             return Err(format!("it is nested over {DEPTH_MAX} deep"));
-        } else if self.take("not") {
-            self.factor()?.negated_if(true)
-        } else if self.take("(") {
-            self.condition().and_then(|inner| self.expect(")").map(|()| inner))?
-        } else {
-            self.comparison()?
-        };
-        self.depth -= 1;
-        Ok(condition)
+        }
+        inner(self).inspect(|_| self.depth -= 1)
+    }
+
+    fn factor(&mut self) -> Result<Condition> {
+        match self.take("not") {
+            true => Ok(self.nested(Self::factor)?.negated_if(true)),
+            false => self.comparison(),
+        }
+    }
+
+    /// What follows an opening parenthesis. It is a condition if it has an operator of one.
+    fn parenthesized(&mut self) -> Result<Operand> {
+        let mut open = 1;
+        let mut inside = self.tokens.iter().take_while(|&&it| {
+            open += i32::from(it == "(") - i32::from(it == ")");
+            open > 0
+        });
+        let inner =
+            match inside.any(|it| COMPARISONS.contains(it) || ["and", "or", "not"].contains(it)) {
+                true => Operand::Truth(self.condition()?),
+                false => self.operand()?,
+            };
+        self.expect(")").map(|()| inner)
     }
 
     fn comparison(&mut self) -> Result<Condition> {
         let left = self.operand()?;
-        let Some(operator) =
-            ["==", "!=", ">=", "<=", ">", "<"].into_iter().find(|it| self.take(it))
-        else {
+        let Some(operator) = COMPARISONS.into_iter().find(|it| self.take(it)) else {
             return match left {
                 Operand::Truth(condition) => Ok(condition),
                 Operand::Bool(truth) => Ok(Condition::Literal(truth)),
@@ -257,6 +271,8 @@ impl<'a> Parser<'a> {
     fn operand(&mut self) -> Result<Operand> {
         if self.tokens.first().is_some_and(|it| it.starts_with('"')) {
             return self.string().map(Operand::Text);
+        } else if self.take("(") {
+            return self.nested(Self::parenthesized);
         }
         let token = self.next()?;
         let constant = ENUMS
