@@ -299,3 +299,26 @@ fn an_operand_may_stand_in_parentheses() {
     let deep = format!("1 < {}kind", "(".repeat(100_000));
     assert!(read(&file(&[&ottl("span", &deep)])).is_err());
 }
+
+#[test]
+fn a_configuration_within_a_string_may_quote_its_keys() {
+    let policy = json!({"name": "all", "type": "always_sample"});
+    let config = json!({"processors": {"tail_sampling": {"policies": [policy]}}}).to_string();
+    let remark = "tail_sampling: see: the policies below";
+    for config in [config.clone(), config.replace('"', "'").replace(':', " : ")] {
+        let manifest = json!({"data": {"remark": remark, "relay": config}});
+        assert_eq!(meanings(&manifest.to_string()), ["it has any span"]);
+    }
+}
+
+/// `kubectl get` prints an object together with a copy of what was last applied.
+#[test]
+fn the_copy_in_an_annotation_is_no_second_processor() {
+    let config =
+        |name| json!({"tail_sampling": {"policies": [{"name": name, "type": "always_sample"}]}});
+    let copy = json!({"spec": {"config": config("old")}}).to_string();
+    let annotations = json!({"kubectl.kubernetes.io/last-applied-configuration": copy});
+    let object =
+        json!({"metadata": {"annotations": annotations}, "spec": {"config": config("new")}});
+    assert_eq!(read(&object.to_string()).unwrap().policies.list()[0].name, "new");
+}

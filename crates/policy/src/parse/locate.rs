@@ -3,11 +3,17 @@
 //! The Collector's configuration may be the whole file, or lie within it: under `config` in a chart's values, under `spec`
 //! for the operator, or as a string in a ConfigMap.
 
+use std::sync::LazyLock;
+
+use regex::Regex;
+
 use super::node::{Content, Node, Refusal, Result};
 use super::yaml;
 
 /// Processors that do not change what policies see.
 const NEUTRAL: [&str; 3] = ["batch", "memory_limiter", "groupbytrace"];
+/// The annotation in which `kubectl` keeps a copy of an object as it was last applied.
+const APPLIED_COPY: &str = "kubectl.kubernetes.io/last-applied-configuration";
 
 pub struct Processor {
     pub name: String,
@@ -46,19 +52,23 @@ fn search(
     is_outermost: bool,
     found: &mut Vec<Processor>,
 ) -> Result<()> {
+    static POLICIES_KEY: LazyLock<Regex> =
+        LazyLock::new(|| Regex::new(r#"policies["']?\s*:"#).expect("the pattern is valid"));
     match &node.content {
         Content::List(items) => {
             items.iter().try_for_each(|item| search(item, None, is_outermost, found))
         }
-        Content::Map(_) => node.entries().try_for_each(|(key, value)| {
-            if kind_of(key) == "tail_sampling" && value.get("policies").is_some() {
-                found.push(Processor::new(key, value, parent));
-                return Ok(());
-            }
-            search(value, Some(node), is_outermost, found)
-        }),
+        Content::Map(_) => {
+            node.entries().filter(|it| it.0 != APPLIED_COPY).try_for_each(|(key, value)| {
+                if kind_of(key) == "tail_sampling" && value.get("policies").is_some() {
+                    found.push(Processor::new(key, value, parent));
+                    return Ok(());
+                }
+                search(value, Some(node), is_outermost, found)
+            })
+        }
         Content::Text(text)
-            if is_outermost && text.contains("tail_sampling") && text.contains("policies:") =>
+            if is_outermost && text.contains("tail_sampling") && POLICIES_KEY.is_match(text) =>
         {
             let documents = yaml::documents(text, node.line)?;
             documents.iter().try_for_each(|document| search(document, None, false, found))
