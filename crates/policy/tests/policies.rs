@@ -322,3 +322,20 @@ fn the_copy_in_an_annotation_is_no_second_processor() {
         json!({"metadata": {"annotations": annotations}, "spec": {"config": config("new")}});
     assert_eq!(read(&object.to_string()).unwrap().policies.list()[0].name, "new");
 }
+
+#[test]
+fn an_empty_list_of_values_matches_nothing_and_is_noted() {
+    let span =
+        json!({"traceState": "k=a", "attributes": [{"key": "k", "value": {"stringValue": "a"}}]});
+    for (kind, more, is_kept) in [
+        ("string_attribute", "", false),
+        ("string_attribute", ", enabled_regex_matching: true", false),
+        ("string_attribute", ", invert_match: true", true),
+        ("trace_state", "", false),
+    ] {
+        let policy = format!("{{name: x, type: {kind}, {kind}: {{key: k, values: []{more}}}}}");
+        assert_eq!(keeps(&policy, &span), is_kept, "{policy}");
+        let notes = read(&file(&[&policy])).unwrap().notes;
+        assert!(notes.iter().any(|it| it.text.contains("`values` is empty")), "{notes:?}");
+    }
+}

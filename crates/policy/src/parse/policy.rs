@@ -205,11 +205,19 @@ impl Builder {
         Ok((Test::Drawn(draw), format!("it is among {}% of IDs", percent.min(100.0))))
     }
 
+    /// The list `values`. A chart may well render it empty.
+    fn values<'n>(&mut self, block: &'n Node) -> Result<Vec<(&'n str, &'n Node)>> {
+        let values = block.texts("values")?;
+        if values.is_empty() {
+            self.note(block, "`values` is empty, so no span matches");
+        }
+        Ok(values)
+    }
+
     fn string_attribute(&mut self, block: &Node) -> Result<Reading> {
-        let (values, are_patterns) =
-            (block.texts("values")?, block.flag("enabled_regex_matching")?);
+        let (values, are_patterns) = (self.values(block)?, block.flag("enabled_regex_matching")?);
         let mut tests = Vec::new();
-        for &(value, node) in non_empty(&values, block, "values")? {
+        for &(value, node) in &values {
             if are_patterns {
                 let test = self.conditions.pattern(value, Check::ScalarMatches);
                 tests.push(test.map_err(|problem| node.refusal(problem))?);
@@ -220,7 +228,7 @@ impl Builder {
             tests.push(self.conditions.equal_to(value));
         }
         let not_empty = ValueTest::Not(ValueTest::Is(String::new()).into());
-        let values = joined(values.iter().map(|it| format!("{:?}", it.0)), " or ");
+        let values = alternatives(values.iter().map(|it| format!("{:?}", it.0)));
         let words =
             format!("{} {values}", if are_patterns { "contains the pattern" } else { "is" });
         let any = any_of(tests);
@@ -274,10 +282,9 @@ impl Builder {
     }
 
     fn trace_state(&mut self, block: &Node) -> Result<Reading> {
-        let (key, values) = (block.required_text("key")?, block.texts("values")?);
-        let values =
-            Vec::from_iter(non_empty(&values, block, "values")?.iter().map(|it| it.0.to_owned()));
-        let words = format!("a tracestate has {key}={}", values.join(" or "));
+        let (key, values) = (block.required_text("key")?, self.values(block)?);
+        let values = Vec::from_iter(values.iter().map(|it| it.0.to_owned()));
+        let words = format!("a tracestate has {key}={}", alternatives(values.iter().cloned()));
         Ok((self.some_span(block, Condition::TraceState(key.into(), values))?, words))
     }
 
@@ -425,6 +432,10 @@ fn non_empty<'a, T>(items: &'a [T], block: &Node, key: &str) -> Result<&'a [T]> 
 
 fn any_of(mut tests: Vec<ValueTest>) -> ValueTest {
     if tests.len() == 1 { tests.remove(0) } else { ValueTest::Any(tests) }
+}
+
+fn alternatives(words: impl ExactSizeIterator<Item = String>) -> String {
+    if words.len() == 0 { "one of no values".into() } else { joined(words, " or ") }
 }
 
 fn joined(words: impl Iterator<Item = String>, joint: &str) -> String {
