@@ -50,9 +50,23 @@ fn percent(text: &str) -> Result<f64, &'static str> {
 /// Reads the policies in a Collector's configuration.
 pub fn read(path: &Path, processor: Option<&str>) -> Result<Parsed> {
     let file = path.display();
-    let text = fs::read_to_string(path).with_context(|| format!("cannot read {file}"))?;
+    let bytes = fs::read(path).with_context(|| format!("cannot read {file}"))?;
+    let text = decoded(&bytes).filter(|it| !it.contains('\0')).with_context(|| {
+        format!("{file} is neither UTF-8, nor UTF-16 with a byte-order mark; save it as UTF-8")
+    })?;
     etg_policy::parse(&text, processor, &|name| std::env::var(name).ok())
         .map_err(|refusal| anyhow!("{file}, {}", shown(&refusal.to_string())))
+}
+
+/// The text of a YAML file. As in the Collector, it is UTF-8 unless a byte-order mark says UTF-16.
+fn decoded(bytes: &[u8]) -> Option<String> {
+    let unit = match bytes {
+        [0xff, 0xfe, ..] => u16::from_le_bytes,
+        [0xfe, 0xff, ..] => u16::from_be_bytes,
+        _ => return String::from_utf8(bytes.into()).ok(),
+    };
+    let (pairs, []) = bytes.as_chunks() else { return None };
+    String::from_utf16(&Vec::from_iter(pairs.iter().copied().map(unit))).ok()
 }
 
 /// Some `text` of such a file, fit for a terminal.

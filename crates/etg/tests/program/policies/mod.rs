@@ -75,3 +75,23 @@ fn a_refusal_names_its_file_and_line() {
     let refusal = world.etg_with("policies otel.yaml streams", &[("SLOW", "1")]).fails();
     assert!(refusal.contains("s00.log") && refusal.contains("line 2"), "{refusal}");
 }
+
+/// Windows PowerShell's `>` writes UTF-16 with a byte-order mark.
+#[test]
+fn a_file_in_utf_16_means_the_same_and_any_other_encoding_is_named_as_the_cause() {
+    let world = World::new(1);
+    let run = |bytes: Vec<u8>| {
+        fs::write(world.path("otel.yaml"), bytes).unwrap();
+        world.etg_with("policies otel.yaml", &[("SLOW", "1")])
+    };
+    let text = format!("\u{feff}{}", FILE.replace("ping", "Prüfung"));
+    let expected = run(text.clone().into()).succeeds().stdout();
+    for order in [u16::to_le_bytes, u16::to_be_bytes] {
+        assert_eq!(
+            run(text.encode_utf16().flat_map(order).collect()).succeeds().stdout(),
+            expected
+        );
+    }
+    let refusal = run([FILE.as_bytes(), b"# Pr\xfcfung"].concat()).fails();
+    assert!(refusal.contains("save it as UTF-8"), "{refusal}");
+}
