@@ -137,6 +137,8 @@ impl Conditions {
     }
 
     pub fn keyed(&mut self, key: &str, test: ValueTest) -> KeyedTest {
+        // The dialects differ on a key that comes twice.
+        self.follow_collector();
         let test = AttributeTest::new(key, test);
         let slot = self.slot(key.as_bytes()).unwrap_or_else(|| {
             let slot = self.keys.len();

@@ -14,7 +14,8 @@ use crate::rendering::text_of;
 /// How conditions and patterns are read.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Dialect {
-    /// That of stores up to version 13. No function fails, arrays match no pattern, and patterns are those of the crate `regex`.
+    /// That of stores up to version 13. No function fails, arrays match no pattern, patterns are those of the crate `regex`,
+    /// and all values count of a key that comes twice.
     First,
     /// As in the OpenTelemetry Collector.
     #[default]

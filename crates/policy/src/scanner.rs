@@ -5,7 +5,7 @@ use etg_span::otlp::protobuf::Fields;
 use etg_span::otlp::{Level, SpanFields, key_and_value, resource_attributes};
 
 use crate::Policies;
-use crate::condition::{Condition, Field, KeyedTest};
+use crate::condition::{Condition, Conditions, Field, KeyedTest};
 use crate::evidence::{Bits, Evidence};
 
 /// The numbers of fields in OTLP's messages.
@@ -23,8 +23,29 @@ pub struct Scanner<'a> {
     /// The tests that the resource passes.
     resource: Bits,
     scope_name: &'a [u8],
-    /// The attributes of the span that some condition reads, each with its slot.
-    attributes: Vec<(usize, Attribute<'a>)>,
+    /// The attributes of the span that some condition reads.
+    attributes: Attributes<'a>,
+}
+
+/// Those attributes of a resource, a span or an event that some condition reads, each with its slot and its key.
+#[derive(Debug, Default)]
+struct Attributes<'a>(Vec<(usize, &'a [u8], Attribute<'a>)>);
+
+impl<'a> Attributes<'a> {
+    /// Takes in a `KeyValue`. Of a key that comes twice, the Collector sees only the first value.
+    fn add(&mut self, conditions: &Conditions, pair: &'a [u8]) {
+        if let Some((key, value)) = key_and_value(pair)
+            && let Some(slot) = conditions.slot(key)
+            && !(conditions.needs_dialect && self.0.iter().any(|it| it.1 == key))
+        {
+            self.0.push((slot, key, value));
+        }
+    }
+
+    #[inline(always)]
+    fn pass(&self, keyed: &KeyedTest) -> bool {
+        self.0.iter().any(|&(slot, _, value)| slot == keyed.slot && keyed.test.passes(value))
+    }
 }
 
 /// All that policies need to know of a resource and a scope.
@@ -37,7 +58,12 @@ pub struct Context {
 impl<'a> Scanner<'a> {
     /// A scanner for the conditions of these `policies`.
     pub fn new(policies: &'a Policies) -> Self {
-        Self { policies, resource: Bits::default(), scope_name: &[], attributes: Vec::new() }
+        Self {
+            policies,
+            resource: Bits::default(),
+            scope_name: &[],
+            attributes: Attributes::default(),
+        }
     }
 
     /// A scanner that goes on in the resource and the scope of an earlier one.
@@ -68,10 +94,11 @@ impl<'a> Scanner<'a> {
         if self.policies.conditions.of_resources.is_empty() {
             return;
         }
-        self.attributes.clear();
+        self.attributes.0.clear();
         resource_attributes(fields).for_each(|pair| self.note_attribute(pair));
-        self.resource =
-            Bits::of(self.policies.conditions.of_resources.iter().map(|it| self.has(it)));
+        self.resource = Bits::of(
+            self.policies.conditions.of_resources.iter().map(|it| self.attributes.pass(it)),
+        );
     }
 
     /// Takes the fields of a `ScopeSpans`, with or without its spans.
@@ -84,7 +111,7 @@ impl<'a> Scanner<'a> {
     /// The trace ID and the evidence of a `Span`, unless it is malformed or has no valid trace ID.
     #[inline]
     pub fn span(&mut self, bytes: &'a [u8]) -> Option<([u8; 16], Evidence)> {
-        self.attributes.clear();
+        self.attributes.0.clear();
         let reads_attributes = !self.policies.conditions.keys.is_empty();
         let span = SpanFields::read(bytes, |pair| {
             if reads_attributes {
@@ -116,18 +143,8 @@ impl<'a> Scanner<'a> {
     #[inline(always)]
     fn note_attribute(&mut self, pair: &'a [u8]) {
         if self.policies.filter.may_be(pair) {
-            self.attributes.extend(self.slot_and_value(pair));
+            self.attributes.add(&self.policies.conditions, pair);
         }
-    }
-
-    fn slot_and_value(&self, pair: &'a [u8]) -> Option<(usize, Attribute<'a>)> {
-        let (key, value) = key_and_value(pair)?;
-        Some((self.policies.conditions.slot(key)?, value))
-    }
-
-    #[inline(always)]
-    fn has(&self, keyed: &KeyedTest) -> bool {
-        self.attributes.iter().any(|&(slot, value)| slot == keyed.slot && keyed.test.passes(value))
     }
 
     /// `event` is the `Event` that is being tested, if any. Returns `None` if the condition fails.
@@ -137,11 +154,13 @@ impl<'a> Scanner<'a> {
             Condition::Literal(truth) => *truth,
             Condition::Call { holds, fails } => meets(holds)? || meets(fails).filter(|fails| !fails)?,
             Condition::OnFailure(result, inner) => meets(inner).unwrap_or(*result),
-            Condition::OfSpan(keyed) => self.has(keyed),
+            Condition::OfSpan(keyed) => self.attributes.pass(keyed),
             Condition::OfResource(number) => self.resource.has(*number),
-            Condition::OfEvent(keyed) => Fields(event).all(number::EVENT_ATTRIBUTE)
-                .filter_map(|pair| self.slot_and_value(pair))
-                .any(|(slot, value)| slot == keyed.slot && keyed.test.passes(value)),
+            Condition::OfEvent(keyed) => {
+                let (pairs, mut attributes) = (Fields(event).all(number::EVENT_ATTRIBUTE), Attributes::default());
+                pairs.for_each(|pair| attributes.add(&self.policies.conditions, pair));
+                attributes.pass(keyed)
+            }
             Condition::Field(field, test) => test.passes(self.value(*field, span, event)),
             Condition::SomeEvent(inner) => {
                 has(true, span.events().map(|event| self.meets(inner, span, event)))?

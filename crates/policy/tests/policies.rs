@@ -339,3 +339,18 @@ fn an_empty_list_of_values_matches_nothing_and_is_noted() {
         assert!(notes.iter().any(|it| it.text.contains("`values` is empty")), "{notes:?}");
     }
 }
+
+#[test]
+fn of_a_key_that_comes_twice_the_first_value_counts() {
+    let twice = ["a", "b"].map(|it| json!({"key": "k", "value": {"stringValue": it}}));
+    let span = json!({"attributes": twice, "events": [{"attributes": twice}]});
+    for (value, is_kept) in [("a", true), ("b", false)] {
+        let condition = format!(r#"attributes["k"] == "{value}""#);
+        let plain = format!(
+            "{{name: x, type: string_attribute, string_attribute: {{key: k, values: [{value}]}}}}"
+        );
+        for policy in [plain, ottl("span", &condition), ottl("spanevent", &condition)] {
+            assert_eq!(keeps(&policy, &span), is_kept, "{policy}");
+        }
+    }
+}
