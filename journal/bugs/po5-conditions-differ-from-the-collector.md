@@ -24,5 +24,7 @@ The stored form of policies names its dialect, if that makes a difference. Every
 **Test.** `policies::generated` gives 400 generated lists of policies and 300 generated traces to the real Collector and to `etg`. Without the fix, 169 of the lists differ. `ETG_POLICY_SEED` chooses another seed. Other seeds showed a mistake in the first fix: the Collector tries all conditions on one event before the next event.
 `policies_that_version_13_has_stored_keep_their_meaning` and `old_stores::policies_get_the_collectors_meaning_with_an_upgrade_and_not_before` guard the dialects.
 
-**What remains.** With `error_mode: propagate`, the Collector's verdict can depend on the order of spans. `etg` then keeps the trace. Within a `not` of an `and`, such a failure ends only its own sub-policy, and not the whole policy as in the Collector.
+**What remains.** With `error_mode: propagate`, the Collector's verdict can depend on the order of spans. `etg` then keeps the trace.
+This entry once named a `not` of an `and` as a further difference. That was a wrong guess: Collector 0.165 refuses to start with one ("unknown sampling policy type and"). The real difference was in `composite`, where a failure ends
+the whole policy, while `etg` went on to the next sub-policy. Each sub-policy now also demands that none before it has failed. The test is `a_failure_that_propagates_ends_a_composite`.
 Text of over 1 MiB is not rendered. If a span has one key twice, the Collector reads the first value, and `etg` both.

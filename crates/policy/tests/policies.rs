@@ -354,3 +354,27 @@ fn of_a_key_that_comes_twice_the_first_value_counts() {
         }
     }
 }
+
+#[test]
+fn a_failure_that_propagates_ends_a_composite() {
+    let prefix = r#"{type: ottl_condition, ottl_condition: {error_mode: propagate, span: ['HasPrefix(attributes["k"], "a")']}}"#;
+    let never = "{type: span_count, span_count: {min_spans: 2}}";
+    let not = format!("{{type: not, not: {{not_sub_policy: {prefix}}}}}");
+    let and = |a: &str, b: &str| format!("{{type: and, and: {{and_sub_policy: [{a}, {b}]}}}}");
+    let other = json!({"attributes": [{"key": "k", "value": {"stringValue": "b"}}]});
+    for (first, is_reached) in [
+        (prefix.into(), true),
+        (and(prefix, never), true),
+        (and(&not, never), true),
+        (and(never, prefix), false),
+    ] {
+        let policy = format!(
+            "{{name: x, type: composite, composite: {{max_total_spans_per_second: 9, composite_sub_policy: [{first}, {{type: always_sample}}]}}}}"
+        );
+        assert_eq!(
+            [keeps(&policy, &json!({})), keeps(&policy, &other)],
+            [!is_reached, true],
+            "{first}"
+        );
+    }
+}

@@ -77,6 +77,8 @@ pub struct Builder {
     /// Whether the policy that is being read lies within a `drop`, and within an odd number of `not`s.
     drops: bool,
     is_negated: bool,
+    /// Within a `composite`: the tests by which its sub-policies so far fail with `error_mode: propagate`. That ends the composite.
+    failures: Option<Vec<Test>>,
 }
 
 impl Builder {
@@ -338,6 +340,13 @@ impl Builder {
     /// drops the trace. So for a trace with spans of both kinds, the verdict depends on their order of arrival. Here a trace is
     /// kept if it would be in some order.
     fn propagating(&mut self, block: &Node, condition: Condition) -> Result<Test> {
+        if self.failures.is_some() {
+            let fails = self.failing(block, condition.clone())?;
+            let holds = self.some_span(block, condition.clone())?;
+            self.failures
+                .get_or_insert_default()
+                .push(Test::All(vec![fails, Test::Not(holds.into())]));
+        }
         if self.is_negated {
             return self.some_span(block, Condition::OnFailure(true, condition.into()));
         }
@@ -345,9 +354,13 @@ impl Builder {
         if !self.drops {
             return Ok(holds);
         }
+        Ok(Test::All(vec![holds, Test::Not(self.failing(block, condition)?.into())]))
+    }
+
+    /// The test that `condition` fails for some span.
+    fn failing(&mut self, block: &Node, condition: Condition) -> Result<Test> {
         let never_holds = Condition::All(vec![condition, Condition::Literal(false)]);
-        let fails = self.some_span(block, Condition::OnFailure(true, never_holds.into()))?;
-        Ok(Test::All(vec![holds, Test::Not(fails.into())]))
+        self.some_span(block, Condition::OnFailure(true, never_holds.into()))
     }
 
     /// `unit` is `spans` or `bytes`.
@@ -367,9 +380,17 @@ impl Builder {
     }
 
     fn all(&mut self, block: &Node, key: &str) -> Result<Reading> {
-        let parts =
-            non_empty(block.list(key)?, block, key)?.iter().map(|part| self.sub_policy(part));
-        let mut parts = parts.collect::<Result<Vec<_>>>()?;
+        let mut parts = Vec::<Reading>::new();
+        for node in non_empty(block.list(key)?, block, key)? {
+            let known = self.failures.as_ref().map_or(0, Vec::len);
+            let part = self.sub_policy(node)?;
+            // A part can fail only if the trace has passed those before it. A limit is not asked twice, and counts as passed.
+            let before = parts.iter().map(|it| &it.0).filter(|it| !it.has_limit());
+            for failure in self.failures.iter_mut().flatten().skip(known) {
+                *failure = Test::All(before.clone().cloned().chain([failure.clone()]).collect());
+            }
+            parts.push(part);
+        }
         parts.sort_by_key(|(test, _)| test.has_limit());
         let (tests, words): (_, Vec<_>) = parts.into_iter().unzip();
         let words =
@@ -412,12 +433,19 @@ impl Builder {
             self.note(order[0].1, "as in the Collector, `policy_order` has no effect, and sub-policies count in the order of their list");
         }
         let (mut parts, mut all_words) = (Vec::new(), Vec::new());
+        let outer = self.failures.replace(Vec::new());
         for (node, per_second) in nodes.iter().zip(rates) {
-            let (test, words) = self.sub_policy(node)?;
+            let unfailed = self.failures.iter().flatten().map(|it| Test::Not(it.clone().into()));
+            let unfailed = Vec::from_iter(unfailed);
+            let (mut test, words) = self.sub_policy(node)?;
+            if !unfailed.is_empty() {
+                test = Test::All([unfailed, vec![test]].concat());
+            }
             self.limits.push(Limit { per_second, counts_bytes: false });
             parts.push((test, self.limits.len() - 1));
             all_words.push(format!("({words}) up to {per_second:.0} spans a second"));
         }
+        self.failures = outer;
         Ok((Test::First(parts), all_words.join(", else ")))
     }
 }
