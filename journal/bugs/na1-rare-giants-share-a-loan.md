@@ -1,6 +1,6 @@
 # NA1. Rare failures are not exported beside a storm of equally large traces
 
-**Status:** open
+**Status:** fixed
 
 **Found by** an independent check of the fixes of the policies.
 
@@ -8,6 +8,13 @@
 
 **Cause.** All kinds of failure share one loan for giant traces (`policy/src/budget/mod.rs`).
 
-**Not tried.** Each kind needs its own loan. The fix of NP3 stays, since without it one giant keeps all traces back.
+**Fix.** Each kind counts its giants in a bucket that drains at an equal share. While that holds under three, a giant that the loan would thin gets an *advance*, and passes for certain.
+An advance is part of the loan, so the storm pays for it.
 
-**Tests.** The case NA1 is an expected failure.
+**Option not taken.** A loan for each kind, on paper: a flood in which every trace has a new span name would pass whole.
+
+**Cost.** Exports can run ahead of the limit by a further 30 s, or by as much as the other giants owe, and half a trace.
+
+**Tests.** `rare_giants_pass_beside_a_storm_of_giants_or_after_a_far_larger_one` and `giants_that_are_each_of_a_new_kind_are_held_to_the_limit` in `export_limit::tests`, and the case NA1.
+
+**What remains.** Rare giants that together exceed that bound are thinned like others, with their probability in `th`.

@@ -22,6 +22,8 @@
 //! 4. **A giant takes nothing from traffic below the limit.** A *giant* needs over half of a full credit. It passes on a *loan*,
 //!    which is repaid from the time that the others leave unspent, or from half of all time while they exceed the limit. Until
 //!    then, only further giants are thinned for it.
+//! 5. **A rare giant need not wait for the loans of frequent ones.** It gets an *advance*, which is a part of the loan that is
+//!    [bounded](Offer::can_advance) and repaid first. The frequent ones are thinned for that too, so the limit still holds.
 
 mod arrival;
 mod backdating;
@@ -46,6 +48,8 @@ const FILL_MIN: f64 = 0.2;
 /// So many spent intervals are carried from one window to the next. The others, which are short and old, can be spent again,
 /// as far as [`Backdating`] allows.
 const REMEMBERED_MAX: usize = 16;
+/// Advances may reach so many seconds, or the rest of the loan if that is more. Beyond that, rare giants are thinned like others.
+const ADVANCE_SECONDS: f64 = 30.0;
 
 fn nanos(seconds: f64) -> i64 {
     (seconds * 1e9).ceil() as i64
@@ -76,6 +80,8 @@ pub struct Budget {
     newest: Option<i64>,
     debt_seconds: f64,
     loan_seconds: f64,
+    /// The part of that loan which is advances.
+    advance_seconds: f64,
     backdating: Backdating,
     #[serde(skip)]
     window: Window,
@@ -104,6 +110,7 @@ pub struct Offer {
     pub credit: f64,
     pub debt: f64,
     loan: f64,
+    advance: f64,
     /// By how much the trace is later than all before it.
     pub elapsed: f64,
     /// The time in which the traces have come in that are judged with it. It is more than [`BATCH_SECONDS`] in a backlog.
@@ -184,6 +191,7 @@ impl Budget {
             credit,
             debt: self.debt_seconds,
             loan: self.loan_seconds,
+            advance: self.advance_seconds,
             elapsed: 0.0,
             spread: BATCH_SECONDS,
         }
@@ -214,6 +222,7 @@ impl Budget {
         if repaid > 0.0 {
             self.spent.occupy(from, nanos(repaid));
             self.loan_seconds -= repaid;
+            self.advance_seconds = (self.advance_seconds - repaid).max(0.0);
         }
     }
 
@@ -231,7 +240,12 @@ impl Budget {
         self.spend_without_loan(offer, usual);
     }
 
-    /// The same for a trace that has priority over the others, even as a giant.
+    /// Notes that the loan for a giant of this `cost` is an advance.
+    pub fn note_advance(&mut self, cost: f64) {
+        self.advance_seconds += cost;
+    }
+
+    /// As [`Self::spend`], for a trace that has priority over the others, even as a giant.
     pub fn spend_without_loan(&mut self, offer: &Offer, cost: f64) {
         let paid = cost.min(offer.payable());
         self.spent.occupy(offer.period.start, nanos(paid));
@@ -287,6 +301,12 @@ impl Offer {
         let uncovered = if self.usual_part(cost) < cost { self.loan - self.room() } else { 0.0 };
         let ratio = self.reserve / uncovered.max(self.reserve);
         ratio * ratio
+    }
+
+    /// Whether a giant of this `cost` would be thinned for the loan, and can have an advance instead.
+    pub fn can_advance(&self, cost: f64) -> bool {
+        self.loan_factor(cost) < 1.0
+            && self.advance + cost / 2.0 <= ADVANCE_SECONDS.max(self.loan - self.advance)
     }
 
     /// Whether a trace of this `cost` needs no debt, or there is less of that than credit or than `debt_max`.

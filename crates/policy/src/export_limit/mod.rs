@@ -8,7 +8,8 @@
 //! 450 a second. Then 0.9% of the first kind are exported, 9% of the second, and all of the third.
 //!
 //! The level falls far below that at the start of a flood, and at the end of each batch or backlog of it. So a [small](Kind::fill)
-//! kind passes whatever the level is, and may borrow for that.
+//! kind passes whatever the level is, and may borrow for that. Giants count towards no level, and are thinned for the budget's loan
+//! instead, unless their kind has had [few of them](Kind::add_giant).
 //!
 //! Sampled traces get only what the errors leave of the limit. Nobody knows that when one is judged: errors of the same time may
 //! have higher IDs, come in a later batch, or be held for a minute. So errors are judged by a budget of their own, as if there
@@ -64,6 +65,8 @@ struct Kind {
     rate: f32,
     /// A leaky bucket, in seconds of the limit. All its traces fill it, and it drains at an equal share.
     excess: f32,
+    /// The same for its giants, which that one leaves out.
+    giants: f32,
     idle_seconds: f32,
 }
 
@@ -77,8 +80,15 @@ impl Kind {
         );
         let rate = offer.rate_of(cost, BATCH_SECONDS);
         let excess = (before + rate * BATCH_SECONDS).min(before.max(FILL_MAX * capacity)) as f32;
-        *self = Self { rate: self.rate + rate as f32, excess, idle_seconds: 0.0 };
+        *self = Self { rate: self.rate + rate as f32, excess, idle_seconds: 0.0, ..*self };
         before / capacity
+    }
+
+    /// Adds a giant of this `cost`. Returns whether the kind's giants are rare: at most a few ahead of an equal share.
+    fn add_giant(&mut self, cost: f64) -> bool {
+        let (capacity, before) = (TRACES_AT_ONCE / 2.0 * cost, f64::from(self.giants));
+        self.giants = (before + cost).min(before.max(FILL_MAX * capacity)) as f32;
+        before < capacity
     }
 }
 
@@ -153,7 +163,14 @@ impl ExportLimit {
             Some(kind) => self.probability_for_error(kind, offer, usual),
             None => self.probability_for_sampled(&offers, usual),
         };
-        let threshold = choose(id, probability * offer.loan_factor(cost))?;
+        let is_rare_giant = usual < cost
+            && kind.and_then(|it| self.kinds.get_mut(&it)).is_some_and(|it| it.add_giant(cost));
+        let is_advanced = is_rare_giant && offer.can_advance(cost);
+        let threshold =
+            choose(id, probability * if is_advanced { 1.0 } else { offer.loan_factor(cost) })?;
+        if is_advanced {
+            self.error_budget.note_advance(cost);
+        }
         self.charge(&offers, kind.is_some(), cost);
         Some(threshold)
     }
@@ -229,6 +246,7 @@ impl ExportLimit {
         self.kinds.retain(|_, kind| {
             kind.rate *= left as f32;
             kind.excess = (kind.excess - drained as f32).max(0.0);
+            kind.giants = (kind.giants - drained as f32).max(0.0);
             kind.idle_seconds += offer.elapsed as f32;
             kind.idle_seconds < IDLE_SECONDS_MAX
         });

@@ -188,6 +188,44 @@ fn a_giant_is_paid_for_and_does_not_keep_small_traces_out() {
 }
 
 #[test]
+fn rare_giants_pass_beside_a_storm_of_giants_or_after_a_far_larger_one() {
+    for (per_second, spans, job, storm_kinds) in
+        [(100.0, 500, 0, 1), (20.0, 120, 0, 1), (100.0, 500, 0, 3), (100.0, 500, 30_000, 0)]
+    {
+        let (mut limit, mut passed) = (new_limit(), 0);
+        for window in 0..3_000_u64 {
+            limit.advance(WINDOW_MILLIS, per_second, 1);
+            let mut admits = |kind: u16, spans| {
+                let id = xxh3_128(format!("{window} {kind}").as_bytes()).to_be_bytes();
+                let threshold = limit.admit(id, Some(failure(kind, 0)), spans);
+                passed += threshold.map_or(0, |_| spans);
+                threshold
+            };
+            if window == 0 && job > 0 {
+                admits(0, job);
+            }
+            (1..=storm_kinds).for_each(|kind| _ = admits(kind, spans));
+            if window < 160 && window % 40 == 30 || window % 400 == 399 {
+                let threshold = admits(100 + window as u16, spans);
+                assert_eq!(threshold, Some(Threshold(0)), "{spans} spans in window {window}");
+            }
+        }
+        assert!(passed as f64 <= per_second * 1_300.0, "{passed} spans in 1,200 s");
+    }
+}
+
+#[test]
+fn giants_that_are_each_of_a_new_kind_are_held_to_the_limit() {
+    let (mut limit, mut passed) = (new_limit(), 0.0);
+    for kind in 0..3_000_u16 {
+        limit.advance(WINDOW_MILLIS, 100.0, 1);
+        let id = xxh3_128(&kind.to_be_bytes()).to_be_bytes();
+        passed += limit.admit(id, Some(failure(kind, 0)), 500).map_or(0.0, |_| 500.0);
+    }
+    assert_near(passed / 1_200.0, 100.0, 0.1);
+}
+
+#[test]
 fn ids_in_a_name_make_no_further_kind() {
     let kind = |name: &str| FailureKind::new(b"shop", name.as_bytes());
     assert_eq!(kind("GET /orders/17/items"), kind("GET /orders/9f3c-11ab/items"));
