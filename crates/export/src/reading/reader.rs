@@ -36,6 +36,8 @@ pub struct Reader {
     /// Its next part comes after all pages below. So it may be used only once the reader has returned no trace.
     pub output: Output,
     part: Option<OpenPart>,
+    /// How many of the [parts that were given up](Output::parts_given_up) it has allowed for.
+    given_up: u64,
     /// A page for which the budget had no room.
     waiting: Option<StoredPage>,
     pages: VecDeque<PageAhead>,
@@ -68,6 +70,7 @@ impl Reader {
             from,
             sampled,
             expired: Default::default(),
+            given_up: output.parts_given_up(),
             output,
             part,
             waiting,
@@ -139,6 +142,16 @@ impl Reader {
             return Ok(Next::Page(Some(page)));
         }
         loop {
+            if self.given_up < self.output.parts_given_up() {
+                if !self.pages.is_empty() {
+                    return Ok(Next::Page(None));
+                }
+                // Sampled traces may be among what is lost. If those fail later, the backend needs all their spans.
+                let window = self.part.as_ref().map(|it| it.outline().0.window.next());
+                self.sampled.sent =
+                    self.sampled.sent.max(window.unwrap_or(self.output.awaited().0));
+                self.given_up = self.output.parts_given_up();
+            }
             if let Some(part) = &mut self.part
                 && let Some(page) = part.next_page()?
             {
@@ -161,6 +174,7 @@ impl Reader {
             self.part = None;
             match self.output.next_part().await? {
                 Next::Page(part) => self.part = Some(part),
+                _ if self.given_up < self.output.parts_given_up() => {}
                 Next::Pending => return Ok(Next::Pending),
                 Next::End => return Ok(Next::End),
             }

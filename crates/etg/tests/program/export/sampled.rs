@@ -289,3 +289,23 @@ fn the_limit_needs_no_policies_and_holds_for_lines_too() {
     assert_eq!(stored_traces(&world).len(), 2_000);
     assert!(received(&receiver).iter().any(|it| it.trace_state.starts_with("ot=th:")));
 }
+
+#[test]
+fn a_trace_whose_sampled_spans_were_given_up_is_sent_whole_when_it_fails() {
+    let (world, receiver) = (world_with_policies(), Receiver::start(|_, _| Answer::Accept));
+    let flags = format!("{IN_TIME} --policies policies.yaml");
+    let mut up = world.up_live(&flags);
+    send(&world, &[spans(1..4, [1], "wanted", OK)]);
+    up.runs_until("the traces", || stored(&world, "--class sampled").len() == 3);
+    send(&world, &[spans(1..4, [2], "late", ERROR)]);
+    world.end_streams();
+    up.succeeds();
+    let is_sampled =
+        |it: &std::path::PathBuf| it.file_name().unwrap().to_str().unwrap().contains(".s");
+    fs::remove_file(world.stored("page").into_iter().find(is_sampled).unwrap()).unwrap();
+    world.truncate(0, 0);
+    world.etg("accept-gap --streams streams --store store --yes").succeeds();
+    otlp::export(&world, &receiver, "grpc", "").succeeds();
+    assert!(stored(&world, "--class sampled").is_empty());
+    assert_same(&receiver.taken(), &stored(&world, ""));
+}
