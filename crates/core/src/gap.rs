@@ -59,7 +59,7 @@ pub struct Gap {
     /// If this is set, the entry is no gap itself. It undoes the one at that place in [`Gaps`].
     #[serde(default)]
     pub withdraws: Option<usize>,
-    /// Nor is it one if this is set. It records that a log of requests is planned anew from that window on.
+    /// Nor is it one if this is set. It records that the store is planned anew from that window on.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rewinds_to: Option<WindowId>,
 }
@@ -77,7 +77,7 @@ impl Gaps {
         gaps.filter(move |&(place, gap)| is_gap(gap) && !is_withdrawn(place))
     }
 
-    /// The first window that the newest rewind of a log of requests has left to be planned anew.
+    /// The first window that the newest rewind has left to be planned anew.
     pub fn rewound_to(&self) -> Option<WindowId> {
         self.0.iter().rev().find_map(|it| it.rewinds_to)
     }

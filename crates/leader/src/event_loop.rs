@@ -179,7 +179,7 @@ impl Driver<'_> {
             shard_key: xxhash_rust::xxh3::xxh3_64(&manifest.id.to_le_bytes()),
             pace,
         };
-        let is_rewound = gaps.rewound_to() == Some(next_window);
+        let is_rewound = manifest.log.is_some() && gaps.rewound_to() == Some(next_window);
         *self.gaps.lock().unwrap() = Arc::new(gaps);
         latest.iter().try_for_each(|(plan, _)| manifest.check_plan(plan))?;
         let mut planner =

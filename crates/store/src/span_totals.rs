@@ -46,6 +46,9 @@ pub struct CountedUntil {
     pub next_revision: u64,
     /// How many gaps the store had. A later one may have set counted windows aside.
     pub gaps: usize,
+    /// How far each stream had been counted before any rewind. Plans that are made anew list those records again.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub before_rewind: Vec<RestartPoint>,
     /// The requests that are remembered, oldest first.
     pub requests: Vec<RequestList>,
 }

@@ -295,3 +295,57 @@ fn compare_with_the_connector(options: &[(&str, Value)], flags: &str, prefix: &s
     );
     assert_eq!(query(format!("count({{__name__=~'{prefix}_.*'}})")), Some(samples.len() as f64));
 }
+
+const OF_A_FILE: &str = "--input otlp-json --collectors 1 --reach-time 300ms --span-metrics";
+
+fn calls(world: &World) -> f64 {
+    printed(world).iter().filter(|it| it.0.contains("calls_total")).map(|it| it.1).sum()
+}
+
+/// Three spans were counted, and all plans were then lost and rewound. The file has a fourth span.
+fn rewound() -> World {
+    let world = World::new(1);
+    let mut up = world.up_live(OF_A_FILE);
+    for trace in 1..=3 {
+        world.append(0, line(trace, "pay", 1, json!([])));
+        world.await_status("the span", |it| it["streams"][0]["spans"] == trace);
+        up.runs_until("its count", || calls(&world) == f64::from(trace));
+    }
+    world.kill_everything();
+    world.stored("plan").iter().for_each(|it| fs::remove_file(it).unwrap());
+    world.etg("accept-gap --streams streams --store store --yes").succeeds();
+    world.append(0, line(4, "pay", 1, json!([])));
+    world
+}
+
+/// The objects of the span metrics, with their bytes.
+fn saved(world: &World) -> Vec<(std::path::PathBuf, Vec<u8>)> {
+    let paths = fs::read_dir(world.path("store/metrics")).unwrap().map(|it| it.unwrap().path());
+    paths.map(|it| (it.clone(), fs::read(it).unwrap())).collect()
+}
+
+#[test]
+fn plans_after_a_rewind_count_although_a_kill_has_come_before_their_checkpoint() {
+    let world = rewound();
+    let (before, mut up) = (saved(&world), world.up_live(OF_A_FILE));
+    up.runs_until("the new plans", || calls(&world) == 4.0);
+    world.kill_everything();
+    // This is what a kill before their checkpoint leaves.
+    saved(&world).iter().for_each(|it| fs::remove_file(&it.0).unwrap());
+    before.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+    world.up(OF_A_FILE).succeeds();
+    assert_eq!(calls(&world), 4.0);
+}
+
+/// The lists of the counted requests expire after an hour.
+#[test]
+fn rewound_spans_count_once_although_their_requests_are_forgotten() {
+    let world = rewound();
+    let lists = saved(&world).into_iter().map(|it| it.0);
+    let lists =
+        Vec::from_iter(lists.filter(|it| it.extension().is_some_and(|it| it == "requests")));
+    assert!(!lists.is_empty());
+    lists.iter().for_each(|it| fs::write(it, b"").unwrap());
+    world.up(OF_A_FILE).succeeds();
+    assert_eq!(calls(&world), 4.0);
+}

@@ -4,10 +4,10 @@
 //! checkpoint names their lists, and says when the requests of each have ended. A copy has ended when its original has, so
 //! fresh requests are compared only with the last few lists, and an old list is read only when an old request comes.
 
-use etg_core::{Gaps, Plan, RestartPoint, StreamPlan, WindowId};
+use etg_core::{BlockEntry, Gaps, Plan, RestartPoint, StreamPlan, WindowId};
 use etg_metrics::Totals;
 use etg_span::RequestId;
-use etg_store::{CountedUntil, RequestList, Store, StoreError};
+use etg_store::{CountedUntil, Manifest, RequestList, Store, StoreError};
 use etg_stream::Position;
 use futures::{StreamExt, stream};
 use tracing::warn;
@@ -52,12 +52,39 @@ impl Ledger {
     /// Reads the newest checkpoint of a store that has these `gaps`.
     pub async fn load(store: &Store, gaps: &Gaps, memory_bytes: usize) -> Result<Self, Setback> {
         let (mut until, totals) = store.resume_counting().await?.unwrap_or_default();
-        // Windows that are planned anew are counted anew. The requests tell what they have in common with the old ones.
-        let rewound_to = Gaps(gaps.0.get(until.gaps..).unwrap_or_default().into()).rewound_to();
+        // Windows that are planned anew are gone through again, as they may list other records than the old ones.
         let planned_below = store.latest_window().await?.map_or(WindowId(0), WindowId::next);
-        until.window = until.window.min(planned_below).min(rewound_to.unwrap_or(planned_below));
+        let rewinds = gaps.0.iter().skip(until.gaps).filter_map(|it| it.rewinds_to);
+        let valid_below = rewinds.fold(planned_below, Ord::min);
+        if valid_below < until.window {
+            until.window = valid_below;
+            let ends = &mut until.before_rewind;
+            ends.resize(ends.len().max(until.streams.len()), RestartPoint::default());
+            for (end, &counted) in ends.iter_mut().zip(&until.streams) {
+                *end = std::cmp::max_by_key(*end, counted, |it| it.offset);
+            }
+        }
         until.gaps = until.gaps.max(gaps.0.len());
         Ok(Self { until, totals, requests: Requests::new(memory_bytes) })
+    }
+
+    /// How many of the first records of `entry` are known to have been counted before a rewind. Of any further ones, their
+    /// requests tell that.
+    pub fn counted_records(&self, entry: &BlockEntry, manifest: &Manifest, gaps: &Gaps) -> u64 {
+        let block = &entry.indexed.block;
+        let (records, end) = (block.counts.positions, block.end.end().offset);
+        // A log of requests may use the numbers of lost segments again, and keeps no request for longer than it is remembered.
+        let counted = self.until.before_rewind.get(block.stream.index());
+        match counted.filter(|it| manifest.log.is_none() && block.start.offset < it.offset) {
+            None => 0,
+            Some(counted) if end <= counted.offset => records,
+            Some(counted) if manifest.has_record_offsets() => {
+                records.saturating_sub(end - counted.offset)
+            }
+            // A file's lines may be numbered anew once some of it is given up.
+            Some(_) if gaps.of(block.stream).next().is_some() => 0,
+            Some(counted) => counted.position.0.saturating_sub(entry.first.0).min(records),
+        }
     }
 
     /// Takes in the requests `ids` of `plan` or of earlier ones, and says for each whether it is new.

@@ -199,11 +199,12 @@ impl Driver<'_> {
             ledger.totals.configure(settings);
             for entry in listing.blocks.iter().filter(|it| it.indexed.block.counts.spans > 0) {
                 let (block, indexed_by) = (entry.indexed.block, entry.indexed.indexed_by);
-                let slice = Slice {
-                    block,
-                    lines: 0..block.counts.positions as u32,
-                    listed_in: plan.window,
-                };
+                let counted = ledger.counted_records(entry, &self.assembler.manifest, &gaps);
+                let lines = counted as u32..block.counts.positions as u32;
+                if lines.is_empty() {
+                    continue;
+                }
+                let slice = Slice { block, lines, listed_in: plan.window };
                 if ledger.totals.since_millis == 0 {
                     ledger.totals.since_millis = entry.indexed.indexed_at_millis;
                 }

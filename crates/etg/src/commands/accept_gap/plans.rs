@@ -203,9 +203,7 @@ impl Search {
                 self.store.accept_gap(&gap).await?;
             }
             let next = if starts_over { WindowId(0) } else { tail.start };
-            if self.manifest.log.is_some() {
-                self.store.accept_gap(&Gap { rewinds_to: Some(next), ..Gap::default() }).await?;
-            }
+            self.store.accept_gap(&Gap { rewinds_to: Some(next), ..Gap::default() }).await?;
             let aside = self.store.rewind(&self.manifest, tail.start).await?;
             say!(
                 "accepted: the cluster can go on from window {next}; what was there is in {aside}/, which \
