@@ -6,16 +6,18 @@ use std::sync::Arc;
 use etg_core::{Block, WindowId};
 use etg_index::Entry;
 use etg_source::CachedBlock;
+use etg_span::Rules;
 use etg_stream::{Offset, StreamId};
 
 /// About what the cache's own structures take for each block.
 const OVERHEAD_BYTES: usize = size_of::<CachedBlock>() + 192;
 
-/// Two planners, or a repeated call, may have made different blocks from one start.
-type Key = (StreamId, Offset, u32, u64);
+/// Two planners, or a repeated call, may have made different blocks from one start. Around a change of the policies, every
+/// shard asks for a block's synopses under each set. So one block may have several indexes, by what has made their synopses.
+type Key = (StreamId, Offset, u32, u64, Option<u64>);
 
-fn key(block: &Block) -> Key {
-    (block.stream, block.start.offset, block.start.skip_bytes, block.digest)
+fn key(block: &Block, synopses_made_by: Option<u64>) -> Key {
+    (block.stream, block.start.offset, block.start.skip_bytes, block.digest, synopses_made_by)
 }
 
 /// Blocks leave in the order in which they came. One is wanted for about a reach after it was indexed, or for a
@@ -45,17 +47,26 @@ impl Cache {
             + OVERHEAD_BYTES
     }
 
-    /// The index of `block`, if it is held. The caller knows which plan lists the block, which was
+    /// An index of `block` with the synopses that `rules` ask for, if one is held. The caller knows which plan lists the block, which was
     /// only a guess when it was indexed.
-    pub fn get(&mut self, block: &Block, listed_in: WindowId) -> Option<Arc<CachedBlock>> {
-        let held = self.blocks.get_mut(&key(block)).filter(|held| held.1.block == *block)?;
+    pub fn get(
+        &mut self,
+        block: &Block,
+        listed_in: WindowId,
+        rules: Option<&Rules>,
+    ) -> Option<Arc<CachedBlock>> {
+        let all = self.blocks.range_mut(key(block, None)..=key(block, Some(u64::MAX)));
+        let held = all
+            .map(|it| it.1)
+            .find(|it| it.1.block == *block && it.1.index.has_synopses_of(rules))?;
         held.0 = listed_in;
         Some(held.1.clone())
     }
 
     /// Keeps a block. It stays until the next is inserted, even if it alone is over the limit.
     pub fn insert(&mut self, listed_in: WindowId, cached: Arc<CachedBlock>) {
-        let (key, bytes) = (key(&cached.block), Self::bytes_of(&cached));
+        let (key, bytes) =
+            (key(&cached.block, cached.index.synopses_made_by()), Self::bytes_of(&cached));
         self.make_room(bytes);
         self.bytes += bytes;
         match self.blocks.insert(key, (listed_in, cached)) {
@@ -67,7 +78,7 @@ impl Cache {
     /// Caches a block that was read again for the window rule. Each window goes through its blocks in order, so
     /// such a block must not push out the later ones. It stays only until a quarter of the others have left.
     pub fn insert_briefly(&mut self, listed_in: WindowId, cached: Arc<CachedBlock>) {
-        let key = key(&cached.block);
+        let key = key(&cached.block, cached.index.synopses_made_by());
         self.insert(listed_in, cached);
         if self.by_age.pop_back_if(|last| *last == key).is_some() {
             self.by_age.insert(self.by_age.len() / 4, key);
@@ -100,19 +111,23 @@ mod tests {
 
     use etg_core::IndexRequest;
     use etg_source::{BlockReader, Files, NewBlock, ReaderLimits};
-    use etg_span::{Format, Rules, Secret};
+    use etg_span::{Format, Secret};
     use etg_stream::{Cursor, Interval};
 
     use super::*;
 
     /// The only block of each of so many files.
     async fn blocks(count: u32) -> Vec<Arc<CachedBlock>> {
+        blocks_under(count, Format::Lines, &Rules::new(&[])).await
+    }
+
+    async fn blocks_under(count: u32, format: Format, rules: &Rules) -> Vec<Arc<CachedBlock>> {
         let folder = tempfile::tempdir().unwrap();
         let names = Vec::from_iter((0..count).map(|number| format!("{number}.log")));
         names.iter().for_each(|name| std::fs::write(folder.path().join(name), "\n").unwrap());
         let limits = ReaderLimits { readers: 1, cached_bytes: 0, open_bytes: 0 };
         let files = Box::new(Files::new(folder.path(), &names, true));
-        let reader = BlockReader::new(files, Format::Lines, Secret::NONE, limits);
+        let reader = BlockReader::new(files, format, Secret::NONE, limits);
         let mut blocks = Vec::new();
         for stream in (0..count).map(StreamId) {
             let until = reader.source().ends(&[stream]).await.unwrap().ends.remove(0).unwrap();
@@ -122,7 +137,7 @@ mod tests {
                 blocks.push(Arc::new(block.unwrap().cached));
                 ControlFlow::Continue(())
             };
-            reader.index(&[request], &Rules::new(&[]), take).await;
+            reader.index(&[request], rules, take).await;
         }
         blocks
     }
@@ -136,17 +151,37 @@ mod tests {
 
     /// The places of the blocks that `cache` holds.
     fn held(cache: &mut Cache, blocks: &[Arc<CachedBlock>]) -> Vec<u64> {
-        let is_held = |&it: &u64| cache.get(&blocks[it as usize].block, WindowId(it)).is_some();
+        let is_held =
+            |&it: &u64| cache.get(&blocks[it as usize].block, WindowId(it), None).is_some();
         let held = Vec::from_iter((0..blocks.len() as u64).filter(is_held));
         assert_eq!(cache.bytes, held.len() * Cache::bytes_of(&blocks[0]));
         held
     }
 
     #[tokio::test]
+    async fn a_block_keeps_its_index_under_each_set_of_policies() {
+        let rules = ["old", "new"].map(|name| {
+            let policies =
+                format!(r#"{{"policies":[{{"name":"{name}","type":"always_sample"}}]}}"#);
+            let analysis = etg_core::Analysis { policies: Some(policies), ..Default::default() };
+            etg_synopsis::rules(&[], &analysis).unwrap()
+        });
+        let (mut cache, mut all) = (Cache::new(1 << 20), Vec::new());
+        for rules in &rules {
+            all.extend(blocks_under(1, Format::OtlpJson, rules).await);
+        }
+        all.iter().for_each(|it| cache.insert(WindowId(0), it.clone()));
+        for (rules, cached) in rules.iter().zip(&all) {
+            let held = cache.get(&all[0].block, WindowId(0), Some(rules));
+            assert!(held.is_some_and(|it| Arc::ptr_eq(&it, cached)));
+        }
+    }
+
+    #[tokio::test]
     async fn blocks_leave_in_the_order_in_which_they_came_however_they_are_used() {
         let blocks = blocks(6).await;
         let mut cache = filled(&blocks, 3, &[4, 5, 0]);
-        assert!(cache.get(&blocks[4].block, WindowId(4)).is_some());
+        assert!(cache.get(&blocks[4].block, WindowId(4), None).is_some());
         cache.insert(WindowId(1), blocks[1].clone());
         assert_eq!(held(&mut cache, &blocks), [0, 1, 5]);
     }
@@ -171,7 +206,7 @@ mod tests {
     async fn a_block_is_kept_for_the_plan_that_really_lists_it() {
         let blocks = blocks(4).await;
         let mut cache = filled(&blocks, 9, &[0, 1, 2, 3]);
-        cache.get(&blocks[2].block, WindowId(3));
+        cache.get(&blocks[2].block, WindowId(3), None);
         cache.forget_before(WindowId(3));
         assert_eq!(held(&mut cache, &blocks), [2, 3]);
     }
@@ -180,6 +215,6 @@ mod tests {
     async fn another_block_from_the_same_start_is_not_taken_for_it() {
         let blocks = blocks(1).await;
         let longer = Block { end: Cursor::at(9), ..blocks[0].block };
-        assert!(filled(&blocks, 9, &[0]).get(&longer, WindowId(0)).is_none());
+        assert!(filled(&blocks, 9, &[0]).get(&longer, WindowId(0), None).is_none());
     }
 }

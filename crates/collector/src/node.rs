@@ -274,7 +274,11 @@ impl Collector {
     }
 
     fn held(&self, slice: &Slice) -> Option<Arc<CachedBlock>> {
-        self.cache.lock().unwrap().get(&slice.block, slice.listed_in)
+        self.held_under(None, slice)
+    }
+
+    fn held_under(&self, rules: Option<&Rules>, slice: &Slice) -> Option<Arc<CachedBlock>> {
+        self.cache.lock().unwrap().get(&slice.block, slice.listed_in, rules)
     }
 
     /// The index of the first slice's block, which is read again if it is not held. `None` if it would have to
@@ -300,7 +304,7 @@ impl Collector {
         started: Instant,
     ) -> Result<Option<Arc<CachedBlock>>, CallError> {
         let slice = &slices[0];
-        let cached = match self.held(slice).filter(|it| it.index.has_synopses_of(rules)) {
+        let cached = match self.held_under(rules, slice) {
             Some(cached) => cached,
             None if !is_first && started.elapsed() > REREAD_TIME_MAX => return Ok(None),
             None => {
@@ -359,7 +363,7 @@ impl Collector {
         tokio::task::yield_now().await;
         let _one_at_a_time =
             self.rereading[slice.block.digest as usize % self.rereading.len()].lock().await;
-        if let Some(cached) = self.held(slice).filter(|it| it.index.has_synopses_of(rules)) {
+        if let Some(cached) = self.held_under(rules, slice) {
             return Ok(cached);
         }
         let bytes = Cache::estimate(&slice.block);

@@ -175,6 +175,11 @@ impl BlockIndex {
         self.synopses_made_by = rules.synopsis_maker().map(|it| it.hash());
     }
 
+    /// The hash of what has made its synopses, if it has any.
+    pub fn synopses_made_by(&self) -> Option<u64> {
+        self.synopses_made_by
+    }
+
     /// Whether it has the synopses that `rules` ask for, if they ask for any.
     pub fn has_synopses_of(&self, rules: Option<&Rules>) -> bool {
         rules
