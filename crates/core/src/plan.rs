@@ -214,9 +214,11 @@ impl Plan {
         self.settings.bounds.behind().millis.map(|millis| millis.min(kept))
     }
 
-    /// Whether no span that enters from now on can be taken for one from before the reach was last shortened.
-    pub fn is_past_shortened_reach(&self) -> bool {
+    /// Whether no span that enters from now on can be taken for one from before the reach was last shortened, or the
+    /// policies were last replaced.
+    pub fn is_past_change(&self) -> bool {
         self.revision.shortened_reach.is_none_or(|(at, _)| at < self.indexed_until)
+            && self.revision.replaced.iter().all(|it| it.at.end < self.indexed_until)
     }
 
     /// The window looks among all its spans for those of the traces that were released or renewed from this window on.

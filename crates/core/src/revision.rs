@@ -22,7 +22,8 @@
 //!    time, and the other way round, so no "larger of both" exists for such a change.
 //! 5. **A trace is judged by the policies under which it has entered**, from version 14 on and with a reach in time. The
 //!    request was made some time between the last plan before T and T, which in a fault is long. A trace that has a span
-//!    from then, or spans from both sides, is kept if either set of policies keeps it.
+//!    from then, or spans from both sides, is kept if either set of policies keeps it. Each set
+//!    sees the whole trace. So each also searches the [overlap](Settings::overlap_millis) on the other's side for its triggers.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -67,6 +68,7 @@ pub struct Revision {
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_removed_policies: bool,
     /// The settings with other policies under which traces may have entered that are yet to be judged, oldest first.
+    /// There is no cap: each takes a command, and goes once its traces are judged.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub replaced: Vec<Replaced>,
 }
@@ -78,6 +80,13 @@ pub struct Replaced {
     pub settings: Settings,
     /// The next ones were requested at one of these times.
     pub at: Range<LogicalTime>,
+    /// A trace that is under way at the change may have its trigger at any of these times.
+    pub overlap: Range<LogicalTime>,
+    /// The first window that was planned with the next ones.
+    pub next_from: WindowId,
+    /// The earlier plans whose blocks the next policies search along with those of this plan. Each plan goes on backwards
+    /// from where the last has stopped.
+    pub revisits: Range<WindowId>,
 }
 
 impl Revision {
@@ -137,6 +146,12 @@ impl Settings {
     pub fn can_hold(&self) -> bool {
         let hold = self.hold.as_ref().map(|it| it.millis).filter(|&it| it > 0);
         hold.is_some() && hold.max(self.bounds.behind().millis) > self.bounds.reach.millis
+    }
+
+    /// How far from a change of the policies a span can lie whose trace is unfinished at that change, and has no span between.
+    pub fn overlap_millis(&self) -> u64 {
+        let reach = self.bounds.reach.millis.unwrap_or(0);
+        reach + self.hold.as_ref().map_or(reach, |it| it.millis.max(reach))
     }
 
     /// Whether the hold of some trace runs out later than with the `other` settings.

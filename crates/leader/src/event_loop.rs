@@ -18,6 +18,7 @@ use tracing::warn;
 use super::clocks::Clocks;
 use super::driver::{Driver, Outcome, Performed};
 use super::halt::{Halt, retry};
+use super::reconfiguring::Requested;
 use super::retention::oldest_remembered;
 
 /// The calls that index one cut of busy files are spread over this time. Collectors that share a kernel
@@ -160,7 +161,7 @@ impl Driver<'_> {
         let revision = latest.as_ref().map_or(0, |(plan, _)| plan.revision.number);
         let (gaps, requested, (), ()) = futures::try_join!(
             store.gaps(manifest),
-            store.newest_settings(revision),
+            Requested::read(store, revision, revision),
             store.check_unplanned(next_window),
             store.fetch_copy_for(next_window).map(Ok)
         )?;
@@ -187,8 +188,8 @@ impl Driver<'_> {
         if is_rewound {
             planner.on_rewind();
         }
-        if let Some((revision, settings)) = requested {
-            planner.handle(Instant::now().into_std(), Event::Settings { revision, settings });
+        if let Some(event) = requested.map(|it| it.announce(&mut planner)) {
+            planner.handle(Instant::now().into_std(), event);
         }
         let Some((latest, _)) = latest else { return Ok(planner) };
         let (mut blocks, mut first_lost) = (plans.blocks(&latest), None);

@@ -7,10 +7,10 @@
 
 use std::time::Duration;
 
-use etg_core::Revision;
-use etg_planner::{Event, Task};
+use etg_core::{Revision, Settings};
+use etg_planner::{Event, Planner, Task};
 use etg_rpc::Throttle;
-use etg_store::StoreError;
+use etg_store::{Store, StoreError};
 use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
 
@@ -19,6 +19,40 @@ use super::halt::Halt;
 
 /// Each look is one request, and only the leader makes it.
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The newest revision of the settings, and those before it that no planner has adopted.
+pub struct Requested {
+    revision: u64,
+    settings: Settings,
+    overtaken: Vec<Settings>,
+}
+
+impl Requested {
+    /// Reads them for a planner that has `adopted` this revision, unless the newest is older than `from`.
+    pub async fn read(store: &Store, adopted: u64, from: u64) -> Result<Option<Self>, StoreError> {
+        let Some((revision, settings)) = store.newest_settings(from).await? else {
+            return Ok(None);
+        };
+        let mut overtaken = Vec::new();
+        for number in adopted + 1..revision {
+            match store.settings(number).await {
+                Err(damage @ StoreError::Damaged { .. }) => {
+                    warn!("the policies of revision {number} judge no trace: {damage}")
+                }
+                read => overtaken.extend(read?),
+            }
+        }
+        Ok(Some(Self { revision, settings, overtaken }))
+    }
+
+    /// Tells `planner` of the overtaken ones, and returns the event that it must handle next.
+    pub fn announce(self, planner: &mut Planner) -> Event {
+        for settings in self.overtaken {
+            planner.pass_policies_of(Instant::now().into_std(), settings);
+        }
+        Event::Settings { revision: self.revision, settings: self.settings }
+    }
+}
 
 impl Driver<'_> {
     /// Never returns. If the log cannot be read, planning goes on with the settings that it has.
@@ -31,12 +65,12 @@ impl Driver<'_> {
                 self.with_planner(|planner| planner.adopt_version(version));
             }
             let (known, began) = (self.with_planner(|planner| planner.revision()), Instant::now());
-            let newest = self.assembler.store.newest_settings(known + 1).await;
+            let newest = Requested::read(&self.assembler.store, known, known + 1).await;
             let is_answered = !matches!(newest, Err(StoreError::Unavailable(_)));
             match newest {
-                Ok(Some((revision, settings))) => {
-                    info!("adopting revision {revision} of the settings");
-                    self.handle(Event::Settings { revision, settings });
+                Ok(Some(requested)) => {
+                    info!("adopting revision {} of the settings", requested.revision);
+                    self.handle(self.with_planner(|planner| requested.announce(planner)));
                 }
                 // An outage is reported by the tasks that it delays.
                 Ok(None) | Err(StoreError::Unavailable(_)) => {}

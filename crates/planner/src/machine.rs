@@ -37,7 +37,7 @@ impl Planner {
             .min()
     }
 
-    fn tick(&mut self, now: Instant) {
+    pub(super) fn tick(&mut self, now: Instant) {
         if self.setup.settings.bounds.reach.millis.is_some() {
             self.cuts.tick(now);
         }

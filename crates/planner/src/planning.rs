@@ -75,7 +75,7 @@ impl Planner {
         if !(is_due || is_old || self.is_plan_full()) {
             return None;
         }
-        let plan = match self.setup.settings.bounds.reach.lines {
+        let mut plan = match self.setup.settings.bounds.reach.lines {
             Some(reach) => self.plan_by_lines(reach, &end, is_old && !is_due, now),
             None => self.plan_by_time(end, has_ended, now),
         };
@@ -86,6 +86,7 @@ impl Planner {
             return None;
         }
         assert!(plan.are_horizons_in_order(self.stored.as_deref()), "out of order: {plan:?}");
+        self.plan_revisits(&mut plan);
         self.has_trimming_failed = false;
         self.probed_store_at = probes_store.then_some(now).or(self.probed_store_at);
         self.put_off_until = None;
@@ -161,7 +162,7 @@ impl Planner {
         let has_other_settings = self.stored.as_ref().map_or(!plan.revision.is_first(), |last| {
             last.revision.number != plan.revision.number
                 || last.settings != plan.settings
-                || !last.is_past_shortened_reach() && plan.is_past_shortened_reach()
+                || !last.is_past_change() && plan.is_past_change()
         });
         self.unplanned.has_moved
             || has_other_settings

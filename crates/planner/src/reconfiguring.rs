@@ -5,7 +5,7 @@
 
 use std::time::Instant;
 
-use etg_core::{Bounds, Replaced, Revision, Settings, Version};
+use etg_core::{Bounds, Plan, Replaced, Revision, Settings, Version, WindowId};
 use etg_span::Rule;
 use etg_stream::LogicalTime;
 
@@ -19,8 +19,9 @@ const UNFILLED_MILLIS_MAX: u64 = 600_000;
 /// After an outage, a shorter reach waits no longer than this for senders to work off their queues. The old one may have
 /// been mistyped.
 const QUEUE_MILLIS_MAX: u64 = 60_000;
-/// Plans carry no more replaced policies. The traces of the oldest are then judged by those after them.
-const REPLACED_MAX: usize = 3;
+/// Error traces wait while a window [revisits](Replaced::revisits) earlier plans. So once it has so many spans, and two plans
+/// so as to outrun the lookback, it leaves the others to the next windows.
+const REVISITED_SPANS: u64 = 50_000;
 
 impl Planner {
     /// The version of the next plan. It never falls, even if this leader has yet to notice an upgrade.
@@ -61,6 +62,15 @@ impl Planner {
             .as_deref()
             .or(unknown)
             .map(|it| it.get(stream).copied().unwrap_or_default())
+    }
+
+    /// Takes in the policies of a revision that a newer one has overtaken. Traces may have entered under those all the same.
+    /// Call this for each such revision in turn, just before the planner is told of the newest.
+    pub fn pass_policies_of(&mut self, now: Instant, overtaken: Settings) {
+        let mut settings = self.setup.settings.clone();
+        settings.analysis.policies = overtaken.analysis.policies;
+        self.tick(now);
+        self.put_in_force(self.cuts.time_at(now), settings);
     }
 
     pub(super) fn on_settings(&mut self, now: Instant, number: u64, requested: Settings) {
@@ -138,9 +148,15 @@ impl Planner {
             && self.version() >= Version::V14
         {
             let planned_until = self.stored.as_ref().map(|it| it.indexed_until).unwrap_or_default();
-            let replaced = &mut self.revision.replaced;
-            replaced.push(Replaced { settings: old.clone(), at: planned_until..time });
-            replaced.drain(..replaced.len().saturating_sub(REPLACED_MAX));
+            let (millis, next_from) =
+                (old.overlap_millis().max(new.overlap_millis()), self.next_window());
+            self.revision.replaced.push(Replaced {
+                settings: old.clone(),
+                at: planned_until..time,
+                overlap: planned_until.minus(millis)..time.plus(millis),
+                next_from,
+                revisits: next_from..next_from,
+            });
         }
         self.setup.settings = new;
         self.cuts.derive_outages(self.setup.settings.senders, self.reach_millis());
@@ -172,6 +188,33 @@ impl Planner {
         }
     }
 
+    /// Sets what the next `plan` [revisits](Replaced::revisits). The triggers that are found there count as if they were in a
+    /// block of that plan, so it must list one.
+    pub(super) fn plan_revisits(&mut self, plan: &mut Plan) {
+        let windows = self.windows();
+        let start_of = |window| {
+            Vec::from_iter(
+                self.histories.iter().map(|it| it.end_of_old(|it| it.listed_in < window)),
+            )
+        };
+        for Replaced { overlap, revisits, .. } in &mut plan.revision.replaced {
+            revisits.end = revisits.start;
+            let oldest = windows.first_plan_listing(&windows.entered_before(overlap.start));
+            let Some(oldest) = oldest.filter(|_| !self.unplanned.entries.is_empty()) else {
+                continue;
+            };
+            let (end, mut spans) = (start_of(revisits.end), 0);
+            while oldest < revisits.start
+                && (spans < REVISITED_SPANS || revisits.start.next() == revisits.end)
+            {
+                revisits.start = WindowId(revisits.start.0 - 1);
+                spans = windows.estimate(&start_of(revisits.start), &end).spans;
+                overlap.end = overlap.end.max(plan.time);
+            }
+        }
+        self.revision.replaced.clone_from(&plan.revision.replaced);
+    }
+
     /// Lets go of whatever is left of earlier settings, as far as the next window can do without it.
     pub(super) fn retire_old_settings(&mut self, now: Instant) {
         if self.revision.is_first() {
@@ -186,7 +229,7 @@ impl Planner {
             self.revision.replaced.clear();
         }
         let judged_until = self.judged_until();
-        self.revision.replaced.retain(|it| judged_until <= it.at.end);
+        self.revision.replaced.retain(|it| judged_until <= it.overlap.end);
         if self.revision.position.is_none() && self.cuts.indexed_until.logical > self.revision.time
         {
             self.revision.position = self.histories.iter().map(History::end).max();

@@ -103,6 +103,11 @@ impl Policies {
         self.list.iter().any(|it| !it.drops && it.test.questions() > 1)
     }
 
+    /// Whether any policy keeps a trace for what its spans are, and not by its ID alone.
+    pub fn looks_at_spans(&self) -> bool {
+        self.list.iter().any(|it| !it.drops && it.test.questions() > 0)
+    }
+
     fn triggers(&self) -> impl Iterator<Item = &Trigger> {
         self.list().iter().flat_map(|policy| &policy.triggers)
     }

@@ -218,9 +218,11 @@ impl Script {
         self
     }
 
-    /// Each [change of the settings](Self::reconfigured_at) also asks for these `policies`.
+    /// Each [change of the settings](Self::reconfigured_at) also asks for these `policies`. After several calls, each
+    /// change takes those of one call, and all further ones those of the last.
     pub fn later_policies(self, policies: Option<String>) -> Self {
         self.layout(|it| {
+            it.interim_analyses.extend(it.later_analysis.take());
             it.later_analysis = Some(etg_core::Analysis { policies, ..it.analysis.clone() })
         })
     }

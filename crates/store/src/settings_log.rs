@@ -139,7 +139,8 @@ impl Store {
         self.make_durable(&settings_name(revision)).await
     }
 
-    async fn settings(&self, revision: u64) -> Result<Option<Settings>, StoreError> {
+    /// The settings of a `revision` after the manifest's.
+    pub async fn settings(&self, revision: u64) -> Result<Option<Settings>, StoreError> {
         Ok(self.settings_entry(revision).await?.map(|it| it.requested.unwrap_or(it.settings)))
     }
 

@@ -32,6 +32,7 @@ impl<'a> Table<'a> {
         let window = window_of(plan, &unowned);
         self.spans.set_silent_peers(plan.settings.hold.as_ref().map_or(&[], |it| &it.silent_peers));
         self.touch_due(&window).await?;
+        self.touch_revisited(&window, owned).await?;
         self.touch_unshown(&window).await?;
 
         let mut sorter = std::mem::replace(&mut self.sorter, Sorter::new(0));

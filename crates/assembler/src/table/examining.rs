@@ -383,9 +383,12 @@ impl<'p, 'a> Examiner<'p, 'a> {
         let (window, number, id, class) =
             (self.window, self.window.plan.window, kept.row.id, kept.row.class());
         if class == Class::Sampled && notes.kept_by.is_empty() {
-            let is_undecided = window.plan.version >= Version::V14
-                && self.last_judged == Some(key)
-                && self.panel.is_undecided(id);
+            // A further span would bring the trace before the new policies.
+            let changed_from = window.plan.revision.replaced.last().map(|it| it.at.start);
+            let is_undecided = Some(kept.row.pulled.grown_at()) <= changed_from
+                || window.plan.version >= Version::V14
+                    && self.last_judged == Some(key)
+                    && self.panel.is_undecided(id);
             let record = match notes.dropped_by.is_some() && window.plan.version >= Version::V12 {
                 true => Record::vetoed(id, number),
                 false if is_undecided => Record::undecided(id, number),

@@ -90,11 +90,14 @@ impl Holds {
         self.groups[&first_error].runs.clone()
     }
 
-    /// The runs of all groups whose first error is in one of the sorted `blocks`.
+    /// The groups whose first error is in one of the sorted `blocks`.
+    pub fn groups_in(&self, blocks: &[BlockId]) -> Vec<FirstError> {
+        self.groups.keys().filter(|it| blocks.binary_search(&it.1).is_ok()).copied().collect()
+    }
+
+    /// The runs of all those groups.
     pub fn runs_in(&self, blocks: &[BlockId]) -> Vec<Extent> {
-        let groups =
-            self.groups.iter().filter(|((_, block), _)| blocks.binary_search(block).is_ok());
-        groups.flat_map(|(_, group)| &group.runs).copied().collect()
+        self.groups_in(blocks).into_iter().flat_map(|it| self.runs(it)).collect()
     }
 
     pub fn ids(&self, run: Extent) -> io::Result<Vec<TraceId>> {

@@ -30,6 +30,7 @@ mod last_survey;
 mod late_rows;
 mod listing;
 mod nearness;
+mod overlap;
 mod page_cache;
 mod panel;
 mod pasts;

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 
 use etg_core::{Plan, WindowId};
 use etg_lsm::Arena;
-use etg_stream::LogicalTime;
+use etg_stream::{LogicalTime, Position, StreamId};
 
 use crate::plan_log::Listing;
 use crate::times::Run;
@@ -15,6 +15,8 @@ pub struct RecentTimes {
     pub listed: BTreeMap<WindowId, ListedTimes>,
     /// The [saved times](super::saved_times) that are not among those yet, by their plan and the number of their blocks.
     pub restored: BTreeMap<(WindowId, usize), Vec<Run>>,
+    /// The times in the blocks that one plan [revisits](super::overlap), by where those blocks begin.
+    pub revisited: BTreeMap<Vec<(StreamId, Position)>, Vec<Run>>,
 }
 
 /// The times in the blocks that one plan lists.
@@ -43,7 +45,8 @@ impl ListedTimes {
 
 impl RecentTimes {
     pub fn new(memory_bytes: usize) -> Self {
-        Self { arena: Arena::new(memory_bytes), listed: BTreeMap::new(), restored: BTreeMap::new() }
+        let (listed, restored, revisited) = Default::default();
+        Self { arena: Arena::new(memory_bytes), listed, restored, revisited }
     }
 
     /// Notes that the times of `listing` are in these `runs` of the arena.
@@ -55,7 +58,8 @@ impl RecentTimes {
         self.listed = self.listed.split_off(&window);
         self.restored = self.restored.split_off(&(window, 0));
         let runs = self.listed.values().map(|it| &it.runs).chain(self.restored.values());
-        let starts = runs.filter_map(|it| Some(it.first()?.extent.start));
+        let starts =
+            runs.chain(self.revisited.values()).filter_map(|it| Some(it.first()?.extent.start));
         self.arena.forget_before(starts.min().unwrap_or(self.arena.end()));
     }
 }

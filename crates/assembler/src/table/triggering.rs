@@ -16,7 +16,7 @@
 
 use std::ops::Range;
 
-use etg_core::{DecodeError, Plan, Settings, Version, WindowId};
+use etg_core::{BlockEntry, DecodeError, Plan, Settings, Version, WindowId};
 use etg_rpc::protocol::CallError;
 use etg_span::TraceId;
 use etg_store::PartWriter;
@@ -27,6 +27,7 @@ use futures::TryStreamExt;
 
 use super::indexes::Additions;
 use super::listing::blocks_of;
+use super::overlap::searching_settings;
 use super::panel::analysers_of;
 use super::pasts::PastLookup;
 use super::recent_times::{ListedTimes, RecentTimes};
@@ -70,6 +71,10 @@ impl RowMaker<'_, '_> {
         times: &mut RecentTimes,
     ) -> Result<(), CallError> {
         let (plan, window) = (self.plan, listing.plan.window);
+        let targets = self.table.revisited(plan, &listing.plan, search).await?;
+        if !targets.is_empty() {
+            TriggerSearch { targets, ..*search }.list(&mut times.arena, self).await?;
+        }
         let own = search.list(&mut times.arena, self).await?;
         if search.slow_from_millis()?.is_none() {
             return Ok(());
@@ -115,7 +120,7 @@ impl RowMaker<'_, '_> {
             for (place, first) in alike[0].1.iter().enumerate() {
                 let targets =
                     Vec::from_iter(alike.iter().flat_map(|it| it.1[place].targets.clone()));
-                let search = TriggerSearch { targets, ..*first };
+                let mut search = TriggerSearch { targets, ..*first };
                 if search.slow_from_millis()?.is_none() {
                     continue;
                 }
@@ -125,7 +130,12 @@ impl RowMaker<'_, '_> {
                     own.extend(&times.listed[&listing.plan.window].runs);
                 }
                 let before = (table_of(plan).searches_from, alike[0].0.plan.window);
-                let earlier = self.table.earlier_times(plan, before, times, fetcher).await?;
+                let mut earlier = self.table.earlier_times(plan, before, times, fetcher).await?;
+                let compared = Vec::from_iter(alike.iter().map(|it| (&*it.0.plan, &it.1[place])));
+                let revisited = self.table.revisited_times(plan, &compared, times).await?;
+                search.targets.extend(revisited.targets);
+                own.extend(revisited.own);
+                earlier.extend(revisited.earlier);
                 search
                     .find_slow(&mut times.arena, (own, earlier), assembler.limits.set_bytes, self)
                     .await?;
@@ -141,7 +151,11 @@ fn judges_again(plan: &Plan) -> Result<bool, DecodeError> {
         && plan.may_sample()
         && plan.settings.bounds.lookback.is_some();
     Ok(applies
-        && analysers_of(plan)?.iter().flat_map(|it| it.policies()).any(|it| it.can_be_completed()))
+        && (!plan.revision.replaced.is_empty()
+            || analysers_of(plan)?
+                .iter()
+                .flat_map(|it| it.policies())
+                .any(|it| it.can_be_completed())))
 }
 
 /// The time that lies the `decision_wait` of these `settings` before the blocks of `listing`.
@@ -181,6 +195,9 @@ impl<'a> Table<'a> {
         }
         maker.compare_with_lookback(&mut times, &fetcher).await?;
         let waiting = maker.waiting;
+        if plan.revision.replaced.is_empty() {
+            times.revisited.clear();
+        }
         times.forget_before(plan.first_plan_needed);
         self.recent_times = Some(times);
         self.make_sampled_rows(plan, waiting).await?;
@@ -228,31 +245,36 @@ impl<'a> Table<'a> {
         self.share(self.assembler.limits.table_bytes) / 8
     }
 
-    /// The searches of the blocks of `listing` in the window of `plan`: one for each set of policies under which they may have entered.
+    /// The blocks of `listing` that are not given up.
+    pub(super) fn intact_blocks<'l>(
+        &self,
+        listing: &'l Listing,
+    ) -> impl Iterator<Item = (BlockId, &'l BlockEntry)> {
+        blocks_of(listing).filter(|(_, it)| {
+            !(listing.is_stand_in && it.is_blank() || self.gaps.has_lost(&it.indexed.block))
+        })
+    }
+
+    /// The searches of the blocks of `listing` in the window of `plan`: one for each of its [`searching_settings`].
     fn searches_of<'s>(
         &self,
         plan: &Plan,
         fetcher: &'s Fetcher<'s>,
         listing: &'s Listing,
     ) -> Vec<TriggerSearch<'s, Entered>> {
-        let blocks = blocks_of(listing).filter(|(_, it)| {
-            !(listing.is_stand_in && it.is_blank() || self.gaps.has_lost(&it.indexed.block))
-        });
+        let blocks = self.intact_blocks(listing);
         let targets = Vec::from_iter(
             blocks.map(|(block, it)| Target::new(it, block.window(), (block, it.entered.clone()))),
         );
         let entered = listing.blocks.iter().map(|it| it.entered.clone());
         let entered =
             entered.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end)).unwrap_or_default();
-        let applying =
-            listing.plan.judging_settings().zip(listing.plan.revision.policies_apply(entered));
         let (shard, shedding) =
             ((self.shard.index(), self.sharding.count), table_of(plan).shedding);
-        applying
-            .filter(|(settings, applies)| {
-                *applies && settings.analysis.policies.is_some() && !targets.is_empty()
-            })
-            .map(|(settings, _)| TriggerSearch {
+        searching_settings(&listing.plan, entered)
+            .into_iter()
+            .filter(|_| !targets.is_empty())
+            .map(|settings| TriggerSearch {
                 fetcher,
                 settings,
                 shard,

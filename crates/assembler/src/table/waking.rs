@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use etg_core::Version;
 use etg_rpc::protocol::CallError;
 use etg_span::TraceId;
-use etg_table::{Pending, Window};
+use etg_table::{BlockId, Class, Pending, Window};
 use futures::TryStreamExt;
 
 use super::Table;
@@ -28,6 +28,23 @@ impl Table<'_> {
         };
         for group in self.holds.take_due(window) {
             self.touch_members(window, group, |_| true, is_due).await?;
+        }
+        Ok(())
+    }
+
+    /// Touches the sampled rows whose first trigger counts as in one of the `owned` blocks. After a [revisit](super::overlap),
+    /// that block need have no span of theirs.
+    pub(super) async fn touch_revisited(
+        &mut self,
+        window: &Window<'_>,
+        owned: &[BlockId],
+    ) -> Result<(), CallError> {
+        if window.plan.revision.replaced.is_empty() {
+            return Ok(());
+        }
+        for group in self.holds.groups_in(owned) {
+            let is_sampled = |kept: &Kept| kept.row.class() == Class::Sampled;
+            self.touch_members(window, group, |it| it.class == Class::Sampled, is_sampled).await?;
         }
         Ok(())
     }

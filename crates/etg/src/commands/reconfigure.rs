@@ -227,8 +227,9 @@ async fn await_plan(
     }
 }
 
-/// Waits until the times of `requested` are in force, and for a cut after the reach was shortened. A trace that begins before
-/// that cut may have begun before the change, for all that a table knows, and is marked. An outage is not waited for.
+/// Waits until the times of `requested` are in force, and for a cut after the reach was shortened or the policies were
+/// replaced. A trace that begins before that cut may have begun before the change, for all that a table knows. It is marked, or
+/// judged by the old policies too. An outage is not waited for.
 ///
 /// Returns the newest plan of the same revision as `plan`.
 async fn await_times(
@@ -238,7 +239,7 @@ async fn await_times(
 ) -> Result<StoredPlan> {
     let (started, revision) = (Instant::now(), plan.revision.number);
     let is_in_force = |plan: &Plan| {
-        plan.is_past_shortened_reach()
+        plan.is_past_change()
             && (plan.settings.bounds == requested.bounds || requested.bounds.reach.lines.is_some())
     };
     while !is_in_force(&plan) && started.elapsed() < CUT_PATIENCE && !store.has_ended().await? {

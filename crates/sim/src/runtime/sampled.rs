@@ -8,8 +8,9 @@ use crate::record::{Exported, Sampled};
 
 /// Takes note of the `page` that was just read from `output`. Returns whether it is of sampled traces.
 pub fn note(sim: &Sim, output: &Output, page: &[u8]) -> bool {
-    let analysis = &sim.scenario.layout.analysis;
-    if analysis.policies.is_none() && analysis.export_limit.is_none() {
+    let layout = &sim.scenario.layout;
+    let mut analyses = [&layout.analysis].into_iter().chain(&layout.later_analysis);
+    if analyses.all(|it| it.policies.is_none() && it.export_limit.is_none()) {
         return false;
     }
     let (read_at, record) = (sim.now(), &mut sim.state().record);

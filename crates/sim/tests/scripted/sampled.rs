@@ -6,7 +6,7 @@ const SLOW: &str = "{name: slow, type: latency, latency: {threshold_ms: 2000}}";
 const ROOT: &str = "{type: ottl_condition, ottl_condition: {span: ['IsRootSpan()']}}";
 const ALL: &str = "{name: all, type: always_sample}";
 
-fn sampling(policies: &[&str]) -> Script {
+pub fn sampling(policies: &[&str]) -> Script {
     let script = Script::files(2)
         .format("otlp-proto".parse().unwrap())
         .reach_seconds(5.0)
@@ -16,16 +16,16 @@ fn sampling(policies: &[&str]) -> Script {
 }
 
 /// A short span that enters at this time, and leaves no open end.
-fn at(seconds: f64) -> SdkSpan {
+pub fn at(seconds: f64) -> SdkSpan {
     SdkSpan::new(Role::Internal).enters(seconds as usize % 2, seconds).lasts(0.01)
 }
 
 /// Whether each is a late record, and the number of its spans.
-fn sampled(record: &Record) -> Vec<(bool, usize)> {
+pub fn sampled(record: &Record) -> Vec<(bool, usize)> {
     record.sampled.iter().map(|it| (it.is_late, it.items.len())).collect()
 }
 
-fn with_all_restarted(script: Script, at: f64) -> Script {
+pub fn with_all_restarted(script: Script, at: f64) -> Script {
     let hosts = [Host::Assembler(0), Host::Assembler(1), Host::Collector(0), Host::Collector(1)];
     hosts.into_iter().fold(script, |it, host| it.fault(at..at + 0.5, Fault::Crash(host)))
 }

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use etg_otlp::proto::trace::v1::Span;
+use etg_otlp::proto::trace::v1::{Span, Status};
 use serde_json::{Value, json};
 
 use super::receiver::{Answer, Receiver};
@@ -308,4 +308,25 @@ fn a_trace_whose_sampled_spans_were_given_up_is_sent_whole_when_it_fails() {
     otlp::export(&world, &receiver, "grpc", "").succeeds();
     assert!(stored(&world, "--class sampled").is_empty());
     assert_same(&receiver.taken(), &stored(&world, ""));
+}
+
+#[test]
+fn a_new_drop_applies_as_soon_as_the_command_has_returned() {
+    let (world, sender) = (World::new(0), crate::harness::Sender::new());
+    let mut up = world.up_receiving(&sender, "--run-dir run --hold 0s --reach-time 1s");
+    let mut fail = |number: u8, name: &str| {
+        let status = Some(Status { code: ERROR.into(), ..Status::default() });
+        let (trace_id, span_id) = (vec![number; 16], vec![1; 8]);
+        sender.send(&[Span { trace_id, span_id, name: name.into(), status, ..Span::default() }]);
+        up.runs_until("that trace", || stored(&world, "").len() == usize::from(number));
+    };
+    fail(1, "pay");
+    for number in 2..=4 {
+        let name = format!("private {number}");
+        fs::write(world.path("policies.yaml"), POLICIES.replace("ping", &name)).unwrap();
+        world.etg("reconfigure --store store --policies policies.yaml").succeeds();
+        fail(number, &name);
+    }
+    let status = world.await_status("the counts", |it| it["counts"]["traces"] == 4);
+    assert_eq!(status["counts"]["dropped_traces"], 3);
 }
