@@ -12,6 +12,6 @@
 
 **Options not taken.** Making a limit's refusal final for all policies would lose the traces that another policy keeps later.
 
-**What remains.** A trace that is judged again for another reason, such as a further trigger or half of another `and`, meets the limit again.
+A trace that was judged again for another reason still met the limit again: see [NA9](na9-second-verdict-counts-twice.md).
 
 **Tests.** The script `sampled::a_further_span_gives_no_second_chance_with_a_rate_limit`.

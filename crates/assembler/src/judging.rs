@@ -3,7 +3,7 @@
 use etg_core::{Export, OutputCounts, Plan, Shedding, TraceNotes, Version};
 use etg_lsm::Arena;
 use etg_policy::{
-    Arrival, Demand, Evidence, Policies, RateLimits, Shares, Threshold, Trial, Verdict,
+    Arrival, Demand, Evidence, LimitSet, Policies, RateLimits, Shares, Threshold, Trial, Verdict,
 };
 use etg_span::{Format, TraceId};
 use etg_synopsis::SpanScanner;
@@ -14,6 +14,7 @@ use crate::sorter::SpillError;
 /// Judges the traces of one window.
 pub struct Judge<'a> {
     policies: &'a Policies,
+    policies_hash: u64,
     scanner: SpanScanner<'a>,
     /// The fields around the last span, with references for large ones.
     context: Option<[Vec<u8>; 3]>,
@@ -36,6 +37,7 @@ impl<'a> Judge<'a> {
     pub fn new(policies: &'a Policies, plan: &Plan, format: Format) -> Self {
         Self {
             policies,
+            policies_hash: xxhash_rust::xxh3::xxh3_64(policies.stored().as_bytes()),
             scanner: SpanScanner::new(policies, format),
             context: None,
             demand: Demand::default(),
@@ -81,7 +83,7 @@ impl<'a> Judge<'a> {
 
     /// Tells its policies from others.
     pub fn policies_hash(&self) -> u64 {
-        xxhash_rust::xxh3::xxh3_64(self.policies.stored().as_bytes())
+        self.policies_hash
     }
 
     /// Whether there is a `drop` policy.
@@ -102,15 +104,16 @@ impl<'a> Judge<'a> {
         self.notes(verdict, evidence)
     }
 
-    /// The same for a trace whose `arrival` is known.
+    /// The same for a trace whose `arrival` is known. It updates the limits that have `refused` the trace.
     pub fn verdict_at(
         &mut self,
         id: TraceId,
         evidence: &Evidence,
         arrival: &Arrival,
+        refused: &mut LimitSet,
     ) -> TraceNotes {
         let Some(limits) = &mut self.limits else { return self.verdict(id, evidence) };
-        self.last.1 = limits.shares(self.policies, id.to_otlp(), evidence, arrival);
+        self.last.1 = limits.shares(self.policies, id.to_otlp(), evidence, arrival, refused);
         let verdict = self.policies.verdict(id.to_otlp(), evidence, &self.last.1);
         self.notes(verdict, evidence)
     }

@@ -46,6 +46,6 @@ pub use self::export_limit::{Claims, ExportLimit, ExportLimitV13, Failure, Failu
 pub use self::limit::{Demand, Shares};
 pub use self::parse::{Note, Parsed, Refusal, parse, without_dialect};
 pub use self::policies::{Policies, Policy};
-pub use self::rate_limits::RateLimits;
+pub use self::rate_limits::{LimitSet, RateLimits};
 pub use self::scanner::{Context, Scanner};
 pub use self::verdict::{Threshold, Trial, Verdict};

@@ -11,6 +11,10 @@ use crate::{Evidence, Policies, Shares, Verdict};
 /// So many traces may fall to one shard at once, if they fit the burst of the whole limit.
 const TRACES_AT_ONCE: f64 = 8.0;
 
+/// The limits that have left a trace out while they took others like it, as a bit for each. Those others stand for the trace by
+/// their thresholds, so it must get no second chance. With a file's limits after the first 64, it does.
+pub type LimitSet = u64;
+
 /// One shard's part of all rate limits.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct RateLimits {
@@ -65,16 +69,18 @@ impl RateLimits {
         trace: &Evidence,
         arrival: &Arrival,
     ) -> Verdict {
-        policies.verdict(id, trace, &self.shares(policies, id, trace, arrival))
+        policies.verdict(id, trace, &self.shares(policies, id, trace, arrival, &mut 0))
     }
 
     /// Charges that trace to the limits which it passes, and returns the shares from which its verdict follows.
+    /// The limits that have `refused` it before do so again, and those that do now are added.
     pub fn shares(
         &mut self,
         policies: &Policies,
         id: [u8; 16],
         trace: &Evidence,
         arrival: &Arrival,
+        refused: &mut LimitSet,
     ) -> Shares {
         let (mut shares, shards) = (Shares::default(), f64::from(self.shards));
         // A limit that the trace does not reach still counts for its threshold, as it might have with another ID.
@@ -84,14 +90,17 @@ impl RateLimits {
         policies.reach_limits(id, trace, |number, amount| {
             let (limit, per_second) =
                 (&mut self.limits[number], policies.limits[number].per_second);
-            if per_second <= 0.0 {
-                return;
+            let bit = LimitSet::checked_shl(1, number as u32).unwrap_or(0);
+            if per_second <= 0.0 || *refused & bit != 0 {
+                return shares.set(number, 0.0);
             }
             let cost = amount as f64 * shards / per_second;
             let (offer, share) = limit.share(arrival, cost, shards);
             shares.set(number, share);
             if shares.admit(number, id).is_some() {
                 limit.budget.spend(&offer, cost);
+            } else if share > 0.0 {
+                *refused |= bit;
             }
             self.has_changed = true;
         });

@@ -57,6 +57,8 @@ pub mod v10;
 pub use allowance::SnapshotAllowance;
 pub use expired::ExpiredSpans;
 pub use pulled::{HASHES_MAX, HELD_ENTRIES_MAX, Pulled, TRACE_BYTES_MAX, held_bytes};
-pub use records::{BlockId, Class, IndexKind, LateSpan, Past, Posting, Record, late_span_key};
+pub use records::{
+    BlockId, Class, IndexKind, LateSpan, Past, Posting, Record, Refusal, late_span_key,
+};
 pub use row::{Decision, Findings, NextStep, Origin, Pending, Released, Row, State, Window};
 pub use trigger::Trigger;

@@ -200,6 +200,17 @@ enum Event {
     Inherited { origin: WindowId },
     /// As [`Self::Dropped`], but any further span makes a row again. Since version 14.
     Undecided,
+    /// Rate limits have left it out. This goes with the record of that verdict. Since version 14.
+    Refused(Refusal),
+}
+
+/// Which rate limits have left a trace out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Refusal {
+    /// The hash of their policies.
+    pub policies: u64,
+    /// A bit for each limit.
+    pub limits: u64,
 }
 
 impl Record {
@@ -258,6 +269,11 @@ impl Record {
     /// No policy has kept the trace, but one may after a further span that is no trigger.
     pub fn undecided(id: TraceId, window: WindowId) -> Self {
         Self::new(id, window, Event::Undecided)
+    }
+
+    /// Rate limits have left the trace out.
+    pub fn refused(id: TraceId, window: WindowId, refusal: Refusal) -> Self {
+        Self::new(id, window, Event::Refused(refusal))
     }
 
     /// A `drop` policy has matched the trace.
@@ -329,6 +345,9 @@ pub struct Past {
     /// The last of those that has left it [undecided](Record::undecided). Rows have no use for that, and do not store it.
     #[serde(skip)]
     pub undecided_in: Option<WindowId>,
+    /// Its last [refusal](Record::refused), with the window. Rows do not store that either.
+    #[serde(skip)]
+    pub refusal: Option<(WindowId, Refusal)>,
     /// The origin that its last row has [inherited](Record::inherited).
     pub inherited: Option<WindowId>,
     /// What exporters do with it.
@@ -381,6 +400,9 @@ impl Past {
             Event::Undecided => {
                 self.dropped_in = self.dropped_in.max(window);
                 self.undecided_in = self.undecided_in.max(window);
+            }
+            Event::Refused(refusal) => {
+                self.refusal = self.refusal.max(Some((record.window, refusal)))
             }
             Event::Shown { spans } => self.shown = self.shown.max(Some((record.window, spans))),
         }

@@ -124,6 +124,7 @@ impl<'a> Table<'a> {
             is_chosen: false,
             was_sampled: false,
             exported_in: None,
+            refusal: None,
             expired: None,
             draw,
         }))

@@ -21,8 +21,8 @@ use etg_span::{Format, TraceId, TraceKey};
 use etg_store::{PartWriter, Section};
 use etg_stream::{Position, StreamId};
 use etg_table::{
-    Class, Decision, ExpiredSpans, Findings, IndexKind, LateSpan, NextStep, Origin, Record, Row,
-    State, TRACE_BYTES_MAX, Window, held_bytes, late_span_key,
+    Class, Decision, ExpiredSpans, Findings, IndexKind, LateSpan, NextStep, Origin, Record,
+    Refusal, Row, State, TRACE_BYTES_MAX, Window, held_bytes, late_span_key,
 };
 
 use super::arrival;
@@ -54,6 +54,8 @@ pub struct Due {
     pub was_sampled: bool,
     /// As [`TraceNotes::exported_in`].
     pub exported_in: Option<WindowId>,
+    /// The rate limits that have left it out within the lookback.
+    pub refusal: Option<Refusal>,
     /// What has [expired](super::expired) of it, once that was looked up.
     pub expired: Option<ExpiredSpans>,
 }
@@ -195,7 +197,7 @@ impl<'p, 'a> Examiner<'p, 'a> {
                 let arrival = arrival::of_trace(window, &kept.row, origin, &findings);
                 let verdict = match seems_old && self.was_vetoed(key, kept).await? {
                     true => TraceNotes::default(),
-                    false => self.verdict(spans, key, (kept, origin, &arrival), is_large).await?,
+                    false => self.verdict(spans, due, (kept, origin, &arrival), is_large).await?,
                 };
                 self.tally(&examined, (kept.row.class(), doubts), draw, tallies);
                 let export =
@@ -316,12 +318,12 @@ impl<'p, 'a> Examiner<'p, 'a> {
     async fn verdict(
         &mut self,
         spans: &Spans,
-        key: TraceKey,
+        Due { key, refusal, .. }: Due,
         (kept, origin, arrival): (&Kept, &Origin, &Arrival),
         are_large: bool,
     ) -> Result<TraceNotes, SpillError> {
         let began = kept.row.pulled.oldest.as_ref().map(|it| it.start).unwrap_or_default();
-        if !self.panel.begin(began..kept.row.pulled.grown_at()) {
+        if !self.panel.begin(began..kept.row.pulled.grown_at(), refusal) {
             return Ok(TraceNotes::default());
         }
         let shedding = origin.shedding.max(self.window.table.shedding);
@@ -384,8 +386,8 @@ impl<'p, 'a> Examiner<'p, 'a> {
             (self.window, self.window.plan.window, kept.row.id, kept.row.class());
         if class == Class::Sampled && notes.kept_by.is_empty() {
             // A further span would bring the trace before the new policies.
-            let changed_from = window.plan.revision.replaced.last().map(|it| it.at.start);
-            let is_undecided = Some(kept.row.pulled.grown_at()) <= changed_from
+            let change = window.plan.revision.replaced.last();
+            let is_undecided = change.is_some_and(|it| kept.row.pulled.grown_at() <= it.at.start)
                 || window.plan.version >= Version::V14
                     && self.last_judged == Some(key)
                     && self.panel.is_undecided(id);
@@ -394,6 +396,9 @@ impl<'p, 'a> Examiner<'p, 'a> {
                 false if is_undecided => Record::undecided(id, number),
                 false => Record::dropped(id, number),
             };
+            if let Some(refusal) = self.panel.refusal.filter(|_| self.last_judged == Some(key)) {
+                self.record(class.records(), key, &Record::refused(id, number, refusal)).await?;
+            }
             return self.record(class.records(), key, &record).await;
         }
         // A line has no copies, but the stand-in for a lost plan may list it again.

@@ -9,7 +9,7 @@ use etg_policy::{Arrival, Demand, Evidence, RateLimits, Trial};
 use etg_span::TraceId;
 use etg_stream::LogicalTime;
 use etg_synopsis::Analyser;
-use etg_table::{Class, Row};
+use etg_table::{Class, Refusal, Row};
 
 use super::spans::Span;
 use crate::judging::Judge;
@@ -34,11 +34,13 @@ pub struct Panel<'a> {
     pub judges: Vec<Option<Judge<'a>>>,
     /// The places of those under which the trace has entered, and what its spans add up to for each.
     sitting: Vec<(usize, Evidence)>,
+    /// The limits that have left the trace out, at an earlier verdict or at this one. Of several judges, the newest counts.
+    pub refusal: Option<Refusal>,
 }
 
 impl<'a> Panel<'a> {
     pub fn new(plan: &'a Plan, judges: Vec<Option<Judge<'a>>>) -> Self {
-        Self { plan, judges, sitting: Vec::new() }
+        Self { plan, judges, sitting: Vec::new(), refusal: None }
     }
 
     /// Whether there is a `drop` policy.
@@ -46,8 +48,10 @@ impl<'a> Panel<'a> {
         self.judges.iter().flatten().any(Judge::can_veto)
     }
 
-    /// Begins with a trace whose spans have `entered` at these times. Returns whether any policies apply to it.
-    pub fn begin(&mut self, entered: Range<LogicalTime>) -> bool {
+    /// Begins with a trace whose spans have `entered` at these times, and that may have met a `refusal` before. Returns whether
+    /// any policies apply to it.
+    pub fn begin(&mut self, entered: Range<LogicalTime>, refusal: Option<Refusal>) -> bool {
+        self.refusal = refusal;
         let applying = self.plan.revision.policies_apply(entered).enumerate().filter(|it| it.1);
         self.sitting.clear();
         self.sitting.extend(applying.map(|it| (it.0, Evidence::default())));
@@ -73,11 +77,17 @@ impl<'a> Panel<'a> {
         let is_exported = |it: &TraceNotes| {
             if is_error { it.dropped_by.is_none() } else { !it.kept_by.is_empty() }
         };
+        let earlier = self.refusal;
         for (place, sum) in &self.sitting {
-            let notes = self.judges[*place]
-                .as_mut()
-                .map(|it| it.verdict_at(row.id, sum, arrival))
-                .unwrap_or_default();
+            let mut notes = TraceNotes::default();
+            if let Some(judge) = &mut self.judges[*place] {
+                let own = earlier.filter(|it| it.policies == judge.policies_hash());
+                let mut limits = own.map_or(0, |it| it.limits);
+                notes = judge.verdict_at(row.id, sum, arrival, &mut limits);
+                if limits != 0 {
+                    self.refusal = Some(Refusal { policies: judge.policies_hash(), limits });
+                }
+            }
             if is_exported(&notes) || !chosen.as_ref().is_some_and(|(_, it)| is_exported(it)) {
                 chosen = Some((*place, notes));
             }

@@ -85,7 +85,7 @@ impl<'a> Table<'a> {
         Ok(())
     }
 
-    /// Finds out which traces of `batch` were output as sampled traces within the lookback.
+    /// Finds out which traces of `batch` were output as sampled traces within the lookback, or left out by a rate limit.
     pub(super) async fn find_superseded(
         &mut self,
         plan: &Plan,
@@ -103,7 +103,9 @@ impl<'a> Table<'a> {
             let mut lookup = PastLookup::new(keys, windows, usize::MAX).of_sampled();
             let pasts = lookup.next(self.assembler, &self.indexes).await?.unwrap_or_default();
             for due in batch {
-                let past = pasts.get(&(due.key, due.id)).filter(|it| it.active_in.is_some());
+                let past = pasts.get(&(due.key, due.id));
+                due.refusal = past.and_then(|it| it.refusal).map(|it| it.1);
+                let past = past.filter(|it| it.active_in.is_some());
                 due.was_sampled = past.is_some();
                 due.exported_in = past
                     .filter(|it| matches!(it.export, Export::Sent(_)))

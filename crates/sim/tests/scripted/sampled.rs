@@ -446,3 +446,18 @@ fn a_further_span_gives_no_second_chance_with_a_rate_limit() {
     let kept = sampled(&script.check());
     assert!(kept.contains(&(false, 1)) && !kept.contains(&(false, 2)), "{kept:?}");
 }
+
+/// Under a bare limit, every span is a trigger.
+#[test]
+fn a_further_trigger_gives_no_second_chance_with_a_rate_limit() {
+    let few = "{name: few, type: rate_limiting, rate_limiting: {spans_per_second: 4}}";
+    let three = "{name: three, type: span_count, span_count: {min_spans: 3}}";
+    let script = (0..200).fold(sampling(&[few, three]).true_clocks(), |script, it| {
+        let later = at(30.0 + f64::from(it)).child_of(0);
+        script.sdk_trace(&[vec![at(1.0)], vec![later; 1 + usize::from(it % 10 == 0)]].concat())
+    });
+    let kept = sampled(&with_all_restarted(script, 20.0).check());
+    let count = |wanted| kept.iter().filter(|&&it| it == wanted).count();
+    assert!(count((false, 1)) > 0 && count((false, 2)) == 0, "{kept:?}");
+    assert_eq!(count((false, 3)) + count((true, 2)), 20, "another policy still keeps its traces");
+}
