@@ -3,13 +3,17 @@
 use std::ops::Range;
 
 use etg_core::Export;
-use etg_sim::{Fault, Host, Record, Role, Script, SdkSpan, stored_policies};
+use etg_sim::{Fault, Host, Role, Script, SdkSpan, stored_policies};
+
+use crate::tables::shard_counts;
 
 /// In spans a second.
 const LIMIT: u32 = 50;
 /// For so long the traffic lasts.
 const SECONDS: u32 = 70;
 const AWAY: Range<f64> = 12.0..52.0;
+/// A shard that is taken to keep up with only so many spans a second needs others beside it.
+const TINY_SHARD: u64 = 10;
 
 type Change = fn(Script) -> Script;
 
@@ -70,8 +74,11 @@ impl Limit {
                 Shape::Orphan => script.sdk_trace(&[SdkSpan::new(Role::Server), span.child_of(0)]),
             }
         });
-        let Record { exports, .. } = script.true_clocks().ends_at(120.0).check();
-        exports.iter().filter(|it| matches!(it.export, Export::Sent(_))).count() as u32
+        let mut is_sharded = false;
+        let script = script.layout(|it| is_sharded = it.pace.shard_spans_per_second == TINY_SHARD);
+        let record = script.true_clocks().ends_at(120.0).check();
+        assert!(!is_sharded || shard_counts(&record).iter().any(|&it| it > 1));
+        record.exports.iter().filter(|it| matches!(it.export, Export::Sent(_))).count() as u32
     }
 }
 
@@ -187,4 +194,23 @@ fn after_a_cut_between_the_senders_and_the_receiver() {
     check_both_directions(log, Shape::Whole, |it| {
         (0..2).fold(it.connected_senders(), |it, sender| it.fault(AWAY, Fault::SenderCut(sender)))
     });
+}
+
+fn sharded() -> Script {
+    log().layout(|it| (it.pace.threads, it.pace.shard_spans_per_second) = (2, TINY_SHARD))
+}
+
+#[test]
+fn exports_on_several_shards_after_a_crash_of_the_assemblers() {
+    Limit::Export.check(sharded, Shape::Whole, |it| away(it, Fault::Crash, is_assembler));
+}
+
+#[test]
+fn a_rate_limit_on_several_shards_after_a_pause_of_the_collectors() {
+    Limit::Rate.check(sharded, Shape::Whole, |it| away(it, Fault::Pause, is_collector));
+}
+
+#[test]
+fn a_composite_policy_on_several_shards_after_a_crash_of_the_receiver() {
+    Limit::Composite.check(sharded, Shape::Whole, |it| away(it, Fault::Crash, is_receiver));
 }
