@@ -23,6 +23,8 @@ They keep every set until its traces are judged, also an overtaken one. `etg rec
 | **Search it in steps, and make rows** | Chosen. A row finds its spans whenever it is made |
 | Make a fourth change wait | An operator could not undo a mistake for up to a lookback |
 
+The first attempt let the old policies judge every revisited trace. A test with a store of version 13 showed that those which its rate limit had left out then got a second chance. A trace from wholly before the change now gets no verdict.
+
 **Cost.** For about a minute after a change, collectors parse each block once more for each replaced set, and the minute before it once. That is 50,000 spans or two plans in each window.
 Traces that only the other set triggers are assembled in vain. Policies that go by the ID alone cause none of this. The command takes about a second longer.
 

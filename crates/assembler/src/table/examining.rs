@@ -326,6 +326,9 @@ impl<'p, 'a> Examiner<'p, 'a> {
         if !self.panel.begin(began..kept.row.pulled.grown_at(), refusal) {
             return Ok(TraceNotes::default());
         }
+        if self.panel.was_revisited_in_vain(&kept.row) {
+            return Ok(TraceNotes::default());
+        }
         let shedding = origin.shedding.max(self.window.table.shedding);
         if kept.row.class() == Class::Sampled && !shedding.keeps(key) {
             return Ok(TraceNotes::default());

@@ -58,6 +58,13 @@ impl<'a> Panel<'a> {
         self.sitting.iter().any(|it| self.judges[it.0].is_some())
     }
 
+    /// Whether only a [revisit](super::overlap) has made the `row` of that trace, and one replaced set of policies has had all
+    /// its spans. That set has judged it already if it wanted to.
+    pub fn was_revisited_in_vain(&self, row: &Row) -> bool {
+        matches!(self.sitting[..], [(place, _)] if place < self.plan.revision.replaced.len())
+            && row.trigger(self.plan.window).is_some_and(|it| row.pulled.newest < it.entered.end)
+    }
+
     /// Takes in a `span` of the trace `id`. The large fields of its context are in `arena`.
     #[inline]
     pub fn add(&mut self, id: TraceId, span: Span, arena: &Arena) -> Result<(), SpillError> {
