@@ -26,8 +26,9 @@ They keep every set until its traces are judged, also an overtaken one. `etg rec
 The first attempt let the old policies judge every revisited trace. A test with a store of version 13 showed that those which its rate limit had left out then got a second chance. A trace from wholly before the change now gets no verdict.
 
 **Cost.** For about a minute after a change, collectors parse each block once more for each replaced set, and the minute before it once. That is 50,000 spans or two plans in each window.
-Traces that only the other set triggers are assembled in vain. Policies that go by the ID alone cause none of this. The command takes about a second longer.
+Traces that only the other set triggers are assembled in vain. Policies that go by the ID alone cause none of this. The command waits for one more plan.
+At 100,000 spans a second, error traces waited 7.1 s in the median and at most 8.0 s across a change (one run of `change_under_load.py`).
 
-**Tests.** The scripts in `policy_changes`, `export::sampled::a_new_drop_applies_as_soon_as_the_command_has_returned`, and the three cases.
+**Tests.** The scripts in `policy_changes`, `export::sampled::a_new_drop_applies_as_soon_as_the_command_has_returned`, and the cases of the three IDs.
 
 **What remains.** A set misses a trace whose only trigger lies beyond the overlap on the other side. After a change on a stopped cluster, the first cut's traces still count as backlog, and either set may keep them.
