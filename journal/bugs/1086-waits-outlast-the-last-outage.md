@@ -23,6 +23,9 @@ The needless marks did not show again. They fit [bug 154](154-no-sender-is-left.
 
 **A second backoff.** In `replies-lost-long`, no reply arrives for 70 s. Traces then waited up to 40 s beyond the limit, and about 50 had a needless mark, in three runs of three. The plans showed why.
 Senders had given their connections up in the cut, and were back on new ones at once. TCP found the old ones closed only at its next retransmission, 33 s later. That counted as the end of a long silence, so a full backoff began anew,
-also for the new connections that [take over their IDs](in4-collector-on-http1-is-cut-off.md).
+also for the new connections that [take over their IDs](in4-collector-on-http1-is-cut-off.md). With 57fcce70 the excess was 8 s, and no mark was needless. The status says `flowing` meanwhile.
 
-**Tests.** `lab/checks/receivers/run ETG --seed SEED SCENARIO`. What remains is among the expected failures, with its bounds.
+It was tried to have a receiver leave the length of a silence out if that began while it was itself cut off, the connection is closed, and its resource has come since. Two runs were as bad as before.
+Probably the client's own retransmission ends the silence while the connection is still open. The next thing to try is to count such a connection as silent until it has acknowledged the receiver's retransmission.
+
+**Tests.** `lab/checks/receivers/run ETG --seed SEED SCENARIO`. The expected failures excuse an excess of 10 s, or 19 s in `retries-chaos-bucket`, and so not the second backoff.
