@@ -431,7 +431,7 @@ plant cut-off-chatter-is-not-marked each_further_span_restarts \
 plant open-ends-are-ignored 'a_slow_callee_is_awaited keeps_its_first_spans reports_refusals a_longer_lookback_marks_no_trace' \
     'findings.has_open_ends && window.plan.settings.hold.is_some()' 'false'
 plant snapshots-are-not-written keeps_its_first_spans \
-    'is_awaited && has_more && !findings.is_large' 'false'
+    'is_awaited && has_more' 'false'
 plant large-trace-is-not-marked a_leaked_id_that_fails_late \
     'is_unsure || !has_expired && !is_whole' 'false'
 plant large-trace-is-not-held a_large_trace_is_held \

@@ -1,11 +1,20 @@
 # NB6. A large held trace is not on the page
 
-**Status:** open
+**Status:** mostly fixed
 
 **Found by** an independent check of the clients and connectors.
 
 **How it showed.** A held trace of over 4 MiB was not shown 81 s after its error, or stayed at 241 of 1,202 spans.
 
-**Cause.** By reading, its snapshot has a cap on its size (`table/src/allowance.rs`).
+**Cause.** A snapshot was written only from memory, which a large trace never is in. And before the job was large, each of its spans ahead was charged as a whole request to decompress, although 200 shared one.
 
-**Tests.** The case NB6 is an expected failure.
+**Fix.** From version 14 on, a large trace's snapshot goes through the sorter, as its output does. It gets one once it is quiet for a reach, and another if it has grown by a quarter by the next such time. A row is charged no more requests than the plan has ahead (`table/src/allowance.rs`).
+
+Pulling ahead for a large trace that still grows was tried too. It pulled those spans twice, and broke the bound on pulled bytes in `a_leaked_trace_id_gets_the_same_late_records_from_every_assembler`.
+A snapshot of only the errors and the first spans was rejected. The page would call the spans that it leaves out missing parents and unanswered calls.
+
+**Cost.** Not measured. The snapshots of a large held trace have up to five times its spans, and other traces wait while one is written.
+
+**Tests.** `a_large_held_trace_is_shown_and_keeps_up_as_it_grows`, `a_job_that_sends_large_requests_is_shown_while_it_grows`, and both cases of NB6.
+
+**What remains.** While a large trace grows without a pause, or beyond 64 MiB, the page keeps its last snapshot, if there was one. Writing more each time would put the 10 s of other traces at risk.

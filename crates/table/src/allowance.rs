@@ -5,7 +5,7 @@
 //! system can afford that for every trace. In a large one it would double what collectors do, so there a held
 //! trace is shown once no span of it has come for a reach.
 
-use etg_core::{Counts, Plan};
+use etg_core::{Counts, Plan, Version};
 
 use super::row::Row;
 
@@ -24,6 +24,8 @@ pub struct SnapshotAllowance {
     /// For each kind, the traces and the spans that are left.
     left: [(u64, u64); 2],
     spans_per_record: u64,
+    /// However many entries a row has ahead, they lie in no more records than this.
+    records_ahead: u64,
 }
 
 impl SnapshotAllowance {
@@ -35,7 +37,10 @@ impl SnapshotAllowance {
         let owned: u64 = plan.streams.iter().map(|it| it.owned.end - it.owned.start).sum();
         let is_small = owned.saturating_mul(spans_per_record) <= OWNED_SPANS_MAX;
         let spans = SPANS_MAX / u64::from(plan.shards.max(1));
+        let ahead =
+            plan.streams.iter().map(|it| it.totals.positions.saturating_sub(it.owned.end.0));
         Self {
+            records_ahead: if plan.version >= Version::V14 { ahead.sum() } else { u64::MAX },
             left: TRACES_MAX.map(|traces| (traces * u64::from(is_small), spans)),
             spans_per_record,
         }
@@ -44,7 +49,8 @@ impl SnapshotAllowance {
     /// Takes what pulling ahead for `row` costs, and returns false if there is not enough.
     pub fn take(&mut self, row: &Row, is_error_new: bool) -> bool {
         let (traces, spans) = &mut self.left[usize::from(!is_error_new)];
-        let cost = row.entries_ahead().saturating_mul(self.spans_per_record);
+        let cost =
+            row.entries_ahead().min(self.records_ahead).saturating_mul(self.spans_per_record);
         let is_enough = *traces > 0 && cost <= *spans;
         if is_enough {
             (*traces, *spans) = (*traces - 1, *spans - cost);

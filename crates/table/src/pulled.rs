@@ -14,8 +14,11 @@ use super::bloom::{Bloom, COUNT_ERROR_MAX};
 use super::records::BlockId;
 
 /// A trace with more [`held_bytes`] than this, about 5,000 usual spans, is *large*. It is never in memory as a
-/// whole, so it gets no snapshots and is not saved in checkpoints.
+/// whole, so it gets snapshots only while it is quiet, and is not saved in checkpoints.
 pub const TRACE_BYTES_MAX: u64 = 4 << 20;
+/// A trace with more than this gets no further snapshot, as other traces wait while one is written. The page then has its last
+/// snapshot, if there was any, until it is output.
+const SHOWN_BYTES_MAX: u64 = 64 << 20;
 /// A row remembers no more hashes than this, and no more entries that are ahead. Beyond the first it
 /// [presumes](crate::Row::presumed_copies) which spans are copies, and beyond the second it counts as growing.
 pub const HASHES_MAX: usize = 32 << 10;
@@ -253,6 +256,11 @@ impl Pulled {
     /// See [`TRACE_BYTES_MAX`].
     pub fn is_large(&self) -> bool {
         self.bytes > TRACE_BYTES_MAX || self.has_overflowed
+    }
+
+    /// Whether it may get a snapshot although it is large. Up to version 13, none did.
+    pub(super) fn may_be_shown_if_large(&self, version: Version) -> bool {
+        version >= Version::V14 && self.total_bytes() <= SHOWN_BYTES_MAX
     }
 
     /// See [`HELD_ENTRIES_MAX`]. Up to version 13, copies counted in full.

@@ -288,6 +288,12 @@ pub enum Decision {
     Show,
 }
 
+/// Whether a large trace with so many `spans` gets another snapshot, after one that has `shown` so many. It must have grown by a
+/// quarter, so all its snapshots together have at most five times its spans.
+fn has_outgrown(shown: u32, spans: u32) -> bool {
+    spans > shown.saturating_add(shown / 4)
+}
+
 impl Row {
     /// The row for an error of `id` in `block`, which entered at these times. The window `since` admits it.
     pub fn pending(
@@ -555,7 +561,7 @@ impl Row {
         let is_ahead = |block| window.unowned.contains_key(&block);
         window.can_hold()
             && self.class() == Class::Error
-            && !self.pulled.is_large()
+            && (!self.pulled.is_large() || self.pulled.may_be_shown_if_large(window.plan.version))
             && self.as_pending().is_some_and(|it| it.shown.is_none() && !is_ahead(it.first_error.1))
             && !self.blocks_ahead().any(is_ahead)
     }
@@ -701,9 +707,14 @@ impl Row {
             || pending.shown.is_some()
             || self.grown_in() == Some(window.plan.window)
                 && window.has_come(pending.first_error.0.plus(2 * reach));
-        let has_more = pending.shown.is_none_or(|(_, spans)| spans < findings.spans);
-        match (is_chosen || last_arrival.is_none()) && is_awaited && has_more && !findings.is_large
-        {
+        let has_more = match findings.is_large {
+            true => {
+                self.pulled.may_be_shown_if_large(window.plan.version)
+                    && pending.shown.is_none_or(|(_, spans)| has_outgrown(spans, findings.spans))
+            }
+            false => pending.shown.is_none_or(|(_, spans)| spans < findings.spans),
+        };
+        match (is_chosen || last_arrival.is_none()) && is_awaited && has_more {
             true => Decision::Show,
             false => Decision::Hold,
         }

@@ -224,7 +224,13 @@ impl<'p, 'a> Examiner<'p, 'a> {
                     || self.snapshots_bytes < SNAPSHOTS_BYTES_MAX =>
             {
                 self.begin(Section::Arriving, id, Doubts::default());
-                self.snapshots_bytes += self.write_small(spans, |_| false).await?;
+                if findings.is_large {
+                    let (due, no_copies) = (Due { exported_in: None, ..due }, BTreeSet::new());
+                    let (sorter, _) = self.sort_large(spans, due, kept, &no_copies).await?;
+                    self.write_large(spans, sorter, None).await?;
+                } else {
+                    self.snapshots_bytes += self.write_small(spans, |_| false).await?;
+                }
                 self.record(IndexKind::Records, key, &Record::shown(id, number, findings.spans))
                     .await?;
                 if let State::Pending(pending) = &mut kept.row.state {
@@ -416,7 +422,7 @@ impl<'p, 'a> Examiner<'p, 'a> {
         }
         if is_large {
             let (sorter, _) = self.sort_large(spans, due, kept, copies).await?;
-            self.write_large(spans, sorter, key).await?;
+            self.write_large(spans, sorter, Some(key)).await?;
         } else {
             let is_repeated =
                 |hash| due.exported_in.is_some() && copies.contains(&late_span_key(key, hash));
@@ -481,7 +487,7 @@ impl<'p, 'a> Examiner<'p, 'a> {
             self.tally_late_answers(spans, (key, kept), true, tallies).await?;
             let (sorter, unknown) = self.sort_large(spans, due, kept, copies).await?;
             self.note_late_export((key, &kept.row), export, unknown);
-            self.write_large(spans, sorter, key).await?
+            self.write_large(spans, sorter, Some(key)).await?
         };
         if let (Some(limiter), Export::Sent(_), 1..) = (&mut self.limiter, export, new_spans)
             && self.window.plan.version < Version::V14
@@ -700,12 +706,13 @@ impl<'p, 'a> Examiner<'p, 'a> {
         Ok(bytes)
     }
 
-    /// Writes the spans in `sorter`, and returns how many they were. It remembers each under the key of its `trace`.
+    /// Writes the spans in `sorter`, and returns how many they were. It remembers each as output under the key of its `trace`,
+    /// which a snapshot does not give.
     async fn write_large(
         &mut self,
         spans: &Spans,
         mut sorter: Sorter,
-        trace: TraceKey,
+        trace: Option<TraceKey>,
     ) -> Result<u64, CallError> {
         let (mut sorted, mut written, mut steps) = (sorter.sorted().await?, 0, 0);
         // Copies have the same start time, so only the spans with one start time are compared.
@@ -745,8 +752,10 @@ impl<'p, 'a> Examiner<'p, 'a> {
                 }
             }
             written += u64::from(form != form::KNOWN);
-            let output = LateSpan::new(self.window.plan, trace);
-            self.record(IndexKind::LateSpans, late_span_key(trace, hash), &output).await?;
+            if let Some(trace) = trace {
+                let output = LateSpan::new(self.window.plan, trace);
+                self.record(IndexKind::LateSpans, late_span_key(trace, hash), &output).await?;
+            }
             yield_now_and_then(&mut steps).await;
         }
         if written > 0 {

@@ -163,11 +163,47 @@ fn show_gives_no_false_reason_for_a_held_trace_that_is_too_large_for_a_snapshot(
     let world = World::new(1);
     let _up = world.up_live(&format!("{FLAGS} --hold 1h"));
     let large = |number| named(&"x".repeat(100_000), span(1, number, 1, SpanKind::Internal));
-    send(&world, 0, &Vec::from_iter((10..70).map(large).chain(timeout(1, "seats"))));
+    Vec::from_iter((10..710).map(large)).chunks(50).for_each(|some| send(&world, 0, some));
+    send(&world, 0, &timeout(1, "seats"));
     let said = wait_for("the trace to be held", || {
         Some(world.json("show 1").to_string()).filter(|said| said.contains("Still arriving"))
     });
-    assert!(!said.contains("the reach to pass"), "{said:.500}");
+    assert!(said.contains("no snapshot") && !said.contains("the reach to pass"), "{said:.500}");
+}
+
+#[test]
+fn a_large_held_trace_is_shown_and_keeps_up_as_it_grows() {
+    let world = World::new(1);
+    let (query, mut up) = (Query::start(&world, ""), world.up_live(&format!("{FLAGS} --hold 1h")));
+    let large = |number| named(&"x".repeat(100_000), span(1, number, 1, SpanKind::Internal));
+    let await_row = |state: &str, spans: u64| {
+        let row = || get(&query.url, "/api/etg/traces").1["traces"][0].take();
+        wait_for(state, || Some(row()).filter(|it| it["state"] == state && it["spans"] == spans));
+    };
+    send(&world, 0, &Vec::from_iter((10..70).map(large).chain(timeout(1, "seats"))));
+    await_row("still_arriving", 62);
+    send(&world, 0, &Vec::from_iter((70..100).map(large)));
+    await_row("still_arriving", 92);
+    send(&world, 0, &[callee(1)]);
+    await_row("complete", 93);
+    world.end_streams();
+    up.succeeds();
+    world.stored("part").iter().for_each(|part| fs::remove_file(part).unwrap());
+    world.etg("repair --streams streams --store store").succeeds();
+}
+
+#[test]
+fn a_job_that_sends_large_requests_is_shown_while_it_grows() {
+    let world = World::new(1);
+    let query = Query::start(&world, "");
+    let _up = world.up_live("--input otlp-proto --collectors 1 --reach-time 6s --hold 1h");
+    let mut steps = (10..).map(|number| span(1, number, 1, SpanKind::Internal));
+    send(&world, 0, &Vec::from_iter(steps.by_ref().take(200).chain(timeout(1, "seats"))));
+    wait_for("the job", || {
+        send(&world, 0, &Vec::from_iter(steps.by_ref().take(200)));
+        linger(1);
+        (query.get("/api/etg/status")["traces"] == 1).then_some(())
+    });
 }
 
 #[test]
