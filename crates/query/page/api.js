@@ -75,4 +75,9 @@ export function redirect(address) {
 
 export const change = (changes) =>
   go(withParameters(location.pathname, { ...parameters(), trace: null, span: null, ...changes }));
+/** Selects another period. A time in the words of a search would override it, and is dropped. */
+export function changePeriod(seconds, end) {
+  const q = parameters().q?.replace(/(^|\s)(since|until):\S+/g, '').trim();
+  change({ seconds, end, any: null, incident: null, q });
+}
 export const back = () => (history.state?.canGoBack ? history.back() : go(link('/')));

@@ -2,7 +2,7 @@
 
 import { get, link } from './api.js';
 import { h } from './dom.js';
-import { duration, moment, percent } from './format.js';
+import { count, duration, moment, percent } from './format.js';
 
 /**
  * @typedef {{duration_us: number, own_us: number, tags: [string, string][], context: [string, string][]}} Span
@@ -10,7 +10,8 @@ import { duration, moment, percent } from './format.js';
  * @typedef {{id: string, likeness: number, counterparts: (number | null)[], missing: number[], trace: Trace}} Healthy
  */
 
-const DIFFERENCES_MAX = 50;
+/** Further ones are only counted. */
+const DIFFERENCES_MAX = 500;
 
 /**
  * The healthy trace that is most like that with `id`, or a sentence on why there is none.
@@ -21,7 +22,9 @@ export async function fetchHealthy(id) {
   try {
     const pairing = await get(`/etg/traces/${id}/healthy`);
     if (pairing) return { ...pairing, trace: await get(`/etg/traces/${pairing.id}`) };
-    return 'No healthy trace of this kind has been kept. `etg reconfigure --keep-percent 1` keeps some.';
+    const status = await get('/etg/status');
+    const keepsSome = status.sampled_traces > status.slow_traces;
+    return `No healthy trace of this kind has been kept. ${keepsSome ? 'A higher `--keep-percent` keeps more.' : '`etg reconfigure --keep-percent 1` keeps some.'}`;
   } catch (error) {
     return `A healthy trace cannot be shown: ${error instanceof Error ? error.message : error}.`;
   }
@@ -53,5 +56,6 @@ export function contrast(span, healthy) {
     'table.contrast',
     h('tr', h('th', 'What differs'), h('th', 'Here'), h('th', 'In the healthy one')),
     lines.map((cells) => h('tr', cells.map((cell) => h('td', cell)))),
+    keys.length > DIFFERENCES_MAX && h('tr', h('td', { colspan: 3 }, `${count(keys.length - DIFFERENCES_MAX)} more differ. The downloads have them.`)),
   );
 }

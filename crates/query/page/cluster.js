@@ -117,8 +117,7 @@ function streams({ streams, unread_unit: unit }) {
       cells(
         stream.name,
         [state(stream.state), stream.state === 'silent' && ` for ${age(stream.silent_seconds)}`],
-        seconds(stream.lag_seconds),
-        unread(stream.unread),
+        ...(stream.state === 'unknown' ? ['—', '—'] : [seconds(stream.lag_seconds), unread(stream.unread)]),
         count(stream.position),
         count(stream.output_position),
         count(stream.errors),

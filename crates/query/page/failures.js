@@ -1,15 +1,17 @@
 // The failures view: what is failing, where and when it began, and an example trace.
 
-import { change, go, link, newestOnly, parameters, period, remember, ROOT, subject } from './api.js';
+import { change, changePeriod, link, newestOnly, parameters, period, remember, ROOT, subject } from './api.js';
 import { howToConnect } from './connect.js';
 import { empty, figure, fill, h, isUnderMouse, markRow, onRowPicked, refill, row, stepRow } from './dom.js';
 import { age, count, gist, moment, percent, plural, rate } from './format.js';
 import { differences, facets, failureRate, name, shareOfCalls } from './group.js';
 import { createPlot, sparkline } from './plot.js';
-import { createTrace } from './trace.js';
+import { createTrace, openAlone } from './trace.js';
 
 const EXAMPLES = 50;
 const SPARE_EXAMPLES = 8;
+/** A surge needs so much time before it, as in the crate `diagnosis`. */
+const CALM_SECONDS_MIN = 10;
 const sum = (numbers) => numbers.reduce((all, one) => all + one, 0);
 /** A comparison reads some hundred traces, so it is repeated less often than the rest. */
 const COMPARISON_INTERVAL_MS = 5000;
@@ -25,7 +27,7 @@ export function createCountPlot() {
       plural(overview.counts[slot], 'trace'),
       chosen && `, ${count(chosen.counts[slot])} of this group`,
     ],
-    onDrag: (start, end) => change({ seconds: end - start, end, incident: null }),
+    onDrag: (start, end) => changePeriod(end - start, end),
   });
   function show(...shown) {
     [overview, chosen] = shown;
@@ -33,9 +35,9 @@ export function createCountPlot() {
     const { counts, start_second: startSecond, slot_seconds: slotSeconds } = overview;
     const legend = chosen && [
       h(`i.key.${chosen.surge ? 'bad' : 'part'}`),
-      chosen.service,
+      'this group',
       h('i.key'),
-      'all others',
+      'other groups',
     ];
     const title = `${what} traces ${slotSeconds === 1 ? 'a second' : `in each ${age(slotSeconds)}`}`;
     plot.show({
@@ -56,6 +58,13 @@ export const timeOf = (overview) => overview.period;
 /** The time that the panels of a group describe: that of its incident, or else the period. */
 const timeOfGroup = ({ surge }, overview) => (surge ? { start: surge.start_second, end: surge.end_second } : timeOf(overview));
 
+/** Whether the period is cut short by the start of the store, and `group` has no calm after that to surge from. */
+function hasAlwaysFailed(group, overview) {
+  const { start, end } = timeOf(overview);
+  const isEarly = (ms) => ms / 1000 < start + Math.max(CALM_SECONDS_MIN, overview.slot_seconds);
+  return end - start < period().seconds && isEarly(group.first_ms) && !isEarly(group.last_ms);
+}
+
 /** It is about the incident of the `chosen` group, or else about the first group. */
 function headline(overview, chosen) {
   const { groups, counts, newest_ms: nowMs } = overview;
@@ -65,10 +74,13 @@ function headline(overview, chosen) {
   if (!top.surge || top.is_muted) {
     const surged = groups.filter((group) => group.surge && !group.is_muted).length;
     const largest = groups.reduce((a, b) => (b.traces > a.traces ? b : a));
+    const unheeded = groups.filter((group) => group.surge?.is_ongoing && group.is_muted).length;
+    const verdict = ['No group is surging', unheeded > 0 && `, except for ${plural(unheeded, 'muted group')}`];
     return [
-      h('p.verdict', h('i.dot'), 'No group is surging', h('span', surged > 0 && ` · ${count(surged)} surged earlier`), slowSurge(overview.slow)),
+      h('p.verdict', h('i.dot'), verdict, h('span', surged > 0 && ` · ${count(surged)} surged earlier`), slowSurge(overview.slow)),
       h('h1', plural(sum(counts), 'error trace'), h('span', ` in ${plural(overview.group_count, 'group')}`)),
       !top.is_muted && h('p.because', 'The most: ', name(top), top.message && ` · latest: ${gist(top.message, 70)}`),
+      !top.is_muted && hasAlwaysFailed(top, overview) && h('p.because', 'It has failed since the oldest trace, so its usual rate is unknown.'),
       h(
         'dl',
         figure('Since', time(start)),
@@ -92,7 +104,8 @@ function headline(overview, chosen) {
     h('p.because', { title: top.message }, top.message ? `Latest: ${gist(top.message, 110)}` : 'The latest gives no reason.'),
     h(
       'dl',
-      figure('Traces', count(traces)),
+      figure('Traces', count(top.surge.traces_in_period)),
+      top.surge.traces_in_period < traces && figure('Whole incident', count(traces)),
       figure('Rate', rate(traces / (until - since))),
       figure('Usually', usual ? rate(usual) : 'none'),
       share != null && figure('Of all errors', percent(share)),
@@ -299,7 +312,7 @@ export function createFailures() {
     n: () => stepExample(1),
     p: () => stepExample(-1),
     m: () => group && toggleMute(),
-    Enter: () => example && go(link(`/trace/${example}`, { span: parameters().span })),
+    Enter: () => example && openAlone(example),
   };
   return { title: 'Failures', element, refresh, keys };
 }

@@ -94,6 +94,6 @@ export function differences(comparison, group) {
   );
   const nothing = comparison.others
     ? `Nothing that chance would not explain, against ${plural(comparison.others, whom)}.`
-    : `No other error trace has passed through ${group.service} to compare with.`;
+    : [`No other error trace has passed through ${group.service} to compare with. `, h('code', '--keep-percent'), ' keeps healthy ones for that.'];
   return [title, chips.length ? chips : h('span.quiet', nothing)];
 }

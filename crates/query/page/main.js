@@ -3,7 +3,7 @@
 // A view is `{title, element, refresh(status), keys}`. Each entry in the browser's history has one of
 // its own. The last few are kept, so that Back finds a list as it was left.
 
-import { change, get, go, link, parameters, path, period, ROOT } from './api.js';
+import { changePeriod, get, go, link, parameters, path, period, ROOT } from './api.js';
 import { createCluster } from './cluster.js';
 import { empty, fill, h, refill } from './dom.js';
 import { createFailures } from './failures.js';
@@ -260,8 +260,7 @@ suggest(box, document.querySelector('#suggestions'));
 periods.onpointerdown = periods.onkeydown = (event) => (periods.dataset.usedBy = event.type);
 periods.onchange = () => {
   if (periods.dataset.usedBy === 'pointerdown') periods.blur();
-  const q = parameters().q?.replace(/(^|\s)(since|until):\S+/g, '').trim();
-  change({ seconds: periods.value, end: null, any: null, incident: null, q });
+  changePeriod(periods.value, null);
 };
 pulse.onclick = togglePause;
 help.onclick = () => help.close();

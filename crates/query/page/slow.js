@@ -1,11 +1,11 @@
 // The view of slow traces: where they lose their time, and an example with its critical path.
 
-import { go, link, newestOnly, parameters, remember, subject } from './api.js';
+import { link, newestOnly, parameters, remember, subject } from './api.js';
 import { empty, figure, fill, h, isUnderMouse, markRow, onRowPicked, refill, row, stepRow } from './dom.js';
 import { createCountPlot, createServicesBox } from './failures.js';
 import { age, count, duration, moment, percent, plural, rate } from './format.js';
 import { differences, name } from './group.js';
-import { createTrace } from './trace.js';
+import { createTrace, openAlone } from './trace.js';
 
 /**
  * @typedef {{service: string, operation: string, peer: string, key: string, traces: number, own_us: number, usual_us: number,
@@ -147,7 +147,7 @@ export function createSlow() {
     k: () => pick(stepRow(list, site?.key, -1)),
     n: () => stepExample(1),
     p: () => stepExample(-1),
-    Enter: () => example && go(link(`/trace/${example}`, { span: parameters().span })),
+    Enter: () => example && openAlone(example),
   };
   return { title: 'Slow', element, refresh, keys };
 }

@@ -1,6 +1,6 @@
 // One trace: a heading, the waterfall, and beside it one span or the evidence for its state.
 
-import { back, get, link, newestOnly, parameters, path, redirect, remember, ROOT } from './api.js';
+import { back, get, go, link, newestOnly, parameters, path, redirect, remember, ROOT } from './api.js';
 import { caption, contrast, fetchHealthy } from './beside.js';
 import { empty, fill, h } from './dom.js';
 import { count, date, duration, plural } from './format.js';
@@ -21,6 +21,9 @@ export function policyBadge({ kept_by: keptBy, dropped_by: droppedBy, class: kin
 
 export const limitBadge = (trace) =>
   trace.is_over_limit && h('span.badge', { title: 'It is over --export-limit, so your backend does not have it' }, 'not exported');
+
+/** Goes to the view of the trace `id`, with the span and the comparison that are shown. */
+export const openAlone = (id) => go(link(`/trace/${id}`, { span: parameters().span, beside: parameters().beside }));
 
 function badges(trace, onclick) {
   const { completeness } = trace;

@@ -1,14 +1,17 @@
 // The live list of traces, and searches.
 
-import { get, go, link, newestOnly, parameters, period, remember } from './api.js';
+import { get, link, newestOnly, parameters, period, remember } from './api.js';
 import { empty, fill, h, isUnderMouse, markRow, onRowPicked, refill, row, stepRow } from './dom.js';
 import { createCountPlot, timeOf } from './failures.js';
 import { count, date, duration, moment, plural } from './format.js';
+import { countMatches, nameOfMatches } from './matches.js';
 import { withOffsets } from './search.js';
-import { createTrace, limitBadge, policyBadge } from './trace.js';
+import { createTrace, limitBadge, openAlone, policyBadge } from './trace.js';
 
 /** The values of the parameter `class`, with their names. */
 const CLASSES = { kept: 'All', error: 'Error', slow: 'Slow', sampled: 'Sampled', dropped: 'Dropped' };
+/** In a paused list, so many of the rows that are still arriving are read again at each refresh, in turn. */
+const ROWS_UPDATED_MAX = 5;
 
 /** The traces of a class in each slot of an overview. */
 function countsOf(kind, { counts, sampled_counts: others, slow, groups }) {
@@ -47,6 +50,7 @@ export function createTraces() {
   const { q, group, any, unfolded, trace: linked, span: linkedSpan, class: kind } = parameters();
   // A search hides nothing, since its one match may be over the limit.
   const isFolded = !q && !unfolded;
+  const isSearch = Boolean(q || any);
   const isOfOneClass = (kind ?? 'kept') !== 'kept';
   const listedClass = isOfOneClass ? kind : q || any ? 'all' : 'kept';
   const [classes, heads, fold, list, more] = ['.classes', '.heads', '.heads.fold', '.list.traces', '.more'].map((it) => h(it));
@@ -60,6 +64,8 @@ export function createTraces() {
   // it away.
   let traces = [],
     asked,
+    askedPeriod,
+    turn = 0,
     next,
     chosen = linked,
     isChosenShown = false,
@@ -67,6 +73,7 @@ export function createTraces() {
     isHeld = Boolean(linked);
   list.setAttribute('role', 'listbox');
   list.setAttribute('aria-label', 'Traces');
+  plot.element.hidden = true;
   fill(trace.element, empty('No trace to show'));
 
   async function refresh(status) {
@@ -75,20 +82,21 @@ export function createTraces() {
     // A link names its trace, whether or not the list still begins with it.
     if (chosen && !isChosenShown) isChosenShown = await trace.show(chosen, linkedSpan);
     const ofGroup = overview.groups.find((it) => String(it.id) === group);
-    plot.element.hidden = !overview.counts.length;
     const totals = { slow: status.slow_traces, sampled: status.sampled_traces, dropped: status.dropped_traces };
     const shown = group ? (ofGroup?.class ?? 'error') : (kind ?? 'kept');
     const what = shown === 'kept' ? (totals.sampled ? 'Kept' : 'Error') : CLASSES[shown];
-    if (overview.counts.length) plot.show({ ...overview, counts: countsOf(shown, overview) }, ofGroup, what);
+    if (!isSearch) showPlot(overview.counts.length > 0 && { ...overview, counts: countsOf(shown, overview) }, ofGroup, what);
     const tab = ([key, words]) =>
       totals[key] !== 0 && h('a.button', { href: link('/traces', { q, any, class: key }), 'aria-current': key === shown }, words);
     refill(classes, !group && totals.sampled + totals.dropped > 0 && Object.entries(CLASSES).map(tab));
     const isStill = asked && (isHeld || list.scrollTop > 0 || (traces.length > 0 && isUnderMouse(list)));
     if (!isStill) {
       asked = { q: q && withOffsets(q), group, class: listedClass, ...(any || !overview.counts.length ? {} : timeOf(overview)) };
+      askedPeriod = overview;
       await Promise.all([load(null), !q && showFold()]);
     }
     await trace.update();
+    if (isStill) await updateRows();
     refill(
       heads,
       h(
@@ -100,6 +108,23 @@ export function createTraces() {
       group && h('a', { href: link('/traces', { q, any }) }, 'All groups'),
       isStill && h('a', { href: link('/traces', { q, group, any, unfolded, class: kind }) }, 'Paused. Show the newest'),
     );
+  }
+
+  function showPlot(counts, ...more) {
+    plot.element.hidden = !counts;
+    if (counts) plot.show(counts, ...more);
+  }
+
+  /** A paused list keeps its rows and their order, but each goes on saying what its trace is now. */
+  async function updateRows() {
+    const arriving = traces.filter((it) => it.state === 'still_arriving');
+    const due = arriving.slice(0, ROWS_UPDATED_MAX).map(() => arriving[turn++ % arriving.length]);
+    const update = async (listed) => {
+      const [fresh] = (await get('/etg/traces', { q: `id:${listed.id}`, limit: 1 })).traces;
+      const element = list.querySelector(`[data-key="${listed.id}"]`);
+      if (element && fresh?.id === listed.id) refill(element, [...traceRow(Object.assign(listed, fresh)).childNodes]);
+    };
+    await Promise.all(traces.filter((it) => it.id === chosen || due.includes(it)).map(update));
   }
 
   async function showFold() {
@@ -121,6 +146,7 @@ export function createTraces() {
     }
     if (!found) return;
     [traces, next] = [before ? [...traces, ...found.traces] : found.traces, found.next];
+    if (isSearch) showPlot(traces.length > 0 && countMatches(traces, found.is_in_period && askedPeriod), null, nameOfMatches(traces.length, Boolean(next)));
     if (!traces.length && !next) {
       return refill(
         list,
@@ -168,7 +194,7 @@ export function createTraces() {
     ...trace.keys,
     j: () => pick(stepRow(list, chosen, 1)),
     k: () => pick(stepRow(list, chosen, -1)),
-    Enter: () => chosen && go(link(`/trace/${chosen}`, { span: parameters().span })),
+    Enter: () => chosen && openAlone(chosen),
   };
   return { title: q ?? 'Traces', element, refresh, keys };
 }

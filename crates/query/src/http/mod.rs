@@ -51,6 +51,7 @@ fn router(app: Arc<App>, guard: Guard) -> Router {
         "failures.js": SCRIPT,
         "group.js": SCRIPT,
         "search.js": SCRIPT,
+        "matches.js": SCRIPT,
         "slow.js": SCRIPT,
         "beside.js": SCRIPT,
         "traces.js": SCRIPT,

@@ -65,7 +65,8 @@ pub struct Listed {
 pub struct Surge {
     #[serde(flatten)]
     pub incident: Incident,
-    /// The slots of the period that it covers.
+    /// Those of its traces that failed within the period, and the slots of that which it covers.
+    traces_in_period: u64,
     first_slot: i64,
     last_slot: i64,
     /// Its share of all error traces in its seconds. Only the first group and the chosen one have it.
@@ -122,6 +123,15 @@ impl Snapshot {
         Ok(own as f64 / all.max(1) as f64)
     }
 
+    /// The traces of an `incident` of `group` that failed within the `shown` seconds.
+    fn traces_shown(&self, group: i64, incident: Incident, shown: Range<i64>) -> Result<u64> {
+        let common = incident.start_second.max(shown.start)..incident.end_second.min(shown.end);
+        if common == incident.seconds() {
+            return Ok(incident.traces);
+        }
+        self.traces_in(common.start..common.end.max(common.start), |id| id == group)
+    }
+
     fn listed(&self, survey: &Survey, it: &Surveyed) -> Result<Listed> {
         let frame = &survey.frame;
         let second_in = |slot: Option<usize>, is_last| {
@@ -156,8 +166,11 @@ impl Snapshot {
         let shared = incident.filter(|_| has_headline && it.group.class.has_failed());
         let share_of_errors =
             shared.map(|incident| self.share_of_errors(it.id, incident)).transpose()?;
+        let traces_in_period =
+            incident.map_or(Ok(0), |surge| self.traces_shown(it.id, surge, frame.seconds()))?;
         let surge = |incident: Incident| Surge {
             incident,
+            traces_in_period,
             first_slot: slot(incident.start_second),
             last_slot: slot(incident.end_second - 1),
             share_of_errors,

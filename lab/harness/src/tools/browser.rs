@@ -91,13 +91,27 @@ impl Browser {
         self.post(&format!("/element/{id}/click"), json!({})).map(drop)
     }
 
+    /// The left edge, the top edge and the width of the first element that `selector` picks.
+    fn place_of(&self, selector: &str) -> Result<[f64; 3]> {
+        let element = format!("document.querySelector({})", json!(selector));
+        let place = self.eval(&format!("{element}.getBoundingClientRect()"))?;
+        Ok(["x", "y", "width"].map(|it| place[it].as_f64().unwrap_or_default()))
+    }
+
+    /// Drags the mouse across the first element that `selector` picks, between two `shares` of its width.
+    pub fn drag(&self, selector: &str, shares: [f64; 2]) -> Result<()> {
+        let [left, top, width] = self.place_of(selector)?;
+        let [from, to] = shares.map(|share| {
+            json!({"type": "pointerMove", "x": (left + share * width) as i64, "y": top as i64 + 10})
+        });
+        let [down, up] = ["pointerDown", "pointerUp"].map(|it| json!({"type": it, "button": 0}));
+        let mouse = json!({"type": "pointer", "id": "mouse", "actions": [from, down, to, up]});
+        self.post("/actions", json!({"actions": [mouse]})).map(drop)
+    }
+
     /// Touches the first element that `selector` picks with a finger.
     pub fn tap(&self, selector: &str) -> Result<()> {
-        let place = self.eval(&format!(
-            "document.querySelector({}).getBoundingClientRect()",
-            json!(selector)
-        ))?;
-        let [x, y] = ["x", "y"].map(|it| place[it].as_f64().unwrap_or_default() as i64 + 10);
+        let [x, y, _] = self.place_of(selector)?.map(|it| it as i64 + 10);
         let steps = json!([
             {"type": "pointerMove", "x": x, "y": y},
             {"type": "pointerDown", "button": 0},
