@@ -8,7 +8,7 @@ const DECEPTIVE = /[\0-\x08\x0b-\x1f\x7f-\x9f\u061c\u200b\u200e\u200f\u2028-\u20
 function sanitize(text) {
   const shown =
     text.length > TEXT_CHARS_MAX ? `${text.slice(0, TEXT_CHARS_MAX)}… (the download has it all)` : text;
-  return shown.replace(DECEPTIVE, (character) => `\\u{${character.codePointAt(0).toString(16)}}`);
+  return shown.replaceAll('\r\n', '\n').replace(DECEPTIVE, (character) => `\\u{${character.codePointAt(0).toString(16)}}`);
 }
 
 /** Replaces the children. Lists are flattened, and `null` and `false` are left out. */
@@ -56,8 +56,9 @@ export const figure = (label, value) => h('div', h('dt', label), h('dd', value))
 export const row = (selector, key, ...cells) =>
   h(`.row${selector}`, { role: 'option', 'data-key': key }, cells);
 
-/** Reacts to the press instead of the click, because a live list may replace the row between the two. */
+/** Lets Tab reach `list`. It reacts to the press instead of the click, because a live list may replace the row between the two. */
 export function onRowPicked(list, pick) {
+  list.tabIndex = 0;
   list.addEventListener('mousedown', (event) => {
     const key = event.target.closest('.row')?.dataset.key;
     if (key && event.button === 0) pick(key);

@@ -6,6 +6,8 @@ import { count, duration, plural, quoted, tagWord } from './format.js';
 
 const LINES_MAX = 500;
 const SEARCHED_CHARS_MAX = 200;
+/** The fields of OTLP that are listed like tags. The heading has the kind and the status. */
+const FIELDS_SHOWN = /^otel\.(scope\.|status_description)/;
 
 /** Each value links to a search for it. A value that is a URL is never linked, as it is untrusted. */
 function tagTable(tags) {
@@ -79,7 +81,7 @@ export function describeSpan(span, trace, differences) {
       h('p.callout.warn', 'Its start or end is years from the other spans. That time is left out here, and is in the download.'),
     span.is_late && h('p.callout.warn', 'This span came after its trace was output.'),
     differences,
-    tagTable([...span.tags, ...span.context]),
+    tagTable([...span.tags, ...span.context, ...span.fields.filter(([key, value]) => FIELDS_SHOWN.test(key) && !(span.is_error && value === span.message))]),
     span.events.length > 0 && [
       h('h3', plural(span.events.length, 'event')),
       some(span.events, (event) =>

@@ -8,7 +8,7 @@ import { createCluster } from './cluster.js';
 import { empty, fill, h, refill } from './dom.js';
 import { createFailures } from './failures.js';
 import { age, moment, plural } from './format.js';
-import { addressOfSearch, suggest } from './search.js';
+import { addressOfSearch, fromOneLine, suggest, toOneLine } from './search.js';
 import { createSlow } from './slow.js';
 import { createTraceView } from './trace.js';
 import { createTraces } from './traces.js';
@@ -72,7 +72,7 @@ function route() {
     tab.setAttribute('aria-current', target === path());
   }
   document.querySelector('.brand').href = `${ROOT}/`;
-  box.value = parameters().q ?? '';
+  box.value = toOneLine(parameters().q ?? '');
   const { seconds, end } = period();
   const ownTime = parameters().any ? 'All that is stored' : /(^|\s)(since|until):/.test(box.value) && 'As in the search';
   const isOffered = !ownTime && !end && seconds in PERIODS;
@@ -228,8 +228,9 @@ addEventListener('keydown', (event) => {
   const { target, key } = event;
   if (event.ctrlKey || event.metaKey || event.altKey || help.open) return;
   if (target.matches('input, select')) return void (key === 'Escape' && target.blur());
-  // In a narrow window the whole page scrolls.
-  if (SCROLLING_KEYS.includes(key) && document.documentElement.scrollHeight > innerHeight + 1) return;
+  // In a narrow window the whole page scrolls, unless a list has the focus.
+  const isInList = key in ARROWS && target.matches('[role=listbox]');
+  if (SCROLLING_KEYS.includes(key) && !isInList && document.documentElement.scrollHeight > innerHeight + 1) return;
   const isTheirs = target.matches('a, button')
     ? key === 'Enter' || key === ' '
     : target.matches('.inspector') && key in ARROWS;
@@ -253,7 +254,7 @@ addEventListener('click', (event) => {
 search.onsubmit = (event) => {
   event.preventDefault();
   box.blur();
-  go(addressOfSearch(box.value.trim()));
+  go(addressOfSearch(fromOneLine(box.value.trim())));
 };
 suggest(box, document.querySelector('#suggestions'));
 // After a click the keys go back to the page. Someone who uses the keyboard keeps the focus.

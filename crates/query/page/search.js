@@ -5,7 +5,7 @@ import { fill, h } from './dom.js';
 import { quoted } from './format.js';
 
 const SUGGESTIONS_MAX = 50;
-const WHOLE_ID = /^(?:id:([0-9a-f]{1,32})|([0-9a-f]{16}|[0-9a-f]{32}))$/i;
+const WHOLE_ID = /^(?:id:([0-9a-f]{1,32})|([0-9a-f]{16}|[0-9a-f]{32}))\/?$/i;
 const TRACEPARENT = /^(?:traceparent: *)?[0-9a-f]{2}-([0-9a-f]{32})-[0-9a-f]{16}-[0-9a-f]{2}$/i;
 /** Captures the year, month, day, hour, minute, second and fraction. */
 const LOCAL_TIME = /(?<=(?:^|\s)(?:since|until):)"?(\d{4})-(\d\d?)-(\d\d?)[Tt ] *(\d\d?):(\d\d?)(?::(\d\d?)(\.\d+)?)?"?(?=\s|$)/g;
@@ -24,6 +24,15 @@ export const withOffsets = (words) =>
     if (Number.isNaN(minutes)) return typed;
     return `${time}${fraction}${minutes < 0 ? '-' : '+'}${padded(Math.floor(Math.abs(minutes) / 60), Math.abs(minutes) % 60).join(':')}`;
   });
+
+/**
+ * The box holds one line, so it has signs for the line breaks in a value.
+ * @param {string} words
+ */
+export const toOneLine = (words) => words.replaceAll('\r', '␍').replaceAll('\n', '␊');
+
+/** @param {string} line */
+export const fromOneLine = (line) => line.replaceAll('␍', '\r').replaceAll('␊', '\n');
 
 /**
  * A search from the list of a group or a class stays within that.

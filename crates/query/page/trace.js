@@ -36,7 +36,7 @@ function badges(trace, onclick) {
         ? ['plain', completeness.headline]
         : ['good', `✓ ${completeness.headline}`];
   return [
-    h(`button.badge.${tone}`, { onclick, title: 'Show the evidence (w)' }, words),
+    trace.evidence ? h(`button.badge.${tone}`, { onclick, title: 'Show the evidence (w)' }, words) : h(`span.badge.${tone}`, words),
     policyBadge(trace),
     limitBadge(trace),
     orphans > 0 && h('span.badge.warn', plural(orphans, 'missing parent')),
@@ -61,6 +61,22 @@ function hasNews(fresh, shown) {
   return fresh.spans.length === shown.spans.length && fresh.completeness.state !== shown.completeness.state;
 }
 
+/** The streams soon lose a trace, and a plain link would then fail in silence. So this fetches it, or says in `failure` why not. */
+async function downloadOrTell(event, failure) {
+  event.preventDefault();
+  try {
+    const reply = await fetch(location.origin + event.currentTarget.getAttribute('href'));
+    if (!reply.ok) throw new Error(reply.status === 404 ? 'the trace has left the lookback' : reply.statusText);
+    const [, name] = /filename="(.*)"/.exec(reply.headers.get('content-disposition'));
+    const href = URL.createObjectURL(await reply.blob());
+    h('a', { href, download: name }).click();
+    setTimeout(() => URL.revokeObjectURL(href), PAUSE_MS_MAX);
+    failure.hidden = true;
+  } catch (error) {
+    fill(failure, `The download has failed: ${error.message}.`).hidden = false;
+  }
+}
+
 /** Sets what stands between backticks as code. */
 const withCode = (text) => text.split('`').map((piece, at) => (at % 2 ? h('code', piece) : piece));
 
@@ -81,6 +97,8 @@ export function createTrace({ extras, onSpan } = {}) {
   // `healthy` is the trace beside this one, or why there is none. `slowest` is the ID of the span that has made it slow.
   let trace, waterfall, download, showsEvidence, isDrawing, healthy, healthyWaterfall, slowest, isFollowing, isAbsent;
   let [loading, shows] = [0, 0];
+  /** Repeats the last `show`, if that has failed for a reason that may pass. */
+  let retry;
   const isRecent = () => Boolean(waterfall) && trace.class === 'recent';
 
   function inspect(span) {
@@ -106,6 +124,8 @@ export function createTrace({ extras, onSpan } = {}) {
     const file = (format, words) =>
       h('a.button', { href: `${ROOT}/api/etg/${isRecent() ? 'recent' : 'traces'}/${id}/download?format=${format}`, download: '' }, words);
     download = file('otlp-json', '↓ OTLP');
+    const failure = h('p.callout.state.warn', { hidden: '' });
+    if (isRecent()) download.onclick = (event) => downloadOrTell(event, failure);
     const beside =
       isComparable(trace) &&
       h('button.beside', { onclick: toggleHealthy, title: 'Show a healthy trace of this kind (b)', 'aria-pressed': Boolean(healthy) }, 'Compare');
@@ -134,6 +154,7 @@ export function createTrace({ extras, onSpan } = {}) {
       origin.is_error &&
         h('p.callout.state.began.bad', h('b', origin.service), ' ', origin.operation, origin.message && `: ${origin.message}`),
       isRecent() && h('p.callout.state.info', fateOfRecent(trace), ' It was read from the streams, which have it only for the lookback.'),
+      isRecent() && failure,
       typeof healthy === 'string' && h('p.callout.state.info', withCode(healthy)),
       trace.isGone && h('p.callout.state.warn', 'This trace has expired, and is no longer in the store.'),
       trace.completeness.is_noteworthy &&
@@ -149,11 +170,12 @@ export function createTrace({ extras, onSpan } = {}) {
       const fresh = await getTrace(`/etg/${route}/${encodeURIComponent(id)}`);
       const other = fresh && parameters().beside && isComparable(fresh) && (await fetchHealthy(fresh.id));
       if (number !== shows) return true;
-      [trace, healthy, slowest] = [fresh, other || undefined, slowestId];
+      [trace, healthy, slowest, retry] = [fresh, other || undefined, slowestId];
     } catch (error) {
       waterfall = undefined;
       const explain = { 404: notFound, 503: error.isCatchingUp && notIndexed }[error.status];
       isAbsent = error.status === 404;
+      retry = isAbsent ? undefined : () => show(id, spanId, slowestId, route);
       fill(element, explain ? explain(id) : empty('The trace cannot be shown', error.message));
       return false;
     } finally {
@@ -165,7 +187,8 @@ export function createTrace({ extras, onSpan } = {}) {
 
   /** Shows the trace anew if it has gained spans or was released, and keeps the selection. `route` is as for `show`. */
   async function update(route = 'traces') {
-    if (!waterfall || loading > 0) return;
+    if (loading > 0) return;
+    if (!waterfall) return void (await retry?.());
     const shown = trace;
     let fresh;
     try {
@@ -178,12 +201,18 @@ export function createTrace({ extras, onSpan } = {}) {
     }
     if (!fresh || trace !== shown || loading > 0 || !waterfall) return;
     if (route === 'recent' && !hasNews(fresh, shown)) return;
-    if (healthy && !fresh.isGone) return void (await show(fresh.id, waterfall.chosen().id, slowest));
+    const [place, inspectorTop] = [waterfall.place(), inspector.scrollTop];
+    if (healthy && !fresh.isGone) {
+      await show(fresh.id, waterfall.chosen().id, slowest);
+      return void (trace.id === shown.id && waterfall?.restore(place));
+    }
     const [chosen, showedEvidence] = [waterfall.chosen(), showsEvidence];
     const followsOrigin = chosen === shown.spans[shown.origin];
     trace = fresh;
     draw(followsOrigin ? null : chosen.id);
+    waterfall.restore(place);
     if (showedEvidence) inspect(null);
+    if (waterfall.chosen().id === chosen.id) inspector.scrollTop = inspectorTop;
   }
 
   function drawHealthy(leastUs) {

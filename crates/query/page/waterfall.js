@@ -39,8 +39,8 @@ function clockShifts(spans) {
 }
 
 function textOf(span) {
-  const tags = [...span.tags, ...span.context, ...span.events.flatMap((event) => event.tags)];
-  return [span.id, span.service, span.operation, span.message, ...tags.map((tag) => tag.join('='))]
+  const tags = [...span.tags, ...span.context, ...span.fields, ...span.events.flatMap((event) => event.tags)];
+  return [span.id, span.service, span.operation, span.message, ...span.events.map((event) => event.name), ...tags.map((tag) => tag.join('='))]
     .join(' ')
     .toLowerCase();
 }
@@ -219,10 +219,26 @@ export function createWaterfall(trace, onChoose, { leastUs = 1, badge } = {}) {
     return false;
   }
 
+  /** Takes over how the user has folded, zoomed and scrolled an earlier version of the trace. */
+  function restore(place) {
+    spans.forEach((span, index) => {
+      if (place.folded.has(span.id) && !(index < chosen && chosen < ends[index])) folded.add(index);
+      if (place.zoomed === span.id) zoomed = index;
+    });
+    arrange();
+    scroller.scrollTop = place.scrollTop;
+    if (place.showsChosen) reveal(false);
+    draw();
+  }
+
+  function showsChosen() {
+    const offset = shown.indexOf(chosen) * ROW_PX - scroller.scrollTop;
+    return offset >= 0 && offset < height;
+  }
+
   // What loads later above the waterfall must not push the chosen span out of sight.
   new ResizeObserver(() => {
-    const offset = shown.indexOf(chosen) * ROW_PX - scroller.scrollTop;
-    if (scroller.clientHeight && offset >= 0 && offset < height) reveal(true);
+    if (scroller.clientHeight && showsChosen()) reveal(true);
   }).observe(scroller);
 
   rows.onmousedown = (event) => {
@@ -234,6 +250,13 @@ export function createWaterfall(trace, onChoose, { leastUs = 1, badge } = {}) {
   return {
     element: h('.waterfall', ruler, scroller),
     chosen: () => spans[chosen],
+    place: () => ({
+      folded: new Set([...folded].map((index) => spans[index].id)),
+      zoomed: spans[zoomed]?.id,
+      scrollTop: scroller.scrollTop,
+      showsChosen: showsChosen(),
+    }),
+    restore,
     jumpTo,
     next,
     find: (words) => next((span) => textOf(span).includes(words.toLowerCase())),

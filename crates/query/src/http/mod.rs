@@ -72,6 +72,7 @@ fn router(app: Arc<App>, guard: Guard) -> Router {
         ("/slow", "./"),
         ("/cluster", "./"),
         ("/trace/{id}", "../"),
+        ("/trace/{id}/", "../../"),
     ] {
         let html = include_str!("../../page/index.html").replace("\"./", &format!("\"{root}"));
         router = router.route(path, get(Html(html)));

@@ -165,6 +165,7 @@ struct PageSpan<'a, Events, Links> {
     message: &'a str,
     tags: Tags<'a>,
     context: Tags<'a>,
+    fields: Tags<'a>,
     events: Events,
     links: Links,
 }
@@ -233,6 +234,7 @@ fn span(
         message: &span.message,
         tags: Tags(&span.tags),
         context: Tags(&span.context),
+        fields: Tags(&span.fields),
         events: Lazy(events),
         links: Lazy(links),
     }

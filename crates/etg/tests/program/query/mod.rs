@@ -17,6 +17,7 @@ mod on_call;
 mod one_screen;
 mod paging;
 mod rates;
+mod reading_a_trace;
 pub mod recent;
 mod rules;
 mod sampled;

@@ -78,3 +78,16 @@ fn show_draws_a_failing_trace_that_is_not_output_yet() {
     let shown = world.json("show a");
     assert!(shown["state"] == "waiting" && super::list(&shown["spans"]).len() == 2, "{shown}");
 }
+
+#[test]
+fn an_unkept_trace_offers_no_evidence_and_says_when_its_download_fails() {
+    let world = World::new(1);
+    let _up = world.up_live(&format!("{FLAGS} --reach-time 200ms"));
+    world.append(0, request(10, [1, 0], [1_000, 5], "web|browse|h|"));
+    let query = Query::start(&world, "--streams streams");
+    let browser = open(&world, &format!("{}/trace/a", query.url));
+    after(&browser, "", HEADER, "web browse");
+    assert_eq!(browser.eval("document.querySelectorAll('header button.badge').length").unwrap(), 0);
+    drop(query);
+    after(&browser, "d", HEADER, "The download has failed");
+}
