@@ -14,4 +14,6 @@
 
 **Tests.** In `cargo test -p etg --test program`: `query::paging::a_late_error`, `query::paging::the_page`.
 
-**What remains.** Two servers learn of a move at slightly different times. A sampled trace that fails between two pages of all classes can still be missed or repeated. Neither sets `may_skip`.
+**What remains.** Two servers learn of a move at slightly different times. That does not set `may_skip`.
+
+**The same elsewhere.** A sampled trace that failed between two pages was missed or repeated too, as its removal was not noted as a move. `a_sampled_trace_that_fails_between_two_pages_is_not_missed` shows that.

@@ -172,7 +172,9 @@ pub async fn traces(
     let found = app.read(move |source, reader| {
         let mut pager =
             Pager { reader, loading: source.loading(limits), moved: Default::default() };
-        let knows_all_moves = source.index.moved_since(since_micros, &mut pager.moved);
+        let has_sampled = search.classes.iter().any(|it| !it.has_failed())
+            || search.classes.is_empty() && group.is_none_or(|id| !reader.has_failed(id));
+        let knows_all_moves = source.index.moved_since(since_micros, has_sampled, &mut pager.moved);
         let (traces, next) = pager.page(&search, cursor, limit)?;
         Ok((traces, next.map(|it| it.to_string()), !(has_watched && knows_all_moves)))
     });

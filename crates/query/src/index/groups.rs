@@ -106,6 +106,11 @@ impl Snapshot {
         })
     }
 
+    /// Whether the traces of `group` have an error.
+    pub fn has_failed(&self, group: i64) -> bool {
+        self.groups.get(&group).is_some_and(|it| it.group.class.has_failed())
+    }
+
     fn is_of_errors(&self, group: i64) -> bool {
         self.groups.get(&group).is_some_and(|it| it.group.class == Class::Error)
     }

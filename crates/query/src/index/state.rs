@@ -82,11 +82,17 @@ impl Index {
         })
     }
 
-    /// As [`Moves::since`], for both families.
-    pub fn moved_since(&self, micros: u64, earlier: &mut HashMap<TraceId, i64>) -> bool {
-        let has_all_sampled =
-            self.sampled.as_ref().is_none_or(|it| it.moved_since(micros, earlier));
-        self.moves.lock().unwrap().since(micros, earlier) && has_all_sampled
+    /// As [`Moves::since`], for the error traces, and for the sampled ones if a list `has_sampled`. Those come last, as a trace
+    /// that is among both was sampled first.
+    pub fn moved_since(
+        &self,
+        micros: u64,
+        has_sampled: bool,
+        earlier: &mut HashMap<TraceId, i64>,
+    ) -> bool {
+        let has_all_errors = self.moves.lock().unwrap().since(micros, earlier);
+        let sampled = self.sampled.as_ref().filter(|_| has_sampled);
+        sampled.is_none_or(|it| it.moved_since(micros, false, earlier)) && has_all_errors
     }
 
     /// Applies `change` at once for all later readers. The snapshot is copied only if someone still reads it.

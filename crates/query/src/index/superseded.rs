@@ -91,6 +91,10 @@ impl Writer<'_> {
         let snapshot = self.index.snapshot();
         let found =
             snapshot.read_each(errors, |&(id, window)| snapshot.removal_before(id, window))?;
+        // The error trace has a place of its own in the lists.
+        let moves =
+            errors.iter().zip(&found).filter_map(|(it, old)| Some((it.0, old.as_ref()?.failed)));
+        self.moving.extend(moves);
         let mut removals = Vec::from_iter(found.into_iter().flatten());
         removals.sort_unstable();
         removals.dedup();

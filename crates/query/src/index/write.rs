@@ -33,7 +33,7 @@ pub struct Writer<'a> {
     arriving: HashMap<TraceId, Removal>,
     arriving_rows: BTreeMap<u64, (TraceId, WindowId)>,
     /// The traces that the next segment moves, each with its time of failure so far.
-    moving: Vec<(TraceId, i64)>,
+    pub(super) moving: Vec<(TraceId, i64)>,
 }
 
 impl<'a> Writer<'a> {

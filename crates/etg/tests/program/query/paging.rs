@@ -88,3 +88,24 @@ fn the_page_looks_further_back_without_missing_a_trace_that_has_moved_up() {
     browser.click(".more button").unwrap();
     after(&browser, "", ".heads", "110 traces");
 }
+
+#[test]
+fn a_sampled_trace_that_fails_between_two_pages_is_not_missed() {
+    let world = World::new(1);
+    let query = Query::start(&world, "");
+    let _up = world.up_live(&format!("{FLAGS} --input otlp-json --keep-percent 100"));
+    let request = super::sampled::request;
+    world.append(
+        0,
+        String::from_iter((1..=6).map(|n| request(n, [1, 0], [n * 1_000, 5], "web|pay|h|"))),
+    );
+    let await_sampled = |traces: u64| {
+        let sampled = || query.get("/api/etg/status")["sampled_traces"].take();
+        wait_for("the sampled traces", || (sampled() == traces).then_some(()));
+    };
+    await_sampled(6);
+    let next = text(&query.get("/api/etg/traces?class=all&limit=3")["next"]);
+    world.append(0, request(1, [2, 1], [9_000, 5], "db|late|h|error=1"));
+    await_sampled(5);
+    assert_eq!(pages(&[&query], "class=all", &next), [3, 2, 1].map(|it| format!("{it:032x}")));
+}
