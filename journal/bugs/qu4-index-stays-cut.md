@@ -14,4 +14,5 @@
 
 **Tests.** In `cargo test -p etg --test program`: `query::size::an_index_that_was_cut`.
 
-**What remains.** Jaeger's API does not pass the warning on.
+**The same elsewhere.** Jaeger's API did not say that the index was cut, or that a list had over 20,000 names. A search with fewer results than its limit now warns, and a list has an entry in `errors`, or in version 3 the header `etg-incomplete`.
+Version 3 has no place for the warning in a reply without spans. See `jaegers_api_says_that_a_list_of_names_is_cut`.

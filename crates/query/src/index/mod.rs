@@ -55,6 +55,7 @@ pub use self::groups::{Listed, Overview, Surge};
 pub use self::late::merge_late_records;
 pub use self::load::{Loaded, Loading};
 pub use self::moves::now_micros;
+pub use self::names::Capped;
 pub use self::opening::Opening;
 pub use self::paging::{Cursor, Pager};
 pub use self::period::Period;

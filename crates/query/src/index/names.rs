@@ -18,38 +18,65 @@ use super::terms::Fact;
 const NAMES_MAX: usize = 20_000;
 const NAMES_BYTES_MAX: usize = 8 << 20;
 
+/// The first entries of a list.
+pub struct Capped<T> {
+    pub entries: Vec<T>,
+    /// Whether there are more.
+    pub is_cut: bool,
+}
+
+impl<T> Default for Capped<T> {
+    fn default() -> Self {
+        Self { entries: Vec::new(), is_cut: false }
+    }
+}
+
+impl<T> Capped<T> {
+    pub fn filter_map<U>(self, change: impl FnMut(T) -> Option<U>) -> Capped<U> {
+        Capped {
+            entries: self.entries.into_iter().filter_map(change).collect(),
+            is_cut: self.is_cut,
+        }
+    }
+}
+
 impl Snapshot {
-    pub fn services(&self) -> Result<Vec<String>> {
-        let names = self.names(Tab::Services, 0..=u64::MAX)?.into_keys();
-        Ok(names.map(|it| it.0).filter(|it| !it.is_empty()).collect())
+    pub fn services(&self) -> Result<Capped<String>> {
+        let names = self.names(Tab::Services, 0..=u64::MAX)?;
+        Ok(names.filter_map(|(service, ..)| Some(service).filter(|it| !it.is_empty())))
     }
 
     pub(super) fn has_service(&self, name: &str) -> Result<bool> {
         let hash = self.terms.hash(Fact::Service(name));
-        Ok(!self.names(Tab::Services, hash..=hash)?.is_empty())
+        Ok(!self.names(Tab::Services, hash..=hash)?.entries.is_empty())
     }
 
-    /// The operations of `service` with their span kinds, sorted.
-    pub fn operations(&self, service: &str) -> Result<Vec<(String, String)>> {
+    /// The operations of `service` with their span kinds, sorted. They are of the `wanted` kind, if one is given.
+    pub fn operations(
+        &self,
+        service: &str,
+        wanted: Option<String>,
+    ) -> Result<Capped<(String, String)>> {
         let hash = self.terms.hash(Fact::Service(service));
-        Ok(self.names(Tab::Operations, hash..=hash)?.into_keys().collect())
+        Ok(self.names(Tab::Operations, hash..=hash)?.filter_map(|(name, kind, _)| {
+            wanted.as_ref().is_none_or(|it| *it == kind).then_some((name, kind))
+        }))
     }
 
     /// Caller, callee and the number of calls, in whole slots that cover this time.
-    pub fn calls(&self, since_nanos: u64, until_nanos: u64) -> Result<Vec<(String, String, i64)>> {
+    pub fn calls(
+        &self,
+        since_nanos: u64,
+        until_nanos: u64,
+    ) -> Result<Capped<(String, String, i64)>> {
         let [first, last] =
             [since_nanos, until_nanos].map(|nanos| (signed(nanos) / CALLS_SLOT_NANOS) as u64);
-        let calls = self.names(Tab::Calls, first..=last)?.into_iter().filter(|it| it.1 > 0);
-        Ok(calls.map(|((caller, callee), calls)| (caller, callee, calls)).collect())
+        Ok(self.names(Tab::Calls, first..=last)?.filter_map(|it| (it.2 > 0).then_some(it)))
     }
 
     /// The first [`NAMES_MAX`] names under these keys, with their calls.
-    fn names(
-        &self,
-        tab: Tab,
-        range: RangeInclusive<u64>,
-    ) -> Result<BTreeMap<(String, String), i64>> {
-        let all = Mutex::new((BTreeMap::new(), 0));
+    fn names(&self, tab: Tab, range: RangeInclusive<u64>) -> Result<Capped<(String, String, i64)>> {
+        let all = Mutex::new((BTreeMap::<_, i64>::new(), 0, false));
         let length = |names: &(String, String)| names.0.len() + names.1.len();
         self.read_each(&self.segments, |segment: &Arc<Segment>| {
             let low_watermark = self.family_of(segment.head.first_row).low_watermark;
@@ -60,18 +87,21 @@ impl Snapshot {
             };
             for entry in segment.scan(tab, keys(range.clone())).entries() {
                 let (key, Names { names, calls, last_window }) = entry?;
-                let (all, bytes) = &mut *all.lock().unwrap();
+                let (all, bytes, is_cut) = &mut *all.lock().unwrap();
                 if last_window >= low_watermark {
                     *bytes += if all.contains_key(&names) { 0 } else { length(&names) };
                     *all.entry(names).or_default() += calls - expired.get(&key).unwrap_or(&0);
                 }
                 while all.len() > NAMES_MAX || *bytes > NAMES_BYTES_MAX {
                     *bytes -= all.pop_last().map_or(0, |it| length(&it.0));
+                    *is_cut = true;
                 }
             }
             Ok(())
         })?;
-        Ok(all.into_inner().unwrap().0)
+        let (all, _, is_cut) = all.into_inner().unwrap();
+        let entries = all.into_iter().map(|((first, second), calls)| (first, second, calls));
+        Ok(Capped { entries: entries.collect(), is_cut })
     }
 }
 

@@ -10,25 +10,28 @@ use axum::extract::{Path, State};
 use axum::response::{IntoResponse, Response};
 use etg_span::TraceId;
 use etg_trace::Criteria;
+use serde::Serialize;
 use serde_json::{Value, json};
 
-use super::model::{self, BEHIND, CUT_SHORT};
+use super::model::{self, BEHIND, CUT_SHORT, INDEX_CUT};
 use super::query::{Query, parse_duration_nanos, parse_tags};
 use crate::api::{ApiError, Pairs, Parameters, trace_id};
 use crate::app::{App, Source};
-use crate::index::Loaded;
+use crate::index::{Capped, Loaded};
 use crate::reply::Reply;
 
 const LOOKBACK_MILLIS_DEFAULT: u64 = 86_400_000;
 
-fn list(data: Vec<Value>, total: usize) -> Json<Value> {
-    Json(json!({"data": data, "total": total, "limit": 0, "offset": 0, "errors": null}))
+fn list(Capped { entries, is_cut }: Capped<impl Serialize>, total: usize) -> Json<Value> {
+    let errors = is_cut.then(
+        || json!([{"msg": "There are more names than a list holds. A search finds them too."}]),
+    );
+    Json(json!({"data": entries, "total": total, "limit": 0, "offset": 0, "errors": errors}))
 }
 
-fn counted(data: impl IntoIterator<Item = impl Into<Value>>) -> Json<Value> {
-    let data: Vec<Value> = data.into_iter().map(Into::into).collect();
-    let total = data.len();
-    list(data, total)
+fn counted(names: Capped<impl Serialize>) -> Json<Value> {
+    let total = names.entries.len();
+    list(names, total)
 }
 
 pub async fn services(State(app): State<Arc<App>>) -> Result<Json<Value>, ApiError> {
@@ -39,9 +42,9 @@ pub async fn operation_names(
     State(app): State<Arc<App>>,
     Path(service): Path<String>,
 ) -> Result<Json<Value>, ApiError> {
-    let mut operations = app.read(move |_, reader| reader.operations(&service)).await?;
-    operations.dedup_by(|a, b| a.0 == b.0);
-    Ok(counted(operations.into_iter().map(|(name, _)| name)))
+    let mut operations = app.read(move |_, reader| reader.operations(&service, None)).await?;
+    operations.entries.dedup_by(|a, b| a.0 == b.0);
+    Ok(counted(operations.filter_map(|(name, _)| Some(name))))
 }
 
 pub async fn operations(
@@ -49,9 +52,8 @@ pub async fn operations(
     params: Parameters,
 ) -> Result<Json<Value>, ApiError> {
     let (service, wanted) = (required_service(&params)?, params.text("spanKind"));
-    let mut operations = app.read(move |_, reader| reader.operations(&service)).await?;
-    operations.retain(|(_, kind)| wanted.as_ref().is_none_or(|wanted| wanted == kind));
-    Ok(counted(operations.iter().map(|(name, kind)| json!({"name": name, "spanKind": kind}))))
+    let operations = app.read(move |_, reader| reader.operations(&service, wanted)).await?;
+    Ok(counted(operations.filter_map(|(name, kind)| Some(json!({"name": name, "spanKind": kind})))))
 }
 
 pub async fn dependencies(
@@ -63,13 +65,13 @@ pub async fn dependencies(
     let lookback_millis = params.parsed("lookback")?.unwrap_or(LOOKBACK_MILLIS_DEFAULT);
     let [since, until] = [end_millis.saturating_sub(lookback_millis), end_millis]
         .map(|millis| millis.saturating_mul(1_000_000));
-    let mut calls = app.read(move |_, reader| reader.calls(since, until)).await?;
-    if let Some(service) = params.text("service") {
-        calls.retain(|(caller, callee, _)| *caller == service || *callee == service);
-    }
-    let link =
-        |(parent, child, calls)| json!({"parent": parent, "child": child, "callCount": calls});
-    Ok(list(calls.into_iter().map(link).collect(), 0))
+    let calls = app.read(move |_, reader| reader.calls(since, until)).await?;
+    let service = params.text("service");
+    let link = |(parent, child, calls)| {
+        let is_wanted = service.as_ref().is_none_or(|it| [&parent, &child].contains(&it));
+        is_wanted.then(|| json!({"parent": parent, "child": child, "callCount": calls}))
+    };
+    Ok(list(calls.filter_map(link), 0))
 }
 
 /// `start` and `end` are only hints, and Grafana gives them in the wrong unit. So they are ignored.
@@ -92,11 +94,15 @@ pub async fn search(State(app): State<Arc<App>>, params: Parameters) -> Result<R
     let ids: Vec<TraceId> = params.all("traceID").map(trace_id).collect::<Result<_, _>>()?;
     let query = if ids.is_empty() { Some(query(&params)?) } else { None };
     let (bytes_max, is_behind) = (app.limits.trace_bytes, !app.has_caught_up());
+    let index_cut = app.size_warning().and(Some(INDEX_CUT));
     let reply = app.reply(move |source, reader| {
         let (mut found, mut is_cut_short) = match &query {
             Some(query) => query.run(source, reader, bytes_max)?,
             None => Default::default(),
         };
+        // A search that has found all that it has asked for has missed nothing.
+        let index_cut =
+            index_cut.filter(|_| query.as_ref().is_some_and(|it| found.len() < it.limit));
         let mut errors = Vec::new();
         for &id in &ids {
             is_cut_short = found.iter().map(Loaded::bytes).sum::<usize>() >= bytes_max;
@@ -108,13 +114,13 @@ pub async fn search(State(app): State<Arc<App>>, params: Parameters) -> Result<R
                 None => errors.push(json!({"msg": "trace not found", "traceID": model::id(id)})),
             }
         }
-        errors.extend(is_cut_short.then(|| json!({"msg": CUT_SHORT})));
+        let lacks = is_cut_short.then_some(CUT_SHORT).into_iter().chain(index_cut);
+        errors.extend(lacks.clone().map(|it| json!({"msg": it})));
         // Grafana ignores `errors`, and shows only the warnings of spans.
-        let remarks =
-            is_behind.then_some(BEHIND).into_iter().chain(is_cut_short.then_some(CUT_SHORT));
+        let remarks = is_behind.then_some(BEHIND).into_iter().chain(lacks);
         traces(source, &found, &errors, &Vec::from_iter(remarks)).map(Some)
     });
-    let nothing = || list(Vec::new(), 0).into_response();
+    let nothing = || list(Capped::<Value>::default(), 0).into_response();
     Ok(reply.await?.map_or_else(nothing, Reply::into_response))
 }
 

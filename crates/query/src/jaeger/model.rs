@@ -18,6 +18,8 @@ use crate::index::Loaded;
 /// JavaScript rounds integers above this, so they are sent as strings.
 const EXACT_INTEGER_MAX: u64 = (1 << 53) - 1;
 pub const CUT_SHORT: &str = "The search stopped early, and there may be more traces. Narrow it.";
+pub const INDEX_CUT: &str =
+    "The index has reached --index-size, so the oldest traces were not searched.";
 pub const BEHIND: &str = "The index is catching up. Spans that came late may not be shown yet.";
 
 #[derive(Serialize)]

@@ -15,7 +15,7 @@ const LIMIT_DEFAULT: usize = 100;
 /// A search in Jaeger's sense: one span has to meet all the conditions.
 pub struct Query {
     criteria: Criteria,
-    limit: usize,
+    pub limit: usize,
 }
 
 impl Query {

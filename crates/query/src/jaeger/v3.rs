@@ -12,13 +12,14 @@ use etg_otlp::{Encoder, JsonWriter};
 use etg_span::Format;
 use etg_trace::{Criteria, Trace};
 use prost::Message;
+use serde::Serialize;
 use serde_json::{Value, json};
 
 use super::model;
 use super::query::{Query, parse_duration_nanos, parse_tags};
 use crate::api::{ApiError, Pairs, Parameters, trace_id};
 use crate::app::{App, Source};
-use crate::index::Loaded;
+use crate::index::{Capped, Loaded};
 use crate::reply::Reply;
 
 const WARNINGS_ATTRIBUTE: &str = "etg.warnings";
@@ -40,20 +41,30 @@ impl IntoResponse for Failure {
     }
 }
 
-pub async fn services(State(app): State<Arc<App>>) -> Result<Json<Value>, Failure> {
-    Ok(Json(json!({"services": app.read(|_, reader| reader.services()).await?})))
+/// These replies have no field for a warning, so a header says if the `names` are not all.
+fn list(field: &str, names: Capped<impl Serialize>) -> Response {
+    (
+        names.is_cut.then_some([("etg-incomplete", "more names")]),
+        Json(json!({field: names.entries})),
+    )
+        .into_response()
+}
+
+pub async fn services(State(app): State<Arc<App>>) -> Result<Response, Failure> {
+    Ok(list("services", app.read(|_, reader| reader.services()).await?))
 }
 
 pub async fn operations(
     State(app): State<Arc<App>>,
     params: Parameters,
-) -> Result<Json<Value>, Failure> {
+) -> Result<Response, Failure> {
     let params = in_camel_case(&params);
     let (service, wanted) = (params.text("service").unwrap_or_default(), params.text("spanKind"));
-    let mut operations = app.read(move |_, reader| reader.operations(&service)).await?;
-    operations.retain(|(_, kind)| wanted.as_ref().is_none_or(|wanted| wanted == kind));
-    let operations = operations.iter().map(|(name, kind)| json!({"name": name, "spanKind": kind}));
-    Ok(Json(json!({"operations": operations.collect::<Value>()})))
+    let operations = app.read(move |_, reader| reader.operations(&service, wanted)).await?;
+    Ok(list(
+        "operations",
+        operations.filter_map(|(name, kind)| Some(json!({"name": name, "spanKind": kind}))),
+    ))
 }
 
 pub async fn trace(
@@ -69,9 +80,11 @@ pub async fn trace(
 
 pub async fn search(State(app): State<Arc<App>>, params: Parameters) -> Result<Response, Failure> {
     let (query, bytes_max) = (query(&params)?, app.limits.trace_bytes);
+    let index_cut = app.size_warning().and(Some(model::INDEX_CUT));
     let read = app.reply(move |source, reader| {
         let (found, is_cut_short) = query.run(source, reader, bytes_max)?;
-        Ok(otlp(source, &found, is_cut_short.then_some(model::CUT_SHORT).as_slice()))
+        let index_cut = index_cut.filter(|_| found.len() < query.limit);
+        Ok(otlp(source, &found, is_cut_short.then_some(model::CUT_SHORT).or(index_cut).as_slice()))
     });
     found(read.await?)
 }

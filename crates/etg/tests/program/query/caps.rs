@@ -79,3 +79,13 @@ fn jaegers_api_finds_each_long_name_that_it_lists() {
         assert_eq!(list(&found["data"]).len(), 1);
     }
 }
+
+#[test]
+fn jaegers_api_says_that_a_list_of_names_is_cut() {
+    let lines = (1..=20_001).map(|n| format!("{n:x}|1|1|0|9|pay|step {n}|h|error=1\n"));
+    let (_world, query) = served(lines.collect(), "");
+    let names = query.get("/api/services/pay/operations");
+    assert_eq!(names["total"], 20_000);
+    assert!(names["errors"].to_string().contains("more names"), "{}", names["errors"]);
+    assert!(query.get("/api/services")["errors"].is_null());
+}

@@ -94,6 +94,9 @@ fn an_index_that_was_cut_says_so_after_a_restart_and_is_whole_under_a_larger_lim
         let query = Query::of_ended(&world, &limit);
         assert!(query.get("/api/etg/status")["traces"].as_u64() < Some(TRACES));
         browser::after(&browser::open(&world, &query.url), "", "#notices", "--index-size");
+        let service = super::text(&query.get("/api/services")["data"][0]);
+        let found = query.get(&format!("/api/traces?service={service}&start=1&end=2"));
+        assert!(found["errors"].to_string().contains("--index-size"), "{found}");
     }
     let status = Query::of_ended(&world, "--index-size 10GB").get("/api/etg/status");
     assert!(status["traces"] == TRACES && status["size_warning"].is_null(), "{status}");
