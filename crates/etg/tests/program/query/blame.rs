@@ -19,22 +19,25 @@ fn address_of(query: &Query, cause: &str) -> String {
     format!("{}/?group={}", query.url, group["id"])
 }
 
-/// The last 100 s of 40 requests a second. `millis` gives the time that one takes in three services, by its second and its number.
-fn visits(millis: impl Fn(u64, u64) -> [u64; 3]) -> World {
+pub const KEPT: &str = "--keep-slower-than 600ms --keep-percent 20";
+
+/// The request with this `number`, of 40 a second since `began`. It takes so many `millis` in each of three services.
+pub fn visit(began: u64, number: u64, millis: [u64; 3]) -> String {
+    let (id, start) = (noise(number, 0), began + 25 * number);
+    let (mut at, mut lines) = (start, String::new());
+    for (span, (service, own)) in (2..).zip(["ads", "db", "search"].into_iter().zip(millis)) {
+        lines += &request(id, [span, 1], [at, own], &format!("{service}|handle|h|"));
+        at += own;
+    }
+    lines + &request(id, [1, 0], [start, at - start], "web|GET /|h|")
+}
+
+/// The last 100 s of such requests. `millis` gives the times of each, by its second and its number.
+pub fn visits(millis: impl Fn(u64, u64) -> [u64; 3]) -> World {
     let (world, began) = (World::new(1), 1_000 * (UNIX_EPOCH.elapsed().unwrap().as_secs() - 100));
-    let visit = |number: u64| {
-        let (id, start) = (noise(number, 0), began + 25 * number);
-        let (mut at, mut lines) = (start, String::new());
-        let calls = ["ads", "db", "search"].into_iter().zip(millis(number / 40, number));
-        for (span, (service, own)) in (2..).zip(calls) {
-            lines += &request(id, [span, 1], [at, own], &format!("{service}|handle|h|"));
-            at += own;
-        }
-        lines + &request(id, [1, 0], [start, at - start], "web|GET /|h|")
-    };
-    world.append(0, (1..4_000).map(visit).collect::<String>());
-    let kept = "--keep-slower-than 600ms --keep-percent 20";
-    world.up(&format!("--input otlp-json --collectors 1 --reach-time 5s {kept}")).succeeds();
+    let all = (1..4_000).map(|number| visit(began, number, millis(number / 40, number)));
+    world.append(0, String::from_iter(all));
+    world.up(&format!("--input otlp-json --collectors 1 --reach-time 5s {KEPT}")).succeeds();
     world
 }
 

@@ -26,6 +26,7 @@ mod search_box;
 mod searches;
 mod sharing;
 mod size;
+mod slow_causes;
 mod store_faults;
 mod told;
 
