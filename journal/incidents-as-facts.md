@@ -25,4 +25,3 @@ from when it last grew, and a fault starts it anew. A ledger's firing alerts are
 and every 2 minutes otherwise. A failed receiver keeps all alerts open for up to ten minutes. Spans whose times run faster than real time no longer shorten the 30 s. A rate that has tripled for good stays an incident, where it used to fade after a day.
 
 **What remains.** How faults count was [changed later](heard-stretches.md). A host that is further behind than the store is old is missed, if other hosts of its group fail too.
-Alertmanager is tested by the case O2 only, and not by the seeded test.

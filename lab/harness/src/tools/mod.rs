@@ -17,6 +17,6 @@ pub use cache::cached;
 pub use kafka::{Kafka, KafkaOptions};
 pub use kubernetes::{helm, validate_manifests};
 pub use otel::{Jaeger, Shop, start_otelcol, start_otelcol_with};
-pub use prometheus::{Prometheus, promtool};
+pub use prometheus::{Alertmanager, Prometheus, promtool};
 pub use proxies::{start_haproxy, start_nginx};
 pub use s3::S3;

@@ -1,25 +1,44 @@
-//! Prometheus and `promtool`: those on the `PATH`, or else Debian 12's, unpacked but not installed.
+//! Prometheus, `promtool` and Alertmanager: those on the `PATH`, or else Debian 12's, unpacked but not installed.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result};
 
 use crate::{Daemon, cached, free_port, run};
 
-const VERSION: &str = "2.42.0";
+/// Debian's packages, with their versions.
+const PROMETHEUS: (&str, &str) = ("prometheus", "2.42.0");
+const ALERTMANAGER: (&str, &str) = ("prometheus-alertmanager", "0.25.0");
+
+/// The folder into which a package was unpacked, unless its program `name` is on the `PATH`.
+fn unpacked(name: &str, (package, version): (&str, &str)) -> Result<Option<PathBuf>> {
+    if run(Command::new(name).arg("--version")).is_ok() {
+        return Ok(None);
+    }
+    let script = format!("apt-get download '{package}={version}*' && dpkg -x *.deb . && rm *.deb");
+    let folder = cached(&format!("{package}-{version}"), |to| {
+        let unpacked = run(Command::new("sh").args(["-c", &script]).current_dir(to));
+        unpacked.map(drop).with_context(|| format!("put {name} on the PATH"))
+    })?;
+    Ok(Some(folder))
+}
 
 fn program(name: &str) -> Result<Command> {
-    if run(Command::new(name).arg("--version")).is_ok() {
-        return Ok(Command::new(name));
-    }
-    let script = format!("apt-get download 'prometheus={VERSION}*' && dpkg -x *.deb . && rm *.deb");
-    let folder = cached(&format!("prometheus-{VERSION}"), |to| {
-        let unpacked = run(Command::new("sh").args(["-c", &script]).current_dir(to));
-        unpacked.map(drop).context("put prometheus and promtool on the PATH")
-    })?;
-    Ok(Command::new(folder.join("usr/bin").join(name)))
+    let folder = unpacked(name, PROMETHEUS)?.map(|it| it.join("usr/bin"));
+    Ok(Command::new(folder.unwrap_or_default().join(name)))
+}
+
+/// Debian's build reads its templates from `/usr/share`, so one that is not installed runs in a namespace that has them there.
+fn alertmanager() -> Result<Command> {
+    let name = ALERTMANAGER.0;
+    let Some(folder) = unpacked(name, ALERTMANAGER)? else { return Ok(Command::new(name)) };
+    let (mut command, script) =
+        (Command::new("unshare"), r#"mount --bind "$0" /usr/share && exec "$@""#);
+    command.args(["--map-root-user", "--mount", "sh", "-c", script]);
+    command.arg(folder.join("usr/share")).arg(folder.join("usr/bin").join(name));
+    Ok(command)
 }
 
 /// A command that runs `promtool`.
@@ -46,6 +65,29 @@ impl Prometheus {
         command.arg(format!("--web.listen-address=127.0.0.1:{port}"));
         let mut daemon = Daemon::start(&command, &folder.join("prometheus.log"))?;
         daemon.wait_for_text("Server is ready to receive web requests")?;
+        Ok(Self { port, _daemon: daemon })
+    }
+}
+
+/// An Alertmanager without peers.
+#[derive(Debug)]
+pub struct Alertmanager {
+    /// Serves `/api/v2/alerts`.
+    pub port: u16,
+    _daemon: Daemon,
+}
+
+impl Alertmanager {
+    /// Starts it on the YAML in `config`, with its files in `folder`.
+    pub fn start(config: &str, folder: &Path) -> Result<Self> {
+        let (port, file) = (free_port()?, folder.join("alertmanager.yml"));
+        fs::write(&file, config)?;
+        let mut command = alertmanager()?;
+        command.arg("--config.file").arg(file).arg("--cluster.listen-address=");
+        command.arg("--storage.path").arg(folder.join("alertmanager"));
+        command.arg(format!("--web.listen-address=127.0.0.1:{port}"));
+        let mut daemon = Daemon::start(&command, &folder.join("alertmanager.log"))?;
+        daemon.wait_for_text("Listening on")?;
         Ok(Self { port, _daemon: daemon })
     }
 }

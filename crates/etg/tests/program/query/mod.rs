@@ -2,6 +2,7 @@
 //! Chromium.
 
 mod access;
+mod alertmanager;
 mod blame;
 mod browser;
 mod caps;
