@@ -474,3 +474,14 @@ fn a_torn_line_of_json_costs_no_other_line_of_its_record() {
     let verdict = String::from_utf8(site.etg("verify").succeeds().stdout()).unwrap();
     assert!(verdict.contains(&format!("{0} traces output, {0} expected", cuts.len())), "{verdict}");
 }
+
+#[test]
+fn an_unkept_trace_is_read_from_the_topic() {
+    let mut site = Site::new(2);
+    let _up = site.up_live("--collectors 1 --reach-time 1s --lookback 30m");
+    site.world.append(0, "a|1|1|0|9|web|browse|h|\nb|1|1|0|9|web|browse|h|\n");
+    site.world.append(1, "a|2|2|1|5|db|select|h|\n");
+    site.send();
+    let streams = format!("--streams kafka://{}/spans", site.kafka.bootstrap_in_touch());
+    crate::query::recent::assert_is_read_from_the_streams(&site.world, &streams);
+}

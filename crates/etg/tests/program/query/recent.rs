@@ -1,9 +1,12 @@
 //! Traces that are read from the streams, as they are not in the store, or not yet.
 
+use etg_harness::Fate;
+use etg_otlp::proto::trace::v1::span::SpanKind;
+
 use super::Query;
 use super::browser::{after, open};
 use super::sampled::request;
-use crate::harness::{World, wait_for};
+use crate::harness::{Sender, World, wait_for};
 
 const FLAGS: &str = "--input otlp-json --collectors 1 --lookback 30m --hold 20m";
 const HEADER: &str = ".trace header";
@@ -90,4 +93,29 @@ fn an_unkept_trace_offers_no_evidence_and_says_when_its_download_fails() {
     assert_eq!(browser.eval("document.querySelectorAll('header button.badge').length").unwrap(), 0);
     drop(query);
     after(&browser, "d", HEADER, "The download has failed");
+}
+
+/// Checks that the healthy trace with the ID 10 and two spans is on the page, in its download and in `etg show`.
+pub fn assert_is_read_from_the_streams(world: &World, flags: &str) {
+    let query = Query::start(world, flags);
+    let spans = |json: serde_json::Value| super::list(&json["spans"]).len();
+    let on_page = || spans(super::get(&query.url, "/api/etg/recent/a").1);
+    wait_for("both spans", || (on_page() == 2).then_some(()));
+    let download = query.get("/api/etg/recent/a/download").to_string();
+    let id = format!(r#""traceId":"{:032x}""#, 10);
+    assert_eq!((download.matches(&id).count(), download.matches("traceId").count()), (2, 2));
+    assert_eq!(super::get(&query.url, "/api/etg/traces/a").0, 404);
+    assert_eq!(super::get(&query.url, "/api/etg/recent/c/download").0, 404);
+    assert_eq!(spans(world.json(&format!("show a {flags}"))), 2);
+}
+
+#[test]
+fn an_unkept_trace_is_read_from_a_log_in_a_bucket() {
+    let (mut world, sender) = (World::new(0), Sender::new());
+    let _bucket = crate::bucket::serve(&mut world, |_, _| Fate::Pass);
+    let _up = world.up_receiving(&sender, "--run-dir run --lookback 30m");
+    for (trace, number, parent) in [(10, 1, 0), (11, 1, 0), (10, 2, 1)] {
+        sender.send(&[crate::hold::span(trace, number, parent, SpanKind::Internal)]);
+    }
+    assert_is_read_from_the_streams(&world, "");
 }
