@@ -177,7 +177,7 @@ fn a_large_held_trace_is_shown_and_keeps_up_as_it_grows() {
     let (query, mut up) = (Query::start(&world, ""), world.up_live(&format!("{FLAGS} --hold 1h")));
     let large = |number| named(&"x".repeat(100_000), span(1, number, 1, SpanKind::Internal));
     let await_row = |state: &str, spans: u64| {
-        let row = || get(&query.url, "/api/etg/traces").1["traces"][0].take();
+        let row = || get(&query.url, "/api/etg/traces").1["traces"][0].clone();
         wait_for(state, || Some(row()).filter(|it| it["state"] == state && it["spans"] == spans));
     };
     send(&world, 0, &Vec::from_iter((10..70).map(large).chain(timeout(1, "seats"))));
@@ -204,6 +204,22 @@ fn a_job_that_sends_large_requests_is_shown_while_it_grows() {
         linger(1);
         (query.get("/api/etg/status")["traces"] == 1).then_some(())
     });
+}
+
+#[test]
+fn a_late_orphan_that_is_not_loaded_leaves_no_trace_complete() {
+    let world = World::new(1);
+    let (query, _up) = (Query::start(&world, "--memory 64MiB"), world.up_live(FLAGS));
+    let large = |number| named(&"x".repeat(100_000), span(1, number, 1, SpanKind::Internal));
+    send(&world, 0, &Vec::from_iter((10..110).map(large).chain([exception(1)])));
+    let row = || get(&query.url, "/api/etg/traces").1["traces"][0].clone();
+    wait_for("the trace", || (row()["state"] == "complete").then_some(()));
+    send(&world, 0, &[failed(span(1, 500, 499, SpanKind::Internal))]);
+    let row = wait_for("the late span", || Some(row()).filter(|it| it["late_spans"] == 1));
+    let trace = query.get(&format!("/api/etg/traces/{}", id(1)));
+    assert!(trace["spans_left_out"].as_u64() > Some(0));
+    let states = [&row["state"], &trace["completeness"]["state"]];
+    assert!(states.iter().all(|it| *it != "complete"), "it is called complete beside an orphan");
 }
 
 #[test]
