@@ -113,7 +113,9 @@ pub fn merge_late_records(
                 Duration::ZERO
             };
             if !replaced.is_empty() && (left == 0 || !pause.is_zero()) {
-                writer.lock().unwrap().replace(&mut builder, std::mem::take(&mut replaced))?;
+                if !writer.lock().unwrap().replace(&mut builder, std::mem::take(&mut replaced))? {
+                    return Ok(true);
+                }
                 rest(pause)?;
             }
         }
@@ -181,18 +183,24 @@ pub(super) fn take_back_calls(
 }
 
 impl Writer<'_> {
-    /// Lists the merged rows in `builder` instead of the `replaced` ones, unless their traces have expired or were given
-    /// up meanwhile.
-    fn replace(&mut self, builder: &mut ChunkBuilder, replaced: Vec<Removal>) -> Result<()> {
+    /// Lists the merged rows in `builder` instead of the `replaced` ones, and returns whether it has.
+    ///
+    /// It has not if one of those was superseded, has expired or was given up meanwhile. The builder has the calls of that trace's
+    /// late spans, which nothing would take back. So the round must be done again, without it.
+    fn replace(&mut self, builder: &mut ChunkBuilder, replaced: Vec<Removal>) -> Result<bool> {
         let (chunk, snapshot, mut removals) = (builder.take(), self.index.snapshot(), Vec::new());
+        for old in &replaced {
+            if snapshot.brief_if_listed(old.row)?.is_none() {
+                return Ok(false);
+            }
+        }
         for ((row, (id, brief)), old) in (self.progress.rows..).zip(&chunk.briefs).zip(replaced) {
-            let is_listed = snapshot.brief_if_listed(old.row)?.is_some();
             let has_expired = matches!(brief.kind, Kind::Merged(own) if own < snapshot.first_row);
             self.note_replacement(*id, old, brief);
-            removals.extend(is_listed.then_some(old));
-            removals.extend((has_expired || !is_listed).then(|| brief.removal(row)));
+            removals.push(old);
+            removals.extend(has_expired.then(|| brief.removal(row)));
         }
         drop(snapshot);
-        self.append(chunk, removals, 0)
+        self.append(chunk, removals, 0).map(|()| true)
     }
 }

@@ -235,3 +235,34 @@ fn the_calls_of_a_trace_expire_with_it() {
     let link = json!({"parent": "shop", "child": "mail", "callCount": stored});
     await_calls(&query, (stored > 0).then_some(link).into_iter().collect());
 }
+
+#[test]
+fn a_late_call_of_a_sampled_trace_that_then_fails_counts_once_for_a_new_server() {
+    const TRACES: u64 = 500;
+    let world = World::new(1);
+    let live = Query::start(&world, "--no-report");
+    let mut up = world.up_live(
+        "--input otlp-json --collectors 1 --reach-time 200ms --lookback 30m --keep-percent 100",
+    );
+    let send = |ids, rest| {
+        let requests = (1..=TRACES).map(|id| super::sampled::request(id, ids, [1_000, 5], rest));
+        world.append(0, String::from_iter(requests));
+    };
+    let calls = |query: &Query| {
+        query.get("/api/dependencies?endTs=9000&service=bank")["data"][0]["callCount"].clone()
+    };
+    send([1, 0], "web|pay|h|");
+    up.runs_until("the traces", || live.get("/api/etg/status")["sampled_traces"] == TRACES);
+    send([2, 1], "bank|charge|h|");
+    up.runs_until("the late spans", || calls(&live) == TRACES);
+    send([3, 1], "mail|send|h|error=1");
+    world.end_streams();
+    up.succeeds();
+    // Merging and superseding run side by side, so each server is one try at their race.
+    for server in 0..5 {
+        assert_eq!(
+            calls(&Query::of_ended(&world, &format!("--no-report --index new-{server}"))),
+            TRACES
+        );
+    }
+}
