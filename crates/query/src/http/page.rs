@@ -162,8 +162,9 @@ pub async fn traces(
     let is_over_limit = params.parsed("over_limit")?;
     let mut search = Search { group, is_over_limit, ..search(&app, &params).await? };
     if group.is_none() {
-        let is_named = search.criteria.id.is_some() || search.criteria.id_part.is_some();
-        let by_default: &[Class] = if is_named { &[] } else { &[Class::Error] };
+        let by_default: &[Class] = if search.criteria.id.is_some() { &[] } else { &[Class::Error] };
+        search.finds_ids_in_all_classes =
+            search.criteria.id_part.is_some() && params.text("class").is_none();
         search.classes = params.parsed_by("class", classes)?.unwrap_or(by_default);
     }
     let (readings, is_in_period) = (search.criteria.readings(), search.seconds.is_some());
@@ -172,7 +173,8 @@ pub async fn traces(
     let found = app.read(move |source, reader| {
         let mut pager =
             Pager { reader, loading: source.loading(limits), moved: Default::default() };
-        let has_sampled = search.classes.iter().any(|it| !it.has_failed())
+        let has_sampled = search.finds_ids_in_all_classes
+            || search.classes.iter().any(|it| !it.has_failed())
             || search.classes.is_empty() && group.is_none_or(|id| !reader.has_failed(id));
         let knows_all_moves = source.index.moved_since(since_micros, has_sampled, &mut pager.moved);
         let (traces, next) = pager.page(&search, cursor, limit)?;

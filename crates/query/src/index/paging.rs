@@ -80,9 +80,13 @@ impl Pager<'_> {
     ) -> Result<(Vec<Summary>, Option<Cursor>)> {
         let mut traces = Vec::new();
         if search.criteria.id_part.is_some() && !cursor.is_past_ids {
+            let classes = if search.finds_ids_in_all_classes { &[] } else { search.classes };
             let rest;
-            (traces, rest) =
-                self.pass(&Search { seconds: None, ..search.clone() }, cursor.before, limit)?;
+            (traces, rest) = self.pass(
+                &Search { seconds: None, classes, ..search.clone() },
+                cursor.before,
+                limit,
+            )?;
             if let Some(before) = rest {
                 return Ok((traces, Some(Cursor { before, ..cursor })));
             }

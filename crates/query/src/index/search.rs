@@ -34,6 +34,8 @@ pub struct Search {
     pub except_groups: Vec<i64>,
     /// Only traces of these classes, unless there are none.
     pub classes: &'static [Class],
+    /// Whether a trace whose ID has the [digits](Criteria::id_part) is listed whatever its class.
+    pub finds_ids_in_all_classes: bool,
     /// Only the healthy traces that were kept at random.
     pub is_of_baseline: bool,
     /// Only the traces that the limit on exports has left out, or only the others.

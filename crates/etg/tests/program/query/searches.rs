@@ -87,3 +87,14 @@ fn the_spans_that_node_makes_beside_a_failed_call_do_not_hide_its_peer() {
     titles.sort();
     assert_eq!(titles, ["web -> bank: connection refused", "web -> fraud: name not resolved"]);
 }
+
+#[test]
+fn digits_in_some_id_bring_no_other_healthy_trace_into_the_list() {
+    let world = World::new(1);
+    for (id, tags) in [(0xa100_042b, ""), (1, "order=100042"), (2, "order=100042&error=1")] {
+        world.append(0, super::sampled::request(id, [1, 0], [id, 5], &format!("web|pay|h|{tags}")));
+    }
+    world.up("--input otlp-json --collectors 1 --reach-time 5s --keep-percent 100").succeeds();
+    let found = Query::of_ended(&world, "").search("100042");
+    assert_eq!(found, [0xa100_042b_u64, 2].map(|it| format!("{it:032x}")));
+}
