@@ -157,7 +157,9 @@ pub async fn traces(
     params: Parameters,
 ) -> Result<Json<Value>, ApiError> {
     let (group, limits) = (params.parsed("group")?, app.limits);
-    let cursor = params.parsed("before")?.unwrap_or_else(Cursor::begin);
+    let caught_up_micros = app.caught_up_micros.load(Relaxed);
+    let new_list = Cursor::begin().at_index(caught_up_micros);
+    let cursor = params.parsed("before")?.unwrap_or(new_list);
     let limit = params.parsed("limit")?.unwrap_or(LIST_DEFAULT).clamp(1, LIST_MAX);
     let is_over_limit = params.parsed("over_limit")?;
     let mut search = Search { group, is_over_limit, ..search(&app, &params).await? };
@@ -168,8 +170,8 @@ pub async fn traces(
         search.classes = params.parsed_by("class", classes)?.unwrap_or(by_default);
     }
     let (readings, is_in_period) = (search.criteria.readings(), search.seconds.is_some());
-    let since_micros = cursor.begun_micros.max(app.caught_up_micros.load(Relaxed));
-    let has_watched = params.text("before").is_none() || since_micros == cursor.begun_micros;
+    let since_micros = cursor.begun_micros.max(caught_up_micros);
+    let has_watched = cursor.index == new_list.index;
     let found = app.read(move |source, reader| {
         let mut pager =
             Pager { reader, loading: source.loading(limits), moved: Default::default() };

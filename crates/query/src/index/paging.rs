@@ -32,6 +32,8 @@ const TOP: Place = Place { failed: i64::MAX, rank: 0 };
 #[derive(Clone, Copy, Debug)]
 pub struct Cursor {
     pub begun_micros: u64,
+    /// Identifies the index at which it was begun. Any other has learned of the same moves at other times.
+    pub index: u64,
     is_past_ids: bool,
     before: Place,
 }
@@ -39,13 +41,25 @@ pub struct Cursor {
 impl Cursor {
     /// That of a new list. It must be made before the [`Reader`], which then has every earlier move.
     pub fn begin() -> Self {
-        Self { begun_micros: now_micros(), is_past_ids: false, before: TOP }
+        Self { begun_micros: now_micros(), index: 0, is_past_ids: false, before: TOP }
+    }
+
+    /// The same, begun at this `index`.
+    pub fn at_index(self, index: u64) -> Self {
+        Self { index, ..self }
     }
 }
 
 impl fmt::Display for Cursor {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}.{}.{}", self.before, self.begun_micros, u8::from(self.is_past_ids))
+        write!(
+            f,
+            "{}.{}.{}.{}",
+            self.before,
+            self.begun_micros,
+            self.index,
+            u8::from(self.is_past_ids)
+        )
     }
 }
 
@@ -54,9 +68,16 @@ impl FromStr for Cursor {
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         let cursor = || {
-            let [before, begun, pass] = Vec::from_iter(text.split('.'))[..] else { return None };
+            let [before, begun, index, pass] = Vec::from_iter(text.split('.'))[..] else {
+                return None;
+            };
             let (before, begun_micros) = (before.parse().ok()?, begun.parse().ok()?);
-            Some(Self { begun_micros, is_past_ids: pass == "1", before })
+            Some(Self {
+                begun_micros,
+                index: index.parse().ok()?,
+                is_past_ids: pass == "1",
+                before,
+            })
         };
         cursor().ok_or("give the `next` of an earlier reply")
     }

@@ -42,6 +42,10 @@ fn two_servers_page_alike_through_traces_that_failed_in_one_instant() {
     for servers in [[&first, &second], [&second, &first]] {
         assert_eq!(pages(&servers, "limit=1", ""), ["6", "5", "4", "3", "2", "1"]);
     }
+    let next = text(&first.get("/api/etg/traces?limit=1")["next"]);
+    let may_skip = [first, second]
+        .map(|it| it.get(&format!("/api/etg/traces?before={next}"))["may_skip"].take());
+    assert_eq!(may_skip, [false, true]);
 }
 
 #[test]
