@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 
 use super::outcome::Outcome;
+use super::pause::Pause;
 use super::target::{Protocol, Target};
 use super::{grpc, http as over_http};
 use crate::ExportError;
@@ -16,6 +17,8 @@ const STALL_TIME: Duration = Duration::from_secs(5);
 #[derive(Clone)]
 pub struct Client {
     pub transport: Transport,
+    /// What the answers to the [attempts](Self::attempt) of this client and its clones have asked for.
+    pub pause: Pause,
     stall_time: Duration,
 }
 
@@ -47,7 +50,12 @@ impl Client {
         let transport = transport.map_err(|why| {
             ExportError::Refused(format!("check the URL and certificates: {why}"))
         })?;
-        Ok(Self { transport, stall_time: STALL_TIME.min(target.timeout) })
+        Ok(Self { transport, pause: Pause::default(), stall_time: STALL_TIME.min(target.timeout) })
+    }
+
+    /// A clone that does not share its pause with this client.
+    pub fn with_own_pause(&self) -> Self {
+        Self { pause: Pause::default(), ..self.clone() }
     }
 
     /// Drops a gRPC connection that is suspect because another has stalled. With HTTP, a timeout drops all of them.
@@ -64,10 +72,13 @@ impl Client {
         }
     }
 
-    /// As [`Self::send`], but it also tells whether the request has stalled.
+    /// As [`Self::send`], but it also notes a pause, and tells whether the request has stalled.
     pub async fn attempt(&mut self, body: Bytes) -> Attempt {
         let began = Instant::now();
         let outcome = self.send(body).await;
+        if let Outcome::Retry { after, .. } = outcome {
+            self.pause.extend(after);
+        }
         let has_stalled = began.elapsed() >= self.stall_time
             && matches!(outcome, Outcome::Retry { after: Duration::ZERO, .. } | Outcome::Failed(_));
         Attempt { outcome, has_stalled }

@@ -4,19 +4,19 @@
 //! *scattered* instead: its traces are sent in 32 groups at once. New traces wait for one such round at most, and the groups
 //! that stall again are left over. Once those are set aside, they are scattered further, beside the sending of new traces.
 
-use std::cell::{Cell, LazyCell};
-use std::rc::Rc;
+use std::cell::LazyCell;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::future::join_all;
-use tokio::time::{sleep, sleep_until};
+use tokio::time::sleep;
 use tracing::warn;
 
 use super::backlog::{RETRY_BACKOFF_MAX, backoff};
 use super::client::{Attempt, Client};
 use super::in_flight::REQUESTS_MAX;
 use super::outcome::Outcome;
+use super::pause::Pause;
 use super::rejections::{Rejections, describe};
 use super::request::{Request, Spans};
 use super::size_limit::SizeLimit;
@@ -25,8 +25,6 @@ use crate::health::ShareHealth;
 
 /// The longest pause between two attempts to reach a backend that is unavailable.
 const BACKOFF_MAX: Duration = Duration::from_secs(10);
-/// A backend that asks for a longer pause gets this one.
-const QUIET_MAX: Duration = Duration::from_secs(3_600);
 /// After so many refusals in a row, the rest of a batch is left over unsent. That is enough to find
 /// a few bad traces by halving, and spares a backend that refuses everything.
 const REFUSALS_IN_A_ROW_MAX: u32 = 64;
@@ -87,10 +85,8 @@ pub struct Delivery {
     pub is_ending: bool,
     /// How many batches of new spans in a row have brought only requests for a retry.
     unavailable_batches: u32,
-    /// The backend has asked for no request before this time.
-    quiet_until: Rc<Cell<Instant>>,
-    /// That time of the delivery of new traces, if this is [another](Self::beside).
-    leader_quiet_until: Option<Rc<Cell<Instant>>>,
+    /// The pause of the delivery of new traces, if this is [another](Self::beside).
+    leader_pause: Pause,
 }
 
 impl Delivery {
@@ -111,18 +107,21 @@ impl Delivery {
             is_accepting: false,
             is_ending: false,
             unavailable_batches: 0,
-            quiet_until: Cell::new(Instant::now()).into(),
-            leader_quiet_until: None,
+            leader_pause: Pause::default(),
         }
     }
 
     /// A delivery that works beside this one. It keeps the pauses that this one is asked for, but holds this one to none
     /// of its own.
     pub fn beside(&self) -> Self {
-        let (client, health) = (self.client.clone(), self.health.clone());
-        let other =
-            Self::new(client, health, self.size_limit.configured_bytes, self.stops_on_rejection);
-        Self { leader_quiet_until: Some(self.quiet_until.clone()), ..other }
+        let client = self.client.with_own_pause();
+        let other = Self::new(
+            client,
+            self.health.clone(),
+            self.size_limit.configured_bytes,
+            self.stops_on_rejection,
+        );
+        Self { leader_pause: self.client.pause.clone(), ..other }
     }
 
     /// Sends `request`, and returns what the backend has not accepted of it. If it was sent already, `answer` stands
@@ -231,9 +230,9 @@ impl Delivery {
         Ok((tally, Leftover { failed, untried }))
     }
 
-    /// The largest request that may be sent right now. That is none while the backend has asked for a pause.
+    /// The largest request that may be sent right now.
     pub fn allowed_bytes(&self) -> usize {
-        if Instant::now() < self.quiet_until.get() { 0 } else { self.size_limit.bytes() }
+        self.size_limit.bytes()
     }
 
     /// Draws the conclusions about the backend from the `tally` of one batch.
@@ -331,8 +330,9 @@ impl Delivery {
     }
 
     async fn await_end_of_pause(&self) {
-        for time in std::iter::once(&self.quiet_until).chain(&self.leader_quiet_until) {
-            sleep_until(time.get().into()).await;
+        let pauses = [&self.client.pause, &self.leader_pause];
+        while let Some(pause) = pauses.iter().find(|it| !it.is_over()) {
+            pause.wait().await;
         }
     }
 
@@ -367,9 +367,8 @@ impl Delivery {
                     self.client.disconnect();
                     return attempt;
                 }
-                Outcome::Retry { after, .. } => {
-                    self.quiet_until.set(Instant::now() + after.min(QUIET_MAX));
-                    pause = pause.max(after.min(QUIET_MAX));
+                Outcome::Retry { .. } => {
+                    pause = pause.max(self.client.pause.remaining());
                     if !std::mem::take(&mut may_repeat) {
                         return attempt;
                     }

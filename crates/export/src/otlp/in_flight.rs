@@ -4,7 +4,8 @@
 //! slow gets many requests at once, and one that is unwell gets no more than it would from a single sender.
 //!
 //! A batch that is accepted gives its place up at once, even if an earlier one has no answer yet. So a request that hangs
-//! holds the checkpoint back until its timeout, but no later trace.
+//! holds the checkpoint back until its timeout, but no later trace. A pause that the backend asks for begins with
+//! that answer, and not only when its batch is handed on.
 
 use std::collections::VecDeque;
 
@@ -92,12 +93,15 @@ impl InFlight {
             let has_room = self.unaccepted < self.requests_max
                 && self.entries.len() < ENTRIES_MAX
                 && self.end.is_none();
+            // With nothing in flight, a batch is handed on unsent instead, so that empty ones still move the checkpoint.
+            let is_pausing = !self.entries.is_empty() && !self.unused.pause.is_over();
             tokio::select! {
                 biased;
                 Some(joined) = self.requests.join_next() => {
                     self.note_answer(joined.expect("a panic ends the process"));
                 }
-                ready = self.batches.next(), if has_room => match ready {
+                () = self.unused.pause.wait(), if is_pausing => {}
+                ready = self.batches.next(), if has_room && !is_pausing => match ready {
                     Ok(ready) => self.send(ready, bytes_max),
                     Err(error) => self.end = Some(Err(error)),
                 },
@@ -113,8 +117,8 @@ impl InFlight {
 
     fn send(&mut self, mut ready: Ready<Body>, bytes_max: usize) {
         // The pieces of a trace must arrive in order.
-        let body =
-            ready.encoded.take().filter(|it| it.len() <= bytes_max && !self.is_within_a_trace);
+        let may_send = !self.is_within_a_trace && self.unused.pause.is_over();
+        let body = ready.encoded.take().filter(|it| may_send && it.len() <= bytes_max);
         let (number, is_awaited) = (self.handed_on + self.entries.len(), body.is_some());
         if let Some(body) = body {
             let mut client = self.idle.pop().unwrap_or_else(|| self.unused.clone());

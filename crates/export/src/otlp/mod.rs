@@ -16,6 +16,7 @@ mod in_flight;
 mod metrics;
 mod metrics_round;
 mod outcome;
+mod pause;
 mod probe;
 mod progress;
 mod rejections;

@@ -8,7 +8,7 @@ use etg_harness::Signal;
 
 use super::failing::{assert_has_all, export_one_more, picky_backend};
 use super::otlp::{PROTOCOLS, export};
-use super::receiver::{Answer, Receiver};
+use super::receiver::{Answer, Receiver, THROTTLE};
 use super::shares::{IN_TIME, Producer};
 use super::*;
 
@@ -24,6 +24,26 @@ fn new_traces_go_on_while_a_request_hangs() {
             receiver.calls().iter().any(|it| it.answer == Answer::Silence)
         });
         (2..6).for_each(|id| export_one_more(&world, &receiver, &id.to_string()));
+    }
+}
+
+#[test]
+fn a_pause_is_kept_while_an_earlier_request_hangs() {
+    for protocol in PROTOCOLS {
+        let receiver = Receiver::start(|call, _| match call {
+            4 => Answer::Silence,
+            5 => Answer::Throttle,
+            _ => Answer::Accept,
+        });
+        let world = World::new(1);
+        let _up = world.up_live(IN_TIME);
+        let mut exporter = export(&world, &receiver, protocol, "--timeout 1h");
+        for calls in 1..=7 {
+            append_trace(&world, &calls.to_string(), 1, 100);
+            exporter.runs_until("the next request", || receiver.calls().len() >= calls);
+        }
+        let calls = receiver.calls();
+        assert!(calls[6].at - calls[5].at >= THROTTLE);
     }
 }
 
