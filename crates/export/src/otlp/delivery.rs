@@ -1,14 +1,21 @@
 //! Sends a request, and halves it as need be, until each span is accepted or is known to be left over.
 //!
 //! Halving is too slow if each failure takes a timeout. So a request that has [stalled](Attempt::has_stalled) is
-//! *scattered* instead: its traces are sent in 32 groups at once. New traces wait for one such round at most, and the groups
+//! *scattered* instead: its traces are sent in 32 groups, side by side. New traces wait for one such round at most, and the groups
 //! that stall again are left over. Once those are set aside, they are scattered further, beside the sending of new traces.
+//!
+//! The backend may also be just too slow for the whole request, and then all groups at once would stall too. So a round has a
+//! slow start: it begins with four groups, and each prompt answer lets one more be in flight. A group that stalls ends that, as
+//! the others would otherwise take a timeout for every four.
 
 use std::cell::LazyCell;
+use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::sync::Semaphore;
 use tokio::time::sleep;
 use tracing::warn;
 
@@ -25,6 +32,8 @@ use crate::health::ShareHealth;
 
 /// The longest pause between two attempts to reach a backend that is unavailable.
 const BACKOFF_MAX: Duration = Duration::from_secs(10);
+/// So many groups of a scattered request are sent at first.
+const FIRST_GROUPS: usize = 4;
 /// After so many refusals in a row, the rest of a batch is left over unsent. That is enough to find
 /// a few bad traces by halving, and spares a backend that refuses everything.
 const REFUSALS_IN_A_ROW_MAX: u32 = 64;
@@ -87,6 +96,8 @@ pub struct Delivery {
     unavailable_batches: u32,
     /// The pause of the delivery of new traces, if this is [another](Self::beside).
     leader_pause: Pause,
+    /// A permit for each request that this delivery and its [twins](Self::twin) may have in flight. Further ones wait.
+    requests: Rc<Semaphore>,
 }
 
 impl Delivery {
@@ -108,20 +119,27 @@ impl Delivery {
             is_ending: false,
             unavailable_batches: 0,
             leader_pause: Pause::default(),
+            requests: Semaphore::new(REQUESTS_MAX).into(),
         }
     }
 
     /// A delivery that works beside this one. It keeps the pauses that this one is asked for, but holds this one to none
     /// of its own.
     pub fn beside(&self) -> Self {
-        let client = self.client.with_own_pause();
-        let other = Self::new(
-            client,
-            self.health.clone(),
-            self.size_limit.configured_bytes,
-            self.stops_on_rejection,
-        );
-        Self { leader_pause: self.client.pause.clone(), ..other }
+        Self {
+            client: self.client.with_own_pause(),
+            leader_pause: self.client.pause.clone(),
+            requests: Semaphore::new(REQUESTS_MAX).into(),
+            ..self.twin()
+        }
+    }
+
+    /// A delivery that shares this one's pauses and its limit on requests.
+    pub fn twin(&self) -> Self {
+        let (client, health) = (self.client.clone(), self.health.clone());
+        let new =
+            Self::new(client, health, self.size_limit.configured_bytes, self.stops_on_rejection);
+        Self { leader_pause: self.leader_pause.clone(), requests: self.requests.clone(), ..new }
     }
 
     /// Sends `request`, and returns what the backend has not accepted of it. If it was sent already, `answer` stands
@@ -145,20 +163,31 @@ impl Delivery {
         self.deliver_all(groups, origin).await
     }
 
-    /// Sends the traces of `request` in groups, all at once, but for groups that are too large. The result has the accepted
+    /// Sends the traces of `request` in groups, side by side, but for groups that are too large. The result has the accepted
     /// groups on top, so that no run of refusals leaves them over.
     async fn scatter<'a, T: Spans>(&mut self, request: &Request<'a, T>) -> Stack<'a, T> {
-        self.await_end_of_pause().await;
         self.client.disconnect();
-        let this = &*self;
-        let send = |group: Request<'a, T>| async move {
-            let body = group.encode();
-            if body.len() > this.size_limit.bytes() {
-                return (group, None);
+        let mut groups =
+            Vec::from_iter(request.groups(REQUESTS_MAX).into_iter().map(|it| (it, None)));
+        let (this, mut unsent) = (&*self, 0..groups.len());
+        let (mut in_flight, mut in_flight_max) = (FuturesUnordered::new(), FIRST_GROUPS);
+        loop {
+            while in_flight.len() < in_flight_max
+                && let Some(place) = unsent.next()
+            {
+                let body = groups[place].0.encode();
+                if body.len() <= this.size_limit.bytes() {
+                    in_flight.push(async move {
+                        let _permit = this.requests.acquire().await;
+                        this.await_end_of_pause().await;
+                        (place, this.client.clone().attempt(body.into()).await)
+                    });
+                }
             }
-            (group, Some(this.client.clone().attempt(body.into()).await))
-        };
-        let mut groups = join_all(request.groups(REQUESTS_MAX).into_iter().map(send)).await;
+            let Some((place, attempt)) = in_flight.next().await else { break };
+            in_flight_max += if attempt.has_stalled { REQUESTS_MAX } else { 1 };
+            groups[place].1 = Some(attempt);
+        }
         groups.reverse();
         groups.sort_by_key(|it| it.1.as_ref().is_some_and(|it| it.outcome.failure().is_none()));
         groups
@@ -349,6 +378,7 @@ impl Delivery {
             let attempt = match answer.take() {
                 Some(attempt) => attempt,
                 None => {
+                    let _permit = self.requests.acquire().await;
                     self.await_end_of_pause().await;
                     self.client.attempt(body()).await
                 }

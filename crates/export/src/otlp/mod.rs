@@ -256,7 +256,9 @@ impl Exporter<'_> {
             let (batch, mut rest) = (&ready.batch, Duration::ZERO);
             if let Some(request) = Request::of(&batch.traces, self.progress.spans_read) {
                 self.progress.spans_read += request.span_count();
-                if is_overtaken && self.set_aside.add(slice::from_ref(&request), true).await.is_ok()
+                // One stall is more likely a replica's fault than a trace's, so the request is first tried whole again.
+                if is_overtaken
+                    && self.set_aside.add(slice::from_ref(&request), false).await.is_ok()
                 {
                     let reason = attempt.as_ref().and_then(|it| it.outcome.failure());
                     let traces = request.parts.len();

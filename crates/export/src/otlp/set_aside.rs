@@ -4,7 +4,8 @@
 //! So they are copied into objects of their own before the checkpoint passes them, and are sent again from there.
 //!
 //! That happens beside the sending of new traces, so a backend that is slow to refuse these spans, or asks for a pause
-//! whenever it sees them, delays no others.
+//! whenever it sees them, delays no others. Nor does an object whose request hangs delay the other objects: they are
+//! sent beside it.
 //!
 //! The exporter goes through an object in *laps*, each of which may take several attempts. When spans are accepted,
 //! the object is replaced by one without them. A crash in between only repeats some spans.
@@ -13,11 +14,13 @@
 //! adds and replaces objects too. So the store says what is set aside, and the [`Queue`] is only a copy of its listing.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use etg_store::{CheckpointLog, CopiedTrace, ExporterName, SetAside, Share, Store, StoreError};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use tokio::time::sleep;
 use tracing::warn;
 
@@ -30,6 +33,9 @@ use crate::unavailable::retry_while_unavailable;
 
 /// An object takes no more spans once it has so many bytes.
 const OBJECT_BYTES: usize = 4 << 20;
+/// A further object waits while so many are being sent, or while those have [`OBJECT_BYTES`] together. The latter bounds the
+/// memory, and the load on a backend that stalls because it is slow.
+const OBJECTS_AT_ONCE: usize = 16;
 /// What another process sets aside is found within this time.
 const LISTING_INTERVAL: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -67,6 +73,8 @@ pub struct Queue {
     exporter: ExporterName,
     share: Share,
     entries: RefCell<Vec<Entry>>,
+    /// The objects that are being sent, with their bytes. One that is still being read counts as full.
+    sending: RefCell<BTreeMap<SetAside, usize>>,
 }
 
 impl Queue {
@@ -76,7 +84,13 @@ impl Queue {
         share: Share,
     ) -> Result<Self, StoreError> {
         let (store, exporter) = (store.clone(), exporter.clone());
-        let queue = Self { store, exporter, share, entries: RefCell::default() };
+        let queue = Self {
+            store,
+            exporter,
+            share,
+            entries: RefCell::default(),
+            sending: RefCell::default(),
+        };
         queue.list().await.map(|()| queue)
     }
 
@@ -167,41 +181,74 @@ impl Queue {
     /// Sends the objects again as they fall due, until the exporter `is_over` with new traces.
     pub async fn keep_retrying(
         &self,
-        mut delivery: Delivery,
+        delivery: Delivery,
         (log, job): (&CheckpointLog, &Job),
         is_over: &Cell<bool>,
     ) -> Result<(), ExportError> {
         let (mut listed_at, mut rests_until) = (Instant::now(), Instant::now());
-        while !is_over.get() {
+        let mut idle = Vec::from_iter((0..OBJECTS_AT_ONCE).map(|_| delivery.twin()));
+        let mut attempts = FuturesUnordered::new();
+        while !(is_over.get() && attempts.is_empty()) {
             let now = Instant::now();
             if now - listed_at > LISTING_INTERVAL {
                 listed_at = now;
                 self.list().await?;
             }
-            if rests_until <= now
-                && let Some(tally) = self.retry(now, &mut delivery, job).await?
+            if !is_over.get()
+                && rests_until <= now
+                && !idle.is_empty()
+                && let Some(entry) = self.take_due(now)
             {
-                delivery.rejections.save(log).await?;
-                rests_until =
-                    Instant::now() + delivery.rest_after_retry(&tally, now).unwrap_or_default();
-            } else {
-                sleep(POLL_INTERVAL).await;
+                let mut delivery = idle.pop().expect("one is idle");
+                attempts.push(async move {
+                    (self.send(entry, &mut delivery, job).await, delivery, now)
+                });
+            }
+            tokio::select! {
+                Some((tally, mut delivery, began)) = attempts.next() => {
+                    let tally = tally?;
+                    delivery.rejections.save(log).await?;
+                    // A stall has been a rest already, and says nothing about the other objects.
+                    let rest = delivery.rest_after_retry(&tally, began).filter(|_| !tally.has_stalled);
+                    rests_until = rests_until.max(Instant::now() + rest.unwrap_or_default());
+                    idle.push(delivery);
+                }
+                () = sleep(POLL_INTERVAL) => {}
             }
         }
         Ok(())
     }
 
-    /// Makes one attempt with an object that is due at `now`, if there is one. Those that have failed least go first,
-    /// and of those the newest.
+    /// Makes one attempt with an object that is due at `now`, if there is one.
     pub async fn retry(
         &self,
         now: Instant,
         delivery: &mut Delivery,
         job: &Job,
     ) -> Result<Option<Tally>, ExportError> {
-        let Some(Entry { object, failures, tried, has_stalled, .. }) = self.first_due(now) else {
-            return Ok(None);
-        };
+        let Some(entry) = self.take_due(now) else { return Ok(None) };
+        self.send(entry, delivery, job).await.map(Some)
+    }
+
+    /// Makes one attempt with an entry that was [taken](Self::take_due), and gives it back.
+    async fn send(
+        &self,
+        entry: Entry,
+        delivery: &mut Delivery,
+        job: &Job,
+    ) -> Result<Tally, ExportError> {
+        let object = entry.object.clone();
+        let tally = self.attempt(entry, delivery, job).await;
+        self.sending.borrow_mut().remove(&object);
+        tally
+    }
+
+    async fn attempt(
+        &self,
+        Entry { object, failures, tried, has_stalled, .. }: Entry,
+        delivery: &mut Delivery,
+        job: &Job,
+    ) -> Result<Tally, ExportError> {
         let traces = match retry_while_unavailable(async || {
             self.store.read_set_aside(&object).await
         })
@@ -215,15 +262,17 @@ impl Queue {
                 self.forget(&object);
                 // It may have been replaced.
                 self.list().await?;
-                return Ok(Some(Tally::default()));
+                return Ok(Tally::default());
             }
             Err(StoreError::Damaged { .. }) => {
                 job.health.count_expired(object.spans);
                 self.delete(&object).await?;
-                return Ok(Some(Tally::default()));
+                return Ok(Tally::default());
             }
             Err(error) => return Err(error.into()),
         };
+        let bytes = traces.iter().flat_map(|trace| &trace.1).map(Vec::len).sum();
+        self.sending.borrow_mut().insert(object.clone(), bytes);
         let [mut kept, untried] = split(&traces, tried).map(Vec::from_iter);
         let (mut tally, mut unsent) = (Tally::default(), Vec::new());
         for request in untried {
@@ -254,12 +303,20 @@ impl Queue {
         for object in objects {
             self.put(Entry { object, failures, tried, due, has_stalled: tally.has_stalled });
         }
-        Ok(Some(tally))
+        Ok(tally)
     }
 
-    fn first_due(&self, now: Instant) -> Option<Entry> {
-        let entries = self.entries.borrow();
-        entries.iter().rev().filter(|it| it.due <= Some(now)).min_by_key(|it| it.failures).cloned()
+    /// Marks an object that is due at `now` as being sent, if there is room for one. Those that have failed least go first,
+    /// and of those the newest.
+    fn take_due(&self, now: Instant) -> Option<Entry> {
+        let (entries, mut sending) = (self.entries.borrow(), self.sending.borrow_mut());
+        if sending.values().sum::<usize>() >= OBJECT_BYTES {
+            return None;
+        }
+        let is_due = |it: &&Entry| it.due <= Some(now) && !sending.contains_key(&it.object);
+        let entry = entries.iter().rev().filter(is_due).min_by_key(|it| it.failures)?;
+        sending.insert(entry.object.clone(), OBJECT_BYTES);
+        Some(entry.clone())
     }
 
     async fn delete(&self, object: &SetAside) -> Result<(), StoreError> {

@@ -48,6 +48,41 @@ fn a_pause_is_kept_while_an_earlier_request_hangs() {
 }
 
 #[test]
+fn what_is_set_aside_is_sent_beside_an_object_whose_request_hangs() {
+    let is_mended = std::sync::Arc::new(std::sync::atomic::AtomicBool::new(false));
+    let (flag, has_hung) = (is_mended.clone(), std::sync::atomic::AtomicBool::new(false));
+    let receiver =
+        Receiver::start(move |_, spans| match spans.keys().any(|id| id.contains("bad")) {
+            true if !flag.load(SeqCst) => Answer::Fail,
+            true if !has_hung.swap(true, SeqCst) => Answer::Silence,
+            _ => Answer::Accept,
+        });
+    let world = World::new(1);
+    let _up = world.up_live(IN_TIME);
+    let mut exporter = export(&world, &receiver, "http", "--timeout 1h");
+    let objects =
+        || fs::read_dir(world.path("store/exports/http/set-aside")).map_or(0, Iterator::count);
+    for number in 1..=3 {
+        append_trace(&world, &format!("bad{number}"), 1, 100);
+        export_one_more(&world, &receiver, &number.to_string());
+        exporter.runs_until("its object", || objects() >= number);
+    }
+    is_mended.store(true, SeqCst);
+    exporter.runs_until("all but the trace that hangs", || receiver.taken().len() == 5);
+}
+
+#[test]
+fn a_request_that_has_stalled_is_not_sent_again_all_at_once() {
+    let (world, receiver) = (World::new(1), Receiver::start(|_, _| Answer::Silence));
+    Producer { world: &world, traces: 0 }.add(500);
+    world.up(IN_TIME).succeeds();
+    let mut exporter = export(&world, &receiver, "http", "--timeout 6s");
+    exporter.runs_until("five groups", || receiver.calls().len() > 5);
+    let calls = receiver.calls();
+    assert!((calls[5].at - calls[0].at).as_secs() >= 8, "the fifth group awaits a second timeout");
+}
+
+#[test]
 fn the_traces_around_one_that_gets_no_answer_wait_for_few_timeouts() {
     for protocol in PROTOCOLS {
         let (world, (receiver, is_picky)) = (World::new(1), picky_backend(Answer::Silence));
