@@ -1,5 +1,7 @@
 //! A client for an OTLP receiver, over either transport.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -19,6 +21,8 @@ pub struct Client {
     pub transport: Transport,
     /// What the answers to the [attempts](Self::attempt) of this client and its clones have asked for.
     pub pause: Pause,
+    /// Whether any of those attempts was accepted.
+    pub has_accepted: Arc<AtomicBool>,
     stall_time: Duration,
 }
 
@@ -50,7 +54,12 @@ impl Client {
         let transport = transport.map_err(|why| {
             ExportError::Refused(format!("check the URL and certificates: {why}"))
         })?;
-        Ok(Self { transport, pause: Pause::default(), stall_time: STALL_TIME.min(target.timeout) })
+        Ok(Self {
+            transport,
+            pause: Pause::default(),
+            has_accepted: Arc::default(),
+            stall_time: STALL_TIME.min(target.timeout),
+        })
     }
 
     /// A clone that does not share its pause with this client.
@@ -79,6 +88,7 @@ impl Client {
         if let Outcome::Retry { after, .. } = outcome {
             self.pause.extend(after);
         }
+        self.has_accepted.fetch_or(outcome.failure().is_none(), Relaxed);
         let has_stalled = began.elapsed() >= self.stall_time
             && matches!(outcome, Outcome::Retry { after: Duration::ZERO, .. } | Outcome::Failed(_));
         Attempt { outcome, has_stalled }

@@ -10,6 +10,7 @@
 
 use std::cell::LazyCell;
 use std::rc::Rc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -270,7 +271,7 @@ impl Delivery {
         self.size_limit.acquit();
         // A foreign answer means a wrong address only if nothing has ever been accepted. Otherwise it may be
         // a firewall's page for one trace, which must not keep the others back.
-        if tally.foreign > 0 && origin == Origin::New && !self.has_accepted {
+        if tally.foreign > 0 && origin == Origin::New && !self.client.has_accepted.load(Relaxed) {
             return Err(self.refusal());
         }
         self.is_accepting = tally.accepted > 0 || self.is_accepting && origin != Origin::New;

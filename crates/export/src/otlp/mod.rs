@@ -147,7 +147,13 @@ pub async fn run(
     let shares = (claim(store, manifest, &settings).await?, settings.shares);
     let losses = Arc::<Mutex<Losses>>::default();
     let noted = losses.clone();
-    let export = async move |job: &Job| export(job, &settings, &noted).await;
+    // An acceptance shows that the address is right for the whole process, whichever shares it runs later.
+    let has_accepted = Arc::default();
+    let export = async move |job: &Job| {
+        let mut client = Client::new(&settings.target)?;
+        client.has_accepted = Arc::clone(&has_accepted);
+        export(job, client, &settings, &noted).await
+    };
     sharing::run((store, manifest), shares, health, export).await?;
     Ok(Losses { rejected_spans: health.rejected_spans(), ..*losses.lock().unwrap() })
 }
@@ -180,11 +186,12 @@ async fn claim(
 /// Exports one share. If that is finished and lacks spans, it notes that in `losses`.
 async fn export(
     job: &Job,
+    client: Client,
     settings: &Settings,
     losses: &Mutex<Losses>,
 ) -> Result<Ended, ExportError> {
     let Settings { ref target, ref name, request_bytes_max, stops_on_rejection, .. } = *settings;
-    let (Source { store, manifest, share, .. }, client) = (&job.source, Client::new(target)?);
+    let Source { store, manifest, share, .. } = &job.source;
     let delivery =
         Delivery::new(client.clone(), job.health.clone(), request_bytes_max, stops_on_rejection);
     let (patience, target) = (target.timeout, target.fingerprint(manifest.id));

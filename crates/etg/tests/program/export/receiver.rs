@@ -35,6 +35,8 @@ pub enum Answer {
     Ban,
     /// Calls something too large, and does not say whether that is the request. It is for HTTP only.
     TooLarge,
+    /// A web page with the status 200, over HTTP only.
+    Page,
     Invalid,
     /// An internal error, which does not say whether the spans or the receiver are to blame.
     Fail,
@@ -127,6 +129,7 @@ impl Service {
                 (StatusCode::TOO_MANY_REQUESTS, [("retry-after", 3_600)]).into_response()
             }
             Answer::TooLarge => (StatusCode::BAD_REQUEST, "value too large").into_response(),
+            Answer::Page => axum::response::Html("<p>Back soon</p>").into_response(),
             Answer::Invalid => (StatusCode::BAD_REQUEST, "a bad span").into_response(),
             Answer::Fail => (StatusCode::INTERNAL_SERVER_ERROR, "a crash").into_response(),
             Answer::Unauthenticated => (StatusCode::UNAUTHORIZED, "a bad token").into_response(),
@@ -151,7 +154,7 @@ impl TraceService for Service {
                 let pause = ErrorDetails::with_retry_info(Some(THROTTLE));
                 Status::with_error_details(Code::ResourceExhausted, "slow down", pause)
             }
-            Answer::Ban | Answer::TooLarge => panic!("this answer is for HTTP"),
+            Answer::Ban | Answer::TooLarge | Answer::Page => panic!("this answer is for HTTP"),
             Answer::Invalid => Status::invalid_argument("a bad span"),
             Answer::Fail => Status::internal("a crash"),
             Answer::Unauthenticated => Status::unauthenticated("a bad token"),

@@ -150,6 +150,26 @@ fn an_exporter_that_wakes_reports_no_loss_of_what_another_has_sent_meanwhile() {
 }
 
 #[test]
+fn a_maintenance_page_does_not_end_a_process_that_has_had_another_share_accepted() {
+    let (world, (receiver, is_down)) = (World::new(1), failing::broken_backend(Answer::Page));
+    is_down.store(false, Relaxed);
+    let _up = world.up_live(IN_TIME);
+    let mut exporter = otlp::export(&world, &receiver, "http", "");
+    failing::export_one_more(&world, &receiver, "1");
+    is_down.store(true, Relaxed);
+    let divider = otlp::export(&world, &receiver, "http", "--shares 2");
+    crate::harness::wait_for("the division", || {
+        exporter.stderr().contains("is taken").then_some(())
+    });
+    drop(divider);
+    let mut producer = Producer { world: &world, traces: 0 };
+    producer.until_logged(&mut exporter, "will be sent again later", 1);
+    linger(3);
+    is_down.store(false, Relaxed);
+    exporter.runs_until("every trace", || receiver.taken().len() as u64 == producer.traces + 1);
+}
+
+#[test]
 fn kafka_gets_each_trace_once_while_the_export_is_divided_and_its_processes_are_lost() {
     divide_and_lose_kafka_exporters("");
 }
