@@ -42,12 +42,18 @@ pub enum ExporterTag {
     Target,
     /// Raised whenever an export to Kafka is to start over.
     Generation,
+    /// Set once an OTLP backend has dropped spans from a request that it accepted.
+    HasRejections,
+    /// Set once the store has lost spans before an OTLP backend accepted them.
+    HasLosses,
 }
 
 fn tag_name(exporter: &ExporterName, tag: ExporterTag) -> Path {
     exporter.folder().join(match tag {
         ExporterTag::Target => "target",
         ExporterTag::Generation => "generation",
+        ExporterTag::HasRejections => "has-rejections",
+        ExporterTag::HasLosses => "has-losses",
     })
 }
 

@@ -13,6 +13,7 @@ mod delivery;
 mod grpc;
 mod http;
 mod in_flight;
+mod losses;
 mod metrics;
 mod metrics_round;
 mod outcome;
@@ -41,6 +42,7 @@ use self::backlog::{Stretch, backoff};
 use self::client::{Attempt, Client};
 use self::delivery::{Delivery, Origin, Tally};
 use self::in_flight::{Body, Entry, InFlight};
+pub use self::losses::Losses;
 pub use self::metrics::MetricsSender;
 use self::progress::Progress;
 use self::request::Request;
@@ -108,17 +110,6 @@ impl Settings {
     }
 }
 
-/// What a finished export lacks.
-#[derive(Clone, Copy, Default)]
-pub struct Losses {
-    /// How many spans the receiver has dropped from requests that it accepted, in this run.
-    pub rejected_spans: u64,
-    /// Whether that has happened in any run.
-    pub has_rejections: bool,
-    /// Whether that has happened, or retention has deleted traces before they were accepted.
-    pub has_any: bool,
-}
-
 /// Makes retention wait for an export that is yet to be [run], unless it is registered already.
 pub async fn register(
     store: &Store,
@@ -146,7 +137,7 @@ pub async fn run(
     retry_while_unavailable(async || register(store, manifest, &settings).await).await?;
     let shares = (claim(store, manifest, &settings).await?, settings.shares);
     let losses = Arc::<Mutex<Losses>>::default();
-    let noted = losses.clone();
+    let (noted, name) = (losses.clone(), shares.0.name.clone());
     // An acceptance shows that the address is right for the whole process, whichever shares it runs later.
     let has_accepted = Arc::default();
     let export = async move |job: &Job| {
@@ -155,7 +146,8 @@ pub async fn run(
         export(job, client, &settings, &noted).await
     };
     sharing::run((store, manifest), shares, health, export).await?;
-    Ok(Losses { rejected_spans: health.rejected_spans(), ..*losses.lock().unwrap() })
+    let losses = Losses { rejected_spans: health.rejected_spans(), ..*losses.lock().unwrap() };
+    Ok(retry_while_unavailable(async || losses.and_recorded(store, &name).await).await?)
 }
 
 /// Takes the export's name for its target, which displaces every process that has another.
@@ -206,8 +198,9 @@ async fn export(
     }
     info!("exporting as {name}, from {}", saved.position.checkpoint);
     let progress = Progress { target, ..saved };
-    let set_aside = &set_aside::Queue::open(store, &exporter, *share).await?;
-    let (second_delivery, log) = (delivery.beside(), registration.log.clone());
+    let set_aside =
+        &set_aside::Queue::open(store, &exporter, *share, registration.log.clone()).await?;
+    let second_delivery = delivery.beside();
     let mut exporter = Exporter {
         job,
         sizes: Sizes {
@@ -225,7 +218,7 @@ async fn export(
     let is_over = Cell::new(false);
     let (has_ended, ()) = tokio::try_join!(
         exporter.follow(client).inspect(|_| is_over.set(true)),
-        set_aside.keep_retrying(second_delivery, (&log, job), &is_over),
+        set_aside.keep_retrying(second_delivery, job, &is_over),
     )?;
     if !has_ended {
         return Ok(Ended::GivenUp);
@@ -429,11 +422,15 @@ impl Exporter<'_> {
 
     /// Saves the progress, unless another process of the export has got further.
     async fn save(&mut self) -> Result<(), ExportError> {
-        let Self {
-            delivery, registration, progress, job: Job { health, source, claim, .. }, ..
-        } = self;
+        let Self { delivery, registration, progress, job, .. } = self;
+        let Job { health, source, claim, .. } = job;
+        let known = (progress.has_rejections, progress.has_losses);
         progress.has_rejections |= health.rejected_spans() > 0;
         progress.has_losses |= health.has_lost_traces() || progress.has_rejections;
+        if known != (progress.has_rejections, progress.has_losses) {
+            // The checkpoint says the same, and must not wait for room that only it can make.
+            _ = losses::record(job).await;
+        }
         delivery.rejections.save(&registration.log).await?;
         let oldest = progress.backlog.start().unwrap_or(progress.position.checkpoint).window;
         while registration.saved.as_ref() != Some(progress) {

@@ -26,6 +26,7 @@ use tracing::warn;
 
 use super::backlog::{RETRY_BACKOFF_MAX, backoff};
 use super::delivery::{Delivery, Origin, Tally};
+use super::losses;
 use super::request::{Request, Spans};
 use crate::ExportError;
 use crate::sharing::Job;
@@ -72,6 +73,8 @@ pub struct Queue {
     store: Store,
     exporter: ExporterName,
     share: Share,
+    /// Takes the reports of rejections.
+    log: CheckpointLog,
     entries: RefCell<Vec<Entry>>,
     /// The objects that are being sent, with their bytes. One that is still being read counts as full.
     sending: RefCell<BTreeMap<SetAside, usize>>,
@@ -82,12 +85,14 @@ impl Queue {
         store: &Store,
         exporter: &ExporterName,
         share: Share,
+        log: CheckpointLog,
     ) -> Result<Self, StoreError> {
         let (store, exporter) = (store.clone(), exporter.clone());
         let queue = Self {
             store,
             exporter,
             share,
+            log,
             entries: RefCell::default(),
             sending: RefCell::default(),
         };
@@ -182,7 +187,7 @@ impl Queue {
     pub async fn keep_retrying(
         &self,
         delivery: Delivery,
-        (log, job): (&CheckpointLog, &Job),
+        job: &Job,
         is_over: &Cell<bool>,
     ) -> Result<(), ExportError> {
         let (mut listed_at, mut rests_until) = (Instant::now(), Instant::now());
@@ -205,9 +210,8 @@ impl Queue {
                 });
             }
             tokio::select! {
-                Some((tally, mut delivery, began)) = attempts.next() => {
+                Some((tally, delivery, began)) = attempts.next() => {
                     let tally = tally?;
-                    delivery.rejections.save(log).await?;
                     // A stall has been a rest already, and says nothing about the other objects.
                     let rest = delivery.rest_after_retry(&tally, began).filter(|_| !tally.has_stalled);
                     rests_until = rests_until.max(Instant::now() + rest.unwrap_or_default());
@@ -266,7 +270,7 @@ impl Queue {
             }
             Err(StoreError::Damaged { .. }) => {
                 job.health.count_expired(object.spans);
-                self.delete(&object).await?;
+                self.delete(&object, job).await?;
                 return Ok(Tally::default());
             }
             Err(error) => return Err(error.into()),
@@ -288,13 +292,14 @@ impl Queue {
         let (tried, is_lap_over) = (kept.iter().map(Request::span_count).sum(), unsent.is_empty());
         let mut objects = Vec::new();
         kept.extend(unsent);
+        delivery.rejections.save(&self.log).await?;
         if tally.accepted > 0 {
             // The object may be for another target by now.
             job.claim.confirm().await?;
         }
         // Without room for the replacement, the accepted spans are sent again with the others.
         if tally.accepted > 0 && self.write(&kept, &mut objects).await.is_ok() {
-            self.delete(&object).await?;
+            self.delete(&object, job).await?;
         } else {
             objects.push(object);
         }
@@ -319,7 +324,9 @@ impl Queue {
         Some(entry.clone())
     }
 
-    async fn delete(&self, object: &SetAside) -> Result<(), StoreError> {
+    /// Nothing would show a later run that spans of `object` were lost, so that is recorded first.
+    async fn delete(&self, object: &SetAside, job: &Job) -> Result<(), StoreError> {
+        retry_while_unavailable(async || losses::record(job).await).await?;
         self.forget(object);
         retry_while_unavailable(async || self.store.delete_set_aside(object).await).await
     }

@@ -339,6 +339,35 @@ fn a_rejection_fails_later_runs_too() {
 }
 
 #[test]
+fn so_does_the_rejection_of_a_trace_that_was_set_aside_if_no_checkpoint_follows() {
+    let (world, is_stuck) = (World::new(1), AtomicBool::new(false));
+    // The request with trace 2 hangs, which keeps the exporter from saving.
+    let receiver = Receiver::start(move |_, spans| {
+        if spans.keys().any(|id| id.ends_with("bad")) {
+            if is_stuck.load(SeqCst) { Answer::Partial } else { Answer::Fail }
+        } else if spans.keys().any(|id| id.ends_with('2')) && !is_stuck.swap(true, SeqCst) {
+            Answer::Silence
+        } else {
+            Answer::Accept
+        }
+    });
+    let mut up = world.up_live(shares::IN_TIME);
+    let mut exporter = export(&world, &receiver, "http", "--timeout 1h");
+    let objects =
+        || fs::read_dir(world.path("store/exports/http/set-aside")).map_or(0, Iterator::count);
+    append_trace(&world, "bad", 1, 100);
+    export_one_more(&world, &receiver, "1");
+    exporter.runs_until("the trace to be set aside", || objects() > 0);
+    linger(3);
+    append_trace(&world, "2", 1, 100);
+    exporter.runs_until("its rejection", || objects() == 0);
+    drop(exporter);
+    world.end_streams();
+    up.succeeds();
+    assert!(export(&world, &receiver, "http", "").fails().contains("were rejected"));
+}
+
+#[test]
 fn reports_of_rejections_take_bounded_room() {
     let world = finished_world();
     let folder = world.path("store/exports/grpc/rejected");
