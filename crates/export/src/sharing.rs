@@ -5,6 +5,7 @@
 //! processes run one share for a while, Kafka fences one of them, and an OTLP backend gets some traces twice.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -28,6 +29,8 @@ const DIVISION_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// A process that cannot deliver for this long leaves its shares to the others, for `FAILING_TIME`.
 const TROUBLE_TIME: Duration = Duration::from_secs(10);
 const FAILING_TIME: Duration = Duration::from_secs(60);
+/// A longer time between two heartbeats shows that the process was paused, or had no store.
+const BEAT_GAP_MAX: Duration = Duration::from_secs(5);
 /// A share that is given up has this long to finish its requests and save its checkpoint.
 const GRACE: Duration = Duration::from_secs(2);
 
@@ -157,6 +160,8 @@ struct Team<'a> {
     finished: BTreeSet<Share>,
     own: Member,
     failing_until: Instant,
+    /// The first and the last of the heartbeats that it has made without a [gap](BEAT_GAP_MAX).
+    beating: Range<Instant>,
     /// For each other process, its last beat and how many further looks have found that.
     heard: BTreeMap<u64, (u64, u32)>,
     looked_at: Instant,
@@ -166,7 +171,17 @@ impl<'a> Team<'a> {
     fn new(store: &'a Store, name: ExporterName) -> Self {
         let (own, now) = (Member { id: fastrand::u64(..), ..Member::default() }, Instant::now());
         let (finished, heard) = Default::default();
-        Self { store, name, count: 1, finished, own, failing_until: now, heard, looked_at: now }
+        Self {
+            store,
+            name,
+            count: 1,
+            finished,
+            own,
+            failing_until: now,
+            beating: now..now,
+            heard,
+            looked_at: now,
+        }
     }
 
     async fn divide(&mut self, count: u32) -> Result<(), StoreError> {
@@ -188,9 +203,7 @@ impl<'a> Team<'a> {
         if self.count == 1 {
             return Ok([Share::WHOLE].into());
         }
-        if health.has_been_in_trouble_for(TROUBLE_TIME) {
-            self.failing_until = self.looked_at + FAILING_TIME;
-        }
+        self.judge_itself(health);
         // A job that is blocked in a call to Kafka cannot stop in time. Its successor need not wait, as that fences it.
         let is_overdue = |at: &Instant| at.elapsed() > BEAT_INTERVAL + GRACE;
         let running = running.iter().filter(|(_, at)| !at.get().is_some_and(is_overdue));
@@ -214,6 +227,17 @@ impl<'a> Team<'a> {
             is_first.then(|| others.iter().filter_map(|it| it.health.clone()).collect()),
         );
         Ok(shares_of(&self.own, &others, self.count))
+    }
+
+    /// Notes whether this process is failing. That it has delivered nothing while it was paused, or had no store, says nothing
+    /// about its way to the target. So only the time since then counts.
+    fn judge_itself(&mut self, health: &Health) {
+        let (is_in_trouble, now) = (health.has_been_in_trouble_for(TROUBLE_TIME), Instant::now());
+        let since = if now - self.beating.end > BEAT_GAP_MAX { now } else { self.beating.start };
+        self.beating = since..now;
+        if is_in_trouble && now - since > TROUBLE_TIME {
+            self.failing_until = now + FAILING_TIME;
+        }
     }
 
     /// The other processes among `members` that are not lost. The heartbeats of the rest are deleted.
@@ -267,6 +291,22 @@ mod tests {
         assert_eq!(taken(&[a, b, c, d]), [].into());
         assert_eq!(taken(&[a, c]), [b, d].into());
         assert_eq!(taken(&[a.parent().unwrap()]), [d].into());
+    }
+
+    #[tokio::test]
+    async fn a_process_is_failing_only_for_the_time_in_which_it_has_run() {
+        let (store, health) = (Store::in_memory(), Health::default());
+        let mut team = Team::new(&store, ExporterName::Otlp("backend".into()));
+        team.divide(2).await.unwrap();
+        health.begin(&team.name, Share::WHOLE);
+        sleep(TROUBLE_TIME + BEAT_INTERVAL).await;
+        let woken_at = Instant::now();
+        while !team.own.is_failing {
+            assert!(woken_at.elapsed() < 3 * FAILING_TIME, "a share that is stuck should count");
+            sleep(BEAT_INTERVAL).await;
+            team.look(&BTreeMap::new(), &health).await.unwrap();
+        }
+        assert!(woken_at.elapsed() > TROUBLE_TIME);
     }
 
     #[test]
