@@ -126,6 +126,6 @@ impl Store {
 
     /// Deletes a process's heartbeat.
     pub async fn forget_member(&self, exporter: &ExporterName, id: u64) -> Result<(), StoreError> {
-        self.delete(&member_name(exporter, id)).await
+        self.discard(vec![member_name(exporter, id)]).await
     }
 }
