@@ -56,7 +56,11 @@ impl Store {
         checksum: u64,
     ) -> Result<bool, StoreError> {
         match self.plan_outline(window).await {
-            Ok(Some(plan)) if plan.checksum() == checksum || plan.is_stand_in() => Ok(true),
+            Ok(Some(plan)) if plan.checksum() == checksum => Ok(true),
+            // A stand-in has the checksum 0 if no part could tell it that of the lost plan.
+            Ok(Some(plan)) if plan.is_stand_in() && [plan.checksum(), checksum].contains(&0) => {
+                Ok(true)
+            }
             // That shows nothing either way.
             Err(StoreError::Damaged { .. }) => Ok(true),
             Err(error) => Err(error),

@@ -16,6 +16,9 @@ pub struct Manifest {
     pub version: Version,
     /// Chosen at random, so that the nodes of two stores never take each other's requests.
     pub id: u64,
+    /// Set in a folder of windows that a [rewind](crate::Store::rewind) has set aside: see [`Self::output_id`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rewound_id: Option<u64>,
     /// How the streams are encoded, and so the parts.
     pub input: Format,
     /// The names of the streams that the store was made with, in order.
@@ -91,6 +94,7 @@ impl Manifest {
         Self {
             version,
             id,
+            rewound_id: None,
             input,
             streams,
             folder: None,
@@ -109,6 +113,12 @@ impl Manifest {
             Some(_) => Secret::of_id(self.log.map_or(self.id, |log| log.id)),
             None => Secret::NONE,
         }
+    }
+
+    /// Tells this output from all others, for a checkpoint that is kept outside the store. A rewound folder needs its store's
+    /// ID for the [secret](Self::secret), but has other traces under the same window numbers.
+    pub fn output_id(&self) -> u64 {
+        self.rewound_id.unwrap_or(self.id)
     }
 
     /// Whether every offset of a stream is the start of a record, so that reading can begin anywhere.

@@ -14,6 +14,7 @@ use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::envelope::Envelope;
 use crate::lost_plans::shard_of;
@@ -125,7 +126,9 @@ impl Store {
         };
         let settings = before.as_ref().map_or(&manifest.settings, |it| &it.settings);
         let folder = self.set_aside(rewind);
-        folder.make_readable(manifest, settings, rewind.first).await?;
+        let origin = format!("{}/{}/{}", manifest.id, rewind.number, rewind.first.0);
+        let own = Manifest { rewound_id: Some(xxh3_64(origin.as_bytes())), ..manifest.clone() };
+        folder.make_readable(&own, settings, rewind.first).await?;
         // Without it, readers would take the pages of expired sampled traces for lost.
         self.copy_sampled_low_watermark(&folder).await
     }

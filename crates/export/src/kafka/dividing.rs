@@ -29,7 +29,7 @@ pub async fn beginning(
 ) -> Result<Progress, Failure> {
     let (_turn, mut position) = (TURN.lock().await, first);
     for ancestor in Vec::from_iter(source.share.lineage().skip(1)).into_iter().rev() {
-        let identity = identity(source.manifest.id, ancestor);
+        let identity = identity(source.manifest.output_id(), ancestor);
         let checkpoints = Checkpoints::new(settings, &identity);
         // A mark is final, so it can be read without fencing anybody.
         if let Some(Committed::Divided { divided_at }) = checkpoints.recover(session)? {

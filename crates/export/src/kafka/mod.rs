@@ -103,7 +103,7 @@ pub async fn run(
 /// Exports one share. This blocks the thread while it waits for Kafka.
 async fn export(job: &Job, settings: Settings) -> Result<Ended, ExportError> {
     let Job { source: Source { store, manifest, share, .. }, health, .. } = job;
-    let identity = checkpoints::identity(manifest.id, *share);
+    let identity = checkpoints::identity(manifest.output_id(), *share);
     let (checkpoints, standby_backoff) =
         (Checkpoints::new(&settings, &identity), settings.takeover);
     let pin = Pin::register(store, manifest, &settings.name, *share).await?;

@@ -103,3 +103,24 @@ fn a_checkpoint_without_a_receipt_gets_one_before_any_new_trace() {
     run();
     assert_lines_once(&world, &kafka, "traces");
 }
+
+#[test]
+fn a_rewound_folder_and_its_store_have_a_checkpoint_each() {
+    let (world, kafka) = (finished_world(), kafka_with(&["traces"], &[]));
+    let (brokers, traces) = (kafka.bootstrap(), stored_traces(&world).len());
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let store = etg_store::Store::in_folder(&world.path("store")).unwrap();
+        let manifest = store.manifest().await.unwrap().unwrap();
+        store.rewind(&manifest, etg_core::WindowId(0)).await.unwrap();
+        store.finish_rewind(&manifest).await.unwrap();
+    });
+    world.run("--reach 100 --collectors 2");
+    export(&world, &brokers, "traces", "").succeeds();
+    world
+        .etg(&format!("export kafka --store ./store/rewound/1 --to kafka://{brokers}/traces"))
+        .runs_until("the folder's traces", || {
+            topic::read(&brokers, "traces", "read_committed").len() == 2 * traces
+        });
+    export(&world, &brokers, "traces", "").succeeds();
+    assert_eq!(topic::read_committed(&brokers, "traces").len(), 2 * traces);
+}
