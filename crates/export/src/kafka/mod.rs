@@ -21,6 +21,7 @@ mod receipt;
 mod records;
 mod session;
 mod settings;
+mod topic_id;
 mod topics;
 mod transaction_size;
 
@@ -220,6 +221,7 @@ impl Exporter<'_> {
         let (target, starts_over) = (topics.identity(), topics.checkpoints.is_none());
         let destination = self.pin.destination(&self.job.source, target, starts_over).await?;
         topics.prepare().await?;
+        let destination = Destination { checkpoints_id: topics.checkpoints_id()?, ..destination };
         self.pin.note(self.job.claim.take(target).await);
         Ok((destination, topics.traces.partitions))
     }

@@ -30,8 +30,9 @@ pub async fn receipt(
     let open = async || Registration::<Saved>::open(&source.store, &source.exporter, share).await;
     let receipt = retry_while_unavailable(open).await?.saved.and_then(|it| it.receipt);
     let store = source.manifest.id;
-    Ok(receipt
-        .filter(|it| it.destination == destination && it.progress.position.history.store == store))
+    Ok(receipt.filter(|it| {
+        it.destination.matches(destination) && it.progress.position.history.store == store
+    }))
 }
 
 pub struct Pin {
@@ -93,13 +94,17 @@ impl Pin {
         let (Source { store, exporter, .. }, tag) = (source, ExporterTag::Generation);
         let generation =
             retry_while_unavailable(async || store.exporter_tag(exporter, tag).await).await?;
-        let current = Destination { target, generation: generation.unwrap_or_default() };
+        let current = Destination {
+            target,
+            generation: generation.unwrap_or_default(),
+            checkpoints_id: None,
+        };
         for share in source.share.lineage().filter(|_| starts_over) {
             // A generation without receipts is new already. So shares that start over together agree on one.
             if receipt(source, share, current).await?.is_some() {
                 let generation = current.generation.wrapping_add(1);
                 self.note(store.set_exporter_tag(exporter, tag, generation).await);
-                return Ok(Destination { target, generation });
+                return Ok(Destination { generation, ..current });
             }
         }
         Ok(current)

@@ -28,6 +28,17 @@ pub struct Destination {
     pub target: u32,
     /// It rises when the checkpoint topic is deleted, which is how an operator has everything sent again.
     pub generation: u32,
+    /// The ID of the checkpoint topic, if it is known. It shows a deletion also if the topic was made anew before any exporter looked.
+    #[serde(default)]
+    pub checkpoints_id: Option<u64>,
+}
+
+impl Destination {
+    /// Whether nothing shows `other` to be another.
+    pub fn matches(self, other: Self) -> bool {
+        (self.target, self.generation) == (other.target, other.generation)
+            && self.checkpoints_id.zip(other.checkpoints_id).is_none_or(|(own, other)| own == other)
+    }
 }
 
 /// Says that all traces before a checkpoint were committed.

@@ -8,6 +8,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::failure::Failure;
 use super::settings::Settings;
+use super::topic_id::topic_id;
 use crate::ExportError;
 
 const BROKERS_DEFAULT_REPLICAS: i32 = -1;
@@ -83,6 +84,11 @@ impl<'a> Topics<'a> {
             )))),
             None => Err(Failure::NotReady(format!("cannot read the configuration of {topic}"))),
         }
+    }
+
+    /// The ID of the checkpoint topic, which must have been [prepared](Self::prepare).
+    pub fn checkpoints_id(&self) -> Result<Option<u64>, Failure> {
+        topic_id(self.admin.inner(), &self.settings.checkpoints_topic, self.settings.timeout)
     }
 
     /// Makes the checkpoints as durable as the traces.

@@ -124,3 +124,15 @@ fn a_rewound_folder_and_its_store_have_a_checkpoint_each() {
     export(&world, &brokers, "traces", "").succeeds();
     assert_eq!(topic::read_committed(&brokers, "traces").len(), 2 * traces);
 }
+
+#[test]
+fn a_checkpoint_topic_that_is_made_anew_by_hand_has_everything_sent_again() {
+    let (world, kafka) = (finished_world(), kafka_with(&["traces"], &[]));
+    let brokers = kafka.bootstrap();
+    let run = || _ = export(&world, &brokers, "traces", "--takeover 1s").succeeds();
+    run();
+    kafka.tool("TopicCommand", &["--delete", "--topic", "traces-bookmarks"]).unwrap();
+    kafka.create_topic("traces-bookmarks", 1, &["cleanup.policy=compact"]).unwrap();
+    run();
+    assert_eq!(topic::read_committed(&brokers, "traces").len(), 2 * stored_traces(&world).len());
+}
