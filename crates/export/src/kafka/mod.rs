@@ -195,7 +195,8 @@ impl Exporter<'_> {
             return Ok(Ended::GivenUp);
         }
         self.job.health.note_progress();
-        let session = Session::begin(&self.settings, &self.identity)?;
+        let mut session = Session::begin(&self.settings, &self.identity)?;
+        session.health = Some(self.job.health.clone());
         self.job.health.note_progress();
         self.standby_backoff =
             (2 * self.standby_backoff).min(STANDBY_BACKOFF_MAX.max(self.settings.takeover));

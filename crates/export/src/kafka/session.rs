@@ -15,6 +15,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::failure::Failure;
 use super::settings::Settings;
+use crate::health::ShareHealth;
 
 const QUEUE_BYTES_MIN: usize = 8 << 20;
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
@@ -27,6 +28,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(2);
 pub struct Session {
     producer: BaseProducer<Events>,
     timeout: Duration,
+    /// Is told whenever the brokers acknowledge a record.
+    pub health: Option<ShareHealth>,
 }
 
 /// The newest record that was written to a partition.
@@ -51,6 +54,8 @@ struct Events {
     purge: OnceLock<KafkaError>,
     /// How often it has connected to the transaction coordinator. Only its debug log tells that.
     connections: AtomicU64,
+    /// How many records the brokers have acknowledged.
+    acknowledged: AtomicU64,
     /// The topic of the traces, and its last records by partition.
     topic: String,
     last_records: Mutex<BTreeMap<i32, LastRecord>>,
@@ -73,6 +78,7 @@ impl ProducerContext for Events {
 
     fn delivery(&self, result: &DeliveryResult<'_>, (): ()) {
         use RDKafkaErrorCode::{PurgeInflight, PurgeQueue};
+        self.acknowledged.fetch_add(result.is_ok().into(), Relaxed);
         if let Ok(record) = result
             && record.topic() == self.topic
         {
@@ -107,7 +113,7 @@ impl Session {
             .set("queue.buffering.max.kbytes", (queue_bytes >> 10).to_string())
             .create_with_context(Events { topic: settings.topic.clone(), ..Events::default() })?;
         producer.init_transactions(settings.timeout)?;
-        Ok(Self { producer, timeout: settings.timeout })
+        Ok(Self { producer, timeout: settings.timeout, health: None })
     }
 
     /// By partition, the last record of a trace that the brokers have acknowledged since the previous call.
@@ -142,18 +148,25 @@ impl Session {
         self.await_all_but(0)
     }
 
+    /// The timeout counts from the last acknowledgement. Behind a quota one trace can take longer, and no transaction is smaller.
     fn await_all_but(&self, records: i32) -> KafkaResult<()> {
-        let (started, Events { cause, purge, .. }) = (Instant::now(), &**self.producer.context());
+        let Events { cause, purge, acknowledged, .. } = &**self.producer.context();
+        let mut progressed_at = Instant::now();
         loop {
             let in_flight = self.producer.in_flight_count();
             if let Some(failure) = cause.get().or(purge.get().filter(|_| in_flight == 0)) {
                 return Err(failure.clone());
             } else if in_flight <= records {
                 return Ok(());
-            } else if started.elapsed() > self.timeout {
+            } else if progressed_at.elapsed() > self.timeout {
                 return Err(KafkaError::Flush(RDKafkaErrorCode::OperationTimedOut));
             }
+            let before = acknowledged.load(Relaxed);
             self.producer.poll(POLL_INTERVAL);
+            if acknowledged.load(Relaxed) > before {
+                progressed_at = Instant::now();
+                self.health.iter().for_each(ShareHealth::note_progress);
+            }
         }
     }
 

@@ -234,3 +234,15 @@ fn a_possibly_incomplete_trace_has_its_reasons_in_a_header() {
     assert_eq!(records[0].headers, BTreeMap::new());
     assert_eq!(records[1].headers, headers.map(|(key, value)| (key.into(), value.into())).into());
 }
+
+#[test]
+fn a_trace_may_take_longer_than_the_timeout_while_its_records_are_acknowledged() {
+    let (world, kafka) = (World::new(1), kafka_with(&["traces"], &[]));
+    append_trace(&world, "a11", 3_000, 1_000);
+    world.run("--reach 3000 --collectors 1");
+    let proxy = Proxy::start(&kafka.bootstrap());
+    proxy.throttle(250e3);
+    let flags = "--format lines --record-size 100kB --timeout 5s --takeover 1s";
+    export(&world, &format!("127.0.0.1:{}", proxy.port), "traces", flags).succeeds();
+    assert_lines_once(&world, &kafka, "traces");
+}

@@ -27,6 +27,8 @@ struct Plan {
     delay: Delay,
     /// Set while sessions of the undivided export to `traces` cannot begin: whether one is waiting.
     gate: Option<bool>,
+    /// The limit on each connection's requests.
+    bytes_per_second: Option<f64>,
 }
 
 /// The stages of a commit that arrives after its own retry, in the middle of the next transaction with traces.
@@ -81,6 +83,11 @@ impl Proxy {
     /// Holds back the start of each session of the undivided export to `traces`, or lets them all pass.
     pub fn hold_undivided_sessions(&self, holds: bool) {
         self.plan.lock().unwrap().gate = holds.then_some(false);
+    }
+
+    /// Slows requests down, as a quota would.
+    pub fn throttle(&self, bytes_per_second: f64) {
+        self.plan.lock().unwrap().bytes_per_second = Some(bytes_per_second);
     }
 
     pub fn is_holding_a_session(&self) -> bool {
@@ -157,7 +164,9 @@ impl Proxy {
             plan.awaited_topic.take_if(|topic| frame[4..6] == PRODUCE && names(&frame, topic));
             let loss = plan.loss.filter(|_| frame[4..6] == END_TXN && plan.awaited_topic.is_none());
             plan.has_struck |= loss.is_some();
+            let seconds = plan.bytes_per_second.map_or(0.0, |rate| frame.len() as f64 / rate);
             drop(plan);
+            thread::sleep(std::time::Duration::from_secs_f64(seconds));
             is_muted.fetch_or(loss.is_some(), SeqCst);
             if loss != Some(Loss::Request) {
                 to.write_all(&frame)?;
