@@ -25,6 +25,9 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// How many offsets before the end of the topic the search for the checkpoint starts.
 const LOOK_BACK_OFFSETS: i64 = 64;
 
+/// If the marker stays hidden for this long, an open transaction lies before it.
+const HIDDEN_TIME: Duration = Duration::from_secs(3);
+
 /// Tells a share of one store from all others, in keys and transactional IDs.
 pub fn identity(store_id: u64, share: Share) -> String {
     match share {
@@ -64,22 +67,23 @@ pub fn consumer_config(client: &ClientConfig, isolation: &str) -> ClientConfig {
 }
 
 pub struct Checkpoints {
-    client: ClientConfig,
+    settings: Settings,
+    /// The identities of the shares that this one was cut from.
+    ancestors: Vec<String>,
     topic: String,
     key: String,
     marker_key: String,
-    timeout: Duration,
 }
 
 impl Checkpoints {
-    pub fn new(settings: &Settings, identity: &str) -> Self {
-        let key = format!("{}/{identity}", settings.topic);
+    pub fn new(settings: &Settings, store_id: u64, share: Share) -> Self {
+        let key = format!("{}/{}", settings.topic, identity(store_id, share));
         Self {
-            client: settings.client.clone(),
+            settings: settings.clone(),
+            ancestors: share.lineage().skip(1).map(|it| identity(store_id, it)).collect(),
             topic: settings.checkpoints_topic.clone(),
             marker_key: format!("{key}/claim"),
             key,
-            timeout: settings.timeout,
         }
     }
 
@@ -92,7 +96,8 @@ impl Checkpoints {
     /// checkpoint.
     pub fn recover(&self, session: &Session) -> Result<Option<Committed>, Failure> {
         let consumer = self.consumer("read_committed")?;
-        let (first, end) = consumer.fetch_watermarks(&self.topic, PARTITION, self.timeout)?;
+        let (first, end) =
+            consumer.fetch_watermarks(&self.topic, PARTITION, self.settings.timeout)?;
         let marker = format!("{:032x}", fastrand::u128(..));
         session.open()?;
         session.send(self.record(&self.marker_key, marker.as_bytes()))?;
@@ -142,7 +147,15 @@ impl Checkpoints {
     fn last_before(&self, marker: &str, from: i64) -> Result<Option<Vec<u8>>, Failure> {
         let consumer = self.assign(self.consumer("read_committed")?, Offset::Offset(from))?;
         let (mut checkpoint, mut last_heard) = (None, Instant::now());
-        while last_heard.elapsed() < self.timeout {
+        let (timeout, mut unfenced) = (self.settings.timeout, self.ancestors.iter());
+        while last_heard.elapsed() < timeout {
+            // An ancestor that was killed within a transaction has no successor to abort that. It is to send nothing more, so
+            // fencing it is always safe. That fails if a sibling does so at the same time, which serves as well.
+            if last_heard.elapsed() > HIDDEN_TIME.min(timeout / 2)
+                && let Some(ancestor) = unfenced.next()
+            {
+                _ = Session::begin(&self.settings, ancestor);
+            }
             let Some(record) = consumer.poll(POLL_INTERVAL).transpose()? else { continue };
             last_heard = Instant::now();
             if record.payload() == Some(marker.as_bytes()) {
@@ -169,7 +182,7 @@ impl Checkpoints {
     }
 
     fn consumer(&self, isolation: &str) -> KafkaResult<BaseConsumer> {
-        consumer_config(&self.client, isolation).create()
+        consumer_config(&self.settings.client, isolation).create()
     }
 
     fn assign(&self, consumer: BaseConsumer, from: Offset) -> KafkaResult<BaseConsumer> {

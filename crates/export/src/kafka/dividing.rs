@@ -30,7 +30,7 @@ pub async fn beginning(
     let (_turn, mut position) = (TURN.lock().await, first);
     for ancestor in Vec::from_iter(source.share.lineage().skip(1)).into_iter().rev() {
         let identity = identity(source.manifest.output_id(), ancestor);
-        let checkpoints = Checkpoints::new(settings, &identity);
+        let checkpoints = Checkpoints::new(settings, source.manifest.output_id(), ancestor);
         // A mark is final, so it can be read without fencing anybody.
         if let Some(Committed::Divided { divided_at }) = checkpoints.recover(session)? {
             position = divided_at;

@@ -106,7 +106,7 @@ async fn export(job: &Job, settings: Settings) -> Result<Ended, ExportError> {
     let Job { source: Source { store, manifest, share, .. }, health, .. } = job;
     let identity = checkpoints::identity(manifest.output_id(), *share);
     let (checkpoints, standby_backoff) =
-        (Checkpoints::new(&settings, &identity), settings.takeover);
+        (Checkpoints::new(&settings, manifest.output_id(), *share), settings.takeover);
     let pin = Pin::register(store, manifest, &settings.name, *share).await?;
     health.set_position(&Position {
         passed: Count::of_share(pin.position.passed, *share),

@@ -131,6 +131,10 @@ impl Proxy {
         Ok(())
     }
 
+    pub fn has_hit_a_commit(&self) -> bool {
+        self.plan.lock().unwrap().has_struck
+    }
+
     /// Whether a commit was hit, and the client has started afresh since.
     pub fn is_done(&self) -> bool {
         self.plan.lock().unwrap().loss.is_none()

@@ -238,6 +238,20 @@ fn a_process_that_loses_the_race_to_divide_adopts_the_winners_division() {
     }
 }
 
+#[test]
+fn new_shares_do_not_wait_for_the_open_transaction_of_a_parent_that_was_killed() {
+    let (world, kafka) = (finished_world(), kafka::kafka_with(&["traces"], &[]));
+    let proxy = proxy::Proxy::start(&kafka.bootstrap());
+    proxy.lose_after_records(proxy::Loss::Request, "traces");
+    let to = format!("kafka://127.0.0.1:{}/traces", proxy.port);
+    let variables = [("ETG_KAFKA_TRANSACTION_TIMEOUT_MS", "900000")];
+    world
+        .etg_with(&format!("export kafka --store store --format lines --to {to}"), &variables)
+        .runs_until("its commit", || proxy.has_hit_a_commit());
+    kafka::export(&world, &kafka.bootstrap(), "traces", "--format lines --shares 4").succeeds();
+    kafka::assert_lines_once(&world, &kafka, "traces");
+}
+
 fn divide_and_lose_kafka_exporters(flags: &str) {
     let (world, kafka) = (World::new(1), kafka::kafka_with(&["traces"], &[]));
     let mut up = world.up_live(IN_TIME);
