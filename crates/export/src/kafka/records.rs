@@ -73,7 +73,7 @@ impl Encoding {
     }
 }
 
-/// Adds traces to a session's transactions. A trace's records share a key, so they stay in order.
+/// Adds traces to a session's transactions. A trace's records go to one partition, so they stay in order.
 pub struct RecordWriter<'a> {
     session: &'a Session,
     topic: &'a str,
@@ -82,6 +82,8 @@ pub struct RecordWriter<'a> {
     partitions: Option<Partitions>,
     /// How many pieces of the current trace were sent.
     pieces_sent: u64,
+    /// Where the client has put the first record of the current trace. It would choose anew for the others if the topic grew.
+    chosen_partition: Option<i32>,
 }
 
 impl<'a> RecordWriter<'a> {
@@ -91,7 +93,7 @@ impl<'a> RecordWriter<'a> {
         encoding: Encoding,
         partitions: Option<Partitions>,
     ) -> Self {
-        Self { session, topic, encoding, partitions, pieces_sent: 0 }
+        Self { session, topic, encoding, partitions, pieces_sent: 0, chosen_partition: None }
     }
 
     pub fn send(&mut self, batch: &Batch, Pieces { values, list }: &Pieces) -> KafkaResult<()> {
@@ -129,9 +131,16 @@ impl<'a> RecordWriter<'a> {
                 headers.iter().flatten().fold(OwnedHeaders::new(), |all, (key, value)| {
                     all.insert(Header { key, value: Some(value) })
                 });
-            let partition = self.partitions.map(|it| it.of_trace(&id));
+            let partition = self.partitions.map(|it| it.of_trace(&id)).or(self.chosen_partition);
             let record = BaseRecord { partition, ..BaseRecord::to(self.topic).key(id.as_str()) };
-            self.session.send(record.payload(value).headers(headers))?;
+            let record = record.payload(value).headers(headers);
+            let ends_trace = is_last && fragment == fragment_count;
+            self.chosen_partition = if partition.is_none() && !ends_trace {
+                Some(self.session.send_and_locate(record)?)
+            } else {
+                self.session.send(record)?;
+                partition.filter(|_| !ends_trace)
+            };
         }
         Ok(())
     }

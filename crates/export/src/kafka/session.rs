@@ -1,7 +1,7 @@
 //! One transactional producer, used until its first failure.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicI32, AtomicU64, Ordering::Relaxed};
 use std::sync::{Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -19,6 +19,10 @@ use crate::health::ShareHealth;
 
 const QUEUE_BYTES_MIN: usize = 8 << 20;
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
+
+/// The tags with which a record comes back in its delivery report.
+const PLAIN: usize = 0;
+const TO_LOCATE: usize = 1;
 
 /// A transactional producer, which may write until another session fences it.
 ///
@@ -56,6 +60,8 @@ struct Events {
     connections: AtomicU64,
     /// How many records the brokers have acknowledged.
     acknowledged: AtomicU64,
+    /// The partition of the last record that was [to be located](Session::send_and_locate).
+    located: AtomicI32,
     /// The topic of the traces, and its last records by partition.
     topic: String,
     last_records: Mutex<BTreeMap<i32, LastRecord>>,
@@ -74,15 +80,18 @@ impl ClientContext for Events {
 }
 
 impl ProducerContext for Events {
-    type DeliveryOpaque = ();
+    type DeliveryOpaque = usize;
 
-    fn delivery(&self, result: &DeliveryResult<'_>, (): ()) {
+    fn delivery(&self, result: &DeliveryResult<'_>, tag: usize) {
         use RDKafkaErrorCode::{PurgeInflight, PurgeQueue};
         self.acknowledged.fetch_add(result.is_ok().into(), Relaxed);
         if let Ok(record) = result
             && record.topic() == self.topic
         {
             self.last_records.lock().unwrap().insert(record.partition(), LastRecord::of(record));
+            if tag == TO_LOCATE {
+                self.located.store(record.partition(), Relaxed);
+            }
         } else if let Err((error, _)) = result {
             let is_purge = matches!(error.rdkafka_error_code(), Some(PurgeQueue | PurgeInflight));
             let slot = if is_purge { &self.purge } else { &self.cause };
@@ -127,7 +136,25 @@ impl Session {
     }
 
     /// Adds a record to the transaction, and blocks while the producer's queue is full.
-    pub fn send(&self, mut record: BaseRecord<'_, str, [u8]>) -> KafkaResult<()> {
+    pub fn send(&self, record: BaseRecord<'_, str, [u8]>) -> KafkaResult<()> {
+        self.send_tagged(record, PLAIN)
+    }
+
+    /// As [`Self::send`], but it waits for the brokers, and returns the partition that the client has chosen.
+    pub fn send_and_locate(&self, record: BaseRecord<'_, str, [u8]>) -> KafkaResult<i32> {
+        self.send_tagged(record, TO_LOCATE)?;
+        self.flush().map(|()| self.producer.context().located.load(Relaxed))
+    }
+
+    fn send_tagged(&self, record: BaseRecord<'_, str, [u8]>, tag: usize) -> KafkaResult<()> {
+        let BaseRecord { topic, partition, payload, key, headers, .. } = record;
+        let mut record = BaseRecord {
+            partition,
+            payload,
+            key,
+            headers,
+            ..BaseRecord::with_opaque_to(topic, tag)
+        };
         loop {
             match self.producer.send(record) {
                 Ok(()) => return Ok(()),

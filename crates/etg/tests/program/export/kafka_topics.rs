@@ -136,3 +136,31 @@ fn a_checkpoint_topic_that_is_made_anew_by_hand_has_everything_sent_again() {
     run();
     assert_eq!(topic::read_committed(&brokers, "traces").len(), 2 * stored_traces(&world).len());
 }
+
+#[test]
+fn the_pieces_of_a_trace_stay_in_one_partition_while_the_topic_grows() {
+    let (world, kafka) = (World::new(1), Kafka::start().unwrap());
+    kafka.create_topic("traces", 1, &[]).unwrap();
+    append_trace(&world, "a11", 3_000, 10_000);
+    world.run("--reach 3000 --collectors 1");
+    let proxy = proxy::Proxy::start(&kafka.bootstrap());
+    proxy.throttle(500e3);
+    let to = format!("kafka://127.0.0.1:{}/traces", proxy.port);
+    let mut exporter = world.etg_with(
+        &format!("export kafka --store store --format lines --to {to}"),
+        &[
+            ("ETG_KAFKA_TOPIC_METADATA_REFRESH_INTERVAL_MS", "200"),
+            ("ETG_KAFKA_METADATA_MAX_AGE_MS", "900000"),
+        ],
+    );
+    exporter.runs_until("the first piece", || kafka.topic_bytes("traces").unwrap() > 100_000);
+    let partitions = PARTITIONS.to_string();
+    kafka
+        .tool("TopicCommand", &["--alter", "--topic", "traces", "--partitions", &partitions])
+        .unwrap();
+    proxy.throttle(4e6);
+    exporter.succeeds();
+    assert_lines_once(&world, &kafka, "traces");
+    let records = topic::read_committed(&kafka.bootstrap(), "traces");
+    assert!(records.iter().all(|it| it.partition == records[0].partition));
+}

@@ -14,6 +14,7 @@ use crate::harness::wait_for;
 pub const PARTITIONS: u32 = 3;
 
 pub struct Record {
+    pub partition: i32,
     pub key: String,
     pub value: Vec<u8>,
     pub time: SystemTime,
@@ -29,7 +30,7 @@ impl Record {
         let time = SystemTime::UNIX_EPOCH
             + Duration::from_millis(message.timestamp().to_millis().unwrap() as u64);
         let value = message.payload().unwrap().into();
-        Self { key: text(message.key()), value, time, headers }
+        Self { partition: message.partition(), key: text(message.key()), value, time, headers }
     }
 
     pub fn is_late(&self) -> bool {
