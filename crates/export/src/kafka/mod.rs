@@ -14,6 +14,7 @@
 mod checkpoints;
 mod dividing;
 mod failure;
+mod login;
 mod naming;
 mod partitions;
 mod pin;

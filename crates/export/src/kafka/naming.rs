@@ -31,7 +31,10 @@ pub async fn default_name(store: &Store, settings: &Settings) -> Result<String, 
         match Topics::look(settings).map(|it| name_apart(topic, it.identity())) {
             Ok(name) if moved.contains(&ExporterName::Kafka(name.clone())) => return Ok(name),
             // The export itself reports wrong settings, without quoting their values.
-            Ok(_) | Err(Failure::Kafka(ClientConfig(..) | ClientCreation(_))) => break,
+            Ok(_)
+            | Err(Failure::Kafka(ClientConfig(..) | ClientCreation(_)) | Failure::Fatal(_)) => {
+                break;
+            }
             Err(failure) => warn!("trying again in a while: {failure}"),
         }
         tokio::time::sleep(settings.takeover).await;

@@ -7,6 +7,7 @@ use tracing::warn;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::failure::Failure;
+use super::login;
 use super::settings::Settings;
 use super::topic_id::topic_id;
 use crate::ExportError;
@@ -36,7 +37,9 @@ impl<'a> Topics<'a> {
         let admin: AdminClient<DefaultClientContext> =
             settings.client.clone().set("allow.auto.create.topics", "false").create()?;
         let shape = |topic: &str| {
-            let metadata = admin.inner().fetch_metadata(Some(topic), settings.timeout)?;
+            let metadata = admin.inner().fetch_metadata(Some(topic), settings.timeout);
+            let metadata =
+                metadata.or_else(|error| login::check(settings).and(Err(error.into())))?;
             let partitions = || metadata.topics().iter().flat_map(|it| it.partitions());
             let error = metadata.topics().iter().find_map(|it| it.error());
             match (error.map(Into::into), partitions().map(|it| it.replicas().len()).max()) {

@@ -1,6 +1,6 @@
 //! `etg export kafka`.
 
-use etg_harness::Kafka;
+use etg_harness::{Kafka, KafkaOptions};
 use rustix::process::Signal;
 
 use super::proxy::{Loss, Proxy};
@@ -244,5 +244,30 @@ fn a_trace_may_take_longer_than_the_timeout_while_its_records_are_acknowledged()
     proxy.throttle(250e3);
     let flags = "--format lines --record-size 100kB --timeout 5s --takeover 1s";
     export(&world, &format!("127.0.0.1:{}", proxy.port), "traces", flags).succeeds();
+    assert_lines_once(&world, &kafka, "traces");
+}
+
+#[test]
+fn a_wrong_password_ends_the_exporter() {
+    let properties = "sasl.enabled.mechanisms=PLAIN\nlistener.name.secure.plain.sasl.jaas.config=\
+        org.apache.kafka.common.security.plain.PlainLoginModule required user_etg=\"right\";"
+        .into();
+    let options =
+        KafkaOptions { properties, secure_protocol: Some("SASL_PLAINTEXT"), ..<_>::default() };
+    let (world, kafka) = (finished_world(), Kafka::start_with(&options).unwrap());
+    kafka.create_topic("traces", PARTITIONS, &[]).unwrap();
+    let log_in = |password, flags| {
+        let client = "security.protocol=SASL_PLAINTEXT\nsasl.mechanism=PLAIN\nsasl.username=etg";
+        fs::write(world.path("client"), format!("{client}\nsasl.password={password}")).unwrap();
+        export(
+            &world,
+            &kafka.secure_bootstrap(),
+            "traces",
+            &format!("--kafka-config client {flags}"),
+        )
+    };
+    let log = log_in("mistyped", "--timeout 2s --takeover 1s").fails();
+    assert!(log.contains("Kafka refuses the login") && !log.contains("mistyped"), "{log}");
+    log_in("right", "--format lines").succeeds();
     assert_lines_once(&world, &kafka, "traces");
 }
