@@ -108,7 +108,7 @@ impl Reporter {
         let mut has_told = false;
         loop {
             sleep(self.store.as_ref().map_or(FIRST_DELAY, Store::reader_report_interval)).await;
-            let Some(store) = self.running_store().await else { continue };
+            let Some(store) = self.store_for_reports().await else { continue };
             let Some(health) = check(&store).await else { continue };
             if let Err(error) = self.write(&store, health).await
                 && !std::mem::replace(&mut has_told, true)
@@ -118,14 +118,14 @@ impl Reporter {
         }
     }
 
-    /// The store, if it exists and is not finished. Nobody looks at the reports in a finished one.
-    async fn running_store(&mut self) -> Option<Store> {
+    /// The store, if it exists and takes this reader's reports. In a finished one, only exporters have work left.
+    async fn store_for_reports(&mut self) -> Option<Store> {
         if self.store.is_none() {
             let store = self.location.open().ok()??;
             self.store = store.manifest().await.ok()?.map(|_| store);
         }
         let store = self.store.clone()?;
-        (!store.has_ended().await.ok()?).then_some(store)
+        (self.kind == ReaderKind::Exporter || !store.has_ended().await.ok()?).then_some(store)
     }
 
     async fn write(&self, store: &Store, health: ReaderHealth) -> Result<(), StoreError> {
@@ -145,7 +145,7 @@ impl Reporter {
         match error {
             Some(_) => {
                 let health = ReaderHealth { trouble: error, ..ReaderHealth::default() };
-                let store = self.running_store().await?;
+                let store = self.store_for_reports().await?;
                 self.write(&store, health).await.ok()
             }
             None => self.location.open().ok()??.forget_reader(&self.name).await.ok().map(drop),

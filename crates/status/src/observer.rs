@@ -293,6 +293,16 @@ impl Observer {
                 _ => status.warnings.push(sentence),
             }
         }
+        if status.verdict.condition == Condition::Done
+            && let Ok(Ok(reports)) = timeout(STORE_TIMEOUT, self.store.reader_reports()).await
+        {
+            status.readers =
+                readers::unfinished_exporters(reports, self.store.reader_report_interval());
+            status.warnings.extend(status.readers.iter().filter_map(ReaderStatus::warning));
+            if let Some(verdict) = readers::verdict(&status.readers) {
+                status.verdict = verdict;
+            }
+        }
         if !is_running {
             status.nodes.clear();
         }

@@ -132,6 +132,17 @@ impl ReaderStatus {
     }
 }
 
+/// The exporters of a finished store, as they have last reported. One that has sent everything has deleted its report.
+pub fn unfinished_exporters(
+    mut reports: Vec<ReaderReport>,
+    interval: Duration,
+) -> Vec<ReaderStatus> {
+    reports.retain(|report| report.kind == ReaderKind::Exporter);
+    let mut readers = Readers::default();
+    readers.update(reports, Instant::now());
+    readers.statuses(interval)
+}
+
 /// A sentence about the damage that a command has reported under this `name`.
 pub fn damage(name: &str, health: &ReaderHealth) -> String {
     format!(

@@ -332,6 +332,17 @@ fn a_kafka_exporter_without_its_brokers_is_named() {
 }
 
 #[test]
+fn an_exporter_that_fails_on_a_finished_store_is_named_until_it_has_sent_that() {
+    let (world, port) = (finished_world(), free_port().unwrap());
+    let exporter =
+        world.etg(&format!("export otlp --store store --to http://127.0.0.1:{port} --name grpc"));
+    assert!(sentence(&world.await_condition("reader_failing")).contains("otlp-grpc"));
+    drop(exporter);
+    export(&world, &Receiver::start(|_, _| Answer::Accept), "grpc", "").succeeds();
+    world.await_condition("done");
+}
+
+#[test]
 fn a_rejection_fails_later_runs_too() {
     let (world, receiver) = (finished_world(), Receiver::start(|_, _| Answer::Partial));
     export(&world, &receiver, "http", "").fails();
