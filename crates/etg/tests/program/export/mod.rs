@@ -8,6 +8,7 @@ mod kafka_topics;
 mod otlp;
 mod pipeline;
 mod proxy;
+mod random_orders;
 pub mod receiver;
 mod retention;
 mod sampled;
