@@ -12,3 +12,6 @@
 
 **What remains.** An exporter that is gone for good pins retention until the disk is full, as the case 500 shows. It now makes the status `reader_failing` at once ([SH10](sh10-stopped-exporter-is-not-missed.md)).
 No automatic release was built. The store cannot tell such an exporter from one whose machine will come back, and to release that one would lose acknowledged traces, while a full disk only tells senders to retry.
+
+**Why no fix is possible.** Take two histories that are the same until the disk is full. In one, the exporter never comes back. In the other, it comes back a second later.
+To accept a further trace, `etg` must delete an unsent one, and does so in both. In the second, that breaks the promise that a node which is away costs time and no trace. Only the operator knows which history it is, and `etg status --forget` says so.

@@ -17,4 +17,4 @@ Two other ways were weighed on paper. Halving beside the new traces would still 
 
 **Tests.** `program`: `export::stalls::new_traces_go_on_while_a_request_hangs` and `the_traces_around_one_that_gets_no_answer_wait_for_few_timeouts`.
 
-**What remains.** If nothing later is accepted while the request hangs, as just after a start, new traces can wait for two timeouts. Objects that are set aside are tried one at a time, so many such traces delay the others of their batches further.
+**What remains.** If nothing later is accepted while the request hangs, as just after a start, new traces can wait for two timeouts. The fix caused [NX1](nx1-set-aside-traces-starve.md) and [NX7](nx7-pause-ignored-behind-a-hang.md).

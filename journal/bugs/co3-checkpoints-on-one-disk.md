@@ -18,7 +18,7 @@ The copy of the checkpoint in the store now names the last record in each partit
 | Compare only the partitions' end offsets | Another share, or another store's exporter, can have filled them again |
 | Add replicas to an existing topic | librdkafka has no call for that |
 
-**Cost.** The copy has about 40 bytes for each partition. Going on from it takes the right to read the traces' topic. A checkpoint topic that is deleted and made again by hand, unseen by any exporter, no longer has everything sent again.
+**Cost.** The copy has about 40 bytes for each partition. Going on from it takes the right to read the traces' topic.
 
 **Not covered.** An existing topic with one replica only gets a warning, and the export still stands still while its broker is down. If the exporter is killed along with that broker's disk, about a second of traces is repeated, or 10 s on a bucket. So is a last commit that got no answer.
 See also [NE8](ne8-no-receipt-after-an-upgrade.md) and [NE9](ne9-checkpoint-topic-made-anew.md).
