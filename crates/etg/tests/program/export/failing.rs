@@ -95,6 +95,20 @@ pub fn export_one_more(world: &World, receiver: &Receiver, id: &str) {
     wait_for("the next trace", || receiver.taken().get(&format!("{id:0>32}")).map(drop));
 }
 
+/// Adds a `bad` trace, and then a `good` one, after which the export over HTTP sets the first aside.
+pub fn set_one_aside(world: &World, receiver: &Receiver, bad: &str, good: &str) {
+    let before = objects_set_aside(world);
+    append_trace(world, bad, 1, 100);
+    let sent = || span_ids(receiver.calls().into_iter().map(|it| it.request));
+    wait_for("its refusal", || sent().remove(&format!("{bad:0>32}")));
+    export_one_more(world, receiver, good);
+    wait_for("its object", || (objects_set_aside(world) > before).then_some(()));
+}
+
+fn objects_set_aside(world: &World) -> usize {
+    fs::read_dir(world.path("store/exports/http/set-aside")).map_or(0, Iterator::count)
+}
+
 /// A trace that is exported just before an exporter is killed can be sent twice.
 pub fn assert_has_all(world: &World, receiver: &Receiver) {
     let as_sets = |mut traces: SpanIds| {
@@ -364,14 +378,10 @@ fn so_does_the_rejection_of_a_trace_that_was_set_aside_if_no_checkpoint_follows(
     });
     let mut up = world.up_live(shares::IN_TIME);
     let mut exporter = export(&world, &receiver, "http", "--timeout 1h");
-    let objects =
-        || fs::read_dir(world.path("store/exports/http/set-aside")).map_or(0, Iterator::count);
-    append_trace(&world, "bad", 1, 100);
-    export_one_more(&world, &receiver, "1");
-    exporter.runs_until("the trace to be set aside", || objects() > 0);
+    set_one_aside(&world, &receiver, "bad", "1");
     linger(3);
     append_trace(&world, "2", 1, 100);
-    exporter.runs_until("its rejection", || objects() == 0);
+    exporter.runs_until("its rejection", || objects_set_aside(&world) == 0);
     drop(exporter);
     world.end_streams();
     up.succeeds();

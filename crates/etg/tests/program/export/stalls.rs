@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use etg_harness::Signal;
 
-use super::failing::{assert_has_all, export_one_more, picky_backend};
+use super::failing::{assert_has_all, export_one_more, picky_backend, set_one_aside};
 use super::otlp::{PROTOCOLS, export};
 use super::receiver::{Answer, Receiver, THROTTLE};
 use super::shares::{IN_TIME, Producer};
@@ -60,12 +60,8 @@ fn what_is_set_aside_is_sent_beside_an_object_whose_request_hangs() {
     let world = World::new(1);
     let _up = world.up_live(IN_TIME);
     let mut exporter = export(&world, &receiver, "http", "--timeout 1h");
-    let objects =
-        || fs::read_dir(world.path("store/exports/http/set-aside")).map_or(0, Iterator::count);
     for number in 1..=3 {
-        append_trace(&world, &format!("bad{number}"), 1, 100);
-        export_one_more(&world, &receiver, &number.to_string());
-        exporter.runs_until("its object", || objects() >= number);
+        set_one_aside(&world, &receiver, &format!("bad{number}"), &number.to_string());
     }
     is_mended.store(true, SeqCst);
     exporter.runs_until("all but the trace that hangs", || receiver.taken().len() == 5);
