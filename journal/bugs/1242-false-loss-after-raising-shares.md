@@ -12,3 +12,11 @@
 
 **Windows without output.** A share has no count of its own, so it also reported a loss when retention had passed only empty windows. It now asks the plans whether those were quiet.
 The test is `export::retention::a_share_reports_no_loss_of_windows_that_had_no_trace`. A share still reports a loss, without a number, if the deleted traces all belonged to others, or if one plan recorded both the last deleted window and a later one with output.
+
+**Why a share cannot do better.** Share A has sent a window with one trace, share B has not read it, and retention, which an operator has released, deletes it. If the trace was A's, B has lost nothing. If it was B's, B has lost one.
+What the store keeps is the same in both cases: the plans count the whole output, and the trace's ID is gone. So B reports a loss in both, as silence could hide a real one. Two ways to keep more were weighed on paper, and neither was built:
+
+| Option | What it lacks |
+|---|---|
+| Plans count the output for each of 64 shares | The shares of an export to Kafka divide its topic's partitions, of which assemblers know nothing |
+| Each share counts what it has read, and the export takes their sum from the plans' total | It is exact only while no share is ahead of the low watermark. One that is would need its count at every retained window |
