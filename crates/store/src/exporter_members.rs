@@ -5,7 +5,7 @@
 //! | Under `exports/FOLDER/` | Meaning |
 //! |---|---|
 //! | `shares-N` | The export has at least N shares. Each smaller power of two has such a mark too |
-//! | `target`, `generation` | An [`ExporterTag`]. It is replaced |
+//! | `target`, `generation`, `has-rejections`, `has-losses` | An [`ExporterTag`]. It is replaced |
 //! | `members/ID` | The heartbeat of one process, as a [`Member`]. It is replaced, and decides only who does the work |
 
 use futures::future::try_join_all;

@@ -80,6 +80,20 @@ pub struct Tally {
     pub has_stalled: bool,
 }
 
+impl Tally {
+    /// In how many groups to send the spans that have failed, next time.
+    pub fn next_groups(&self) -> usize {
+        if self.has_stalled { REQUESTS_MAX } else { 1 }
+    }
+}
+
+/// In how many groups to send a request again that has stalled while later ones were accepted. That is more likely a replica's
+/// fault than a trace's, and each group may meet that replica again. So they are the fewest from which one more round
+/// would single a bad trace out.
+pub fn groups_if_overtaken(request: &Request<'_>) -> usize {
+    request.parts.len().div_ceil(REQUESTS_MAX).min(REQUESTS_MAX)
+}
+
 pub struct Delivery {
     client: Client,
     health: ShareHealth,
@@ -154,22 +168,26 @@ impl Delivery {
         self.deliver_all(vec![(request, answer)], origin).await
     }
 
-    /// As [`Self::deliver`], for spans that are known to stall when they are sent together.
+    /// As [`Self::deliver`], but in so many `groups`, for spans that have stalled when they were sent together.
     pub async fn deliver_scattered<'a, T: Spans>(
         &mut self,
         request: Request<'a, T>,
         origin: Origin,
+        groups: usize,
     ) -> Result<(Tally, Leftover<'a, T>), ExportError> {
-        let groups = self.scatter(&request).await;
+        let groups = self.scatter(&request, groups).await;
         self.deliver_all(groups, origin).await
     }
 
-    /// Sends the traces of `request` in groups, side by side, but for groups that are too large. The result has the accepted
+    /// Sends the traces of `request` in `count` groups, side by side, but for groups that are too large. The result has the accepted
     /// groups on top, so that no run of refusals leaves them over.
-    async fn scatter<'a, T: Spans>(&mut self, request: &Request<'a, T>) -> Stack<'a, T> {
+    async fn scatter<'a, T: Spans>(
+        &mut self,
+        request: &Request<'a, T>,
+        count: usize,
+    ) -> Stack<'a, T> {
         self.client.disconnect();
-        let mut groups =
-            Vec::from_iter(request.groups(REQUESTS_MAX).into_iter().map(|it| (it, None)));
+        let mut groups = Vec::from_iter(request.groups(count).into_iter().map(|it| (it, None)));
         let (this, mut unsent) = (&*self, 0..groups.len());
         let (mut in_flight, mut in_flight_max) = (FuturesUnordered::new(), FIRST_GROUPS);
         loop {
@@ -238,7 +256,7 @@ impl Delivery {
                             1 => halves.is_some() && self.splits_trace(&failure, origin),
                             _ if has_stalled && may_scatter => {
                                 self.size_limit.acquit();
-                                unsent.extend(self.scatter(&request).await);
+                                unsent.extend(self.scatter(&request, REQUESTS_MAX).await);
                                 continue;
                             }
                             _ => !has_stalled,

@@ -40,7 +40,7 @@ use tracing::{info, warn};
 
 use self::backlog::{Stretch, backoff};
 use self::client::{Attempt, Client};
-use self::delivery::{Delivery, Origin, Tally};
+use self::delivery::{Delivery, Origin, Tally, groups_if_overtaken};
 use self::in_flight::{Body, Entry, InFlight};
 pub use self::losses::Losses;
 pub use self::metrics::MetricsSender;
@@ -256,9 +256,9 @@ impl Exporter<'_> {
             let (batch, mut rest) = (&ready.batch, Duration::ZERO);
             if let Some(request) = Request::of(&batch.traces, self.progress.spans_read) {
                 self.progress.spans_read += request.span_count();
-                // One stall is more likely a replica's fault than a trace's, so the request is first tried whole again.
+                let groups = groups_if_overtaken(&request);
                 if is_overtaken
-                    && self.set_aside.add(slice::from_ref(&request), false).await.is_ok()
+                    && self.set_aside.add(slice::from_ref(&request), groups).await.is_ok()
                 {
                     let reason = attempt.as_ref().and_then(|it| it.outcome.failure());
                     let traces = request.parts.len();
@@ -302,7 +302,7 @@ impl Exporter<'_> {
         let is_backend_well = || tally.accepted > 0 || backlog.spans_after(sent.end) < later_spans;
         let is_set_aside = !leftover.failed.is_empty()
             && is_backend_well()
-            && self.set_aside.add(&leftover.failed, tally.has_stalled).await.is_ok();
+            && self.set_aside.add(&leftover.failed, tally.next_groups()).await.is_ok();
         if !is_set_aside {
             let failures = if let Origin::Backlog(failures) = origin { failures } else { 0 };
             leftover.failed.iter().for_each(|it| backlog.insert(it.stretch().postponed(failures)));

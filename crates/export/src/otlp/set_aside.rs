@@ -64,8 +64,8 @@ struct Entry {
     tried: u64,
     /// When to send it again. `None` is at once.
     due: Option<Instant>,
-    /// Its spans have stalled a request, so it would waste a timeout to send them together.
-    has_stalled: bool,
+    /// In how many groups to send it. If its spans have stalled a request, it may waste a timeout to send them together.
+    groups: usize,
 }
 
 /// All that one share of an export has set aside.
@@ -115,7 +115,7 @@ impl Queue {
             failures: 1,
             tried: 0,
             due: None,
-            has_stalled: false,
+            groups: 1,
         }));
         Ok(())
     }
@@ -140,13 +140,13 @@ impl Queue {
 
     /// Stores the spans of `requests`. It does not wait for a store that has no room, because only further sending
     /// can make some. After a failure it has taken none of them.
-    pub async fn add(&self, requests: &[Request<'_>], has_stalled: bool) -> Result<(), StoreError> {
+    pub async fn add(&self, requests: &[Request<'_>], groups: usize) -> Result<(), StoreError> {
         let mut objects = Vec::new();
         let written = self.write(requests, &mut objects).await;
         for object in objects {
             let due = Some(Instant::now() + backoff(0, RETRY_BACKOFF_MAX));
             match written {
-                Ok(()) => self.put(Entry { object, failures: 1, tried: 0, due, has_stalled }),
+                Ok(()) => self.put(Entry { object, failures: 1, tried: 0, due, groups }),
                 // A copy that stays is sent twice at worst.
                 Err(_) => _ = self.store.delete_set_aside(&object).await,
             }
@@ -249,7 +249,7 @@ impl Queue {
 
     async fn attempt(
         &self,
-        Entry { object, failures, tried, has_stalled, .. }: Entry,
+        Entry { object, failures, tried, groups, .. }: Entry,
         delivery: &mut Delivery,
         job: &Job,
     ) -> Result<Tally, ExportError> {
@@ -282,9 +282,9 @@ impl Queue {
         for request in untried {
             let origin = Origin::SetAside(failures);
             let leftover;
-            (tally, leftover) = match has_stalled {
-                true => delivery.deliver_scattered(request, origin).await?,
-                false => delivery.deliver(request, origin, None).await?,
+            (tally, leftover) = match groups {
+                1 => delivery.deliver(request, origin, None).await?,
+                _ => delivery.deliver_scattered(request, origin, groups).await?,
             };
             kept.extend(leftover.failed);
             unsent = leftover.untried;
@@ -306,7 +306,7 @@ impl Queue {
         let due = is_lap_over.then(|| Instant::now() + backoff(failures, RETRY_BACKOFF_MAX));
         let (failures, tried) = if is_lap_over { (failures + 1, 0) } else { (failures, tried) };
         for object in objects {
-            self.put(Entry { object, failures, tried, due, has_stalled: tally.has_stalled });
+            self.put(Entry { object, failures, tried, due, groups: tally.next_groups() });
         }
         Ok(tally)
     }
