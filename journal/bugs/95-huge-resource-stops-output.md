@@ -12,7 +12,7 @@ resource and scope, which is 12 GB for this record, and later windows waited for
 once too, in a section of its own. Once for each page would not do, as two such resources whose spans alternate would fill a page with every two spans.
 
 **Cost.** The store's version is 7. A part with such a resource has one more object. A held trace with a resource of over 16 KiB from a file or a topic is not saved, so a takeover
-pulls it again. Exporters and the formats `otlp-json` and `items` write a resource with each trace or span, so they take as long as that many bytes do.
+pulls it again. The export to Kafka and the formats `otlp-json` and `items` write a resource with each trace or span, so they take as long as that many bytes do.
 
 **The page's index.** An independent check found that it kept the resource once for each trace: 6 GB for this record, after which the next trace was shown 97 s late. It now keeps each resource or scope of over 4 KiB
 once (`query/src/index/contexts.rs`). The same case takes 11 MB, and the next trace is shown after 37 s, with a debug build on a busy machine. The index's version is 9, so an older index is rebuilt.
@@ -42,3 +42,10 @@ its text is now made straight from the bytes (`otlp/src/value_text.rs`), and is 
 
 **Tests.** `cargo test -p etg --test program large_resource`. They count the bytes that an assembler and each reader handle, and demand every span and every attribute. Names that differ only at their ends must be told apart.
 So must long lists, and one value among hundreds of a key must be found.
+
+**Exporters.** The export to OTLP repeated the resource for each trace, which is 6 GB for 3,000 traces under 2 MB. A request now has each context of over 4 KiB once for each page that its traces come from,
+and a batch is sized accordingly (`export/src/large_contexts.rs`). Joining only neighbours would not do, as a trace's other services lie between them. The cost is that such spans come at the end of their request, and not in order of start time.
+The test is `large_resources::an_export_to_otlp_does_not_send_a_large_resource_with_each_trace`, and the case 95.
+
+**What remains.** A record in Kafka is promised to be one trace, as a valid and unaltered request. So it must have its resource, and no fix is possible there.
+A resource beyond `--request-size` fits no request, and is still sent with each span. So is that of a trace which is set aside.

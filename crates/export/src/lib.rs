@@ -22,6 +22,7 @@ mod content;
 mod count;
 mod health;
 pub mod kafka;
+mod large_contexts;
 pub mod otlp;
 mod position;
 mod reading;

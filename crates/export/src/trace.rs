@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use etg_core::Doubts;
-use etg_otlp::Encoder;
+use etg_otlp::{Encoder, StoredSpan};
 use etg_span::{Format, TraceId};
 use etg_store::{Checkpoint, Section};
 
@@ -57,12 +57,16 @@ impl ExportedTrace {
         }
     }
 
-    /// Appends a range of the spans to a request for an OTLP endpoint. That has no headers for single traces,
+    /// Appends `spans`, as of this trace, to a request for an OTLP endpoint. That has no headers for single traces,
     /// so a possibly incomplete trace is marked by a resource attribute.
-    pub fn encode_with_doubts(&self, spans: Range<usize>, request: &mut Vec<u8>) {
+    pub fn encode_with_doubts<'a>(
+        &self,
+        spans: impl Iterator<Item = StoredSpan<'a>>,
+        request: &mut Vec<u8>,
+    ) {
         let reasons = (!self.doubts.is_empty()).then(|| self.doubts.names());
         let attribute = reasons.as_deref().map(|reasons| (DOUBTS_ATTRIBUTE, reasons));
-        self.encoder.write_protobuf(self.content.get(spans), attribute, request);
+        self.encoder.write_protobuf(spans, attribute, request);
     }
 }
 

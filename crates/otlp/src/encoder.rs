@@ -71,17 +71,33 @@ impl Encoder {
         attribute: Option<(&str, &str)>,
         out: &mut Vec<u8>,
     ) {
-        let mut all = Vec::with_capacity(spans.size_hint().0);
-        let spans = spans.filter_map(|span| self.as_protobuf(span));
-        match attribute {
-            Some((key, text)) => {
-                let value =
-                    Some(AnyValue { value: Some(any_value::Value::StringValue(text.into())) });
-                let attributes = vec![KeyValue { key: key.into(), value, ..KeyValue::default() }];
-                let addition = Resource { attributes, ..Resource::default() }.encode_to_vec();
-                all.extend(spans.map(|it| it.with_resource_fields(&addition)));
+        let addition = attribute.map(|(key, text)| {
+            let value = Some(AnyValue { value: Some(any_value::Value::StringValue(text.into())) });
+            let attributes = vec![KeyValue { key: key.into(), value, ..KeyValue::default() }];
+            Resource { attributes, ..Resource::default() }.encode_to_vec()
+        });
+        if addition.is_none() && self.format != Format::OtlpJson {
+            let mut all = Vec::with_capacity(spans.size_hint().0);
+            all.extend(spans.filter_map(|span| self.as_protobuf(span)));
+            return put_protobuf(Level::Request, &all, out);
+        }
+        // A context that is converted or added to is a copy, so each run of spans gets only one.
+        let spans = Vec::from_iter(spans);
+        let runs = spans.chunk_by(StoredSpan::shares_context_with).filter_map(|run| {
+            let mut first = self.as_protobuf(run[0])?;
+            if let Some(addition) = &addition {
+                first = first.with_resource_fields(addition);
             }
-            None => all.extend(spans),
+            Some((first, &run[1..]))
+        });
+        let (runs, mut all) = (Vec::from_iter(runs), Vec::with_capacity(spans.len()));
+        for (first, others) in &runs {
+            let bare = others
+                .iter()
+                .filter_map(|it| self.as_protobuf(StoredSpan { context: Some([&[]; 3]), ..*it }));
+            let context = first.context.each_ref().map(|it| Cow::from(&**it));
+            let spans = std::iter::once(Cow::from(&*first.span)).chain(bare.map(|it| it.span));
+            all.extend(spans.map(|span| Parts { context: context.clone(), span }));
         }
         put_protobuf(Level::Request, &all, out);
     }

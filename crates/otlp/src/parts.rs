@@ -23,6 +23,15 @@ impl<'a> StoredSpan<'a> {
     pub fn item(bytes: &'a [u8]) -> Self {
         Self { context: None, bytes }
     }
+
+    /// The address and the length of each part of its context. That compares large contexts without reading them.
+    pub fn context_identity(&self) -> Option<[(usize, usize); 3]> {
+        Some(self.context?.map(|fields| (fields.as_ptr().addr(), fields.len())))
+    }
+
+    pub(crate) fn shares_context_with(&self, other: &Self) -> bool {
+        self.context.is_some() && self.context_identity() == other.context_identity()
+    }
 }
 
 /// The encoded fields of an item's request, resource and scope, and its span, as in an [`Item`].

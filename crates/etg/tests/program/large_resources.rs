@@ -4,6 +4,7 @@ use etg_harness::proc;
 use etg_span::Format;
 use serde_json::{Value, json};
 
+use crate::export::receiver::{Answer, Receiver};
 use crate::harness::{Process, World, wait_for};
 use crate::query::Query;
 
@@ -73,6 +74,36 @@ fn the_page_and_cat_do_not_copy_a_large_resource_for_each_trace() {
         let query = Query::start(&world, "");
         query.await_traces(TRACES + 1);
         check(&query.process, "the page");
+    }
+}
+
+#[test]
+fn an_export_to_otlp_does_not_send_a_large_resource_with_each_trace() {
+    const TRACES: u64 = 200;
+    for format in BOTH {
+        let (world, receiver) = (World::new(1), Receiver::start(|_, _| Answer::Accept));
+        // Each trace has a span under each of these resources.
+        let services = [("vast", 3_000), ("wide", 2_000), ("shop", 0)];
+        for (service, attributes) in services {
+            world.append(
+                0,
+                record(format, service, 1..=TRACES, [numbered(service, attributes), vec![]]),
+            );
+        }
+        world.up(&format!("--input {format} --collectors 1 --assemblers 1")).succeeds();
+        stdout(&world, &format!("export otlp --to http://127.0.0.1:{}", receiver.port));
+        let sent =
+            Vec::from_iter(receiver.calls().into_iter().flat_map(|it| it.request.resource_spans));
+        for (service, attributes) in services {
+            let copies = sent
+                .iter()
+                .filter(|it| it.resource.as_ref().unwrap().attributes.len() == attributes + 2);
+            let spans = copies.clone().flat_map(|it| &it.scope_spans).flat_map(|it| &it.spans);
+            let mut ids = Vec::from_iter(spans.map(|it| const_hex::encode(&it.trace_id)));
+            ids.sort();
+            assert_eq!(ids, Vec::from_iter((1..=TRACES).map(id)), "{service} in {format}");
+            assert!(attributes == 0 || copies.count() < 20, "{service} in {format}");
+        }
     }
 }
 

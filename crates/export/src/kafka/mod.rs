@@ -163,7 +163,7 @@ async fn fill_transaction(
 ) -> Result<Batch, Failure> {
     let deadline = Instant::now() + TRANSACTION_TIME;
     loop {
-        *bytes += ready.batch.whole_bytes();
+        *bytes += ready.batch.bytes;
         writer.send(&ready.batch, &ready.encoded)?;
         health.note_progress();
         let is_within_a_trace = ready.batch.ends_within_a_trace();
@@ -245,6 +245,7 @@ impl Exporter<'_> {
         let sizes = Sizes {
             piece_bytes: STORED_BYTES_PER_RECORD_BYTE * record_bytes_max,
             batch_bytes: BATCH_BYTES.min(self.transaction_size.0),
+            shares_contexts: false,
         };
         let (Job { source, health, .. }, encoding) =
             (self.job, Encoding::new(format, record_bytes_max));

@@ -47,7 +47,7 @@ impl Encoding {
     }
 
     pub fn pieces(self, batch: &Batch) -> Pieces {
-        let values = Vec::with_capacity(batch.whole_bytes() + batch.whole_bytes() / 16);
+        let values = Vec::with_capacity(batch.bytes + batch.bytes / 16);
         let mut pieces = Pieces { values, list: Vec::with_capacity(batch.traces.len()) };
         for (place, trace) in batch.traces.iter().enumerate() {
             self.cut((place, trace), trace.spans(), &mut pieces);

@@ -53,7 +53,7 @@ use crate::reading::{BATCH_BYTES, Batch, Batches, Sizes, Source, read_again};
 use crate::registration::Registration;
 use crate::sharing::{self, Ended, Job};
 use crate::unavailable::retry_while_unavailable;
-use crate::{ExportError, Health};
+use crate::{ExportError, Health, large_contexts};
 
 /// Batches are made to fit a request, but no smaller than this.
 const BATCH_BYTES_MIN: usize = 256 << 10;
@@ -206,6 +206,7 @@ async fn export(
         sizes: Sizes {
             piece_bytes: request_bytes_max,
             batch_bytes: (request_bytes_max / 4 * 3).clamp(BATCH_BYTES_MIN, BATCH_BYTES),
+            shares_contexts: true,
         },
         delivery,
         progress,
@@ -234,10 +235,10 @@ async fn export(
 
 /// A batch as one request, unless it is empty or far over `bytes_max`.
 fn encode(batch: &Batch, bytes_max: usize) -> Body {
-    let bytes = batch.whole_bytes();
+    let bytes = batch.bytes;
     (1..2 * bytes_max).contains(&bytes).then(|| {
         let mut body = Vec::with_capacity(bytes + bytes / 16);
-        batch.traces.iter().for_each(|it| it.encode_with_doubts(it.spans(), &mut body));
+        large_contexts::encode(batch.traces.iter().map(|it| (it, it.spans())), &mut body);
         body.into()
     })
 }
@@ -258,6 +259,7 @@ impl Exporter<'_> {
                 self.progress.spans_read += request.span_count();
                 let groups = groups_if_overtaken(&request);
                 if is_overtaken
+                    && set_aside::fits(&request)
                     && self.set_aside.add(slice::from_ref(&request), groups).await.is_ok()
                 {
                     let reason = attempt.as_ref().and_then(|it| it.outcome.failure());
@@ -302,6 +304,7 @@ impl Exporter<'_> {
         let is_backend_well = || tally.accepted > 0 || backlog.spans_after(sent.end) < later_spans;
         let is_set_aside = !leftover.failed.is_empty()
             && is_backend_well()
+            && leftover.failed.iter().all(set_aside::fits)
             && self.set_aside.add(&leftover.failed, tally.next_groups()).await.is_ok();
         if !is_set_aside {
             let failures = if let Origin::Backlog(failures) = origin { failures } else { 0 };

@@ -50,8 +50,9 @@ impl Spans for CopiedTrace {
         self.1.len()
     }
 
-    fn append_to(&self, spans: Range<usize>, request: &mut Vec<u8>) {
-        self.1[spans].iter().for_each(|span| request.extend_from_slice(span));
+    fn encode(parts: &[(&Self, Range<usize>)], request: &mut Vec<u8>) {
+        let spans = parts.iter().flat_map(|(trace, spans)| &trace.1[spans.clone()]);
+        spans.for_each(|span| request.extend_from_slice(span));
     }
 }
 
@@ -169,7 +170,7 @@ impl Queue {
                     (traces, bytes) = (Vec::new(), 0);
                 }
                 let mut span = Vec::new();
-                trace.append_to(number..number + 1, &mut span);
+                Spans::encode(&[(*trace, number..number + 1)], &mut span);
                 bytes += span.len();
                 match traces.last_mut().filter(|last| last.0 == trace.trace_id()) {
                     Some(last) => last.1.push(span),
@@ -330,6 +331,12 @@ impl Queue {
         self.forget(object);
         retry_while_unavailable(async || self.store.delete_set_aside(object).await).await
     }
+}
+
+/// Whether `request` may be set aside as it is. Each span is copied with its resource, so many traces that
+/// [share a large one](crate::large_contexts) must be split further first.
+pub fn fits(request: &Request<'_>) -> bool {
+    request.parts.len() == 1 || request.whole_bytes() <= 4 * OBJECT_BYTES
 }
 
 /// The first so many spans of `traces` and the others, each as a request if there are any.

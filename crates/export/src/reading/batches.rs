@@ -79,8 +79,7 @@ async fn fill<T: Send + 'static>(
                 return None;
             }
         };
-        let weight =
-            batch.whole_bytes() * if batch.ends_within_a_trace() { PIECE_WEIGHT } else { 1 };
+        let weight = batch.bytes * if batch.ends_within_a_trace() { PIECE_WEIGHT } else { 1 };
         let permits = weight.min(BATCHES_BYTES) as u32;
         let _memory = budget.batches.clone().acquire_many_owned(permits).await.ok()?;
         let is_last = batch.is_last;

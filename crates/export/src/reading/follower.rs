@@ -11,6 +11,7 @@ use super::reader::Reader;
 use super::{Sizes, Source};
 use crate::count::Count;
 use crate::health::ShareHealth;
+use crate::large_contexts::SharedSize;
 use crate::position::{Position, count_expired};
 use crate::trace::ExportedTrace;
 use crate::unavailable::retry_while_unavailable;
@@ -24,6 +25,8 @@ const LOSS_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 pub struct Batch {
     /// The traces of the batch. There are none if the store had nothing new.
     pub traces: Vec<ExportedTrace>,
+    /// Their size, as [`Sizes::batch_bytes`] counts it.
+    pub bytes: usize,
     /// Where to resume after the traces have been delivered.
     pub position: Position,
     /// If the store had nothing more: a time up to which all its output is in this batch or an earlier one.
@@ -33,11 +36,6 @@ pub struct Batch {
 }
 
 impl Batch {
-    /// About the size of its spans, each with its resource and scope.
-    pub fn whole_bytes(&self) -> usize {
-        self.traces.iter().map(|it| it.content.whole_bytes()).sum()
-    }
-
     /// Whether the last trace continues in the next batch. If so, the next batch is not empty.
     pub fn ends_within_a_trace(&self) -> bool {
         self.traces.last().is_some_and(|trace| !trace.is_last)
@@ -46,7 +44,7 @@ impl Batch {
 
 pub struct Follower {
     source: Source,
-    batch_bytes: usize,
+    sizes: Sizes,
     /// The output before the next piece.
     passed: Option<Count>,
     reader: Reader,
@@ -61,7 +59,7 @@ impl Follower {
         let output = Output::from_part(source.store.clone(), checkpoint.window, checkpoint.shard);
         let reader =
             Reader::new(&source, output, (checkpoint, history, sampled), sizes.piece_bytes);
-        Self { source, batch_bytes: sizes.batch_bytes, passed, reader, health, is_caught_up: false }
+        Self { source, sizes, passed, reader, health, is_caught_up: false }
     }
 
     /// Returns the traces that are available now. If the previous batch reached the end of the
@@ -72,6 +70,7 @@ impl Follower {
             self.skip_if_expired(waited).await?;
         }
         let (mut traces, mut bytes, started) = (Vec::new(), 0, Instant::now());
+        let mut contexts = SharedSize::default();
         let (checkpoint, is_last) = loop {
             let next = retry_while_unavailable(async || self.reader.next().await).await;
             let (expired, lost) = std::mem::take(&mut self.reader.expired);
@@ -87,17 +86,23 @@ impl Follower {
                 break (self.reader.awaited(), matches!(next, Next::End));
             };
             let end = trace.end();
-            bytes += trace.content.whole_bytes();
+            bytes += self.sizes.added_by(&trace, &mut contexts);
             self.passed.iter_mut().for_each(|it| it.add(&trace));
             traces.extend(Some(trace).filter(|it| !it.content.is_empty()));
-            if bytes >= self.batch_bytes || started.elapsed() > BATCH_TIME {
+            if bytes >= self.sizes.batch_bytes || started.elapsed() > BATCH_TIME {
                 break (end, false);
             }
         };
         let Reader { history, sampled, .. } = self.reader;
         let position = Position { checkpoint, history, passed: self.passed, sampled };
         self.health.set_position(&position);
-        Ok(Batch { traces, position, caught_up_at: self.is_caught_up.then_some(started), is_last })
+        Ok(Batch {
+            traces,
+            bytes,
+            position,
+            caught_up_at: self.is_caught_up.then_some(started),
+            is_last,
+        })
     }
 
     /// If retention has passed this exporter, counts the loss, skips to the low watermark and returns `None`.
@@ -147,7 +152,7 @@ pub async fn read_again(
     let output = open(source.store.clone(), window, shard);
     let mut reader =
         Reader::new(source, output, (range.start, history, sampled), sizes.piece_bytes);
-    let (mut traces, mut bytes) = (Vec::new(), 0);
+    let (mut traces, mut bytes, mut contexts) = (Vec::new(), 0, SharedSize::default());
     loop {
         let next = retry_while_unavailable(async || match reader.next().await? {
             // What was read before is not there now. Retention has deleted it, or it is lost.
@@ -162,7 +167,7 @@ pub async fn read_again(
                 if bytes >= sizes.batch_bytes {
                     return Ok((traces, Some(trace.start)));
                 }
-                bytes += trace.content.whole_bytes();
+                bytes += sizes.added_by(&trace, &mut contexts);
                 trace.truncate(range.end);
                 let end = trace.end();
                 traces.extend(Some(trace).filter(|it| !it.content.is_empty()));

@@ -24,7 +24,8 @@ use tokio::sync::Semaphore;
 pub use self::batches::{Batches, Ready};
 pub use self::follower::{Batch, read_again};
 pub use self::reader::Reader;
-use crate::trace::kafka_partition;
+use crate::large_contexts::SharedSize;
+use crate::trace::{ExportedTrace, kafka_partition};
 use crate::unavailable::retry_while_unavailable;
 
 /// The usual [`Sizes::batch_bytes`].
@@ -88,4 +89,13 @@ pub struct Sizes {
     pub piece_bytes: usize,
     /// A batch is closed once it has this much.
     pub batch_bytes: usize,
+    /// Whether a batch becomes one request, and so counts each [large context](crate::large_contexts) only once.
+    pub shares_contexts: bool,
+}
+
+impl Sizes {
+    /// The bytes that `trace` adds to a batch whose earlier traces have these `contexts`.
+    fn added_by(self, trace: &ExportedTrace, contexts: &mut SharedSize) -> usize {
+        if self.shares_contexts { contexts.add(trace) } else { trace.content.whole_bytes() }
+    }
 }
