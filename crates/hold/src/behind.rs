@@ -118,7 +118,9 @@ impl<'a> Unpaired<'a> {
         });
         for leads_to in [Call::seems_to_lead_to, Call::may_lead_to] {
             calls.retain(|call| {
-                let Some(place) = orphans.iter().position(|it| leads_to(call, it)) else {
+                let answers =
+                    |it: &&Outline| leads_to(call, it) && it.may_be_last_attempt_of(call.span);
+                let Some(place) = orphans.iter().position(answers) else {
                     return true;
                 };
                 orphans.remove(place);

@@ -26,8 +26,9 @@
 //! # Invariants
 //!
 //! - [`open_ends()`] depends only on the *set* of spans: not on their order, nor on copies among them.
-//! - Two hosts' clocks are compared for one purpose only: to tell that a server span whose parent is missing lies behind
-//!   a call to a proxy (`behind.rs` and `proxied.rs`). If skew hides that, the parent is awaited.
+//! - Two hosts' clocks are compared for two purposes only: to tell that a server span whose parent is missing lies behind
+//!   a call to a proxy (`behind.rs` and `proxied.rs`), and that one which is shorter than a call that timed out is of its
+//!   last attempt (`served.rs`). If skew hides either, the trace waits.
 //! - Open ends only ever delay a release. No trace is released sooner than the reach after its first
 //!   error, and with a hold of zero every trace is released exactly then.
 //!

@@ -11,6 +11,9 @@
 //! attempt 1  |--|                           refused
 //! attempt 2        |-----------------------------------|   has not come yet, and is awaited
 //! ```
+//!
+//! Many libraries and proxies have no span for each attempt. So the same goes for a server span directly beneath the call:
+//! see [`Outline::may_be_last_attempt_of`].
 
 use std::collections::BTreeSet;
 
@@ -21,12 +24,31 @@ use crate::span::SpanId;
 
 /// A call ends within this time of its last attempt, or within a tenth of its own length.
 const UNWINDING_NANOS: u64 = 10_000_000;
+/// A success that took less than a call's attempts divided by this is too quick to have missed the timeout of one attempt.
+pub(crate) const QUICK_DIVISOR: u64 = 10;
 
 impl Outline {
     /// If it [has timed out](Self::has_timed_out), until when its last attempt has lasted at least, on its own clock.
     pub(crate) fn attempted_until(&self) -> Option<u64> {
         let unwinding = UNWINDING_NANOS.max(self.nanos() / 10);
         self.has_timed_out.then(|| self.times.1.saturating_sub(unwinding))
+    }
+
+    /// Whether this entry span can be that of the last attempt of `call`. If that has timed out, it takes one of three signs:
+    ///
+    /// - It lasted about as long as the call, whatever the two clocks show.
+    /// - It ended no sooner than the call, as after an earlier attempt or a wait in a queue. A clock that is ahead feigns
+    ///   that, so it does not count for a short span that invites a retry.
+    /// - It succeeded at once, so the caller had no reason to try again, and has lost its time elsewhere.
+    pub(crate) fn may_be_last_attempt_of(&self, call: &Outline) -> bool {
+        let Some(until) = call.attempted_until() else { return true };
+        let attempted_nanos = until.saturating_sub(call.times.0);
+        let was_turned_away = self.invites_retry && self.nanos() < call.nanos() / 2;
+        // A proxy may have asked another service first, as to authorize the request.
+        let is_quick = !call.is_server && self.nanos() < attempted_nanos / QUICK_DIVISOR;
+        self.nanos() >= attempted_nanos
+            || self.times.1 >= until && !was_turned_away
+            || self.has_succeeded && is_quick
     }
 
     /// Whether it went on after an `attempt` that took so many `nanos`. That of another service has another clock.
@@ -41,10 +63,8 @@ pub(crate) fn served_calls(spans: &Sorted, verdicts: &Verdicts) -> BTreeSet<Span
     for span in spans.iter() {
         let parent = spans.parent_of(span);
         if span.entry.is_some() {
-            let is_early = |call: &Outline| call.has_timed_out && span.nanos() < call.nanos() / 2;
-            served.extend(
-                span.parent.filter(|_| !(span.invites_retry && parent.is_some_and(is_early))),
-            );
+            let may_be_last = parent.is_none_or(|call| span.may_be_last_attempt_of(call));
+            served.extend(span.parent.filter(|_| may_be_last));
             // A request's span may end with the headers, while its server span lasts until the body is sent.
             let request = parent.filter(|it| carries_out(it, span.nanos(), spans, verdicts));
             served.extend(request.and_then(|it| it.parent));

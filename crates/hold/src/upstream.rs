@@ -32,7 +32,9 @@ pub(crate) fn settle(spans: &mut Sorted) -> BTreeSet<SpanId> {
         // A proxy may have made other calls first, as to authorize the request.
         let is_in_place = is_cause || !is_proxy || span.call == Some(CallEnd::Failed);
         match span.entry {
-            Some(_) if span.service != server.service => _ = answered.insert(server.id),
+            Some(_) if span.service != server.service => {
+                answered.extend(span.may_be_last_attempt_of(server).then_some(server.id))
+            }
             Some(_) => _ = delegated.insert(server.id),
             None => delegated.extend(is_in_place.then_some(server.id)),
         }

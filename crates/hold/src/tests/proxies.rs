@@ -121,6 +121,7 @@ fn an_abandoned_call_to_a_proxy_awaits_a_span_of_its_own_behind_that() {
     let (quick, slow) = (orphan(8, 20, 90), orphan(9, 20, 13_000));
     assert_eq!(awaits(&[true], &[]), []);
     assert_eq!(awaits(&[false], &[]), callee(2));
+    assert_eq!(awaits(&[false], &[orphan(8, 20, 600)]), callee(2), "it may have tried again");
     assert_eq!(awaits(&[false], std::slice::from_ref(&slow)), []);
     assert_eq!(awaits(&[false, false], std::slice::from_ref(&slow)), callee(3));
     assert_eq!(awaits(&[false, true], std::slice::from_ref(&quick)), callee(2));

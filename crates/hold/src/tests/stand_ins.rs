@@ -41,10 +41,43 @@ fn nor_does_a_server_span_that_has_told_it_to_try_again() {
     let server = |end, code| during(0, end, of("stock", with(&[status(code)], span(2, 1, Server))));
     for code in ["503", "429"] {
         assert_eq!(timeout_awaits(&[server(2, code)]), callee(1));
-        assert_eq!(timeout_awaits(&[server(2, code), span(3, 1, Server)]), []);
+        assert_eq!(
+            timeout_awaits(&[server(2, code), during(1_000, 2_000, span(3, 1, Server))]),
+            []
+        );
         assert_eq!(timeout_awaits(&[server(2_000, code)]), []);
     }
     assert_eq!(timeout_awaits(&[server(2, "200")]), []);
+}
+
+#[test]
+fn nor_does_one_that_was_over_well_before_the_timeout_however_it_ended() {
+    let server = |number, (start, end), attributes: Attributes| {
+        during(start, end, of("stock", with(attributes, span(number, 1, Server))))
+    };
+    let nginx = during(0, 2_000, of("nginx", with(&[status("504")], span(1, 0, Server))));
+    for first in [
+        server(2, (5, 20), &[status("500")]),
+        server(2, (5, 20), &[status("302")]),
+        server(2, (5, 20), &[("rpc.grpc.status_code", Integer(10))]),
+        server(2, (5, 1_500), &[status("200")]),
+    ] {
+        assert_eq!(timeout_awaits(std::slice::from_ref(&first)), callee(1));
+        let proxied = [nginx.clone(), first.clone()];
+        assert_eq!(awaited_either_way(&proxied), [OpenEnd::Upstream { request: id(1) }]);
+        // The last attempt runs on, is cancelled, or has waited in a queue.
+        for times in [(1_000, 9_000), (1_000, 1_990), (5_000, 5_001)] {
+            let last = server(3, times, &[status("500")]);
+            assert_eq!(timeout_awaits(&[first.clone(), last.clone()]), []);
+            assert_eq!(awaited(&[nginx.clone(), first.clone(), last]), []);
+        }
+    }
+}
+
+#[test]
+fn a_server_span_as_long_as_its_call_serves_it_whatever_its_clock_shows() {
+    let call = during(60_000, 62_000, failed_call(&[NEW_GET]));
+    assert_eq!(awaited(&[call, during(0, 1_900, of("stock", span(2, 1, Server)))]), []);
 }
 
 #[test]
