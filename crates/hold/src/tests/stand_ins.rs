@@ -112,3 +112,15 @@ fn a_plain_server_span_beneath_the_call_that_has_sent_a_message_is_its_consumer(
     assert!(is_consumed(900, &post));
     assert!(!is_consumed(100, &post), "the producer went on to send");
 }
+
+#[test]
+fn no_plain_server_span_beneath_a_request_consumes_what_consumers_must_fetch() {
+    let awaits = |system| {
+        let producer = with(&[("messaging.system", text(system))], span(1, 0, Producer));
+        let post = [("http.request.method", text("POST")), status("200")];
+        let (serializer, call) = (span(2, 1, Internal), with(&post, span(3, 2, Client)));
+        awaited_either_way(&[producer, serializer, call, of("registry", span(4, 3, Server))])
+    };
+    assert_eq!([awaits("kafka"), awaits("pulsar")], [consumer(1), consumer(1)]);
+    assert_eq!(awaits("tasks"), []);
+}
