@@ -485,7 +485,7 @@ plant timeouts-show-silence only_ever_timed_out \
 plant sample-does-not-keep-a-parent that_most_healthy_traces_have \
     '!sampled.mostly_lack(was_excused)' 'false'
 plant new-leader-forgets-the-sample is_awaited_by_a_new_leader \
-    'Recent { traces: sampled, answered: sampled }' 'Recent::default()'
+    'Recent { traces: answered, answered }' 'Recent::default()'
 
 file=assembler/src/table/sampling.rs
 plant nothing-is-sampled 'only_in_healthy_traces that_most_healthy_traces_have' \

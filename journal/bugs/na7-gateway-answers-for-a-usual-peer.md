@@ -1,6 +1,6 @@
 # NA7. Traces wait for a usual peer although a gateway has answered
 
-**Status:** fixed from version 14 on, for the statuses 401, 403 and 429
+**Status:** open. Its fix left traces partial, and was undone
 
 **Found by** an independent check of the fixes to the assembly and the policies.
 
@@ -8,10 +8,10 @@
 
 **Cause.** Since the fix of [AS4](as4-healthy-traces-teach-nothing.md), healthy replies speak for failed ones until ten traces have failed.
 
-**Fix.** What only the sample has taught is a verdict of its own, `UsualIfHealthy`. It does not apply to a call with 401, 403 or 429.
+**What was tried.** What only healthy traces had taught did not apply to a call with 401, 403 or 429. That kept [NY4](ny4-usual-peer-refuses.md) open, which is worse.
 
-**Options not taken.** Leaving out every failed reply would also spare a gateway's 500. But most such replies are the peer's own, and its slow span would be missing without a mark.
+**Why no fix is possible.** Take two histories with the same healthy traces and the same client span with 429. In one a gateway has answered. In the other the peer has, and its span enters 14 s later. After the reach, `etg` has the same input from both. To release the first trace then is to release the second without its span.
 
-**What remains.** A gateway's 500 or gRPC status still holds an incident's first traces. If the peer itself answers 401, 403 or 429 and its span is slow, the first ten traces lack it, as in version 13.
+**What bounds it.** Once ten failing traces have lacked the peer's span, it is no longer awaited.
 
-**Tests.** The hold's `healthy_traces_do_not_show_who_turns_a_request_away`.
+**Tests.** The case NA7 in `lab/checks` is expected to fail.

@@ -114,16 +114,9 @@ pub enum Verdict {
     Rare,
     /// Its span has not been seen, but the sample may have missed it. It is not awaited, and a trace without it is marked.
     Unconfirmed,
-    /// As [`Self::Usual`] for a peer, but only the sample says so. Since version 14.
-    UsualIfHealthy,
 }
 
 impl Verdict {
-    /// Whether most traces have its span.
-    pub fn is_usual(self) -> bool {
-        matches!(self, Self::Usual | Self::UsualIfHealthy)
-    }
-
     /// Whether its span is not awaited.
     pub fn excuses(self) -> bool {
         self == Self::Excused || self.is_doubtful()
@@ -133,7 +126,7 @@ impl Verdict {
     pub fn answers(self) -> u16 {
         match self {
             Self::Excused | Self::Unconfirmed => 0,
-            Self::Seen | Self::Usual | Self::UsualIfHealthy | Self::Rare => 1,
+            Self::Seen | Self::Usual | Self::Rare => 1,
             Self::Answered(most) => most,
         }
     }
@@ -142,7 +135,7 @@ impl Verdict {
     pub fn lengthens(self, awaited: Awaited) -> bool {
         match awaited {
             Awaited::Parent => false,
-            Awaited::Callee => self.is_usual(),
+            Awaited::Callee => self == Self::Usual,
             Awaited::Consumer => self.answers() > 1,
             Awaited::Behind => true,
         }

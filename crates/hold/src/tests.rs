@@ -97,15 +97,13 @@ fn the_parent_of_an_entry_span_is_awaited_until_it_is_excused_or_its_service_is_
 }
 
 #[test]
-fn healthy_traces_do_not_show_who_turns_a_request_away() {
-    let awaits = |verdict, status| {
+fn a_usual_peer_is_awaited_also_if_the_request_was_turned_away() {
+    for status in [200, 500, 401, 403, 429] {
         let reply =
             [NEW_GET, ("server.address", text("cart")), ("http.status_code", Integer(status))];
         let spans = [failed_call(&reply)];
-        after(&spans, verdict, &spans).len()
-    };
-    assert_eq!([200, 500, 401, 429].map(|it| awaits(Verdict::UsualIfHealthy, it)), [1, 1, 0, 0]);
-    assert_eq!(awaits(Verdict::Usual, 429), 1);
+        assert_eq!(after(&spans, Verdict::Usual, &spans), callee(1), "{status}");
+    }
 }
 
 fn of(service: &str, span: SpanFacts<'static>) -> SpanFacts<'static> {

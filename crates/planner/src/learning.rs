@@ -12,7 +12,7 @@
 //!   One that was too large to tell starts that count again.
 //! - A message awaits as many consumers as its destination has had within a day, in the sample too.
 //! - A call that got its reply awaits its server span if three quarters of at least ten recent traces had one. Until ten
-//!   have failed, that goes by the sample, except for the statuses with which a gateway turns a request away.
+//!   have failed, that goes by the sample.
 //!
 //! A verdict that goes by a share is revoked only once that has moved by an eighth, so that it does not flap. Only
 //! verdicts are stored. A new leader starts its counts from those, and its day anew.
@@ -113,13 +113,12 @@ impl History {
     fn of(verdict: Verdict, now: LogicalTime) -> Self {
         let (traces, answered) = match verdict {
             Verdict::Excused | Verdict::Unconfirmed | Verdict::Rare => (ENOUGH, 0),
-            Verdict::Seen | Verdict::Answered(_) | Verdict::UsualIfHealthy => (0, 0),
+            Verdict::Seen | Verdict::Answered(_) => (0, 0),
             Verdict::Usual => (ENOUGH, ENOUGH),
         };
-        let sampled = if verdict.is_usual() { ENOUGH } else { 0 };
         Self {
             released: Recent { traces, answered },
-            sampled: Recent { traces: sampled, answered: sampled },
+            sampled: Recent { traces: answered, answered },
             drawn: if verdict == Verdict::Excused { Draw::CONFIRMING_WEIGHT } else { 0 },
             most: (verdict.answers(), now),
             has_reply: verdict.excuses(),
@@ -155,7 +154,7 @@ impl History {
         let is_lacking = is_enough && released.mostly_lack(was_excused);
         let witnesses = if is_enough { released } else { sampled };
         let is_usual = witnesses.traces >= ENOUGH
-            && witnesses.are_most(witnesses.answered, verdict.is_some_and(Verdict::is_usual));
+            && witnesses.are_most(witnesses.answered, verdict == Some(Verdict::Usual));
         let is_recurring = verdict.is_some_and(|it| it != Verdict::Seen)
             || most > 1
             || released.traces + sampled.traces >= RECURRING
@@ -170,7 +169,6 @@ impl History {
             _ if !is_recurring => Some(Verdict::Seen),
             (Awaited::Parent, _) if !sampled.mostly_lack(was_excused) => Some(Verdict::Usual),
             (Awaited::Parent, _) if is_lacking => Some(Verdict::Rare),
-            (Awaited::Callee, _) if is_usual && !is_enough => Some(Verdict::UsualIfHealthy),
             (Awaited::Callee, _) if is_usual => Some(Verdict::Usual),
             _ => Some(Verdict::Answered(most)),
         }
@@ -241,11 +239,8 @@ impl Learner {
             let verdict = self.signatures.remove(&signature).and_then(|it| it.verdict);
             let merged =
                 self.signatures.entry(Signature::of_forgotten(signature.awaited())).or_default();
-            merged.verdict = merged
-                .verdict
-                .into_iter()
-                .chain(verdict)
-                .max_by_key(|&it| (it.answers(), it == Verdict::Usual));
+            merged.verdict =
+                merged.verdict.into_iter().chain(verdict).max_by_key(|it| it.answers());
             merged.seen_at = merged.seen_at.max(seen_at);
         }
     }
@@ -290,11 +285,8 @@ impl Learner {
         table.verdicts_in = if is_due { Some(plan.window) } else { self.published.map(|it| it.0) };
         table.verdicts = if is_due { self.verdicts() } else { Verdicts::NONE };
         if plan.version < Version::V14 {
-            // An older node cannot read the newer verdict. It would ignore those for the forgotten, and decide otherwise.
-            let all = table.verdicts.as_slice().iter().map(|&(it, verdict)| match verdict {
-                Verdict::UsualIfHealthy => (it, Verdict::Usual),
-                _ => (it, verdict),
-            });
+            // An older node would ignore these, and decide otherwise.
+            let all = table.verdicts.as_slice().iter().copied();
             table.verdicts = all.filter(|it| !it.0.is_of_forgotten()).collect();
         }
         table.answers =
@@ -356,6 +348,16 @@ mod tests {
         assert_eq!(verdict(1, &[&[1], &[0; 1_000]]), Some(Verdict::Answered(1)));
         assert_eq!(verdict(100, &[&[1], &[0; 1_000]]), Some(Verdict::Excused));
         assert_eq!(verdict(1, &[&[1; 8], &[0; 2]]), Some(Verdict::Usual));
+    }
+
+    #[test]
+    fn healthy_traces_alone_make_a_peer_usual() {
+        let (peer, mut learner) =
+            (Signature::new(Awaited::Callee, [b"a", b""]), Learner::default());
+        let tally =
+            Tally { sampled: Share { traces: 10, answered: 10 }, most: 1, ..Tally::default() };
+        learner.add(Tallies([(peer, tally)].into()), LogicalTime(0));
+        assert_eq!(learner.verdicts().of(peer), Some(Verdict::Usual));
     }
 
     #[test]
