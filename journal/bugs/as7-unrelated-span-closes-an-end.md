@@ -13,6 +13,6 @@ The plain server span of a request that has not carried the message is no consum
 
 **Options not taken.** Requiring every server span to last as long as its call would hold the traces whose request had merely waited in a queue. The rule is not applied to calls that have failed in an unknown way, as libraries often work on for a while after a reply.
 
-**Cost.** A call whose deadline passed between two attempts waits for the hold and is marked.
+**Cost.** A call whose deadline passed between two attempts waits for the hold and is marked ([NA8](na8-needless-holds.md)). [NY1](ny1-earlier-attempt-ends-the-wait.md) has since made the rule for server spans stricter.
 
 **Tests.** The hold's `tests::stand_ins`.

@@ -52,8 +52,14 @@ impl Outline {
     }
 
     /// Whether it went on after an `attempt` that took so many `nanos`. That of another service has another clock.
+    ///
+    /// gRPC cancels a running attempt at the deadline. The span of that ends with the call's and comes within the reach, so
+    /// no further one is awaited.
     fn has_outlasted(&self, attempt: &Outline, nanos: u64) -> bool {
+        let cancels_attempts =
+            self.grpc_service.is_some() && self.grpc_service == attempt.grpc_service;
         self.service == attempt.service
+            && !cancels_attempts
             && self.attempted_until().is_some_and(|it| attempt.times.0.saturating_add(nanos) < it)
     }
 }

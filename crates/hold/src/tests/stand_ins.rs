@@ -124,3 +124,21 @@ fn no_plain_server_span_beneath_a_request_consumes_what_consumers_must_fetch() {
     assert_eq!([awaits("kafka"), awaits("pulsar")], [consumer(1), consumer(1)]);
     assert_eq!(awaits("tasks"), []);
 }
+
+#[test]
+fn a_grpc_call_whose_deadline_passed_between_attempts_awaits_no_further_one() {
+    let grpc = |service, code| {
+        [
+            ("rpc.system", text("grpc")),
+            ("rpc.service", text(service)),
+            ("rpc.grpc.status_code", Integer(code)),
+        ]
+    };
+    let awaits = |service, code| {
+        let attempt = during(0, 200, with(&grpc(service, code), span(2, 1, Client)));
+        awaited_either_way(&[failed_call(&grpc("Stock", 4)), attempt])
+    };
+    assert_eq!(awaits("Stock", 14), []);
+    assert_eq!(awaits("Stock", 4), [OpenEnd::Callee { call: id(2), peer: Some("Stock".into()) }]);
+    assert_eq!(awaits("Tokens", 0), callee(1), "that is no attempt of the call");
+}
