@@ -403,3 +403,14 @@ proptest! {
         prop_assert_eq!(reckoning.has_doubtful_excuse, examined.has_doubtful_excuse);
     }
 }
+
+#[test]
+fn the_groups_of_a_broadcast_are_not_copied_for_each_span_below_it() {
+    let below = (2..30).map(|n| span(n, 1, Internal));
+    let consumers = (100..200).map(|n| of(&format!("cache-{n}"), span(n, 2, Consumer)));
+    let producer = with(&[("messaging.destination.name", text("news"))], span(1, 0, Producer));
+    let spans = Vec::from_iter(below.chain(consumers).chain([producer]));
+    let lacks = examined(&spans, &Verdicts::NONE).lacks;
+    let lacks = Vec::from_iter(lacks.iter().map(|it| (SpanId(it.span_id), it.groups.len())));
+    assert_eq!(lacks, [(id(1), 100), (id(2), 100)]);
+}

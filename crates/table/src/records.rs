@@ -357,6 +357,11 @@ pub struct Past {
 }
 
 impl Past {
+    /// About the memory that it holds besides itself.
+    pub fn heap_bytes(&self) -> usize {
+        self.lacks.iter().map(|it| size_of_val(it) + size_of_val(&it.groups[..])).sum()
+    }
+
     /// Whether late spans of it are output. Without a lookback they are only near a further error.
     pub fn is_watched(&self, plan: &Plan) -> bool {
         self.active_in > self.released_in.filter(|_| plan.settings.bounds.lookback.is_none())

@@ -430,11 +430,7 @@ impl Row {
     pub fn heap_bytes(&self) -> usize {
         let released = match &self.state {
             State::Pending(_) => 0,
-            State::Released(it) => {
-                let lacks =
-                    it.past.lacks.iter().map(|it| size_of_val(it) + size_of_val(&it.groups[..]));
-                size_of::<Released>() + lacks.sum::<usize>()
-            }
+            State::Released(it) => size_of::<Released>() + it.past.heap_bytes(),
         };
         16 * (self.ahead.capacity() + self.unread.capacity()) + self.pulled.heap_bytes() + released
     }

@@ -9,7 +9,7 @@ use etg_stream::LogicalTime;
 use etg_table::{BlockId, Class, Origin, Past, Pending, Row, State};
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::pasts::PastLookup;
+use super::pasts::{PastLookup, Pasts};
 use super::rows::Kept;
 use super::{Listed, Table, table_of};
 use crate::plan_log::{Listing, without_errors};
@@ -207,11 +207,29 @@ impl<'a> Table<'a> {
         }
     }
 
-    async fn make_rows(&mut self, plan: &Plan, errors: Vec<NewError<'_>>) -> Result<(), CallError> {
+    async fn make_rows(
+        &mut self,
+        plan: &Plan,
+        mut errors: Vec<NewError<'_>>,
+    ) -> Result<(), CallError> {
         let keys = errors.iter().map(|it| it.key).collect();
         let mut lookup =
             PastLookup::new(keys, table_of(plan).records_from..plan.window, usize::MAX);
-        let mut pasts = lookup.next(self.assembler, &self.indexes).await?.unwrap_or_default();
+        while let Some((pasts, errors)) =
+            lookup.next_with((self.assembler, &self.indexes), &mut errors, |it| it.key).await?
+        {
+            self.make_rows_after(plan, pasts, errors).await?;
+        }
+        self.sort_touched().await
+    }
+
+    /// Makes the rows for the `errors` of traces that have these `pasts`.
+    async fn make_rows_after(
+        &mut self,
+        plan: &Plan,
+        mut pasts: Pasts,
+        errors: Vec<NewError<'_>>,
+    ) -> Result<(), CallError> {
         let earlier = errors.iter().filter(|it| it.admitted_by.window < plan.window);
         let mut earlier = Vec::from_iter(earlier.map(|it| it.key));
         for mut error in errors {
@@ -240,8 +258,7 @@ impl<'a> Table<'a> {
                 }
             }
         }
-        self.restore_rows(plan, earlier).await?;
-        self.sort_touched().await
+        self.restore_rows(plan, earlier).await
     }
 
     /// Makes the row for the first `error` of a trace with this `past`.

@@ -101,15 +101,19 @@ impl<'a> Table<'a> {
         if plan.may_sample() && self.indexes.has_any(IndexKind::SampledRecords, &windows) {
             let keys = batch.iter().map(|it| it.key).collect();
             let mut lookup = PastLookup::new(keys, windows, usize::MAX).of_sampled();
-            let pasts = lookup.next(self.assembler, &self.indexes).await?.unwrap_or_default();
-            for due in batch {
-                let past = pasts.get(&(due.key, due.id));
-                due.refusal = past.and_then(|it| it.refusal).map(|it| it.1);
-                let past = past.filter(|it| it.active_in.is_some());
-                due.was_sampled = past.is_some();
-                due.exported_in = past
-                    .filter(|it| matches!(it.export, Export::Sent(_)))
-                    .and_then(|it| it.released_in);
+            let mut dues = Vec::from_iter(batch);
+            while let Some((pasts, dues)) =
+                lookup.next_with((self.assembler, &self.indexes), &mut dues, |it| it.key).await?
+            {
+                for due in dues {
+                    let past = pasts.get(&(due.key, due.id));
+                    due.refusal = past.and_then(|it| it.refusal).map(|it| it.1);
+                    let past = past.filter(|it| it.active_in.is_some());
+                    due.was_sampled = past.is_some();
+                    due.exported_in = past
+                        .filter(|it| matches!(it.export, Export::Sent(_)))
+                        .and_then(|it| it.released_in);
+                }
             }
         }
         Ok(())

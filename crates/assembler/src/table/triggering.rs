@@ -18,7 +18,7 @@ use std::ops::Range;
 
 use etg_core::{BlockEntry, DecodeError, Plan, Settings, Version, WindowId};
 use etg_rpc::protocol::CallError;
-use etg_span::TraceId;
+use etg_span::{TraceId, TraceKey};
 use etg_store::PartWriter;
 use etg_stream::LogicalTime;
 use etg_synopsis::Analyser;
@@ -29,7 +29,7 @@ use super::indexes::Additions;
 use super::listing::blocks_of;
 use super::overlap::searching_settings;
 use super::panel::analysers_of;
-use super::pasts::PastLookup;
+use super::pasts::{PastLookup, Pasts};
 use super::recent_times::{ListedTimes, RecentTimes};
 use super::rows::Kept;
 use super::sieve::{Sieve, Sought};
@@ -381,8 +381,22 @@ impl<'a> Table<'a> {
         }
         let (keys, from) = (Vec::from_iter(new.iter().map(|it| it.0)), table_of(plan).records_from);
         let mut lookup = PastLookup::new(keys, from..plan.window, usize::MAX).of_both_classes(plan);
-        let (pasts, mut restored) =
-            (lookup.next(self.assembler, &self.indexes).await?.unwrap_or_default(), Vec::new());
+        while let Some((pasts, new)) =
+            lookup.next_with((self.assembler, &self.indexes), &mut new, |it| it.0).await?
+        {
+            self.make_sampled_rows_after(plan, pasts, new).await?;
+        }
+        self.sort_touched().await
+    }
+
+    /// Makes the rows for the `new` triggers of traces that have these `pasts`.
+    async fn make_sampled_rows_after(
+        &mut self,
+        plan: &Plan,
+        pasts: Pasts,
+        new: Vec<(TraceKey, TraceId, Trigger)>,
+    ) -> Result<(), CallError> {
+        let mut restored = Vec::new();
         for (key, id, trigger) in new {
             let past = pasts.get(&(key, id));
             if self.add_trigger(plan, id, &trigger).await?
@@ -411,10 +425,7 @@ impl<'a> Table<'a> {
                 }
             }
         }
-        self.restore_rows(plan, restored).await?;
-        self.sort_touched().await?;
-        self.yield_if_busy().await;
-        Ok(())
+        self.restore_rows(plan, restored).await
     }
 
     /// Returns false if the trace `id` has no row.
