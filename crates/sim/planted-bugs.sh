@@ -265,7 +265,7 @@ plant needed-plan-goes created_again_after_retention \
 
 file=planner/src/history.rs
 plant oldest-summary-grows-for-ever with_many_partitions \
-    'self.summaries[last].blocks + next.blocks <= blocks_max' 'place % 2 == 1'
+    'belong_together(&self.summaries[last], &next)' 'place % 2 == 1'
 
 # Holding OTLP traces.
 file=span/src/id.rs

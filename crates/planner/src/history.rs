@@ -7,7 +7,7 @@ use std::time::Instant;
 use etg_core::{BlockEntry, Counts, RestartPoint, StreamPlan, WindowId};
 use etg_stream::{Cursor, Framing, LogicalTime, Offset, Position, Positions};
 
-/// The newest summaries are never merged, so that those within the reach keep their exact times.
+/// At least so many of the newest summaries are not merged with the older ones, since a summary ripens only with its newest block.
 const UNMERGED: usize = 64;
 /// However many streams there are, each has room for so many older ones.
 const OLDER_MIN: usize = 16;
@@ -112,13 +112,13 @@ impl History {
     }
 
     /// Remembers the next block, within a bound of `summaries_max`. Older blocks are merged to keep
-    /// that bound, which makes windows read a little more and never less.
+    /// that bound, which makes windows read a little more and never less. `reach_millis` is 0 if the reach is not in time.
     pub fn add(
         &mut self,
         entry: &BlockEntry,
         listed_in: WindowId,
         entered_after: Option<Instant>,
-        summaries_max: usize,
+        (summaries_max, reach_millis): (usize, u64),
     ) {
         let block = &entry.indexed.block;
         let before = self.summaries.back().map(|last| last.totals.end).unwrap_or_default();
@@ -151,14 +151,29 @@ impl History {
                 .max(self.summaries.back().map_or(0, |it| it.ended_ahead_millis)),
             blocks: 1,
         });
-        let mut older = self.summaries.len().saturating_sub(UNMERGED);
+        let newest = self.merge_unripe(UNMERGED.max(summaries_max / 2), reach_millis).max(UNMERGED);
+        let mut older = self.summaries.len().saturating_sub(newest);
         // Among hundreds of streams there is no room to spare those that are owned, for whose times no window waits.
         if summaries_max < 2 * UNMERGED {
             older = older.max(self.place_of(self.owned_until));
         }
-        if older >= summaries_max.saturating_sub(UNMERGED).max(OLDER_MIN) {
+        if older >= summaries_max.saturating_sub(newest).max(OLDER_MIN) {
             self.merge_older(older);
         }
+    }
+
+    /// If more than `count_max` summaries are within the reach of the newest, merges those that entered in the same step of
+    /// time. Returns how many are left. So no trace waits longer by more than a step, which is at most a 63rd of the reach.
+    fn merge_unripe(&mut self, count_max: usize, reach_millis: u64) -> usize {
+        let now = self.summaries.back().map(|it| it.entered.end).unwrap_or_default();
+        let ripe = self.summaries.partition_point(|it| it.entered.end.plus(reach_millis) <= now);
+        if self.summaries.len() - ripe > count_max {
+            let step = |it: &Summary| {
+                it.entered.end.0 / reach_millis.div_ceil(count_max as u64 - 1).max(1)
+            };
+            self.merge(ripe..self.summaries.len(), |last, next| step(last) == step(next));
+        }
+        self.summaries.len() - ripe
     }
 
     /// Merges the first `older` summaries into at most two thirds as many, of about equal size.
@@ -169,17 +184,26 @@ impl History {
     fn merge_older(&mut self, older: usize) {
         let blocks: usize = self.summaries.range(..older).map(|summary| summary.blocks).sum();
         let blocks_max = (3 * blocks).div_ceil(older);
-        let mut last = 0;
-        for place in 1..older {
+        self.merge(0..older, |last, next| last.blocks + next.blocks <= blocks_max);
+    }
+
+    /// Lets each summary at `places` absorb those that follow it, for as long as they `belong_together`.
+    fn merge(
+        &mut self,
+        places: Range<usize>,
+        belong_together: impl Fn(&Summary, &Summary) -> bool,
+    ) {
+        let mut last = places.start;
+        for place in last + 1..places.end {
             let next = self.summaries[place].clone();
-            if self.summaries[last].blocks + next.blocks <= blocks_max {
+            if belong_together(&self.summaries[last], &next) {
                 self.summaries[last].absorb(&next);
             } else {
                 last += 1;
                 self.summaries[last] = next;
             }
         }
-        self.summaries.drain(last + 1..older);
+        self.summaries.drain(last + 1..places.end);
     }
 
     pub fn forget_before(&mut self, position: Position) {
@@ -290,29 +314,52 @@ pub(crate) mod tests {
         streams * history_of(streams, blocks, unowned).summaries.capacity() * size_of::<Summary>()
     }
 
+    /// The block of one span that enters in the millisecond with this `number`.
+    fn entry(number: u64) -> BlockEntry {
+        let (start, end) = (Cursor::at(number), Cursor::at(number + 1));
+        let counts = Counts { positions: 1, spans: 1, ..Counts::default() };
+        let indexed = IndexedBlock {
+            block: Block { stream: StreamId(0), start, end, counts, digest: 0 },
+            errors: Default::default(),
+            malformed: Vec::new(),
+            indexed_by: Default::default(),
+            indexed_at_millis: 0,
+            ended_millis: 0,
+            notices: Vec::new(),
+            triggered: Default::default(),
+            skew: Default::default(),
+            reopens_as: None,
+            ambiguous: Vec::new(),
+        };
+        let entered = LogicalTime(number)..LogicalTime(number + 1);
+        BlockEntry { indexed, first: Position(number), entered }
+    }
+
+    #[test]
+    fn merging_delays_no_block_by_more_than_a_fiftieth_of_a_long_reach() {
+        for (streams, reach) in [(16, 150), (200, 150), (400, 150), (2_000, 1_000)] {
+            let (mut history, summaries_max) =
+                (History::after(&StreamPlan::default()), SUMMARIES_MAX / streams);
+            for number in 0..10_000 {
+                history.add(&entry(number), WindowId(number), None, (summaries_max, reach));
+                history.owned_until =
+                    history.end_of_old(|it| it.entered.end.0 + reach <= number + 1);
+                let waiting = number + 1 - history.owned_until.0;
+                assert!(
+                    waiting <= reach + reach / 50,
+                    "{waiting} blocks wait, with {streams} streams"
+                );
+                assert!(history.summaries.len() <= summaries_max.max(UNMERGED + OLDER_MIN));
+            }
+        }
+    }
+
     /// One of those histories. It has a block of one span for each millisecond.
     pub(crate) fn history_of(streams: usize, blocks: u64, unowned: u64) -> History {
         let mut history = History::after(&StreamPlan::default());
         for number in 0..blocks {
-            let (start, end) = (Cursor::at(number), Cursor::at(number + 1));
-            let counts = Counts { positions: 1, spans: 1, ..Counts::default() };
-            let indexed = IndexedBlock {
-                block: Block { stream: StreamId(0), start, end, counts, digest: 0 },
-                errors: Default::default(),
-                malformed: Vec::new(),
-                indexed_by: Default::default(),
-                indexed_at_millis: 0,
-                ended_millis: 0,
-                notices: Vec::new(),
-                triggered: Default::default(),
-                skew: Default::default(),
-                reopens_as: None,
-                ambiguous: Vec::new(),
-            };
-            let entered = LogicalTime(number)..LogicalTime(number + 1);
-            let entry = BlockEntry { indexed, first: Position(number), entered };
             history.owned_until = Position(number.saturating_sub(unowned));
-            history.add(&entry, WindowId(number), None, SUMMARIES_MAX / streams);
+            history.add(&entry(number), WindowId(number), None, (SUMMARIES_MAX / streams, 0));
             let waiting = history.summaries.range(history.place_of(history.owned_until)..);
             let is_exact = waiting.rev().take(UNMERGED).all(|it| it.blocks == 1);
             assert!(is_exact, "a window would wait for later blocks");

@@ -187,7 +187,7 @@ impl Planner {
     /// Gives its positions and its times to a stream's next block, which lies between two ends.
     fn append(&mut self, indexed: IndexedBlock, after: StreamEnd, until: StreamEnd) {
         let (block, window) = (indexed.block, self.next_window());
-        let summaries_max = SUMMARIES_MAX / self.histories.len();
+        let bounds = (SUMMARIES_MAX / self.histories.len(), self.reach_millis());
         let history = &mut self.histories[block.stream.index()];
         self.unplanned.has_moved |= block.end != history.cursor;
         // A stream that ends anew without having grown still has the same fragment.
@@ -200,7 +200,7 @@ impl Planner {
             let entered_after = self.cuts.entered_after(block.stream, after);
             let entered = entered_after.logical..self.cuts.entered_by(block.stream, until);
             let entry = BlockEntry { indexed, first: history.end(), entered };
-            history.add(&entry, window, entered_after.instant, summaries_max);
+            history.add(&entry, window, entered_after.instant, bounds);
             let spans = block.counts.spans.max(block.counts.positions);
             self.block_spans = spans.max(self.block_spans - self.block_spans.div_ceil(16));
             self.unplanned.spans += spans;

@@ -224,10 +224,10 @@ impl Planner {
 
     /// Takes in the blocks that the stored plan of `window` lists. Plans must come in order.
     pub fn replay(&mut self, window: WindowId, entries: &[BlockEntry]) {
-        let summaries_max = SUMMARIES_MAX / self.histories.len().max(1);
+        let bounds = (SUMMARIES_MAX / self.histories.len().max(1), self.reach_millis());
         for entry in entries {
             let history = &mut self.histories[entry.indexed.block.stream.index()];
-            history.add(entry, window, None, summaries_max);
+            history.add(entry, window, None, bounds);
             self.deliveries.replay(entry);
             self.trigger_ratio.add(&entry.indexed);
         }
