@@ -100,7 +100,8 @@ impl<'a> Table<'a> {
         owned: &[BlockId],
     ) -> Result<Option<Due>, SpillError> {
         let key = id.key(self.secret);
-        let look = |Kept { row, .. }: &mut Kept| {
+        let look = |kept: &mut Kept| {
+            let row = &mut kept.row;
             row.pass_owned(window);
             let Some(pending) = row.as_pending() else { return Some(false) };
             let is_error_new = owned.binary_search(&pending.first_error.1).is_ok();
@@ -111,7 +112,7 @@ impl<'a> Table<'a> {
             };
             let is_due = row.is_ready(window) && may_act();
             if !is_due {
-                self.holds.note(row, window);
+                self.holds.note(kept, window);
             }
             is_due.then_some(is_error_new)
         };
@@ -151,9 +152,10 @@ impl<'a> Table<'a> {
     ) -> Result<(), CallError> {
         let (mut wanted, mut kept) = (Wanted::default(), Vec::with_capacity(batch.len()));
         for mut due @ Due { key, id, .. } in batch.drain(..) {
-            let look = |Kept { row, .. }: &mut Kept| {
+            let look = |kept: &mut Kept| {
+                let row = &mut kept.row;
                 if row.as_pending().is_some() && !row.is_ready(window) {
-                    self.holds.note(row, window);
+                    self.holds.note(kept, window);
                     return false;
                 }
                 due.is_chosen = row.wants_snapshot(window, due.is_error_new)
@@ -166,7 +168,7 @@ impl<'a> Table<'a> {
                 }
                 let is_kept = step != NextStep::Wait || due.is_chosen;
                 if !is_kept {
-                    self.holds.note(row, window);
+                    self.holds.note(kept, window);
                 }
                 is_kept
             };
@@ -300,7 +302,7 @@ impl<'a> Table<'a> {
             return Ok(fate);
         }
         if fate == Fate::Held {
-            self.holds.note(&kept.row, window);
+            self.holds.note(&kept, window);
             if kept.row.lacks_snapshot(window) {
                 self.holds.set_unshown(pending.first_error, Some(0));
             }

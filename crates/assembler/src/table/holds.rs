@@ -11,17 +11,24 @@
 //! Nothing can be decided on such a row, and the window that owns the block touches it anyway. So until then it does not
 //! count towards its group's bounds.
 //!
+//! A plan has all rows examined whenever a wait for some sender ends, which can be in every window. That releases no row which
+//! has an open end. So a group is left out if each of its rows was [kept open](super::last_survey::LastSurvey::keeps_open) when it was last noted.
+//! That lasts until the row gains an entry, which has it noted again, or until the verdicts or the settings change.
+//!
 //! A table that was rebuilt starts with looser bounds than one that has been running. It looks at more rows, but
-//! touches the same: those that [are due](Row::is_due), and the first that [lack a snapshot](Row::lacks_snapshot).
+//! touches the same: those that [are due](etg_table::Row::is_due), and the first that [lack a snapshot](etg_table::Row::lacks_snapshot).
 
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 
+use etg_core::WindowId;
 use etg_lsm::{Arena, Extent};
 use etg_span::TraceId;
 use etg_stream::LogicalTime;
-use etg_table::{BlockId, Row, Window};
+use etg_table::{BlockId, Window};
+
+use super::rows::Kept;
 
 /// As [`Pending::first_error`](etg_table::Pending).
 pub type FirstError = (LogicalTime, BlockId);
@@ -37,6 +44,8 @@ const NEVER: LogicalTime = LogicalTime(u64::MAX);
 pub struct Holds {
     groups: BTreeMap<FirstError, Group>,
     ids: Arena,
+    /// The windows from this one on all find the same in the same spans.
+    alike_from: WindowId,
 }
 
 #[derive(Default)]
@@ -49,7 +58,9 @@ struct Group {
     /// None had it after this time.
     grown_by: LogicalTime,
     may_have_large: bool,
-    /// The latest [`Row::backlog_entered`] of the rows that the bounds above leave out.
+    /// Each row stays held for an open end until it is due.
+    are_all_open: bool,
+    /// The latest [`etg_table::Row::backlog_entered`] of the rows that the bounds above leave out.
     backlog_entered: Option<LogicalTime>,
     /// Set if a row may lack a snapshot. Up to version 11, so many of the block's errors come before the first such row.
     unshown_from: Option<usize>,
@@ -58,7 +69,11 @@ struct Group {
 impl Holds {
     /// For a table that has so much memory.
     pub fn new(table_bytes: usize) -> Self {
-        Self { groups: BTreeMap::new(), ids: Arena::new(table_bytes / MEMORY_DIVISOR) }
+        Self {
+            groups: BTreeMap::new(),
+            ids: Arena::new(table_bytes / MEMORY_DIVISOR),
+            alike_from: WindowId(0),
+        }
     }
 
     /// Counts a row. If it `is_unknown`, as when it is rebuilt, it may need anything without being touched again.
@@ -79,7 +94,7 @@ impl Holds {
             None => group.runs.push(added),
         }
         (group.rows, group.grown_at) = (group.rows + 1, LogicalTime(0));
-        group.grown_by = NEVER;
+        (group.grown_by, group.are_all_open) = (NEVER, false);
         group.may_have_large |= is_unknown;
         group.unshown_from = (is_unknown && !is_shown).then_some(0).or(group.unshown_from);
         Ok(())
@@ -118,9 +133,11 @@ impl Holds {
     }
 
     /// Loosens the bounds of its group as far as `row` needs. Call it for each row that `window` has looked at and goes on holding.
-    pub fn note(&mut self, row: &Row, window: &Window) {
+    pub fn note(&mut self, Kept { row, last_survey, .. }: &Kept, window: &Window) {
         let Some(pending) = row.as_pending() else { return };
         let group = self.groups.get_mut(&pending.first_error).expect("each row is counted");
+        group.are_all_open = group.are_all_open
+            && last_survey.is_some_and(|it| it.keeps_open(row, window, self.alike_from));
         if let entered @ Some(_) = row.backlog_entered(window) {
             group.backlog_entered = group.backlog_entered.max(entered);
             return;
@@ -147,8 +164,9 @@ impl Holds {
     }
 
     /// Returns the groups that may have a row that is due in `window`, and forgets their bounds. The caller must
-    /// [note](Self::note) each of their rows.
-    pub fn take_due(&mut self, window: &Window) -> Vec<FirstError> {
+    /// [note](Self::note) each of their rows. The windows from `alike_from` on all find the same in the same spans.
+    pub fn take_due(&mut self, window: &Window, alike_from: WindowId) -> Vec<FirstError> {
+        let finds_the_same = std::mem::replace(&mut self.alike_from, alike_from) == alike_from;
         let oldest = self.groups.values().map(|group| group.runs[0].start).min();
         self.ids.forget_before(oldest.unwrap_or(self.ids.end()));
         let mut due = Vec::new();
@@ -158,8 +176,9 @@ impl Holds {
             let may_settle = |it: &Range<LogicalTime>| {
                 !it.is_empty() && it.start < group.grown_by && entered <= it.end
             };
+            group.are_all_open &= finds_the_same;
             // An outage that is recorded later can make a ripe block wait again.
-            let may_be_due = window.table.examines_all
+            let may_be_due = window.table.examines_all && !group.are_all_open
                 || group.backlog_entered.is_some_and(|it| !window.is_ripe(it))
                 || window.table.settles.as_ref().is_some_and(may_settle)
                 || group.may_have_large && window.is_log_short()
@@ -167,6 +186,7 @@ impl Holds {
             if may_be_due && !window.unowned.contains_key(&block) {
                 (group.grown_at, group.may_have_large) = (NEVER, false);
                 (group.grown_by, group.backlog_entered) = (LogicalTime(0), None);
+                group.are_all_open = true;
                 due.push(first_error);
             }
         }

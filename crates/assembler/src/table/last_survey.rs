@@ -34,6 +34,11 @@ impl LastSurvey {
         })
     }
 
+    /// Whether it [still holds](Self::still_holds) for an open end, so that no end of a wait for senders can change that.
+    pub fn keeps_open(self, row: &Row, window: &Window, alike_from: WindowId) -> bool {
+        self.has_open_ends && window.can_hold() && self.still_holds(row, window, alike_from)
+    }
+
     /// True only if `window` would do nothing with `row`. The windows from `alike_from` on all find the same in the same spans.
     pub fn still_holds(self, row: &Row, window: &Window, alike_from: WindowId) -> bool {
         let Self { spans, is_large, has_open_ends, .. } = self;

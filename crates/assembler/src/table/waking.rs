@@ -26,7 +26,7 @@ impl Table<'_> {
             (window.table.examines_all || row.is_due(window))
                 && !last_survey.is_some_and(|it| it.still_holds(row, window, alike_from))
         };
-        for group in self.holds.take_due(window) {
+        for group in self.holds.take_due(window, alike_from) {
             self.touch_members(window, group, |_| true, is_due).await?;
         }
         Ok(())
@@ -77,7 +77,7 @@ impl Table<'_> {
                 self.complete_members(window, group, ids, may_be_wanted).await?;
                 for &id in ids {
                     let look = member(group, |kept| {
-                        self.holds.note(&kept.row, window);
+                        self.holds.note(kept, window);
                         if is_wanted(kept) {
                             kept.touch(window.plan.window, &mut self.touched);
                         }

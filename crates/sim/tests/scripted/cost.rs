@@ -107,17 +107,28 @@ fn a_burst_of_late_errors_is_prompt_although_its_spans_have_left_the_caches() {
     errors_come_after_half_a_minute(2).waits_at_most(10.0).check();
 }
 
-/// Each time that a sender has caught up, a plan has all rows examined.
-#[test]
-fn a_sender_that_keeps_failing_has_no_held_trace_of_another_decoded_again() {
+/// So many traces a second time out for 5 s and are held, while other senders are cut off so many times. Each time that
+/// one of those has caught up, a plan has all rows examined.
+fn held_beside_failing_senders(rate: u32, cuts: u32) -> Script {
     let script = with_defaults(Script::receivers(1)).hold_seconds(240.0).connected_senders();
     let script = steadily(script, 1, 240, |at| {
         (1..6).map(|it| SdkSpan::new(Server).enters(it, at + 3.0)).collect()
     });
-    let calm = steadily(script, 20, 5, |at| timeout(at + 3.0));
-    let cuts = (0..20).map(|it| (1 + it % 5, 30.0 + 9.0 * it as f64));
-    let failing =
-        cuts.fold(calm.clone(), |it, (sender, at)| it.fault(at..at + 4.0, SenderCut(sender)));
-    let [calm, failing] = [calm, failing].map(|it| it.check().work.surveys.load(Relaxed));
+    let calm = steadily(script, rate, 5, |at| timeout(at + 3.0));
+    let cuts = (0..cuts).map(|it| (1 + it % 5, 30.0 + 9.0 * f64::from(it)));
+    cuts.fold(calm, |it, (sender, at)| it.fault(at..at + 4.0, SenderCut(sender as _)))
+}
+
+#[test]
+fn a_sender_that_keeps_failing_has_no_held_trace_of_another_decoded_again() {
+    let surveys = |cuts| held_beside_failing_senders(20, cuts).check().work.surveys.load(Relaxed);
+    let [calm, failing] = [0, 20].map(surveys);
     assert!(failing <= 2 * calm, "{failing} surveys, against {calm} without the faults");
+}
+
+#[test]
+fn ten_times_the_held_traces_and_failures_of_senders_take_ten_times_the_checks_of_rows() {
+    let checks = |n| held_beside_failing_senders(n, n).check().work.row_checks.load(Relaxed);
+    let [few, many] = [2, 20].map(checks);
+    assert!(many <= 12 * few, "{many} checks, against {few} for a tenth of the input");
 }
