@@ -298,10 +298,10 @@ impl History {
 
 #[cfg(test)]
 pub(crate) mod tests {
-    use etg_core::{Block, IndexedBlock};
+    use etg_core::{Block, IndexedBlock, MEMORY_BYTES_MIN};
     use etg_stream::StreamId;
 
-    use super::super::state::SUMMARIES_MAX;
+    use super::super::pace::{Pace, SUMMARIES_MAX};
     use super::*;
 
     /// The memory for the histories of so many `streams`, each with so many `blocks` in the lookback.
@@ -371,6 +371,18 @@ pub(crate) mod tests {
     #[test]
     fn a_history_takes_little_more_memory_than_its_summaries() {
         assert!(bytes(500, 65) <= 500 * 75 * size_of::<Summary>());
+    }
+
+    #[test]
+    fn the_summaries_take_a_sixteenth_of_the_smallest_budget() {
+        const STREAMS: usize = 128;
+        let summaries_max = Pace::within(MEMORY_BYTES_MIN).summaries_max / STREAMS;
+        let mut history = History::after(&StreamPlan::default());
+        for number in 0..1_000 {
+            history.add(&entry(number), WindowId(number), None, (summaries_max, 15));
+            let bytes = STREAMS * history.summaries.len() * size_of::<Summary>();
+            assert!(bytes as u64 <= MEMORY_BYTES_MIN / 16, "they take {bytes} bytes");
+        }
     }
 
     /// That is with a reach of 6 s and a lookback of 5 minutes.

@@ -15,7 +15,7 @@ use etg_stream::{Cursor, Framing, Interval, StreamEnd, StreamId};
 use super::cuts::Intake;
 use super::intervals::Intervals;
 use super::messages::{Action, Cause, Failure, Task};
-use super::state::{Planner, SUMMARIES_MAX, Setup};
+use super::state::{Planner, Setup};
 
 /// With a reach in time, no stream is indexed further ahead of the slowest than this many cuts.
 const CUTS_AHEAD_MAX: usize = 16;
@@ -187,7 +187,7 @@ impl Planner {
     /// Gives its positions and its times to a stream's next block, which lies between two ends.
     fn append(&mut self, indexed: IndexedBlock, after: StreamEnd, until: StreamEnd) {
         let (block, window) = (indexed.block, self.next_window());
-        let bounds = (SUMMARIES_MAX / self.histories.len(), self.reach_millis());
+        let bounds = (self.setup.pace.summaries_max / self.histories.len(), self.reach_millis());
         let history = &mut self.histories[block.stream.index()];
         self.unplanned.has_moved |= block.end != history.cursor;
         // A stream that ends anew without having grown still has the same fragment.

@@ -4,6 +4,12 @@ use std::time::Duration;
 
 use etg_core::{Block, ErrorSpan, Triggered};
 
+use super::history::Summary;
+
+/// The most that [`Pace::summaries_max`] can be.
+pub(super) const SUMMARIES_MAX: usize = 32 << 10;
+/// Those summaries get this share of a small budget.
+const SUMMARIES_DIVISOR: u64 = 16;
 /// Rows get three sixteenths of what an assembler's budget has beyond this, and a usual one takes under 700 bytes.
 const ROWLESS_BYTES: u64 = 44 << 20;
 const BUDGET_BYTES_PER_ROW: u64 = 3_700;
@@ -49,6 +55,8 @@ pub struct Pace {
     /// With a reach in time, about so many blocks may wait to be owned, counted once for each shard. An assembler may
     /// have to stand in for all others. Beyond that the streams are indexed less often, so traces wait longer.
     pub unowned_blocks_max: u64,
+    /// How many summaries of blocks the planner keeps, over all streams. Beyond that they are merged, so windows read a little more.
+    pub summaries_max: usize,
     /// A window gets a shard for about this much output, while there are assemblers to take them.
     pub shard_bytes: u64,
     /// With a table of traces, one shard keeps up with so much traffic if a fifth of its traces fail.
@@ -83,6 +91,7 @@ impl Default for Pace {
             error_bytes_max: 16 << 20,
             rows_max: u64::MAX,
             unowned_blocks_max: u64::MAX,
+            summaries_max: SUMMARIES_MAX,
             shard_bytes: 32 << 20,
             shard_spans_per_second: 250_000,
             shed_min: Triggered { traces: 50_000, spans: 250_000 },
@@ -102,6 +111,8 @@ impl Pace {
         let unowned_bytes = UNOWNED_BYTES_MIN + memory_bytes.saturating_sub(BUDGET_BYTES_MIN) / 8;
         Self {
             unowned_blocks_max: unowned_bytes / UNOWNED_BLOCK_BYTES,
+            summaries_max: SUMMARIES_MAX
+                .min((memory_bytes / SUMMARIES_DIVISOR) as usize / size_of::<Summary>()),
             error_bytes_max: defaults.error_bytes_max.min((memory_bytes / 32) as usize),
             rows_max: (memory_bytes.saturating_sub(ROWLESS_BYTES) / BUDGET_BYTES_PER_ROW).max(1),
             ..defaults

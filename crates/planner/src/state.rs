@@ -19,8 +19,6 @@ use super::messages::{Action, Task, Wait};
 use super::pace::Pace;
 use super::receivers::OtherWriters;
 
-/// How many block summaries the planner keeps, over all streams.
-pub(super) const SUMMARIES_MAX: usize = 32 << 10;
 /// A plan lists about this many blocks at most.
 const PLAN_BLOCKS_MAX: usize = 4096;
 
@@ -224,7 +222,8 @@ impl Planner {
 
     /// Takes in the blocks that the stored plan of `window` lists. Plans must come in order.
     pub fn replay(&mut self, window: WindowId, entries: &[BlockEntry]) {
-        let bounds = (SUMMARIES_MAX / self.histories.len().max(1), self.reach_millis());
+        let bounds =
+            (self.setup.pace.summaries_max / self.histories.len().max(1), self.reach_millis());
         for entry in entries {
             let history = &mut self.histories[entry.indexed.block.stream.index()];
             history.add(entry, window, None, bounds);
