@@ -1,18 +1,19 @@
 //! Decides whether another window may be planned.
 //!
 //! Each shard of the table of traces works through the open windows at its own speed, so the quickest is ahead of the slowest
-//! by at most all of them. Two kinds of memory bound those. The assemblers hold their plans. And a collector reads a block
+//! by at most all of them. Two kinds of memory bound those. The assemblers hold their plans and calls. And a collector reads a block
 //! once for all shards only if it can keep the block until the slowest has pulled from it.
 
 use std::time::{Duration, Instant};
 
 use etg_core::{BlockEntry, Plan, StreamPlan};
 
+use super::Pace;
 use super::state::Planner;
 
 /// A window that owns more time than this is catching up.
 const LIVE_WINDOW_MILLIS_MAX: u64 = 1_500;
-/// Memory allows at most this many times [`Pace::unfinished_max`](super::Pace::unfinished_max) windows.
+/// Memory allows at most this many times [`Pace::unfinished_max`] windows.
 const AHEAD_FACTOR: usize = 4;
 /// With fewer error spans and triggers than this in a second for each shard, traffic is calm.
 const CALM_ERRORS_MAX: u64 = 1_000;
@@ -26,6 +27,18 @@ const CALM_WINDOW_TIME_MAX: Duration = Duration::from_millis(600);
 /// With more spans than this in a second, some request to the bucket is slow in most windows, and takes the time that traces can spare.
 const PUT_OFF_SPANS_MAX: u64 = 500_000;
 
+/// About what an open window takes for each shard: the leader's call with its excerpt of the plan, and that call in the
+/// assembler which stands in for the shard. That may be the leader too.
+const CALL_BYTES: usize = 24 << 10;
+
+/// How many open windows the assemblers have memory for, with so many `streams` and `shards`. Beyond that, quick shards wait for slow ones.
+fn fitting_windows(pace: &Pace, streams: usize, shards: usize) -> usize {
+    let plan_bytes = streams * (size_of::<StreamPlan>() + size_of::<BlockEntry>());
+    let by_plans = pace.error_bytes_max / plan_bytes / pace.threads as usize;
+    let by_calls = pace.error_bytes_max.saturating_mul(2) / (shards.max(1) * CALL_BYTES);
+    by_plans.min(by_calls).clamp(pace.unfinished_max, AHEAD_FACTOR * pace.unfinished_max)
+}
+
 impl Planner {
     /// Whether the open windows leave room for another.
     pub(super) fn has_room_for_window(&self, now: Instant) -> bool {
@@ -38,11 +51,9 @@ impl Planner {
         if self.reach_millis() == 0 || !self.is_in_backlog && open < pace.unfinished_max {
             return open < pace.unfinished_max;
         }
-        let plan_bytes = self.histories.len() * (size_of::<StreamPlan>() + size_of::<BlockEntry>());
-        let fitting = pace.error_bytes_max / plan_bytes / pace.threads as usize;
         // Each window costs the slowest shard round trips, so one that is behind gets fewer and larger ones.
         let spacing = pace.plan_interval * (open / pace.unfinished_max) as u32;
-        open < fitting.clamp(pace.unfinished_max, AHEAD_FACTOR * pace.unfinished_max)
+        open < fitting_windows(pace, self.histories.len(), self.shard_count() as usize)
             && self.shard_count() > 1
             && self.collectors_keep_open_windows()
             && (self.is_in_backlog || self.is_plan_full() || now >= self.planned_at + spacing)
@@ -93,5 +104,18 @@ impl Planner {
             && (self.table.has_deferred
                 || windows.estimate(&start, &end).spans > self.capacity.pullable_spans / 16);
         self.has_left_ripe_blocks = has_left_some;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn dozens_of_shards_run_ahead_only_if_the_budget_has_room_for_their_calls() {
+        let windows = |mebibytes: u64, shards| {
+            fitting_windows(&Pace::within(mebibytes << 20).for_table(shards), 16, shards)
+        };
+        assert_eq!([windows(64, 4), windows(64, 48), windows(488, 48)], [16, 4, 16]);
     }
 }
