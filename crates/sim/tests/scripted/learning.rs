@@ -86,6 +86,21 @@ fn a_call_that_got_its_reply_awaits_a_peer_whose_exporter_has_stalled() {
     }
 }
 
+/// The peer's spans are missing from 20 s on, so it is no longer usual once those holds have run out, at about 52 s. The
+/// traces of 40 s are held by then. One gets its span at 65 s, and the other leaves at the end of its hold, without a mark.
+#[test]
+fn a_held_trace_goes_on_awaiting_a_peer_that_has_ceased_to_be_usual() {
+    let answered = |at, callee_at| {
+        [replied(at), vec![SdkSpan::new(Server).child_of(1).enters(1, callee_at)]].concat()
+    };
+    let script = taught_by(|at| answered(at, at)).sdk_trace(&answered(40.0, 65.0));
+    let script = script.sdk_trace(&replied(40.0));
+    let script = (0..20).fold(script, |it, _| it.sdk_trace(&replied(20.0)));
+    let record = busy(script, 90).true_clocks().check();
+    assert_eq!(record.counts.late_spans, 0);
+    assert_eq!(marked(&record, HoldExpired).len(), 20);
+}
+
 #[test]
 fn a_message_awaits_its_second_consumer_group() {
     let trace = |at, second_at| {
