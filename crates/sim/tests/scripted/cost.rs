@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use etg_sim::Fault::{Crash, SenderCut, Slow};
+use etg_sim::Fault::{Crash, SenderCut, Slow, StoreFull};
 use etg_sim::Host::Assembler;
 use etg_sim::Role::{Internal, Server};
 use etg_sim::{Script, SdkSpan};
@@ -131,4 +131,37 @@ fn ten_times_the_held_traces_and_failures_of_senders_take_ten_times_the_checks_o
     let checks = |n| held_beside_failing_senders(n, n).check().work.row_checks.load(Relaxed);
     let [few, many] = [2, 20].map(checks);
     assert!(many <= 12 * few, "{many} checks, against {few} for a tenth of the input");
+}
+
+/// Each trace is held for 45 s until its root comes. The store is full from just before the first root until after the last hold
+/// would have run out. The backlog is then owned in many small windows.
+#[test]
+fn a_backlog_takes_at_most_one_check_for_each_held_trace_also_at_ten_times_the_size() {
+    let trace = |at| {
+        vec![
+            SdkSpan::new(Server).enters(0, at + 45.0),
+            SdkSpan::new(Internal).child_of(0).failed().enters(0, at),
+        ]
+    };
+    for rate in [3, 30] {
+        let script = steadily(with_defaults(Script::files(1)), rate, 30, trace);
+        let script = script.layout(|it| it.pace.window_spans_max = 20);
+        let script = script.fault(40.0..110.0, StoreFull(vec![Assembler(0), Assembler(1)]));
+        let checks = script.check().work.row_checks.load(Relaxed);
+        assert!(checks <= u64::from(30 * rate), "{checks} checks for {} traces", 30 * rate);
+    }
+}
+
+/// A job has a span in every block of its lookback, and then fails.
+#[test]
+fn a_search_through_ten_times_the_blocks_pulls_and_reads_ten_times_as_much() {
+    let [few, many] = [25, 250].map(|length: u32| {
+        let step = |n: u32| {
+            SdkSpan::new(Internal).child_of(0).enters(n as usize % 8, f64::from(n / 8) / 2.0)
+        };
+        let job = [failed_root(length.into())].into_iter().chain((0..16 * length).map(step));
+        let record = with_defaults(Script::files(8)).sdk_trace(&Vec::from_iter(job)).check();
+        [record.bytes_pulled, record.bytes_read]
+    });
+    assert!(many[0] <= 12 * few[0] && many[1] <= 12 * few[1], "{many:?}, against {few:?}");
 }
