@@ -14,6 +14,8 @@ use futures::future::RemoteHandle;
 use futures::stream::FuturesUnordered;
 use tokio::sync::{Mutex, MutexGuard};
 
+use crate::waiting_replies::WaitingReply;
+
 /// A call names no more slices than this, nor many more spans, so that it stays small and short.
 const CALL_SLICES_MAX: usize = 2048;
 const CALL_SPANS_MAX: u64 = 8 << 20;
@@ -64,8 +66,8 @@ pub struct Job<T> {
     pub targets: VecDeque<Target<T>>,
     /// The size of one reply.
     pub reply_bytes: usize,
-    /// Its first call, if that was made ahead of need.
-    pub first_call: Option<RemoteHandle<Result<(usize, Answer), CallError>>>,
+    /// Its first call, if that was made ahead of need. It gives `None` if the reply had no room to wait.
+    pub first_call: Option<RemoteHandle<Result<Option<WaitingReply>, CallError>>>,
 }
 
 /// A line, or an entry of an OTLP record with its span.
@@ -307,10 +309,12 @@ impl<'a> Fetcher<'a> {
         job: &mut Job<T>,
         call: Call,
     ) -> Result<(usize, Answer), CallError> {
-        match job.first_call.take() {
-            Some(made) => made.await,
-            None => self.ask(&job.targets[0], call).await,
+        if let Some(made) = job.first_call.take()
+            && let Some(waiting) = made.await?
+        {
+            return Ok(waiting.reply);
         }
+        self.ask(&job.targets[0], call).await
     }
 
     pub async fn ask<T>(

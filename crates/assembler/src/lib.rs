@@ -20,6 +20,7 @@ mod stages;
 mod table;
 mod times;
 mod triggers;
+mod waiting_replies;
 mod window_rule;
 mod work;
 

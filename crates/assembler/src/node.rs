@@ -18,6 +18,7 @@ use tokio::time::Instant;
 use super::fetch::Fetcher;
 use super::pull::Puller;
 use super::queues::Tables;
+use super::waiting_replies::WaitingReplies;
 use super::window_rule::{PartMaker, Sorters};
 use crate::limits::AssemblerLimits;
 use crate::plan_log::PlanLog;
@@ -72,6 +73,7 @@ pub struct Assembler {
     /// Every call for a part holds this for reading.
     calls: RwLock<()>,
     pub(super) tables: Tables,
+    pub(super) waiting_replies: WaitingReplies,
     /// Kept for their memory, which costs more to touch for the first time than to sort in.
     spare_sorters: Mutex<Vec<Sorters>>,
 }
@@ -96,6 +98,7 @@ impl Assembler {
             streams_max: usize::MAX,
             has_threads: false,
             tables: Tables::default(),
+            waiting_replies: WaitingReplies::new(limits.parts.saturating_mul(limits.replies_bytes)),
             place: Mutex::default(),
             clock: Mutex::default(),
             stages: Default::default(),

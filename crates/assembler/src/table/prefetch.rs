@@ -143,7 +143,10 @@ impl<'a> Table<'a> {
             let (call, first) =
                 (first_call(job, job.reply_bytes.div_ceil(2)), job.targets[0].with(()));
             let collectors = collectors.clone();
-            let ask = async move { assembler.fetcher(&collectors).ask(&first, call).await };
+            let ask = async move {
+                let reply = assembler.fetcher(&collectors).ask(&first, call).await;
+                reply.map(|it| assembler.waiting_replies.admit(it))
+            };
             job.first_call = Some(self.background.start(ask));
         }
         jobs
