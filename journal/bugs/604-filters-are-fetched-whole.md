@@ -6,6 +6,6 @@
 
 **Cause.** Each new error is looked up in all files of records. A filter that did not fit the memory was fetched whole each time.
 
-**Fix.** Such a filter is fetched once, and kept in a temporary file in blocks of 1 KiB (`assembler/table/filter_file.rs`). To partition the filters in the store would have changed the format, and cost a request for each key and file. Memory still grows, by 8 bytes for 256 traces. The run of 4M traces was not repeated.
+**Fix.** Such a filter is fetched once, and kept in a temporary file in blocks of 1 KiB (`lsm/src/spilled_indexes.rs`). To partition the filters in the store would have changed the format, and cost a request for each key and file. What stays in memory is 8 bytes for 256 traces of the last day, or 3 MB for 100M. That is charged to the table, whose spans give way. The run of 4M traces was not repeated.
 
-**Tests.** `a_file_whose_index_does_not_fit_is_fetched_only_for_keys_that_it_may_have`.
+**Tests.** The assembler's `an_index_that_does_not_fit_the_memory_is_fetched_only_once`.
