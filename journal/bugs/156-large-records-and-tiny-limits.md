@@ -7,7 +7,10 @@
 
 **Cause.** Such a collector reads about ten of those records again for one call. The simulator charges that at 1 MB/s, and only after the call, so the collector does not see the time pass after which a real one answers in part.
 
-**Fix.** None. A simulator that charges the time as the records are read was tried, and the scenario fails with the same message. So the late charge is not the whole cause, and the rest was not traced.
+**Fix.** None. A simulator that charges the time as the records are read was tried, and the scenario fails with the same message. So the late charge is not the whole cause.
+
+A trace of the messages shows the rest as a lack of capacity. The only collector takes about 0.6 s for each reading of a record, and keeps no index. It reads one to refuse it for too many errors, to index it, to list its keys, and for each pull. Calls queue for seconds, so assemblers seem stuck, and each takeover lists the keys from the start again.
+With 1 MB for indexes and nothing else changed, the frozen scenario ends after 62 s and breaks no promise. With 2 kB it is given up at 178 s. The frozen scenario was left as it is.
 
 **Cost.** None yet.
 
