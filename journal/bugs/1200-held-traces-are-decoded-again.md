@@ -8,7 +8,7 @@
 
 **Fix.** A row remembers what was last found in its spans, and is not touched while that would hold it again (`assembler/src/table/last_survey.rs`). No part changes. [ST3](st3-backlog-wakes-held-rows.md) is a second cause.
 
-That alone left the case D6 failing, with waits of 11.3 s, as each such window still fetched every row. So a group of rows is now left out while all of them are held for an open end (`assembler/src/table/holds.rs`).
+That alone left the case D6 failing, with waits of 11.3 s, as each such window still fetched every row. So a group of rows is now left out while all of them are held for an open end (`assembler/src/table/holds.rs`). In one run of D6 the longest wait was then 8.2 s, and the assembler worked for 7 of 80 s, where it had worked for 60.
 
 Replies that are fetched ahead had a bound for each table and none for all. Each is now charged by its size as it arrives, and is dropped and asked for again if it does not fit (`assembler/src/waiting_replies.rs`). Reserving the largest possible size beforehand would have stopped most prefetching of small replies.
 

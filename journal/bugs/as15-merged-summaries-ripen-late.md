@@ -12,6 +12,6 @@
 
 **Options not taken.** Merging only what is owned would let the memory grow with the reach and with a backlog.
 
-**Cost.** With over 256 streams, a trace still waits up to 1 s longer for each minute of the reach.
+**Cost.** With over 256 streams, a trace still waits up to 1 s longer for each minute of the reach. In one run of the case on an overloaded machine, the longest wait beyond the reach was 5.6 s.
 
 **Tests.** The planner's `merging_delays_no_block_by_more_than_a_fiftieth_of_a_long_reach`, and the case AS15 in `lab/checks`.

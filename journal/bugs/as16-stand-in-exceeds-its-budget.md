@@ -28,8 +28,10 @@ Replies that are fetched ahead were a wrong guess. An assembler with so many tab
 
 The changes were measured together, in the build that the tests use.
 
-**Cost.** A few allocations for each step, and a comparison of two plans for each call. It was not timed.
+A later profile of the backlog had 20 MiB in the calls and excerpts of open windows. So the windows that may be open are now bounded by the shards and the budget: 4 in that case, in place of 16. In one run the peak was then 77.8 MiB, against 82.6 under the profiler before.
 
-**What remains.** The backlog with 48 still exceeds the budget, and one with 24 took 73 MiB. With 48, the first profile also had SQLite's connections (4.2 MiB), the leader's waiting calls (5 MiB), each table's listed blocks (3.5 MiB) and its groups of holds (2 MiB). None of those is divided among the tables. The program's resident code took another 15 to 30 MiB. A whole fix must bound the tables that are open at once, and the open windows by the number of shards.
+**Cost.** With many shards and a small budget, quick shards wait sooner for slow ones. A few allocations for each step, and a comparison of two plans for each call. It was not timed.
 
-**Tests.** `the_filter_does_not_grow_as_rows_pass_through_the_database` fails without the fix. Only the test of the program above covers the other changes.
+**What remains.** The backlog with 48 still exceeds the budget, and one with 24 took 73 MiB. With 48, the first profile also had SQLite's connections (4.2 MiB), the leader's waiting calls (5 MiB), each table's listed blocks (3.5 MiB) and its groups of holds (2 MiB). None of those is divided among the tables. The program's resident code took another 15 to 30 MiB. A whole fix must bound the tables that are open at once.
+
+**Tests.** `the_filter_does_not_grow_as_rows_pass_through_the_database` and the planner's `dozens_of_shards_run_ahead_only_if_the_budget_has_room_for_their_calls` fail without their fixes. Only the test of the program above covers the other changes.

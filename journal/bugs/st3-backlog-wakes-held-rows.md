@@ -13,4 +13,4 @@ A row that was about to be released also loosened its group's bounds, so the nex
 
 **Cost.** 16 bytes for each group.
 
-**Tests.** The case ST3 in `lab/checks` had all out 118 s after the last span, in one run on an overloaded machine. A script for the simulator that counted `Work::row_checks` after a minute of a full store did not show the bug, with files or with a topic, and was dropped. So no test bounds this work by counting.
+**Tests.** The case ST3 in `lab/checks` had all out 118 s after the last span, in one run on an overloaded machine. A script for the simulator that counted `Work::row_checks` after a minute of a full store did not show the bug, with files or with a topic, and was dropped. `cost::a_backlog_takes_at_most_one_check_for_each_held_trace_also_at_ten_times_the_size` now has such a backlog owned in small windows, and counts 8 checks for 90 traces and 97 for 900. It was not run without the fix.
