@@ -23,7 +23,7 @@ A start of all collectors beside a silent replica costs 60 s. Each query makes o
 **What remains.**
 
 - A producer with a longer timeout is not waited for. Nor is one that first writes to the silent broker after Kafka has dropped it.
-- Collectors that all start after Kafka has dropped a silent broker know of it only if it has a replica.
+- Before Kafka 4.0, collectors that all start after a silent broker was dropped [may not know of it](ns11-restart-beside-a-paused-broker.md).
 - A live broker that stalls only another topic goes unseen.
 
 **Tests.** `program`'s `kafka::absent_broker`, `roll_call` in `etg-kafka`, and the checks NK1 and NK2.

@@ -197,8 +197,7 @@ impl Client {
         self.brokers.lock().unwrap().entry(address.clone()).or_insert_with(new).clone()
     }
 
-    /// Where a broker is, even one that is taken for dead. If that is not known, `informant` is asked, which can tell
-    /// from Kafka 4.0 on (KIP-1073).
+    /// Where a broker is, even one that is taken for dead. If that is not known, `informant` is asked.
     pub(crate) async fn address_of(
         &self,
         node_id: i32,
@@ -208,18 +207,40 @@ impl Client {
         if let Some(address) = known() {
             return Some(address);
         }
-        let informant = self.broker(informant?);
-        // An older version of the request cannot ask for fenced brokers.
-        let versions = informant.clone().ask(ApiVersionsRequest::default(), 0, Wait::Briefly);
-        let versions = versions.await.ok()?.api_keys;
-        versions
-            .iter()
-            .find(|it| it.api_key == DescribeClusterRequest::KEY && it.max_version >= 2)?;
-        let request = DescribeClusterRequest::default().with_include_fenced_brokers(true);
-        let listed = informant.ask(request, 2, Wait::Briefly).await.ok()?.brokers;
-        let listed = listed.iter().map(|it| (it.broker_id.0, host_and_port(&it.host, it.port)));
-        self.addresses.lock().unwrap().extend(listed);
+        self.registered_brokers(informant?).await.ok()?;
         known()
+    }
+
+    /// All brokers, with those that Kafka takes for dead. `informant` can tell only from Kafka 4.0 on (KIP-1073).
+    async fn registered_brokers(
+        &self,
+        informant: &BrokerAddress,
+    ) -> io::Result<Option<Vec<BrokerAddress>>> {
+        let informant = self.broker(informant);
+        let versions = informant.clone().ask(ApiVersionsRequest::default(), 0, Wait::Briefly);
+        let mut versions = versions.await?.api_keys.into_iter();
+        if !versions.any(|it| it.api_key == DescribeClusterRequest::KEY && it.max_version >= 2) {
+            return Ok(None);
+        }
+        let request = DescribeClusterRequest::default().with_include_fenced_brokers(true);
+        let listed = informant.ask(request, 2, Wait::Briefly).await?.brokers;
+        let listed = listed.iter().map(|it| (it.broker_id.0, host_and_port(&it.host, it.port)));
+        self.addresses.lock().unwrap().extend(listed.clone());
+        Ok(Some(listed.map(|(_, address)| address).collect()))
+    }
+
+    /// The brokers that Kafka has dropped from `metadata`. If it is too old to tell, these are the bootstrap brokers that it does not list.
+    pub(crate) async fn dropped_brokers(
+        &self,
+        metadata: &Metadata,
+    ) -> io::Result<Vec<BrokerAddress>> {
+        let informants = self.known_brokers();
+        let asked = informants.iter().take(BROKERS_AT_ONCE);
+        let asked = Vec::from_iter(asked.map(|it| Box::pin(self.registered_brokers(it))));
+        let bootstrap = || self.address.brokers.iter().map(|it| it[..].into()).collect();
+        let mut brokers = select_ok(asked).await?.0.unwrap_or_else(bootstrap);
+        brokers.retain(|it| !metadata.brokers.contains(it));
+        Ok(brokers)
     }
 
     /// The bootstrap brokers and the live ones. Each call starts with another, so that no stale or

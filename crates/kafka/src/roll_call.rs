@@ -14,6 +14,7 @@
 //! - An absence ends only with an answer. A broker that is no longer missed thus delays no query, however long it stays away.
 //! - A client that has not seen an absence begin counts it from its own first look. Any other collector may overrule that, as it
 //!   may one that alone cannot reach a broker. None may overrule a client that has seen a broker fall silent, once Kafka agrees.
+//! - No broker is known only from memory. A client that is new, or was not asked for long, first asks Kafka which it has dropped.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
@@ -21,6 +22,8 @@ use std::time::{Duration, Instant};
 
 use etg_source::SourceError;
 use futures::future::join_all;
+use tokio::net::lookup_host;
+use tokio::time::timeout;
 
 use crate::broker::Presence;
 use crate::client::{Client, ELECTION_MAX};
@@ -29,12 +32,16 @@ use crate::metadata::{BrokerAddress, Metadata};
 /// How long a producer waits for an answer by default: librdkafka's limit, which is twice that of Java's client. One that waits
 /// longer, or first writes to the broker after Kafka has dropped it, is not waited for.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
+/// A name that takes longer to resolve is taken to exist.
+const LOOKUP_TIME_MAX: Duration = Duration::from_secs(1);
 
 /// The brokers that one client knows of.
 #[derive(Default)]
 pub struct Roll {
     entries: BTreeMap<BrokerAddress, Entry>,
     called_at: Option<Instant>,
+    /// It also has the brokers that Kafka had dropped before the present run of calls.
+    is_complete: bool,
 }
 
 #[derive(Default)]
@@ -57,7 +64,13 @@ impl Client {
         let dead =
             join_all(dead.into_iter().map(|&id| self.address_of(id, metadata.brokers.first())));
         let named = dead.await.into_iter().flatten().chain(metadata.brokers.iter().cloned());
-        let called = roll.lock().unwrap().begin(named, Instant::now());
+        let is_complete = roll.lock().unwrap().begin(named, Instant::now());
+        if !is_complete {
+            let dropped = self.dropped_brokers(metadata).await?;
+            let dropped = join_all(dropped.into_iter().map(if_it_exists)).await;
+            roll.lock().unwrap().complete_with(dropped.into_iter().flatten());
+        }
+        let called = roll.lock().unwrap().brokers();
         let ask = async |(address, is_excused): (BrokerAddress, bool)| {
             let broker = self.broker(&address);
             match is_excused && broker.has_failed() {
@@ -78,20 +91,36 @@ impl Client {
     }
 }
 
+/// `broker`, unless its name no longer resolves. Kafka remembers a broker that was removed for good, and that must not delay each start.
+async fn if_it_exists(broker: BrokerAddress) -> Option<BrokerAddress> {
+    let is_unknown = matches!(timeout(LOOKUP_TIME_MAX, lookup_host(&*broker)).await, Ok(Err(_)));
+    (!is_unknown).then_some(broker)
+}
+
 impl Roll {
-    /// The brokers to ask if the metadata has `named` these, and whether each is excused.
-    fn begin(
-        &mut self,
-        named: impl IntoIterator<Item = BrokerAddress>,
-        now: Instant,
-    ) -> Vec<(BrokerAddress, bool)> {
+    /// Begins a call for which the metadata has `named` these brokers. Returns whether the roll is complete.
+    fn begin(&mut self, named: impl IntoIterator<Item = BrokerAddress>, now: Instant) -> bool {
         let named = BTreeSet::from_iter(named);
         self.entries.retain(|broker, it| !it.is_excused || named.contains(broker));
         // Any broker may have come back and failed anew since then.
         if self.called_at.replace(now).is_some_and(|last| now - last > REQUEST_TIMEOUT) {
-            self.entries.clear();
+            (self.entries, self.is_complete) = Default::default();
         }
-        named.into_iter().for_each(|broker| _ = self.entries.entry(broker).or_default());
+        self.add(named);
+        self.is_complete
+    }
+
+    fn complete_with(&mut self, dropped: impl IntoIterator<Item = BrokerAddress>) {
+        self.add(dropped);
+        self.is_complete = true;
+    }
+
+    fn add(&mut self, brokers: impl IntoIterator<Item = BrokerAddress>) {
+        brokers.into_iter().for_each(|broker| _ = self.entries.entry(broker).or_default());
+    }
+
+    /// The brokers to ask, and whether each is excused.
+    fn brokers(&self) -> Vec<(BrokerAddress, bool)> {
         self.entries.iter().map(|(broker, it)| (broker.clone(), it.is_excused)).collect()
     }
 
