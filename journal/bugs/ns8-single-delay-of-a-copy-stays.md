@@ -1,6 +1,6 @@
 # NS8. One delay in copying a quiet file slowed all traces for good
 
-**Status:** fixed, unless the leader changes just after the delay
+**Status:** fixed
 
 **Found by** an independent check of the fix of [NF3](nf3-lag-of-copies-forgotten.md), which had caused it. No release had it.
 
@@ -10,10 +10,12 @@
 
 **Fix.** Once a stream's copies are level, bytes that reach all copies of any stream lower its old lag to what its last two separate deliveries have both shown. So a steady lag stays, and a single delay goes.
 
+At first, plans passed on the lag but not those deliveries, so a new leader took any lag for a steady one (`restart=1`). Now they pass on both.
+
 **Options that were not taken.** Undoing the fix of NF3, or letting every lag expire, would trade a wait for partial traces without a mark.
 
 **Cost.** A file whose lag has shown in only one burst loses it beside a busy file. If the fresh copy is lost during the next burst, traces can be cut short, as before the fix of NF3.
 
-**What remains.** Plans pass on the lag, but not whether it was seen twice. So a leader that takes over before it has fallen keeps it until the file grows, which the check shows with `restart=1`. Two separate delays in a row stay too.
+**What remains.** Two separate delays in a row stay until the file grows. A delivery that is under way at a takeover may count as shorter than it was.
 
 **Tests.** `copy_lag` in `etg-planner`, and the check NS8.

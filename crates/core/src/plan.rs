@@ -107,6 +107,9 @@ pub struct StreamPlan {
     /// How far copies of the file have lately been behind each other. Only the next planner reads this.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub copy_lag_millis: Option<u64>,
+    /// How long the last two deliveries to its copies took, which tells a steady lag from a single delay. Only the next planner reads this.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub copy_deliveries_millis: Option<[u64; 2]>,
 }
 
 impl StreamPlan {

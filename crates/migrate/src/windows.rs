@@ -84,6 +84,7 @@ impl<'a> Windows<'a> {
             reopened: None,
             reopens_as: None,
             copy_lag_millis: None,
+            copy_deliveries_millis: None,
             owned: position..position,
             read: position..position,
             needed_from: RestartPoint { position, offset: indexed.offset },

@@ -68,7 +68,7 @@ impl CopyLag {
             unreached: [(last.time, it.indexed.offset)].into(),
             was_behind: false,
             peaks: [(last.time, it.copy_lag_millis.unwrap_or(0))].into(),
-            deliveries: [it.copy_lag_millis.unwrap_or(0); 2],
+            deliveries: it.copy_deliveries_millis.unwrap_or_default(),
             delivered_at: last.time,
         };
         Self {
@@ -86,6 +86,19 @@ impl CopyLag {
     /// The lag of one `stream`, if it has any.
     pub fn millis_of(&self, stream: usize) -> Option<u64> {
         self.streams.get(stream)?.peaks.iter().map(|it| it.1).max().filter(|&millis| millis > 0)
+    }
+
+    /// How long the last two deliveries of `stream` took, unless both were prompt. The next planner cannot time one that is under way,
+    /// so that counts with the stream's lag.
+    pub fn deliveries_of(&self, stream: usize) -> Option<[u64; 2]> {
+        let (lag, millis) = (self.streams.get(stream)?, self.millis_of(stream).unwrap_or(0));
+        let [earlier, last] = lag.deliveries;
+        let deliveries = match lag.unreached.front() {
+            Some(&(oldest, _)) if oldest > lag.delivered_at => [last, millis],
+            Some(_) => [earlier, last.max(millis)],
+            None => lag.deliveries,
+        };
+        (deliveries != [0; 2]).then_some(deliveries)
     }
 
     /// A cut is answered at `time`. It has `new_ends` if any stream has grown.
@@ -170,21 +183,54 @@ fn is_over((at, millis): (LogicalTime, u64), time: LogicalTime, reach_millis: u6
 
 #[cfg(test)]
 mod tests {
+    use etg_core::{Bounds, Distance, Settings, WindowId};
+
     use super::*;
 
-    /// The least lag from 20 s on, if the two streams have these `lengths` at each second. The copy of the second is 8 s behind.
+    /// Makes the cut at `second`, if the two streams have these `lengths` at each second. The copy of the second is 8 s behind.
+    fn cut(lag: &mut CopyLag, second: u64, lengths: impl Fn(u64) -> [Offset; 2]) -> u64 {
+        let (ends, copied) = (lengths(second), lengths(second.saturating_sub(8))[1]);
+        let shortest = vec![(StreamId(0), ends[0]), (StreamId(1), copied)];
+        lag.found = Some(Copies { shortest, alone: Vec::new(), are_all_seen: true });
+        let is_new = ends != lengths(second - 1);
+        let ends = ends.map(StreamEnd::at);
+        lag.on_cut(LogicalTime(1_000 * second), is_new.then_some(&ends), 3_000);
+        lag.millis()
+    }
+
+    /// The least lag from 20 s on.
     fn least_lag(lengths: impl Fn(u64) -> [Offset; 2]) -> u64 {
         let mut lag = CopyLag::default();
-        let cut = |second: u64| {
-            let (ends, copied) = (lengths(second), lengths(second.saturating_sub(8))[1]);
-            let shortest = vec![(StreamId(0), ends[0]), (StreamId(1), copied)];
-            lag.found = Some(Copies { shortest, alone: Vec::new(), are_all_seen: true });
-            let is_new = ends != lengths(second - 1);
-            let ends = ends.map(StreamEnd::at);
-            lag.on_cut(LogicalTime(1_000 * second), is_new.then_some(&ends), 3_000);
-            lag.millis()
-        };
-        Vec::from_iter((1..60).map(cut)).into_iter().skip(20).min().unwrap()
+        let lags = Vec::from_iter((1..60).map(|second| cut(&mut lag, second, &lengths)));
+        lags.into_iter().skip(20).min().unwrap()
+    }
+
+    /// The lag at 60 s, if the second stream has this `length` beside a busy one, and another planner has gone on from `takeover`.
+    fn lag_after(takeover: u64, length: impl Fn(u64) -> Offset) -> u64 {
+        let (mut lag, lengths) = (CopyLag::default(), |second| [second, length(second)]);
+        (1..=takeover).for_each(|second| _ = cut(&mut lag, second, lengths));
+        let bounds = Bounds { reach: Distance::lines(1), lookback: None };
+        let mut plan = Plan::empty(WindowId(0), Settings::new(bounds, Vec::new()), 2);
+        plan.time = LogicalTime(1_000 * takeover);
+        for (stream, it) in plan.streams.iter_mut().enumerate() {
+            it.indexed.offset = lengths(takeover)[stream];
+            it.copy_lag_millis = lag.millis_of(stream);
+            it.copy_deliveries_millis = lag.deliveries_of(stream);
+        }
+        let mut lag = CopyLag::resume(&plan);
+        (takeover + 1..=60).for_each(|second| _ = cut(&mut lag, second, lengths));
+        lag.millis()
+    }
+
+    #[test]
+    fn the_next_planner_tells_a_single_delay_from_a_steady_lag() {
+        for takeover in 1..40 {
+            assert_eq!(lag_after(takeover, |second| second.min(1)), 0, "at {takeover} s");
+        }
+        for takeover in 10..40 {
+            let twice = |second: u64| second.min(1) + u64::from(second >= 15);
+            assert_eq!(lag_after(takeover, twice), 8_000, "at {takeover} s");
+        }
     }
 
     /// A length that grows for 12 s, and again from 45 s on.

@@ -317,6 +317,7 @@ impl Planner {
                 reopened,
                 reopens_as: history.reopens_as,
                 copy_lag_millis: self.cuts.copy_lag.millis_of(stream),
+                copy_deliveries_millis: self.cuts.copy_lag.deliveries_of(stream),
             }
         };
         let streams = self.histories.iter().zip(ranges(read_start, read_end)).enumerate();
