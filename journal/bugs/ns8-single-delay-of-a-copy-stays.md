@@ -14,7 +14,10 @@ At first, plans passed on the lag but not those deliveries, so a new leader took
 
 **Options that were not taken.** Undoing the fix of NF3, or letting every lag expire, would trade a wait for partial traces without a mark.
 
-**Cost.** A file whose lag has shown in only one burst loses it beside a busy file. If the fresh copy is lost during the next burst, traces can be cut short, as before the fix of NF3.
+**A lag that has shown in only one burst** was lost with that, and if the fresh copy failed before or during the next burst, traces could be cut short. Until that burst, such a lag and a hitch look the same.
+But the lag matters only once a copy is lost. So the last delivery counts in full again while any copy is out of reach, and what the remaining copies then get at once counts as no delivery.
+
+**Cost.** After one hitch in a quiet file, traces wait that much longer whenever a copy is out of reach, until the file has grown with all copies in reach.
 
 **What remains.** Two separate delays in a row stay until the file grows. A delivery that is under way at a takeover may count as shorter than it was.
 

@@ -15,6 +15,8 @@
 //!   stream keeps its lag, unless it has ended or has only one copy left. Plans pass it on.
 //! - But a single delay is no lag. Once a stream's copies are level, evidence about any stream lowers it to what its last two separate
 //!   deliveries have both shown. Otherwise one hitch in copying a quiet file would slow all traces for good.
+//! - A single delay may still be the first sign of a lag. That matters only once the longest copy is lost, so the last delivery counts in
+//!   full again while any copy is out of reach.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::iter::from_fn;
@@ -110,13 +112,19 @@ impl CopyLag {
         let mut has_evidence = false;
         for (stream, lag) in (0..).map(StreamId).zip(&mut self.streams) {
             let length = shortest.get(&stream).copied();
-            let reached = lag.measure(time, length.unwrap_or(Offset::MAX));
+            if !are_all_seen {
+                lag.recall_last_delivery();
+            }
+            let reached = lag.measure(time, length.unwrap_or(Offset::MAX), are_all_seen);
             let cannot_lag = length.is_none() || alone.contains(&stream) && !lag.was_behind;
             // What an earlier planner has found may be of any age, so its arrival shows no lag to be short.
             let has_arrived = reached > self.resumed_at;
             has_evidence |= are_all_seen && has_arrived && !cannot_lag;
             if are_all_seen && (has_arrived || cannot_lag) {
                 lag.forget_old_peaks(time, reach_millis);
+            }
+            if cannot_lag && lag.peaks.is_empty() {
+                lag.deliveries = [0; 2];
             }
             new_ends.get(stream.index()).inspect(|end| lag.await_copies(time, end.offset));
         }
@@ -136,7 +144,12 @@ impl CopyLag {
 impl StreamLag {
     /// Notes the lag that the `shortest` copy shows at `time`. Returns the time of the last cut that it has just reached. Without
     /// one, the measurement is only a lower bound.
-    fn measure(&mut self, time: LogicalTime, shortest: Offset) -> Option<LogicalTime> {
+    fn measure(
+        &mut self,
+        time: LogicalTime,
+        shortest: Offset,
+        are_all_seen: bool,
+    ) -> Option<LogicalTime> {
         let &(oldest, _) = self.unreached.front()?;
         let reached = from_fn(|| self.unreached.pop_front_if(|it| it.1 <= shortest)).last();
         let is_behind = !self.unreached.is_empty();
@@ -144,7 +157,8 @@ impl StreamLag {
         let millis = if is_behind || was_behind { time.since(oldest) } else { 0 };
         self.peaks.retain(|&(_, peak)| peak > millis);
         self.peaks.push_back((time, millis));
-        if reached.is_some() {
+        // A prompt delivery to some copies says nothing about the others.
+        if reached.is_some() && (are_all_seen || millis > 0) {
             if oldest > self.delivered_at {
                 (self.deliveries, self.delivered_at) = ([self.deliveries[1], 0], time);
             }
@@ -161,6 +175,13 @@ impl StreamLag {
         let repeated = self.deliveries[0].min(self.deliveries[1]);
         for peak in self.peaks.iter_mut().filter(|peak| is_over(**peak, time, reach_millis)) {
             peak.1 = peak.1.min(repeated);
+        }
+    }
+
+    fn recall_last_delivery(&mut self) {
+        let millis = self.deliveries[1];
+        if millis > self.peaks.iter().map(|it| it.1).max().unwrap_or(0) {
+            self.peaks.push_front((self.delivered_at, millis));
         }
     }
 
@@ -248,6 +269,21 @@ mod tests {
         assert_eq!(least_lag(|second| [second, second.min(1)]), 0);
         assert_eq!(least_lag(|second| [second, second.min(5)]), 0);
         assert_eq!(least_lag(|second| [0, second.min(5)]), 8_000);
+    }
+
+    #[test]
+    fn a_single_delay_counts_again_while_a_copy_is_out_of_reach() {
+        let (mut lag, lengths) = (CopyLag::default(), |second: u64| [second, second.min(5)]);
+        (1..40).for_each(|second| _ = cut(&mut lag, second, lengths));
+        assert_eq!(lag.millis(), 0);
+        for second in 40..80 {
+            let (alone, ends) = (vec![StreamId(0), StreamId(1)], lengths(second));
+            let shortest = alone.iter().copied().zip(ends).collect();
+            lag.found = Some(Copies { shortest, alone, are_all_seen: false });
+            lag.on_cut(LogicalTime(1_000 * second), Some(&ends.map(StreamEnd::at)), 3_000);
+            assert_eq!(lag.millis(), 8_000);
+        }
+        assert_eq!(cut(&mut lag, 80, lengths), 0);
     }
 
     #[test]
