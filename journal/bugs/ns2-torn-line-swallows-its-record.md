@@ -10,8 +10,8 @@
 
 **Fix.** Only a record whose first line is a lone `{` is joined, as before. The entry of NK6 says why the wider rule was not mended.
 
-**Cost.** NK6 is open again.
+**Cost.** NK6 was open again, until its reader could look ahead.
 
-**What remains.** A record whose first line is torn right after its `{` looks like indented JSON, and is one malformed line. The status warns.
+**What remains.** In a store from before that, a record whose first line is torn right after its `{` is one malformed line. The status warns.
 
 **Tests.** `program`'s `kafka::reading::a_torn_line_of_json_costs_no_other_line_of_its_record`, and the check NS2.

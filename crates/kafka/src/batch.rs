@@ -7,6 +7,7 @@
 //! it be taken out of the topic. So it reads as what can be decompressed, followed by [`FILLER`] without end. Each record that
 //! cannot be found in that gets one such byte as its value, which every format counts and reports as malformed.
 
+use std::borrow::Cow;
 use std::io::{self, Read};
 use std::ops::Range;
 use std::sync::Arc;
@@ -222,6 +223,11 @@ impl Values {
         }
     }
 
+    /// The next `bytes` of the current value, which are still to be read afterwards.
+    pub fn peek(&mut self, bytes: usize) -> io::Result<Cow<'_, [u8]>> {
+        self.body.peek(if self.progress.is_malformed { 0 } else { bytes })
+    }
+
     /// Fills `buffer` with more of the current value.
     pub fn read(&mut self, mut buffer: &mut [u8]) -> io::Result<()> {
         if self.progress.is_malformed {
@@ -246,7 +252,7 @@ struct Body {
     taken_bytes: u64,
     /// All pieces since the mark, unless they have become too many.
     kept: Vec<Bytes>,
-    /// After a rewind, those that come before any of `compressed`. The last is next.
+    /// After a rewind or a peek, those that come before any of `compressed`. The last is next.
     replayed: Vec<Bytes>,
 }
 
@@ -264,23 +270,40 @@ impl Body {
     fn refill(&mut self) -> io::Result<()> {
         self.buffered = match self.replayed.pop() {
             Some(piece) => piece,
-            None => {
-                let mut piece = Vec::with_capacity(DECOMPRESS_STEP_BYTES);
-                let mut step = self.compressed.by_ref().take(DECOMPRESS_STEP_BYTES as u64);
-                match step.read_to_end(&mut piece) {
-                    Err(error) if is_lack_of_room(&error) => return Err(failure(error)),
-                    // What came before is kept. Brokers ignore anything after the last record.
-                    Err(_) => self.compressed = Box::new(io::empty()),
-                    Ok(_) => {}
-                }
-                if piece.is_empty() { Bytes::from_static(&[FILLER; 4096]) } else { piece.into() }
-            }
+            None => self.decompress()?,
         };
         match self.kept.len() {
             1..KEPT_PIECES_MAX => self.kept.push(self.buffered.clone()),
             _ => self.kept.clear(),
         }
         Ok(())
+    }
+
+    fn decompress(&mut self) -> io::Result<Bytes> {
+        let mut piece = Vec::with_capacity(DECOMPRESS_STEP_BYTES);
+        let mut step = self.compressed.by_ref().take(DECOMPRESS_STEP_BYTES as u64);
+        match step.read_to_end(&mut piece) {
+            Err(error) if is_lack_of_room(&error) => return Err(failure(error)),
+            // What came before is kept. Brokers ignore anything after the last record.
+            Err(_) => self.compressed = Box::new(io::empty()),
+            Ok(_) => {}
+        }
+        Ok(if piece.is_empty() { Bytes::from_static(&[FILLER; 4096]) } else { piece.into() })
+    }
+
+    fn peek(&mut self, bytes: usize) -> io::Result<Cow<'_, [u8]>> {
+        if bytes <= self.buffered.len() {
+            return Ok(Cow::Borrowed(&self.buffered[..bytes]));
+        }
+        while self.buffered.len() + self.replayed.iter().map(Bytes::len).sum::<usize>() < bytes {
+            let piece = self.decompress()?;
+            self.replayed.insert(0, piece);
+        }
+        let mut head = self.buffered.to_vec();
+        for piece in self.replayed.iter().rev() {
+            head.extend_from_slice(&piece[..piece.len().min(bytes - head.len())]);
+        }
+        Ok(head.into())
     }
 
     fn advance(&mut self, bytes: usize) {

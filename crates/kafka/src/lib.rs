@@ -11,6 +11,7 @@
 //!   decides what a broker's answer proves. `fetch_size` says how much to ask for.
 //! - `records` turns fetched batches into the bytes that a file would hold, leaving out aborted
 //!   transactions. `batch` and `unzstd` decode one batch, and `dwindling` frees a large one as it is read.
+//!   `json_layout` makes lines of indented JSON.
 //! - [`Client`] keeps the topic's `metadata`, and lists offsets that the replicas have confirmed.
 //!   `writable` tells an idle partition from one that takes no writes, and `in_touch` a broker that hears from the
 //!   controller from one that is cut off. `deposed` finds the writes that hang at such a broker, also in its
@@ -28,6 +29,7 @@ mod dwindling;
 mod fetch_size;
 mod hung_writes;
 mod in_touch;
+mod json_layout;
 mod metadata;
 mod nearest;
 mod oauth;

@@ -13,6 +13,7 @@ use etg_stream::Cursor;
 use kafka_protocol::messages::fetch_response::AbortedTransaction;
 
 use crate::batch::{Batch, Values};
+use crate::json_layout::{HEAD_BYTES, Layout};
 use crate::unzstd::ZstdBudget;
 
 /// Once a read has this much, it ends with the current batch. The caller may later fetch again from
@@ -45,8 +46,10 @@ impl Decoders {
 pub enum Delimiter {
     /// A newline after it, unless it ends in one.
     Newline,
-    /// As [`Self::Newline`], but a value of indented JSON becomes one line, with spaces in place of its newlines.
+    /// As [`Self::Newline`], but each request of indented JSON becomes one line, with spaces in place of its newlines.
     NewlineAfterJson,
+    /// As [`Self::Newline`], but a value whose first line is a lone `{` becomes one line. The positions of older stores count so.
+    NewlineAfterLoneBrace,
     /// Its length before it, in four bytes, big-endian.
     Length,
 }
@@ -81,33 +84,6 @@ struct Record {
     layout: Layout,
     /// How many of these bytes lie before the cursor.
     unwanted_bytes: usize,
-}
-
-/// What the first bytes of a value have shown. It is indented JSON if its first line is a lone `{`.
-#[derive(Clone, Copy, PartialEq)]
-enum Layout {
-    Unknown,
-    AfterBrace,
-    Indented,
-    Plain,
-}
-
-impl Layout {
-    /// Takes in the next `bytes` of the value, and turns the newlines of indented JSON into spaces.
-    fn join_lines(&mut self, bytes: &mut [u8]) {
-        for byte in bytes {
-            *self = match (*self, *byte) {
-                (Self::Plain, _) => return,
-                (Self::AfterBrace | Self::Indented, b'\n') => {
-                    *byte = b' ';
-                    Self::Indented
-                }
-                (Self::Indented, _) | (_, b' ' | b'\t' | b'\r' | b'\n') => *self,
-                (Self::Unknown, b'{') => Self::AfterBrace,
-                _ => Self::Plain,
-            };
-        }
-    }
 }
 
 impl Records {
@@ -188,7 +164,7 @@ impl Records {
                     let (before, end_offset) = (values.taken_bytes(), values.offsets.end);
                     match (values.next_record()?, values.taken_bytes() - before) {
                         (Some((offset, bytes)), skipped) => {
-                            self.open_record(offset, bytes, skipped)
+                            self.open_record(offset, bytes, skipped)?
                         }
                         (None, _) => {
                             self.values = None;
@@ -249,23 +225,32 @@ impl Records {
         Some(values)
     }
 
-    fn open_record(&mut self, offset: u64, value_bytes: usize, skipped_bytes: u64) {
+    fn open_record(
+        &mut self,
+        offset: u64,
+        value_bytes: usize,
+        skipped_bytes: u64,
+    ) -> io::Result<()> {
         self.advance_to(offset);
         if offset == self.cursor.offset {
             self.skipped_bytes += skipped_bytes;
+            let layout = match (self.delimiter, &mut self.values) {
+                (Delimiter::NewlineAfterJson, Some(values)) => {
+                    Layout::of(&values.peek(value_bytes.min(HEAD_BYTES))?, value_bytes)
+                }
+                (Delimiter::NewlineAfterLoneBrace, _) => Layout::BeforeBrace,
+                _ => Layout::Plain,
+            };
             self.record = Some(Record {
                 length: (value_bytes as u32).to_be_bytes(),
                 length_left: if self.delimiter == Delimiter::Length { 4 } else { 0 },
                 value_left: value_bytes,
                 owes_newline: self.delimiter != Delimiter::Length,
-                layout: if self.delimiter == Delimiter::NewlineAfterJson {
-                    Layout::Unknown
-                } else {
-                    Layout::Plain
-                },
+                layout,
                 unwanted_bytes: self.cursor.skip_bytes as usize,
             });
         }
+        Ok(())
     }
 
     fn advance_to(&mut self, offset: u64) {
@@ -388,16 +373,37 @@ mod tests {
         let values: [&[u8]; 3] = [b"{\r\n \"a\": [\n ]\n}\n", b"{}\n{\n", b"{\n}"];
         let lines = b"{\r  \"a\": [  ] }\n{}\n{\n{ }\n";
         for skip_bytes in 0..values[0].len() {
-            let cursor = Cursor { skip_bytes: skip_bytes as u32, ..Cursor::at(0) };
-            let mut records =
-                Records::new(cursor, 3, Delimiter::NewlineAfterJson, Decoders::new(8 << 20));
-            records.refill(batch(&values), Vec::new());
-            let (mut output, mut buffer) = (Vec::new(), [0; 2]);
-            while !records.is_at_end() {
-                let (bytes, _) = records.read(&mut buffer).unwrap();
-                output.extend_from_slice(&buffer[..bytes]);
+            for delimiter in [Delimiter::NewlineAfterJson, Delimiter::NewlineAfterLoneBrace] {
+                assert_eq!(read_json(&values, skip_bytes, delimiter), lines[skip_bytes..]);
             }
-            assert_eq!(output, lines[skip_bytes..]);
+        }
+    }
+
+    fn read_json(values: &[&[u8]], skip_bytes: usize, delimiter: Delimiter) -> Vec<u8> {
+        let cursor = Cursor { skip_bytes: skip_bytes as u32, ..Cursor::at(0) };
+        let mut records =
+            Records::new(cursor, values.len() as u64, delimiter, Decoders::new(8 << 20));
+        records.refill(batch(values), Vec::new());
+        let (mut output, mut buffer) = (Vec::new(), [0; 2]);
+        while !records.is_at_end() {
+            let (bytes, _) = records.read(&mut buffer).unwrap();
+            output.extend_from_slice(&buffer[..bytes]);
+        }
+        output
+    }
+
+    #[test]
+    fn indented_json_of_any_size_is_told_from_a_torn_line() {
+        for items in [1, HEAD_BYTES / 20, HEAD_BYTES / 4] {
+            let items = vec![r#"  {"b": "}\"}"}"#; items].join(",\n");
+            let indented = format!("{{\"a\": [\n{items}\n]}}");
+            let line = indented.replace('\n', " ");
+            let twice = format!("\u{feff}{indented}\n{indented}");
+            let torn = (1..12).map(|cut| format!("{}\n{line}\n{line}\n", &line[..cut]));
+            let values = Vec::from_iter(torn.clone().chain([twice]));
+            let values = Vec::from_iter(values.iter().map(String::as_bytes));
+            let lines = format!("{}\u{feff}{line}\n{line}\n", String::from_iter(torn));
+            assert!(read_json(&values, 0, Delimiter::NewlineAfterJson) == lines.as_bytes());
         }
     }
 

@@ -88,17 +88,34 @@ impl Partition {
         if self.input == Input::OtlpProto {
             self.framed.extend((value.len() as u32).to_be_bytes());
         }
-        let first_line =
-            value.trim_ascii_start().split(|&byte| byte == b'\n').next().unwrap_or_default();
-        let is_indented = self.input == Input::OtlpJson && first_line.trim_ascii() == b"{";
-        match is_indented {
-            true => self.framed.extend(value.iter().map(|&it| if it == b'\n' { b' ' } else { it })),
-            false => self.framed.extend(value),
+        match self.input {
+            Input::OtlpJson => self.framed.extend(unindented(value)),
+            _ => self.framed.extend(value),
         }
         if self.input != Input::OtlpProto && !self.framed.ends_with(b"\n") {
             self.framed.push(b'\n');
         }
         Ok(())
+    }
+}
+
+/// `value` with each JSON document on one line, up to the first that is malformed. That one takes the rest with it, if it is plainly indented.
+fn unindented(value: &[u8]) -> Vec<u8> {
+    let mut lines = value.to_vec();
+    let mut rest = value.strip_prefix(b"\xef\xbb\xbf").unwrap_or(value).trim_ascii_start();
+    loop {
+        let mut documents =
+            serde_json::Deserializer::from_slice(rest).into_iter::<&serde_json::value::RawValue>();
+        let mut filled =
+            rest.split(|&it| it == b'\n').map(<[u8]>::trim_ascii).filter(|it| !it.is_empty());
+        let bytes = match (documents.next(), filled.next(), filled.next()) {
+            (Some(Ok(_)), ..) => documents.byte_offset(),
+            (_, Some(b"{"), Some([b'"', ..])) => rest.len(),
+            _ => return lines,
+        };
+        let document = &mut lines[value.len() - rest.len()..][..bytes];
+        document.iter_mut().filter(|it| **it == b'\n').for_each(|it| *it = b' ');
+        rest = rest[bytes..].trim_ascii_start();
     }
 }
 

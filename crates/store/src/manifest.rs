@@ -63,6 +63,9 @@ pub struct TopicOrigin {
     /// count each of its lines.
     #[serde(default)]
     pub joins_indented_json: bool,
+    /// Whether that goes for any indented JSON. In a store that began without this, its first line must be a lone `{`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub joins_any_json: bool,
 }
 
 /// Which log of requests a store was made from.

@@ -464,8 +464,7 @@ fn a_torn_line_of_json_costs_no_other_line_of_its_record() {
     let site = Site::new(1);
     let line = |trace| record(etg_span::Format::OtlpJson, &[span(trace, 1, "op", true)]);
     let (producer, torn) = (site.producer(&[]), line(u128::MAX));
-    // A lone brace would begin indented JSON.
-    let cuts = 2..torn.trim_ascii_end().len();
+    let cuts = 1..torn.trim_ascii_end().len();
     for cut in cuts.clone() {
         put(&producer, 0, &[&torn[..cut], b"\n", &line(cut as u128)].concat());
     }
@@ -484,4 +483,27 @@ fn an_unkept_trace_is_read_from_the_topic() {
     site.send();
     let streams = format!("--streams kafka://{}/spans", site.kafka.bootstrap_in_touch());
     crate::query::recent::assert_is_read_from_the_streams(&site.world, &streams);
+}
+
+#[test]
+fn indented_json_is_read_however_it_begins() {
+    use crate::otlp::{record, span};
+
+    let site = Site::new(1);
+    let indented = |trace| {
+        let line = record(etg_span::Format::OtlpJson, &[span(trace, 1, "op", true)]);
+        format!("{:#}\n", serde_json::from_slice::<serde_json::Value>(&line).unwrap())
+    };
+    let producer = site.producer(&[]);
+    for value in [
+        format!("\u{feff}{}", indented(1)),
+        indented(2).replacen("{\n  ", "{", 1),
+        indented(3) + &indented(4),
+    ] {
+        put(&producer, 0, value.as_bytes());
+    }
+    producer.flush(PATIENCE).unwrap();
+    site.etg("up --run-dir run --input otlp-json --collectors 1 --stop-at-end").succeeds();
+    let verdict = String::from_utf8(site.etg("verify").succeeds().stdout()).unwrap();
+    assert!(verdict.contains("4 traces output, 4 expected"), "{verdict}");
 }
