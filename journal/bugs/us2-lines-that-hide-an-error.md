@@ -1,6 +1,6 @@
 # US2 and US13. Valid lines hid an error in silence
 
-**Status:** open. Such lines are counted and reported, and their errors are still lost.
+**Status:** open. Such lines are counted and reported, and mark the traces near them. Their errors are still lost.
 
 **Found by** an independent check of plain use.
 
@@ -16,9 +16,13 @@ The manual tells writers to begin with a newline.
 
 A first version took any hex digit for the end of an ID, and shared the log's rate limit with malformed lines. Binary tags in a test's traffic then crowded a malformed line out of the log.
 
-**Cost.** The fast path now counts the separators of a whole line, and lines with two or more `|` in their tags take the full parser. That was not timed. Plans have two more bytes for each block.
+**Marks.** The swallowed line may be a span of any trace, and the torn one may have got an error that is not its own. A mark is true under both readings, as it says only that a trace may lack spans.
+So from version 14 on, a line that runs into another marks the traces near it `near_gap`, as [a skipped record](504-skipped-record-marks-nothing.md) does. Blanks after the last tag hide no span, and mark nothing.
+To mark only the two traces would need the second ID, whose start is unknown if the tear follows a hex digit.
 
-**What remains.** The errors in those lines are still not output. A line that is torn within its trace ID only gives the next one a longer ID, which nothing shows.
+**Cost.** A producer whose tags quote whole recent lines gets needless marks. The fast path now counts the separators of a whole line, and lines with two or more `|` in their tags take the full parser. That was not timed. Plans have three more bytes for each block.
 
-**Tests.** `program`'s `lines::lines_that_are_valid_but_may_hide_an_error_are_counted_and_reported`.
+**What remains.** The errors in those lines are still not output. A line that is torn within its trace ID only gives the next one a longer ID, which nothing shows. One that is torn within its start time is usually malformed with the next, which is counted but marks nothing.
+
+**Tests.** `program`'s `lines::lines_that_are_valid_but_may_hide_an_error_are_counted_and_reported` and `a_trace_is_marked_if_a_line_near_it_may_have_swallowed_one_of_its_spans`.
 The checks US2 and US13 still fail. They demand another reading, or that these lines count as malformed, and the format rules out both.

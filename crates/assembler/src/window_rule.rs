@@ -93,7 +93,7 @@ impl<'store> PartMaker<'_, 'store> {
         Ok(self.part)
     }
 
-    /// Marks the part if it is near a gap or a skipped record. Returns at most how many error spans are candidates, in all shards.
+    /// Marks the part if it is near a gap or a block that may hide spans. Returns at most how many error spans are candidates, in all shards.
     async fn survey(&mut self) -> Result<u64, CallError> {
         let Puller { plans, plan, gaps, .. } = self.puller;
         let (mut candidates, mut is_near_gap, mut listings) =
@@ -103,7 +103,7 @@ impl<'store> PartMaker<'_, 'store> {
                 let block = &entry.indexed.block;
                 let is_read = entry.lines_at(&plan.streams[block.stream.index()].read).is_some();
                 is_near_gap |=
-                    is_read && (gaps.has_lost(block) || block.counts.skipped_records > 0);
+                    is_read && (gaps.has_lost(block) || block.counts.may_hide_spans(plan.version));
                 candidates += block.counts.errors
                     * u64::from(Errors::Candidates.may_be_in(&self.puller, entry));
             }

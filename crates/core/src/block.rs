@@ -36,8 +36,18 @@ pub struct Counts {
     /// but for blanks at its end.
     #[serde(default)]
     pub ambiguous_lines: u64,
+    /// Those of them that run into another line, which may be a span of any trace.
+    #[serde(default)]
+    pub glued_lines: u64,
 }
 crate::growable!(Counts);
+
+impl Counts {
+    /// Whether spans of unknown traces may be hidden here, so that a window of this `version` marks the traces nearby.
+    pub fn may_hide_spans(&self, version: crate::Version) -> bool {
+        self.skipped_records > 0 || version >= crate::Version::V14 && self.glued_lines > 0
+    }
+}
 
 impl AddAssign for Counts {
     fn add_assign(&mut self, more: Self) {
@@ -50,6 +60,7 @@ impl AddAssign for Counts {
         self.stored_bytes = self.stored_bytes.saturating_add(more.stored_bytes);
         self.skipped_records = self.skipped_records.saturating_add(more.skipped_records);
         self.ambiguous_lines = self.ambiguous_lines.saturating_add(more.ambiguous_lines);
+        self.glued_lines = self.glued_lines.saturating_add(more.glued_lines);
     }
 }
 

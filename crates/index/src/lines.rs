@@ -64,9 +64,9 @@ impl BlockIndex {
         let key = match span {
             Ok(span) => {
                 let (is_error, trimmed) = (rules.is_error(span.tags), span.tags.trim_ascii_end());
-                if span.runs_into_another(line)
-                    || !is_error && trimmed != span.tags && rules.is_error(trimmed)
-                {
+                let is_glued = span.runs_into_another(line);
+                self.counts.glued_lines += u64::from(is_glued);
+                if is_glued || !is_error && trimmed != span.tags && rules.is_error(trimmed) {
                     self.record_ambiguous();
                 }
                 if is_error {

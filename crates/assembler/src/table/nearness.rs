@@ -1,4 +1,4 @@
-//! Decides which traces lie near a [gap](etg_core::Gap), or near a record that was skipped as malformed.
+//! Decides which traces lie near a [gap](etg_core::Gap), a record that was skipped as malformed, or a line that runs into another.
 //!
 //! A window looks back as far as its oldest row, so its plan tells only whether any trace can be near. Each trace is
 //! judged by its own lookback. That is a time, and a gap is a range of offsets, so the plans' blocks translate.
@@ -20,13 +20,13 @@ pub struct Nearness {
     may_be_near: bool,
     /// By when all blocks had entered that begin before the end of a gap, in the plans below `searched_below`.
     lost_until: Option<LogicalTime>,
-    /// By when all blocks had entered that have a skipped record, in the plans below `searched_below`.
+    /// By when all blocks had entered that may hide spans, in the plans below `searched_below`.
     skipped_until: Option<LogicalTime>,
     searched_below: WindowId,
 }
 
 impl Nearness {
-    /// Gets ready for the window of `plan`. It reads each plan at most once, and none unless a gap is near or a record was ever skipped.
+    /// Gets ready for the window of `plan`. It reads each plan at most once, and none unless a gap is near or a block has ever hidden spans.
     pub async fn begin_window(
         &mut self,
         plans: &PlanLog,
@@ -44,7 +44,9 @@ impl Nearness {
             gap.was_indexed && gap.window <= plan.window && gap.time >= table.remembers_from
         });
         self.may_be_near = has_overlap || is_remembered;
-        if !self.may_be_near && plan.streams.iter().all(|it| it.totals.skipped_records == 0) {
+        if !self.may_be_near
+            && !plan.streams.iter().any(|it| it.totals.may_hide_spans(plan.version))
+        {
             return Ok(());
         }
         let is_early = |entry: &&BlockEntry| {
@@ -56,8 +58,10 @@ impl Nearness {
         while let Some(listing) = listings.try_next().await? {
             let entered = listing.blocks.iter().filter(is_early).map(|it| it.entered.end);
             self.lost_until = self.lost_until.max(entered.max());
-            let skipping =
-                listing.blocks.iter().filter(|it| it.indexed.block.counts.skipped_records > 0);
+            let skipping = listing
+                .blocks
+                .iter()
+                .filter(|it| it.indexed.block.counts.may_hide_spans(plan.version));
             self.skipped_until = self.skipped_until.max(skipping.map(|it| it.entered.end).max());
         }
         self.searched_below = plan.window.next();

@@ -43,6 +43,7 @@ impl From<BlockEntry> for crate::BlockEntry {
             stored_bytes: old.stored_bytes,
             skipped_records: 0,
             ambiguous_lines: 0,
+            glued_lines: 0,
         };
         let BlockEntry { stream, start, end, digest, .. } = old;
         let indexed = crate::IndexedBlock {

@@ -301,3 +301,20 @@ fn lines_that_are_valid_but_may_hide_an_error_are_counted_and_reported() {
     let is_reported = |position| up.stderr().contains(&format!("s00.log at position {position}:"));
     assert_eq!([0, 1, 2, 3, 4].map(is_reported), [true, false, true, true, false]);
 }
+
+#[test]
+fn a_trace_is_marked_if_a_line_near_it_may_have_swallowed_one_of_its_spans() {
+    let (healthy, child) = (span("a1", 1_000, "op", "k=v"), span("b2", 1_001, "op", ""));
+    let spaced = span("c3", 1_000, "op", "error=1 ");
+    for reach in ["--reach 100", "--reach-time 1s"] {
+        for (before, is_marked) in [(&healthy[..healthy.len() - 2], true), (&spaced, false)] {
+            let world = World::new(1);
+            world.append(0, [before, &child, &span("b2", 1_002, "op", "error=1")].concat());
+            let mut up = world.up_live(&format!("--collectors 1 {reach}"));
+            world.end_streams();
+            up.succeeds();
+            let marks = world.etg("cat --store store").succeeds().stderr();
+            assert_eq!(marks.contains("near a gap"), is_marked, "{reach}: {marks}");
+        }
+    }
+}
