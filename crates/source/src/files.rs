@@ -12,10 +12,12 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use etg_stream::{Cursor, Interval, Offset, StreamEnd, StreamId};
+use futures::future::join_all;
 use futures::{StreamExt, stream};
 use tokio::time::Instant;
 
 use crate::source::{Change, Ends, Filled, More, Reader, Readers, Source, SourceError};
+use crate::syncing::Synced;
 use crate::tears::RecordFile;
 
 /// A cursor holds a checksum of this many bytes before it, which shows whether a file was replaced.
@@ -37,6 +39,7 @@ pub struct Files {
     paths: Vec<Option<PathBuf>>,
     /// The greatest length that each file was seen to have. Only that tells a truncated file from a copy that is behind.
     longest: Vec<AtomicU64>,
+    synced: Vec<Synced>,
     follow: bool,
     /// The start of each file's last unfinished record that has looked torn, and since when.
     suspects: Mutex<BTreeMap<StreamId, (Offset, Instant)>>,
@@ -68,8 +71,17 @@ impl Files {
         let path = |name| Some(name).filter(is_within).map(|name| folder.join(name));
         let paths = names.iter().map(path).collect();
         let longest = names.iter().map(|_| AtomicU64::new(0)).collect();
+        let synced = names.iter().map(|_| Synced::default()).collect();
         let names = names.iter().map(Into::into).collect();
-        Self { folder: folder.into(), names, paths, longest, follow, suspects: Mutex::default() }
+        Self {
+            folder: folder.into(),
+            names,
+            paths,
+            longest,
+            synced,
+            follow,
+            suspects: Mutex::default(),
+        }
     }
 
     /// Whether none of the streams will grow again.
@@ -116,12 +128,15 @@ impl Files {
         path.as_deref().ok_or_else(|| io::Error::other("its name leaves the folder"))
     }
 
-    fn end(&self, stream: StreamId) -> io::Result<StreamEnd> {
+    async fn end(&self, stream: StreamId) -> io::Result<StreamEnd> {
         let path = self.path(stream)?;
         // The marker first, as a size that was taken before it could miss the last write.
         let is_final = self.has_ended(path)?;
         let offset = fs::metadata(path)?.len();
         self.longest[stream.index()].fetch_max(offset, Relaxed);
+        if self.follow {
+            self.synced[stream.index()].up_to(path, offset).await;
+        }
         Ok(StreamEnd { offset, is_final })
     }
 
@@ -163,7 +178,8 @@ impl Source for Files {
     }
 
     async fn ends(&self, streams: &[StreamId]) -> Result<Ends, SourceError> {
-        let ends = streams.iter().map(|&stream| Ok(self.end(stream)?)).collect();
+        let ends = join_all(streams.iter().map(|&stream| self.end(stream))).await;
+        let ends = ends.into_iter().map(|end| Ok(end?)).collect();
         // After the ends, so that a file which was written before the last stream ended is not missed.
         if self.follow
             && let Some(name) = self.new_file()

@@ -19,6 +19,7 @@ mod indexer;
 mod long_records;
 mod open_records;
 mod source;
+mod syncing;
 mod tears;
 mod truncated;
 
