@@ -18,6 +18,7 @@ use etg_store::{Manifest, Output, Sections, Store};
 use etg_stream::{Cursor, Interval, Offset, StreamEnd, StreamId};
 use tempfile::TempDir;
 
+use super::accept_gap::freed::{first_boundary, freed_bytes};
 use super::cat;
 use crate::flags::{Source, StoreFlag, StreamsFlags};
 use crate::reader_reports::report_damage;
@@ -201,7 +202,8 @@ async fn read_streams(
     })
 }
 
-/// If any file has torn records that were given up: a folder in which a malformed record takes the place of each.
+/// If any file has torn records that were given up: a folder in which a malformed record takes the place of each. So it does for
+/// a freed start in protobuf, which may end within a record.
 ///
 /// It fails at any other tear, as the reference would miss the rest of that file just as the store may have.
 fn without_tears(
@@ -213,11 +215,20 @@ fn without_tears(
     const MALFORMED_RECORD: [u8; 5] = [0, 0, 0, 1, 0xff];
     let (files, streams) =
         (Files::new(folder, &manifest.streams, false), (0..).map(StreamId).zip(&manifest.streams));
-    // Where the first record after a freed start begins is unknown.
-    for (stream, name) in
-        streams.clone().filter(|_| manifest.input == Format::OtlpProto && !is_trimmed)
-    {
-        if let Some(tear) = files.records(stream)?.tears(Cursor::at(0), gaps, stream)?.first() {
+    if manifest.input != Format::OtlpProto {
+        return Ok(None);
+    }
+    let mut starts = Vec::new();
+    for (stream, name) in streams.clone() {
+        let path = folder.join(name);
+        let start = match freed_bytes(&path).filter(|_| is_trimmed) {
+            Some(freed) => {
+                first_boundary(&path, manifest.input, freed)?.unwrap_or(path.metadata()?.len())
+            }
+            None => 0,
+        };
+        starts.push(start);
+        if let Some(tear) = files.records(stream)?.tears(Cursor::at(start), gaps, stream)?.first() {
             bail!(
                 "the store cannot be checked: stream {name} {}. Run `etg accept-gap` if the cluster has halted \
                  there. If it has gone past that place, the store lacks spans; start a new one",
@@ -225,14 +236,16 @@ fn without_tears(
             );
         }
     }
-    if !gaps.in_force().any(|(_, gap)| gap.is_of_tears) {
+    if !gaps.in_force().any(|(_, gap)| gap.is_of_tears) && !is_trimmed {
         return Ok(None);
     }
     let mended = TempDir::new()?;
     for (stream, name) in streams {
         let (mut file, mut copy) =
             (File::open(folder.join(name))?, File::create(mended.path().join(name))?);
-        let mut tears = Vec::from_iter(gaps.tears(stream));
+        let start = starts[stream.index()];
+        let mut tears = Vec::from_iter((start > 0).then_some(0..start));
+        tears.extend(gaps.tears(stream).filter(|tear| tear.end > start));
         tears.sort_by_key(|tear| tear.start);
         for tear in tears {
             let before = tear.start.saturating_sub(file.stream_position()?);

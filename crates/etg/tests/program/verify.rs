@@ -139,3 +139,21 @@ fn a_store_is_not_called_wrong_once_the_start_of_a_file_is_freed() {
     std::fs::write(world.stream(0), bytes).unwrap();
     assert_eq!(world.etg("verify --streams streams --store store").exits().code(), Some(4));
 }
+
+#[test]
+fn the_records_after_a_freed_start_are_checked_even_if_that_ends_within_one() {
+    use crate::otlp::{record, span};
+
+    let world = World::new(1);
+    let of = |trace| record(etg_span::Format::OtlpProto, &[span(trace, 1, "op", true)]);
+    let records = Vec::from_iter((1..=300).map(of));
+    world.append(0, records.concat());
+    world
+        .etg("up --streams streams --store store --input otlp-proto --reach 0 --collectors 1")
+        .succeeds();
+    let mut bytes = records.concat();
+    bytes[..records[..199].concat().len() + 20].fill(0);
+    fs::write(world.stream(0), bytes).unwrap();
+    let verdict = String::from_utf8(world.etg(VERIFY).exits_with_stdout()).unwrap();
+    assert!(verdict.contains("the streams hold 100 spans"), "{verdict}");
+}

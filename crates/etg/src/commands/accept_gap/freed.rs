@@ -163,7 +163,7 @@ impl Search {
 }
 
 /// How many zeros the file begins with, if it can be read and its start was freed.
-pub(super) fn freed_bytes(path: &Path) -> Option<u64> {
+pub fn freed_bytes(path: &Path) -> Option<u64> {
     let file = File::open(path).ok()?;
     // A hole of terabytes need not be read. Not every file system knows where one ends.
     let mut zeros = rustix::fs::seek(&file, rustix::fs::SeekFrom::Data(0)).unwrap_or(0);
@@ -177,7 +177,7 @@ pub(super) fn freed_bytes(path: &Path) -> Option<u64> {
 }
 
 /// The first offset after the `freed` bytes at which a line or a record is sure to start.
-fn first_boundary(path: &Path, format: Format, freed: u64) -> io::Result<Option<Offset>> {
+pub fn first_boundary(path: &Path, format: Format, freed: u64) -> io::Result<Option<Offset>> {
     let file = File::open(path)?;
     if format == Format::OtlpProto {
         let size = file.metadata()?.len();

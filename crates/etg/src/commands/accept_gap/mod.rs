@@ -7,7 +7,7 @@
 //!
 //! It gives something up only on evidence that it is gone. If it cannot look, it fails: see [`RebuildError`].
 
-mod freed;
+pub(super) mod freed;
 mod plans;
 mod stretches;
 mod tears;
