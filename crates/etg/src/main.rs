@@ -14,6 +14,7 @@ mod cli;
 mod commands;
 mod config;
 mod files;
+mod first_positions;
 mod flags;
 mod log;
 mod node;

@@ -361,6 +361,16 @@ fn the_group_stays_before_an_error_whose_trace_is_held() {
 
 #[test]
 fn an_uneven_past_that_is_all_deleted_shifts_no_partition() {
+    start_after_an_uneven_past(0);
+}
+
+#[test]
+fn partitions_with_an_uneven_past_and_uneven_retention_are_aligned_by_their_traces() {
+    start_after_an_uneven_past(5_000);
+}
+
+/// Two partitions have lost pasts of different lengths, and the first also so many `trimmed` lines of those that are level.
+fn start_after_an_uneven_past(trimmed: u32) {
     let mut site = Site { record_lines: 1, ..Site::new(2) };
     for (stream, past) in [(0, 600), (1, 900)] {
         let tags = |number| if stream == 0 && number % 200 == 0 { "error=1" } else { "" };
@@ -369,10 +379,10 @@ fn an_uneven_past_that_is_all_deleted_shifts_no_partition() {
         site.world.append(stream, String::from_iter((0..200_000).map(line)));
     }
     site.send();
-    site.delete_before(&[600, 900]);
+    site.delete_before(&[(600 + trimmed).into(), 900]);
     site.etg("up --run-dir run --input lines --reach 100 --collectors 2 --stop-at-end").succeeds();
     let output = String::from_utf8(site.world.cat()).unwrap();
-    for number in (0..200_000).step_by(200) {
+    for number in (trimmed..200_000).step_by(200) {
         assert_eq!(output.matches(&format!("a{number}|")).count(), 2, "trace {number}");
     }
 }
