@@ -1,6 +1,6 @@
 # 620. A root that is sent again hides that its trace began before the lookback
 
-**Status:** fixed for receivers, under heavy traffic from version 14 on
+**Status:** fixed for receivers, under heavy traffic from version 14 on. Fixed for files and Kafka below about 1,100 spans a second
 
 **How it showed.** With `--lookback 20s` and a log that holds less, errors came 30 s after their other spans, and a fifth of all requests were sent again up to 20 s later.
 Of 9,258 failing traces, 38 had their root and their error, lacked other acknowledged spans, and had no mark. At c4ec0c4 it was 21 of 9,212. With a roomy log and 2% of copies, none did.
@@ -26,7 +26,10 @@ And with receivers, postings are kept for the senders' whole patience while they
 From about 14,000 spans a second on they do not last for the patience, and finding none was still taken for evidence. An hour of postings would take twelve times the room and the merging.
 So in version 14, a trace that began before the oldest postings, but within the patience, is marked. With the defaults, that needlessly marks the traces of a root whose clock is 10 to 65 minutes behind, under such traffic only.
 
-**Not covered.** In files and Kafka, a root that is written again more than five minutes beyond the lookback. They keep no postings for longer at any rate, so the same rule would mark every replay and slow clock.
+Files and Kafka now keep up to 4M postings for the patience too, which is an hour by default.
+
+**Not covered.** In files and Kafka, a root that is written again after the postings of its trace have gone: over an hour beyond the lookback, or over five minutes and 4M spans.
+Without those postings, it has the same bytes and entry times as the root of a whole trace that is replayed. So the rule of version 14 would mark every replay, and only more postings can tell the two apart.
 
 The outside check still finds some of these traces waiting for up to 11.5 s (16 of 9,267). They are marked. They seem to await a callee whose span has left the lookback, until that peer is excused.
 

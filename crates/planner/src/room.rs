@@ -137,12 +137,12 @@ impl Planner {
 
     /// For how long postings can cheaply outlive the lookback, so that they show what the oldest retry has lost.
     pub(super) fn affordable_postings_millis(&self) -> u64 {
-        let Some(room) = self.cuts.receivers.room() else { return 0 };
         let (windows, now) = (self.windows(), self.cuts.indexed_until.logical);
         let kept_start = Vec::from_iter(self.histories.iter().map(|it| it.read.start));
         let end = Vec::from_iter(self.histories.iter().map(History::end));
         let kept_millis = now.since(windows.earliest_entry(&kept_start));
-        let postings = CHEAP_POSTINGS_MAX.min(room.budget_bytes / BUDGET_BYTES_PER_POSTING);
+        let budget_bytes = self.cuts.receivers.room().map_or(u64::MAX, |it| it.budget_bytes);
+        let postings = CHEAP_POSTINGS_MAX.min(budget_bytes / BUDGET_BYTES_PER_POSTING);
         let millis = kept_millis
             .saturating_mul(postings)
             .checked_div(windows.estimate(&kept_start, &end).spans);

@@ -352,8 +352,14 @@ fn a_root_that_is_sent_again_many_lookbacks_later_does_not_hide_what_its_trace_h
     let step = || SdkSpan::new(Role::Internal).child_of(0);
     let root = SdkSpan::new(Role::Server).enters(0, 20.0).enters(0, 190.0);
     let trace = [root, step().enters(1, 20.0), step().failed().enters(1, 195.0)];
-    let script = Script::receivers(2).hold_seconds(10.0).lookback_seconds(15.0).sdk_trace(&trace);
-    assert_eq!(with_traces(script, 4.0, 200.0).check().counts.possibly_incomplete, 1);
+    for script in [
+        Script::receivers(2),
+        Script::files(2).reach_seconds(5.0),
+        Script::topic(2).reach_seconds(5.0),
+    ] {
+        let script = script.hold_seconds(10.0).lookback_seconds(15.0).sdk_trace(&trace);
+        assert_eq!(with_traces(script, 4.0, 200.0).check().counts.possibly_incomplete, 1);
+    }
 }
 
 /// The log holds the lookback of this traffic, but affords postings for only about a minute more.
