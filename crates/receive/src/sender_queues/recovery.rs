@@ -25,7 +25,7 @@ use super::lag::{EXPORT_MILLIS, GROWTH_MILLIS_MIN, Lag};
 pub const PROBATION: Duration = Duration::from_secs(10);
 /// A lag has moved if it is this much beyond its last extreme.
 const STEP_MILLIS: i64 = 200;
-/// A queue is still draining if its lag has moved within this time, and so many requests have come. The median of fewer moves late.
+/// A queue is still draining if its lag has left its range within this time, and so many requests have come. The median of fewer moves late.
 const DRAINING_WITHIN: Duration = Duration::from_secs(5);
 const DRAINING_REQUESTS_MIN: usize = 6;
 
@@ -42,6 +42,10 @@ pub struct Recovery {
     trough_millis: i64,
     moved_at: Instant,
     has_shrunk: bool,
+    /// The lag's *range*: its highest value of all and its lowest since, and when it last left that. One that merely wanders soon stays within.
+    highest_millis: i64,
+    lowest_millis: i64,
+    left_range_at: Instant,
 }
 
 impl Recovery {
@@ -55,6 +59,9 @@ impl Recovery {
             trough_millis: lag.median_millis,
             moved_at: now,
             has_shrunk: false,
+            highest_millis: lag.median_millis,
+            lowest_millis: lag.median_millis,
+            left_range_at: now,
         }
     }
 
@@ -75,6 +82,11 @@ impl Recovery {
         } else if median <= self.trough_millis - STEP_MILLIS {
             (self.trough_millis, self.moved_at) = (median, now);
         }
+        if median >= self.highest_millis + STEP_MILLIS || median <= self.lowest_millis - STEP_MILLIS
+        {
+            self.highest_millis = self.highest_millis.max(median);
+            (self.lowest_millis, self.left_range_at) = (median, now);
+        }
         self.has_shrunk |= lag.is_below(self.peak_millis);
     }
 
@@ -92,7 +104,7 @@ impl Recovery {
     pub fn base_millis(&self, lag: &Lag, expected_millis: Option<i64>, now: Instant) -> i64 {
         let is_draining = self.has_shrunk
             && now.checked_sub(DRAINING_WITHIN).is_some_and(|since| {
-                since < self.moved_at && lag.count_since(since) >= DRAINING_REQUESTS_MIN
+                since < self.left_range_at && lag.count_since(since) >= DRAINING_REQUESTS_MIN
             });
         let floor = self.floor_millis.unwrap_or(self.unexplained_millis - EXPORT_MILLIS);
         let assumed = match expected_millis {

@@ -595,3 +595,18 @@ async fn a_faults_queue_that_keeps_its_length_is_awaited_although_its_sender_rea
     rig.assert_awaited(100).await;
     rig.assert_not_awaited(10).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_lag_that_wanders_after_an_outage_is_no_draining_queue() {
+    let skew_millis = |_, random| -((random % 15_000) as i64);
+    let habits = Habits { connections: Connections::One, skew_millis, ..COLLECTOR };
+    let mut rig = Rig::new(habits, 1);
+    rig.restart(30).await;
+    rig.queue.clear();
+    rig.run(100).await;
+    let mut seconds_held = 0;
+    for _ in 0..200 {
+        seconds_held += u32::from(rig.run(1).await.held_millis_last > 15_000);
+    }
+    assert!(seconds_held <= 20, "{seconds_held}");
+}
