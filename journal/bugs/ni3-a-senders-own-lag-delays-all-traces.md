@@ -1,6 +1,6 @@
 # NI3. One sender's own lag delays every trace
 
-**Status:** fixed, but for forwarders that send in bursts
+**Status:** partly fixed
 
 **Found by** an independent check of the fix of IN2, and by the benchmarks.
 
@@ -18,7 +18,7 @@ A record of the sale's requests showed the first row exactly. For 3.5 s after th
 
 **Fix.** The debt is drawn on only once the excess is more than those other reasons explain (`doubt.rs`). That mends the first three rows. A median that moves within the scatter of its hosts' clocks no longer counts as a jump, which had hidden real queues of such gateways.
 
-The forwarder is told by its rhythm (`rhythm.rs`). A bucket's answers come in batches, so a sender that they hold back sends in bursts, however far away it is. One whose requests come evenly between the batches is not throttled.
+**What failed.** Taking a sender whose requests come evenly between the batches of answers for one that is not throttled. That [cut traces short](ng1-queues-taken-for-a-senders-own.md), and was undone.
 
 **Cost.** A queue that gets over eight times what it delivers is noticed at 5.5 s and not at 1.5 s, unless the receiver is saturated.
 
@@ -31,6 +31,6 @@ The forwarder is told by its rhythm (`rhythm.rs`). A bucket's answers come in ba
 | A lag that stands still counts as usual | So does that of a queue that is full |
 | A sender that has fewer requests in flight than before has no queue | The rate of requests does not fall when traffic stops, as timers set it |
 
-**What remains.** A forwarder whose pauses reach 30% of the time between two writes, divided by the number of receivers. A blocked Collector's share behind a balancer gives the same arrivals. Waiting is then the side on which traces stay whole.
+**What remains.** The forwarder. With 40 requests a second and a lag that grows, it gives a receiver the same arrivals as a third of a blocked Collector's behind a balancer. Waiting is then the side on which traces stay whole.
 
-**Tests.** In `cargo test -p etg-receive sender_queues`: `the_batches_that_sdks_still_hold_…`, `the_scattered_clocks_of_a_gateways_hosts_…`, `a_slow_replay_is_not_awaited_…` and `a_forwarder_that_sends_regardless_…`. Also the case NI3.
+**Tests.** In `cargo test -p etg-receive sender_queues`: `the_batches_that_sdks_still_hold_…`, `the_scattered_clocks_of_a_gateways_hosts_…` and `a_slow_replay_is_not_awaited_…`. The case NI3 with `how=upstream` is an expected failure.

@@ -1,6 +1,6 @@
 # NQ1. A receiver with a slow link cuts traces short
 
-**Status:** fixed
+**Status:** fixed, but for requests of one packet
 
 **Found by** an independent check of the core.
 
@@ -14,6 +14,8 @@ That left 4 to 7 partial traces over HTTP/1 at 100 kbit/s and less. Single conne
 With those alone, 4 of 869 traces were still partial at 70 kbit/s, all from the seconds before the first loss. Round trips grow before that, and hold time back by up to 8 s.
 At 6 Mbit/s they grow too little, and 2 of 603 traces were partial in one of two runs. So a sender that uploads nearly all the time holds 2 s back at once.
 
-**Cost.** A Collector on a slow link of its own delays all traces too, unless [other senders](nr3-a-senders-own-slow-link.md) show whose link it is.
+**Cost.** A Collector on a slow link of its own [delays all traces too](nr3-a-senders-own-slow-link.md).
+
+**What remains.** Requests of one packet take no time to upload. With a log in a folder they are answered at once too, so their queue is not awaited: 13 of 50 traces were partial and unmarked (NG9).
 
 **Tests.** `cargo test -p etg-receive a_collector_behind_a_slow_link`, `cargo test -p etg-receive uplink`, and the case NQ1.

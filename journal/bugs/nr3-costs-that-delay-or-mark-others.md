@@ -1,6 +1,6 @@
 # NR3, NR10. One sender delays or marks all traces
 
-**Status:** NR10 is [partly fixed](nr10-exited-job-marks-all-traces.md). NR3 is [fixed](nr3-a-senders-own-slow-link.md)
+**Status:** NR10 is [partly fixed](nr10-exited-job-marks-all-traces.md). NR3 is [open](nr3-a-senders-own-slow-link.md)
 
 **Found by** an independent check of the fixes for senders and alerts.
 

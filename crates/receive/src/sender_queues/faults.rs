@@ -99,15 +99,12 @@ impl Fault {
 pub struct Faults {
     /// The failover that is declared for the senders.
     pub failover_millis: Option<u64>,
-    /// How many receivers were accepting at the last reading.
-    pub receivers: usize,
     /// The latest, as one with those from which a sender may have run into it, and the time of the reading.
     latest: Option<(Fault, Instant)>,
 }
 
 impl Faults {
     pub fn take_in(&mut self, reading: &Reading, now: Instant) {
-        self.receivers = reading.reports.iter().filter(|it| !reading.is_away(it)).count();
         let known = self.latest.map(|(fault, read_at)| {
             let passed = millis(now - read_at);
             Fault { began: fault.began - passed, retried_by: fault.retried_by - passed }

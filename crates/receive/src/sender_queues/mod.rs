@@ -7,7 +7,7 @@
 //!  request --> senders --> track --> backlog --> the receiver's reports confirm no later time
 //!              (whose?)    |- lag         for how long was it queued, also by its `fastest_clock`?
 //!                          |- doubt       may that lag have another reason?
-//!                          |- rhythm      does it send regardless of the answers?
+//!                          |- rhythm      do its requests follow the answers?
 //!                          |- saturation  was this receiver overloaded?
 //!                          '- recovery    does one of the `faults` of any receiver explain it?
 //! ```
@@ -52,14 +52,14 @@ use self::track::{Finding, Surroundings, Track, TrackId};
 
 /// Counts a request among those of its sender until it is dropped.
 pub struct InFlight<'a> {
-    of_sender: Option<&'a AtomicU32>,
+    of_sender: &'a AtomicU32,
     queues: &'a SenderQueues,
     began_at: Instant,
 }
 
 impl Drop for InFlight<'_> {
     fn drop(&mut self) {
-        if self.of_sender.is_some_and(|it| it.fetch_sub(1, Relaxed) == IN_FLIGHT_MAX) {
+        if self.of_sender.fetch_sub(1, Relaxed) == IN_FLIGHT_MAX {
             self.queues.full_senders.fetch_sub(1, Relaxed);
         }
         if self.began_at.elapsed() >= TROUBLE_MIN {
@@ -116,8 +116,6 @@ struct State {
     prompt_millis: Option<i64>,
     patience: Duration,
     needs_reports: bool,
-    /// Whether other senders show that a slow link is not the receiver's.
-    is_link_sound: bool,
 }
 
 impl State {
@@ -132,8 +130,7 @@ impl SenderQueues {
     pub fn begin<'a>(&'a self, pace: &'a Pace, is_large_in_http1: bool) -> InFlight<'a> {
         let of_sender =
             if is_large_in_http1 { &self.large_http1_requests } else { &pace.in_flight };
-        let of_sender = Some(of_sender).filter(|_| !pace.is_self_limited.load(Relaxed));
-        if of_sender.is_some_and(|it| it.fetch_add(1, Relaxed) + 1 == IN_FLIGHT_MAX) {
+        if of_sender.fetch_add(1, Relaxed) + 1 == IN_FLIGHT_MAX {
             self.full_senders.fetch_add(1, Relaxed);
         }
         InFlight { of_sender, queues: self, began_at: Instant::now() }
@@ -159,15 +156,9 @@ impl SenderQueues {
             recovered_millis = recovered_millis.or_else(|| track.as_ref()?.recovered_lag_millis());
         });
         let is_link_bound = pace.read_group(|it| it.is_link_bound) == Some(true);
-        let has_own_slow_link = is_link_bound && state.is_link_sound;
-        let has_own_pace =
-            pace.read_group(|it| it.has_own_pace(sample, state.faults.receivers)) == Some(true);
-        pace.is_self_limited.store(has_own_slow_link || has_own_pace, Relaxed);
         let mut standing =
             Standing { is_behind: is_link_bound, is_link_bound, ..Standing::default() };
         let surroundings = Surroundings {
-            has_own_slow_link,
-            has_own_pace,
             follows_answers: pace.read_group(Track::follows_answers) == Some(true),
             saturation: &state.saturation,
             faults: &state.faults,
@@ -255,11 +246,6 @@ impl SenderQueues {
     /// The receiver's link is holding requests up, so that some may fail.
     pub fn on_impaired_link(&self) {
         self.on_delay(TROUBLE_MIN);
-    }
-
-    /// Notes whether other senders show that a slow link is not the receiver's.
-    pub fn set_link_is_sound(&self, is_sound: bool) {
-        self.state.lock().unwrap().is_link_sound = is_sound;
     }
 
     /// Senders may now fall silent because of this receiver, although they have queues.

@@ -1,10 +1,9 @@
-//! Tells a sender that sends at its own pace from one that waits for answers, although both always have requests in flight.
+//! Recognises a sender whose requests are set free by answers, however late they follow those.
 //!
 //! A receiver on a bucket answers in batches, a few times a second. A sender with a queue has a request ready for each answer. So its
-//! requests come in bursts, however far away it is, and between those it pauses. One whose requests come evenly all through the *period*
-//! between two batches has not been kept from sending any. If it is behind, its own source is.
+//! requests mostly come in bursts, however far away it is, and it pauses for the rest of the *period* between two batches.
 //!
-//! A balancer can mix the bursts that the answers of several receivers set free, so a pause must be shorter by their number to prove that.
+//! Requests that come evenly prove nothing, as a slow link or the sender's own work can spread a burst out.
 //!
 //! For example, answers come every 250 ms. A Collector with a queue sends ten requests in 5 ms, and pauses for 245 ms. A forwarder without
 //! one sends as many, but never pauses for over 25 ms.
@@ -17,10 +16,10 @@ use tokio::time::Instant;
 const BATCH_GAP_MIN: Duration = Duration::from_millis(100);
 /// A longer period shows nothing, as answers do not come in batches then.
 const PERIOD_MAX: Duration = Duration::from_secs(2);
-/// Requests come evenly if the longest pause is a smaller share of the period than this, and a smaller share of them than this is crowded.
+/// Requests come in bursts if the longest pause is at least this share of the period, and at least this share of them is crowded.
 /// Of requests that come at random, 22% are.
-const PAUSE_SHARE_MAX: f32 = 0.3;
-const CROWDED_SHARE_MAX: f32 = 0.4;
+const PAUSE_SHARE_MIN: f32 = 0.3;
+const CROWDED_SHARE_MIN: f32 = 0.4;
 /// A request is crowded if it begins within one part in so many of the mean gap after the last has arrived.
 const CROWDED_DIVISOR: u32 = 4;
 /// Both shares are moving averages over about so many periods.
@@ -88,15 +87,8 @@ impl Rhythm {
     /// Whether most requests come in bursts, as they do if answers set them free.
     pub fn is_bursty(&self) -> bool {
         self.mean_gap < BATCH_GAP_MIN
-            && self.pause_share >= PAUSE_SHARE_MAX
-            && self.crowded_share >= CROWDED_SHARE_MAX
+            && self.pause_share >= PAUSE_SHARE_MIN
+            && self.crowded_share >= CROWDED_SHARE_MIN
             && self.arrived_at - self.period.began_at <= PERIOD_MAX
-    }
-
-    /// Whether the requests come regardless of the answers of so many `receivers`.
-    pub fn is_even(&self, receivers: usize, now: Instant) -> bool {
-        now - self.period.began_at <= PERIOD_MAX
-            && self.pause_share * (receivers.max(1) as f32) < PAUSE_SHARE_MAX
-            && self.crowded_share < CROWDED_SHARE_MAX
     }
 }

@@ -10,7 +10,7 @@
 //! | Its *group*: all the connections and resources that requests have linked | That sender has many resources, and keeps opening connections, as a Collector does over HTTP/1 |
 
 use std::collections::HashMap;
-use std::sync::atomic::{AtomicBool, AtomicU32};
+use std::sync::atomic::AtomicU32;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -31,8 +31,6 @@ const LINKED_MAX: usize = 4;
 pub struct Pace {
     member: Mutex<Option<Member>>,
     pub(super) in_flight: AtomicU32,
-    /// Whether its own link or its own source sets its rate. Then many requests in flight do not show that the receiver is slow.
-    pub(super) is_self_limited: AtomicBool,
 }
 
 impl Pace {

@@ -515,27 +515,7 @@ async fn nor_do_a_few_clocks_that_are_far_apart_hide_a_short_queue() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn only_its_own_traces_wait_for_a_collector_whose_slow_link_is_not_the_receivers() {
-    let (queues, pace) = (SenderQueues::default(), Pace::default());
-    queues.set_link_is_sound(true);
-    tokio::time::advance(Duration::from_secs(10)).await;
-    let (mut in_flight, mut unawaited) = (VecDeque::new(), None);
-    for number in 0..80 {
-        in_flight.resize_with(10, || queues.begin(&pace, false));
-        tokio::time::advance(Duration::from_millis(500)).await;
-        let held = queues.look(Duration::ZERO, false).map(|it| it.elapsed().as_secs());
-        assert!(held < Some(3), "{held:?}");
-        let (began_at, resource) =
-            (Instant::now() - Duration::from_millis(4_900), [ResourceId(number as u32 % 3)]);
-        unawaited = queues.on_request(&pace, began_at, &resource, 250 * number).unawaited;
-        queues.on_answer(&pace, began_at..Instant::now(), &resource);
-        in_flight.pop_front();
-    }
-    assert_eq!(unawaited.map(|it| it.as_secs()), Some(19));
-}
-
-#[tokio::test(start_paused = true)]
-async fn and_for_the_part_of_a_queue_that_is_beyond_the_cap_on_its_debt() {
+async fn only_its_own_traces_wait_for_the_part_of_a_queue_that_is_beyond_the_cap_on_its_debt() {
     let mut rig = Rig::new(Habits { requests_per_second: 8, in_flight: 1, ..COLLECTOR }, 1);
     rig.run(150).await;
     assert_eq!(rig.unawaited, None);
@@ -545,15 +525,21 @@ async fn and_for_the_part_of_a_queue_that_is_beyond_the_cap_on_its_debt() {
     }
 }
 
+/// Of 80 requests a second, 40 arrive. They are answered four times a second.
 #[tokio::test(start_paused = true)]
-async fn a_forwarder_that_sends_regardless_of_answers_is_not_awaited_when_its_source_lags() {
-    let skew_millis = |at: u64, _| -((at.saturating_sub(10_000) * 7 / 10).min(30_000) as i64);
-    let forwarder = Habits { requests_per_second: 40, in_flight: 100, skew_millis, ..COLLECTOR };
-    let mut rig = Rig::new(forwarder, 1);
-    rig.assert_not_awaited(120).await;
-
-    (rig.habits.in_flight, rig.habits.requests_per_second) = (10, 80);
-    rig.assert_awaited(60).await;
+async fn a_queue_is_awaited_although_its_requests_come_evenly() {
+    let (queues, pace, resource) = (SenderQueues::default(), Pace::default(), [ResourceId(1)]);
+    let (mut unanswered, mut held) = (Vec::new(), None);
+    for number in 0..1_600 {
+        tokio::time::advance(Duration::from_millis(25)).await;
+        queues.on_request(&pace, Instant::now(), &resource, WALL_MILLIS_AT_START + 25 * number / 2);
+        unanswered.push(Instant::now());
+        if unanswered.len() == 10 {
+            unanswered.drain(..).for_each(|it| queues.on_answer(&pace, it..it, &resource));
+            held = queues.look(Duration::ZERO, false).map(|it| it.elapsed().as_secs());
+        }
+    }
+    assert!(held >= Some(19), "{held:?}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -6,13 +6,13 @@
 //! | Cause | Traces wait for at most |
 //! |---|---|
 //! | The receiver is [saturated](super::saturation) | The receiver's debt |
-//! | The sender is *throttled*: it waits for acknowledgements most of the time, its [rhythm](super::rhythm) may follow them, and its lag is beyond [doubt](super::doubt) | The time for which it has been, up to a cap |
+//! | The sender is *throttled*: it waits for acknowledgements most of the time, and its lag is beyond [doubt](super::doubt) | The time for which it has been, up to a cap |
 //! | A fault | What its [recovery](super::recovery) allows |
 //!
 //! Half of the time is enough, because a balancer may show this receiver only one of a Collector's ten requests in flight.
 //!
-//! A sender is *link-bound* if it is uploading nearly all the time. If the receiver's [uplink](crate::uplink) is sound, the slow link is
-//! that sender's own, and it is not owed the time for which it is throttled. Only its own traces wait for such a queue, as they do for one beyond the cap.
+//! A sender is *link-bound* if it is uploading nearly all the time. It counts as throttled whoever's link is the slow one, as any trace may
+//! have spans in its queue. Only its own traces wait for the part of a queue that is beyond the cap.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -62,10 +62,6 @@ pub struct Surroundings<'a> {
     pub recovered_millis: Option<i64>,
     /// For how long senders keep trying.
     pub patience: Duration,
-    /// Whether the request's sender is behind a slow link of its own.
-    pub has_own_slow_link: bool,
-    /// Whether it sends regardless of the answers.
-    pub has_own_pace: bool,
     /// See [`Track::follows_answers`]. One of its connections is too little to show that.
     pub follows_answers: bool,
 }
@@ -130,8 +126,6 @@ pub struct Track {
     debt: Duration,
     doubt: Doubt,
     rhythm: Rhythm,
-    /// See [`Surroundings`].
-    has_own_pace: bool,
     /// Whether it has a backlog that is beyond that doubt, and so can draw on the debt.
     is_owed: bool,
     recovery: Option<Recovery>,
@@ -154,7 +148,6 @@ impl Track {
             id,
             doubt: Doubt::new(&lag, first.arrived_at),
             rhythm: Rhythm::new(first.arrived_at),
-            has_own_pace: false,
             is_owed: false,
             lag,
             twin: None,
@@ -192,7 +185,6 @@ impl Track {
     ) -> Finding {
         let now = sample.arrived_at;
         self.rhythm.on_request(began_at, now);
-        self.has_own_pace = surroundings.has_own_pace;
         self.note_activity(began_at, now, surroundings.saturation.woke_at(now));
         let has_advanced = self.lag.add(sample, surroundings.prompt_millis);
         self.doubt.follow(&self.lag, now);
@@ -222,15 +214,14 @@ impl Track {
             || grown.is_some_and(|it| self.is_owed || !is_replay && !self.doubt.explains(it, now));
         self.is_link_bound =
             self.upload_surplus >= THROTTLED_MIN || self.is_link_bound && self.is_owed;
-        let is_own = surroundings.has_own_slow_link;
-        let debt = if self.is_owed && !is_own { self.debt } else { Duration::ZERO };
+        let debt = if self.is_owed { self.debt } else { Duration::ZERO };
         match grown.max(by_fault) {
             None => Finding::NoBacklog,
             Some(_) if !has_advanced => Finding::NoProgress,
             Some(queued_for) => {
                 let owed = debt.max(by_fault.unwrap_or_default());
                 let exceeds_debt =
-                    self.is_owed && queued_for > owed && (is_own || self.debt >= self.debt_max());
+                    self.is_owed && queued_for > owed && self.debt >= self.debt_max();
                 Finding::Backlog { queued_for, owed, exceeds_debt }
             }
         }
@@ -283,13 +274,6 @@ impl Track {
         self.uploaded_at = self.uploaded_at.max(upload.end);
     }
 
-    /// Whether the sender of `sample` sends regardless of the answers of so many `receivers`. The rhythm is that of most requests, so it
-    /// says nothing about one with another lag, such as a Collector's among those of many SDKs behind a proxy.
-    pub fn has_own_pace(&self, sample: Sample, receivers: usize) -> bool {
-        self.rhythm.is_even(receivers, sample.arrived_at)
-            && (sample.lag_millis - self.lag.median_millis).abs() < GROWTH_MILLIS_MIN
-    }
-
     /// Whether its requests seem to be set free by answers, however late they follow. They do so late if it is far away, or short of CPU.
     pub fn follows_answers(&self) -> bool {
         self.is_throttled() && self.rhythm.is_bursty()
@@ -313,7 +297,7 @@ impl Track {
     }
 
     fn is_throttled(&self) -> bool {
-        self.surplus >= THROTTLED_MIN && !self.has_own_pace
+        self.surplus >= THROTTLED_MIN
     }
 
     /// No sender counts as busy through the pause from which the receiver `woke_at` this time.
