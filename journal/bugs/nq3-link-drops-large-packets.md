@@ -1,6 +1,6 @@
 # NQ3, NQ4. A receiver's link loses large packets, or very many
 
-**Status:** NQ3 is fixed, and NQ4 partly
+**Status:** partly fixed
 
 **Found by** an independent check of the core.
 
@@ -10,7 +10,7 @@
 
 The kernel's counters, read five times a second, showed what does tell. Data that has come out of order lies unreadable behind a *gap*. With the wrong MTU, both connections had one from the second look on. With 30% loss, one was open in about half of the looks.
 
-**Fix.** A connection whose gap stands counts as silent, which exposes its traces. Unless other senders show that the link is sound, all traces wait too (`receive/src/uplink`): as for refusals if no large request arrives, and otherwise for one more retry.
+**Fix.** A connection whose gap stands counts as silent, which exposes its traces. Unless other senders show that the link is sound, all traces wait too (`receive/src/uplink`): as for refusals if several addresses have gaps and no large request arrives, and otherwise for one more retry.
 
 **Not chosen.**
 
@@ -26,4 +26,6 @@ The kernel's counters, read five times a second, showed what does tell. Data tha
 
 **What remains.** At 30% loss, TCP sometimes backs off so far that the receiver is cut off from its only sender. That sender may as well have died, so the traces that have no span from it are marked, and do not wait. A lost packet leaves no gap unless a later one arrives.
 
-**Tests.** `cargo test -p etg-receive uplink`, `cargo test -p etg-receive tcp::`, and the cases NQ3 and NQ4. The last is an expected failure, as it fails now and then.
+A wrong MTU that hits just one address looks the same at either end of the way, and [must not stop the output](ng2-one-bad-way-holds-all-traces.md). So other traces wait for at most 75 s, and not at all beside a sender that gets through. Nor do they wait if the MTU was wrong from the receiver's start.
+
+**Tests.** `cargo test -p etg-receive uplink`, `cargo test -p etg-receive tcp::`, and the cases NQ3 and NQ4. Both are expected failures: the senders of NQ3 share one address, and 15 of 702 traces lose spans.

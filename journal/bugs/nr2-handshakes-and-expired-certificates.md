@@ -10,14 +10,13 @@
 
 **Fix.** Only the receiver's own certificate counts, and not the alert `unknown_ca`.
 
-A client that hangs up after it was shown the certificate counts too, also right after the handshake. Either kind counts only while some sender may be missing (`receive/src/locked_out.rs`). So a monitor no longer stops the output of a receiver whose senders all keep their connections.
+A client that hangs up after it was shown the certificate counts too, also right after the handshake, if a sender is missing at its address (`receive/src/locked_out.rs`).
 
-**Not chosen.** Counting only addresses that have delivered. A restarted sender often has a new address, and a monitor may share that of a sender.
+**What failed.** Counting alerts and hanging up alike, from any address, while any sender was missing: see [NG3 and NG4](ng3-who-turns-a-certificate-down.md).
 
 **What remains.** A client says nothing about itself before it turns the certificate down, so a monitor and a sender give the same bytes.
 
-- While a connection that has delivered is closed and not replaced, a monitor's rejections make traces wait.
-- While none is, a sender that starts for the first time is not awaited.
-- A balancer that passes TCP through has one address. If its last new connection put up with the certificate, a sender behind it that just hangs up is taken for a health check.
+- A monitor's alerts make traces wait until the certificate is renewed.
+- A sender that just hangs up is not awaited if its address is new to the receiver's process, or is also that of a health check or of a sender that puts up with the certificate.
 
 **Tests.** `cargo test -p etg-receive --test expired_certificate`, `cargo test -p etg-receive locked_out`, and the cases NR2 and NR7.

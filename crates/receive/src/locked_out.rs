@@ -1,14 +1,11 @@
 //! Tells whether a client that turns an expired certificate down may be a sender, so that traces must wait for its retry.
 //!
-//! Such a client says nothing about itself. It may be a sender that has been restarted at a new address, or a monitor that never sends a span.
-//! But a sender needs a handshake only if it lacks a connection. So a failed handshake counts only while some sender may be *missing*:
+//! Such a client says nothing about itself. One that sends an alert always counts, as it may be a sender that has just started.
 //!
-//! - No connection is open that has delivered.
-//! - Within the senders' patience, such a connection has closed, and no new one has made up for that.
-//! - Within that time the process has started, and it has had no delivery under a valid certificate. So it cannot know its senders.
-//!
-//! Node.js and gRPC's C core send no alert, and just hang up. So does a balancer's health check that verifies nothing. Hanging up therefore
-//! does not count from an address whose senders put up with the expired certificate, nor from a new address if any sender does.
+//! Node.js and gRPC's C core send no alert, and just hang up. So do scanners, and health checks that verify nothing. Hanging up therefore
+//! counts only from an address where a sender is *missing*: within the senders' patience, a connection that had delivered has closed, and no
+//! new one has made up for that. Even there it does not count if the address has hung up on a valid certificate too, or if its senders
+//! put up with the expired one.
 
 use std::collections::HashMap;
 use std::io;
@@ -19,7 +16,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 use tokio_rustls::rustls;
 
-/// So many addresses are remembered. Beyond that, any other counts as that of a sender which verifies certificates.
+/// So many addresses are remembered. Beyond that, all are forgotten until their next connection.
 const ADDRESSES_MAX: usize = 8 << 10;
 
 /// How a client has left after it was shown the certificate.
@@ -43,72 +40,56 @@ impl Rejection {
     }
 }
 
-pub struct LockedOut(Mutex<State>);
+/// Knows the addresses that have delivered.
+#[derive(Default)]
+pub struct LockedOut(Mutex<HashMap<IpAddr, Peer>>);
 
-struct State {
-    /// The addresses that have delivered, and whether the last connection of each was made in spite of an expired certificate.
-    is_lenient: HashMap<IpAddr, bool>,
-    /// The same, for the last connection of all.
-    is_any_lenient: bool,
-    has_served_while_valid: bool,
-    /// How many connections are open that have delivered, and by how many that is below its peak.
-    open: usize,
+#[derive(Default)]
+struct Peer {
+    /// Whether its last connection was made in spite of an expired certificate.
+    is_lenient: bool,
+    /// Whether it has hung up on a valid certificate.
+    checks_health: bool,
+    /// By how many its connections that have delivered are below their peak, and when the last one closed.
     missing: usize,
-    /// The last sign of a missing sender, or else the start.
-    missed_at: Instant,
+    closed_at: Option<Instant>,
 }
 
 impl LockedOut {
-    pub fn new() -> Self {
-        Self(Mutex::new(State {
-            is_lenient: HashMap::new(),
-            is_any_lenient: false,
-            has_served_while_valid: false,
-            open: 0,
-            missing: 0,
-            missed_at: Instant::now(),
-        }))
-    }
-
     /// A connection from `address` has had its first request accepted, while the certificate `has_expired` or not.
     pub fn on_first_request(&self, address: IpAddr, has_expired: bool) {
-        let state = &mut *self.0.lock().unwrap();
-        if state.is_lenient.len() < ADDRESSES_MAX || state.is_lenient.contains_key(&address) {
-            state.is_lenient.insert(address, has_expired);
+        let mut peers = self.0.lock().unwrap();
+        if peers.len() == ADDRESSES_MAX {
+            peers.clear();
         }
-        state.is_any_lenient = has_expired;
-        state.has_served_while_valid |= !has_expired;
-        (state.open, state.missing) = (state.open + 1, state.missing.saturating_sub(1));
+        let peer = peers.entry(address).or_default();
+        (peer.is_lenient, peer.missing) = (has_expired, peer.missing.saturating_sub(1));
     }
 
     /// Such a connection has closed.
-    pub fn on_closed(&self) {
-        let state = &mut *self.0.lock().unwrap();
-        (state.open, state.missing) = (state.open.saturating_sub(1), state.missing + 1);
-        state.missed_at = Instant::now();
+    pub fn on_closed(&self, address: IpAddr) {
+        if let Some(peer) = self.0.lock().unwrap().get_mut(&address) {
+            (peer.missing, peer.closed_at) = (peer.missing + 1, Some(Instant::now()));
+        }
     }
 
-    /// Whether a client at `address` may be a sender: one has delivered from there, or none has yet from anywhere.
-    pub fn may_be_a_sender(&self, address: IpAddr) -> bool {
-        let known = &self.0.lock().unwrap().is_lenient;
-        known.contains_key(&address) || [0, ADDRESSES_MAX].contains(&known.len())
-    }
-
-    /// Takes in a `rejection` of the expired certificate from `address`, and returns whether it may be a sender's.
-    pub fn on_rejection(&self, address: IpAddr, rejection: Rejection, patience: Duration) -> bool {
-        let state = &mut *self.0.lock().unwrap();
-        let forgotten = (state.is_lenient.len() == ADDRESSES_MAX).then_some(false);
-        let is_lenient = state.is_lenient.get(&address).copied().or(forgotten);
-        if rejection == Rejection::HungUp && is_lenient.unwrap_or(state.is_any_lenient) {
-            return false;
+    /// Takes in a `rejection` from `address`, while the certificate `has_expired` or not. Returns whether a sender may be locked out.
+    pub fn on_rejection(
+        &self,
+        address: IpAddr,
+        rejection: Rejection,
+        has_expired: bool,
+        patience: Duration,
+    ) -> bool {
+        if rejection == Rejection::Alert {
+            return has_expired;
         }
-        // A sender that stays locked out gets new spans, whose patience begins anew.
-        if is_lenient == Some(false) && state.missed_at.elapsed() < patience {
-            state.missed_at = Instant::now();
-        }
-        state.open == 0
-            || (state.missing > 0 || !state.has_served_while_valid)
-                && state.missed_at.elapsed() < patience
+        self.0.lock().unwrap().get_mut(&address).is_some_and(|peer| {
+            peer.checks_health |= !has_expired;
+            let is_missing =
+                peer.missing > 0 && peer.closed_at.is_some_and(|it| it.elapsed() < patience);
+            is_missing && !peer.checks_health && !peer.is_lenient
+        })
     }
 }
 
@@ -124,32 +105,37 @@ mod tests {
 
     /// Whether an alert from `address` counts, and whether hanging up does.
     fn counts(all: &LockedOut, address: IpAddr) -> [bool; 2] {
-        [Rejection::Alert, Rejection::HungUp].map(|it| all.on_rejection(address, it, PATIENCE))
+        [Rejection::Alert, Rejection::HungUp]
+            .map(|it| all.on_rejection(address, it, true, PATIENCE))
+    }
+
+    /// A sender has delivered while the certificate `has_expired` or not, and has closed its connection.
+    fn after_a_sender(has_expired: bool) -> LockedOut {
+        let all = LockedOut::default();
+        all.on_first_request(SENDER, has_expired);
+        assert_eq!(counts(&all, SENDER), [true, false], "every sender has its connection");
+        all.on_closed(SENDER);
+        all
     }
 
     #[tokio::test(start_paused = true)]
-    async fn only_a_known_address_keeps_a_sender_missing_beyond_the_patience() {
-        for (address, is_still_missing) in [(SENDER, true), (NEWCOMER, false)] {
-            let all = LockedOut::new();
-            (0..2).for_each(|_| all.on_first_request(SENDER, false));
-            assert_eq!(counts(&all, address), [false; 2], "every sender has its connection");
-            all.on_closed();
-            tokio::time::advance(PATIENCE / 2).await;
-            assert_eq!(counts(&all, address), [true; 2]);
-            tokio::time::advance(PATIENCE / 2).await;
-            assert_eq!(counts(&all, address), [is_still_missing; 2]);
-        }
+    async fn hanging_up_counts_only_where_a_sender_is_missing_and_for_the_patience() {
+        let all = after_a_sender(false);
+        tokio::time::advance(PATIENCE / 2).await;
+        assert_eq!([SENDER, NEWCOMER].map(|it| counts(&all, it)), [[true, true], [true, false]]);
+        tokio::time::advance(PATIENCE / 2).await;
+        assert_eq!(counts(&all, SENDER), [true, false]);
     }
 
-    #[tokio::test(start_paused = true)]
-    async fn a_health_check_does_not_count_where_senders_put_up_with_the_certificate() {
-        let all = LockedOut::new();
-        all.on_first_request(SENDER, true);
-        all.on_closed();
-        assert_eq!([SENDER, NEWCOMER].map(|it| counts(&all, it)), [[true, false]; 2]);
+    #[test]
+    fn a_health_check_does_not_count_where_senders_put_up_with_the_certificate() {
+        assert_eq!(counts(&after_a_sender(true), SENDER), [true, false]);
+    }
 
-        (0..ADDRESSES_MAX as u32)
-            .for_each(|it| all.on_first_request(Ipv4Addr::from(it).into(), true));
-        assert_eq!(counts(&all, NEWCOMER), [true; 2], "it may be a sender that had no room");
+    #[test]
+    fn nor_does_one_that_has_hung_up_on_the_valid_certificate_too() {
+        let all = after_a_sender(false);
+        assert!(!all.on_rejection(SENDER, Rejection::HungUp, false, PATIENCE));
+        assert_eq!(counts(&all, SENDER), [true, false]);
     }
 }

@@ -307,13 +307,12 @@ fn add_to(
     has_gap
 }
 
-/// A survey of those `unproven` connections that may be a sender's. One that retries over HTTP/1 has no other.
+/// A survey of those `unproven` connections that come from a sender's address. One that retries over HTTP/1 has no other.
 fn survey_of(receiver: &Receiver, mut unproven: Vec<(u64, RawFd, Arc<Connection>)>) -> Survey {
+    unproven.retain(|it| it.2.trail.address.get().is_some_and(|it| receiver.uplink.knows(it)));
     unproven.sort_unstable_by_key(|it| Reverse(it.0));
     let mut survey = Survey::default();
-    for (id, socket, connection) in
-        unproven.into_iter().filter(|it| receiver.may_be_a_sender(&it.2)).take(UNPROVEN_MAX)
-    {
+    for (id, socket, connection) in unproven.into_iter().take(UNPROVEN_MAX) {
         let has_gap =
             counters(socket).is_some_and(|it| add_to(&mut survey, (id, socket), &connection, &it));
         // Only probes show that its client has given it up, as that news waits behind the gap.

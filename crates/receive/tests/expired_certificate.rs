@@ -96,21 +96,25 @@ async fn a_failed_handshake_is_a_refusal_only_while_the_certificate_has_expired(
 }
 
 #[tokio::test]
-async fn so_is_hanging_up_on_the_certificate_but_not_a_probe_of_the_port() {
+async fn so_is_a_sender_hanging_up_on_the_certificate_but_not_a_probe_of_the_port() {
     for (year, says_hello, count) in [(2001, true, 1), (4001, true, 0), (2001, false, 0)] {
-        let ((credentials, config), mut hello) = (credentials_until(year), Vec::new());
+        let ((credentials, config), mut hello) = (credentials_until(4001), Vec::new());
         if says_hello {
             let mut client =
-                ClientConnection::new(config, "localhost".try_into().unwrap()).unwrap();
+                ClientConnection::new(config.clone(), "localhost".try_into().unwrap()).unwrap();
             client.write_tls(&mut hello).unwrap();
         }
-        let hang_up = async |address, _: &Access| hang_up_after(&hello, address).await;
+        let hang_up = async |address, access: &Access| {
+            close(sender(&config, address).await).await;
+            access.set(credentials_until(year).0);
+            hang_up_after(&hello, address).await;
+        };
         assert_eq!(refusals(credentials, hang_up).await, count, "{year} {says_hello}");
     }
 }
 
 #[tokio::test]
-async fn none_is_a_refusal_while_every_sender_still_has_its_connection() {
+async fn an_alert_is_a_refusal_even_while_every_sender_still_has_its_connection() {
     for has_one_left in [false, true] {
         let (credentials, config) = credentials_until(4001);
         let clients = async |address, access: &Access| {
@@ -122,6 +126,6 @@ async fn none_is_a_refusal_while_every_sender_still_has_its_connection() {
             }
             hang_up_after(&ALERT, address).await;
         };
-        assert_eq!(refusals(credentials, clients).await, u64::from(has_one_left));
+        assert_eq!(refusals(credentials, clients).await, 1);
     }
 }

@@ -38,6 +38,13 @@ pub struct Impairment {
     pub blocked_since: Option<Instant>,
 }
 
+impl Impairment {
+    /// Since when the receiver's link may be dropping large packets. One address does not show that, as its own way may be at fault.
+    pub fn link_blocked_since(&self) -> Option<Instant> {
+        self.blocked_since.filter(|_| self.addresses.len() > 1)
+    }
+}
+
 /// The way from one address. It is forgotten once it has no gap and nothing left to pay back.
 struct Path {
     since: Instant,
@@ -98,10 +105,12 @@ impl Gaps {
         self.open.get(&connection).map(|it| it.1)
     }
 
-    pub fn impairment(&self, now: Instant) -> Option<Impairment> {
+    /// That of the `known` addresses.
+    pub fn impairment(&self, known: &HashSet<IpAddr>, now: Instant) -> Option<Impairment> {
         let impaired = self
             .paths
             .iter()
+            .filter(|(address, _)| known.contains(address))
             .filter(|(_, it)| it.standing_since.is_some() && it.stood >= IMPAIRED_MIN);
         let answering = impaired.clone().filter(|(_, it)| !it.has_lost_probe);
         let oldest = answering.filter_map(|(_, it)| it.standing_since).min();

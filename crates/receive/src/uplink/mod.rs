@@ -2,19 +2,20 @@
 //!
 //! Keep-alive probes are small and are repeated, so they pass a link that is overloaded, loses many packets, or drops the large ones.
 //! Such a link shows in [`gaps`] instead. It is taken for the receiver's, unless [`witnesses`] show that others get through.
+//! Only the gaps of an address count that has delivered a large request. The way from any other may never have worked.
 //!
 //! | The link is | And | Traces |
 //! |---|---|---|
 //! | A sender's | | Only that sender's wait, by [evidence](crate::evidence) |
-//! | The receiver's | Some large requests arrive | All wait, for the [senders' queues](crate::sender_queues) and for one more retry |
-//! | The receiver's | None does | All wait as for refusals, and are marked |
+//! | The receiver's | Some large requests arrive, or just one address has gaps | All wait, for the [senders' queues](crate::sender_queues) and for one more retry |
+//! | The receiver's | None does, and several have gaps | All wait as for refusals, and are marked |
 //!
 //! An overloaded link delays packets for seconds before it drops one. So long round trips hold time back too, by what a request then takes.
 //!
 //! # Invariants
 //!
 //! 1. **No sender makes a fault of a receiver that visibly serves as many others.**
-//! 2. **A link that still delivers delays the output, and does not stop it.** It holds at most [`RETRY_TIME_MAX`] back beyond the queues.
+//! 2. **Neither a link that still delivers nor a single address stops the output.** Either holds at most [`RETRY_TIME_MAX`] back beyond the queues.
 //!
 //! For example, the link loses 30% of the packets from 100 to 160 s. The receiver confirms no time beyond 100 s until 175 s, and then stays
 //! 75 s behind. At 205 s every request that has timed out has been retried, and the wait ends.
@@ -24,6 +25,7 @@ mod witnesses;
 
 use std::collections::HashMap;
 use std::net::IpAddr;
+use std::ops::Range;
 use std::sync::Mutex;
 use std::time::Duration;
 
@@ -32,7 +34,7 @@ use tokio::time::Instant;
 use tracing::warn;
 
 pub use self::gaps::Gap;
-use self::gaps::Gaps;
+use self::gaps::{Gaps, Impairment};
 pub use self::witnesses::{Delivery, Meter};
 use self::witnesses::{EXPORT_TIME_MAX, Witnesses};
 
@@ -66,6 +68,8 @@ struct State {
     trouble: Option<Trouble>,
     /// For so long, a request may have been waiting on a congested link.
     on_the_way: Option<Duration>,
+    /// From when to when some way has been congested, with no pause of over [`EXPORT_TIME_MAX`].
+    congestion: Option<Range<Instant>>,
     full_at: Option<Instant>,
 }
 
@@ -89,8 +93,6 @@ impl Trouble {
 /// What one look shows of the receiver's link.
 #[derive(Debug)]
 pub struct Verdict {
-    /// Witnesses show that it is sound, so a slow link is its sender's own.
-    pub is_sound: bool,
     /// It is holding requests up just now.
     pub is_impaired: bool,
     /// It has let no large request through for so long that senders give theirs up.
@@ -104,6 +106,11 @@ impl Uplink {
         self.0.lock().unwrap().witnesses.add(delivery, Instant::now());
     }
 
+    /// Whether `address` has delivered a large request.
+    pub fn knows(&self, address: &IpAddr) -> bool {
+        self.0.lock().unwrap().witnesses.known.contains(address)
+    }
+
     /// A sender is uploading nearly all the time, so its queue may have begun to grow.
     pub fn on_full_link(&self) {
         self.0.lock().unwrap().full_at = Some(Instant::now());
@@ -111,14 +118,24 @@ impl Uplink {
 
     /// Takes in a survey. Call it before each [look](Self::look).
     pub fn on_survey(&self, Survey { gaps, congested, is_cut_off }: &Survey) {
-        let state = &mut *self.0.lock().unwrap();
-        state.gaps.observe(gaps, state.witnesses.vouched_at, Instant::now());
-        let longest =
-            congested.values().max().filter(|_| !state.witnesses.has_prompt_one(congested));
+        let (state, now) = (&mut *self.0.lock().unwrap(), Instant::now());
+        state.gaps.observe(gaps, state.witnesses.vouched_at, now);
+        let since = state
+            .congestion
+            .as_ref()
+            .filter(|it| now - it.end <= EXPORT_TIME_MAX)
+            .map_or(now, |it| it.start);
+        if !congested.is_empty() {
+            state.congestion = Some(since..now);
+        }
+        let longest = congested
+            .values()
+            .max()
+            .filter(|_| !state.witnesses.has_prompt_one(congested, since, now));
         state.on_the_way = longest.map(|&it| ON_THE_WAY_MAX.min(ROUND_TRIPS_PER_REQUEST * it));
         // A link that has become so bad that nothing comes leaves no gaps.
         if let Some(trouble) = state.trouble.as_mut().filter(|_| *is_cut_off) {
-            trouble.seen_at = Instant::now();
+            trouble.seen_at = now;
         }
     }
 
@@ -129,9 +146,9 @@ impl Uplink {
 
     /// Judges the link. The senders' queues that are waited for anyway have spans `queued_since` this time.
     pub fn look(&self, queued_since: Option<Instant>) -> Verdict {
-        let (State { gaps, witnesses, trouble, on_the_way, full_at }, now) =
+        let (State { gaps, witnesses, trouble, on_the_way, full_at, .. }, now) =
             (&mut *self.0.lock().unwrap(), Instant::now());
-        let impairment = gaps.impairment(now);
+        let impairment = gaps.impairment(&witnesses.known, now);
         let is_sound = witnesses.vouch(impairment.as_ref(), now);
         let is_full = full_at.is_some_and(|it| now - it < UNSEEN_QUEUE_MAX)
             && !is_sound
@@ -161,10 +178,9 @@ impl Uplink {
         let retried_until = delivered_until.checked_sub(RETRY_TIME_MAX);
         let held_since =
             trouble.as_ref().and_then(|it| retried_until.max(Some(it.delivered_until)));
-        let blocked_since = impairment.as_ref().and_then(|it| it.blocked_since);
+        let blocked_since = impairment.as_ref().and_then(Impairment::link_blocked_since);
         let blocked_since = blocked_since.and_then(|it| witnesses.large_at.max(Some(it)));
         Verdict {
-            is_sound,
             is_impaired: impairment.is_some(),
             is_blocked: blocked_since.is_some_and(|it| now - it >= LOSS_TIME_MIN),
             queued_since: held_since.into_iter().chain(queued_since).min(),

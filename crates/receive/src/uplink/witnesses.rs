@@ -4,7 +4,7 @@
 //! the link if they are at least as many as the addresses in trouble. But small requests slip through a bad link, so these prove nothing:
 //!
 //! - A sender whose packets wait about as long on their way as those of a strained one. They may share a queue.
-//! - A sender of small requests, if only large packets seem to be lost.
+//! - A sender of small requests, if several addresses seem to lose only large packets.
 //!
 //! A *busy* receiver takes in so much that its link may simply be full, and that most senders lose a packet now and then. So witnesses
 //! do not count there. A slow upload is put down to its link, but gaps only if most addresses have them.
@@ -25,6 +25,8 @@ pub const EXPORT_TIME_MAX: Duration = Duration::from_secs(6);
 const KEPT_FOR: Duration = Duration::from_secs(10);
 /// So many senders are remembered. Further ones are no witnesses.
 const SENDERS_MAX: usize = 1 << 10;
+/// So many addresses are known. Beyond that all are forgotten, until their next large request.
+const ADDRESSES_MAX: usize = 8 << 10;
 /// The kernel is asked about one connection at most this often.
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
 /// A shorter wait shows no queue on the way. A sender whose wait is at least one part in so many of another's may be in the same queue.
@@ -101,8 +103,16 @@ struct Sender {
     queueing: Duration,
 }
 
+impl Sender {
+    fn is_strained(&self, now: Instant) -> bool {
+        self.strained_at.is_some_and(|it| now - it < KEPT_FOR)
+    }
+}
+
 #[derive(Default)]
 pub struct Witnesses {
+    /// The addresses that have delivered a large request, so that their ways were sound once.
+    pub known: HashSet<IpAddr>,
     senders: HashMap<(IpAddr, u64), Sender>,
     /// The bytes of about the last second, as a sum that decays, and when it last did.
     recent_bytes: f64,
@@ -119,6 +129,12 @@ impl Witnesses {
             ((delivery.address, delivery.sender), delivery.is_large.then_some(now));
         self.recent_bytes += delivery.bytes as f64;
         self.large_at = large_at.or(self.large_at);
+        if delivery.is_large {
+            if self.known.len() == ADDRESSES_MAX {
+                self.known.clear();
+            }
+            self.known.insert(delivery.address);
+        }
         let known = self.senders.remove(&key);
         let sender = Sender {
             delivered_at: now,
@@ -133,10 +149,17 @@ impl Witnesses {
         self.recent_bytes >= BYTES_PER_SECOND_MAX
     }
 
-    /// Whether some sender delivers without a long wait on its way, from an address that is not `congested`.
-    pub fn has_prompt_one(&self, congested: &HashMap<IpAddr, Duration>) -> bool {
+    /// Whether some sender delivers without a long wait on its way. One at a `congested` address must have done so `since` that began.
+    pub fn has_prompt_one(
+        &self,
+        congested: &HashMap<IpAddr, Duration>,
+        since: Instant,
+        now: Instant,
+    ) -> bool {
         self.senders.iter().any(|((address, _), it)| {
-            it.queueing < OVERFLOWING_MIN && !congested.contains_key(address)
+            it.queueing < OVERFLOWING_MIN
+                && (!congested.contains_key(address)
+                    || since < it.delivered_at && !it.is_strained(now))
         })
     }
 
@@ -152,22 +175,22 @@ impl Witnesses {
             });
         }
         let queueing_min = if impairment.is_some() { OVERFLOWING_MIN } else { QUEUEING_MIN };
-        let is_strained = |it: &Sender| it.strained_at.is_some_and(|at| now - at < KEPT_FOR);
-        let strained = self.senders.iter().filter(|(_, it)| is_strained(it));
+        let strained = self.senders.iter().filter(|(_, it)| it.is_strained(now));
         let queueing =
             strained.clone().map(|(_, it)| it.queueing).max().filter(|&it| it >= queueing_min);
         let impaired = impairment.into_iter().flat_map(|it| &it.addresses);
         let in_trouble: HashSet<_> =
             strained.map(|((address, _), _)| address).chain(impaired).collect();
-        let blocked_since = impairment.and_then(|it| it.blocked_since);
+        let blocked_since = impairment.and_then(Impairment::link_blocked_since);
         let is_witness = |it: &&Sender| {
-            !is_strained(it)
+            !it.is_strained(now)
                 && impairment.is_none_or(|impairment| impairment.since < it.delivered_at)
                 && blocked_since.is_none_or(|since| Some(since) < it.large_at)
                 && queueing.is_none_or(|longest| it.queueing < longest / QUEUEING_DIVISOR)
         };
         let is_sound = self.senders.values().filter(is_witness).count() >= in_trouble.len().max(1);
-        if is_sound && blocked_since.is_some() {
+        let oldest_gap = impairment.and_then(|it| it.blocked_since);
+        if is_sound && oldest_gap.is_some_and(|it| Some(it) < self.large_at) {
             self.vouched_at = Some(now);
         }
         is_sound
