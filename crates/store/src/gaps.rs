@@ -38,9 +38,8 @@ impl Store {
         manifest: &Manifest,
         count: Option<usize>,
     ) -> Result<Gaps, StoreError> {
-        let can_tear = manifest.input == Format::OtlpProto;
         if !manifest.has_record_offsets()
-            && !can_tear
+            && manifest.input == Format::Lines
             && manifest.settings.bounds.reach.millis.is_none()
         {
             return Ok(Gaps::default());
