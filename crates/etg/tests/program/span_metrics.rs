@@ -56,6 +56,57 @@ fn requests_count_once_through_copies_kills_and_retention() {
     assert_eq!(printed(&world), expected);
 }
 
+/// The sum of all series whose names have these `words`.
+fn sum_of(world: &World, words: &str) -> u32 {
+    let text = String::from_utf8(world.etg("metrics --store store").succeeds().stdout()).unwrap();
+    let lines = text.lines().filter(|it| it.contains(words) && !it.starts_with('#'));
+    lines.map(|it| it.rsplit(' ').next().unwrap().parse::<u32>().unwrap()).sum()
+}
+
+/// The backlog has more names than fit, so its counting begins twice.
+#[test]
+fn each_span_counts_once_after_a_rewind_also_if_its_request_is_forgotten() {
+    let world = World::new(1);
+    let flags = "--input otlp-json --reach 1 --collectors 1 --span-metrics --span-metrics-series 4";
+    let mut up = world.up_live(flags);
+    for trace in 1..=4 {
+        world.append(0, line(trace, "old", 1, json!([])));
+        up.runs_until("its count", || sum_of(&world, "calls_total") == trace);
+    }
+    world.kill_everything();
+    world.stored("plan")[1..].iter().for_each(|plan| fs::write(plan, "damaged").unwrap());
+    let lists = fs::read_dir(world.path("store/metrics")).unwrap().map(|it| it.unwrap().path());
+    let lists = lists.filter(|it| it.extension().is_some_and(|it| it == "requests"));
+    lists.for_each(|list| fs::remove_file(list).unwrap());
+    world.etg("accept-gap --store store --streams streams").succeeds();
+    (5..=30).for_each(|trace| world.append(0, line(trace, &format!("n{trace}"), 1, json!([]))));
+    world.end_streams();
+    world.up(flags).succeeds();
+    assert_eq!(sum_of(&world, "calls_total"), 30);
+}
+
+#[test]
+fn spans_whose_totals_are_lost_count_as_uncounted() {
+    let world = World::new(1);
+    let flags = "--input otlp-json --reach 1 --collectors 1 --span-metrics --retain 1s";
+    let (mut up, mut sent) = (world.up_live(flags), 0);
+    while world.stored("plan").is_empty()
+        || world.stored("plan")[0].ends_with("0000000000.plan")
+        || sent < 4
+    {
+        sent += 1;
+        world.append(0, line(sent, "op", 1, json!([])));
+        up.runs_until("its count", || sum_of(&world, "calls_total") == sent);
+    }
+    world.kill_everything();
+    for object in fs::read_dir(world.path("store/metrics")).unwrap() {
+        fs::write(object.unwrap().path(), "damaged").unwrap();
+    }
+    world.end_streams();
+    world.up(flags).succeeds();
+    assert_eq!(sum_of(&world, "calls_total") + sum_of(&world, "uncounted"), sent);
+}
+
 #[test]
 fn settings_change_and_no_count_falls() {
     let world = World::new(1);

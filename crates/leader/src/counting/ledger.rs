@@ -87,6 +87,11 @@ impl Ledger {
         }
     }
 
+    /// Whether the totals begin anew, as the last two checkpoints are damaged.
+    pub fn has_lost_totals(&self) -> bool {
+        self.until.number > 0 && self.until.next_revision == 0
+    }
+
     /// Takes in the requests `ids` of `plan` or of earlier ones, and says for each whether it is new.
     pub async fn add_requests(
         &mut self,

@@ -80,12 +80,23 @@ impl Driver<'_> {
                 let revision = self.await_revision(ledger.until.next_revision).await?;
                 ledger.until.window = self.first_window_of(revision).await?;
                 (ledger.until.is_counting, ledger.until.streams) = (true, Vec::new());
+                if ledger.has_lost_totals() {
+                    ledger.totals.uncounted_spans = self.spans_before(ledger.until.window).await?;
+                }
             }
             self.with_planner(|it| it.on_counted(Some(ledger.until.streams.clone())));
             *self.counted_below.lock().unwrap() = Some(ledger.until.window);
             let plan = self.count_until_due(&mut ledger, is_ordered).await?;
             ledger.save(store, &plan).await?;
         }
+    }
+
+    /// How many spans the plans before `window` have listed.
+    async fn spans_before(&self, window: WindowId) -> Result<u64, StoreError> {
+        let Some(plan) = self.assembler.store.plan(window).await? else { return Ok(0) };
+        let own = self.assembler.plans.outline(window).await?;
+        let own: u64 = own.blocks.iter().map(|it| it.indexed.block.counts.spans).sum();
+        Ok(plan.streams.iter().map(|it| it.totals.spans).sum::<u64>().saturating_sub(own))
     }
 
     /// Returns the first revision of the settings from number `from` on that has span metrics, once the planner knows it.
