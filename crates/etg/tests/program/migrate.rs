@@ -273,9 +273,39 @@ fn an_exporter_without_a_name_takes_no_old_checkpoint() {
     resume(&world, LONG, &[callee(10)]);
     let to = format!("--to http://127.0.0.1:{}", backend.port);
     world.etg(&format!("export otlp --store store {to}")).succeeds();
-    assert_eq!(fs::read_dir(world.path("store/exports")).unwrap().count(), 1);
+    assert_eq!(
+        fs::read_dir(world.path("store/exports")).unwrap().count(),
+        2,
+        "one is for `etg up`"
+    );
     let sent = backend.taken().into_keys().map(|id| u64::from_str_radix(&id, 16).unwrap());
     assert_eq!(Vec::from_iter(sent), Vec::from_iter(sizes(&world, "").iter().map(|it| it.0)));
+}
+
+#[test]
+fn forwarding_goes_on_where_it_stood() {
+    let (world, backend) = (with_old_store(5, "requests"), Receiver::start(|_, _| Answer::Accept));
+    let by_default = world.path(format!("old/exports/127.0.0.1-{}", backend.port));
+    fs::rename(world.path("old/exports/backend"), by_default).unwrap();
+    world.etg(MIGRATE).succeeds();
+    resume(
+        &world,
+        &format!("{LONG} --forward-to http://127.0.0.1:{}", backend.port),
+        &[callee(10)],
+    );
+    let sent = backend.taken().into_keys().map(|id| u128::from_str_radix(&id, 16).unwrap());
+    assert_eq!(Vec::from_iter(sent), [2, 4, 5, 6, 10, 11, 12, 13, 30, 31]);
+}
+
+#[test]
+fn copied_traces_are_not_set_aside_unasked() {
+    let world = migrated(5, "lines");
+    world.etg("init --store store --streams streams --reach 10").succeeds();
+    let plans = world.stored("plan");
+    plans[1..].iter().for_each(|plan| fs::write(plan, "damaged").unwrap());
+    let refusal = world.etg("accept-gap --store store --streams streams").fails();
+    assert!(refusal.contains("migrate the old store again"), "{refusal}");
+    assert_eq!(world.stored("plan"), plans);
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use anyhow::{Context, Result, ensure};
-use etg_core::{Gap, Gaps, StreamPlan, WindowId};
+use etg_core::{Gap, Gaps, StreamPlan, Version, WindowId};
 use etg_log::Log;
 use etg_source::{SourceError, open_one};
 use etg_status::Observer;
@@ -128,6 +128,7 @@ impl Search {
             let is_worthwhile = |lack: Lack| lack.is_partial && has_lost_output;
             if costs_traces
                 && self.store.can_rewind(run.start).await?
+                && !self.is_copied(run.start).await?
                 && self.what_streams_lack(run.start).await?.is_none_or(is_worthwhile)
             {
                 return Ok(self.store.latest_window().await?.map(|it| run.start..it.next()));
@@ -197,13 +198,25 @@ impl Search {
                 "nothing was given up; if the streams are gone for good, add --yes"
             );
         }
+        if self.is_copied(tail.start).await? {
+            say!(
+                "but traces that `etg migrate` has copied are not output again, and are only set aside"
+            );
+            ensure!(
+                self.args.dry_run || self.args.yes,
+                "nothing was given up; migrate the old store again, restore the plans from a backup, or add --yes"
+            );
+        }
         self.check_assemblers_are_stopped().await?;
         if self.is_confirmed()? {
             if let Some(gap) = freed {
                 self.store.accept_gap(&gap).await?;
             }
             let next = if starts_over { WindowId(0) } else { tail.start };
-            self.store.accept_gap(&Gap { rewinds_to: Some(next), ..Gap::default() }).await?;
+            // Earlier releases take that record for a sign that there are receivers.
+            if self.manifest.log.is_some() || self.manifest.version >= Version::V14 {
+                self.store.accept_gap(&Gap { rewinds_to: Some(next), ..Gap::default() }).await?;
+            }
             let aside = self.store.rewind(&self.manifest, tail.start).await?;
             say!(
                 "accepted: the cluster can go on from window {next}; what was there is in {aside}/, which \
@@ -211,6 +224,15 @@ impl Search {
             );
         }
         Ok(())
+    }
+
+    /// Whether `etg migrate` has made `window`. Its windows are at the time 0, and all but the last have a part.
+    async fn is_copied(&self, window: WindowId) -> Result<bool> {
+        let (Some(_), Some(before)) = (&self.manifest.migrated, window.0.checked_sub(1)) else {
+            return Ok(self.manifest.migrated.is_some());
+        };
+        let before = self.store.intact_plan(WindowId(before)).await?;
+        Ok(before.is_some_and(|it| it.time.0 == 0 && it.shards > 0))
     }
 
     /// The gap for the freed starts of files that must be accepted before the cluster goes on from `window`. If
