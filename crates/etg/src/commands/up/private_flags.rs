@@ -22,6 +22,8 @@ impl PrivateFlags {
     pub fn new(run_dir: &Path, flag: &str, value: impl Into<Value>) -> Self {
         // TOML writes strings and their lists as JSON does, but that it also escapes DEL.
         let text = format!("{flag} = {}\n", value.into()).replace('\x7f', r"\u007f");
+        // The reader would fill in a variable there. So the dollar becomes the default of one that cannot exist.
+        let text = text.replace("${env:", "${env::-$}{env:");
         Self { path: run_dir.join(format!("{flag}.toml")), text }
     }
 
@@ -38,5 +40,22 @@ impl PrivateFlags {
             std::fs::rename(&draft, &self.path)
         };
         write().with_context(|| format!("cannot write {}", self.path.display()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::config::Config;
+
+    #[test]
+    fn a_child_reads_a_value_as_it_was_given() {
+        let (folder, pattern) = (tempfile::tempdir().unwrap(), r#"\${env:[A-Z_]+}"\d"#);
+        let flags = PrivateFlags::new(folder.path(), "redact-matches", vec![pattern]);
+        std::fs::write(&flags.path, flags.text + "store = 'store'").unwrap();
+        let cli = crate::cli::definition();
+        let matches = Config::read(&flags.path).unwrap().matches(&cli, &["receiver"]).unwrap();
+        let matches = matches.subcommand().map_or(&matches, |it| it.1);
+        assert_eq!(Vec::from_iter(matches.get_raw("redact_matches").unwrap()), [pattern]);
     }
 }
