@@ -317,7 +317,8 @@ fn the_copy_in_an_annotation_is_no_second_processor() {
     let config =
         |name| json!({"tail_sampling": {"policies": [{"name": name, "type": "always_sample"}]}});
     let copy = json!({"spec": {"config": config("old")}}).to_string();
-    let annotations = json!({"kubectl.kubernetes.io/last-applied-configuration": copy});
+    let annotations = json!({"kubectl.kubernetes.io/last-applied-configuration": copy,
+        "kapp.k14s.io/original": copy, "script": "jq '.tail_sampling' | grep '\"policies\":' a: b: c"});
     let object =
         json!({"metadata": {"annotations": annotations}, "spec": {"config": config("new")}});
     assert_eq!(read(&object.to_string()).unwrap().policies.list()[0].name, "new");

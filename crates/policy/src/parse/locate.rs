@@ -3,17 +3,14 @@
 //! The Collector's configuration may be the whole file, or lie within it: under `config` in a chart's values, under `spec`
 //! for the operator, or as a string in a ConfigMap.
 
-use std::sync::LazyLock;
-
-use regex::Regex;
-
 use super::node::{Content, Node, Refusal, Result};
 use super::yaml;
 
 /// Processors that do not change what policies see.
 const NEUTRAL: [&str; 3] = ["batch", "memory_limiter", "groupbytrace"];
-/// The annotation in which `kubectl` keeps a copy of an object as it was last applied.
-const APPLIED_COPY: &str = "kubectl.kubernetes.io/last-applied-configuration";
+/// How a string shows that it has policies. Quoted keys count only if nothing else is found, as tools such as `kubectl` keep an
+/// earlier copy of an object in an annotation, as JSON.
+const SPELLINGS: [&[&str]; 2] = [&["policies:"], &["policies\"", "policies'", "policies :"]];
 
 pub struct Processor {
     pub name: String,
@@ -27,7 +24,11 @@ pub struct Processor {
 /// The processor with the `wanted` name, or else the only one that is in use.
 pub fn processor(text: &str, wanted: Option<&str>) -> Result<Processor> {
     let (documents, mut found) = (yaml::documents(text, 0)?, Vec::new());
-    documents.iter().try_for_each(|document| search(document, None, true, &mut found))?;
+    for spellings in SPELLINGS {
+        if found.is_empty() {
+            documents.iter().try_for_each(|it| search(it, None, spellings, &mut found))?;
+        }
+    }
     if let ([], [document]) = (&found[..], &documents[..])
         && document.get("policies").is_some()
     {
@@ -45,33 +46,29 @@ pub fn processor(text: &str, wanted: Option<&str>) -> Result<Processor> {
     Err(Refusal { line: found.get(1).map_or(1, |it| it.settings.line), problem })
 }
 
-/// `parent` is the map that holds `node`. Strings are searched too, unless `node` itself is from one.
+/// `parent` is the map that holds `node`. Strings are searched too, if they have one of the `spellings`.
 fn search(
     node: &Node,
     parent: Option<&Node>,
-    is_outermost: bool,
+    spellings: &[&str],
     found: &mut Vec<Processor>,
 ) -> Result<()> {
-    static POLICIES_KEY: LazyLock<Regex> =
-        LazyLock::new(|| Regex::new(r#"policies["']?\s*:"#).expect("the pattern is valid"));
     match &node.content {
         Content::List(items) => {
-            items.iter().try_for_each(|item| search(item, None, is_outermost, found))
+            items.iter().try_for_each(|item| search(item, None, spellings, found))
         }
-        Content::Map(_) => {
-            node.entries().filter(|it| it.0 != APPLIED_COPY).try_for_each(|(key, value)| {
-                if kind_of(key) == "tail_sampling" && value.get("policies").is_some() {
-                    found.push(Processor::new(key, value, parent));
-                    return Ok(());
-                }
-                search(value, Some(node), is_outermost, found)
-            })
-        }
+        Content::Map(_) => node.entries().try_for_each(|(key, value)| {
+            if kind_of(key) == "tail_sampling" && value.get("policies").is_some() {
+                found.push(Processor::new(key, value, parent));
+                return Ok(());
+            }
+            search(value, Some(node), spellings, found)
+        }),
         Content::Text(text)
-            if is_outermost && text.contains("tail_sampling") && POLICIES_KEY.is_match(text) =>
+            if text.contains("tail_sampling") && spellings.iter().any(|it| text.contains(it)) =>
         {
             let documents = yaml::documents(text, node.line)?;
-            documents.iter().try_for_each(|document| search(document, None, false, found))
+            documents.iter().try_for_each(|document| search(document, None, &[], found))
         }
         Content::Text(_) | Content::Null => Ok(()),
     }
