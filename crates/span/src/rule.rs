@@ -465,6 +465,7 @@ mod tests {
             ("a=-2..2", ["-2", "0"], "3"),
             ("error.type=~Timeout,Reset", ["Timeout", "Reset"], "Other"),
             ("error.type=~.*Timeout.*, Re[s,t]{1,2}et", ["ReadTimeout", "Reset"], "Other"),
+            ("a=~.*refused, retrying.*", ["refused, retrying in 5s", "refused"], "Other"),
             ("error.type=~Timeout*", ["Timeout", "TimeoutError"], "Other"),
             (r"error.type=\w+Timeout|Reset", ["ReadTimeout", "Reset"], "Other"),
             ("a=card declined, no funds", ["card declined", "no funds"], "card"),
@@ -497,7 +498,8 @@ mod tests {
         assert!(refusal("exception.type=Timeout").unwrap_or_default().contains("events"));
         for text in [
             r#""exception.type"=Timeout"#,
-            "http.status_code=~0|-1|5..",
+            "http.status_code=~0|000|-1|5..",
+            "rpc.connect_rpc.error_code!=",
             r"http.status_code!~^(2\d{2}|3..|404)$",
             "rpc.grpc.status_code=~(?i)internal|unavailable",
             "rpc.connect_rpc.error_code=~canceled|deadline_exceeded",

@@ -61,13 +61,18 @@ pub fn corrected_pattern(pattern: &str) -> Option<String> {
         let items = split_at_commas(text);
         let is_item = |it: &&str| it.contains(char::is_alphanumeric) && !is_phrase(it);
         let items = if items.iter().all(is_item) { items } else { vec![text] };
+        // Such a list cannot be told from one text with a comma. So the advice matches both.
+        let is_status = |it: &&str| numbers(it).is_some() || GrpcStatus::of((*it).into()).is_some();
+        let may_be_text =
+            items.len() > 1 && !items.iter().any(is_status) && text.contains(char::is_alphabetic);
+        let whole = may_be_text.then(|| items.join(r"[,]\s*"));
         let patterns =
             items.into_iter().map(|item| match is_wildcard(item) || numbers(item).is_some() {
                 true => item_pattern(item, false),
                 false => item.into(),
             });
         if !text.ends_with('\\') {
-            corrected.replace_range(alternative, &Vec::from_iter(patterns).join("|"));
+            corrected.replace_range(alternative, &Vec::from_iter(patterns.chain(whole)).join("|"));
         }
     }
     (corrected != pattern).then_some(corrected)

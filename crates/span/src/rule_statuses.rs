@@ -32,8 +32,10 @@ impl Statuses {
         let passes = |text: &str| test.passes(Attribute::Text(text.as_bytes()));
         let names = || (0..).map_while(|it: i64| GrpcStatus::of(it.into())).map(GrpcStatus::name);
         match self {
-            // Browsers and proxies write 0, -1 or nothing if there was no response.
-            Self::Http if ["0", "-1", ""].contains(&written) => true,
+            // Browsers, proxies and curl write these if there was no response.
+            Self::Http if ["0", "000", "-1", ""].contains(&written) => true,
+            // It is set only for a failure.
+            Self::Connect if written.is_empty() => true,
             Self::Http => (100..1000).any(|it| test.passes(Attribute::Integer(it))),
             Self::Grpc => names().any(passes),
             Self::Connect => passes("canceled") || names().any(|it| passes(&it.to_lowercase())),
