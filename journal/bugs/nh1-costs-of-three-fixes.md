@@ -1,0 +1,15 @@
+# NH1, NH5, NH7. Three fixes have rarer bugs of their own
+
+**Status:** open
+
+**Found by** an independent check of the fixes of policies, redaction and rules.
+
+**How it showed.** A redacted retry across `etg upgrade` doubled its spans (NH1). After a rewind beside a file that had lost its end, 594 of 1,788 new spans were counted (NH5). Twelve quick changes of a policy with 900 patterns delayed error traces to 20 s, and took an assembler of 64MiB to 90 MB (NH7).
+
+**Cause.** Receivers stamp what they add only from version 14 on. Records below the old offset count as counted, whatever stands there now. Every set of policies of the last minute searches each block, while only four stay compiled.
+
+**Why the fixes stay.** NU5 came with every new error rule, and NH1 comes once. NT7 took lost plans, and NH5 takes a cut file too. NA11 lost traces, and NH7 delays them.
+
+**Left to try.** For NH5, comparing the checksum of the old cursor. For NH7, keeping all sets of a plan compiled, and making a change wait while too many overlap.
+
+**Tests.** The cases NH1, NH5 and NH7.
