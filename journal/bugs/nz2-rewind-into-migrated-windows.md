@@ -12,4 +12,4 @@
 
 **What remains.** With `--yes`, those traces are only in `rewound/N`. To output them again, the manifest would have to say which traces each copied window has.
 
-**Tests.** `migrate::copied_traces_are_not_set_aside_unasked`. It was not seen to fail without the fix.
+**Tests.** `migrate::copied_traces_are_not_set_aside_unasked`.
