@@ -12,7 +12,7 @@
 
 **Tests.** `a_second_cause_of_slowness_has_its_own_alert_start_and_rate`, and the case PG23.
 
-**Later.** The alerts of several sites resolved only together. Each now resolves once the samples have lacked its site for 30 s, and should have had 14 of its traces (`diagnosis/src/presence.rs`). Resolving a site as soon as it no longer surges
-was rejected, as a larger cause can crowd it out. `the_alert_of_one_cause_resolves_while_another_goes_on` shows that.
+**Still open.** The alerts of several sites resolve only together, so `the_alert_of_one_cause_resolves_while_another_goes_on` is a known failure. A fix resolved a site once the samples had lacked it for 30 s, and was undone.
+An independent check found that it resolved a cause that went on (NJ1), and told a wrong duration (NJ5). The newest 200 traces can cover only 2 s, so a site whose sender exports every 5 s is never among them. Left to try: sampling only seconds that are complete.
 
 A cause with under 5% of the slow traces still gets no alert of its own, as the sample has 200. `a_small_cause_surges_beside_a_large_one` is a known failure. No fix was tried: a larger sample only moves the limit, and the index does not count by site.

@@ -16,7 +16,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::course::SETTLING_SECONDS;
-use crate::{Class, Course, Difference, Group, Incident, KnownIncidents, Presence};
+use crate::{Class, Course, Difference, Group, Incident, KnownIncidents};
 
 /// Traces may be output this long after they failed, and still reveal an incident.
 const DELAY_SECONDS_MAX: i64 = 900;
@@ -43,37 +43,13 @@ pub struct Notice {
     /// Whether webhooks know it under a key of its own. Earlier releases told of all incidents under one.
     #[serde(default)]
     pub has_own_key: bool,
-    /// For slow traces, what the samples have shown of its site.
-    #[serde(default)]
-    pub presence: Presence,
-}
-
-/// The newest slow traces of an incident that goes on.
-#[derive(Clone, Debug)]
-pub struct SlowSample {
-    /// It has all of these seconds.
-    pub seconds: Range<i64>,
-    /// The traces of each site.
-    pub sites: Vec<(Group, usize)>,
-    /// A notice for each site that surges.
-    pub surging: Vec<Notice>,
 }
 
 impl Notice {
     /// One that gives nothing but the figures.
     pub fn new(group: Group, incident: Incident) -> Self {
-        let (is_new, reason, differences, example, site, presence) = Default::default();
-        Self {
-            group,
-            incident,
-            is_new,
-            reason,
-            differences,
-            example,
-            site,
-            has_own_key: true,
-            presence,
-        }
+        let (is_new, reason, differences, example, site) = Default::default();
+        Self { group, incident, is_new, reason, differences, example, site, has_own_key: true }
     }
 
     /// Takes in how its incident has grown, which is among these `courses` of its group.
@@ -127,12 +103,9 @@ struct Told {
     covered: Option<Vec<Range<i64>>>,
     /// The end of its [`Dwell`], once it is delivered.
     fires_until: Option<i64>,
-    /// For slow traces, the alerts for further sites. They are resolved with it at the latest.
+    /// For slow traces, the alerts for further sites. They are resolved with it.
     #[serde(default)]
     further: Vec<Notice>,
-    /// The second at which the alert of a site was last resolved by itself. From then on, `notice` is only about its own site too.
-    #[serde(default)]
-    site_ended_at: Option<i64>,
 }
 
 impl Told {
@@ -162,30 +135,7 @@ impl Told {
         courses: &[Course],
         describe: impl FnOnce(&Incident) -> Result<Notice, E>,
     ) -> Result<(), E> {
-        let has_all = self.is_firing() && self.site_ended_at.is_none();
-        if has_all { self.notice.extend(courses, describe) } else { Ok(()) }
-    }
-
-    /// Resolves the alerts of the sites that have ended. One stays for as long as the incident does.
-    fn resolve_ended_sites(&mut self, sample: &SlowSample, unsent: &mut Vec<Notice>) {
-        for it in std::iter::once(&mut self.notice).chain(&mut self.further) {
-            let site = sample.sites.iter().find(|site| site.0 == it.group);
-            it.presence.note(&sample.seconds, site.map_or(0, |site| site.1));
-        }
-        if self.notice.presence.has_ended()
-            && let Some(lasting) = self.further.iter_mut().find(|it| !it.presence.has_ended())
-        {
-            std::mem::swap(&mut self.notice, lasting);
-        }
-        for mut ended in self.further.extract_if(.., |it| it.presence.has_ended()) {
-            let (incident, Presence { rate, seen_until, .. }) =
-                (&mut ended.incident, ended.presence);
-            (incident.end_second, incident.is_ongoing) = (seen_until, false);
-            let most = rate * (seen_until - incident.start_second) as f64;
-            incident.traces = incident.traces.min(most.ceil() as u64);
-            self.site_ended_at = Some(sample.seconds.end);
-            unsent.push(ended);
-        }
+        if self.is_firing() { self.notice.extend(courses, describe) } else { Ok(()) }
     }
 
     fn notices(&self) -> impl Iterator<Item = &Notice> {
@@ -270,28 +220,17 @@ impl Ledger {
         Ok(())
     }
 
-    /// While slow traces fire, adds an alert for each site that surges in a `sample`, and resolves those of sites that have ended.
-    pub fn update_slow_sites(&mut self, known: &KnownIncidents, sample: SlowSample) {
+    /// While slow traces fire, adds an alert for each of these `sites` that has none.
+    pub fn add_slow_sites(&mut self, sites: impl IntoIterator<Item = Notice>) {
         let slow = self.told.get_mut(&Group::of_class(Class::Slow).id());
         let Some(told) = slow.filter(|it| it.is_firing()) else { return };
-        // A fault may keep out just the senders of one site.
-        if !known.faults.has_any_after(known.looked_at - SETTLING_SECONDS) {
-            told.resolve_ended_sites(&sample, &mut self.unsent);
-        }
-        for mut site in sample.surging {
-            match std::iter::once(&mut told.notice)
-                .chain(&mut told.further)
-                .find(|it| it.group == site.group)
-            {
+        for site in sites.into_iter().filter(|it| it.group != told.notice.group) {
+            match told.further.iter_mut().find(|it| it.group == site.group) {
                 Some(Notice { incident, .. }) => {
                     incident.end_second = incident.end_second.max(site.incident.end_second);
                     incident.traces = incident.traces.max(site.incident.traces);
                 }
                 None => {
-                    // A site that comes back must not have the start, and so the key, of its earlier alert.
-                    let start = &mut site.incident.start_second;
-                    *start =
-                        told.site_ended_at.map_or(*start, |it| (it - SETTLING_SECONDS).max(*start));
                     self.unsent.push(site.clone());
                     told.further.push(site);
                 }
@@ -333,13 +272,7 @@ impl Ledger {
         let is_new = course.is_new && incident.start_second == course.incident().start_second;
         let notice = Notice { is_new, ..describe(group, &incident)? };
         self.unsent.push(notice.clone());
-        let told = Told {
-            notice,
-            covered: Some(covered),
-            fires_until: None,
-            further: Vec::new(),
-            site_ended_at: None,
-        };
+        let told = Told { notice, covered: Some(covered), fires_until: None, further: Vec::new() };
         self.told.insert(group.id(), told);
         Ok(())
     }

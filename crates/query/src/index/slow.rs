@@ -43,9 +43,6 @@ pub struct Slowness {
     /// How many slow traces were looked at, and how many that were not slow.
     traces: usize,
     usual_traces: usize,
-    /// The second of the oldest of those slow traces.
-    #[serde(skip)]
-    pub sampled_from: i64,
     /// By the time that was lost there, most first.
     pub sites: Vec<SlowSite>,
 }
@@ -58,7 +55,7 @@ pub struct SlowSite {
     title: String,
     /// Names it in the page's address.
     pub key: String,
-    pub traces: usize,
+    traces: usize,
     own_us: f64,
     usual_us: f64,
     /// Its own part of the incident, if it surges. The traces are an estimate from its share of the sample.
@@ -159,7 +156,7 @@ impl Reader {
         };
         let sites =
             by_site.iter().take(SITES_SHOWN).enumerate().map(describe).collect::<Result<_>>()?;
-        Ok(Slowness { traces, usual_traces, sampled_from: sampled.1, sites })
+        Ok(Slowness { traces, usual_traces, sites })
     }
 
     /// The part of an `incident` that is due to `site`, if that surges. It has these `traces` in a sample of so many, which goes

@@ -1,9 +1,9 @@
 //! Fills a notice with what the index and the traces say about its incident.
 
 use anyhow::Result;
-use etg_diagnosis::{Class, Group, Incident, Notice, SlowSample};
+use etg_diagnosis::{Class, Group, Incident, Notice};
 
-use crate::index::{Loading, Reader, Search, SlowSite, Slowness, Survey, View};
+use crate::index::{Loading, Reader, Search, SlowSite, Survey, View};
 
 /// In a cascade, only so many of one round's notices wait for a comparison.
 const COMPARED_MAX: usize = 3;
@@ -35,11 +35,7 @@ impl<'a> Describer<'a> {
         let (reader, loading, bare) =
             (self.reader, self.loading, Notice::new(group.clone(), incident));
         if group.class == Class::Slow {
-            return Ok(self
-                .slowness(incident)?
-                .sites
-                .first()
-                .map_or(bare, |it| of_site(it, incident)));
+            return Ok(self.sites(incident)?.first().map_or(bare, |it| of_site(it, incident)));
         }
         let (id, seconds) = (group.id(), Some(incident.seconds()));
         let detail =
@@ -55,23 +51,18 @@ impl<'a> Describer<'a> {
         })
     }
 
-    /// The newest slow traces, if those are surging now and can be read.
-    pub fn slow_sample(&mut self) -> Result<Option<SlowSample>> {
+    /// A notice for each site at which slow traces are surging now.
+    pub fn surging_sites(&mut self) -> Result<Vec<Notice>> {
         let surge = self.survey()?.and_then(|it| it.slow.as_ref()?.surge);
-        let Some(incident) = surge.filter(|it| it.is_ongoing) else { return Ok(None) };
-        let Slowness { sampled_from, sites, .. } = self.slowness(incident)?;
-        Ok((!sites.is_empty()).then(|| SlowSample {
-            seconds: sampled_from..incident.end_second,
-            sites: sites.iter().map(|it| (it.group.clone(), it.traces)).collect(),
-            surging: sites.iter().filter_map(|it| Some(of_site(it, it.surge?))).collect(),
-        }))
+        let Some(incident) = surge.filter(|it| it.is_ongoing) else { return Ok(Vec::new()) };
+        Ok(self.sites(incident)?.iter().filter_map(|it| Some(of_site(it, it.surge?))).collect())
     }
 
-    fn slowness(&mut self, incident: Incident) -> Result<Slowness> {
+    fn sites(&mut self, incident: Incident) -> Result<Vec<SlowSite>> {
         let (reader, loading) = (self.reader, self.loading);
         let slowness =
             self.survey()?.and_then(|it| reader.slowness(it, Some(incident), &[], loading).ok());
-        Ok(slowness.unwrap_or_default())
+        Ok(slowness.unwrap_or_default().sites)
     }
 }
 

@@ -28,7 +28,7 @@ const SEND_TIMEOUT: Duration = Duration::from_secs(10);
 /// Alertmanager forgets its alerts when it restarts, and expects to be reminded. The ledger is saved as often.
 const REMINDER_INTERVAL: Duration = Duration::from_secs(60);
 const PERIOD_SECONDS: u32 = 900;
-/// While slow traces fire, they are searched this often for sites that have begun or ended.
+/// While slow traces fire, they are searched this often for further sites.
 const SITES_INTERVAL: Duration = Duration::from_secs(10);
 
 struct Notifier {
@@ -187,8 +187,8 @@ impl Notifier {
                 |it| view.mutes(it),
                 |group, incident| describer.describe(group, *incident),
             )?;
-            if seeks_sites && let Some(sample) = describer.slow_sample()? {
-                updated.update_slow_sites(&view.known, sample);
+            if seeks_sites {
+                updated.add_slow_sites(describer.surging_sites()?);
             }
             Ok(Some(updated))
         });
