@@ -347,7 +347,7 @@ pub struct Past {
     pub undecided_in: Option<WindowId>,
     /// Its last [refusal](Record::refused), with the window. Rows do not store that either.
     #[serde(skip)]
-    pub refusal: Option<(WindowId, Refusal)>,
+    pub refusal: Option<Box<(WindowId, Refusal)>>,
     /// The origin that its last row has [inherited](Record::inherited).
     pub inherited: Option<WindowId>,
     /// What exporters do with it.
@@ -359,7 +359,8 @@ pub struct Past {
 impl Past {
     /// About the memory that it holds besides itself.
     pub fn heap_bytes(&self) -> usize {
-        self.lacks.iter().map(|it| size_of_val(it) + size_of_val(&it.groups[..])).sum()
+        let lacks = self.lacks.iter().map(|it| size_of_val(it) + size_of_val(&it.groups[..]));
+        lacks.chain(self.refusal.as_deref().map(size_of_val)).sum()
     }
 
     /// Whether late spans of it are output. Without a lookback they are only near a further error.
@@ -407,7 +408,7 @@ impl Past {
                 self.undecided_in = self.undecided_in.max(window);
             }
             Event::Refused(refusal) => {
-                self.refusal = self.refusal.max(Some((record.window, refusal)))
+                self.refusal = self.refusal.take().max(Some(Box::new((record.window, refusal))))
             }
             Event::Shown { spans } => self.shown = self.shown.max(Some((record.window, spans))),
         }
