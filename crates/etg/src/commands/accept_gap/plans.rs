@@ -198,29 +198,39 @@ impl Search {
                 "nothing was given up; if the streams are gone for good, add --yes"
             );
         }
-        if self.is_copied(tail.start).await? {
-            say!(
-                "but traces that `etg migrate` has copied are not output again, and are only set aside"
-            );
-            ensure!(
-                self.args.dry_run || self.args.yes,
-                "nothing was given up; migrate the old store again, restore the plans from a backup, or add --yes"
-            );
-        }
+        self.check_nothing_copied_is_rewound(tail.start).await?;
         self.check_assemblers_are_stopped().await?;
         if self.is_confirmed()? {
             if let Some(gap) = freed {
                 self.store.accept_gap(&gap).await?;
             }
             let next = if starts_over { WindowId(0) } else { tail.start };
-            // Earlier releases take that record for a sign that there are receivers.
-            if self.manifest.log.is_some() || self.manifest.version >= Version::V14 {
-                self.store.accept_gap(&Gap { rewinds_to: Some(next), ..Gap::default() }).await?;
-            }
+            self.record_rewind(next).await?;
             let aside = self.store.rewind(&self.manifest, tail.start).await?;
             say!(
                 "accepted: the cluster can go on from window {next}; what was there is in {aside}/, which \
                  `etg cat` and `etg export` take as a --store"
+            );
+        }
+        Ok(())
+    }
+
+    async fn record_rewind(&self, next: WindowId) -> Result<()> {
+        // Earlier releases take that record for a sign that there are receivers.
+        if self.manifest.log.is_some() || self.manifest.version >= Version::V14 {
+            self.store.accept_gap(&Gap { rewinds_to: Some(next), ..Gap::default() }).await?;
+        }
+        Ok(())
+    }
+
+    async fn check_nothing_copied_is_rewound(&self, window: WindowId) -> Result<()> {
+        if self.is_copied(window).await? {
+            say!(
+                "but traces that `etg migrate` has copied are not output again, and are only set aside"
+            );
+            ensure!(
+                self.args.dry_run || self.args.yes,
+                "nothing was given up; migrate the old store again, restore the plans from a backup, or add --yes"
             );
         }
         Ok(())
