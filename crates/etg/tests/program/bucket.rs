@@ -322,6 +322,8 @@ fn a_reader_that_is_behind_passes_no_part_that_was_given_up_without_its_warning(
     };
     add_traces(&mut world.up_live(flags), &|| refused.get().is_some());
     world.kill_everything();
+    // A last try of the killed assembler may still be queued at the bucket. These requests come behind it.
+    world.cat();
     is_mended.store(true, Ordering::SeqCst);
     let window = refused.get().unwrap();
     world.etg(&format!("accept-gap --streams streams --store store --window {window}")).succeeds();
