@@ -144,3 +144,4 @@ was doing other work too. Every answer was right.
 - [12M spans a second](twelve-million.md): the target on many machines.
 - [The caps](caps.md): every limit between a request and the output, and what happens beyond it.
 - [Incidents as facts](incidents-as-facts.md): why an incident is stored, and what ends it.
+- [Heard stretches](heard-stretches.md): which times count as evidence of calm.

@@ -945,3 +945,29 @@ Another check read the later changes, up to 07cb9143. It found that four tests h
 | `lose_a_part_too` | Nearly as strict. It allows `receiver_outage` after 5 s, but overstates that time, and allows the mark on any trace |
 | `no_span_is_lost_with_all_plans_…` | As strict. It skips plans that retention has deleted, and should assert that one was damaged |
 | Those of NC4 and NK6 | Deleted with their undone fixes. So `etg verify` also overlooks NK6's records |
+
+## A reading of the changes from b15f2f04 to e1d1e511
+
+An independent check found these less strict, and all others as strict as before or stricter. The first three objections **still stand**.
+
+| Test | Judgement |
+|---|---|
+| The reference's `Span::digest` | Slightly eased. It leaves out what redaction adds, so it misses a lost `error=true`. It should do so only to find copies |
+| The planted bug `14-giant-loses-its-past` | Weaker. The old one no longer compiled, and the new one does not show that its test reaches a giant |
+| `uplink::tests::one_gap_that_stays_…` | Eased. It passes while NQ3 loses spans |
+| `other_marks_are_truthful`; the simulator's slow reader | Accepted. An undecodable span earns the mark, and only the destroyed part may be missing |
+| Those of NA7, NI3 and NR3 | Deleted with their undone fixes, as they had demanded partial traces |
+
+It accepted two earlier easings. `own_pauses_before` excuses only a span that no node's fault has delayed. Logs of 210 and 220 kB hold under 10 s, so they cannot owe a span from 15 s before its error.
+These earlier ones are not undone: the allowance of `trimmed_within`, the limits for senders that stay, readiness within 5 s, three tests of cost, and two allowances in `upgrade-readers` and R28.
+
+It also tried to refute the arguments that no fix is possible. It accepted those for NA9, CO13 and 500. These have a fix left to try:
+
+| Bug | What to try |
+|---|---|
+| IN6 | Count a store's first start as an outage, or mark those traces |
+| 457 | Wait for a bounded time, or mark, when a steady sender falls silent |
+| NU1 | Let new nodes tell copies by IDs and times across receivers of different releases |
+| 870 | Refuse to raise the version while old nodes run |
+| 361 | Save which traces had the mark beside the digest's copy |
+| 1241 | Exempt a copy whose original was answered well before the fault |

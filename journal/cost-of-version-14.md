@@ -32,7 +32,24 @@ The same command then ran 57fcce70 and dc2879bd in turn, with the seeds 51946579
 
 **One burst broke that promise for 29% of its traces, which is an open bug.** It was neither traced nor run again. The machine was shared, but 57fcce70 passed a round in which it was busier.
 
+## With the fixes of links, policies and alerts
+
+The same command ran 57fcce70 and 0b3165c8 in turn, with the seeds 519465791, 39694748 and 298488855, while `etg status` ran once a second. Every answer was right. The syncing of followed files and the later fixes of the assembler were not measured.
+
+| Scenario | Commit | Longest wait, s | CPU for a span, ns | Largest process, MB |
+|---|---|---|---|---|
+| `real-sale` | 57fcce70 | 7.38, 7.31, 7.45 | 2,594, 1,951, 2,016 | 186 |
+| | 0b3165c8 | 7.31, 7.33, 7.36 | 2,032, 2,121, 2,015 | 191 |
+| `real-burst` | 57fcce70 | 8.23, 8.13, 8.07 | 5,601, 5,096, 4,903 | 383 |
+| | 0b3165c8 | 8.89, 8.25, 8.00 | 4,710, 5,223, 4,796 | 386 |
+| `sale` | 57fcce70 | 0.43, 0.43, 0.43 | 244, 251, 247 | 33 |
+| | 0b3165c8 | 0.43, 0.43, 0.43 | 263, 261, 260 | 33 |
+
+The seed of the slow burst took 8.89 s. Its cause is still unknown, so it is not shown to be fixed. Lines cost about 6% more CPU, for a cause that was not traced.
+
 ## Fresh seeds
+
+Of 3,000 seeds of all kinds from 931000000, on b15f2f04, six failed. Five are in the second table below. The other, 68931000058, breaks `other_marks_are_truthful`, and was not traced. Nor were 356071300124 and 1276077310108, which break `output_resumes_after_faults`.
 
 Of 1,070 seeds of all kinds from 842000000, on 94d941d5, four failed. None was tried on 57fcce70.
 
@@ -55,4 +72,4 @@ These have failed since:
 | 3326072000122, 3329931000122, 3199931000091, 285072000112 | `each_plan_is_read_few_times`, `wait_is_bounded` | [SD4](bugs/sd4-partial-cuts-between-nodes.md) |
 | 148091200000, 2239931000107 | The checkers of marks | [Bug 62](bugs/62-needless-marks.md): a clock is two days behind, or 8 s beside damaged tables |
 | 376931000133, 2379931000143 | `output_resumes_after_faults` | [Bug 459](bugs/459-sender-stays-with-a-failed-receiver.md). A stuck sender gives up after 10 s, and is awaited for the declared five minutes |
-| 396000700055 | `wait_is_bounded` | Not traced. A receiver flaps under `--sender-retry 3s` |
+| 396000700055 | `wait_is_bounded` | A sender stays with a flapping receiver. It is frozen as a known failure |

@@ -1,6 +1,6 @@
 # 457. One sender's bad link cuts its traces short, without a mark
 
-**Status:** fixed
+**Status:** partly fixed
 
 **How it showed.** One of two connected senders was cut off for 8 s. Its request did not even time out, but the span in it came after its trace was out.
 

@@ -1,6 +1,6 @@
 # 500. Retention deletes traces that an exporter has not sent
 
-**Status:** fixed
+**Status:** partly fixed
 
 **How it showed.** In an independent check, a bare `etg up --forward-to` lost 3,340 of 13,005 traces while its backend answered 503 for 104 s.
 

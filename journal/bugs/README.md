@@ -188,7 +188,7 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md).
 | 454 | [A lost segment that no window needs stops all receivers](454-retired-slot-stops-receivers.md) | fixed |
 | 455 | [The 257th receiver takes a running receiver's slot](455-too-many-receivers.md) | fixed |
 | 456 | [Strangers that only open connections delay and mark all traces](456-idle-strangers.md) | fixed |
-| 457 | [One sender's bad link cuts its traces short, without a mark](457-one-senders-link.md) | fixed |
+| 457 | [One sender's bad link cuts its traces short, without a mark](457-one-senders-link.md) | partly fixed |
 | 458 | [An overload cuts traces short although no request fails](458-spans-wait-in-a-senders-queue.md) | fixed |
 | 459 | [A sender that stays with a failed receiver leaves its traces partial](459-sender-stays-with-a-failed-receiver.md) | fixed |
 | 480 | [Behind a proxy that sends no span, every timeout loses its callee](480-timeout-behind-a-proxy.md) | fixed |
@@ -196,7 +196,7 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md).
 | 482 | [A job that always runs over a lookback after it was queued is called complete](482-delayed-job.md) | fixed |
 | 483 | [A start of zero, or in the wrong unit, marks a whole trace](483-impossible-start.md) | fixed |
 | 484 | [With shared span IDs, a call of a running callee settles the call to it](484-shared-id-settles-a-call.md) | fixed |
-| 500 | [Retention deletes traces that an exporter has not sent](500-retention-overtakes-an-exporter.md) | fixed |
+| 500 | [Retention deletes traces that an exporter has not sent](500-retention-overtakes-an-exporter.md) | partly fixed |
 | 501 | [An exporter that has never saved a checkpoint hides what retention deletes](501-first-export-hides-a-loss.md) | fixed |
 | 502 | [One span that the backend refuses keeps its whole trace from it](502-one-span-blocks-its-trace.md) | fixed |
 | 503 | [A torn record loses the rest of its file](503-torn-record.md) | fixed |
@@ -258,7 +258,7 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md).
 | 1101 | [Beside damaged tables, a clock that is days behind marks a whole trace](1101-slow-clock-beside-damaged-tables.md) | fixed |
 | 1102 | [Retention reads the same plans in every pass](1102-retention-rereads-plans.md) | fixed |
 | 1103 | [Span metrics wait for good for records that were given up](1103-counting-waits-for-a-gap.md) | fixed |
-| 1104 | [Two fresh seeds pass their limits on time](1104-two-delays-in-fresh-seeds.md) | open |
+| 1104 | [Two fresh seeds pass their limits on time](1104-two-delays-in-fresh-seeds.md) | partly fixed |
 | 1105 | [A part that is made again has another digest](1105-part-differs-after-a-stall.md) | fixed |
 | 1106 | [Output stands still while damaged tables are rebuilt again and again](1106-table-is-rebuilt-again-and-again.md) | fixed |
 | 1020 | [No trace opened on the page while the store was down](1020-no-trace-opens-without-the-store.md) | fixed |
@@ -291,7 +291,7 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md).
 | 1242 | [An exporter that was paused reports a loss that never happened](1242-false-loss-after-raising-shares.md) | fixed |
 | 1243 | [A trace that has lost spans to the lookback can wait over 10 s](1243-trace-beyond-the-lookback-waits.md) | open |
 | 1244 | [Faults of workers in quick succession make traces wait up to 22 s on a slow bucket](1244-faults-in-succession-on-a-slow-bucket.md) | open |
-| 1200 | [In an incident with failing senders, waits grow without end](1200-held-traces-are-decoded-again.md) | open |
+| 1200 | [In an incident with failing senders, waits grow without end](1200-held-traces-are-decoded-again.md) | partly fixed |
 | 1201 | [After the loss of a zone in an incident, a trace had late spans](1201-late-spans-after-a-lost-zone.md) | open |
 | 1180 | [The chart's page refused requests in a rolling update](1180-page-refuses-in-a-rolling-update.md) | fixed |
 | 1181 | [Traces take up to 13.5 s to reach the backend while Helm changes the settings](1181-backend-waits-in-a-helm-upgrade.md) | open |
@@ -353,7 +353,7 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md).
 | NE6 | [A copy with a mistyped token ends the healthy exporter](ne6-mistyped-token.md) | fixed |
 | NE7 | [After a rollback, `etg cat --class all --checkpoint` skips traces](ne7-rollback-skips-traces.md) | fixed |
 | NE8 | [CO3 still shows after an upgrade, until a trace is sent](ne8-no-receipt-after-an-upgrade.md) | fixed |
-| NE9 | [A checkpoint topic that is made anew by hand does not start the export over](ne9-checkpoint-topic-made-anew.md) | open |
+| NE9 | [A checkpoint topic that is made anew by hand does not start the export over](ne9-checkpoint-topic-made-anew.md) | fixed |
 | NE10 | [A token that was replaced during a rollback is refused afterwards](ne10-token-replaced-in-a-rollback.md) | fixed |
 | NI2 | [The records of deleted traces fill the disk, and error traces are deleted for them](ni2-leftover-records-cost-traces.md) | fixed |
 | NI5 | [The wait for a fault's queue ends after about two minutes](ni5-long-queue-after-a-fault.md) | fixed |
@@ -372,7 +372,7 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md).
 | AS7 | [An unrelated span closes an open end](as7-unrelated-span-closes-an-end.md) | fixed |
 | AS8 | [A silent peer excuses the missing parents of other branches](as8-silent-peer-excuses-other-branches.md) | fixed |
 | AS9 | [A large trace that is still growing is released as whole](as9-growing-giant-seems-quiet.md) | fixed |
-| AS10 | [Errors whose spans lie in many old blocks take an assembler over its budget](as10-search-holds-every-block.md) | partly fixed |
+| AS10 | [Errors whose spans lie in many old blocks take an assembler over its budget](as10-search-holds-every-block.md) | fixed |
 | AS12 | [A replay of output traces exceeds a small assembler's budget](as12-replay-exceeds-the-budget.md) | fixed |
 | AS13 | [With a reach in lines, copies are output twice](as13-copies-with-one-start-time.md) | fixed |
 | AS14 | [Copies count towards the cap on a trace](as14-copies-count-towards-the-cap.md) | fixed |
@@ -398,21 +398,21 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md).
 | IN12 | [Two receivers are lost at once](in12-two-receivers-lost-at-once.md) | open |
 | IN13 | [A sender is cut off while no assembler runs](in13-cut-while-no-assembler-runs.md) | fixed |
 |  | [The index counts as complete while it has expired rows](index-is-fresh-before-its-expiry.md) | fixed |
-| NA1 | [Rare failures are not exported beside a storm of equally large traces](na1-rare-giants-share-a-loan.md) | open |
+| NA1 | [Rare failures are not exported beside a storm of equally large traces](na1-rare-giants-share-a-loan.md) | fixed |
 | NA2 | [Judging dropped traces again delays error traces](na2-judging-again-delays-errors.md) | fixed |
 | NA3 | [A trace that a rate limit has left out gets a second chance](na3-second-chance-with-a-rate-limit.md) | fixed |
 | NA4 | [A worker's plain server span is no consumer](na4-plain-worker-is-no-consumer.md) | fixed |
-| NA5, NA10, NA11 | [Traces around a change of the policies](na5-around-a-change-of-policies.md) | open |
+| NA5, NA10, NA11 | [Traces around a change of the policies](na5-around-a-change-of-policies.md) | fixed |
 | NA6 | [A host's name is taken for a cancellation](na6-host-named-like-a-cancellation.md) | fixed |
-| NA7 | [Traces wait for a usual peer although a gateway has answered](na7-gateway-answers-for-a-usual-peer.md) | fixed |
-| NA9 | [A trace that is kept at a second verdict counts nearly twice](na9-second-verdict-counts-twice.md) | open |
+| NA7 | [Traces wait for a usual peer although a gateway has answered](na7-gateway-answers-for-a-usual-peer.md) | open |
+| NA9 | [A trace that is kept at a second verdict counts nearly twice](na9-second-verdict-counts-twice.md) | fixed |
 | NB1 | [An exporter over HTTPS stays with a paused replica](nb1-exporter-stays-with-a-paused-replica.md) | fixed |
 | NB4 | [`recent/ID` says "trace not found" until the server has opened the store](nb4-recent-before-the-store.md) | fixed |
 | NB5 | [The Kafka exporter does not trust the system's authorities](nb5-system-authorities-for-kafka.md) | fixed |
-| NB6 | [A large held trace is not on the page](nb6-large-held-trace-is-not-shown.md) | open |
+| NB6 | [A large held trace is not on the page](nb6-large-held-trace-is-not-shown.md) | partly fixed |
 | NC1 | [A rolling restart outruns the balancer](nc1-rolling-restart-outruns-the-balancer.md) | fixed |
 | NC2 | [After a full log, gRPC's backoff is not waited for](nc2-grpc-backoff-after-a-full-log.md) | fixed |
-| NC4 | [The shipped nginx.conf does not make `--sender-retry 3s` true](nc4-nginx-tries-a-receiver-twice.md) | open |
+| NC4 | [The shipped nginx.conf does not make `--sender-retry 3s` true](nc4-nginx-tries-a-receiver-twice.md) | fixed |
 | NC5 | [A receiver keeps losing the bucket, beside a healthy one](nc5-flapping-receiver.md) | fixed |
 | NC6 | [A receiver that was cut off stays failed while it gets no traffic](nc6-cut-off-receiver-stays-failed.md) | fixed |
 | NF2 | [A stream stayed ended until it grew, although its `.done` file was gone](nf2-removed-end-stays-in-force.md) | fixed |
@@ -421,7 +421,7 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md).
 | NI1 | [A Collector's queue outlives the pin of a full log](ni1-queue-outlives-the-patience.md) | open |
 | NK1 and NK2 | [A broker that the topic could do without cut traces short](nk1-absent-broker-cuts-traces-short.md) | fixed |
 | NK3 | [Behind a producer quota, the Kafka exporter commits nothing of a backlog](nk3-backlog-behind-a-quota.md) | fixed |
-| NK6 | [Some indented JSON in Kafka is cut into malformed lines](nk6-indented-json-in-kafka.md) | open |
+| NK6 | [Some indented JSON in Kafka is cut into malformed lines](nk6-indented-json-in-kafka.md) | fixed |
 | NP1 | [A restart does not take a declaration back](np1-declaration-is-not-taken-back.md) | fixed |
 | NP2 | [Held error traces of a small kind are not exported after a storm](np2-held-traces-after-a-storm.md) | fixed |
 | NP3 | [One large trace shuts a rate limit for all others](np3-giant-shuts-a-rate-limit.md) | fixed |
@@ -429,14 +429,14 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md).
 | NP5 | [Sampled traces push error traces out of the export](np5-sampled-traces-push-errors-out.md) | fixed |
 | NP7 | [Hosts with different clocks defeat `--export-limit` after a calm](np7-clocks-defeat-the-limit.md) | fixed |
 | NP8 | [`--keep-slower-than` makes error traces fall behind](np8-slow-policy-delays-errors.md) | partly fixed |
-| NQ1 | [A receiver with a slow link cuts traces short](nq1-receiver-on-a-slow-link.md) | partly fixed |
+| NQ1 | [A receiver with a slow link cuts traces short](nq1-receiver-on-a-slow-link.md) | fixed |
 | NQ2 | [A receiver's expired certificate loses acknowledged spans](nq2-expired-certificate.md) | fixed |
-| NQ3, NQ4 | [A receiver's link loses large packets, or very many](nq3-link-drops-large-packets.md) | open |
+| NQ3, NQ4 | [A receiver's link loses large packets, or very many](nq3-link-drops-large-packets.md) | partly fixed |
 | NQ5 | [`etg cat --checkpoint` skips traces after a loss of power](nq5-checkpoint-outlives-the-output.md) | fixed |
-| NQ6 | [A loss of power halts a store whose files were not synced](nq6-unsynced-files-after-a-loss-of-power.md) | open |
-| NR2, NR7 | [Failed handshakes count too readily, and not always](nr2-handshakes-and-expired-certificates.md) | partly fixed |
-| NR3, NR10 | [One sender delays or marks all traces](nr3-costs-that-delay-or-mark-others.md) | open |
-| NR4, NR5, NR6, NR11 | [Four regressions of the alerts](nr4-alerts-after-their-fixes.md) | partly fixed |
+| NQ6 | [A loss of power halts a store whose files were not synced](nq6-unsynced-files-after-a-loss-of-power.md) | fixed |
+| NR2, NR7 | [Failed handshakes count too readily, and not always](nr2-handshakes-and-expired-certificates.md) | fixed |
+| NR3, NR10 | [One sender delays or marks all traces](nr3-costs-that-delay-or-mark-others.md) | partly fixed |
+| NR4, NR5, NR6, NR11 | [Four regressions of the alerts](nr4-alerts-after-their-fixes.md) | fixed |
 | NR8, NR9 | [A second cut, and a receiver on `[::]`](nr8-second-cut-and-dual-stack.md) | fixed |
 | NS1 | [A second tear cost the whole records before it](ns1-second-tear-costs-whole-records.md) | fixed |
 | NS2 | [A torn line of JSON swallowed the rest of its Kafka record](ns2-torn-line-swallows-its-record.md) | fixed |
@@ -445,12 +445,12 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md).
 | NS5 | [A long Kafka record halted the earlier release after a rollback](ns5-long-record-halts-a-rollback.md) | fixed |
 | NS6, NS9, NS10 | [Three regressions of the commands](ns6-three-regressions-of-commands.md) | fixed |
 | NS8 | [One delay in copying a quiet file slowed all traces for good](ns8-single-delay-of-a-copy-stays.md) | fixed |
-| NS11 | [A collector that starts beside a paused broker does not wait for it](ns11-restart-beside-a-paused-broker.md) | open |
-| NS12 | [A queue is not awaited if its hosts' clocks differ widely](ns12-queue-behind-scattered-clocks.md) | open |
+| NS11 | [A collector that starts beside a paused broker does not wait for it](ns11-restart-beside-a-paused-broker.md) | fixed |
+| NS12 | [A queue is not awaited if its hosts' clocks differ widely](ns12-queue-behind-scattered-clocks.md) | fixed |
 | NT4 | [`rewound/N` cannot be exported once sampled traces have expired](nt4-rewound-sampled-traces.md) | fixed |
 | NT11 | [After the oldest plans are given up, `--retain-size` is off](nt11-retention-after-lost-plans.md) | fixed |
-| NU1, NU5 | [A retry that is redacted differently doubles its spans](nu1-retry-is-redacted-differently.md) | open |
-| NU2 | [After a rollback, nodes refuse a file that the new release has applied](nu2-rollback-refuses-the-file.md) | open |
+| NU1, NU5 | [A retry that is redacted differently doubles its spans](nu1-retry-is-redacted-differently.md) | partly fixed |
+| NU2 | [After a rollback, nodes refuse a file that the new release has applied](nu2-rollback-refuses-the-file.md) | fixed |
 | NU3, NU4 | [`etg reconfigure` gives the policies their old meaning again](nu3-old-manifest-lowers-the-dialect.md) | fixed |
 | NU6 | [A repair leaves out sampled records that still count](nu6-repair-drops-sampled-records.md) | fixed |
 | O2 | [Alertmanager drops an incident that is told afterwards](o2-alertmanager-drops-late-incident.md) | fixed |
@@ -528,3 +528,67 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md).
 | US10 | [`etg cat --id 0a` prints the trace `a`](us10-cat-prints-another-id.md) | fixed |
 | US11 | [The tree of `etg cat` alters messages and URLs](us11-tree-alters-texts.md) | fixed |
 | US12 | [At a truncated file, two commands say what is not so](us12-advice-at-a-truncated-file.md) | fixed |
+| AS15 | [With many streams and a long reach, traces wait far longer](as15-merged-summaries-ripen-late.md) | fixed |
+| F13 | [Loosely indented YAML is refused](f13-loosely-indented-yaml.md) | fixed |
+| F15 | [Parentheses around an OTTL operand are refused](f15-operand-in-parentheses.md) | fixed |
+| F16 | [A ConfigMap with quoted keys seems to have no processor](f16-configmap-with-quoted-keys.md) | fixed |
+| F17 | [`values: []` is refused](f17-empty-list-of-values.md) | fixed |
+| F18 | [A file of policies in UTF-16 is refused](f18-policies-in-utf-16.md) | fixed |
+| NA8 | [Whole traces wait for an attempt or a consumer that does not come](na8-needless-holds.md) | fixed |
+| NF4 | [A new error rule misses masked values for a moment](nf4-new-rule-misses-masked-values.md) | fixed |
+| NF5 | [A key that is to be hashed is masked](nf5-hash-is-masked.md) | fixed |
+| NF7 | [Advised and accepted error rules miss in silence](nf7-advised-rules-miss.md) | fixed |
+| NF8 | [Redaction hides a peer from `--silent-peer`](nf8-redaction-hides-a-silent-peer.md) | fixed |
+| NG1, NG7, NG8 | [A queue that is taken for its sender's own cuts traces short](ng1-queues-taken-for-a-senders-own.md) | fixed |
+| NG2, NG5 | [One client's bad way stops or delays all traces](ng2-one-bad-way-holds-all-traces.md) | fixed |
+| NG3, NG4 | [With an expired certificate, a new sender is not awaited and a health check is](ng3-who-turns-a-certificate-down.md) | fixed |
+| NG6 | [After an outage, a lag that wanders counts as a draining queue](ng6-wandering-lag-after-an-outage.md) | fixed |
+| NG9, NG10 | [A queue behind a slow link is missed, and scattered clocks pass for one](ng9-slow-link-and-scattered-clocks.md) | open |
+| NH1, NH5, NH7 | [Three fixes have rarer bugs of their own](nh1-costs-of-three-fixes.md) | open |
+| NH2, NH3, NH4, NH6 | [Four small regressions of fixes](nh2-valid-input-was-refused.md) | fixed |
+| NI7 | [A fault's queue is not awaited if its hosts' clock is ahead](ni7-clock-ahead-hides-a-queue.md) | fixed |
+| NK7 | [If the topic grows, a trace's pieces go to different partitions](nk7-pieces-in-several-partitions.md) | fixed |
+| NK8 | [The export to Kafka stands still for a minute if it is killed and given more shares](nk8-more-shares-after-a-kill.md) | fixed |
+| NK9 | [A wrong password for Kafka is retried for ever](nk9-wrong-password-retried.md) | fixed |
+| NK10 | [Nothing reports an exporter that fails on a finished store](nk10-exporter-of-a-finished-store.md) | fixed |
+| NP6 | [A file still removes settings that flags gave](np6-file-removes-what-flags-gave.md) | fixed |
+| NR3 | [A Collector on a slow link of its own delays all traces](nr3-a-senders-own-slow-link.md) | open |
+| NR10 | [A job that has exited gets all traces marked for an hour](nr10-exited-job-marks-all-traces.md) | partly fixed |
+| NT1 | [The export of a rewound folder uses its store's checkpoint in Kafka](nt1-rewound-folder-shares-a-checkpoint.md) | fixed |
+| NT3 | [An error trace is exported without its sampled spans after those were given up](nt3-sampled-spans-given-up.md) | fixed |
+| NT5 | [After a rewind, the page lacks new sampled traces](nt5-sampled-traces-after-a-rewind.md) | fixed |
+| NT6, NT7 | [Span metrics are wrong after a rewind](nt6-span-metrics-after-a-rewind.md) | fixed |
+| NT8 | [`etg verify` calls a partial trace right in a store that is in service](nt8-verify-excuses-partial-traces.md) | fixed |
+| NT10 | [Two damaged old plans stop retention for good](nt10-damaged-plans-stop-retention.md) | fixed |
+| NX1 | [Traces that are set aside starve while one replica of the backend hangs](nx1-set-aside-traces-starve.md) | fixed |
+| NX2 | [A maintenance page ends all exporters with shares](nx2-maintenance-page-ends-shares.md) | fixed |
+| NX3 | [Jaeger's dependencies count a late span's call twice](nx3-late-call-counts-twice.md) | fixed |
+| NX4 | [Paging across two servers misses traces](nx4-paging-across-servers.md) | partly fixed |
+| NX5 | [A restart forgets the rejection of a trace that was set aside](nx5-rejection-of-a-set-aside-trace-forgotten.md) | fixed |
+| NX6 | [One large trace behind a quota stops the export to Kafka](nx6-large-trace-behind-a-quota.md) | fixed |
+| NX7 | [`Retry-After` is ignored while an earlier request hangs](nx7-pause-ignored-behind-a-hang.md) | fixed |
+| NX8 | [A search for digits lists healthy traces if an unrelated ID has them](nx8-digits-lift-the-class.md) | fixed |
+| NX9 | [A copy that was paused takes no shares for a minute](nx9-pause-counts-as-failing.md) | fixed |
+| NY1 | [The server span of an earlier attempt ends the wait for a call that timed out](ny1-earlier-attempt-ends-the-wait.md) | fixed |
+| NY2 | [Late spans of traces with many consumer groups take an assembler over its budget](ny2-pasts-exceed-the-budget.md) | fixed |
+| NY3 | [A schema registry that is called by POST counts as a message's consumer](ny3-registry-counts-as-consumer.md) | fixed |
+| NY4 | [A usual peer is not awaited after its own 401, 403 or 429](ny4-usual-peer-refuses.md) | fixed |
+| NZ2 | [A rewind into the windows of a migration never outputs their traces again](nz2-rewind-into-migrated-windows.md) | partly fixed |
+| NZ3 | [After a rewind, the span metrics skip a backlog that fills their series](nz3-metrics-skip-a-backlog.md) | fixed |
+| NZ4 | [With both checkpoints damaged, the span metrics fall in silence](nz4-lost-totals-are-not-reported.md) | fixed |
+| NZ5 | [Without any low watermark, `etg accept-gap` reports false losses](nz5-all-low-watermarks-are-lost.md) | open |
+| NZ6 | [After `etg migrate`, `--forward-to` sends the whole store again](nz6-forwarding-after-a-migration.md) | fixed |
+| O8 | [One deletion that hangs stops the exporter](o8-deletion-hangs.md) | fixed |
+| OP16 | [Idle nodes are slow to notice that a bucket was restored](op16-idle-nodes-miss-a-restore.md) | fixed |
+|  | [The open points of security at 57fcce70](open-points-of-security.md) | partly fixed |
+|  | [Patterns skip keys, `tracestate` and the names of scopes](patterns-skip-keys.md) | fixed |
+| PG10, PG11, PG13, PG25 | [Panels of one screen disagree](pg10-panels-disagree.md) | fixed |
+| PG12, PG14 | [Small faults in reading a trace](pg14-small-faults-of-a-trace.md) | fixed |
+|  | [PO5, continued. A policy sees every value of a key that comes twice](po5-key-that-comes-twice.md) | fixed |
+| QU19 | [`etg show` draws nothing of a failing trace that is not output yet](qu19-show-before-output.md) | fixed |
+|  | [The queue of a sender that is cut off is not awaited](queue-of-a-sender-that-is-cut-off.md) | fixed |
+| SD3 | [After a loss of saved tables, `etg repair` refuses sound older parts](sd3-later-loss-spoils-a-repair.md) | fixed |
+| SD4 | [Partial cuts between nodes cost reads and a few seconds](sd4-partial-cuts-between-nodes.md) | open |
+| SD5 | [A receiver that all senders have left pins the log for their patience](sd5-unheard-receiver-pins-the-log.md) | open |
+| ST4 | [With `--redact`, one request takes a receiver over its budget](st4-redaction-exceeds-the-budget.md) | fixed |
+|  | [`etg verify` checked nothing after the freed start of a protobuf file](verify-after-a-freed-start.md) | fixed |
