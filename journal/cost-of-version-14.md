@@ -47,6 +47,11 @@ The same command ran 57fcce70 and 0b3165c8 in turn, with the seeds 519465791, 39
 
 The seed of the slow burst took 8.89 s. Its cause is still unknown, so it is not shown to be fixed. Lines cost about 6% more CPU, for a cause that was not traced.
 
+Two more scenarios ran once each, on 0b3165c8 alone:
+
+- **`target-zone-lost --seconds 90 --readers store` failed, and may show a regression.** With the seed 791390875, waits reached 130 s, and 283,900 of 1,119,267 traces had not come when the lab stopped waiting. None of the others was partial, but 95% were marked. After the fault, the output ran at a third of the traffic's pace. That was not traced.
+- `target-incident` ran for ten minutes at 500,000 spans/s, with the seed 77409054. All 1,862,319 traces were whole and unmarked, and waits stayed under 9.7 s. The lab objected to 11 takeovers as the traffic began, which were not traced.
+
 ## Fresh seeds
 
 Of 3,000 seeds of all kinds from 931000000, on b15f2f04, six failed. Five are in the second table below. The other, 68931000058, breaks `other_marks_are_truthful`, and was not traced. Nor were 356071300124 and 1276077310108, which break `output_resumes_after_faults`.

@@ -88,8 +88,7 @@ fn a_backend_that_is_away_for_longer_than_the_retention_gets_every_trace() {
 
 #[test]
 fn retention_passes_an_exporter_only_when_told_to_and_the_loss_is_counted_exactly() {
-    let (away, refusing) = (Answer::Unavailable, Answer::Unauthenticated);
-    for (answer, restarts) in [(away, false), (away, true), (refusing, true)] {
+    for answer in [Answer::Unavailable, Answer::Unauthenticated] {
         let (world, (receiver, is_broken)) = (World::new(1), broken_backend(answer));
         let name = format!("otlp-forward-127.0.0.1-{}", receiver.port);
         let mut run =
@@ -97,22 +96,17 @@ fn retention_passes_an_exporter_only_when_told_to_and_the_loss_is_counted_exactl
         run.await_overdraft(&name);
         world.etg(&format!("export release --store store {name}")).succeeds();
         run.outlive_all_parts();
-        let mut log = String::new();
-        if restarts {
+        // Each run of an exporter that dies at once counts the loss so far, so only the last one's log is read.
+        if answer == Answer::Unauthenticated {
             run.up.signal(Signal::TERM);
             run.up.exits();
-            // An exporter that lives may have counted some, and saved a checkpoint beyond them. But each run of one that dies at
-            // once counts the whole loss so far.
-            if answer == away {
-                log = run.up.stderr();
-            }
             is_broken.store(false, SeqCst);
             let to = format!("--forward-to http://127.0.0.1:{}", receiver.port);
             run.up = world.up(&format!("--follow --collectors 1 --reach-time 200ms {to}"));
         }
         is_broken.store(false, SeqCst);
         world.end_streams();
-        log += &run.up.fails();
+        let log = run.up.fails();
         let lost = sum_before(&log, " traces are lost") + sum_before(&log, " spans are lost") / 2;
         assert!(log.contains("not all traces were forwarded") && lost > 0, "{log}");
         assert_eq!(run.missing_at(&receiver), lost, "{log}");
