@@ -140,5 +140,6 @@ fn a_grpc_call_whose_deadline_passed_between_attempts_awaits_no_further_one() {
     };
     assert_eq!(awaits("Stock", 14), []);
     assert_eq!(awaits("Stock", 4), [OpenEnd::Callee { call: id(2), peer: Some("Stock".into()) }]);
-    assert_eq!(awaits("Tokens", 0), callee(1), "that is no attempt of the call");
+    let own_callee = OpenEnd::Callee { call: id(1), peer: Some("Stock".into()) };
+    assert_eq!(awaits("Tokens", 0), [own_callee], "that is no attempt of the call");
 }
