@@ -8,7 +8,7 @@ import struct
 import time
 
 import common
-from common import CONTROL, HOME, Backend, etg, export_otlp, spans_of
+from common import CONTROL, HOME, Backend, Request, etg, export_otlp, spans_of
 from harness import give_up, new_trace, now, option, peak_bytes, request, span, verdict
 
 size, count, length = 100_000 if CONTROL else option("size", 3_200_000), option("traces", 500), option("spans", 1)
@@ -38,7 +38,7 @@ code, _, errors = etg(
 )
 code == 0 or give_up(errors)
 backend, peak = Backend(), 0
-exporter, began = export_otlp(backend.port), now()
+exporter, began = export_otlp(backend.url), now()
 while exporter.poll() is None and now() < began + 100:
     try:
         peak = peak_bytes(exporter.pid)
@@ -47,7 +47,7 @@ while exporter.poll() is None and now() < began + 100:
     time.sleep(0.02)
 given = (HOME / "streams/a.log").stat().st_size
 verdict(
-    sum(received) > 50 * given or bool(wrong) or len(backend.arrived) != count * (length + 1),
+    sum(received) > 50 * given or bool(wrong) or len(backend.spans[""]) != count * (length + 1),
     f"{given / 1e6:.1f} MB of input became {sum(received) / 1e6:.1f} MB in {len(received)} requests and "
-    f"{now() - began:.0f} s; {len(backend.arrived)} spans, {len(wrong)} wrong; the peak was {peak >> 20} MiB",
+    f"{now() - began:.0f} s; {len(backend.spans[''])} spans, {len(wrong)} wrong; the peak was {peak >> 20} MiB",
 )

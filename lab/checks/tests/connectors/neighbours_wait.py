@@ -9,7 +9,7 @@ from common import CONTROL, Backend, export_otlp, up
 from harness import Sender, background, new_trace, now, request, span, until, verdict
 
 bad, good = new_trace(), [new_trace() for _ in range(10)]
-backend = Backend(lambda spans: (time.sleep(11) or 504) if any(it.trace_id == bad for it in spans) else None)
+backend = Backend(lambda _, spans: (time.sleep(11) or (504, b"", {})) if any(it.trace_id == bad for it in spans) else None)
 
 
 def send_others():
@@ -18,8 +18,8 @@ def send_others():
         time.sleep(0.2)
 
 
-up("--reach-time", "1s")
-export_otlp(backend.port, "--timeout", "10s")
+up("--reach-time", "1s", "--listen-otlp", "127.0.0.1:4317")
+export_otlp(backend.url, "--timeout", "10s")
 background(send_others)
 time.sleep(15)
 Sender(4317).deliver(request([span(it, 1, error=True) for it in good + [bad] * (not CONTROL)]))

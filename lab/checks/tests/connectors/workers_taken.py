@@ -14,14 +14,14 @@ workers, sent, bad = threading.Semaphore(option("workers", 8)), {}, set()
 load = {"now": 0, "most": 0, "requests": 0}
 
 
-def judge(spans):
+def judge(_, spans):
     is_bad = any(it.trace_id in bad for it in spans)
     load["now"] += is_bad
     load["most"], load["requests"] = max(load["most"], load["now"]), load["requests"] + is_bad
     with workers:
         time.sleep(6 * is_bad)
     load["now"] -= is_bad
-    return 500 if is_bad else None
+    return (500, b"", {}) if is_bad else None
 
 
 def send(seconds, bad_every=0):
@@ -33,8 +33,8 @@ def send(seconds, bad_every=0):
 
 
 backend, sender = Backend(judge), Sender(4317)
-up("--reach-time", "1s")
-export_otlp(backend.port)
+up("--reach-time", "1s", "--listen-otlp", "127.0.0.1:4317")
+export_otlp(backend.url)
 send(15)
 send(40, 0 if CONTROL else 10)
 send(25)
@@ -42,7 +42,8 @@ sent.clear()
 load.update(most=0, requests=0)
 send(90)
 until(lambda: backend.ids() >= set(sent), 20)
-waits = sorted(backend.arrived.get((id, 1), now()) - at for id, at in sent.items())
+arrived = {it.trace_id.hex(): at for at, it in reversed(backend.spans[""])}
+waits = sorted(arrived.get(id, now()) - at for id, at in sent.items())
 late = sum(it > 5 for it in waits)
 verdict(
     late > len(waits) / 10,
