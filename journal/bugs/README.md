@@ -593,3 +593,5 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md).
 | ST4 | [With `--redact`, one request takes a receiver over its budget](st4-redaction-exceeds-the-budget.md) | fixed |
 |  | [`etg verify` checked nothing after the freed start of a protobuf file](verify-after-a-freed-start.md) | fixed |
 | NJ2, NJ3, NJ4 | [Retries crowd out new traces, and a huge resource is still repeated](nj2-retries-and-huge-resources.md) | open |
+| SD6 | [An exporter reports a loss again after a restart](sd6-loss-is-reported-again-after-a-restart.md) | open |
+| SD7 | [A whole trace is held and marked if a timeout's only server span is short](sd7-short-server-span-leaves-a-timeout-open.md) | open |
