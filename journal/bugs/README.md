@@ -595,3 +595,4 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md).
 | NJ2, NJ3, NJ4 | [Retries crowd out new traces, and a huge resource is still repeated](nj2-retries-and-huge-resources.md) | open |
 | SD6 | [An exporter reports a loss again after a restart](sd6-loss-is-reported-again-after-a-restart.md) | open |
 | SD7 | [A whole trace is held and marked if a timeout's only server span is short](sd7-short-server-span-leaves-a-timeout-open.md) | open |
+|  | [A client counts as heard later than it was if the kernel's ticks lag](ticks-lag-behind-the-clock.md) | probably fixed |

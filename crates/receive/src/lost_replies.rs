@@ -337,10 +337,11 @@ fn stuck_for(
 #[cfg(target_os = "linux")]
 fn counters(socket: RawFd) -> Option<Counters> {
     const ESTABLISHED: u8 = 1;
-    /// The kernel counts these times in ticks of up to this length.
-    const TICK_MILLIS: u64 = 10;
+    /// The kernel counts these times in ticks of up to 10 ms. If the processor that counts them stalls, as a
+    /// virtual one can, another takes over only after five.
+    const LAG_MILLIS: u64 = 50;
     let (now, info) = (Instant::now(), tcp::info(socket)?);
-    let sent_ago = Duration::from_millis(u64::from(info.tcpi_last_data_sent) + TICK_MILLIS);
+    let sent_ago = Duration::from_millis(u64::from(info.tcpi_last_data_sent) + LAG_MILLIS);
     let is_acknowledged =
         info.tcpi_state == ESTABLISHED && info.tcpi_unacked == 0 && info.tcpi_bytes_acked > 0;
     let unanswered = info.tcpi_probes.max(info.tcpi_retransmits);
