@@ -54,6 +54,23 @@ Two more scenarios ran once each, on 0b3165c8 alone:
 
 ## Fresh seeds
 
+Of a little over 2,000 seeds of all kinds from 109190000, on 13e3e10f, 12 failed. That is about three times the share of the next run below. None was traced or frozen.
+
+| Seed | Breaks |
+|---|---|
+| 145109190069 | `an_expired_hold_is_marked_truthfully` |
+| 58109190042 | `an_expired_hold_is_marked_truthfully` |
+| 3319109190121 | `each_plan_is_read_few_times` |
+| 3019109190031 | `each_plan_is_read_few_times` |
+| 3036109190032 | `only_a_fault_stops_the_log` |
+| 389109190139 | `other_marks_are_truthful` |
+| 2148109190079 | `parts_are_reproducible` |
+| 2105109190059 | `progress_after_faults`, `every_error_trace` |
+| 1309109190115 | `the_log_is_trimmed` |
+| 2136109190065 | `the_log_is_trimmed` |
+| 2169109190079 | `the_log_is_trimmed` |
+| 226109190099 | `the_log_is_trimmed` |
+
 Of 3,000 seeds of all kinds from 931000000, on b15f2f04, six failed. Five are in the second table below. The other, 68931000058, breaks `other_marks_are_truthful`, and was not traced. Nor were 356071300124 and 1276077310108, which break `output_resumes_after_faults`.
 
 Of 1,070 seeds of all kinds from 842000000, on 94d941d5, four failed. None was tried on 57fcce70.

@@ -596,3 +596,18 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md).
 | SD6 | [An exporter reports a loss again after a restart](sd6-loss-is-reported-again-after-a-restart.md) | open |
 | SD7 | [A whole trace is held and marked if a timeout's only server span is short](sd7-short-server-span-leaves-a-timeout-open.md) | open |
 |  | [A client counts as heard later than it was if the kernel's ticks lag](ticks-lag-behind-the-clock.md) | probably fixed |
+| NV1 | [An attempt that has panicked ends the wait for its retry](nv1-panic-passes-for-a-success.md) | open |
+| NV2 | [An attempt on a host whose clock is ahead ends the wait for its retry](nv2-first-attempt-with-a-fast-clock.md) | open |
+| NV3 | [An attempt with its call's ID ends the wait for its retry](nv3-attempts-share-their-calls-id.md) | open |
+| NV4 | [A whole trace is held if a client leaves a proxy during a download](nv4-download-is-broken-off.md) | open |
+| NV5 | [A whole trace is held if two attempts have the same missing parent](nv5-attempts-behind-a-proxy.md) | open |
+| NW2 | [The advised rule misses in silence if a pattern follows `=`](nw2-advice-escapes-a-pattern.md) | open |
+| NW3 | [Some wildcards, lists and ranges within a pattern are accepted, and miss](nw3-wildcards-within-a-pattern.md) | open |
+| NW5 | [A pattern does not take the text 503.0 for 503](nw5-pattern-and-a-fraction.md) | open |
+| NW1 | [A large JSON request in Kafka is lost if its spans begin lines](nw1-span-on-each-line.md) | open |
+| NW4 | [Indented requests after a compact one in a Kafka record are lost](nw4-indented-after-compact.md) | open |
+| NM2 | [A longer reach resolves alerts while the failures go on](nm2-longer-reach-resolves-alerts.md) | open |
+| NM4 | [An alert that has fired since a backup never resolves after its restore](nm4-alert-outlives-a-restore.md) | open |
+| NM3 | [After a rollback, an alert resolves under another key](nm3-rollback-changes-the-group-key.md) | open |
+| NM1 | [A sampled trace that fails and is held is listed twice](nm1-sampled-and-held.md) | open |
+| NM5 | [A shorter reach soon after a restart marks whole traces](nm5-shorter-reach-marks-a-backlog.md) | open |

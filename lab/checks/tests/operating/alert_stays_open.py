@@ -1,0 +1,55 @@
+"""A service fails for 10 s, and its alert fires at a webhook. Each `groupKey` that has fired must be resolved.
+
+case=rollback: the earlier release takes over while it fires. Control: this release is restarted.
+case=restore: a backup from before the incident is put back while it fires. Control: a restart without that."""
+
+import http.server
+import json
+import shutil
+
+from checker import Process, release
+from harness import ETG, SCRATCH, SERVER, Sender, background, give_up, new_trace, now, option, request, sleep_until, span, until, verdict
+from rig import CONTROL, copy
+
+ROLLS_BACK, STORE, BACKUP = option("case", "rollback") == "rollback", SCRATCH / "etg-data/store", SCRATCH / "backup"
+FIRST, told, sender = release("57fcce70") if ROLLS_BACK else ETG, [], Sender(4317)
+
+
+class Webhook(http.server.BaseHTTPRequestHandler):
+    def do_POST(self):
+        body = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+        told.extend((it["status"], body["groupKey"]) for it in body["alerts"])
+        self.send_response(200)
+        self.send_header("Content-Length", "0")
+        self.end_headers()
+
+
+def start(program):
+    it = Process(program, "up", env={"ETG_NOTIFY_WEBHOOK": "http://127.0.0.1:9999/", "XDG_CACHE_HOME": str(SCRATCH / "cache")})
+    until(lambda: "Send spans" in it.text(), 60) or give_up(it.text())
+    return it
+
+
+def send(seconds, error=False):
+    began = now()
+    for second in range(seconds):
+        sender.deliver(request([span(new_trace(), kind=SERVER, error=error) for _ in range(5)], "pay"))
+        sleep_until(began + second + 1)
+
+
+background(http.server.ThreadingHTTPServer(("127.0.0.1", 9999), Webhook).serve_forever)
+cluster = start(FIRST)
+send(15)
+cluster.stop()
+copy(STORE, BACKUP)
+cluster = start(ETG)
+send(20)
+send(10, error=True)
+until(lambda: send(1) or told, 60) or give_up("the alert did not fire")
+cluster.stop()
+if not ROLLS_BACK and not CONTROL:
+    shutil.rmtree(STORE)
+    copy(BACKUP, STORE)
+start(ETG if CONTROL else FIRST)
+send(130)
+verdict(any(("resolved", key) not in told for _, key in told), f"130 s after the last failure, the notices are {told}")
