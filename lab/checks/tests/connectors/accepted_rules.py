@@ -1,4 +1,4 @@
-"""Each error rule must find its span, or be refused with no advice or with advice that finds it. The control has rules that are written right."""
+"""Each error rule must find its span, or be refused with no advice or with advice that finds it. The control has right rules."""
 
 import re
 import shutil

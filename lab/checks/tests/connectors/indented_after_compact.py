@@ -8,7 +8,7 @@ from harness import new_trace, say, verdict
 kafka, ids = Kafka(), [new_trace().hex() for _ in range(3)]
 topic, producer = kafka.topic("spans"), kafka.producer()
 spans = [{"traceId": it, "spanId": "01" * 8, "name": "op", "status": {"code": 2}} for it in ids]
-texts = [json.dumps({"resourceSpans": [{"scopeSpans": [{"spans": [it]}]}]}, indent=indent) for it, indent in zip(spans, (None, 2, 2))]
+texts = [json.dumps({"resourceSpans": [{"scopeSpans": [{"spans": [it]}]}]}, indent=2 if n else None) for n, it in enumerate(spans)]
 producer.produce("spans", "\n".join(texts[::-1] if CONTROL else texts).encode())
 producer.flush(30), (HOME / "stop").touch()
 up("--streams", topic, "--input", "otlp-json", "--stop-file", HOME / "stop").wait(90)
