@@ -57,7 +57,7 @@ impl<'a> Table<'a> {
             if batch.is_empty() {
                 break;
             }
-            self.complete(&window, &mut batch).await?;
+            self.complete(&window, &batch).await?;
             self.pull_ahead(&window, &mut batch, &mut allowance).await?;
             self.find_superseded(plan, &mut batch).await?;
             let (mut copies, mut looked_up) = (BTreeSet::new(), 0);
@@ -100,9 +100,11 @@ impl<'a> Table<'a> {
         owned: &[BlockId],
     ) -> Result<Option<Due>, SpillError> {
         let key = id.key(self.secret);
+        let mut needs_search = false;
         let look = |kept: &mut Kept| {
             let row = &mut kept.row;
             row.pass_owned(window);
+            needs_search = !row.pulled.is_complete;
             let Some(pending) = row.as_pending() else { return Some(false) };
             let is_error_new = owned.binary_search(&pending.first_error.1).is_ok();
             let may_act = || {
@@ -122,6 +124,8 @@ impl<'a> Table<'a> {
             key,
             id,
             is_error_new,
+            needs_search,
+            is_pending: false,
             is_chosen: false,
             was_sampled: false,
             exported_in: None,
@@ -132,14 +136,8 @@ impl<'a> Table<'a> {
     }
 
     /// Searches for the rows of `batch`, unless all are complete.
-    async fn complete(&mut self, window: &Window<'_>, batch: &mut [Due]) -> Result<(), CallError> {
-        let mut needed = Vec::new();
-        for &mut Due { key, id, .. } in batch {
-            let check = |kept: &mut Kept| {
-                needed.extend((!kept.row.pulled.is_complete).then_some(id));
-            };
-            self.rows.with(key, id, check).map_err(SpillError::from)?;
-        }
+    async fn complete(&mut self, window: &Window<'_>, batch: &[Due]) -> Result<(), CallError> {
+        let needed = Vec::from_iter(batch.iter().filter(|it| it.needs_search).map(|it| it.id));
         if needed.is_empty() { Ok(()) } else { self.search(window.plan, needed).await }
     }
 
@@ -154,7 +152,8 @@ impl<'a> Table<'a> {
         for mut due @ Due { key, id, .. } in batch.drain(..) {
             let look = |kept: &mut Kept| {
                 let row = &mut kept.row;
-                if row.as_pending().is_some() && !row.is_ready(window) {
+                due.is_pending = row.as_pending().is_some();
+                if due.is_pending && !row.is_ready(window) {
                     self.holds.note(kept, window);
                     return false;
                 }
@@ -183,7 +182,7 @@ impl<'a> Table<'a> {
     /// In a replay, every span of theirs is a copy and takes memory.
     fn rows_whose_copies_fit(&mut self, plan: &Plan, batch: &[Due]) -> Result<usize, SpillError> {
         let mut room = copies_max(&self.assembler.limits) as u64;
-        for (count, due) in (1..).zip(batch) {
+        for (count, due) in (1..).zip(batch).filter(|it| it.1.may_have_copies()) {
             let entries = |Kept { row, .. }: &mut Kept| {
                 due.copies_from(row, plan).map(|_| row.pulled.entries())
             };
@@ -238,7 +237,7 @@ impl<'a> Table<'a> {
         class: Class,
     ) -> Result<BTreeSet<TraceKey>, CallError> {
         let (mut keys, mut copies) = (Vec::new(), BTreeSet::new());
-        for &Due { key, id, exported_in, .. } in batch {
+        for &Due { key, id, exported_in, .. } in batch.iter().filter(|it| it.may_have_copies()) {
             let may_repeat = |it: &mut Kept| match it.row.as_pending() {
                 Some(_) => class == Class::Sampled && exported_in.is_some(),
                 None => it.spans.bytes > 0 && it.row.class() == class,

@@ -46,6 +46,10 @@ pub struct Due {
     pub id: TraceId,
     /// The window owns its first error.
     pub is_error_new: bool,
+    /// Its earlier spans have not been searched for yet.
+    pub needs_search: bool,
+    /// No search has found it to be released.
+    pub is_pending: bool,
     /// It is pulled ahead for the sake of a snapshot.
     pub is_chosen: bool,
     /// How the sample would have drawn it, had it been healthy.
@@ -61,6 +65,11 @@ pub struct Due {
 }
 
 impl Due {
+    /// False only if none of its spans was output before. This needs no look at the row, which may be on disk.
+    pub fn may_have_copies(&self) -> bool {
+        !self.is_pending || self.exported_in.is_some()
+    }
+
     /// The first window that can have output a span of its `row`, if that matters.
     pub fn copies_from(&self, row: &Row, plan: &Plan) -> Option<WindowId> {
         let table = plan.table.as_ref().filter(|_| self.exported_in.is_some());
