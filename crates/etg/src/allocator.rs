@@ -90,6 +90,8 @@ fn resident_bytes() -> Option<u64> {
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
 #[allow(unsafe_code, reason = "the allocator has no safe interface")]
 mod glibc {
+    use std::ops::Range;
+
     /// A larger block is returned to the kernel when it is freed.
     pub fn keep_blocks_up_to(bytes: u64) {
         // SAFETY: each call sets one number under the heap's lock, and any value of it is valid.
@@ -111,16 +113,39 @@ mod glibc {
 
     /// Takes the program's code and constants out of its resident memory. What is used again comes back from the page cache.
     pub fn unmap_code() {
-        extern "C" fn unmap(
+        static CODE: std::sync::OnceLock<Vec<Range<usize>>> = std::sync::OnceLock::new();
+        let code = CODE.get_or_init(|| read_only_segments().into_iter().inspect(divide).collect());
+        for pages in code {
+            // SAFETY: these pages were never writable, so they read the same afterwards.
+            unsafe { libc::madvise(pages.start as *mut _, pages.len(), libc::MADV_DONTNEED) };
+        }
+    }
+
+    /// Makes many small mappings of `pages`. The page cache can hold a file in pieces of megabytes, and one
+    /// access makes all of such a piece resident, as far as it lies in the same mapping.
+    fn divide(pages: &Range<usize>) {
+        let bytes = rustix::param::page_size().max(64 << 10);
+        // The kernel joins neighbours unless their flags differ.
+        for start in (pages.start + bytes..pages.end).step_by(2 * bytes) {
+            let length = bytes.min(pages.end - start);
+            // SAFETY: this flag only keeps pages out of core dumps, which by default have no code anyway.
+            unsafe { libc::madvise(start as *mut _, length, libc::MADV_DONTDUMP) };
+        }
+    }
+
+    /// The addresses of the whole pages in each of the program's segments that is not writable.
+    fn read_only_segments() -> Vec<Range<usize>> {
+        extern "C" fn gather(
             program: *mut libc::dl_phdr_info,
             _: usize,
-            _: *mut libc::c_void,
+            segments: *mut libc::c_void,
         ) -> i32 {
-            // SAFETY: glibc passes a valid description, with so many headers.
-            let (program, headers) = unsafe {
+            // SAFETY: glibc passes a valid description, with so many headers, and the caller's list.
+            let (program, headers, segments) = unsafe {
                 (
                     &*program,
                     std::slice::from_raw_parts((*program).dlpi_phdr, (*program).dlpi_phnum.into()),
+                    &mut *segments.cast::<Vec<Range<usize>>>(),
                 )
             };
             let page = rustix::param::page_size();
@@ -129,18 +154,16 @@ mod glibc {
                 .filter(|it| it.p_type == libc::PT_LOAD && it.p_flags & libc::PF_W == 0)
             {
                 let start = (program.dlpi_addr + it.p_vaddr) as usize;
-                let (first, end) =
-                    (start.next_multiple_of(page), (start + it.p_filesz as usize) / page * page);
-                // SAFETY: these pages lie wholly in a segment that was never writable, so they read the same afterwards.
-                unsafe {
-                    libc::madvise(first as *mut _, end.saturating_sub(first), libc::MADV_DONTNEED)
-                };
+                let end = start + it.p_filesz as usize;
+                segments.push(start.next_multiple_of(page)..end / page * page);
             }
             // The first object is the program itself, and the libraries after it are small.
             1
         }
-        // SAFETY: the callback uses no data of its caller.
-        unsafe { libc::dl_iterate_phdr(Some(unmap), std::ptr::null_mut()) };
+        let mut segments = Vec::<Range<usize>>::new();
+        // SAFETY: the callback takes its data for just this type, and does not keep it.
+        unsafe { libc::dl_iterate_phdr(Some(gather), (&raw mut segments).cast()) };
+        segments
     }
 }
 
