@@ -14,3 +14,6 @@ No fix was built. These were considered on paper.
 | A Bloom filter of the spans | A false match would leave a span uncounted |
 | An ID for each resource or scope of a request | A batch can be cut anywhere |
 | The shards find the copies, by their postings | That could work within the lookback. But shards would need the hashes of all spans of every trace that is in two blocks, and the totals, which may never fall, would have to wait for all shards |
+
+**A prototype of the first option.** The leader's set of requests alone was given an ID for each span, at 1M spans a second whose ends were spread over 5 s, with 16 MiB.
+On a busy machine, each second of traffic took its one thread 2 s, so the counts would never catch up. A record's tally could not leave single spans out either.

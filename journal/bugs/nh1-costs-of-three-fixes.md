@@ -12,4 +12,6 @@
 
 **Left to try.** For NH5, comparing the checksum of the old cursor. For NH7, keeping all sets of a plan compiled, and making a change wait while too many overlap.
 
+**Tried.** Drafts passed the cases NH5 and NH7, but were not checked further and are not part of the program. That of NH5 counted a cut file's rewound spans twice if they were over an hour old. That of NH7 gave waits of 7 s, but still took 67 MB.
+
 **Tests.** The cases NH1, NH5 and NH7.

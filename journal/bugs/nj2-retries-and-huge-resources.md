@@ -12,4 +12,6 @@
 
 **Left to try.** Objects that have stalled several times could go one at a time, and rest. A trace that adds only a known resource need not close a batch.
 
+**Tried.** An attempt at NJ3 left 439 late traces of 441. A draft for NJ4 shortened the wait from 22 to 12 s, for a lone hang only. Neither is part of the program.
+
 **Tests.** The cases NJ2, NJ3 and NJ4.

@@ -20,3 +20,6 @@
 
 **What remains.** A trace that was dropped with over 1,000 spans is judged again only at a trigger ([NA2](na2-judging-again-delays-errors.md)). The script `sampled::a_later_span_completes_an_and_in_a_larger_trace` is expected to fail.
 Spans that are over a lookback apart are not judged together, nor are spans beyond a reach without a lookback.
+
+**An attempt for large traces, which was undone.** Each part left large traces undecided until they had 50,000 spans together. In one run of the case NA2 on a busy machine, error traces then waited up to 26 s, and 8 s in its control.
+The assembler took 11 s of CPU against 2. A smaller sum was not tried. Nor was recording the evidence with the drop: a row cannot pull only new blocks, and without the old spans a copy would count twice towards `span_count`.
