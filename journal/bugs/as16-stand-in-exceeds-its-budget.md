@@ -35,3 +35,10 @@ A later profile of the backlog had 20 MiB in the calls and excerpts of open wind
 **What remains.** The backlog with 48 still exceeds the budget, and one with 24 took 73 MiB. With 48, the first profile also had SQLite's connections (4.2 MiB), the leader's waiting calls (5 MiB), each table's listed blocks (3.5 MiB) and its groups of holds (2 MiB). None of those is divided among the tables. The program's resident code took another 15 to 30 MiB. A whole fix must bound the tables that are open at once.
 
 **Tests.** `the_filter_does_not_grow_as_rows_pass_through_the_database` and the planner's `dozens_of_shards_run_ahead_only_if_the_budget_has_room_for_their_calls` fail without their fixes. Only the test of the program above covers the other changes.
+
+**A later failure.** That test failed once more, and its message was not kept. Over twenty further runs passed, but they were near both of its limits.
+
+- Resident code took up to 34 MiB from a freshly written file on ext4, and 12 to 21 MiB from tmpfs. Probably a fault maps a whole large folio. So `etg/src/allocator.rs` now divides the code into mappings of 64 KiB. The peak fell from 57.3, 57.7 and 58.0 MiB to 49.7, 49.7 and 51.6. The further page faults were not timed.
+- Runs took up to 96 s on a busy machine, and may take 180. A batch has at least 1,024 rows, which do not fit so small a table, so each pass over it fetched them all from the database. Three passes now skip the rows that do not concern them. Side by side, runs took 43 to 48 s in place of 58 to 60.
+
+Neither change has a test that always fails without it.
