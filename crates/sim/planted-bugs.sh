@@ -730,7 +730,7 @@ plant table-is-rebuilt-for-each-window 'takes_100_ms a_burst_on_a_slow_bucket la
 
 file=assembler/src/table/deciding.rs
 plant rows-are-pulled-for-each-decision 'a_burst_of_timeouts each_window_of_a_backlog long_lived_traces' \
-    '!kept.row.pulled.is_complete' '{ kept.row.pulled = Default::default(); true }'
+    '!row.pulled.is_complete' '{ row.pulled = Default::default(); true }'
 
 file=assembler/src/table/restoring.rs
 plant rows-are-not-restored 'does_not_pull_the_held_traces_again comes_out_whole_through_any_takeover' \
