@@ -435,7 +435,7 @@ plant snapshots-are-not-written keeps_its_first_spans \
 plant large-trace-is-not-marked a_leaked_id_that_fails_late \
     'is_unsure || !has_expired && !is_whole' 'false'
 plant large-trace-is-not-held a_large_trace_is_held \
-    'self.pulled.is_over_the_cap(window.plan.version)' 'self.pulled.is_large()'
+    'self.pulled.is_over_the_cap()' 'self.pulled.is_large()'
 plant leaked-id-has-no-cap a_leaked_id_that_fails_late \
     'self.is_too_large(window) || self.last_limit(window).is_some_and(|it| window.has_come(it))' 'self.last_limit(window).is_some_and(|it| window.has_come(it))'
 plant hold-runs-from-the-error a_job_that_outlasts \
@@ -447,7 +447,7 @@ plant further-error-renews-nothing 'a_chain_of_copies a_further_error_in_lines' 
 plant early-start-marks-nothing a_trace_whose_start_has_left \
     'findings.has_begun_early' 'false'
 plant links-are-ignored a_consumer_in_another_trace \
-    'self.pulled.has_link(link, window.plan.version) || self.ahead.iter().any(|it| it.1 == link)' 'false'
+    'self.pulled.has(link) || self.ahead.iter().any(|it| it.1 == link)' 'false'
 plant every-trace-lacks-a-span 'although_its_time_is_vague would_have_joined_it' \
     'self.ahead.iter().any(|it| it.1.kind() == EntryKind::Undecodable)' 'true'
 plant dropped-spans-mark-nothing 'have_dropped_their_spans longer_than_senders_retry no_unmarked_fragment a_request_hangs_in_a_receiver' \
@@ -530,7 +530,8 @@ plant a-proxy-excuses-its-timeouts 'had_behind_the_proxy behind_the_proxy_revoke
 plant a-missing-producer-is-confirmed always_runs_after_the_lookback 'self.is_job' 'false'
 
 file=assembler/src/table/survey.rs
-plant any-start-counts missing_or_in_the_wrong_unit 'self.window.plan.version == Version::V10' 'true'
+plant any-start-counts missing_or_in_the_wrong_unit \
+    'duration_nanos(facts.start_nanos, facts.end_nanos).is_some()' 'true' 'is_possible_time(facts.start_nanos)' 'true'
 
 file=core/src/learned.rs
 plant late-callees-are-never-usual have_all_been_late_records \
@@ -722,7 +723,7 @@ plant backlog-is-owned-at-once only_a_little_too_large \
 
 file=table/src/row.rs
 plant late-span-has-its-trace-searched a_leaked_trace_id \
-    'past.is_recent(plan) || plan.version < Version::V14' 'false'
+    'has_missed_none = past.is_recent(plan)' 'has_missed_none = false'
 
 file=assembler/src/table/worker.rs
 plant table-is-rebuilt-for-each-window 'takes_100_ms a_burst_on_a_slow_bucket later_errors' \
@@ -1013,8 +1014,9 @@ plant records-expire-with-their-traces although_retention_has_deleted_its \
 plant records-outlive-the-patience expire_with_the_senders_patience \
     'plan.settings.senders.patience_millis' '3_600_000'
 file=table/src/row.rs
-plant delayed-span-does-not-renew watched_for_another_lookback 'plan.version >= Version::V14' 'false'
-plant delayed-span-searches-nothing does_not_hide_the_lookback 'plan.version < Version::V14' 'true'
+plant delayed-span-does-not-renew watched_for_another_lookback \
+    '!released.past.is_recent(plan) ||' 'released.past.is_recent(plan) &&'
+plant delayed-span-searches-nothing does_not_hide_the_lookback 'has_missed_none = past.is_recent(plan)' 'has_missed_none = true'
 plant watched-trace-is-never-renewed between_its_renewals 'table.watched.keeps_beyond(active_in, plan.time)' \
     'table.watched.keeps_beyond(active_in, LogicalTime(0))'
 file=planner/src/planning.rs
@@ -1025,6 +1027,6 @@ file=leader/src/reading.rs plant slow-collector-is-not-overruled behind_removes_
 # The space that saved rows take.
 file=assembler/src/table/held.rs
 plant rows-are-saved-whole in_proportion_to_its_length 'kept.saved_in == Some(epoch)' 'false'
-plant rows-are-never-rewritten that_are_released_meanwhile 'self.is_rewrite_due(plan)' 'false'
+plant rows-are-never-rewritten that_are_released_meanwhile 'self.is_rewrite_due()' 'false'
 file=assembler/src/table/restoring.rs plant increments-are-not-restored saved_in_pieces 'series.len() > 1' 'false'
 file=assembler/src/table/held.rs plant copies-are-not-carried-over has_become_too_large 'unsaved.push(key)' '()'

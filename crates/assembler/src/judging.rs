@@ -1,6 +1,6 @@
 //! The verdict of the sampling policies on a trace that is assembled.
 
-use etg_core::{Export, OutputCounts, Plan, Shedding, TraceNotes, Version};
+use etg_core::{Export, OutputCounts, Plan, Shedding, TraceNotes};
 use etg_lsm::Arena;
 use etg_policy::{
     Arrival, Demand, Evidence, LimitSet, Policies, RateLimits, Shares, Threshold, Trial, Verdict,
@@ -18,13 +18,12 @@ pub struct Judge<'a> {
     scanner: SpanScanner<'a>,
     /// The fields around the last span, with references for large ones.
     context: Option<[Vec<u8>; 3]>,
-    /// What the shard's traces have lately asked of the rate limits, in a window before version 14.
-    pub demand: Demand,
-    /// The rate limits of a later window.
+    /// What the shard's traces have lately asked of the rate limits, if the reach is in lines.
+    demand: Demand,
+    /// The rate limits, if the reach is in time.
     pub limits: Option<RateLimits>,
     /// The evidence of the last trace that it has judged, and what those limits gave it.
     last: (Evidence, Shares),
-    version: Version,
     shards: u32,
     /// The matches of each policy.
     counts: OutputCounts,
@@ -43,7 +42,6 @@ impl<'a> Judge<'a> {
             demand: Demand::default(),
             limits: None,
             last: Default::default(),
-            version: plan.version,
             shards: plan.shards,
             counts: OutputCounts::default(),
             shed_traces: 0.0,
@@ -127,17 +125,13 @@ impl<'a> Judge<'a> {
     pub fn for_error(&self, id: TraceId, notes: TraceNotes) -> TraceNotes {
         let export = match notes.export {
             Export::Dropped => Export::Dropped,
-            _ if self.version < Version::V14 => Export::default(),
             _ => Export::Sent(Trial::threshold_of_spared(id.to_otlp(), &[self.last_trial()]).0),
         };
         TraceNotes { export, ..notes }
     }
 
-    fn notes(&mut self, mut verdict: Verdict, evidence: &Evidence) -> TraceNotes {
+    fn notes(&mut self, verdict: Verdict, evidence: &Evidence) -> TraceNotes {
         self.last.0 = *evidence;
-        if self.version < Version::V14 {
-            verdict.threshold = verdict.threshold_v13;
-        }
         verdict
             .kept_by
             .iter()

@@ -25,7 +25,7 @@ impl SeenHashes {
     }
 
     /// Whether further hashes go into the database.
-    pub fn is_memory_full(&self) -> bool {
+    fn is_memory_full(&self) -> bool {
         self.first.len() >= HASHES_MAX
     }
 

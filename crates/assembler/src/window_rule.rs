@@ -11,7 +11,7 @@ mod sampling;
 use std::borrow::Cow;
 use std::collections::BTreeSet;
 
-use etg_core::{BlockEntry, DecodeError, Doubt, Doubts, Evidence, Plan, Version};
+use etg_core::{BlockEntry, DecodeError, Doubt, Doubts, Evidence, Plan};
 use etg_index::{EntryHash, EntryKind, FingerprintSet};
 use etg_lsm::Arena;
 use etg_rpc::Watchdog;
@@ -102,8 +102,7 @@ impl<'store> PartMaker<'_, 'store> {
             for entry in &listing.blocks {
                 let block = &entry.indexed.block;
                 let is_read = entry.lines_at(&plan.streams[block.stream.index()].read).is_some();
-                is_near_gap |=
-                    is_read && (gaps.has_lost(block) || block.counts.may_hide_spans(plan.version));
+                is_near_gap |= is_read && (gaps.has_lost(block) || block.counts.may_hide_spans());
                 candidates += block.counts.errors
                     * u64::from(Errors::Candidates.may_be_in(&self.puller, entry));
             }
@@ -177,8 +176,7 @@ impl<'store> PartMaker<'_, 'store> {
     ) -> Result<(), CallError> {
         let (mut sorted, mut steps) = (self.sorters.spans.sorted().await?, 0);
         let (mut trace, mut evidence, mut is_open) = (None, Evidence::NONE, false);
-        let version = self.puller.plan.version;
-        let mut copies = Copies::new(version);
+        let mut copies = Copies::default();
         let mut facts = SortedFacts::new(self.sorters.errors.sorted().await?);
         while let Some((key, item)) = sorted.next_owning_giants()? {
             if trace != Some(key.trace_id()) {
@@ -204,7 +202,7 @@ impl<'store> PartMaker<'_, 'store> {
                     self.part.set_trace_notes(id, &judge.for_error(id, notes));
                 }
                 is_open = true;
-                copies = Copies::new(version);
+                copies = Copies::default();
             }
             if is_open
                 && (self.format == Format::Lines || copies.is_first(key.start_time(), &item)?)
@@ -244,21 +242,15 @@ fn parse_apart(item: &[u8]) -> Option<([&[u8]; 3], &[u8])> {
 
 /// Recognises the copies among the sorted OTLP spans of one trace. They have the same start time, so only the spans with
 /// one start time are compared.
+#[derive(Default)]
 struct Copies {
-    version: Version,
     start_time: u64,
     seen: SeenHashes,
 }
 
 impl Copies {
-    fn new(version: Version) -> Self {
-        Self { version, start_time: 0, seen: SeenHashes::default() }
-    }
-
     fn is_first(&mut self, start_time: u64, item: &[u8]) -> Result<bool, SpillError> {
-        // Earlier versions forgot all spans at that point, and a repair must make their parts as they did.
-        let forgets = self.version < Version::V14 && self.seen.is_memory_full();
-        if std::mem::replace(&mut self.start_time, start_time) != start_time || forgets {
+        if std::mem::replace(&mut self.start_time, start_time) != start_time {
             self.seen = SeenHashes::default();
         }
         Ok(self.seen.insert(EntryHash(identity(item)))?)
@@ -390,12 +382,9 @@ mod tests {
 
     #[test]
     fn copies_count_once_however_many_spans_have_one_start_time() {
-        let output = |version| {
-            let (mut copies, twice) =
-                (Copies::new(version), (0..=HASHES_MAX).chain(0..=HASHES_MAX));
-            twice.filter(|it| copies.is_first(1, it.to_string().as_bytes()).unwrap()).count()
-        };
-        assert_eq!(output(Version::NEWEST), HASHES_MAX + 1);
-        assert!(output(Version::V13) > 2 * HASHES_MAX);
+        let (mut copies, twice) = (Copies::default(), (0..=HASHES_MAX).chain(0..=HASHES_MAX));
+        let output =
+            twice.filter(|it| copies.is_first(1, it.to_string().as_bytes()).unwrap()).count();
+        assert_eq!(output, HASHES_MAX + 1);
     }
 }

@@ -43,9 +43,9 @@ pub struct Counts {
 crate::growable!(Counts);
 
 impl Counts {
-    /// Whether spans of unknown traces may be hidden here, so that a window of this `version` marks the traces nearby.
-    pub fn may_hide_spans(&self, version: crate::Version) -> bool {
-        self.skipped_records > 0 || version >= crate::Version::V14 && self.glued_lines > 0
+    /// Whether spans of unknown traces may be hidden here, so that the traces nearby are marked.
+    pub fn may_hide_spans(&self) -> bool {
+        self.skipped_records > 0 || self.glued_lines > 0
     }
 }
 

@@ -32,15 +32,17 @@ impl Version {
     /// - The limit on exports tells a backlog from a flood by the failures' own times.
     /// - With policies, the high half of a part's digest covers only the error traces' spans and marks.
     pub const V13: Self = Self(13);
-    /// Its windows follow the rules that the changelog lists under version 14.
+    /// The last in which each window kept the rules of its own version.
     pub const V14: Self = Self(14);
+    /// The first that covers only formats.
+    pub const V15: Self = Self(15);
 
     /// The oldest that this release reads.
     pub const OLDEST: Self = Self::V10;
     /// The oldest that it writes. An older store is raised to this one by the first write.
-    pub const OLDEST_WRITTEN: Self = Self::V12;
+    pub const OLDEST_WRITTEN: Self = Self::V15;
     /// The newest that it knows, and that of a new store.
-    pub const NEWEST: Self = Self::V14;
+    pub const NEWEST: Self = Self::V15;
 
     /// The version of new windows in a store whose manifest has this one.
     pub fn written(self) -> Self {

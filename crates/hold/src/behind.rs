@@ -13,7 +13,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use etg_core::{Sighting, Signature, Verdict, Verdicts, Version};
+use etg_core::{Sighting, Signature, Verdict, Verdicts};
 
 use crate::outline::{ExitKind, Outline, Sorted};
 use crate::span::SpanId;
@@ -33,7 +33,6 @@ pub(crate) struct Unpaired<'a> {
     orphans: Vec<&'a Outline>,
     /// There are more calls than these.
     has_overflowed: bool,
-    version: Version,
 }
 
 struct Call<'a> {
@@ -78,7 +77,7 @@ impl<'a> Unpaired<'a> {
             call.top = ancestors.take(DEPTH_MAX).last().map_or(call.top, |it| it.id);
         }
         calls.sort_by_key(|it| (it.is_abandoned, it.span.times.1));
-        Self { calls, orphans, has_overflowed, version: spans.version }
+        Self { calls, orphans, has_overflowed }
     }
 
     /// What the trace shows of a span behind each peer that it has called, by the signature [of that](Signature::behind).
@@ -112,8 +111,7 @@ impl<'a> Unpaired<'a> {
         let (mut orphans, mut answered) = (self.orphans.clone(), BTreeSet::new());
         // An orphan that began during calls to other peers alone is rather behind those.
         orphans.retain(|orphan| {
-            self.version < Version::V14
-                || calls.iter().any(|it| it.seems_to_lead_to(orphan))
+            calls.iter().any(|it| it.seems_to_lead_to(orphan))
                 || !self.calls.iter().any(|it| it.seems_to_lead_to(orphan))
         });
         for leads_to in [Call::seems_to_lead_to, Call::may_lead_to] {

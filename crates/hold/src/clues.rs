@@ -9,7 +9,7 @@
 //! of a call that has timed out, where only the length of a server span beneath a nested request, or of one that invites a
 //! retry, shows that there was none.
 
-use etg_core::{Verdict, Verdicts, Version};
+use etg_core::{Verdict, Verdicts};
 
 use crate::open_ends::{expected, is_doubted};
 use crate::outline::{CallEnd, Exit, ExitKind, Outline};
@@ -96,13 +96,8 @@ impl Ask {
 }
 
 impl Outline {
-    /// What it says about itself and its parent. `is_linked`, `verdicts` and `version` are as for [`examine`](crate::examine).
-    pub fn clues(
-        &self,
-        is_linked: impl Fn(SpanId) -> bool,
-        verdicts: &Verdicts,
-        version: Version,
-    ) -> Vec<Clue> {
+    /// What it says about itself and its parent. `is_linked` and `verdicts` are as for [`examine`](crate::examine).
+    pub fn clues(&self, is_linked: impl Fn(SpanId) -> bool, verdicts: &Verdicts) -> Vec<Clue> {
         let mut clues = Vec::new();
         let mut say = |id: SpanId, kind: u64, number: u32, is_so: bool| {
             let (about, says) = (u64::from_be_bytes(id.0), kind << 32 | u64::from(number));
@@ -116,7 +111,7 @@ impl Outline {
             let verdict = entry.and_then(|it| it.verdict(verdicts));
             let ask = Ask::of(None, verdict, entry.is_some_and(|it| it.is_from_outside));
             say(parent, MUST_EXIST, ask.number(), true);
-            let is_finished = version >= Version::V11 && self.is_finished_request();
+            let is_finished = self.is_finished_request();
             let (is_entry, lasted) = (entry.is_some(), duration_millis(self.nanos()));
             say(parent, HAS_ENTRY, 0, is_entry);
             say(parent, HAS_ENTRY_UNTIL, millis(self.times.1), is_entry && !self.invites_retry);

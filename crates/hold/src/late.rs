@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use etg_core::{Awaited, Lack, Signature, Version};
+use etg_core::{Awaited, Lack, Signature};
 
-use crate::open_ends::counted_consumers_max;
+use crate::open_ends::COUNTED_CONSUMERS_MAX;
 use crate::outline::Service;
 use crate::span::{SpanFacts, SpanId, SpanKind};
 
@@ -22,28 +22,20 @@ pub struct LateAnswers {
     /// The messages beneath which a plain server span has come. A lack does not tell whether that is a consumer or has
     /// answered a call of the producer. So it revokes an excuse, but counts as no further group.
     possibly_consumed: BTreeSet<Signature>,
-    groups_max: usize,
 }
 
 impl LateAnswers {
-    /// No late span has answered `lacks` yet. They are counted as the windows of `version` do.
-    pub fn new(lacks: &[Lack], version: Version) -> Self {
+    /// No late span has answered `lacks` yet.
+    pub fn new(lacks: &[Lack]) -> Self {
         let lacks = lacks.iter().map(|it| (it.groups.len(), it.clone())).collect();
         let (calls, parents, possibly_consumed) = Default::default();
-        Self {
-            lacks,
-            calls,
-            parents,
-            possibly_consumed,
-            groups_max: counted_consumers_max(version),
-        }
+        Self { lacks, calls, parents, possibly_consumed }
     }
 
     /// Takes in a late span of this `service`.
     pub fn add(&mut self, span: &SpanFacts, service: impl Fn() -> Service) {
         let mut is_explained = false;
-        let is_plain_server =
-            span.version >= Version::V14 && span.kind == SpanKind::Server && !span.is_job();
+        let is_plain_server = span.kind == SpanKind::Server && !span.is_job();
         for (before, lack) in &mut self.lacks {
             let (id, awaited) = (SpanId(lack.span_id), lack.signature.awaited());
             let is_answer = match awaited {
@@ -63,7 +55,7 @@ impl LateAnswers {
                 self.possibly_consumed.extend((*before == 0).then_some(lack.signature));
             } else if is_answer {
                 let group = (awaited == Awaited::Consumer).then(|| span.group(service()));
-                add_group(&mut lack.groups, group, self.groups_max);
+                add_group(&mut lack.groups, group);
                 lack.was_linked |= span.has_links;
             }
             is_explained |= is_answer && awaited != Awaited::Parent;
@@ -88,12 +80,12 @@ impl LateAnswers {
             || !self.parents.is_subset(&self.calls);
         for (before, mut lack) in self.lacks {
             if has_orphan && lack.signature.awaited() == Awaited::Behind {
-                add_group(&mut lack.groups, None, self.groups_max);
+                add_group(&mut lack.groups, None);
             }
             let is_message = lack.signature.awaited() == Awaited::Consumer;
             if is_message && !lack.was_linked && is_linked(SpanId(lack.span_id)) {
                 lack.was_linked = true;
-                add_group(&mut lack.groups, None, self.groups_max);
+                add_group(&mut lack.groups, None);
             }
             if lack.groups.len() > before {
                 let most = gained.entry(lack.signature).or_default();
@@ -106,10 +98,10 @@ impl LateAnswers {
 }
 
 /// Keeps the least of the `groups`, in order.
-fn add_group(groups: &mut Vec<Option<u32>>, group: Option<u32>, groups_max: usize) {
+fn add_group(groups: &mut Vec<Option<u32>>, group: Option<u32>) {
     if !groups.contains(&group) {
         groups.push(group);
         groups.sort_unstable();
-        groups.truncate(groups_max);
+        groups.truncate(COUNTED_CONSUMERS_MAX);
     }
 }

@@ -67,7 +67,6 @@ mod span;
 #[cfg(test)]
 mod tests;
 mod upstream;
-mod v10;
 
 pub use absentees::{Absentee, absentees};
 pub use clues::{Clue, Reckoning};

@@ -11,9 +11,9 @@
 
 use std::collections::BTreeSet;
 
-use etg_core::{Verdict, Verdicts, Version};
+use etg_core::{Verdict, Verdicts};
 
-use crate::behind::{COMPARED_MAX, is_within};
+use crate::behind::is_within;
 use crate::outline::{Outline, Sorted};
 use crate::span::SpanId;
 
@@ -23,21 +23,16 @@ pub(crate) struct UnservedCalls<'a> {
     doubtful: Calls<'a>,
     /// Those whose peer may yet send its spans.
     others: Calls<'a>,
-    version: Version,
 }
 
 impl<'a> UnservedCalls<'a> {
     pub fn of(spans: &'a Sorted, served: &BTreeSet<SpanId>, verdicts: &Verdicts) -> Self {
-        let ([mut excused, mut doubtful, mut others], version) =
-            (<[Vec<_>; 3]>::default(), spans.version);
+        let [mut excused, mut doubtful, mut others] = <[Vec<_>; 3]>::default();
         for call in spans.iter() {
             let exit = call.exit.filter(|it| it.kind.is_call() && !served.contains(&call.id));
             let Some(exit) = exit else { continue };
             let learned = exit.signature.and_then(|it| verdicts.of(it));
             match exit.has_silent_peer.then_some(Verdict::Excused).or(learned) {
-                _ if version < Version::V14 && excused.len() + doubtful.len() == COMPARED_MAX => {
-                    break;
-                }
                 Some(Verdict::Excused) => excused.push(call),
                 Some(verdict) if verdict.is_doubtful() => doubtful.push(call),
                 // A client span that is no request and names no peer is rather a step of one, such as a handshake.
@@ -45,17 +40,13 @@ impl<'a> UnservedCalls<'a> {
             }
         }
         let [excused, doubtful, others] = [excused, doubtful, others].map(Calls::new);
-        Self { excused, doubtful, others, version }
+        Self { excused, doubtful, others }
     }
 
     /// Set if the missing parent of `orphan` is excused, and then whether that is doubtful.
     pub fn excuse(&self, orphan: &Outline) -> Option<bool> {
         let [is_excused, is_doubtful] = [&self.excused, &self.doubtful].map(|it| it.cover(orphan));
-        match self.version >= Version::V14 {
-            _ if !is_excused && !is_doubtful => None,
-            true => (!self.others.cover(orphan)).then_some(is_doubtful),
-            false => Some(!is_excused),
-        }
+        ((is_excused || is_doubtful) && !self.others.cover(orphan)).then_some(is_doubtful)
     }
 }
 

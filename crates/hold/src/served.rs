@@ -17,7 +17,7 @@
 
 use std::collections::BTreeSet;
 
-use etg_core::{Verdict, Verdicts, Version};
+use etg_core::{Verdict, Verdicts};
 
 use crate::outline::{ExitKind, Outline, Sorted};
 use crate::span::SpanId;
@@ -86,8 +86,7 @@ pub(crate) fn served_calls(spans: &Sorted, verdicts: &Verdicts) -> BTreeSet<Span
 /// Whether `span` is a request that is judged in the place of its parent, if it took so many `nanos`.
 fn carries_out(span: &Outline, nanos: u64, spans: &Sorted, verdicts: &Verdicts) -> bool {
     let is_in_place_of = |call: &Outline| {
-        let is_of_running_callee = spans.version >= Version::V11
-            && span.is_finished_request()
+        let is_of_running_callee = span.is_finished_request()
             && call.service != span.service
             && call.exit.is_some_and(|it| it.kind == ExitKind::Abandoned);
         // A further attempt would get no server span either.

@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 use std::fmt;
 use std::time::Duration;
 
-use etg_core::{Awaited, Signature, Version};
+use etg_core::{Awaited, Signature};
 
 use crate::conventions::{Conventions, Outcome};
 
@@ -80,8 +80,6 @@ pub struct SpanFacts<'a> {
     pub(crate) service: Option<Vec<u8>>,
     /// What its name and its attributes say.
     pub(crate) conventions: Conventions<'a>,
-    /// That of the plan under which it is read.
-    pub(crate) version: Version,
 }
 
 impl SpanFacts<'_> {
@@ -117,8 +115,7 @@ impl SpanFacts<'_> {
                 Outcome::Unavailable => {
                     let Conventions { ending, status_message, .. } = &self.conventions;
                     let is_slow = self.duration >= SLOW_FAILURE;
-                    self.version >= Version::V11
-                        && self.may_have_timed_out(duration_min)
+                    self.may_have_timed_out(duration_min)
                         && (is_slow || ending.is_unavailable_by_timeout(status_message))
                 }
                 Outcome::Unknown => may_have_been_sent && self.is_error,
@@ -127,8 +124,7 @@ impl SpanFacts<'_> {
 
     /// Whether it lasted long enough for a timeout that it reports.
     fn may_have_timed_out(&self, duration_min: Duration) -> bool {
-        self.duration >= duration_min
-            || self.version >= Version::V14 && self.duration >= TIMEOUT_MIN
+        self.duration >= duration_min || self.duration >= TIMEOUT_MIN
     }
 
     /// Whether this is a server span that has stopped waiting for an upstream, if it had one. An application's span says
@@ -136,14 +132,13 @@ impl SpanFacts<'_> {
     pub(crate) fn has_given_up(&self, duration_min: Duration) -> bool {
         let ending = &self.conventions.ending;
         self.kind == SpanKind::Server
-            && self.version >= Version::V11
             && (ending.is_abandoned_by_proxy()
                 || ending.has_proxy_status() && self.may_have_timed_out(duration_min))
     }
 
     /// Whether this is the entry of a job, whose parent may have ended any time before.
     pub(crate) fn is_job(&self) -> bool {
-        self.version >= Version::V11 && (self.is_consumer() || self.conventions.names_queue())
+        self.is_consumer() || self.conventions.names_queue()
     }
 
     /// The signature of the messages to the queue that a job names.

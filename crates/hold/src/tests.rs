@@ -1,7 +1,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use etg_core::{Awaited, Signature, Verdict, Verdicts, Version};
+use etg_core::{Awaited, Signature, Verdict, Verdicts};
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::select;
@@ -40,15 +40,12 @@ fn span(number: u64, parent: u64, kind: SpanKind) -> SpanFacts<'static> {
         has_links: false,
         service: None,
         conventions: Conventions::default(),
-        version: Version::NEWEST,
     }
 }
 
 fn with(attributes: Attributes, span: SpanFacts<'static>) -> SpanFacts<'static> {
     let mut conventions = Conventions::default();
-    attributes
-        .iter()
-        .for_each(|(key, value)| conventions.read(key.as_bytes(), value.clone(), span.version));
+    attributes.iter().for_each(|(key, value)| conventions.read(key.as_bytes(), value.clone()));
     SpanFacts { conventions, ..span }
 }
 
@@ -112,7 +109,7 @@ fn of(service: &str, span: SpanFacts<'static>) -> SpanFacts<'static> {
 
 fn examined(spans: &[SpanFacts], verdicts: &Verdicts) -> Examined {
     let outline = |it: &SpanFacts| it.outline(Service::named(it.service.as_deref(), &[]), &[]);
-    examine(spans.iter().map(outline).collect(), |_| false, verdicts, Version::NEWEST)
+    examine(spans.iter().map(outline).collect(), |_| false, verdicts)
 }
 
 /// What `spans` await once all signatures of an `earlier` trace have this `verdict`.
@@ -394,10 +391,10 @@ proptest! {
         let outlines = Vec::from_iter(spans.iter().map(|it| it.outline(Service::default(), &[])));
         let is_linked = |it| it == id(linked);
         let (mut clues, mut reckoning) = (Vec::new(), Reckoning::default());
-        outlines.iter().chain(&outlines).for_each(|it| clues.extend(it.clues(is_linked, &verdicts, Version::NEWEST)));
+        outlines.iter().chain(&outlines).for_each(|it| clues.extend(it.clues(is_linked, &verdicts)));
         clues.sort();
         clues.into_iter().for_each(|it| reckoning.add(it));
-        let examined = examine(outlines, is_linked, &verdicts, Version::NEWEST);
+        let examined = examine(outlines, is_linked, &verdicts);
         prop_assert_eq!(reckoning.has_open_ends, !examined.open_ends.is_empty());
         prop_assert_eq!(reckoning.is_open_ended, examined.is_open_ended);
         prop_assert_eq!(reckoning.has_doubtful_excuse, examined.has_doubtful_excuse);

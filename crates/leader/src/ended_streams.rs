@@ -35,9 +35,8 @@ impl Driver<'_> {
     /// Halts if a stream is `found` to have grown after its end, unless the planner can open it again.
     pub fn check_growth(&self, found: &[(StreamId, StreamEnd)]) -> Result<(), Halt> {
         let manifest = &self.assembler.manifest;
-        let (grown, can_reopen) = self.with_planner(|planner| {
-            let grown = found.iter().filter(|it| planner.is_past_final_end(it.0, it.1));
-            (Vec::from_iter(grown), planner.can_reopen())
+        let grown = self.with_planner(|planner| {
+            Vec::from_iter(found.iter().filter(|it| planner.is_past_final_end(it.0, it.1)))
         });
         for &(stream, end) in grown {
             let (name, change) = (manifest.stream_name(stream), Change::GrownAfterEnd);
@@ -45,7 +44,6 @@ impl Driver<'_> {
                 // A run that stops at the end of a topic is meant to leave out what comes later.
                 true if manifest.has_record_offsets() => continue,
                 true => change.with_remedy(false),
-                false if !can_reopen => format!("{change}; to read on, run `etg upgrade`"),
                 false => {
                     warn!(
                         "stream {name} {change}, and is open again; traces that were output meanwhile lack its spans"

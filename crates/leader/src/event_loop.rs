@@ -172,7 +172,6 @@ impl Driver<'_> {
         let start = |n| if manifest.has_record_offsets() { gaps.resume_at(StreamId(n)) } else { 0 };
         let setup = Setup {
             settings: settings.clone(),
-            version: store.version().unwrap_or(manifest.version),
             first_positions: manifest.first_positions().into(),
             start_offsets: (0..streams as u32).map(start).collect(),
             intervals_per_stream: if manifest.has_record_offsets() { intervals } else { 1 },

@@ -60,10 +60,6 @@ impl Driver<'_> {
         let warnings = Throttle::new(1, Duration::from_secs(60));
         loop {
             sleep(POLL_INTERVAL).await;
-            // Every node reads the manifest again every few seconds, so this takes no request.
-            if let Some(version) = self.assembler.store.version() {
-                self.with_planner(|planner| planner.adopt_version(version));
-            }
             let (known, began) = (self.with_planner(|planner| planner.revision()), Instant::now());
             let newest = Requested::read(&self.assembler.store, known, known + 1).await;
             let is_answered = !matches!(newest, Err(StoreError::Unavailable(_)));

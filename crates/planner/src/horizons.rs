@@ -9,7 +9,7 @@
 //! So an OTLP trace is remembered for at least the patience and a lookback. That keeps only its records, and neither parts
 //! nor plans, so retention does not wait for it. It ends sooner only if those records [fill the disk](crate::Event::RecordsUnaffordable).
 
-use etg_core::{Horizon, Plan, Version};
+use etg_core::{Horizon, Plan};
 
 use super::state::Planner;
 
@@ -54,5 +54,5 @@ fn within_patience(plan: &Plan) -> Option<Horizon> {
 /// The lookback of `plan`, if that is to have horizons.
 fn lookback_millis(plan: &Plan) -> Option<u64> {
     let bounds = plan.settings.bounds;
-    bounds.lookback.and(bounds.behind().millis).filter(|_| plan.version >= Version::V14)
+    bounds.lookback.and(bounds.behind().millis)
 }

@@ -20,8 +20,7 @@
 use std::collections::BTreeMap;
 
 use etg_core::{
-    Awaited, Draw, Plan, Share, Signature, TablePlan, Tallies, Tally, Verdict, Verdicts, Version,
-    WindowId,
+    Awaited, Draw, Plan, Share, Signature, TablePlan, Tallies, Tally, Verdict, Verdicts, WindowId,
 };
 use etg_stream::LogicalTime;
 
@@ -284,11 +283,6 @@ impl Learner {
         });
         table.verdicts_in = if is_due { Some(plan.window) } else { self.published.map(|it| it.0) };
         table.verdicts = if is_due { self.verdicts() } else { Verdicts::NONE };
-        if plan.version < Version::V14 {
-            // An older node would ignore these, and decide otherwise.
-            let all = table.verdicts.as_slice().iter().copied();
-            table.verdicts = all.filter(|it| !it.0.is_of_forgotten()).collect();
-        }
         table.answers =
             self.new_answers.iter().filter(|_| !is_due).map(|(&it, &most)| (it, most)).collect();
     }

@@ -5,7 +5,7 @@
 
 use std::time::Instant;
 
-use etg_core::{Bounds, Plan, Replaced, Revision, Settings, Version, WindowId};
+use etg_core::{Bounds, Plan, Replaced, Revision, Settings, WindowId};
 use etg_span::Rule;
 use etg_stream::LogicalTime;
 
@@ -24,17 +24,6 @@ const QUEUE_MILLIS_MAX: u64 = 60_000;
 const REVISITED_SPANS: u64 = 50_000;
 
 impl Planner {
-    /// The version of the next plan. It never falls, even if this leader has yet to notice an upgrade.
-    pub fn version(&self) -> Version {
-        let stored = self.stored.as_ref().map(|plan| plan.version).unwrap_or_default();
-        self.setup.version.max(stored).written()
-    }
-
-    /// Tells the planner that the store's manifest now has this `version`.
-    pub fn adopt_version(&mut self, version: Version) {
-        self.setup.version = self.setup.version.max(version);
-    }
-
     /// The number of the newest revision of the settings that it knows.
     pub fn revision(&self) -> u64 {
         self.revision.number
@@ -143,10 +132,7 @@ impl Planner {
             shortened_lookback: covered.map(|it| (time, it)).or(self.revision.shortened_lookback),
             ..self.revision.clone()
         };
-        if old.bounds.reach.millis.is_some()
-            && old.analysis.policies != new.analysis.policies
-            && self.version() >= Version::V14
-        {
+        if old.bounds.reach.millis.is_some() && old.analysis.policies != new.analysis.policies {
             let planned_until = self.stored.as_ref().map(|it| it.indexed_until).unwrap_or_default();
             let (millis, next_from) =
                 (old.overlap_millis().max(new.overlap_millis()), self.next_window());

@@ -9,7 +9,6 @@
 //! the reach is 10, and windows have owned the others up to 90. Its positions 20 to 100 are then
 //! [`reopened`](etg_core::StreamPlan::reopened): their errors are still output, but the other streams are not read so far back again.
 
-use etg_core::Version;
 use etg_stream::{Framing, Position, StreamEnd, StreamId};
 
 use super::state::Planner;
@@ -30,12 +29,7 @@ impl Planner {
     /// Whether `end` takes back the end of `stream`, and adds nothing to it.
     pub fn withdraws_final_end(&self, stream: StreamId, end: StreamEnd) -> bool {
         let known = self.ends.get(stream.index()).map(|it| it.furthest);
-        !end.is_final && known == Some(StreamEnd { is_final: true, ..end }) && self.can_reopen()
-    }
-
-    /// Whether the store's version lets a stream be opened again.
-    pub fn can_reopen(&self) -> bool {
-        self.version() >= Version::V14 || self.setup.settings.bounds.reach.lines.is_none()
+        !end.is_final && known == Some(StreamEnd { is_final: true, ..end })
     }
 
     /// Forgets that any cut has found `stream` ended.
@@ -54,9 +48,9 @@ impl Planner {
             return;
         }
         self.intervals[stream.index()].covered.is_final = false;
-        let (passed_until, version) = (self.passed_until(), self.version());
+        let passed_until = self.passed_until();
         let history = &mut self.histories[stream.index()];
-        let framing = history.reopens_as.take().filter(|_| version >= Version::V14);
+        let framing = history.reopens_as.take();
         (history.cursor.framing, self.unplanned.has_moved) =
             (framing.unwrap_or(Framing::LineStart), true);
         if history.end() < passed_until {

@@ -75,7 +75,7 @@ impl Planner {
         let since = self.stored.as_ref().map(|it| it.indexed_until).unwrap_or_default();
         !self.revision.is_first() && self.revision.first_window == self.next_window()
             || self.stored.as_ref().is_some_and(|it| it.settings != self.setup.settings)
-            || self.stored.as_ref().is_some_and(|it| it.version != self.version())
+            || self.stored.as_ref().is_some_and(|it| it.version != etg_core::Version::NEWEST)
             || self.exposures().1
             || self.learner.is_examination_due(self.cuts.indexed_until.logical, self.table.held)
             || self
@@ -92,7 +92,6 @@ impl Planner {
             listed,
             &self.setup.settings,
             &self.cuts.faults,
-            self.version(),
         )
     }
 
@@ -100,7 +99,7 @@ impl Planner {
     fn planned_real_time(&self) -> RealTime {
         let analysis = &self.setup.settings.analysis;
         let may_limit = self.has_policies() || analysis.export_limit.is_some();
-        match may_limit && self.version() >= etg_core::Version::V14 {
+        match may_limit {
             true => self.cuts.real_clock.real_time.clone(),
             false => RealTime::default(),
         }
@@ -244,7 +243,7 @@ impl Planner {
         end: &[Position],
         admitted_below: WindowId,
     ) -> Option<Range<WindowId>> {
-        if !self.has_policies() || self.version() < etg_core::Version::V14 {
+        if !self.has_policies() {
             return None;
         }
         let start = windows.start();

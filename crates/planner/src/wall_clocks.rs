@@ -3,7 +3,7 @@
 //! Senders count too, since all nodes may be on one machine whose clock is wrong. Their clocks show in spans that seem to end
 //! in the future.
 
-use etg_core::{BlockEntry, LatestClock, Plan, Version};
+use etg_core::{BlockEntry, LatestClock, Plan};
 
 use super::sharding::LOAD_MILLIS;
 use super::state::Planner;
@@ -23,7 +23,7 @@ impl Planner {
     pub(super) fn latest_clock(&self, plan: &Plan) -> Option<LatestClock> {
         let last = self.last_table_plan().and_then(|it| it.latest_clock);
         let (blocks, bounds) = (&self.unplanned.entries[..], plan.settings.bounds);
-        if plan.version < Version::V14 || plan.settings.hold.is_none() || blocks.is_empty() {
+        if plan.settings.hold.is_none() || blocks.is_empty() {
             return last;
         }
         let indexed_at = blocks.iter().map(|it| it.indexed.indexed_at_millis);

@@ -42,7 +42,7 @@ mod verdict;
 pub use self::budget::{Arrival, Terms};
 pub use self::dialect::Dialect;
 pub use self::evidence::Evidence;
-pub use self::export_limit::{Claims, ExportLimit, ExportLimitV13, Failure, FailureKind};
+pub use self::export_limit::{ExportLimit, Failure, FailureKind};
 pub use self::limit::{Demand, Shares};
 pub use self::parse::{Note, Parsed, Refusal, parse, without_dialect};
 pub use self::policies::{Policies, Policy};

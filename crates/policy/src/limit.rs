@@ -1,4 +1,4 @@
-//! Rate limits as `etg policies` previews them, and as windows before version 14 apply them. Later ones have [`RateLimits`](crate::RateLimits).
+//! Rate limits as `etg policies` previews them, and as windows with a reach in lines apply them. The others have [`RateLimits`](crate::RateLimits).
 //!
 //! A limit lets a share of the traces through, chosen by a hash of their IDs. The share is the limit's budget for a
 //! window, divided by what the window's traces ask of it. Say a limit is 1,000 spans a second, and the traces that reach
@@ -27,20 +27,8 @@ fn places(limit: usize) -> [usize; 2] {
 }
 
 impl Demand {
-    /// A demand that [fades](Self::fade) stands for this much time. So a burst of twice a limit passes whole, as in the Collector.
+    /// A window with a reach in lines stands for this much time. So a burst of twice a limit passes whole, as in the Collector.
     pub const HORIZON: Duration = Duration::from_secs(2);
-
-    /// Lets so many milliseconds pass. If a steady demand is added between such calls, it stays that of one [horizon](Self::HORIZON).
-    pub fn fade(&mut self, millis: u64) {
-        let (kept, all) = Self::left_after(millis);
-        self.0.iter_mut().for_each(|amount| *amount = (u128::from(*amount) * kept / all) as u64);
-    }
-
-    /// The fraction of a demand that is left after so many milliseconds.
-    pub(crate) fn left_after(millis: u64) -> (u128, u128) {
-        let (twice, millis) = (2 * Self::HORIZON.as_millis(), u128::from(millis));
-        (twice.saturating_sub(millis), twice + millis)
-    }
 
     fn add(&mut self, place: usize, amount: u64) {
         self.0.resize(self.0.len().max(place / 2 * 2 + 2), 0);
@@ -72,9 +60,9 @@ impl Shares {
         self.0.get(limit).map_or(1.0, |&it| it as f64 / WHOLE as f64)
     }
 
-    /// The share of `limit`, if that takes the trace with this `id`.
-    pub(crate) fn admit(&self, limit: usize, id: [u8; 16]) -> Option<f64> {
-        Some(self.of(limit)).filter(|share| ((xxh3_64(&id) >> 32) as f64) < share * WHOLE as f64)
+    /// Whether the share of `limit` takes the trace with this `id`.
+    pub(crate) fn admit(&self, limit: usize, id: [u8; 16]) -> bool {
+        ((xxh3_64(&id) >> 32) as f64) < self.of(limit) * WHOLE as f64
     }
 }
 

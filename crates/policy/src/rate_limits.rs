@@ -1,4 +1,4 @@
-//! The rate limits of the policies, from version 14 on.
+//! The rate limits of the policies.
 //!
 //! Each has a [budget](crate::budget). Beyond that it lets a share of the traces through, chosen by a hash of their IDs. So it holds
 //! on average, favours no size of trace, and has a known probability for `tracestate`.
@@ -97,7 +97,7 @@ impl RateLimits {
             let cost = amount as f64 * shards / per_second;
             let (offer, share) = limit.share(arrival, cost, shards);
             shares.set(number, share);
-            if shares.admit(number, id).is_some() {
+            if shares.admit(number, id) {
                 limit.budget.spend(&offer, cost);
             } else if share > 0.0 {
                 *refused |= bit;

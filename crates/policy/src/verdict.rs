@@ -16,8 +16,6 @@ pub struct Verdict {
     pub dropped_by: Option<usize>,
     /// If it is kept, that of the [chance](crate::Trial) that such a trace is.
     pub threshold: Threshold,
-    /// The lowest threshold among the policies that keep it, which windows up to version 13 record instead.
-    pub threshold_v13: Threshold,
 }
 
 /// OpenTelemetry's rejection threshold: the part of 2^56 that a sampler leaves out. It displays as the value of `th` in
@@ -71,22 +69,6 @@ impl fmt::Display for Threshold {
     }
 }
 
-/// What [`Verdict::threshold_v13`] takes for the probability of passing a test. All limits use one hash, so the smallest share counts.
-/// As in the Collector, so does the smallest draw. But draws and limits are independent of each other.
-#[derive(Clone, Copy)]
-struct Chance {
-    drawn: f64,
-    admitted: f64,
-}
-
-impl Chance {
-    const CERTAIN: Self = Self { drawn: 1.0, admitted: 1.0 };
-
-    fn and(self, other: Self) -> Self {
-        Self { drawn: self.drawn.min(other.drawn), admitted: self.admitted.min(other.admitted) }
-    }
-}
-
 /// A test that goes by a hash of the trace's ID.
 #[derive(Clone, Copy)]
 enum Lot {
@@ -105,14 +87,14 @@ enum Aim {
     Limits,
 }
 
-/// Gives the probability of a lot, if the trace wins that.
-type Luck<'a> = dyn FnMut(Lot) -> Option<f64> + 'a;
+/// Says whether the trace wins a lot.
+type Luck<'a> = dyn FnMut(Lot) -> bool + 'a;
 
 impl Policies {
     /// Judges the trace with this `id`, whose spans add up to `trace`, in a window with these `shares`.
     pub fn verdict(&self, id: [u8; 16], trace: &Evidence, shares: &Shares) -> Verdict {
         let mut verdict = self.judge(trace, Aim::Verdict, &mut |lot| match lot {
-            Lot::Draw(draw) => draw.takes(id).then_some(draw.probability),
+            Lot::Draw(draw) => draw.takes(id),
             Lot::Limit(limit) => shares.admit(limit, id),
         });
         if !verdict.kept_by.is_empty() {
@@ -127,13 +109,13 @@ impl Policies {
     /// A policy whose limit has refused it does not count. The traces that the limit took stand for this one already.
     pub fn awaits_more(&self, id: [u8; 16], trace: &Evidence) -> bool {
         let mut without_limits = |lot: Lot| match lot {
-            Lot::Draw(draw) => draw.takes(id).then_some(draw.probability),
-            Lot::Limit(_) => Some(1.0),
+            Lot::Draw(draw) => draw.takes(id),
+            Lot::Limit(_) => true,
         };
         self.list().iter().any(|it| {
             it.test.questions() > 1
                 && it.triggers.iter().any(|it| it.fires(id, trace))
-                && it.test.chance(trace, &mut without_limits).is_none()
+                && !it.test.passes(trace, &mut without_limits)
         })
     }
 
@@ -147,7 +129,7 @@ impl Policies {
         window: Duration,
     ) -> Verdict {
         let shares = self.shares(demand, window);
-        self.note_limits(id, trace, demand, |limit| shares.admit(limit, id).is_some());
+        self.note_limits(id, trace, demand, |limit| shares.admit(limit, id));
         self.verdict(id, trace, &shares)
     }
 
@@ -159,31 +141,28 @@ impl Policies {
         mut reach: impl FnMut(usize, u64),
     ) {
         self.judge(trace, Aim::Limits, &mut |lot| match lot {
-            Lot::Draw(draw) => draw.takes(id).then_some(draw.probability),
+            Lot::Draw(draw) => draw.takes(id),
             Lot::Limit(limit) => {
                 reach(
                     limit,
                     if self.limits[limit].counts_bytes { trace.bytes } else { trace.spans },
                 );
-                Some(1.0)
+                true
             }
         });
     }
 
     fn judge(&self, trace: &Evidence, aim: Aim, luck: &mut Luck<'_>) -> Verdict {
-        let (mut verdict, mut probability) = (Verdict::default(), 0f64);
+        let mut verdict = Verdict::default();
         let of_kind =
             |drops| self.list().iter().enumerate().filter(move |(_, it)| it.drops == drops);
         for (number, policy) in of_kind(true).chain(of_kind(false)) {
-            let Some(chance) = policy.test.chance(trace, luck) else { continue };
-            if aim == Aim::Limits && policy.test.has_limit() {
+            if !policy.test.passes(trace, luck) || aim == Aim::Limits && policy.test.has_limit() {
                 continue;
             } else if policy.drops {
                 return Verdict { dropped_by: Some(number), ..verdict };
             }
             verdict.kept_by.push(number);
-            probability = probability.max(chance.drawn * chance.admitted);
-            verdict.threshold_v13 = Threshold::of(probability);
             if self.stops_at_first_match || aim == Aim::Outcome {
                 break;
             }
@@ -227,7 +206,6 @@ impl Trial<'_> {
                         Lot::Limit(limit) => (None, shares.of(limit)),
                     };
                     is_below(hash, (probability * CERTAIN as f64).round() as u64)
-                        .then_some(probability)
                 }))
             })
         });
@@ -236,28 +214,19 @@ impl Trial<'_> {
 }
 
 impl Test {
-    /// Returns `None` if the trace fails.
-    fn chance(&self, trace: &Evidence, luck: &mut Luck<'_>) -> Option<Chance> {
-        let certain_if = |passes: bool| passes.then_some(Chance::CERTAIN);
+    /// Whether the trace passes.
+    fn passes(&self, trace: &Evidence, luck: &mut Luck<'_>) -> bool {
         match self {
-            Self::SomeSpan(condition) => certain_if(trace.met.has(*condition)),
-            Self::Lasts(millis) => certain_if(millis.contains(&trace.millis())),
-            Self::Spans(count) => certain_if(count.contains(&trace.spans)),
-            Self::Drawn(draw) => {
-                luck(Lot::Draw(*draw)).map(|drawn| Chance { drawn, ..Chance::CERTAIN })
-            }
-            Self::Within(limit) => {
-                luck(Lot::Limit(*limit)).map(|admitted| Chance { admitted, ..Chance::CERTAIN })
-            }
-            Self::Not(inner) => certain_if(inner.chance(trace, luck).is_none()),
-            Self::All(parts) => parts
-                .iter()
-                .try_fold(Chance::CERTAIN, |all, part| Some(all.and(part.chance(trace, luck)?))),
+            Self::SomeSpan(condition) => trace.met.has(*condition),
+            Self::Lasts(millis) => millis.contains(&trace.millis()),
+            Self::Spans(count) => count.contains(&trace.spans),
+            Self::Drawn(draw) => luck(Lot::Draw(*draw)),
+            Self::Within(limit) => luck(Lot::Limit(*limit)),
+            Self::Not(inner) => !inner.passes(trace, luck),
+            Self::All(parts) => parts.iter().all(|part| part.passes(trace, luck)),
             Self::First(parts) => {
-                let (chance, limit) = parts
-                    .iter()
-                    .find_map(|(part, limit)| Some((part.chance(trace, luck)?, *limit)))?;
-                Some(chance.and(Self::Within(limit).chance(trace, luck)?))
+                let first = parts.iter().find(|(part, _)| part.passes(trace, luck));
+                first.is_some_and(|&(_, limit)| luck(Lot::Limit(limit)))
             }
         }
     }

@@ -12,7 +12,7 @@
 use std::pin::pin;
 use std::sync::Mutex;
 
-use etg_core::{Revision, Settings, Version};
+use etg_core::{Revision, Settings};
 use etg_span::Rules;
 use etg_store::StoreError;
 use tokio::time::{Instant, timeout};
@@ -22,15 +22,13 @@ pub struct SpanSettings {
     /// Requests are indexed by these. If they are not those in force, or lack the synopses, collectors make their own indexes.
     pub rules: Rules,
     pub silent_peers: Vec<String>,
-    /// That of the store. Below 14, collectors may be of a release that knows no [stamp](etg_conventions::STAMP).
-    pub version: Version,
 }
 
 impl SpanSettings {
-    pub fn new(settings: &Settings, version: Version) -> Self {
+    pub fn new(settings: &Settings) -> Self {
         let rules = etg_synopsis::rules(&settings.error_rules, &settings.analysis);
         let silent_peers = settings.hold.clone().unwrap_or_default().silent_peers;
-        Self { rules: rules.unwrap_or_else(|_| settings.rules()), silent_peers, version }
+        Self { rules: rules.unwrap_or_else(|_| settings.rules()), silent_peers }
     }
 }
 
@@ -76,7 +74,7 @@ impl Lease {
 #[cfg(test)]
 impl From<Rules> for SpanSettings {
     fn from(rules: Rules) -> Self {
-        Self { rules, silent_peers: Vec::new(), version: Version::NEWEST }
+        Self { rules, silent_peers: Vec::new() }
     }
 }
 

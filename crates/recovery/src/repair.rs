@@ -200,7 +200,6 @@ impl<'a> Repair<'a> {
                 window: next.window,
                 first_plan_needed: next.window,
                 receivers_millis: 0,
-                divides_remote_records: next.version >= Version::V14,
             });
             let (route, step) = (Route::Index(interval.stream, 0), self.assembler.watchdog.step());
             let answer = collectors.ask(route, &call, &step, drop).await?;

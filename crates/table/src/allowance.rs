@@ -5,7 +5,7 @@
 //! system can afford that for every trace. In a large one it would double what collectors do, so there a held
 //! trace is shown once no span of it has come for a reach.
 
-use etg_core::{Counts, Plan, Version};
+use etg_core::{Counts, Plan};
 
 use super::row::Row;
 
@@ -40,7 +40,7 @@ impl SnapshotAllowance {
         let ahead =
             plan.streams.iter().map(|it| it.totals.positions.saturating_sub(it.owned.end.0));
         Self {
-            records_ahead: if plan.version >= Version::V14 { ahead.sum() } else { u64::MAX },
+            records_ahead: ahead.sum(),
             left: TRACES_MAX.map(|traces| (traces * u64::from(is_small), spans)),
             spans_per_record,
         }

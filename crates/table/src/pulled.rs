@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use etg_core::{Doubt, Doubts, Route, Version, WindowId};
+use etg_core::{Doubt, Doubts, Route, WindowId};
 use etg_index::{EntryHash, EntryKind};
 use etg_stream::LogicalTime;
 use serde::{Deserialize, Serialize};
@@ -213,11 +213,6 @@ impl Pulled {
         self.place_of(hash).is_ok()
     }
 
-    /// Whether the windows of `version` know of this `link`. Up to version 13, they knew of none beyond [`HASHES_MAX`].
-    pub(super) fn has_link(&self, link: EntryHash, version: Version) -> bool {
-        (version >= Version::V14 || self.hashes.len() <= HASHES_MAX) && self.has(link)
-    }
-
     /// Whether it may have an entry. If it has overflowed, this is true of all its entries, and rarely of others. That must never
     /// drop a span, nor close an open end.
     #[inline]
@@ -258,21 +253,19 @@ impl Pulled {
         self.bytes > TRACE_BYTES_MAX || self.has_overflowed
     }
 
-    /// Whether it may get a snapshot although it is large. Up to version 13, none did.
-    pub(super) fn may_be_shown_if_large(&self, version: Version) -> bool {
-        version >= Version::V14 && self.total_bytes() <= SHOWN_BYTES_MAX
+    /// Whether it may get a snapshot although it is large.
+    pub(super) fn may_be_shown_if_large(&self) -> bool {
+        self.total_bytes() <= SHOWN_BYTES_MAX
     }
 
-    /// See [`HELD_ENTRIES_MAX`]. Up to version 13, copies counted in full.
-    pub(super) fn is_over_the_cap(&self, version: Version) -> bool {
+    /// See [`HELD_ENTRIES_MAX`].
+    pub(super) fn is_over_the_cap(&self) -> bool {
         let exceeds = |(entries, bytes): (u64, u64), times: u64| {
             entries > times * HELD_ENTRIES_MAX || bytes > times * HELD_BYTES_MAX
         };
         self.is_large()
             && exceeds(self.totals, 1)
-            && (version < Version::V14
-                || exceeds(self.totals, COPIES_MAX)
-                || exceeds(self.distinct(), 1))
+            && (exceeds(self.totals, COPIES_MAX) || exceeds(self.distinct(), 1))
     }
 
     /// Its totals without the copies. A row that has overflowed estimates them, and rather too low. But it takes off

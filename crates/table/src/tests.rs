@@ -296,26 +296,20 @@ fn a_row_that_has_overflowed_takes_no_message_for_consumed_that_is_not() {
             row.pulled.add(block(9), &entered(9), EntryHash::of_link(id(number)), 0);
         }
     }
-    let scene = Scene::at(16);
-    assert!(
-        (0..400_000)
-            .all(|number| row.is_linked(&scene.window(), id(number)) == (number % 1_000 == 0))
-    );
+    assert!((0..400_000).all(|number| row.is_linked(id(number)) == (number % 1_000 == 0)));
 }
 
 #[test]
 fn a_row_with_more_links_than_the_cap_allows_takes_no_message_for_consumed() {
-    let knows_link = |links: u64, version| {
-        let (scene, entered) =
-            (Scene::at(16).with(|it| it.version = etg_core::Version(version)), entered(9));
+    let knows_link = |links: u64| {
+        let (scene, entered) = (Scene::at(16), entered(9));
         let mut row = scene.row(&[]);
         row.pulled.add_all(
             (0..links).map(|n| (block(9), &entered, EntryHash::of_link(n.to_be_bytes()), 0)),
         );
-        row.is_linked(&scene.window(), [0; 8])
+        row.is_linked([0; 8])
     };
-    assert_eq!([250_000, 250_001].map(|it| knows_link(it, 14)), [true, false]);
-    assert_eq!([32_768, 32_769].map(|it| knows_link(it, 13)), [true, false]);
+    assert_eq!([250_000, 250_001].map(knows_link), [true, false]);
 }
 
 #[test]

@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
-use etg_core::{Plan, TablePlan, Version, WindowId};
+use etg_core::{Plan, TablePlan, WindowId};
 use etg_store::StoreError;
 use etg_table::{ExpiredSpans, IndexKind};
 
@@ -77,8 +77,7 @@ impl Table<'_> {
     fn has_lost_expired(&self, plan: &Plan) -> bool {
         let TablePlan { expired_postings, remembers_from, .. } = table_of(plan);
         let kept_since = remembers_from.minus(expired_postings.millis_before(*remembers_from));
-        plan.version >= Version::V14
-            && kept_since < self.indexes.state.lock().unwrap().unknown_before.0
+        kept_since < self.indexes.state.lock().unwrap().unknown_before.0
     }
 
     /// A lookback can be shorter than the time between two checkpoints. A table that is rebuilt for `plan` then lacks the postings between

@@ -3,8 +3,8 @@
 //! The table decides this, and no exporter, because a trace's late records must share its fate. Each window that uses the
 //! limit records its state, so a table that is rebuilt goes on with the same.
 
-use etg_core::{Export, Plan, Version};
-use etg_policy::{Arrival, ExportLimit, ExportLimitV13, Failure, FailureKind, Threshold};
+use etg_core::{Export, Plan};
+use etg_policy::{Arrival, ExportLimit, Failure, FailureKind, Threshold};
 use etg_rpc::protocol::CallError;
 use etg_span::otlp::json::{Reader, Value};
 use etg_span::otlp::{Facts, SpanFields};
@@ -18,14 +18,9 @@ use super::spans::Span;
 use super::states::limits_from;
 use crate::large_contexts;
 
-enum Limit {
-    Current(Box<ExportLimit>),
-    V13(ExportLimitV13),
-}
-
 /// The limit during one window.
 pub struct Limiter {
-    limit: Limit,
+    limit: ExportLimit,
     format: Format,
     rules: Rules,
     /// The key of the last trace that has changed the limit.
@@ -35,24 +30,20 @@ pub struct Limiter {
 impl Limiter {
     /// The failure in `span`, if it is an error.
     pub fn failure(&self, Span { bytes, context, .. }: Span) -> Option<Failure> {
-        let kind_of = match self.limit {
-            Limit::Current(_) => FailureKind::new,
-            Limit::V13(_) => FailureKind::v13,
-        };
         if self.format == Format::Lines {
             let line = self.rules.span_of(bytes).ok().filter(|it| self.rules.is_error(it.tags))?;
-            let kind = kind_of(line.service, line.name);
+            let kind = FailureKind::new(line.service, line.name);
             return Some(Failure { start_nanos: u128::from(line.start_micros) * 1_000, kind });
         }
         let facts = Facts::of(self.format, bytes, Some(&self.rules)).filter(|it| it.is_error)?;
         let service = large_contexts::service(self.format, context[1], &[]).hash.to_le_bytes();
-        let mut kind = kind_of(&service, b"");
+        let mut kind = FailureKind::new(&service, b"");
         if self.format == Format::OtlpProto {
-            kind = kind_of(&service, SpanFields::read(bytes, |_| ())?.name);
+            kind = FailureKind::new(&service, SpanFields::read(bytes, |_| ())?.name);
         } else {
             Reader::new(bytes).members(|reader, key| {
                 if let (b"name", Value::Text(name)) = (key, reader.value()?) {
-                    kind = kind_of(&service, &name.unescaped());
+                    kind = FailureKind::new(&service, &name.unescaped());
                 }
                 Some(())
             });
@@ -69,35 +60,25 @@ impl Limiter {
         threshold: u64,
     ) -> Export {
         self.last_key = Some(key);
-        let admitted = match &mut self.limit {
-            Limit::Current(limit) => {
-                limit.admit(id.to_otlp(), failure.map(|it| it.kind), spans, arrival)
-            }
-            Limit::V13(limit) => limit.admit(id.to_otlp(), failure, spans),
-        };
+        let admitted = self.limit.admit(id.to_otlp(), failure.map(|it| it.kind), spans, arrival);
         admitted.map_or(Export::OverLimit, |it| Export::Sent(it.and(Threshold(threshold)).0))
     }
 
     /// Charges the `spans` of an error trace with this `key`, which was exported as a sampled trace.
     pub fn spend(&mut self, key: TraceKey, spans: u64, arrival: &Arrival) {
         self.last_key = Some(key);
-        match &mut self.limit {
-            Limit::Current(limit) => limit.spend(spans, arrival),
-            Limit::V13(limit) => limit.spend(spans),
-        }
+        self.limit.spend(spans, arrival);
     }
 
-    /// Whether so many late `spans` of the exported trace of `row` are exported too. Up to version 13 all are, and the caller
-    /// [charges](Self::spend) them.
+    /// Whether so many late `spans` of the exported trace of `row` are exported too.
     pub fn admit_late(
         &mut self,
         (key, row): (TraceKey, &Row),
         spans: u64,
         arrival: &Arrival,
     ) -> bool {
-        let Limit::Current(limit) = &mut self.limit else { return true };
         self.last_key = Some(key);
-        limit.admit_late(row.id.to_otlp(), row.class() == Class::Error, spans, arrival)
+        self.limit.admit_late(row.id.to_otlp(), row.class() == Class::Error, spans, arrival)
     }
 }
 
@@ -105,40 +86,14 @@ impl<'a> Table<'a> {
     /// The limiter for the window of `plan`, if that has a limit.
     pub(super) async fn limiter(&mut self, plan: &Plan) -> Result<Option<Limiter>, CallError> {
         let Some(per_second) = plan.settings.analysis.export_limit else { return Ok(None) };
-        let limit = if plan.version >= Version::V14 {
-            let (known, windows) =
-                (self.states.export_limit.take(), limits_from(plan)..plan.window);
-            let recorded = self.state_from(known, IndexKind::ExportBudget, windows).await?;
-            let mut limit = self.states.export_limit.insert(recorded).2.clone();
-            limit.begin_window(per_second as f64, terms_of(plan));
-            Limit::Current(limit.into())
-        } else {
-            Limit::V13(self.limit_v13(plan, per_second).await?)
-        };
-        let (format, rules) = (self.assembler.manifest.input, plan.rules_as_planned());
-        Ok(Some(Limiter { limit, format, rules, last_key: None }))
-    }
 
-    async fn limit_v13(
-        &mut self,
-        plan: &Plan,
-        per_second: u64,
-    ) -> Result<ExportLimitV13, CallError> {
-        let from = limits_from(plan);
-        if self.states.export_limit_v13.is_none() {
-            let (window, time, mut limit) = self
-                .newest_state::<ExportLimitV13>(IndexKind::ExportLimit, from..plan.window)
-                .await?;
-            limit.claims =
-                Some(self.newest_state(IndexKind::ExportClaims, from..plan.window).await?.2);
-            self.states.export_limit_v13 = Some((window, time, limit));
-        }
-        let recorded = self.states.export_limit_v13.clone().filter(|it| it.0 >= from);
-        let (_, time, mut limit) = recorded.unwrap_or_default();
-        limit.claims =
-            (plan.version >= Version::V13).then(|| limit.claims.take().unwrap_or_default());
-        limit.advance(plan.time.since(time), per_second as f64, plan.shards);
-        Ok(limit)
+        let (known, windows) = (self.states.export_limit.take(), limits_from(plan)..plan.window);
+        let recorded = self.state_from(known, IndexKind::ExportBudget, windows).await?;
+        let mut limit = self.states.export_limit.insert(recorded).2.clone();
+        limit.begin_window(per_second as f64, terms_of(plan));
+
+        let (format, rules) = (self.assembler.manifest.input, plan.rules());
+        Ok(Some(Limiter { limit, format, rules, last_key: None }))
     }
 
     /// Records what the window of `plan` has left of the limit, if it has used any.
@@ -148,23 +103,11 @@ impl<'a> Table<'a> {
         limiter: Option<Limiter>,
         part: &mut PartWriter<'a>,
     ) -> Result<(), CallError> {
-        let Some(Limiter { limit, last_key: Some(key), .. }) = limiter else { return Ok(()) };
-        match limit {
-            Limit::Current(mut limit) => {
-                limit.end_window();
-                let index = (IndexKind::ExportBudget, key);
-                self.states.export_limit =
-                    Some(self.record_state(plan, index, *limit, part).await?);
-            }
-            Limit::V13(limit) => {
-                if let Some(claims) = &limit.claims {
-                    self.record_state(plan, (IndexKind::ExportClaims, key), claims, part).await?;
-                }
-                let index = (IndexKind::ExportLimit, key);
-                self.states.export_limit_v13 =
-                    Some(self.record_state(plan, index, limit, part).await?);
-            }
-        }
+        let Some(Limiter { mut limit, last_key: Some(key), .. }) = limiter else { return Ok(()) };
+
+        limit.end_window();
+        let index = (IndexKind::ExportBudget, key);
+        self.states.export_limit = Some(self.record_state(plan, index, limit, part).await?);
         Ok(())
     }
 }

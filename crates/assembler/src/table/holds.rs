@@ -62,8 +62,8 @@ struct Group {
     are_all_open: bool,
     /// The latest [`etg_table::Row::backlog_entered`] of the rows that the bounds above leave out.
     backlog_entered: Option<LogicalTime>,
-    /// Set if a row may lack a snapshot. Up to version 11, so many of the block's errors come before the first such row.
-    unshown_from: Option<usize>,
+    /// Set if a row may lack a snapshot.
+    may_lack_snapshot: bool,
 }
 
 impl Holds {
@@ -96,7 +96,7 @@ impl Holds {
         (group.rows, group.grown_at) = (group.rows + 1, LogicalTime(0));
         (group.grown_by, group.are_all_open) = (NEVER, false);
         group.may_have_large |= is_unknown;
-        group.unshown_from = (is_unknown && !is_shown).then_some(0).or(group.unshown_from);
+        group.may_lack_snapshot |= is_unknown && !is_shown;
         Ok(())
     }
 
@@ -149,18 +149,19 @@ impl Holds {
         }
     }
 
-    /// Says where the first row of a group is that may lack a snapshot, if there is any.
-    pub fn set_unshown(&mut self, first_error: FirstError, from: Option<usize>) {
-        self.groups.get_mut(&first_error).expect("each row is counted").unshown_from = from;
+    /// Says whether a group may have a row that lacks a snapshot.
+    pub fn set_unshown(&mut self, first_error: FirstError, may_lack_snapshot: bool) {
+        self.groups.get_mut(&first_error).expect("each row is counted").may_lack_snapshot =
+            may_lack_snapshot;
     }
 
-    /// The held groups that may have a row which lacks a snapshot, oldest first, and where the first such row is.
-    pub fn unshown<'a>(&'a self, window: &'a Window) -> impl Iterator<Item = (FirstError, usize)> {
+    /// The held groups that may have a row which lacks a snapshot, oldest first.
+    pub fn unshown<'a>(&'a self, window: &'a Window) -> impl Iterator<Item = FirstError> {
         let held = self
             .groups
             .iter()
             .filter(|((_, block), _)| window.can_hold() && !window.unowned.contains_key(block));
-        held.filter_map(|(&first_error, group)| Some((first_error, group.unshown_from?)))
+        held.filter(|(_, group)| group.may_lack_snapshot).map(|(&first_error, _)| first_error)
     }
 
     /// Returns the groups that may have a row that is due in `window`, and forgets their bounds. The caller must

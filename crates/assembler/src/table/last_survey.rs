@@ -2,7 +2,7 @@
 //!
 //! A plan has all rows examined whenever a wait for some sender ends, which can be in every window. Whether a row stays held
 //! depends on the window, on the row, and on three findings in its spans. Those findings change only with the row's entries,
-//! the settings, the store's version and the verdicts. So a row remembers them, and the decision is tried on them first.
+//! the settings and the verdicts. So a row remembers them, and the decision is tried on them first.
 //! Only the outcome "hold" is trusted, so no part depends on what a table remembers.
 
 use etg_core::WindowId;

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use etg_core::{BlockEntry, Needs, Plan, Version, WindowId};
+use etg_core::{BlockEntry, Needs, Plan, WindowId};
 use etg_span::{TraceId, TraceKey};
 use etg_stream::LogicalTime;
 use etg_table::{BlockId, Class, Origin, Past, Pending, Row, State};
@@ -152,8 +152,7 @@ impl<'a> Table<'a> {
         })?;
         if let Some(pending) = sampled {
             // The error gets the row that it would have without policies, but for the spans from before its own lookback.
-            error.inherited =
-                Some(pending.origin).filter(|_| error.admitted_by.version >= Version::V14);
+            error.inherited = Some(pending.origin);
             self.rows.remove(error.key, error.id)?;
             self.forget_pending(&pending);
             return Ok(false);

@@ -44,9 +44,7 @@ impl Nearness {
             gap.was_indexed && gap.window <= plan.window && gap.time >= table.remembers_from
         });
         self.may_be_near = has_overlap || is_remembered;
-        if !self.may_be_near
-            && !plan.streams.iter().any(|it| it.totals.may_hide_spans(plan.version))
-        {
+        if !self.may_be_near && !plan.streams.iter().any(|it| it.totals.may_hide_spans()) {
             return Ok(());
         }
         let is_early = |entry: &&BlockEntry| {
@@ -58,10 +56,8 @@ impl Nearness {
         while let Some(listing) = listings.try_next().await? {
             let entered = listing.blocks.iter().filter(is_early).map(|it| it.entered.end);
             self.lost_until = self.lost_until.max(entered.max());
-            let skipping = listing
-                .blocks
-                .iter()
-                .filter(|it| it.indexed.block.counts.may_hide_spans(plan.version));
+            let skipping =
+                listing.blocks.iter().filter(|it| it.indexed.block.counts.may_hide_spans());
             self.skipped_until = self.skipped_until.max(skipping.map(|it| it.entered.end).max());
         }
         self.searched_below = plan.window.next();

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use etg_core::{DecodeError, Export, OutputCounts, Plan, Shedding, TraceNotes};
 use etg_lsm::Arena;
-use etg_policy::{Arrival, Demand, Evidence, RateLimits, Trial};
+use etg_policy::{Arrival, Evidence, RateLimits, Trial};
 use etg_span::TraceId;
 use etg_stream::LogicalTime;
 use etg_synopsis::Analyser;
@@ -139,12 +139,7 @@ impl<'a> Panel<'a> {
         OutputCounts { shed_traces, ..current.unwrap_or_default() }
     }
 
-    /// What traces have lately asked of the rate limits, in a window before version 14.
-    pub fn demand(&self) -> Demand {
-        self.judges.iter().flatten().next().map(|it| it.demand.clone()).unwrap_or_default()
-    }
-
-    /// Ends the window. Returns the rate limits of a later version, if it has changed any.
+    /// Ends the window. Returns the rate limits, if it has changed any.
     pub fn end_window(&mut self) -> Option<Budgets> {
         let (mut budgets, mut has_changed) = (Budgets::new(), false);
         for judge in self.judges.iter_mut().flatten() {

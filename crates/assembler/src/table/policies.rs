@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use etg_core::{Export, Plan, Version, WindowId};
-use etg_policy::{Demand, Policies};
+use etg_core::{Export, Plan, WindowId};
+use etg_policy::Policies;
 use etg_rpc::protocol::CallError;
 use etg_span::TraceKey;
 use etg_store::PartWriter;
@@ -40,48 +40,29 @@ impl<'a> Table<'a> {
         plan: &Plan,
         policies: &'p Policies,
     ) -> Result<Judge<'p>, CallError> {
-        let (mut judge, table) =
-            (Judge::new(policies, plan, self.assembler.manifest.input), table_of(plan));
-        if plan.version >= Version::V14 {
-            let known = self.states.rate_limits.take();
-            let recorded = self
-                .state_from(known, IndexKind::RateBudgets, limits_from(plan)..plan.window)
-                .await?;
-            let limits = self.states.rate_limits.insert(recorded).2.get(&judge.policies_hash());
-            judge
-                .limits
-                .insert(limits.cloned().unwrap_or_default())
-                .begin_window(policies, terms_of(plan));
-            return Ok(judge);
-        }
-        let from = table.pending_from.max(table.sharding.since).max(plan.revision.first_window);
-        if self.states.demand.is_none() {
-            self.states.demand =
-                Some(self.newest_state(IndexKind::Demand, from..plan.window).await?);
-        }
-        if let Some((_, time, demand)) = self.states.demand.as_ref().filter(|it| it.0 >= from) {
-            judge.demand = demand.clone();
-            judge.demand.fade(plan.time.since(*time));
-        }
+        let mut judge = Judge::new(policies, plan, self.assembler.manifest.input);
+        let known = self.states.rate_limits.take();
+        let recorded =
+            self.state_from(known, IndexKind::RateBudgets, limits_from(plan)..plan.window).await?;
+        let limits = self.states.rate_limits.insert(recorded).2.get(&judge.policies_hash());
+        judge
+            .limits
+            .insert(limits.cloned().unwrap_or_default())
+            .begin_window(policies, terms_of(plan));
         Ok(judge)
     }
 
-    /// Records the rate limits of a panel, if the window of `plan` has changed them. It has judged a trace with this `key`.
+    /// Records the rate limits of a panel, which the window of `plan` has changed. It has judged a trace with this `key`.
     pub(super) async fn record_rate_limits(
         &mut self,
         plan: &Plan,
         key: TraceKey,
-        (budgets, demand): (Option<Budgets>, Demand),
-        demand_before: Demand,
+        budgets: Budgets,
         part: &mut PartWriter<'a>,
     ) -> Result<(), CallError> {
-        if let Some(budgets) = budgets {
-            let index = (IndexKind::RateBudgets, key);
-            self.states.rate_limits = Some(self.record_state(plan, index, budgets, part).await?);
-        } else if demand != demand_before {
-            let index = (IndexKind::Demand, key);
-            self.states.demand = Some(self.record_state(plan, index, demand, part).await?);
-        }
+        let index = (IndexKind::RateBudgets, key);
+        self.states.rate_limits = Some(self.record_state(plan, index, budgets, part).await?);
+
         Ok(())
     }
 

@@ -79,7 +79,7 @@ impl Saver<'_> {
         let pulls_from = Some(self.rows.pulls_from).filter(|_| self.rows.epoch == epoch);
         let expired_from = table_of(self.earlier).expired_postings.kept_from();
         let mut next = TableCheckpoint {
-            version: self.plan.version,
+            version: etg_core::Version::NEWEST,
             number: previous.number + 1,
             below: self.plan.window.next(),
             saved_until: self.plan.indexed_until,

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use etg_conventions::{duration_nanos, is_possible_time};
-use etg_core::{Verdicts, Version, WindowId};
+use etg_core::{Verdicts, WindowId};
 use etg_hold::{Clue, Examined, Outline, Reckoning, Service, SpanFacts, SpanId, examine};
 use etg_index::EntryHash;
 use etg_span::otlp::Facts;
@@ -107,7 +107,7 @@ impl<'a> Survey<'a> {
     ) -> Result<(), SpillError> {
         let (row, mut seen, mut steps) = (self.row, BTreeSet::new(), 0);
         let mut is_giant = row.pulled.has_overflowed;
-        let mut unmatched = row.presumed_copies(self.window);
+        let mut unmatched = row.presumed_copies();
         while let Some(Stored { span, is_ahead, .. }) = reader.next()? {
             if !is_ahead {
                 unmatched.remove(&span.hash);
@@ -118,10 +118,8 @@ impl<'a> Survey<'a> {
             }
             is_giant |= seen.len() > HASHES_MAX;
             while is_giant && let Some(outline) = self.outlines.pop() {
-                let is_linked = |id: SpanId| row.is_linked(self.window, id.0);
-                for Clue { about, says } in
-                    outline.clues(is_linked, self.verdicts, self.window.plan.version)
-                {
+                let is_linked = |id: SpanId| row.is_linked(id.0);
+                for Clue { about, says } in outline.clues(is_linked, self.verdicts) {
                     let key = SortKey::within_trace(about, StreamId(0), Position(says), 0);
                     sorter.push(key, &says.to_le_bytes()).await?;
                 }
@@ -147,9 +145,7 @@ impl<'a> Survey<'a> {
     pub fn add(&mut self, span: Span) -> Option<u64> {
         let hold = self.window.plan.settings.hold.as_ref().filter(|_| !self.findings.is_unsearched);
         let (facts, decoded) = match hold {
-            Some(_) => {
-                SpanFacts::of_span(self.format, span.bytes, self.window.plan.version).unzip()
-            }
+            Some(_) => SpanFacts::of_span(self.format, span.bytes).unzip(),
             None => (Facts::of(self.format, span.bytes, None), None),
         };
         let Some(facts) = facts else {
@@ -167,10 +163,8 @@ impl<'a> Survey<'a> {
             self.root_millis = self.root_millis.into_iter().chain(root_millis).min();
         }
         // A start that is missing or in the wrong unit says nothing about when the trace began.
-        let takes_any_time = self.window.plan.version == Version::V10;
-        let has_length =
-            takes_any_time || duration_nanos(facts.start_nanos, facts.end_nanos).is_some();
-        let has_start = takes_any_time || is_possible_time(facts.start_nanos);
+        let has_length = duration_nanos(facts.start_nanos, facts.end_nanos).is_some();
+        let has_start = is_possible_time(facts.start_nanos);
         self.add_start(facts.start_nanos, has_start);
         let length = if has_length { facts.end_nanos.saturating_sub(facts.start_nanos) } else { 0 };
         let end_millis = facts.start_nanos.saturating_add(length) / 1_000_000;
@@ -212,12 +206,12 @@ impl<'a> Survey<'a> {
         let start_millis = start_nanos / 1_000_000;
         let plausible = Some(start_millis).filter(|&it| self.origin.is_plausible_start(it));
         findings.began_at_millis = findings.began_at_millis.into_iter().chain(plausible).min();
-        let Window { plan, table, .. } = self.window;
+        let table = self.window.table;
         if let Some(age @ 1..) = table.forgotten_ahead_until_millis.checked_sub(start_millis) {
             findings.may_have_old_start = true;
             // If it is from the clock that was ahead, it began in the time of the expired postings.
-            findings.is_as_old_as_expired_postings |= plan.version >= Version::V14
-                && age <= table.expired_postings.millis_before(table.remembers_from);
+            findings.is_as_old_as_expired_postings |=
+                age <= table.expired_postings.millis_before(table.remembers_from);
         }
         let forgotten_millis @ 1.. = self.origin.forgotten_until_millis else { return };
         let due_millis = end_nanos / 1_000_000 + bounds.reach.millis.unwrap_or(0);
@@ -228,7 +222,7 @@ impl<'a> Survey<'a> {
         // A lookback that is still filling starts at the same time however late the error enters.
         let least_millis = self.row.least_lookback_millis(self.window, findings.searched_from);
         if is_old && !is_long || due_millis <= forgotten_millis.saturating_add(least_millis) {
-            let rules = self.rules.get_or_insert_with(|| self.window.plan.rules_as_planned());
+            let rules = self.rules.get_or_insert_with(|| self.window.plan.rules());
             // Any span of a sampled trace may have been its trigger.
             is_error = self.row.class() == etg_table::Class::Sampled
                 || Facts::of(self.format, span, Some(rules)).is_some_and(|it| it.is_error);
@@ -268,8 +262,7 @@ impl<'a> Survey<'a> {
             .findings
             .began_at_millis
             .and_then(|it| self.origin.forgotten_until_millis.checked_sub(it));
-        plan.version >= Version::V14
-            && table.expired_postings.kept_from() > Some(WindowId(0))
+        table.expired_postings.kept_from() > Some(WindowId(0))
             && age.is_some_and(|it| {
                 (kept_millis..plan.settings.senders.patience_millis).contains(&it)
             })
@@ -283,12 +276,7 @@ impl<'a> Survey<'a> {
         self.findings.predates_expired_postings =
             self.findings.has_old_start && self.predates_expired_postings();
         self.findings.stopped_millis = self.findings.longest_millis - self.longest_logical_millis;
-        let mut examined = examine(
-            self.outlines,
-            |id| self.row.is_linked(self.window, id.0),
-            self.verdicts,
-            self.window.plan.version,
-        );
+        let mut examined = examine(self.outlines, |id| self.row.is_linked(id.0), self.verdicts);
         self.findings.has_open_ends |= !examined.open_ends.is_empty();
         self.findings.has_doubtful_excuse |= examined.has_doubtful_excuse;
         examined.is_open_ended |= self.is_open_ended;

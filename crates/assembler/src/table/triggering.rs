@@ -6,7 +6,7 @@
 //! sampled row's lookback. So a trace loses no span by failing.
 //!
 //! A slow trace may consist of short spans. So about once in a reach, the times of all admitted plans are compared with those of
-//! the whole lookback. Up to version 13, each window compares them with those of the `decision_wait` instead.
+//! the whole lookback.
 //!
 //! Only one part of an `and` is a trigger, and the span that meets another may come after the row was dropped. So with such a
 //! policy, any further span of an [undecided](Record::undecided) trace is a trigger too. It is found when its block is owned, as late spans are.
@@ -16,12 +16,11 @@
 
 use std::ops::Range;
 
-use etg_core::{BlockEntry, DecodeError, Plan, Settings, Version, WindowId};
+use etg_core::{BlockEntry, DecodeError, Plan, WindowId};
 use etg_rpc::protocol::CallError;
 use etg_span::{TraceId, TraceKey};
 use etg_store::PartWriter;
 use etg_stream::LogicalTime;
-use etg_synopsis::Analyser;
 use etg_table::{BlockId, Class, IndexKind, Record, Row, Trigger};
 use futures::TryStreamExt;
 
@@ -64,7 +63,7 @@ impl TriggerSink<Entered> for RowMaker<'_, '_> {
 }
 
 impl RowMaker<'_, '_> {
-    /// Runs one `search` of the blocks of `listing`. Up to version 13, it also compares their times with those of the `decision_wait` before them.
+    /// Runs one `search` of the blocks of `listing`.
     async fn admit(
         &mut self,
         (listing, search): (&Listing, &TriggerSearch<'_, Entered>),
@@ -82,21 +81,9 @@ impl RowMaker<'_, '_> {
         // They are noted first, or forgetting older times could take them along. A second search finds the same.
         if !times.listed.contains_key(&window) {
             self.table.save_times(plan, (window, search.targets.len()), &times.arena, &own)?;
-            times.insert(listing, own.clone());
+            times.insert(listing, own);
         }
-        if own.is_empty() || table_of(plan).compares.is_some() {
-            return Ok(());
-        }
-        let from = decision_wait_start(listing, search.settings)?;
-        let earlier = self.table.earlier_times(plan, (from, window), times, search.fetcher).await?;
-        search
-            .find_slow(
-                &mut times.arena,
-                (own, earlier),
-                self.table.assembler.limits.set_bytes,
-                self,
-            )
-            .await
+        Ok(())
     }
 
     /// Finds the traces in the plans that the window [compares](etg_core::TablePlan::compares) that are slow by their spans
@@ -147,23 +134,13 @@ impl RowMaker<'_, '_> {
 
 /// Whether any further span of a dropped trace is a trigger in the window of `plan`.
 fn judges_again(plan: &Plan) -> Result<bool, DecodeError> {
-    let applies = plan.version >= Version::V14
-        && plan.may_sample()
-        && plan.settings.bounds.lookback.is_some();
+    let applies = plan.may_sample() && plan.settings.bounds.lookback.is_some();
     Ok(applies
         && (!plan.revision.replaced.is_empty()
             || analysers_of(plan)?
                 .iter()
                 .flat_map(|it| it.policies())
                 .any(|it| it.can_be_completed())))
-}
-
-/// The time that lies the `decision_wait` of these `settings` before the blocks of `listing`.
-fn decision_wait_start(listing: &Listing, settings: &Settings) -> Result<LogicalTime, CallError> {
-    let analyser = Analyser::of(&settings.analysis)?;
-    let wait_millis = analyser.policies().map_or(0, |it| it.decision_wait().as_millis() as u64);
-    let entered = listing.blocks.iter().map(|it| it.entered.start).min();
-    Ok(entered.unwrap_or_default().minus(wait_millis))
 }
 
 impl<'a> Table<'a> {

@@ -2,20 +2,14 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use etg_core::Version;
 use etg_rpc::protocol::CallError;
 use etg_span::TraceId;
 use etg_table::{BlockId, Class, Pending, Window};
-use futures::TryStreamExt;
 
 use super::Table;
-use super::examining::SNAPSHOTS_BYTES_MAX;
 use super::holds::FirstError;
 use super::rows::Kept;
 use crate::sorter::SpillError;
-
-/// Rows that lack a snapshot are looked for among so many errors at a time, as few of them fit a window.
-const UNSHOWN_BATCH_MAX: usize = 512;
 
 impl Table<'_> {
     /// Touches the rows that [are due](etg_table::Row::is_due), or all if the plan says so. It leaves out those whose
@@ -51,13 +45,10 @@ impl Table<'_> {
 
     /// Touches the rows that [lack a snapshot](etg_table::Row::lacks_snapshot). Any that stays without one is noted again afterwards.
     pub(super) async fn touch_unshown(&mut self, window: &Window<'_>) -> Result<(), CallError> {
-        if window.plan.version < Version::V12 {
-            return self.touch_oldest_unshown(window).await;
-        }
-        for (group, _) in Vec::from_iter(self.holds.unshown(window)) {
+        for group in Vec::from_iter(self.holds.unshown(window)) {
             let lacks_snapshot = |kept: &Kept| kept.row.lacks_snapshot(window);
             self.touch_members(window, group, |it| it.shown.is_none(), lacks_snapshot).await?;
-            self.holds.set_unshown(group, None);
+            self.holds.set_unshown(group, false);
         }
         Ok(())
     }
@@ -88,42 +79,6 @@ impl Table<'_> {
             }
         }
         Ok(())
-    }
-
-    /// Up to version 11, a part has room for only so many snapshots. They go to the oldest rows, in the order of their errors
-    /// in the plans. Rows that are touched already do not count.
-    async fn touch_oldest_unshown(&mut self, window: &Window<'_>) -> Result<(), CallError> {
-        let (groups, mut bytes) = (Vec::from_iter(self.holds.unshown(window)), 0);
-        let windows = Vec::from_iter(groups.iter().map(|((_, block), _)| block.window()));
-        let mut listings = self.assembler.plans.read_all(windows.into_iter(), self.own_errors());
-        for (group, mut place) in groups {
-            let listing = listings.try_next().await?.expect("there is one for each group");
-            let errors = listing.blocks[group.1.place()].indexed.errors.iter();
-            let mut errors = errors.skip(place).peekable();
-            while errors.peek().is_some() {
-                let batch = errors.by_ref().take(UNSHOWN_BATCH_MAX);
-                let ids = Vec::from_iter(batch.map(|error| error.trace_id()));
-                self.complete_members(window, group, &ids, |it| it.shown.is_none()).await?;
-                for id in ids {
-                    if bytes >= SNAPSHOTS_BYTES_MAX as u64 {
-                        self.holds.set_unshown(group, Some(place));
-                        return self.sort_touched().await;
-                    }
-                    let look = member(group, |kept| {
-                        if kept.touched_in != Some(window.plan.window)
-                            && kept.row.lacks_snapshot(window)
-                        {
-                            kept.touch(window.plan.window, &mut self.touched);
-                            bytes += kept.row.pulled.bytes();
-                        }
-                    });
-                    self.rows.with(id.key(self.secret), id, look).map_err(SpillError::from)?;
-                    place += 1;
-                }
-            }
-            self.holds.set_unshown(group, None);
-        }
-        self.sort_touched().await
     }
 
     /// Searches for those of `ids` that have a row in `group` which is wanted, and is not complete.

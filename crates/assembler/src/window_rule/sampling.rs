@@ -106,8 +106,7 @@ impl PartMaker<'_, '_> {
         let (arena, undecodable) = self.pull(&wanted, Some(&mut judge)).await?;
         let mut spans = self.sorters.spans.sorted().await?;
         let mut facts = SortedFacts::new(self.sorters.errors.sorted().await?);
-        let (mut trace, mut is_open, mut copies, mut steps) =
-            (None, false, Copies::new(plan.version), 0);
+        let (mut trace, mut is_open, mut copies, mut steps) = (None, false, Copies::default(), 0);
         self.part.select(Section::Sampled);
         while let Some((key, item)) = spans.next_owning_giants()? {
             let id = key.trace_id();
@@ -124,7 +123,7 @@ impl PartMaker<'_, '_> {
                 } else {
                     TraceNotes::default()
                 };
-                (is_open, copies) = (!notes.kept_by.is_empty(), Copies::new(plan.version));
+                (is_open, copies) = (!notes.kept_by.is_empty(), Copies::default());
                 self.part.set_trace_doubts(
                     id,
                     Doubts::default()

@@ -28,7 +28,6 @@ mod transaction_size;
 
 use std::time::{Duration, Instant};
 
-use etg_core::Version;
 use etg_store::{ExporterName, Manifest, Share, Store, StoreError};
 pub use rdkafka::ClientConfig;
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
@@ -87,12 +86,6 @@ pub async fn run(
     mut settings: Settings,
     health: &Health,
 ) -> Result<(), ExportError> {
-    // An earlier release would halve such a share by partitions, and so lose traces.
-    if settings.may_interleave && manifest.version < Version::V13 {
-        return Err(ExportError::Refused(
-            "--interleave needs a store of version 13; run `etg upgrade`".into(),
-        ));
-    }
     // Otherwise the brokers would make a mistyped topic, or one that is yet to be created, with their defaults.
     settings.client.set("allow.auto.create.topics", "false");
     // This keeps the traces of the shares that have not begun.

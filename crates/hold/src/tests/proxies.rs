@@ -196,7 +196,7 @@ fn only_an_orphan_that_begins_during_the_calls_to_one_peer_is_surely_behind_it()
 fn a_late_server_span_without_a_call_is_taken_to_be_behind_the_abandoned_one() {
     let lacks = examined(&calls_to_gateway(&[false]), &Verdicts::NONE).lacks;
     let gained = |late: &[SpanFacts]| {
-        let mut answers = LateAnswers::new(&lacks, Version::NEWEST);
+        let mut answers = LateAnswers::new(&lacks);
         late.iter().for_each(|it| answers.add(it, Service::default));
         Vec::from_iter(answers.finish(|_| false).0.into_keys())
     };
@@ -227,7 +227,7 @@ fn a_consumer_behind_a_broker_that_changes_the_id_shows_that_its_queue_is_read()
     let lacks = examined(std::slice::from_ref(&message), &Verdicts::NONE).lacks;
     for (queue, answers) in [("orders", 1), ("mails", 0)] {
         let job = of_queue(queue, span(3, 2, Consumer));
-        let mut late = LateAnswers::new(&lacks, Version::NEWEST);
+        let mut late = LateAnswers::new(&lacks);
         late.add(&job, Service::default);
         assert_eq!(late.finish(|_| false).0.len(), usize::from(answers));
         let in_time = examined(&[message.clone(), job], &Verdicts::NONE).answers;
@@ -263,20 +263,4 @@ fn absentees_are_named_by_their_place_in_the_trace() {
         [Absentee::Caller, Absentee::CallerOf(Some("stock".into())), Absentee::Proxy(gateway)];
     assert_eq!(named(&spans), expected);
     assert_eq!(named(&[span(2, 1, Consumer)]), [Absentee::ProducerOf(None)]);
-}
-
-#[test]
-fn a_plan_of_version_10_awaits_none_of_this() {
-    let old = |attributes: Attributes, kind| {
-        let span = with(attributes, SpanFacts { version: Version::V10, ..span(1, 0, kind) });
-        examine(
-            vec![span.outline(Service::default(), &[])],
-            |_| false,
-            &Verdicts::NONE,
-            Version::V10,
-        )
-    };
-    let envoy = [status("200"), ("grpc.status_code", text("4")), ("response_flags", text("UT"))];
-    assert_eq!([old(&envoy, Client).open_ends, old(&[status("504")], Server).open_ends], [[], []]);
-    assert_eq!(old(&[NEW_GET, GATEWAY], Client).lacks.len(), 1);
 }

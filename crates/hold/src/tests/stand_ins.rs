@@ -7,7 +7,7 @@ use super::*;
 fn awaited_either_way(spans: &[SpanFacts]) -> Vec<OpenEnd> {
     let outlines =
         spans.iter().map(|it| it.outline(Service::named(it.service.as_deref(), &[]), &[]));
-    let clues = outlines.flat_map(|it| it.clues(|_| false, &Verdicts::NONE, Version::NEWEST));
+    let clues = outlines.flat_map(|it| it.clues(|_| false, &Verdicts::NONE));
     let mut reckoning = Reckoning::default();
     BTreeSet::from_iter(clues).into_iter().for_each(|it| reckoning.add(it));
     let ends = awaited(spans);
@@ -94,7 +94,7 @@ fn the_server_span_of_a_call_beneath_a_producer_is_no_consumer() {
     // A broker may deliver a message by HTTP.
     assert_eq!([awaits(span(3, 1, Server)), awaits(with(&queue, span(3, 2, Server)))], [[], []]);
 
-    let mut late = LateAnswers::new(&examined(&sent, &Verdicts::NONE).lacks, Version::NEWEST);
+    let mut late = LateAnswers::new(&examined(&sent, &Verdicts::NONE).lacks);
     for span in [registry, of("mail", span(4, 1, Consumer))] {
         late.add(&span, || Service::named(span.service.as_deref(), &[]));
     }

@@ -9,7 +9,7 @@ mod packing;
 mod progress;
 mod rules;
 
-use etg_core::{BlockEntry, Exposures, Plan, Settings, Version};
+use etg_core::{BlockEntry, Exposures, Plan, Settings};
 use etg_senders::Faults;
 use etg_stream::LogicalTime;
 
@@ -57,7 +57,6 @@ impl SenderEvidence {
         (blocks, now): (&[BlockEntry], LogicalTime),
         settings: &Settings,
         faults: &Faults,
-        version: Version,
     ) -> (Exposures, bool) {
         let (reach_millis, none) =
             (settings.bounds.reach.millis.unwrap_or(0), Exposures::default());
@@ -66,7 +65,6 @@ impl SenderEvidence {
             deliveries: &self.deliveries,
             lost: &settings.senders.lost_receivers(faults),
             reach_millis,
-            version,
             failover_millis: settings.senders.failover_millis,
             hold_millis: settings.hold.as_ref().map_or(0, |it| it.millis).max(reach_millis),
             lookback_millis: settings.bounds.behind().millis.unwrap_or(0),

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use etg_core::{Exposure, ExposureGroup, Exposures, Failed, Route, Version};
+use etg_core::{Exposure, ExposureGroup, Exposures, Failed, Route};
 use etg_stream::LogicalTime;
 
 use super::bystanders::expose_all;
@@ -18,12 +18,9 @@ const MEMBERS_MAX: usize = 32 << 10;
 /// To make the exposures of connections alike, their times are widened to multiples of this.
 const STEP_MILLIS: u64 = 500;
 
-/// The exposures for a plan of this `version` that is indexed until `now`. Of too many, those that end first give way.
-pub fn pack(mut all: Vec<Exposure>, now: LogicalTime, version: Version) -> Exposures {
+/// The exposures for a plan  that is indexed until `now`. Of too many, those that end first give way.
+pub fn pack(mut all: Vec<Exposure>, now: LogicalTime) -> Exposures {
     all.sort_by_key(|it| std::cmp::Reverse(it.during.end));
-    if version < Version::V14 {
-        all.truncate(ENTRIES_MAX);
-    }
     let (mut singles, groups) =
         if all.len() > ENTRIES_MAX { group(all) } else { (all, Vec::new()) };
     if let Some(left_out) = singles.iter().find(|it| it.failed == Some(Failed::Many)) {

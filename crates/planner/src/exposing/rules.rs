@@ -21,7 +21,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use etg_core::{BlockEntry, Exposure, Exposures, Failed, Notice, ResourceId, Route, Version};
+use etg_core::{BlockEntry, Exposure, Exposures, Failed, Notice, ResourceId, Route};
 use etg_senders::{
     Backoff, FIRST_RETRY_MILLIS, LOSS_MILLIS_MIN, LostReceiver, SECOND_REST_MILLIS,
     THIRD_TIMEOUT_MILLIS,
@@ -49,7 +49,6 @@ pub struct Step<'a> {
     pub lookback_millis: u64,
     /// A failover that is declared ends every exposure, after one rest and a reach, unless no other receiver could be reached.
     pub failover_millis: Option<u64>,
-    pub version: Version,
 }
 
 impl Step<'_> {
@@ -68,10 +67,9 @@ impl Step<'_> {
         }
         let moved = Vec::from_iter(all.iter_mut().filter_map(|it| self.follow(it)));
         all.extend(moved);
-        if self.version >= Version::V14 {
-            self.lost.iter().for_each(|lost| expose_bystanders(&mut all, lost, &self.time));
-        }
-        pack(all, self.time.end, self.version)
+
+        self.lost.iter().for_each(|lost| expose_bystanders(&mut all, lost, &self.time));
+        pack(all, self.time.end)
     }
 
     /// Adds the connections to `all` that have failed according to `blocks`, and lets those end that have answered.
@@ -127,8 +125,7 @@ impl Step<'_> {
             resource,
             failed: Some(Failed::Receiver(lost.slot)),
             is_lossy: false,
-            had_ceased: self.version >= Version::V14
-                && self.deliveries.had_ceased(resource, lost.stuck.start),
+            had_ceased: self.deliveries.had_ceased(resource, lost.stuck.start),
         })
     }
 

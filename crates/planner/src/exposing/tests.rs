@@ -41,7 +41,6 @@ fn step<'a>(
         hold_millis,
         lookback_millis,
         failover_millis: None,
-        version: Version::NEWEST,
     }
 }
 
@@ -238,7 +237,6 @@ fn a_declared_failover_ends_the_wait_with_a_mark() {
         hold_millis: 0,
         lookback_millis: 0,
         failover_millis,
-        version: Version::NEWEST,
     };
     step.follow(&mut exposure);
     assert_eq!((exposure.during.end, exposure.is_lossy), (LogicalTime(23_500), true));

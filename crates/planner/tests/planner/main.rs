@@ -7,7 +7,6 @@
 mod model;
 mod reconfiguring;
 mod table;
-mod versions;
 mod worlds;
 
 use etg_core::{Block, Bounds, Counts, Plan};

@@ -66,8 +66,6 @@ pub enum Move {
     Answer(usize),
     /// Drops the planner, and resumes from the stored plans.
     Restart,
-    /// Tells this planner, but none of its successors, that the manifest has a new version.
-    Upgrade(etg_core::Version),
 }
 
 #[derive(Clone, Debug)]
@@ -156,7 +154,6 @@ impl World {
             settings: store
                 .last()
                 .map_or(Settings::new(bounds, Vec::new()), |(plan, _)| plan.settings.clone()),
-            version: etg_core::Version::NEWEST,
             first_positions: Vec::new(),
             start_offsets: vec![0; if self.adds_streams { 1 } else { self.streams.len() }],
             intervals_per_stream: self.intervals_per_stream,
@@ -327,7 +324,6 @@ impl Run<'_> {
                     .into_iter()
                     .for_each(|event| self.planner.handle(self.now(), event));
             }
-            Move::Upgrade(version) => self.planner.adopt_version(version),
             Move::Restart => {
                 self.pending.clear();
                 self.planner = self.world.resume(self.bounds, &self.store, self.now());

@@ -1,4 +1,4 @@
-//! What every limit on a rate has to spend, from version 14 on: the real time in which the traces came in.
+//! What every limit on a rate has to spend: the real time in which the traces came in.
 //!
 //! The moment at which a trace is judged says nothing about a rate. After a fault one window releases the traces of minutes, in
 //! the order of their IDs, and held ones follow a minute later. So a limit has no bucket that time refills. It has a timeline, of

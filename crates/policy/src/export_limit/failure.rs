@@ -46,14 +46,6 @@ impl FailureKind {
         Self::of_hash(&hasher)
     }
 
-    /// The kind up to version 13, in which every word with a digit is an ID.
-    pub fn v13(service: &[u8], span_name: &[u8]) -> Self {
-        let (mut hasher, words) = (Xxh3Default::new(), span_name.split(is_separator));
-        hasher.update(service);
-        words.filter(|it| !it.iter().any(u8::is_ascii_digit)).for_each(|it| hasher.update(it));
-        Self::of_hash(&hasher)
-    }
-
     fn of_hash(hasher: &Xxh3Default) -> Self {
         Self((hasher.digest() % KINDS) as u16)
     }

@@ -23,7 +23,6 @@ mod leaks;
 mod mixes;
 #[cfg(test)]
 mod tests;
-mod v13;
 
 use std::collections::BTreeMap;
 
@@ -32,7 +31,6 @@ use serde::{Deserialize, Serialize};
 use self::choice::choose;
 pub use self::failure::{Failure, FailureKind};
 use self::leaks::Leaks;
-pub use self::v13::{Claims, ExportLimitV13};
 use crate::Threshold;
 use crate::budget::{Arrival, BATCH_SECONDS, BURST_SECONDS, Budget, Offer, Pressure, Terms};
 
@@ -92,7 +90,7 @@ impl Kind {
     }
 }
 
-/// One shard's part of the limit, from version 14 on.
+/// One shard's part of the limit.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ExportLimit {
     /// That of the error traces, and that of all traces.

@@ -1,24 +1,18 @@
 use std::ops::Range;
 
-use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128};
+use xxhash_rust::xxh3::xxh3_128;
 
 use super::*;
 
 const SECONDS: u64 = 120;
 const WINDOW_MILLIS: u64 = 400;
 
-/// One shard's limit, of either version.
-trait Limit {
-    /// Begins the next window, which has the traces of so many `millis`.
-    fn advance(&mut self, millis: u64, per_second: f64, shards: u32);
-    fn admit(&mut self, id: [u8; 16], failure: Option<Failure>, spans: u64) -> Option<Threshold>;
-}
-
 /// A limit, and the real times in which the traces of its window have come in.
 #[derive(Clone, Default)]
 struct Timed(ExportLimit, Range<u64>);
 
-impl Limit for Timed {
+impl Timed {
+    /// Begins the next window, which has the traces of so many `millis`.
     fn advance(&mut self, millis: u64, per_second: f64, shards: u32) {
         self.1 = self.1.end..self.1.end + millis;
         self.0.end_window();
@@ -35,16 +29,6 @@ impl Limit for Timed {
 
     fn admit(&mut self, id: [u8; 16], failure: Option<Failure>, spans: u64) -> Option<Threshold> {
         self.0.admit(id, failure.map(|it| it.kind), spans, &Arrival::within(self.1.clone()))
-    }
-}
-
-impl Limit for ExportLimitV13 {
-    fn advance(&mut self, millis: u64, per_second: f64, shards: u32) {
-        self.advance(millis, per_second, shards);
-    }
-
-    fn admit(&mut self, id: [u8; 16], failure: Option<Failure>, spans: u64) -> Option<Threshold> {
-        self.admit(id, failure, spans)
     }
 }
 
@@ -253,9 +237,9 @@ fn a_version_or_a_product_with_a_digit_is_no_id() {
 }
 
 /// The shards of a store with a limit of 250 spans a second, and traces of 12 spans.
-struct Cluster<L>(Vec<L>);
+struct Cluster(Vec<Timed>);
 
-impl<L: Limit> Cluster<L> {
+impl Cluster {
     /// One window, after so many `millis`. It has what the `sources` make in some `period`. Each has a kind, and
     /// a trace every so many milliseconds. Returns how many traces of each were offered, and how many have passed.
     fn window(
@@ -355,7 +339,7 @@ fn traffic_below_the_limit_passes_whole_in_a_backlog_of_any_length() {
     }
 }
 
-impl Cluster<Timed> {
+impl Cluster {
     /// A window with the batch of 5 s that senders deliver at this `second`.
     fn batch(&mut self, second: u64, sources: &[(Option<u16>, u64)]) -> Vec<(u64, u64)> {
         self.window(5_000 - WINDOW_MILLIS, 0..0, sources);
@@ -388,15 +372,4 @@ fn a_small_kind_passes_in_the_backlog_of_a_storm_and_the_limit_holds() {
         assert!(passed_spans(&backlog) <= 250 * 80, "{backlog:?}");
         assert_near(passed_spans(&[backlog, after].concat()) as f64, 250.0 * 120.0, 0.05);
     }
-}
-
-/// A part that is made again must have the same digest.
-#[test]
-fn without_claims_it_decides_as_version_12_did() {
-    let mut cluster = Cluster(vec![ExportLimitV13::default(); 3]);
-    let sources = [rare_among_many(3_500), vec![(None, 100)]].concat();
-    cluster.live(0..60, &sources);
-    cluster.window(2_000, 60_000..80_000, &sources);
-    let state = serde_json::to_vec(&cluster.0).unwrap();
-    assert_eq!(xxh3_64_with_seed(&state, 0), 1_385_980_588_940_391_450);
 }

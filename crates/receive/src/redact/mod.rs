@@ -11,7 +11,6 @@ mod spared;
 use std::borrow::Cow;
 
 use etg_conventions::STAMP;
-use etg_core::Version;
 use etg_span::otlp::protobuf::{Fields, Value, field_bytes, put_header};
 use etg_span::otlp::{RECORD_BYTES_MAX, SpanFields, any_value};
 use hmac::{Hmac, Mac};
@@ -224,19 +223,17 @@ impl Writer<'_> {
 
     fn span_attribute(&mut self, key: &str, text: &str) -> Option<()> {
         let (start, value_bytes) = (self.out.len(), field_bytes(text.len()));
-        let stamp_bytes = if self.settings.version >= Version::V14 { STAMP.len() + 1 } else { 0 };
+        let stamp_bytes = STAMP.len() + 1;
         let pair_bytes = field_bytes(key.len()) + field_bytes(value_bytes) + stamp_bytes;
         put_header(SPAN_ATTRIBUTE, pair_bytes, &mut self.out);
         put_header(KEY, key.len(), &mut self.out);
         self.push(key.as_bytes())?;
         put_header(VALUE, value_bytes, &mut self.out);
         self.string_value(text.as_bytes())?;
-        if stamp_bytes > 0 {
-            let bytes = u8::try_from(self.out.len() - start + stamp_bytes);
-            self.push(STAMP)?;
-            self.push(&[bytes.expect("a conclusion has only a few words")])?;
-        }
-        Some(())
+
+        let bytes = u8::try_from(self.out.len() - start + stamp_bytes);
+        self.push(STAMP)?;
+        self.push(&[bytes.expect("a conclusion has only a few words")])
     }
 
     /// Writes a `field` of an `AnyValue`. A number or a truth in whose text a pattern is found becomes a string.

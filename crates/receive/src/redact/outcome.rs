@@ -6,7 +6,6 @@
 //! conclusion alone: `error=true`, or [`Key::Ending`]. It is [stamped](etg_conventions::STAMP), so that a retry under other settings is still a copy.
 
 use etg_conventions::{EXCEPTION_KEYS, Ending, Key, PEER_KEYS, SILENT_PEER};
-use etg_core::Version;
 use etg_hold::{SpanFacts, SpanKind};
 use etg_span::Format;
 use etg_span::attribute::Attribute;
@@ -52,7 +51,7 @@ pub fn hidden(
     redacted: &[u8],
     settings: &SpanSettings,
 ) -> Vec<(&'static str, String)> {
-    let SpanSettings { rules, silent_peers, version } = settings;
+    let SpanSettings { rules, silent_peers } = settings;
     let mut attributes = Vec::new();
     if sent == redacted {
         return attributes;
@@ -63,12 +62,10 @@ pub fn hidden(
         attributes.push((ERROR_KEY, "true".into()));
     }
     let calls_silent_peer = |span| {
-        SpanFacts::of_span(Format::OtlpProto, span, *version).and_then(|it| it.1).is_some_and(
-            |it| {
-                matches!(it.kind, SpanKind::Client | SpanKind::Producer)
-                    && it.has_silent_peer(silent_peers)
-            },
-        )
+        SpanFacts::of_span(Format::OtlpProto, span).and_then(|it| it.1).is_some_and(|it| {
+            matches!(it.kind, SpanKind::Client | SpanKind::Producer)
+                && it.has_silent_peer(silent_peers)
+        })
     };
     let ending = ending_in_words(sent);
     let is_ending_hidden = !ending.is_empty() && ending != ending_in_words(redacted);
@@ -76,8 +73,7 @@ pub fn hidden(
         !silent_peers.is_empty() && calls_silent_peer(sent) && !calls_silent_peer(redacted);
     let words = [is_ending_hidden.then_some(&*ending), is_peer_hidden.then_some(SILENT_PEER)];
     let words = Vec::from_iter(words.into_iter().flatten()).join(",");
-    // Earlier versions do not read it, and it would make the span differ from its copy at a receiver of their release.
-    if !words.is_empty() && *version >= Version::V14 {
+    if !words.is_empty() {
         attributes.push((Key::Ending.names()[0], words));
     }
     attributes

@@ -124,7 +124,10 @@ async fn the_first_write_of_the_engine_raises_an_old_store_under_its_running_nod
     store.create_plan(Arc::new(plan()), &[]).await.unwrap();
     for name in [MANIFEST, "spares/manifest"] {
         let json: Value = store.get_as(&name.into(), |it| it.json()).await.unwrap().unwrap();
-        assert_eq!((&json["format"], &json["further_field"]), (&json!(12), &json!(true)));
+        assert_eq!(
+            (&json["format"], &json["further_field"]),
+            (&json!(Version::NEWEST), &json!(true))
+        );
     }
     node.write_cluster_info(&()).await.unwrap();
 }
