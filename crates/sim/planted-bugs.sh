@@ -531,7 +531,8 @@ plant a-missing-producer-is-confirmed always_runs_after_the_lookback 'self.is_jo
 
 file=assembler/src/table/survey.rs
 plant any-start-counts missing_or_in_the_wrong_unit \
-    'duration_nanos(facts.start_nanos, facts.end_nanos).is_some()' 'true' 'is_possible_time(facts.start_nanos)' 'true'
+    'duration_nanos(facts.start_nanos, facts.end_nanos).is_some()' 'true'
+plant any-start-counts '' 'is_possible_time(facts.start_nanos)' 'true'
 
 file=core/src/learned.rs
 plant late-callees-are-never-usual have_all_been_late_records \
@@ -723,7 +724,8 @@ plant backlog-is-owned-at-once only_a_little_too_large \
 
 file=table/src/row.rs
 plant late-span-has-its-trace-searched a_leaked_trace_id \
-    'has_missed_none = past.is_recent(plan)' 'has_missed_none = false'
+    'Self::late(id, Released { past, may_be_old, has_failed_again: false }, has_missed_none)' \
+    'Self::late(id, Released { past, may_be_old, has_failed_again: false }, false)'
 
 file=assembler/src/table/worker.rs
 plant table-is-rebuilt-for-each-window 'takes_100_ms a_burst_on_a_slow_bucket later_errors' \
@@ -1014,9 +1016,12 @@ plant records-expire-with-their-traces although_retention_has_deleted_its \
 plant records-outlive-the-patience expire_with_the_senders_patience \
     'plan.settings.senders.patience_millis' '3_600_000'
 file=table/src/row.rs
-plant delayed-span-does-not-renew watched_for_another_lookback \
-    '!released.past.is_recent(plan) ||' 'released.past.is_recent(plan) &&'
-plant delayed-span-searches-nothing does_not_hide_the_lookback 'has_missed_none = past.is_recent(plan)' 'has_missed_none = true'
+plant delayed-span-does-not-renew watched_for_another_lookback '!released.past.is_recent(plan)' 'false'
+plant delayed-span-does-not-renew '' 'has_new_span && plan.settings.bounds.lookback.is_some()' \
+    'has_new_span && released.past.is_recent(plan)'
+plant delayed-span-searches-nothing does_not_hide_the_lookback \
+    'Self::late(id, Released { past, may_be_old, has_failed_again: false }, has_missed_none)' \
+    'Self::late(id, Released { past, may_be_old, has_failed_again: false }, true)'
 plant watched-trace-is-never-renewed between_its_renewals 'table.watched.keeps_beyond(active_in, plan.time)' \
     'table.watched.keeps_beyond(active_in, LogicalTime(0))'
 file=planner/src/planning.rs
