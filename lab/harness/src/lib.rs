@@ -14,7 +14,8 @@
 //! [`Proxy`] delays, refuses or falsifies HTTP requests. On Linux, a [`Network`] is a network
 //! namespace, and a [`Lan`] joins several of them so that packets can really be dropped.
 //!
-//! **Third-party programs.** [`cached`] fetches a pinned program once for each machine. [`Kafka`] is
+//! **Third-party programs.** [`cached`] fetches a pinned program once for each machine, and
+//! [`fetch_slow_tools`] does so before any test asks. [`Kafka`] is
 //! a cluster of Apache Kafka brokers. [`start_otelcol`], [`Jaeger`], [`Shop`] and [`S3`] are built
 //! with Go, from the modules pinned in `go/`. A [`Browser`] is the system's Chromium.
 

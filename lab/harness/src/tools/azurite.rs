@@ -1,6 +1,6 @@
 //! Azurite, Microsoft's emulator of Azure Blob Storage.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result};
@@ -11,6 +11,17 @@ const VERSION: &str = "3.38.0";
 /// Creates the container that its second argument names, in the account at its first.
 const CREATE_CONTAINER: &str = "require('@azure/storage-blob').BlobServiceClient
     .fromConnectionString(process.argv[1]).createContainer(process.argv[2])";
+
+/// The folder into which npm has installed the emulator and its client.
+pub(super) fn packages() -> Result<PathBuf> {
+    cached(&format!("azurite-{VERSION}"), |to| {
+        let mut npm = Command::new("npm");
+        npm.args(["install", "--ignore-scripts", "--no-audit", "--no-fund", "--prefix"]).arg(to);
+        run(npm.args([&format!("azurite@{VERSION}"), "@azure/storage-blob@12.28.0"]))
+            .map(drop)
+            .context("it takes Node.js and npm")
+    })
+}
 
 /// A running emulator, which keeps its blobs in memory.
 #[derive(Debug)]
@@ -25,14 +36,7 @@ impl Azurite {
 
     /// Starts it with its log in `folder`, and makes `container`.
     pub fn start(folder: &Path, container: &str) -> Result<Self> {
-        let packages = cached(&format!("azurite-{VERSION}"), |to| {
-            let mut npm = Command::new("npm");
-            npm.args(["install", "--ignore-scripts", "--no-audit", "--no-fund", "--prefix"])
-                .arg(to);
-            run(npm.args([&format!("azurite@{VERSION}"), "@azure/storage-blob@12.28.0"]))
-                .map(drop)
-                .context("it takes Node.js and npm")
-        })?;
+        let packages = packages()?;
         let (account, key, port) = (Self::ACCOUNT, Self::KEY, free_port()?);
         let mut command = Command::new(packages.join("node_modules/.bin/azurite-blob"));
         command.args(["--disableTelemetry", "--inMemoryPersistence", "--skipApiVersionCheck"]);

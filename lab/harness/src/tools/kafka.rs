@@ -13,6 +13,17 @@ use crate::relay::Relay;
 use crate::{Daemon, cached, free_port, run};
 
 const CLUSTER_ID: &str = "ZXRnLXRlc3RzLWNsdXN0ZQ";
+/// These halve the CPU time that a JVM takes to start, and make it slower in the long run.
+const SHORT_LIVED_JVM: [&str; 2] = ["-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC"];
+
+/// The folder whose `libs/` holds Kafka's archives.
+pub(super) fn libraries() -> Result<PathBuf> {
+    cached("kafka-4.4.0", |folder| {
+        fs::write(folder.join("pom.xml"), include_str!("kafka.pom.xml"))?;
+        let goal = ["-q", "-B", "dependency:copy-dependencies", "-DoutputDirectory=libs"];
+        run(Command::new("mvn").args(goal).current_dir(folder)).map(drop)
+    })
+}
 
 /// What kind of cluster to start.
 #[derive(Clone, Debug)]
@@ -72,11 +83,7 @@ impl Kafka {
 
     /// Starts a cluster, and waits until it serves.
     pub fn start_with(options: &KafkaOptions) -> Result<Self> {
-        let libraries = cached("kafka-4.4.0", |folder| {
-            fs::write(folder.join("pom.xml"), include_str!("kafka.pom.xml"))?;
-            let goal = ["-q", "-B", "dependency:copy-dependencies", "-DoutputDirectory=libs"];
-            run(Command::new("mvn").args(goal).current_dir(folder)).map(drop)
-        })?;
+        let libraries = libraries()?;
         let brokers = (0..options.brokers).map(|_| {
             let (port, secure_port, controller_port) = (free_port()?, free_port()?, free_port()?);
             let (relay, is_cut_off, daemon) = Default::default();
@@ -170,6 +177,10 @@ impl Kafka {
                 if hosts.exists() {
                     java.arg(format!("-Djdk.net.hosts.file={}", hosts.display()));
                 }
+                // Tests start over a hundred brokers. Benchmarks are release builds, and need a fast one.
+                if cfg!(debug_assertions) {
+                    java.args(SHORT_LIVED_JVM);
+                }
                 java.args(&self.java_options);
                 java.args(["-Xmx1g", "-cp"]).arg(&self.libraries).arg("kafka.Kafka");
                 java.arg(self.file(broker, "properties"));
@@ -228,7 +239,7 @@ impl Kafka {
 
     fn java(&self, class: &str) -> Command {
         let mut java = Command::new("java");
-        java.args(["-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-cp"]).arg(&self.libraries);
+        java.args(SHORT_LIVED_JVM).arg("-cp").arg(&self.libraries);
         java.arg(class);
         java
     }
