@@ -14,10 +14,11 @@ env:
 jobs:
   test:
     runs-on: ubuntu-24.04
-    # Debian, as the tests take Chromium and Prometheus from its packages. The fault tests make network namespaces.
+    # Debian, as the tests take Chromium and Prometheus from its packages. The tests run in network namespaces.
     container:
       image: rust:1.95.0-bookworm
       options: --privileged
+    # A whole run takes about four CPU-hours, and this runner has four cores.
     timeout-minutes: 180
     steps:
       - uses: actions/checkout@v4

@@ -1,109 +1,142 @@
-//! Choosing tests and running them.
+//! Runs each test in a process of its own, the longest first.
+//!
+//! The product has timers: a receiver that does not run for half a second has stalled, and a slow node is
+//! replaced. So a test with real processes can fail on an overloaded machine, and it starts only when the
+//! cores that it has declared are free. Most such tests mostly sleep, and declare a fraction of a core.
+//! The simulation has no real clock. Its tests run at the lowest priority, and so fill every gap without
+//! delaying the others.
 
-use std::io::{self, BufRead, BufReader, Write};
-use std::process::{Command, Stdio};
-use std::{iter, thread};
+use std::cmp::Reverse;
+use std::ffi::OsStr;
+use std::fs::{self, File};
+use std::process::{self, Command, Stdio};
+use std::sync::Mutex;
+use std::thread;
+use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
-use cargo_metadata::{Message, MetadataCommand, Package, Target};
+use anyhow::Result;
+use etg_harness::{Exit, FETCH_NETWORK_VARIABLE, Process};
+use tempfile::NamedTempFile;
 
-use crate::cargo::{cargo, workspace_root};
-use crate::known_failures;
-use crate::totals::{Scope, Totals};
+use crate::catalog::Test;
+use crate::cores;
+use crate::costs::{Cost, Costs, Queue};
+use crate::stages::Stages;
+use crate::totals::{Scope, TestResult, Totals};
+use crate::{known_failures, queue};
 
-/// The crate through which tests start real processes and fetch third-party programs.
-const HARNESS: &str = "etg-harness";
+/// The words before a command that is to have a loopback interface, and so every port, to itself.
+const OWN_NETWORK: &[&str] = &[
+    "unshare",
+    "--net",
+    "sh",
+    "-c",
+    r#"PATH=$PATH:/usr/sbin:/sbin ip link set lo up && exec "$@""#,
+    "sh",
+];
 
-/// Runs all unit tests, and the integration tests of the crates that do not use the harness. The
-/// simulation and the search for import cycles are among those.
-///
-/// `cargo test` would run one test program after another, and most of its time would pass with a
-/// single long test on one core. Here they run side by side, and only those that fail are shown.
-pub fn run_fast() -> Result<()> {
-    let programs = build_fast_tests()?;
-    println!("running {} test programs", programs.len());
-    let outputs: io::Result<Vec<_>> = thread::scope(|scope| {
-        let threads = programs.into_iter().map(|mut program| scope.spawn(move || program.output()));
-        let threads = Vec::from_iter(threads);
-        threads.into_iter().map(|thread| thread.join().expect("waiting does not panic")).collect()
-    });
-    let (mut totals, mut failures) =
-        (Totals::new(known_failures::read()?, Scope::Some), Vec::new());
-    for output in outputs? {
-        let text = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
-        text.lines().for_each(|line| totals.record(line));
-        if !output.status.success() {
-            totals.record_failed_program();
-            failures.push(text);
+/// The words before a command that is to yield the CPU to every other process. Linux treats a core that
+/// runs only such commands as idle, so a process that wakes up does not wait for the end of their time slice.
+const LOWEST_PRIORITY: &[&str] =
+    if cfg!(target_os = "linux") { &["chrt", "--idle", "0"] } else { &["nice", "-n", "19"] };
+
+/// A test with reserved cores that runs for this long hangs. Tests give up their own waits much sooner.
+const TIME_LIMIT: Duration = Duration::from_secs(20 * 60);
+
+pub struct Runner {
+    /// The longest first, so that none of those is left to run alone at the end.
+    tests: Vec<(Test, Cost)>,
+    /// Making a network namespace takes root on Linux.
+    can_isolate: bool,
+    totals: Mutex<Totals>,
+}
+
+impl Runner {
+    pub fn new(tests: Vec<Test>, scope: Scope) -> Result<Self> {
+        let totals = Mutex::new(Totals::new(known_failures::read()?, scope));
+        let costs = Costs::read()?;
+        let with_cost = |test: Test| {
+            let cost = costs.of(&test.full_name);
+            (test, cost)
+        };
+        let mut tests = Vec::from_iter(tests.into_iter().map(with_cost));
+        tests.sort_by_key(|(_, cost)| Reverse(cost.seconds));
+        let can_isolate = etg_harness::run(&mut wrapped(OWN_NETWORK, "true".as_ref())).is_ok();
+        Ok(Self { tests, can_isolate, totals })
+    }
+
+    /// Runs every test. Those with real processes start once `await_tools` has returned.
+    pub fn run_all(self, stages: &Stages, await_tools: impl FnOnce()) -> Totals {
+        let network = if self.can_isolate { "a network namespace each" } else { "one network" };
+        println!("running {} tests on {} cores, with {network}", self.tests.len(), cores::count());
+        let run_stage = |name, queue| {
+            let tests = self.tests.iter().filter(|(_, cost)| cost.queue == queue);
+            let jobs = tests.map(|job @ (_, cost)| (cost.cores, job));
+            stages.run(name, || {
+                queue::run(cores::count() as f64, jobs, |(test, cost)| self.run_one(test, cost));
+                Ok(())
+            });
+        };
+        thread::scope(|threads| {
+            threads.spawn(|| run_stage("tests on idle cores", Queue::Idle));
+            await_tools();
+            run_stage("tests on reserved cores", Queue::Timed);
+        });
+        self.totals.into_inner().unwrap()
+    }
+
+    /// Runs `test`, records its result, and prints a line about it.
+    fn run_one(&self, test: &Test, cost: &Cost) {
+        let started = Instant::now();
+        let (exit, output) =
+            self.execute(test, cost).unwrap_or_else(|error| (None, format!("{error:#}")));
+        let seconds = started.elapsed().as_secs_f64();
+        let cores = exit.map_or(0.0, |exit| exit.cpu.as_secs_f64() / seconds);
+        let has_succeeded = exit.is_some_and(|exit| exit.status.success());
+        let result = TestResult::new(&test.name, &test.full_name, has_succeeded, output);
+
+        let mut totals = self.totals.lock().unwrap();
+        let description = totals.record(result);
+        let (ended, all) = (totals.result_count(), self.tests.len());
+        println!("{ended:4}/{all} {seconds:6.1} s {cores:5.2} cores  {description}");
+    }
+
+    /// How the test's process has ended, unless it had to be killed, and what it has printed.
+    fn execute(&self, test: &Test, cost: &Cost) -> Result<(Option<Exit>, String)> {
+        let (wrapper, time_limit) = match (cost.queue, self.can_isolate) {
+            (Queue::Idle, _) => (LOWEST_PRIORITY, Duration::MAX),
+            (Queue::Timed, true) => (OWN_NETWORK, TIME_LIMIT),
+            (Queue::Timed, false) => (&[][..], TIME_LIMIT),
+        };
+        let mut command = wrapped(wrapper, test.executable.as_ref());
+        if wrapper == OWN_NETWORK {
+            command.env(FETCH_NETWORK_VARIABLE, format!("/proc/{}/ns/net", process::id()));
         }
-    }
-    if !totals.is_as_expected() {
-        failures.iter().for_each(|text| println!("{text}"));
-    }
-    conclude(&totals)
-}
-
-fn conclude(totals: &Totals) -> Result<()> {
-    println!("\n{totals}");
-    ensure!(
-        totals.is_as_expected(),
-        "the results are not those that {} predicts",
-        known_failures::FILE
-    );
-    Ok(())
-}
-
-/// Builds the test programs of the fast check, and returns a command for each.
-fn build_fast_tests() -> Result<Vec<Command>> {
-    let workspace = MetadataCommand::new().current_dir(workspace_root()).no_deps().exec()?;
-    let is_fast = |package: &Package, target: &Target| !target.is_test() || !uses_harness(package);
-    let mut build = cargo("test --workspace --locked --lib --bins --no-run --quiet");
-    for package in &workspace.packages {
-        let tests = package.targets.iter().filter(|it| it.is_test() && is_fast(package, it));
-        build.args(tests.map(|test| format!("--test={}", test.name)));
-    }
-    let built =
-        build.arg("--message-format=json-render-diagnostics").stderr(Stdio::inherit()).output()?;
-    ensure!(built.status.success(), "the tests do not build");
-
-    let mut programs = Vec::new();
-    for message in Message::parse_stream(&built.stdout[..]) {
-        // `--test` selects by name, so it may have built another crate's slow test of that name.
-        if let Message::CompilerArtifact(artifact) = message?
-            && let Some(executable) = artifact.executable.filter(|_| artifact.profile.test)
-            && is_fast(&workspace[&artifact.package_id], &artifact.target)
-        {
-            // As under Cargo, a test runs in its crate's folder.
-            let folder = artifact.manifest_path.with_file_name("");
-            let mut program = Command::new(executable);
-            program.current_dir(&folder).env("CARGO_MANIFEST_DIR", &folder);
-            programs.push(program);
+        if cost.queue == Queue::Idle {
+            // Each thread holds a whole simulated cluster in memory.
+            command.env("RAYON_NUM_THREADS", cost.cores.ceil().to_string());
         }
+        command.args(["--exact", &test.name, "--color=never"]);
+        command.current_dir(&test.folder).env("CARGO_MANIFEST_DIR", &test.folder);
+        // A pipe would stay open for as long as any process that the test has left behind.
+        let log = NamedTempFile::with_prefix("etg-test-")?;
+        let writer = File::options().append(true).open(&log)?;
+        command.stdin(Stdio::null()).stdout(writer.try_clone()?).stderr(writer);
+
+        let exit = Process::spawn("a test", &mut command)?.wait_for_exit(time_limit)?;
+        let mut output = String::from_utf8_lossy(&fs::read(&log)?).into_owned();
+        match exit {
+            None => output += &format!("The test was killed after {time_limit:?}.\n"),
+            Some(exit) if exit.status.code().is_none() => output += &format!("{}\n", exit.status),
+            Some(_) => {}
+        }
+        Ok((exit, output))
     }
-    Ok(programs)
 }
 
-fn uses_harness(package: &Package) -> bool {
-    let dependencies = package.dependencies.iter().map(|dependency| dependency.name.as_str());
-    iter::once(package.name.as_str()).chain(dependencies).any(|name| name == HARNESS)
-}
-
-/// Runs every test, with `arguments` for `cargo test`. The output ends with the totals: each test
-/// program prints a closing line of its own, but most of those have scrolled away by then.
-pub fn run_all(arguments: &[String]) -> Result<()> {
-    let scope = if arguments.is_empty() { Scope::Everything } else { Scope::Some };
-    let mut totals = Totals::new(known_failures::read()?, scope);
-    let mut command = cargo("test --workspace --locked --no-fail-fast --color never");
-    command.args(arguments);
-    let (output, writer) = io::pipe()?;
-    let mut child = command.stdout(writer.try_clone()?).stderr(writer).spawn()?;
-    // The command holds our copies of the pipe's writing end, which would keep it open for ever.
-    drop(command);
-    for line in BufReader::new(output).split(b'\n') {
-        let line = String::from_utf8_lossy(&line?).into_owned();
-        writeln!(io::stdout(), "{line}")?;
-        totals.record(&line);
-    }
-    ensure!(child.wait()?.success() || totals.has_failed_program(), "`cargo test` failed");
-    conclude(&totals)
+fn wrapped(wrapper: &[&str], program: &OsStr) -> Command {
+    let mut words = wrapper.iter().map(OsStr::new).chain([program]);
+    let mut command = Command::new(words.next().expect("the program is among the words"));
+    command.args(words);
+    command
 }

@@ -1,9 +1,12 @@
-//! Adds up what the test programs print, and holds it against the list of known failures.
+//! Reads each test's result from its output, and holds the results against the list of known failures.
 
-use std::collections::BTreeMap;
 use std::fmt;
 
 use crate::known_failures::{FILE, KnownFailure};
+
+/// A failure's output is cut to so many lines from its beginning, and as many from its end.
+const LINES_SHOWN: usize = 40;
+const LINE_CHARS_MAX: usize = 2000;
 
 /// Which tests a run was meant to include.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -13,147 +16,164 @@ pub enum Scope {
     Some,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Outcome {
     Passed,
     Failed,
+    /// Its process ended without a result, or contradicted that result with its exit code.
+    Crashed,
     Ignored,
-    /// This machine cannot run it.
+    /// This machine cannot run it, or cannot run a part of it.
     Skipped,
 }
 
-/// The results of all test programs so far.
+pub struct TestResult {
+    name: String,
+    full_name: String,
+    outcome: Outcome,
+    output: String,
+}
+
+impl TestResult {
+    /// Takes the exit code and the `output` of a process that was to run the one test `name`.
+    pub fn new(name: &str, full_name: &str, has_succeeded: bool, output: String) -> Self {
+        let summary = output.rsplit_once("test result: ").map_or("", |(_, summary)| summary);
+        let outcome = match has_succeeded {
+            true if summary.starts_with("ok. 1 passed;") => {
+                if skip_notices(&output).next().is_some() {
+                    Outcome::Skipped
+                } else {
+                    Outcome::Passed
+                }
+            }
+            true if summary.starts_with("ok. 0 passed; 0 failed; 1 ignored;") => Outcome::Ignored,
+            false if summary.starts_with("FAILED. 0 passed; 1 failed;") => Outcome::Failed,
+            _ => Outcome::Crashed,
+        };
+        Self { name: name.into(), full_name: full_name.into(), outcome, output }
+    }
+
+    /// What a failed test has printed itself, without the output of the processes that it started.
+    fn message(&self) -> &str {
+        let heading = format!("---- {} stdout ----\n", self.name);
+        let rest = self.output.split_once(&heading).map_or("", |(_, rest)| rest);
+        rest.rsplit_once("\nfailures:\n").map_or(rest, |(message, _)| message)
+    }
+}
+
+fn skip_notices(output: &str) -> impl Iterator<Item = &str> {
+    output.lines().filter_map(|line| Some(&line[line.find("SKIPPED ")?..]))
+}
+
+/// The results of all tests so far.
 pub struct Totals {
     known: Vec<KnownFailure>,
     scope: Scope,
-    outcomes: BTreeMap<String, Outcome>,
-    /// What each failed test has printed.
-    messages: BTreeMap<String, String>,
-    /// The test whose message is being printed.
-    printing: Option<String>,
-    skip_notices: Vec<String>,
-    passed: usize,
-    failed: usize,
-    ignored: usize,
-    /// How many programs have ended with an error, and how many have reported failed tests. A program
-    /// that crashes reports nothing.
-    programs_failed: usize,
-    programs_with_failed_tests: usize,
+    results: Vec<TestResult>,
 }
 
 impl Totals {
     pub fn new(known: Vec<KnownFailure>, scope: Scope) -> Self {
-        Self {
-            known,
-            scope,
-            outcomes: BTreeMap::new(),
-            messages: BTreeMap::new(),
-            printing: None,
-            skip_notices: Vec::new(),
-            passed: 0,
-            failed: 0,
-            ignored: 0,
-            programs_failed: 0,
-            programs_with_failed_tests: 0,
+        Self { known, scope, results: Vec::new() }
+    }
+
+    /// Adds `result`, and describes it in one line. If the list does not predict it, its whole output follows.
+    pub fn record(&mut self, result: TestResult) -> String {
+        let test = &result.full_name;
+        let description = match (self.surprise(&result), result.outcome) {
+            (Some(surprise), _) => format!("{surprise}\n{}", result.output),
+            (None, Outcome::Passed) => format!("ok {test}"),
+            (None, Outcome::Failed | Outcome::Crashed) => format!("known failure {test}"),
+            (None, Outcome::Ignored | Outcome::Skipped) => format!("skipped {test}"),
+        };
+        self.results.push(result);
+        description
+    }
+
+    pub fn result_count(&self) -> usize {
+        self.results.len()
+    }
+
+    /// How many tests have passed, how many results the list does not predict, and how many tests did not run in full.
+    /// A known failure is in none of the three.
+    pub fn counts(&self) -> (usize, usize, usize) {
+        let expected = || self.results.iter().filter(|result| self.surprise(result).is_none());
+        let count = |outcome| expected().filter(|result| result.outcome == outcome).count();
+        let skipped = count(Outcome::Skipped) + count(Outcome::Ignored);
+        (count(Outcome::Passed), self.surprises().count(), skipped)
+    }
+
+    fn entry(&self, result: &TestResult) -> Option<&KnownFailure> {
+        self.known.iter().find(|known| known.test == result.name)
+    }
+
+    /// A line about `result`, unless the list predicts it.
+    fn surprise(&self, result: &TestResult) -> Option<String> {
+        let test = &result.full_name;
+        match (result.outcome, self.entry(result)) {
+            (Outcome::Crashed, _) => Some(format!("CRASHED {test}")),
+            (Outcome::Failed, None) => Some(format!("FAILED {test}")),
+            (Outcome::Failed, Some(KnownFailure { message, .. })) => {
+                (!result.message().contains(message))
+                    .then(|| format!("FAILED {test}, but not with \"{message}\" as {FILE} says"))
+            }
+            (Outcome::Passed, Some(_)) => Some(format!("FIXED {test}: remove it from {FILE}")),
+            (Outcome::Ignored, Some(_)) => {
+                Some(format!("IGNORED {test}, although it is in {FILE}"))
+            }
+            (Outcome::Passed | Outcome::Ignored, None) | (Outcome::Skipped, _) => None,
         }
-    }
-
-    /// Takes the next line that a test program or `cargo test` has printed.
-    pub fn record(&mut self, line: &str) {
-        if let Some(start) = line.find("SKIPPED ") {
-            let test = line[start..].split(' ').nth(1).unwrap_or_default().trim_end_matches(':');
-            self.outcomes.insert(test.into(), Outcome::Skipped);
-            self.skip_notices.push(line[start..].to_owned());
-        }
-        let words: Vec<_> = line.split_whitespace().collect();
-        match words[..] {
-            ["test", "result:", verdict, passed, _, failed, _, ignored, ..] => {
-                self.passed += passed.parse().unwrap_or(0);
-                self.failed += failed.parse().unwrap_or(0);
-                self.ignored += ignored.parse().unwrap_or(0);
-                self.programs_with_failed_tests += usize::from(verdict == "FAILED.");
-                self.printing = None;
-            }
-            ["----", test, .., "stdout", "----"] => {
-                self.outcomes.insert(test.into(), Outcome::Failed);
-                self.printing = Some(test.into());
-            }
-            _ if let Some(test) = &self.printing => {
-                self.messages.entry(test.clone()).or_default().extend([line, "\n"]);
-            }
-            ["test", test, .., "FAILED"] => _ = self.outcomes.insert(test.into(), Outcome::Failed),
-            ["test", test, .., "ok"] => {
-                self.outcomes.entry(test.into()).or_insert(Outcome::Passed);
-            }
-            ["test", test, "...", word, ..] if word.starts_with("ignored") => {
-                self.outcomes.insert(test.into(), Outcome::Ignored);
-            }
-            ["error:", "test" | "doctest", "failed,", ..] => self.record_failed_program(),
-            _ => {}
-        }
-    }
-
-    /// A test program has ended with an error.
-    pub fn record_failed_program(&mut self) {
-        self.programs_failed += 1;
-    }
-
-    /// Whether `cargo test` has named a test program as the reason why it failed.
-    pub fn has_failed_program(&self) -> bool {
-        self.programs_failed > 0
-    }
-
-    /// Whether the known failures, and nothing else, have failed.
-    pub fn is_as_expected(&self) -> bool {
-        self.failed == self.confirmed().count() && self.surprises().is_empty()
-    }
-
-    fn has_failed_as_listed(&self, known: &KnownFailure) -> bool {
-        self.messages.get(&known.test).is_some_and(|message| message.contains(&known.message))
-    }
-
-    fn confirmed(&self) -> impl Iterator<Item = &KnownFailure> {
-        self.known.iter().filter(|known| self.has_failed_as_listed(known))
     }
 
     /// A line for everything that the list does not predict.
-    fn surprises(&self) -> Vec<String> {
-        let is_listed = |test: &str| self.known.iter().any(|known| known.test == test);
-        let failed = self.outcomes.iter().filter(|it| *it.1 == Outcome::Failed && !is_listed(it.0));
-        let mut lines = Vec::from_iter(failed.map(|(test, _)| format!("FAILED {test}")));
-        for known @ KnownFailure { test, message, .. } in &self.known {
-            lines.extend(match self.outcomes.get(test) {
-                Some(Outcome::Failed) if !self.has_failed_as_listed(known) => {
-                    Some(format!("FAILED {test}, but not with \"{message}\" as {FILE} says"))
-                }
-                Some(Outcome::Passed) => Some(format!("FIXED {test}: remove it from {FILE}")),
-                Some(Outcome::Ignored) => Some(format!("IGNORED {test}, although it is in {FILE}")),
-                None if self.scope == Scope::Everything => {
-                    Some(format!("NO SUCH TEST {test}, although it is in {FILE}"))
-                }
-                _ => None,
-            });
-        }
-        if self.programs_failed > self.programs_with_failed_tests {
-            lines.push("CRASHED a test program ended without a result".into());
-        }
-        lines
+    fn surprises(&self) -> impl Iterator<Item = String> {
+        let is_missing = |known: &&KnownFailure| {
+            self.scope == Scope::Everything && self.results.iter().all(|it| it.name != known.test)
+        };
+        let missing = self.known.iter().filter(is_missing);
+        let missing =
+            missing.map(|it| format!("NO SUCH TEST {}, although it is in {FILE}", it.test));
+        self.results.iter().filter_map(|result| self.surprise(result)).chain(missing)
     }
 }
 
+/// The known failures and the skipped tests, then the message of each other failure, then a line for each surprise.
 impl fmt::Display for Totals {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        for KnownFailure { test, journal_entry, .. } in self.confirmed() {
+        let failures = self
+            .results
+            .iter()
+            .filter(|it| matches!(it.outcome, Outcome::Failed | Outcome::Crashed));
+        let (known, new): (Vec<_>, Vec<_>) = failures.partition(|it| self.surprise(it).is_none());
+        for KnownFailure { test, journal_entry, .. } in known.iter().filter_map(|it| self.entry(it))
+        {
             writeln!(f, "known failure {test}: see {journal_entry}")?;
         }
-        self.skip_notices.iter().chain(&self.surprises()).try_for_each(|it| writeln!(f, "{it}"))?;
-        let (Self { passed, ignored, .. }, known) = (self, self.confirmed().count());
-        let failed = self.failed.saturating_sub(known);
-        write!(
-            f,
-            "in all: {passed} passed; {failed} failed; {known} known failures; {ignored} ignored"
-        )
+        let mut notices = self.results.iter().flat_map(|result| skip_notices(&result.output));
+        notices.try_for_each(|notice| writeln!(f, "{notice}"))?;
+        for result in new {
+            writeln!(f, "\n---- {} ----", result.full_name)?;
+            let message = Some(result.message()).filter(|it| !it.is_empty());
+            write_shortened(f, message.unwrap_or(&result.output))?;
+        }
+        writeln!(f)?;
+        self.surprises().try_for_each(|line| writeln!(f, "{line}"))?;
+        writeln!(f, "{} known failures, as {FILE} predicts", known.len())
     }
+}
+
+/// One long message must not push the other failures out of the end of a log.
+fn write_shortened(f: &mut fmt::Formatter<'_>, text: &str) -> fmt::Result {
+    let lines = Vec::from_iter(text.trim().lines());
+    let left_out = LINES_SHOWN..lines.len().saturating_sub(LINES_SHOWN);
+    for (number, line) in lines.iter().enumerate() {
+        if !left_out.contains(&number) {
+            writeln!(f, "{line:.LINE_CHARS_MAX$}")?;
+        } else if number == left_out.start {
+            writeln!(f, "[{} lines are left out here, and printed in full above]", left_out.len())?;
+        }
+    }
+    Ok(())
 }
 
 #[cfg(test)]
@@ -161,57 +181,91 @@ mod tests {
     use super::*;
     use crate::known_failures::parse;
 
-    const KNOWN_FAILURE: &str = "test a ... FAILED
-        ---- a stdout ----
-        the script breaks reading_is_bounded: 4 times
-        test result: FAILED. 3 passed; 1 failed; 0 ignored; 0 measured; 0 filtered out
-        error: test failed, to rerun pass `--test scripted`\n";
+    const PASSED: &str =
+        "test result: ok. 1 passed; 0 failed; 0 ignored; 0 measured; 9 filtered out";
+    const IGNORED: &str =
+        "test result: ok. 0 passed; 0 failed; 1 ignored; 0 measured; 9 filtered out";
+    const KNOWN_MESSAGE: &str = "the script breaks reading_is_bounded: 4 times";
 
-    fn totals(output: &str, scope: Scope) -> Totals {
+    fn result(name: &str, has_succeeded: bool, output: &str) -> TestResult {
+        TestResult::new(name, &format!("sim/lib::{name}"), has_succeeded, output.into())
+    }
+
+    fn failure(name: &str, message: &str) -> TestResult {
+        let summary =
+            "test result: FAILED. 0 passed; 1 failed; 0 ignored; 0 measured; 9 filtered out";
+        result(
+            name,
+            false,
+            &format!("---- {name} stdout ----\n{message}\n\nfailures:\n    {name}\n\n{summary}"),
+        )
+    }
+
+    fn totals(results: impl IntoIterator<Item = TestResult>, scope: Scope) -> Totals {
         let list =
             parse("a | breaks reading_is_bounded: | It reads again | journal/bugs/01.md").unwrap();
         let mut totals = Totals::new(list, scope);
-        output.lines().for_each(|line| totals.record(line));
+        results.into_iter().for_each(|result| drop(totals.record(result)));
         totals
     }
 
     #[track_caller]
-    fn assert_surprise(output: &str, line: &str) {
-        let totals = totals(output, Scope::Everything);
-        assert!(!totals.is_as_expected() && totals.to_string().contains(line), "{totals}");
+    fn assert_surprise(result: TestResult, line: &str) {
+        let totals = totals([result], Scope::Everything);
+        assert!(totals.counts().1 > 0 && totals.to_string().contains(line), "{totals}");
     }
 
     #[test]
-    fn totals_add_up_all_test_programs() {
-        let others = "test a::b ... FAILED
-            test result: FAILED. 3 passed; 1 failed; 0 ignored; 0 measured; 0 filtered out
-            test c ... SKIPPED c: there is no tmux
-            test result: ok. 4 passed; 0 failed; 2 ignored; 0 measured; 0 filtered out";
-        let totals = totals(&[KNOWN_FAILURE, others].concat(), Scope::Everything);
-        assert!(!totals.is_as_expected());
+    fn totals_add_up_all_tests_and_show_the_message_of_a_new_failure() {
+        let results = [
+            failure("a", KNOWN_MESSAGE),
+            failure("a::b", "2 is not 3"),
+            result("c", true, &format!("test c ... SKIPPED c: there is no tmux\n{PASSED}")),
+            result("d", true, IGNORED),
+            result("e", true, PASSED),
+        ];
+        let totals = totals(results, Scope::Everything);
+        assert_eq!(totals.counts(), (1, 1, 2));
         assert_eq!(
             totals.to_string(),
-            "known failure a: see journal/bugs/01.md\nSKIPPED c: there is no tmux\nFAILED a::b\n\
-             in all: 10 passed; 1 failed; 1 known failures; 2 ignored"
+            "known failure a: see journal/bugs/01.md\nSKIPPED c: there is no tmux\n\n\
+             ---- sim/lib::a::b ----\n2 is not 3\n\nFAILED sim/lib::a::b\n\
+             1 known failures, as known-failures.txt predicts\n"
         );
     }
 
     #[test]
     fn a_known_failure_must_fail_with_its_message() {
-        assert!(totals(KNOWN_FAILURE, Scope::Everything).is_as_expected());
-        assert_surprise(&KNOWN_FAILURE.replace("breaks", "breaks no_panic,"), "but not with");
-        assert_surprise("test a ... ok", "FIXED a");
-        assert_surprise("test a ... ignored", "IGNORED a");
+        assert_eq!(totals([failure("a", KNOWN_MESSAGE)], Scope::Everything).counts(), (0, 0, 0));
+        assert_surprise(
+            failure("a", &KNOWN_MESSAGE.replace("breaks", "breaks no_panic,")),
+            "but not with",
+        );
+        assert_surprise(result("a", true, PASSED), "FIXED sim/lib::a");
+        assert_surprise(result("a", true, IGNORED), "IGNORED sim/lib::a");
     }
 
     #[test]
     fn a_known_failure_must_exist() {
-        assert_surprise("test b ... ok", "NO SUCH TEST a");
-        assert!(totals("test b ... ok", Scope::Some).is_as_expected());
+        assert_surprise(result("b", true, PASSED), "NO SUCH TEST a");
+        assert_eq!(totals([result("b", true, PASSED)], Scope::Some).counts(), (1, 0, 0));
     }
 
     #[test]
     fn a_known_failure_does_not_hide_a_crash() {
-        assert_surprise(&[KNOWN_FAILURE, "error: test failed, to rerun"].concat(), "CRASHED");
+        assert_surprise(
+            result("a", false, &format!("---- a stdout ----\n{KNOWN_MESSAGE}")),
+            "CRASHED",
+        );
+    }
+
+    #[test]
+    fn a_process_that_has_run_no_test_or_fails_after_its_test_has_not_passed() {
+        assert_eq!(result("b", true, "").outcome, Outcome::Crashed);
+        assert_eq!(
+            result("b", true, &PASSED.replace("1 passed", "0 passed")).outcome,
+            Outcome::Crashed
+        );
+        assert_eq!(result("b", false, PASSED).outcome, Outcome::Crashed);
     }
 }
