@@ -4,10 +4,13 @@ use std::borrow::Cow;
 use std::ops::{Range, RangeInclusive};
 use std::sync::OnceLock;
 
+use bytes::Bytes;
 use etg_core::{Counts, ErrorSpan, ErrorSpans};
 use etg_span::{Fingerprint, Format, Malformed, MalformedLine, Rules, Secret, TraceId, TraceKey};
 use etg_stream::Framing;
+use serde::{Deserialize, Serialize};
 
+use super::columns;
 use super::entry::{Entry, EntryHash};
 use super::examples::Examples;
 use super::folds::Folds;
@@ -20,7 +23,9 @@ const MALFORMED_KEPT_MAX: usize = 32;
 /// The index of one block, built by feeding it the block's bytes in pieces of any size.
 ///
 /// Lines, records and entries are numbered from the block's start, and so are bytes.
-#[derive(Debug, PartialEq, Eq)]
+///
+/// A [finished](Self::finish) index can be serialized, for a temporary file of the same process.
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BlockIndex {
     pub(super) format: Format,
     pub(super) secret: Secret,
@@ -35,14 +40,19 @@ pub struct BlockIndex {
     /// The block ends the stream with a line that has no newline.
     pub(super) lacks_last_newline: bool,
     /// The high half of each entry's key.
+    #[serde(with = "columns")]
     pub(super) fingerprints: Vec<Fingerprint>,
     /// The low halves. Without a secret they are of no use, and are left out.
+    #[serde(with = "columns")]
     pub(super) low_halves: Vec<u32>,
     /// See [`Self::entries_of`]. It is made when a shard first asks, and never for lines.
+    #[serde(with = "columns::lazy")]
     pub(super) by_rank: OnceLock<Box<[u32]>>,
     /// Each entry's hash. That of a line follows from its place, and is left out.
+    #[serde(with = "columns")]
     pub(super) hashes: Vec<EntryHash>,
     /// For each record, or each entry of a line, the byte after it.
+    #[serde(with = "columns")]
     pub(super) line_ends: Vec<u32>,
     /// Empty for records.
     pub(super) folds: Folds,
@@ -51,7 +61,7 @@ pub struct BlockIndex {
     /// Empty for lines.
     pub(super) examples: Examples,
     /// The synopsis of each record that has one, by its number, and the memory that they take.
-    pub(super) synopses: Vec<(u32, Box<[u8]>)>,
+    pub(super) synopses: Vec<(u32, Bytes)>,
     pub(super) synopsis_bytes: usize,
     synopses_made_by: Option<u64>,
     /// The packed [`ErrorSpans`], until they are taken.
@@ -59,11 +69,12 @@ pub struct BlockIndex {
     /// See [`Self::limit_errors`].
     error_bytes_max: usize,
     dropped_error_bytes: usize,
+    #[serde(skip)]
     malformed: Vec<MalformedLine>,
     ambiguous: Vec<u32>,
 }
 
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct RecordSummary {
     /// The number of entries up to the record's end.
     pub entries_end: u32,
@@ -178,13 +189,6 @@ impl BlockIndex {
     /// The hash of what has made its synopses, if it has any.
     pub fn synopses_made_by(&self) -> Option<u64> {
         self.synopses_made_by
-    }
-
-    /// Whether it has the synopses that `rules` ask for, if they ask for any.
-    pub fn has_synopses_of(&self, rules: Option<&Rules>) -> bool {
-        rules
-            .and_then(Rules::synopsis_maker)
-            .is_none_or(|it| self.synopses_made_by == Some(it.hash()))
     }
 
     /// The size of the list that [`Self::finish`] will return, unless it is [cut short](Self::limit_errors).

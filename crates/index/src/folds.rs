@@ -4,11 +4,13 @@
 //! pulled. So beyond the first few of a run, they are *folded* into the entry before them, which then ends where they do.
 //! Usual streams have no folds, and each line's entry has the line's number.
 
+use serde::{Deserialize, Serialize};
+
 /// A run of lines that are no spans gets so many entries.
 const UNFOLDED_MAX: u32 = 16;
 
 /// Translates between the lines of a block and its entries.
-#[derive(Debug, Default, PartialEq, Eq)]
+#[derive(Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Folds {
     /// In order.
     folds: Vec<Fold>,
@@ -16,7 +18,7 @@ pub(super) struct Folds {
     run: u32,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Fold {
     /// The entry that its lines are folded into.
     entry: u32,

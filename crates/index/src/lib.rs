@@ -13,6 +13,7 @@
 mod bits;
 mod block_index;
 mod by_shard;
+mod columns;
 mod context;
 mod end_times;
 mod entry;

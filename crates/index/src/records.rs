@@ -14,7 +14,7 @@ const LENGTH_BYTES: usize = 4;
 /// A large record's own index is freed in steps of this size.
 const CONSUMED_BYTES: usize = 512 << 10;
 /// About the memory that keeping a synopsis takes besides its bytes.
-const SYNOPSIS_OVERHEAD_BYTES: usize = 40;
+const SYNOPSIS_OVERHEAD_BYTES: usize = 56;
 
 impl BlockIndex {
     /// As [`Self::feed`].
@@ -101,7 +101,7 @@ impl BlockIndex {
     fn push_synopsis(&mut self, synopsis: Vec<u8>) {
         if !synopsis.is_empty() {
             self.synopsis_bytes += synopsis.len() + SYNOPSIS_OVERHEAD_BYTES;
-            self.synopses.push((self.counts.positions as u32, synopsis.into()));
+            self.synopses.push((self.counts.positions as u32, synopsis.into_boxed_slice().into()));
         }
     }
 

@@ -200,6 +200,7 @@ impl<'a> Repair<'a> {
                 window: next.window,
                 first_plan_needed: next.window,
                 receivers_millis: 0,
+                unowned_from: next.window,
             });
             let (route, step) = (Route::Index(interval.stream, 0), self.assembler.watchdog.step());
             let answer = collectors.ask(route, &call, &step, drop).await?;

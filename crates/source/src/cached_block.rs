@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use etg_core::{Block, ConnectionId};
 use etg_index::BlockIndex;
 use etg_stream::{Cursor, StreamId};
+use serde::{Deserialize, Serialize};
 
 use crate::byte_cache::ByteCache;
 use crate::long_records::pieces::LongRecord;
@@ -21,7 +22,7 @@ const FETCH_GAP_BYTES_MAX: u32 = 256 << 10;
 const PIECE_BYTES: usize = 1 << 20;
 
 /// A block and its index. Its bytes are not part of it.
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct CachedBlock {
     /// Which block this is.
     pub block: Block,
@@ -30,17 +31,20 @@ pub struct CachedBlock {
     /// In a remote source, the whole block in order. Otherwise none.
     pub(crate) chunks: Vec<Chunk>,
     /// Set if the block is one record that is read in pieces.
+    #[serde(skip)]
     pub(crate) long_record: Option<LongRecord>,
     /// Whether a record of this new block of a file [seems to be filled up](crate::filled_tears) by later ones.
     pub(crate) may_have_filled_tear: bool,
     /// Held while its lines are fetched or its records are opened, so that pulls which want the same ones wait for one reading.
+    #[serde(skip)]
     pub(crate) opening: tokio::sync::Mutex<()>,
     /// Set by [`BlockReader::open_expected`](crate::BlockReader::open_expected).
+    #[serde(skip)]
     pub(crate) expected_opened: tokio::sync::OnceCell<()>,
 }
 
 /// Some whole lines or records of a block: the unit that is cached, and fetched again.
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Chunk {
     /// Counted from the block's start.
     pub bytes: Range<u32>,
@@ -91,6 +95,11 @@ impl CachedBlock {
     /// The memory that it holds.
     pub fn heap_bytes(&self) -> usize {
         self.index.bytes() + self.index.synopsis_bytes() + size_of_val(&self.chunks[..])
+    }
+
+    /// Whether serializing it keeps all that a pull needs. The pieces of a long record are not kept.
+    pub fn can_be_serialized(&self) -> bool {
+        self.long_record.is_none()
     }
 
     /// Whether two entries, each given by its record and its number in the block, are [opened](crate::BlockReader::open_records) together.
