@@ -1,5 +1,6 @@
 //! `etg collector`: one collector in one process.
 
+use std::num::NonZero;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
@@ -24,6 +25,14 @@ pub struct Args {
     streams: StreamsFlags,
     #[command(flatten)]
     end: EndFlags,
+}
+
+impl Args {
+    /// One thread for each core, as far as the budget lets so many calls read at once.
+    pub fn threads(&self) -> usize {
+        let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
+        CollectorLimits::within(self.node.memory).reading.readers.min(cores)
+    }
 }
 
 pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
