@@ -697,7 +697,8 @@ mod tests {
             let is_stuck = || {
                 self.stuck_millis.iter().any(|it| it.contains(&self.since.elapsed().as_millis()))
             };
-            let mut steps_left = if call.is_control() { 0 } else { 200 };
+            let mut steps_left =
+                if call.priority() == crate::protocol::Priority::Control { 0 } else { 200 };
             while steps_left > 0 {
                 sleep(Duration::from_millis(100)).await;
                 steps_left -= u32::from(!is_stuck());

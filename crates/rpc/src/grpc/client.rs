@@ -6,16 +6,18 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use etg_core::DecodeError;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::watch;
 use tonic::transport::{Channel, Endpoint, Error as TransportError};
 use tonic::{Code, Request, TimeoutExpired};
 
 use super::dialer::Dialer;
+use super::places::Places;
 use super::tls::{Certificates, Tls};
 use super::wire::control_client::ControlClient;
+use super::wire::planning_client::PlanningClient;
 use super::wire::work_client::WorkClient;
-use super::wire::{CONTROL_CALLS_PER_CALLER, CallLimits, Credentials, Frame, ZONE_HEADER, headers};
-use crate::protocol::{Answer, Call, CallError, Node, decode, encode};
+use super::wire::{CallLimits, Credentials, Frame, ZONE_HEADER, headers};
+use crate::protocol::{Answer, Call, CallError, Node, Priority, decode, encode};
 
 /// A reply full of spans, or the error spans of the densest record, with room to spare.
 const MESSAGE_BYTES_MAX: usize = 10 << 20;
@@ -31,8 +33,7 @@ pub struct Remote {
     link: Mutex<Link>,
     store_id: u64,
     zone: Option<u64>,
-    work_calls: Semaphore,
-    control_calls: Semaphore,
+    places: Places,
 }
 
 /// A channel, and what it takes to make it anew.
@@ -88,8 +89,7 @@ impl Remote {
             link: Mutex::new(Link { endpoint, dialer, certificates, channel }),
             store_id: credentials.store_id,
             zone: credentials.zone_hash(),
-            work_calls: Semaphore::new(limits.calls_per_caller),
-            control_calls: Semaphore::new(CONTROL_CALLS_PER_CALLER),
+            places: Places::new(limits),
         })
     }
 
@@ -106,16 +106,23 @@ impl Remote {
 #[async_trait]
 impl Node for Remote {
     async fn call(&self, call: Call) -> Result<Answer, CallError> {
-        let calls = if call.is_control() { &self.control_calls } else { &self.work_calls };
-        let _permit = calls.acquire().await.expect("the semaphore is never closed");
+        let priority = call.priority();
+        let _place = self.places.take(priority).await;
         let request = self.request(&call);
         let channel = self.link.lock().unwrap().channel.clone();
-        let reply = if call.is_control() {
-            let client = ControlClient::new(channel);
-            client.max_decoding_message_size(MESSAGE_BYTES_MAX).call(request).await
-        } else {
-            let client = WorkClient::new(channel);
-            client.max_decoding_message_size(MESSAGE_BYTES_MAX).call(request).await
+        let reply = match priority {
+            Priority::Control => {
+                let client = ControlClient::new(channel);
+                client.max_decoding_message_size(MESSAGE_BYTES_MAX).call(request).await
+            }
+            Priority::Planning => {
+                let client = PlanningClient::new(channel);
+                client.max_decoding_message_size(MESSAGE_BYTES_MAX).call(request).await
+            }
+            Priority::Work | Priority::Learning => {
+                let client = WorkClient::new(channel);
+                client.max_decoding_message_size(MESSAGE_BYTES_MAX).call(request).await
+            }
         };
         let reply = reply.map_err(|status| {
             if status.code() == Code::Cancelled
@@ -146,6 +153,7 @@ impl Node for Remote {
 #[cfg(test)]
 mod tests {
     use std::sync::Arc;
+    use std::sync::atomic::Ordering::SeqCst;
 
     use tokio::net::TcpListener;
 
@@ -173,6 +181,61 @@ mod tests {
             ended = serve(listener, Arc::new(WaitsForItsSource), &credentials, limits) => panic!("{ended:?}"),
             reply = remote.call(Call::Ends(Vec::new())) => assert_eq!(reply, Err(CallError::TimedOut)),
         }
+    }
+
+    /// Never answers a pull, and counts those that have reached it.
+    #[derive(Default)]
+    struct IsBusyWithPulls(std::sync::atomic::AtomicUsize);
+
+    #[async_trait]
+    impl Node for IsBusyWithPulls {
+        async fn call(&self, call: Call) -> Result<Answer, CallError> {
+            if matches!(call, Call::Pull(_)) {
+                self.0.fetch_add(1, SeqCst);
+                std::future::pending::<()>().await;
+            }
+            Ok(Answer::Pinged)
+        }
+    }
+
+    /// Makes 20 pulls, of which so many reach the node, and then `call`. Returns whether that was answered before any pull ran out of time.
+    async fn overtakes_pulls(call: Call, is_sample: bool, under_way: usize) -> bool {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let credentials = Credentials { store_id: 1, tls: None, zone: None };
+        let (address, limits) = (listener.local_addr().unwrap().to_string(), CallLimits::COLLECTOR);
+        let (remote, node) = (
+            Remote::new(&address, &credentials, limits).unwrap(),
+            Arc::new(IsBusyWithPulls::default()),
+        );
+        let (slices, skip_bytes, filter, bytes_max, shard) = Default::default();
+        let pull =
+            crate::protocol::Pull { slices, skip_bytes, filter, bytes_max, shard, is_sample };
+        let pulls = (0..20).map(|_| remote.call(Call::Pull(pull.clone())));
+        let call = async {
+            while node.0.load(SeqCst) < under_way {
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            }
+            remote.call(call).await
+        };
+        tokio::select! {
+            ended = serve(listener, node.clone(), &credentials, limits) => panic!("{ended:?}"),
+            _ = futures::future::select_all(pulls) => false,
+            answer = call => answer.is_ok(),
+        }
+    }
+
+    #[tokio::test]
+    async fn a_cut_does_not_wait_behind_pulls() {
+        let under_way = CallLimits::COLLECTOR.calls_per_caller;
+        assert!(overtakes_pulls(Call::Ends(Vec::new()), false, under_way).await);
+    }
+
+    #[tokio::test]
+    async fn the_work_on_a_window_does_not_wait_behind_pulls_for_learning() {
+        let (blocks, first, bytes_max) = Default::default();
+        let shard = etg_index::ShardOf { index: 0, count: 1 };
+        let keys = crate::protocol::ListKeys { blocks, first, shard, bytes_max };
+        assert!(overtakes_pulls(Call::ListKeys(keys), true, 1).await);
     }
 
     struct HasSpans;

@@ -2,12 +2,14 @@
 
 mod client;
 mod dialer;
+mod places;
 mod server;
 mod tls;
 mod unauthenticated;
 mod wire;
 
 pub use self::client::Remote;
+pub use self::places::Places;
 pub use self::server::{OTHER_PROTOCOL, OTHER_STORE, serve};
 pub use self::tls::Tls;
-pub use self::wire::{CONTROL_CALLS_PER_CALLER, CallLimits, Credentials, headers};
+pub use self::wire::{CallLimits, Credentials, PLANNING_CALLS_MAX, headers};

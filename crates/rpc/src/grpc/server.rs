@@ -15,12 +15,13 @@ use tower::limit::GlobalConcurrencyLimitLayer;
 use super::tls::Tls;
 use super::unauthenticated::Unauthenticated;
 use super::wire::control_server::{Control, ControlServer};
+use super::wire::planning_server::{Planning, PlanningServer};
 use super::wire::work_server::{Work, WorkServer};
 use super::wire::{
-    CONTROL_CALLS_PER_CALLER, CallLimits, Credentials, Frame, PROTOCOL, PROTOCOL_HEADER,
-    STORE_HEADER, ZONE_HEADER,
+    CONTROL_CALLS_PER_CALLER, CallLimits, Credentials, Frame, PLANNING_CALLS_MAX, PROTOCOL,
+    PROTOCOL_HEADER, STORE_HEADER, ZONE_HEADER,
 };
-use crate::protocol::{Answer, Call, Node, decode, encode};
+use crate::protocol::{Answer, Call, Node, Priority, decode, encode};
 
 const IDLE_KEEPALIVE_INTERVAL: Duration = Duration::from_secs(60);
 /// Twice what a node's headers take, as HTTP/2 counts them, with the longest host name.
@@ -76,7 +77,7 @@ impl Service {
         let may_leave_zone = self.may_leave_zone(&request);
         let call = decode(&request.into_inner().message)
             .ok()
-            .filter(|call: &Call| call.is_control() == is_control);
+            .filter(|call: &Call| (call.priority() == Priority::Control) == is_control);
         let mut result =
             self.node.call(call.ok_or_else(|| Status::invalid_argument("malformed call"))?).await;
         let items = match &mut result {
@@ -100,6 +101,13 @@ impl Work for Service {
 }
 
 #[async_trait]
+impl Planning for Service {
+    async fn call(&self, request: Request<Frame>) -> Result<Response<Frame>, Status> {
+        self.answer(request, false).await
+    }
+}
+
+#[async_trait]
 impl Control for Service {
     async fn call(&self, request: Request<Frame>) -> Result<Response<Frame>, Status> {
         self.answer(request, true).await
@@ -116,11 +124,14 @@ pub async fn serve(
     let (store_id, unauthenticated) = (credentials.store_id, Arc::new(Unauthenticated::default()));
     let service = Service { node, zone: credentials.zone_hash() };
     let work = WorkServer::new(service.clone()).max_decoding_message_size(limits.request_bytes);
+    let planning =
+        PlanningServer::new(service.clone()).max_decoding_message_size(limits.request_bytes);
     let control = ControlServer::new(service).max_decoding_message_size(CONTROL_REQUEST_BYTES_MAX);
     let incoming = TcpIncoming::from(listener).with_nodelay(Some(true));
     let mut incoming = incoming
         .try_filter_map(|socket| std::future::ready(Ok(unauthenticated.register(socket).ok())));
     let work = GlobalConcurrencyLimitLayer::new(limits.calls).named_layer(work);
+    let planning = GlobalConcurrencyLimitLayer::new(PLANNING_CALLS_MAX).named_layer(planning);
     let control = GlobalConcurrencyLimitLayer::new(CONTROL_CALLS_MAX).named_layer(control);
     let mut certificates = credentials.tls.as_ref().map(Tls::subscribe);
     // A server's certificates are fixed, so a new one takes over the socket when they are replaced.
@@ -129,7 +140,10 @@ pub async fn serve(
         let mut server = Server::builder()
             .http2_keepalive_interval(Some(IDLE_KEEPALIVE_INTERVAL))
             // Twice, as abandoned calls linger for a moment.
-            .max_concurrent_streams((2 * limits.calls_per_caller + CONTROL_CALLS_PER_CALLER) as u32)
+            .max_concurrent_streams(
+                (2 * (limits.calls_per_caller + PLANNING_CALLS_MAX) + CONTROL_CALLS_PER_CALLER)
+                    as u32,
+            )
             .http2_max_header_list_size(HEADER_BYTES_MAX)
             .initial_connection_window_size(128 << 10);
         if let Some(certificates) = &mut certificates {
@@ -147,6 +161,7 @@ pub async fn serve(
         let serving = server
             .layer(InterceptorLayer::new(authenticate))
             .add_service(work.clone())
+            .add_service(planning.clone())
             .add_service(control.clone())
             .serve_with_incoming(&mut incoming);
         tokio::select! {

@@ -17,6 +17,8 @@ pub const STORE_HEADER: &str = "etg-store";
 pub const ZONE_HEADER: &str = "etg-zone";
 /// How many probes and reports one caller has under way at a node.
 pub const CONTROL_CALLS_PER_CALLER: usize = 4;
+/// How many of the planner's calls a node works on at once. There is mostly one planner, so each caller may have as many.
+pub const PLANNING_CALLS_MAX: usize = 4;
 
 /// What makes a node one of this cluster.
 #[derive(Clone)]
@@ -47,7 +49,7 @@ pub fn headers(store_id: u64) -> [(&'static str, u64); 2] {
 pub struct CallLimits {
     /// The size of the largest request.
     pub request_bytes: usize,
-    /// How many calls one caller has under way, control calls aside.
+    /// How many calls one caller has under way, those for control and planning aside.
     pub calls_per_caller: usize,
     /// How many such calls the node works on at once.
     pub calls: usize,

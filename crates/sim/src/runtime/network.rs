@@ -11,10 +11,10 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use etg_log::{Caller, Question};
-use etg_rpc::grpc::{CONTROL_CALLS_PER_CALLER, CallLimits};
-use etg_rpc::protocol::{Answer, Call, decode, encode};
+use etg_rpc::grpc::{CallLimits, Places};
+use etg_rpc::protocol::{Answer, Call, Priority, decode, encode};
 use etg_rpc::{CallError, Node};
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::process::{Process, Role};
@@ -34,8 +34,7 @@ type Reply = Result<Vec<u8>, CallError>;
 /// One host's connection to another.
 pub struct Link {
     route: Route,
-    work_calls: Semaphore,
-    control_calls: Semaphore,
+    places: Places,
 }
 
 #[derive(Clone)]
@@ -47,11 +46,7 @@ struct Route {
 
 impl Link {
     pub fn new(sim: &Arc<Sim>, from: Host, to: Host) -> Self {
-        Self {
-            route: Route { sim: sim.clone(), from, to },
-            work_calls: Semaphore::new(limits_of(to).calls_per_caller),
-            control_calls: Semaphore::new(CONTROL_CALLS_PER_CALLER),
-        }
+        Self { route: Route { sim: sim.clone(), from, to }, places: Places::new(limits_of(to)) }
     }
 }
 
@@ -63,8 +58,7 @@ pub fn limits_of(host: Host) -> CallLimits {
 #[async_trait]
 impl Node for Link {
     async fn call(&self, call: Call) -> Result<Answer, CallError> {
-        let calls = if call.is_control() { &self.control_calls } else { &self.work_calls };
-        let _permit = calls.acquire().await.expect("the semaphore is never closed");
+        let _place = self.places.take(call.priority()).await;
         let Route { sim, from, to } = &self.route;
         let request = encode(&call);
         assert!(request.len() <= limits_of(*to).request_bytes, "the server would refuse this call");
@@ -168,9 +162,10 @@ impl Route {
     async fn serve(self, process: Arc<Process>, request: Vec<u8>) -> Reply {
         let call: Call = decode(&request).expect("it was encoded");
         let work = async {
-            let _permit = match call.is_control() {
-                true => None,
-                false => process.work_calls.acquire().await.ok(),
+            let _permit = match call.priority() {
+                Priority::Control => None,
+                Priority::Planning => process.planning_calls.acquire().await.ok(),
+                Priority::Work | Priority::Learning => process.work_calls.acquire().await.ok(),
             };
             self.sim.reach(self.to, Step::Serves(&call)).await;
             let result = process.node().call(call).await;

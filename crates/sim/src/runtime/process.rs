@@ -28,8 +28,9 @@ pub enum Role {
 
 pub struct Process {
     pub role: Role,
-    /// One permit for each call, other than a probe, that the server takes at once.
+    /// One permit for each call, other than a probe or the planner's, that the server takes at once.
     pub work_calls: Semaphore,
+    pub planning_calls: Semaphore,
     /// Held while the process computes. Its calls wait for their source side by side, but share this.
     pub cpu: tokio::sync::Mutex<()>,
     /// What it has read of the streams and not yet spent the time for.
@@ -46,7 +47,18 @@ impl Process {
     pub fn new(role: Role, work_calls: usize, unpaid_bytes: Arc<AtomicU64>) -> Self {
         let (cpu, shutdown, is_dead, tasks, frozen) = Default::default();
         let work_calls = Semaphore::new(work_calls);
-        Self { role, work_calls, cpu, unpaid_bytes, shutdown, is_dead, tasks, frozen }
+        let planning_calls = Semaphore::new(etg_rpc::grpc::PLANNING_CALLS_MAX);
+        Self {
+            role,
+            work_calls,
+            planning_calls,
+            cpu,
+            unpaid_bytes,
+            shutdown,
+            is_dead,
+            tasks,
+            frozen,
+        }
     }
 
     pub fn node(&self) -> &dyn Node {
