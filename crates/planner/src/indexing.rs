@@ -15,6 +15,7 @@ use etg_stream::{Cursor, Framing, Interval, StreamEnd, StreamId};
 use super::cuts::Intake;
 use super::intervals::Intervals;
 use super::messages::{Action, Cause, Failure, Task};
+use super::pace::Pace;
 use super::state::{Planner, Setup};
 
 /// With a reach in time, no stream is indexed further ahead of the slowest than this many cuts.
@@ -47,7 +48,7 @@ impl Planner {
             let start = self.histories.iter().map(|history| history.owned_until).max();
             start.unwrap_or_default() + self.window_lines(reach) + reach
         });
-        let pace = self.setup.pace;
+        let pace = self.indexing_pace();
         let error_bytes_usual = (pace.error_bytes_max / 4 / self.ends.len()).min(ERROR_BYTES_USUAL);
         let mut error_bytes = self.intervals.iter().map(Intervals::error_bytes_held).sum::<usize>()
             + self.unplanned.error_bytes
@@ -62,7 +63,7 @@ impl Planner {
         });
         streams.sort_by_key(|it| self.histories[it.index()].totals.positions);
         for &stream in &streams {
-            self.add_intervals(stream, now);
+            self.add_intervals(stream, &pace, now);
         }
         // The table of traces fetches the entries of each block, which its collector should still have by then.
         let requests_max = match self.setup.settings.bounds.reach.millis {
@@ -119,9 +120,9 @@ impl Planner {
     /// A reader checks the segment before its cursor only if the next has another writer. But the last write of a slot's old
     /// holder can land behind numbers that the new one has used again. So while the cursor is at such a writer, each interval
     /// gets a check.
-    fn add_intervals(&mut self, stream: StreamId, now: Instant) {
+    fn add_intervals(&mut self, stream: StreamId, pace: &Pace, now: Instant) {
         let count_max = self.intervals_max(stream);
-        let Setup { intervals_per_stream, pace, settings, .. } = &self.setup;
+        let Setup { intervals_per_stream, settings, .. } = &self.setup;
         let (intervals, cursor) =
             (&mut self.intervals[stream.index()], self.histories[stream.index()].cursor);
         let can_split = *intervals_per_stream > 1;
