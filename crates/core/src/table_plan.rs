@@ -6,7 +6,7 @@ use etg_stream::{LogicalTime, RealTime};
 use serde::{Deserialize, Serialize};
 
 use super::learned::{Answers, Verdicts};
-use crate::{Exposures, Horizon, LatestClock, Shedding, WindowId};
+use crate::{Exposures, Horizon, LatestClock, Shedding, Wave, WindowId};
 
 /// The share of a [`Plan`](crate::Plan) that only the table of traces needs.
 ///
@@ -107,6 +107,12 @@ pub struct TablePlan {
     /// whose last new span had entered by the end of this, and not by its start.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub settles: Option<Range<LogicalTime>>,
+    /// Set while the traces that have waited for senders are released in pieces.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub wave: Option<Wave>,
+    /// The windows are behind, so no [look](crate::Look) at a healthy trace is to begin. No part depends on this.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub puts_off_learning: bool,
     /// The plan lists a piece of a backlog.
     pub is_catching_up: bool,
     /// What the newest finished window had left in the table.

@@ -61,6 +61,8 @@ pub struct Pace {
     pub shard_bytes: u64,
     /// With a table of traces, one shard keeps up with so much traffic if a fifth of its traces fail.
     pub shard_spans_per_second: u64,
+    /// A [wave](super::waves) is released in pieces of about so many traces for each shard.
+    pub wave_piece_rows: u64,
     /// Sampling policies that ask for less than this in a second are never [shed](super::shedding), however small the cluster.
     pub shed_min: Triggered,
     /// Sampled traces are [shed](super::shedding) when they would delay error traces. It is off by default, as it deletes
@@ -94,6 +96,7 @@ impl Default for Pace {
             summaries_max: SUMMARIES_MAX,
             shard_bytes: 32 << 20,
             shard_spans_per_second: 250_000,
+            wave_piece_rows: 1_000,
             shed_min: Triggered { traces: 50_000, spans: 250_000 },
             may_shed: false,
             shards_min: 1,

@@ -152,6 +152,7 @@ impl Planner {
         let forgotten_ahead =
             self.histories.iter().map(|it| it.ended_ahead_before(looks_back_from));
         let indexed_at = self.unplanned.entries.iter().map(|it| it.indexed.indexed_at_millis);
+        let settles = self.settles(end);
         let table = TablePlan {
             sharding,
             earlier_sharding,
@@ -182,7 +183,9 @@ impl Planner {
             verdicts: Default::default(),
             answers: Default::default(),
             examines_all: self.must_examine_all(),
-            settles: self.settles(end),
+            wave: self.wave(settles.as_ref()),
+            settles,
+            puts_off_learning: false,
             is_catching_up: self.is_plan_full() || self.was_plan_full,
             finished: self.table,
             exposures: self.exposures().0,

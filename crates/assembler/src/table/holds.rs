@@ -57,6 +57,8 @@ struct Group {
     grown_at: LogicalTime,
     /// None had it after this time.
     grown_by: LogicalTime,
+    /// No row had its spans all ended before this time, in milliseconds on their hosts' clocks.
+    ended_from_millis: u64,
     may_have_large: bool,
     /// Each row stays held for an open end until it is due.
     are_all_open: bool,
@@ -95,6 +97,7 @@ impl Holds {
         }
         (group.rows, group.grown_at) = (group.rows + 1, LogicalTime(0));
         (group.grown_by, group.are_all_open) = (NEVER, false);
+        group.ended_from_millis = 0;
         group.may_have_large |= is_unknown;
         group.may_lack_snapshot |= is_unknown && !is_shown;
         Ok(())
@@ -142,6 +145,8 @@ impl Holds {
             group.backlog_entered = group.backlog_entered.max(entered);
             return;
         }
+        let ended_millis = last_survey.map_or(0, |it| it.last_end_millis);
+        group.ended_from_millis = group.ended_from_millis.min(ended_millis);
         group.may_have_large |= row.pulled.is_large();
         group.grown_by = group.grown_by.max(row.pulled.newest);
         if group.grown_at > pending.first_error.0 {
@@ -182,12 +187,15 @@ impl Holds {
             let may_be_due = window.table.examines_all && !group.are_all_open
                 || group.backlog_entered.is_some_and(|it| !window.is_ripe(it))
                 || window.table.settles.as_ref().is_some_and(may_settle)
+                || window.table.wave.as_ref().is_some_and(|it| {
+                    may_settle(&it.entered) && it.releases(group.ended_from_millis)
+                })
                 || group.may_have_large && window.is_log_short()
                 || window.may_have_expired(entered) && has_expired(group.grown_at);
             if may_be_due && !window.unowned.contains_key(&block) {
                 (group.grown_at, group.may_have_large) = (NEVER, false);
                 (group.grown_by, group.backlog_entered) = (LogicalTime(0), None);
-                group.are_all_open = true;
+                (group.are_all_open, group.ended_from_millis) = (true, u64::MAX);
                 due.push(first_error);
             }
         }

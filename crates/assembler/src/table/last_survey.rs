@@ -1,7 +1,7 @@
 //! Spares a held row another survey of its spans while that could change nothing.
 //!
 //! A plan has all rows examined whenever a wait for some sender ends, which can be in every window. Whether a row stays held
-//! depends on the window, on the row, and on three findings in its spans. Those findings change only with the row's entries,
+//! depends on the window, on the row, and on four findings in its spans. Those findings change only with the row's entries,
 //! the settings and the verdicts. So a row remembers them, and the decision is tried on them first.
 //! Only the outcome "hold" is trusted, so no part depends on what a table remembers.
 
@@ -18,12 +18,13 @@ pub struct LastSurvey {
     spans: u32,
     is_large: bool,
     has_open_ends: bool,
+    pub last_end_millis: u64,
 }
 
 impl LastSurvey {
     /// Remembers the `findings` of `window`, unless they rest on entries of `row` that are not owned yet.
     pub fn new(window: WindowId, row: &Row, findings: &Findings) -> Option<Self> {
-        let Findings { spans, is_large, has_open_ends, .. } = *findings;
+        let Findings { spans, is_large, has_open_ends, last_end_millis, .. } = *findings;
         let entries = row.pulled.entries();
         (row.entries_ahead() == 0).then_some(Self {
             window,
@@ -31,6 +32,7 @@ impl LastSurvey {
             spans,
             is_large,
             has_open_ends,
+            last_end_millis,
         })
     }
 
@@ -41,8 +43,9 @@ impl LastSurvey {
 
     /// True only if `window` would do nothing with `row`. The windows from `alike_from` on all find the same in the same spans.
     pub fn still_holds(self, row: &Row, window: &Window, alike_from: WindowId) -> bool {
-        let Self { spans, is_large, has_open_ends, .. } = self;
-        let findings = Findings { spans, is_large, has_open_ends, ..Findings::default() };
+        let Self { spans, is_large, has_open_ends, last_end_millis, .. } = self;
+        let findings =
+            Findings { spans, is_large, has_open_ends, last_end_millis, ..Findings::default() };
         self.window >= alike_from
             && (row.pulled.entries(), row.entries_ahead()) == (self.entries, 0)
             && !row.lacks_snapshot(window)

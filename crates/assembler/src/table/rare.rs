@@ -56,7 +56,7 @@ pub struct RareTraces {
     /// The hold, as far as the postings last.
     hold_millis: u64,
     lookback_millis: u64,
-    /// A table that has been rebuilt is catching up until then.
+    /// The windows are behind until then, or a table that has been rebuilt is catching up.
     busy_until: LogicalTime,
     /// When each stratum last had an example taken.
     taken_at: BTreeMap<u64, LogicalTime>,
@@ -82,6 +82,9 @@ impl RareTraces {
         }
         self.is_on = plan.settings.hold.is_some();
         self.reach_millis = plan.settings.bounds.reach.millis.unwrap_or(0);
+        if plan.table.as_ref().is_some_and(|it| it.puts_off_learning) {
+            self.busy_until = now.plus(self.reach_millis);
+        }
         let hold_millis = plan.settings.hold.as_ref().map_or(0, |it| it.millis);
         self.lookback_millis = plan.settings.bounds.behind().millis.unwrap_or(0);
         self.hold_millis =
@@ -149,7 +152,7 @@ impl RareTraces {
     }
 
     /// The looks to begin now. Each lookup of postings may read from the store, so they are gathered for half a reach.
-    /// After a takeover they give way to the windows that it has delayed, if their postings last long enough.
+    /// They give way to windows that are behind, as after a takeover, if their postings last long enough.
     pub fn next_batch(&mut self) -> Vec<Look> {
         let lasts =
             |it: &Look| it.due.plus(self.lookback_millis) > self.busy_until.plus(self.reach_millis);
