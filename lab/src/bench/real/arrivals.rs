@@ -6,7 +6,7 @@ use std::time::Duration;
 use etg_judge::Flaw;
 use serde::Serialize;
 
-use super::demands::{Demands, JOB_SPANS, MARKED_SHARE_MAX, RECOVERY, WAIT_MAX_IN_RECOVERY};
+use super::demands::{Demands, JOB_SPANS, MARKED_SHARE_MAX, Recovery};
 use super::fault::Blow;
 use super::flags::Place;
 use super::outputs::Delivery;
@@ -55,10 +55,11 @@ impl Arrivals {
         let Delivery { arrived, verdict, .. } = delivery;
         let place = &arrived.place;
         let is_target = demands.target.is_some();
+        let recovery = demands.target.map_or(Recovery::TARGET, |it| it.recovery);
         let lost_at = blow.filter(|it| is_target && it.has_lost_receivers()).map(|it| it.at);
         let is_in_recovery = |wait: &&Wait| {
             lost_at.is_some_and(|lost_at| {
-                wait.at > lost_at && wait.at - wait.length < lost_at + RECOVERY
+                wait.at > lost_at && wait.at - wait.length < lost_at + recovery.lasts
             })
         };
         let (jobs, others): (Vec<_>, Vec<_>) =
@@ -69,7 +70,7 @@ impl Arrivals {
         let (answer, mut failures) = answer(delivery, is_target);
 
         let has_kill = blow.is_some_and(|it| !it.lost.is_empty());
-        let limits = [demands.wait_max(*place == Place::Store, has_kill), WAIT_MAX_IN_RECOVERY];
+        let limits = [demands.wait_max(*place == Place::Store, has_kill), recovery.wait_max];
         for (waits, wait_max) in [&usual, &in_recovery].into_iter().zip(limits) {
             let overdue = waits.iter().filter(|wait| wait.length > wait_max).count();
             if overdue > 0 && !is_backlog {

@@ -9,9 +9,6 @@ pub const WAIT_MAX: Duration = Duration::from_secs(10);
 pub const ZONES: u32 = 3;
 /// The value of `--failover`, which the senders' balancer keeps.
 pub const FAILOVER: Duration = Duration::from_secs(10);
-/// For this long after a zone is lost, traces may be marked, and may wait for senders to time out and retry.
-pub const RECOVERY: Duration = Duration::from_secs(60);
-pub const WAIT_MAX_IN_RECOVERY: Duration = Duration::from_secs(35);
 /// In a `target-*` scenario. In the others no trace may be marked.
 pub const MARKED_SHARE_MAX: f64 = 0.01;
 /// A trace of this size must come out whole and delay no other, but has no limit on its own wait.
@@ -42,6 +39,19 @@ pub struct Target {
     /// Receivers, collectors and assemblers, unless they follow the rate.
     pub nodes: Option<[u32; 3]>,
     pub dollars_max: Option<Dollars>,
+    pub recovery: Recovery,
+}
+
+/// The time after receivers are lost in which traces may be marked, and may wait for senders to time out and retry.
+#[derive(Clone, Copy, Debug)]
+pub struct Recovery {
+    pub lasts: Duration,
+    pub wait_max: Duration,
+}
+
+impl Recovery {
+    pub const TARGET: Self =
+        Self { lasts: Duration::from_secs(60), wait_max: Duration::from_secs(35) };
 }
 
 /// Traffic at a steady rate. That of a run is the sum of its layers.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use etg_harness::{ASSEMBLER, COLLECTOR};
 use etg_traffic::{Burst, Settings};
 
-use super::demands::{Demands, Dollars, Fault, JOB_SPANS, Layer, Target, Victim};
+use super::demands::{Demands, Dollars, Fault, JOB_SPANS, Layer, Recovery, Target, Victim};
 use super::scenarios::sale;
 use crate::bench::scenario::Scenario;
 use crate::bench::setup::{Load, Setup};
@@ -110,6 +110,18 @@ pub const SCENARIOS: &[Scenario] = &[
         },
     ),
     Scenario::new(
+        "target-zone-catches-up",
+        "target-zone-lost for 90 s at 500,000 spans/s. It demands only that the backlog stays bounded",
+        |setup| {
+            let target = target(setup, incident);
+            target.fault = Some(Fault::ZoneLoss);
+            // A cluster that works a backlog off more slowly than traffic comes has waits of over 90 s.
+            target.recovery =
+                Recovery { lasts: Duration::from_secs(90), wait_max: Duration::from_secs(70) };
+            (setup.traffic.rate, setup.seconds) = (500_000, 90);
+        },
+    ),
+    Scenario::new(
         "target-slow-machine",
         "target-incident, and a collector and an assembler get a fifth of the time",
         |setup| target(setup, incident).fault = Some(Fault::SlowMachine),
@@ -144,7 +156,14 @@ pub const SCENARIOS: &[Scenario] = &[
 ];
 
 fn target(setup: &mut Setup, layers: fn(Settings, u32) -> Vec<Layer>) -> &mut Target {
-    sale(setup).target.insert(Target { layers, fault: None, nodes: None, dollars_max: None })
+    let (fault, nodes, dollars_max) = Default::default();
+    sale(setup).target.insert(Target {
+        layers,
+        fault,
+        nodes,
+        dollars_max,
+        recovery: Recovery::TARGET,
+    })
 }
 
 fn aim(setup: &mut Setup, floors: f64) -> &mut Demands {
