@@ -20,6 +20,8 @@ use super::state::Planner;
 const LIGHT_DIVISOR: u64 = 5;
 /// A window that has been open for this long is behind.
 const OPEN_MAX: Duration = Duration::from_secs(2);
+/// So are the windows as a whole if they leave a block unowned for this long after its reach.
+const LAG_MILLIS_MAX: u64 = 4_000;
 /// Learning is put off for no longer than this, or than half of the lookback, after which the spans of a look may be gone.
 const PUT_OFF_MILLIS_MAX: u64 = 120_000;
 
@@ -28,7 +30,10 @@ impl Planner {
     pub(super) fn plan_learning(&mut self, plan: &mut Plan, now: Instant) {
         let Some(table) = plan.table.as_mut() else { return };
         let oldest = self.open_windows.front().and_then(|it| it.planned_at);
-        let is_behind = table.settles.is_some()
+        let owned = Vec::from_iter(plan.streams.iter().map(|it| it.owned.end));
+        let unowned_millis = plan.indexed_until.since(self.windows().earliest_entry(&owned));
+        let is_behind = unowned_millis > self.reach_millis() + LAG_MILLIS_MAX
+            || table.settles.is_some()
             || table.wave.is_some()
             || self.is_in_backlog
             || oldest.is_some_and(|at| now >= at + OPEN_MAX);
