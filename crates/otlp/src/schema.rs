@@ -95,6 +95,7 @@ pub static SPAN: Message = message(&[
     (13, "links", List(&One(&LINK))),
     (14, "droppedLinksCount", Uint32),
     (15, "status", One(&STATUS)),
+    (17, "type", Text),
 ]);
 
 const SPAN_KINDS: &[&str] = &[

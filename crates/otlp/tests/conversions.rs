@@ -156,6 +156,18 @@ fn json_may_be_written_in_many_ways() {
     assert_eq!(request.resource_spans[0].scope_spans[0].spans, [expected]);
 }
 
+/// The field is that of OTLP 1.12, and is the first whose tag takes two bytes and a length.
+#[test]
+fn the_type_of_a_span_survives_both_ways() {
+    let span = json!({"traceId": "ab".repeat(16), "type": "http.server.request"});
+    let request = json!({"resourceSpans": [{"scopeSpans": [{"spans": [span]}]}]});
+    let json = request.to_string().into_bytes();
+    let (received, rejection) = etg_otlp::request_from_json(&json).unwrap();
+    assert!(rejection.is_none() && received.ends_with(b"\x8a\x01\x13http.server.request"));
+    assert_eq!(encoder(Format::OtlpJson).protobuf([&json[..]]), received);
+    assert_eq!(parsed(&encoder(Format::OtlpProto).json([&received[..]])), request);
+}
+
 #[test]
 fn a_byte_that_is_not_utf8_costs_only_itself() {
     let mut item = stored(&item(Vec::new(), "a~b".into(), 1, 1));

@@ -138,12 +138,17 @@ fn after_group(mut fields: Fields<'_>) -> Option<&[u8]> {
     Some(fields.0)
 }
 
-/// Appends the tag and length of a length-delimited field. `number` must be below 16.
+/// Appends the tag and length of a length-delimited field. `number` must be below 2,048.
+#[inline]
 pub fn put_header(number: u32, length: usize, out: &mut Vec<u8>) {
-    write_header(number, length, |header| out.extend_from_slice(header));
+    write_header(number % 16, length, |header| match u8::try_from(number / 16) {
+        Ok(0) => out.extend_from_slice(header),
+        Ok(high @ ..0x80) => out.extend([header[0] | 0x80, high].iter().chain(&header[1..])),
+        _ => panic!("the tag must fit two bytes"),
+    });
 }
 
-/// As [`put_header`], but passes the bytes to `write`.
+/// As [`put_header`], but passes the bytes to `write`. `number` must be below 16.
 #[inline]
 pub fn write_header(number: u32, mut length: usize, write: impl FnOnce(&[u8])) {
     assert!(number < 16, "the tag must fit a byte");
