@@ -13,6 +13,7 @@ pub struct Decoded<'a> {
     pub attributes: Vec<(Vec<u8>, Value)>,
 }
 
+#[derive(Clone)]
 pub(crate) enum Value {
     Text(Vec<u8>),
     Bool(bool),

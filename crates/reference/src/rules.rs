@@ -107,9 +107,21 @@ impl Rule {
     }
 
     fn matches(&self, value: &Value) -> bool {
+        let mut forms = vec![value.clone()];
+        if let Value::Text(text) = value {
+            let trimmed = text.trim_ascii_end();
+            let whole = trimmed.split(|&it| it == b'.').next().unwrap_or_default();
+            let is_whole = decimal(whole).is_some()
+                && matches!(&trimmed[whole.len()..], [b'.', b'0', zeros @ ..] if zeros.iter().all(|&it| it == b'0'));
+            forms.push(Value::Text(if is_whole { whole } else { trimmed }.into()));
+        }
+        forms.iter().any(|it| self.passes(it)) != self.is_negated
+    }
+
+    fn passes(&self, value: &Value) -> bool {
         let is_status = Key::of(self.key.as_bytes()) == Some(Key::RpcStatus);
         let status = |text: &[u8]| GrpcStatus::of(text.into()).filter(|_| is_status);
-        let passes = match (status(&text(value)), &self.test) {
+        match (status(&text(value)), &self.test) {
             (Some(found), Test::Is(wanted)) => status(wanted.as_bytes()) == Some(found),
             (Some(found), test) => {
                 let forms =
@@ -117,8 +129,7 @@ impl Rule {
                 forms.into_iter().any(|it| test.passes(it))
             }
             (None, test) => test.passes(value),
-        };
-        passes != self.is_negated
+        }
     }
 }
 

@@ -11,11 +11,11 @@ use etg_conventions::Key;
 use serde_with::{DeserializeFromStr, SerializeDisplay};
 
 use crate::Format;
-use crate::attribute::{Attribute, AttributeTest, ValueTest, parse_i64};
-use crate::rule_advice::{
-    corrected_pattern, each_alternative, has_open_range, pattern_for, status_class, unquoted,
-};
+use crate::attribute::{Attribute, AttributeTest, ValueTest, escape_braces, parse_i64};
+use crate::pattern_advice::{each_alternative, with_syntax_corrected, with_values_corrected};
+use crate::rule_advice::{has_open_range, pattern_for, status_class, unquoted};
 use crate::rule_statuses::Statuses;
+use crate::rule_test::RuleTest;
 
 /// Names for what is no attribute of a span, in any format and in OTLP alone.
 const SPAN_FIELDS: [&str; 6] =
@@ -134,7 +134,7 @@ pub enum RuleError {
     Value(String),
     /// A regular expression with what only a plain value or a list could mean.
     #[error(
-        "a regular expression has no wildcards, ranges or classes such as 5xx, and only | separates its alternatives; write '{0}', or put it in double quotes if it is meant as it stands"
+        "a regular expression must match a whole value, has no wildcards, ranges or classes such as 5xx, and only | separates its alternatives; write '{0}', or put it in double quotes if it is meant as it stands"
     )]
     NoPattern(String),
     /// A test of a status code that no status passes, or that every status passes because it is negated. It may be one alternative of a pattern.
@@ -171,9 +171,9 @@ impl FromStr for Rule {
 
 impl Rule {
     /// What the rule tests. A stored rule whose value makes no sense compares that as plain text.
-    pub(crate) fn test(&self) -> AttributeTest {
+    pub(crate) fn test(&self) -> RuleTest {
         let literal = |_| self.negated_if_asked(ValueTest::Is(self.value.clone()));
-        AttributeTest::new(self.name(), self.value_test().unwrap_or_else(literal))
+        RuleTest::new(self.name(), self.value_test().unwrap_or_else(literal))
     }
 
     pub(crate) fn written_key(&self) -> &[u8] {
@@ -229,18 +229,23 @@ impl Rule {
             if joints[..if is_pattern { 2 } else { joints.len() }].iter().any(has_next_test) {
                 return Err(RuleError::Several);
             }
-            if !is_pattern && has_open_range(value) {
+            // In a pattern, `500+` is a repetition.
+            if has_open_range(value) && !(is_pattern && value.contains('+')) {
                 return Err(RuleError::OpenRange(key.into()));
             }
             let is_rpc_status = Key::of(self.name().as_bytes()) == Some(Key::RpcStatus);
             let meant = match operator {
                 "=" | "!=" => pattern_for(value, is_rpc_status),
-                "=~" | "!~" => corrected_pattern(value),
+                "=~" | "!~" => Some(value.into()),
                 _ => None,
             };
+            let meant = meant.as_deref().map(with_values_corrected);
             // Advice must not lead to a rule that misses either.
-            self.check_statuses(meant.as_deref().or(is_pattern.then_some(value)))?;
-            if let Some(pattern) = meant {
+            self.check_statuses(meant.as_deref())?;
+            let meant = meant.as_deref().map(with_syntax_corrected);
+            let is_as_written =
+                |it: &String| is_pattern && escape_braces(it) == escape_braces(value);
+            if let Some(pattern) = meant.filter(|it| !is_as_written(it)) {
                 // It is given in a shell's single quotes.
                 let advice = format!("{key}{}~{}", &operator[..1], pattern.replace('\'', r"\x27"));
                 return Err(if is_pattern {
@@ -475,6 +480,82 @@ mod tests {
             let rule = advised(&text);
             let passes = |it: &str| rule.test().passes(Attribute::Text(it.as_bytes()));
             assert!(meant.into_iter().all(passes) && !passes(other), "{text} as {rule}");
+        }
+    }
+
+    /// Each case is a rule, values that it means, and a value that it does not.
+    fn assert_advice_matches(cases: &[(&str, &[&str], &str)]) {
+        for &(text, meant, other) in cases {
+            let rule = advised(text);
+            let passes = |it: &str| rule.test().passes(Attribute::Text(it.as_bytes()));
+            assert!(meant.iter().all(|it| passes(it)) && !passes(other), "{text} as {rule}");
+        }
+    }
+
+    #[test]
+    fn a_pattern_after_an_equals_sign_keeps_its_meaning_in_the_advice() {
+        assert_advice_matches(&[
+            ("a=(Timeout|Connection)Error", &["TimeoutError", "ConnectionError"], "Timeout"),
+            ("a=^(Timeout|Reset)$", &["Timeout", "Reset"], "Other"),
+            ("a=.*(timeout|refused).*", &["a timeout came", "refused"], "reset"),
+            ("a=(?i).*timeout.*", &["ReadTimeout"], "time"),
+            ("a=(?i)timeout|reset", &["TIMEOUT", "Reset"], "time"),
+            ("a=.*[Tt]imeout.*", &["a timeout", "Timeout"], "time"),
+            ("a=[Tt]imeout", &["timeout", "Timeout"], "time"),
+            (r"a=java\.net\..*", &["java.net.SocketException"], "java.io.File"),
+            ("a=50(2|3)", &["502", "503"], "504"),
+            ("a=E[0-9]{2,3}", &["E42", "E123"], "E1"),
+            ("a=Time(out)?", &["Time", "Timeout"], "out"),
+            ("a=Timeouts?|Resets?", &["Timeout", "Resets"], "Time"),
+            ("a=^Timeout", &["Timeout", "TimeoutError"], "ReadTimeout"),
+            ("a=%timeout%", &["a timeout came"], "time"),
+            ("a=f(x,y),g", &["f(x,y)", "g"], "y)"),
+        ]);
+        for text in ["a=List[int]", "a=f(x)", r"a=C:\data", "a=Outer$Inner", "a=100%", "a=/a?b=1"] {
+            assert_eq!(refusal(text), None, "{text}");
+        }
+    }
+
+    #[test]
+    fn another_notation_within_a_pattern_is_refused_with_a_pattern_that_means_it() {
+        assert_advice_matches(&[
+            ("a=~Timeout|IO*", &["Timeout", "IO", "IOError"], "Other"),
+            ("a=~connection refused*", &["connection refused by db"], "connection"),
+            ("a=~Connect*Error", &["ConnectionError"], "Connect"),
+            ("a=~(SQL*|IO)Error", &["SQLSyntaxError", "IOError"], "Error"),
+            ("a=~/api/*", &["/api/users"], "/web"),
+            ("a=~Timeout or Reset", &["Timeout", "Reset", "Timeout or Reset"], "or"),
+            ("a=~Timeout;Reset", &["Timeout", "Reset"], "Other"),
+            (r"a=~Timeout\|Reset", &["Timeout", "Reset", "Timeout|Reset"], "Other"),
+            ("a=~card declined, no funds", &["no funds", "card declined, no funds"], "card"),
+            ("a=~.*timed out.* OR .*refused.*", &["it timed out", "it was refused"], "it"),
+            ("a=~[500-599]", &["500", "503", "599"], "5"),
+            ("a=~[Timeout|Reset]", &["Timeout", "Reset"], "T"),
+            ("a=~(Read, Write)Timeout", &["ReadTimeout", "WriteTimeout"], "Timeout"),
+            ("a=~{Read,Write}Timeout", &["ReadTimeout", "WriteTimeout"], "Timeout"),
+            ("a=~(Read | Write)Timeout", &["ReadTimeout", "WriteTimeout"], "Timeout"),
+            ("a=~^Timeout|Error$", &["TimeoutKind", "IOError"], "Other"),
+            ("a=~Pool$Closed", &["Pool$Closed"], "Pool"),
+            ("rpc.grpc.status_code=~[1-16]", &["1", "14", "UNAVAILABLE"], "0"),
+            ("rpc.grpc.status_code=~[4,13,14]", &["4", "13", "14"], "3"),
+        ]);
+        assert!(refusal("a=~>=500").unwrap_or_default().contains("open ranges"));
+        for pattern in [
+            "[4-9]",
+            "[45]..",
+            "4[0-24]9",
+            "[a-z,A-Z]+",
+            r"a\s*b",
+            "a *b",
+            "^a.*",
+            "^a$|^b$",
+            "^(a$|b)",
+            "/users/{id}",
+            "(ab|cd)e",
+            "0+1",
+            "x{2,3}",
+        ] {
+            assert_eq!(refusal(&format!("a=~{pattern}")), None, "{pattern}");
         }
     }
 

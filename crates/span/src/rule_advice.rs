@@ -1,17 +1,16 @@
 //! Turns a value that an error rule cannot have, such as `429,5xx`, into a regular expression that means the same.
 
-use std::ops::Range;
 use std::sync::LazyLock;
 
 use etg_conventions::GrpcStatus;
 use regex::Regex;
-use regex_syntax::ast::Ast;
 use regex_syntax::ast::parse::Parser;
+use regex_syntax::ast::{Ast, LiteralKind, RepetitionKind};
 
 use crate::attribute::escape_braces;
 
 /// Longer ones come before those that they contain.
-const LIST_SEPARATORS: [&str; 6] = [", or ", " or ", "||", "|", ",", ";"];
+const LIST_SEPARATORS: [&str; 7] = [", or ", " or ", "||", r"\|", "|", ",", ";"];
 /// These are common in text, so they separate only statuses.
 const STATUS_SEPARATORS: [&str; 3] = [" and ", "/", " "];
 const RANGE_SEPARATORS: [&str; 6] = ["..=", "...", "..", "-", "–", " to "];
@@ -38,88 +37,20 @@ pub fn pattern_for(value: &str, is_rpc_status: bool) -> Option<String> {
     let mut patterns = Vec::from_iter(items.iter().map(|it| item_pattern(it, is_rpc_status)));
     // A list of phrases cannot be told from one phrase, such as `no such file or directory`. So the advice matches both.
     if items.len() > 1 && items.iter().any(|it| is_phrase(it)) {
-        patterns.push(regex::escape(value));
+        patterns.push(escaped(value));
     }
     let pattern = patterns.join("|");
     // A wildcard also stands for line breaks.
     Some(if pattern.contains(".*") { format!("(?s){pattern}") } else { pattern })
 }
 
-/// Whether `value` is or lists a range without an end, such as `500+`.
+/// Whether `value` is or lists a range without an end, such as `500+` or `>=500`.
 pub fn has_open_range(value: &str) -> bool {
     let items = split(within_brackets(value), &LIST_SEPARATORS);
-    items.iter().any(|it| it.strip_suffix('+').and_then(number_or_class).is_some())
-}
-
-/// The regular expression for a `pattern` of which some alternative is written as for a plain value: with a class, a range, a
-/// comma or a final wildcard, or with spaces around it. `^(429|5xx)$` is one.
-pub fn corrected_pattern(pattern: &str) -> Option<String> {
-    let (pattern, alternatives) = alternatives(pattern);
-    let mut corrected = pattern.clone();
-    for alternative in alternatives.into_iter().rev() {
-        let text = pattern[alternative.clone()].trim_ascii();
-        let items = split_at_commas(text);
-        let is_item = |it: &&str| it.contains(char::is_alphanumeric) && !is_phrase(it);
-        let items = if items.iter().all(is_item) { items } else { vec![text] };
-        // Such a list cannot be told from one text with a comma. So the advice matches both.
-        let is_status = |it: &&str| numbers(it).is_some() || GrpcStatus::of((*it).into()).is_some();
-        let may_be_text =
-            items.len() > 1 && !items.iter().any(is_status) && text.contains(char::is_alphabetic);
-        let whole = may_be_text.then(|| items.join(r"[,]\s*"));
-        let patterns =
-            items.into_iter().map(|item| match is_wildcard(item) || numbers(item).is_some() {
-                true => item_pattern(item, false),
-                false => item.into(),
-            });
-        if !text.ends_with('\\') {
-            corrected.replace_range(alternative, &Vec::from_iter(patterns.chain(whole)).join("|"));
-        }
-    }
-    (corrected != pattern).then_some(corrected)
-}
-
-/// For each alternative of `pattern`, its text, and a regular expression that matches by it alone, under the same flags.
-pub fn each_alternative(pattern: &str) -> Vec<(String, String)> {
-    const NOTHING: &str = r"[^\s\S]";
-    let (pattern, alternatives) = alternatives(pattern);
-    Vec::from_iter(alternatives.iter().map(|kept| {
-        let mut alone = pattern.clone();
-        let others = alternatives.iter().rev().filter(|&it| it != kept);
-        others.for_each(|it| alone.replace_range(it.clone(), NOTHING));
-        (pattern[kept.clone()].into(), alone)
-    }))
-}
-
-/// `pattern` as it is compiled, and where it has the alternatives that each match a whole value: `a` and `b(c|d)` in `^(a|b(c|d))$`.
-/// An invalid one has none.
-fn alternatives(pattern: &str) -> (String, Vec<Range<usize>>) {
-    fn within(ast: &Ast) -> Vec<Range<usize>> {
-        let matches_text = |it: &&Ast| !matches!(it, Ast::Assertion(_) | Ast::Flags(_));
-        let parts = match ast {
-            Ast::Alternation(it) => return it.asts.iter().flat_map(within).collect(),
-            Ast::Group(group) => return within(&group.ast),
-            Ast::Concat(concat) => Vec::from_iter(concat.asts.iter().filter(matches_text)),
-            _ => vec![ast],
-        };
-        if let [group @ Ast::Group(_)] = parts[..] {
-            return within(group);
-        }
-        let ends = parts.first().zip(parts.last());
-        Vec::from_iter(ends.map(|(first, last)| first.span().start.offset..last.span().end.offset))
-    }
-    let pattern = escape_braces(pattern);
-    let found = Parser::new().parse(&pattern).as_ref().map(within).unwrap_or_default();
-    (pattern, found)
-}
-
-/// The trimmed parts of `pattern` between its commas. Those in a class, a group or a repetition separate nothing.
-fn split_at_commas(pattern: &str) -> Vec<&str> {
-    let Ok(Ast::Concat(concat)) = &Parser::new().parse(pattern) else { return vec![pattern] };
-    let spans = concat.asts.iter().map(|it| it.span().start.offset..it.span().end.offset);
-    let ends = spans.filter(|it| &pattern[it.clone()] == ",").map(|it| it.start);
-    let mut start = 0;
-    let part = |end| pattern[std::mem::replace(&mut start, end + 1)..end].trim();
-    ends.chain([pattern.len()]).map(part).collect()
+    items.iter().any(|item| {
+        let compared = item.strip_prefix(['<', '>']).map(|it| it.trim_start_matches(['=', ' ']));
+        compared.or(item.strip_suffix('+')).and_then(number_or_class).is_some()
+    })
 }
 
 /// The items of `value`, unless it is plain text.
@@ -135,16 +66,18 @@ fn items_of(value: &str, is_rpc_status: bool) -> Option<Vec<&str>> {
     } else if statuses.len() > 1 && statuses.iter().all(is_status) {
         Some(statuses)
     } else {
-        (value.contains('*') || is_pattern(value) || has_wild_digits(value)).then(|| vec![value])
+        let has_wildcard = value.contains('*') || is_like_sql(value) || has_wild_digits(value);
+        (has_wildcard || is_pattern(value)).then(|| vec![value])
     }
 }
 
-fn item_pattern(item: &str, is_rpc_status: bool) -> String {
+/// The regular expression for one item of a list.
+pub fn item_pattern(item: &str, is_rpc_status: bool) -> String {
     let text = unquoted(item).unwrap_or(item);
     if let Some(status) = GrpcStatus::of(text.into()).filter(|_| is_rpc_status) {
         status.name().into()
     } else if text != item {
-        regex::escape(text)
+        escaped(text)
     } else if status_class(item).is_some() {
         // Some senders write the class itself.
         item.replace('x', "[0-9x]").replace('X', "[0-9X]")
@@ -153,38 +86,88 @@ fn item_pattern(item: &str, is_rpc_status: bool) -> String {
         Vec::from_iter(negative.chain(range_blocks(first.max(0), last))).join("|")
     } else if has_wild_digits(item) {
         item.replace('?', "[0-9]")
+    } else if is_pattern(item) && item.ends_with('$') && !item.contains('^') {
+        // The name of a class may end in `$`.
+        format!("{item}|{}", escaped(item))
     } else if is_pattern(item) || number_or_class(item).is_some() {
         item.into()
     } else {
-        Vec::from_iter(item.replace(".*", "*").split('*').map(regex::escape)).join(".*")
+        let glob = if is_like_sql(item) { item.replace('%', "*") } else { item.replace(".*", "*") };
+        let as_glob = Vec::from_iter(glob.split('*').map(escaped)).join(".*");
+        // `Timeouts?` may be a text or a regular expression, so the advice matches both.
+        let may_be_pattern = item.contains(['?', '+', '[']) && parsed(item).is_some();
+        if may_be_pattern { format!("{as_glob}|{item}") } else { as_glob }
     }
 }
 
-fn is_phrase(item: &str) -> bool {
+/// A regular expression for exactly `text`. What would look like the separator of a list in it is written as a class.
+fn escaped(text: &str) -> String {
+    static OR: LazyLock<Regex> = LazyLock::new(|| Regex::new("(?i) (or )").expect("it is valid"));
+    let pattern = regex::escape(text).replace(r"\|", "[|]").replace(',', "[,]").replace(';', "[;]");
+    OR.replace_all(&pattern, "[ ]$1").into()
+}
+
+/// The syntax tree of `pattern`, if that is valid. Its offsets are those of the pattern with [escaped braces](escape_braces).
+pub fn parsed(pattern: &str) -> Option<Ast> {
+    Parser::new().parse(&escape_braces(pattern)).ok()
+}
+
+/// `ast` and all the expressions within it, outermost first.
+pub fn nodes(ast: &Ast) -> Vec<&Ast> {
+    let children = match ast {
+        Ast::Alternation(it) => &it.asts[..],
+        Ast::Concat(it) => &it.asts[..],
+        Ast::Group(it) => std::slice::from_ref(&*it.ast),
+        Ast::Repetition(it) => std::slice::from_ref(&*it.ast),
+        _ => &[],
+    };
+    std::iter::once(ast).chain(children.iter().flat_map(nodes)).collect()
+}
+
+/// Whether `item` has a wildcard of SQL's `LIKE` beside a word, as `%timeout%` and `Timeout%` do.
+fn is_like_sql(item: &str) -> bool {
+    let word = item.trim_matches('%');
+    word != item
+        && word.chars().all(|it| it.is_alphabetic() || " ._%".contains(it))
+        && word.len() > 2
+}
+
+/// Whether `item` is several words.
+pub fn is_phrase(item: &str) -> bool {
     item.contains(' ') && unquoted(item).is_none() && range(item).is_none()
 }
 
-/// Whether `item` has what hardly any text but a regular expression has, as `5..`, `50[234]` and `\w+Error` do.
+/// Whether `item` is a valid regular expression with something that hardly any plain text has, as `5..`, `(a|b)c` and `[Tt]imeout` do.
+/// `List[int]`, `f(x)`, `C++` and `C:\data` are plain texts.
 fn is_pattern(item: &str) -> bool {
     static SIGNS: LazyLock<Regex> = LazyLock::new(|| {
         let of_digits = r"^[1-9](\.\.|[0-9]\.)$|^[0-9]*\[[0-9-]{2,}\][0-9.\[\]{}-]*$";
-        Regex::new(&format!(r"\\[dws]\b|\.\+|^\^.*\$$|{of_digits}")).expect("it is valid")
+        let of_classes = r"\\[dws]\b|\[\^|\[[^\]]*\b(a-z|A-Z|0-9)";
+        Regex::new(&format!(r"^\^|\w\$$|{of_digits}|{of_classes}")).expect("it is valid")
     });
-    SIGNS.is_match(item) && Parser::new().parse(&escape_braces(item)).is_ok()
+    let pattern = escape_braces(item);
+    let is_sign = |node: &Ast| match node {
+        Ast::Flags(_) => true,
+        Ast::Group(group) => group.flags().is_some() || matches!(*group.ast, Ast::Alternation(_)),
+        Ast::Literal(literal) => literal.kind == LiteralKind::Meta && ".()[".contains(literal.c),
+        Ast::ClassBracketed(class) => {
+            let members = &pattern.as_bytes()[class.span.start.offset..class.span.end.offset];
+            matches!(members, [_, a, b, _] if a != b && a.eq_ignore_ascii_case(b))
+        }
+        // A `*` after anything else is a wildcard.
+        Ast::Repetition(repetition) => match *repetition.ast {
+            Ast::Literal(_) | Ast::Repetition(_) => false,
+            Ast::ClassPerl(_) => true,
+            _ => repetition.op.kind != RepetitionKind::ZeroOrMore,
+        },
+        _ => false,
+    };
+    parsed(item).is_some_and(|ast| SIGNS.is_match(item) || nodes(&ast).into_iter().any(is_sign))
 }
 
 /// Whether `item` is a number with `?` for its last digits, as `50?` is.
 fn has_wild_digits(item: &str) -> bool {
     item.ends_with('?') && number_or_class(item.trim_end_matches('?')).is_some()
-}
-
-/// Whether a pattern is a number or a word with a final `*`, which there only repeats the last character.
-fn is_wildcard(pattern: &str) -> bool {
-    let stem = pattern.trim_end_matches('*');
-    let is_word = stem.len() > 3
-        && !stem.ends_with('.')
-        && stem.chars().all(|it| it.is_alphanumeric() || "._-/".contains(it));
-    stem != pattern && (is_word || number_or_class(stem).is_some())
 }
 
 /// Covers the range with the largest blocks of 1, 10, 100 and so on that fit: 499 to 610 is `499`, `5[0-9]{2}`, `60[0-9]` and `610`.
@@ -205,7 +188,7 @@ fn range_blocks(mut first: i64, last: i64) -> Vec<String> {
 }
 
 /// The first and the last number that a number, a class or a range names.
-fn numbers(text: &str) -> Option<(i64, i64)> {
+pub fn numbers(text: &str) -> Option<(i64, i64)> {
     number_or_class(text).or_else(|| range(text))
 }
 
@@ -215,7 +198,8 @@ fn number_or_class(text: &str) -> Option<(i64, i64)> {
     number.zip(number).or_else(|| status_class(text).map(|it| (it.0.into(), it.1.into())))
 }
 
-fn range(text: &str) -> Option<(i64, i64)> {
+/// The ends of a range of numbers, such as `500-599`.
+pub fn range(text: &str) -> Option<(i64, i64)> {
     RANGE_SEPARATORS.iter().find_map(|separator| {
         // A hyphen at the very start is a sign.
         let at = 1 + text.get(1..)?.to_ascii_lowercase().find(separator)?;
@@ -235,14 +219,17 @@ fn within_brackets(text: &str) -> &str {
     inner.unwrap_or(text)
 }
 
-/// The trimmed items between `separators`, whose case does not matter. A quoted item may contain separators.
+/// The trimmed items between `separators`, whose case does not matter. An item may contain separators within quotes or brackets.
 fn split<'a>(mut text: &'a str, separators: &[&str]) -> Vec<&'a str> {
     let mut items = Vec::new();
     loop {
         text = text.trim();
         let quoted = ['"', '\''].iter().find_map(|&it| text.strip_prefix(it)?.find(it));
+        let mut bracketed_until = 0;
         let next = (quoted.map_or(0, |it| it + 1)..text.len()).find_map(|at| {
             let rest = &text.as_bytes()[at..];
+            bracketed_until = bracketed_until.max(at + bracketed_bytes(rest));
+            (at >= bracketed_until).then_some(())?;
             let is_next = |it: &str| {
                 rest.get(..it.len()).is_some_and(|next| next.eq_ignore_ascii_case(it.as_bytes()))
             };
@@ -255,4 +242,16 @@ fn split<'a>(mut text: &'a str, separators: &[&str]) -> Vec<&'a str> {
         items.push(text[..end].trim());
         text = &text[next_start..];
     }
+}
+
+/// The length of the text in matching brackets with which `text` begins, or else 0.
+fn bracketed_bytes(text: &[u8]) -> usize {
+    let brackets = BRACKETS.iter().find(|it| text.first() == Some(&(it.0 as u8)));
+    let Some(&(open, close)) = brackets else { return 0 };
+    let mut depth = 0;
+    let closing = text.iter().position(|&byte| {
+        depth += i32::from(byte == open as u8) - i32::from(byte == close as u8);
+        depth == 0
+    });
+    closing.map_or(0, |at| at + 1)
 }

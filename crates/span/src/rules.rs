@@ -6,8 +6,9 @@ use std::sync::Arc;
 use fearless_simd::Simd;
 use memchr::memmem::Finder;
 
-use crate::attribute::{Attribute, AttributeTest, KeyFilter};
+use crate::attribute::{Attribute, KeyFilter};
 use crate::line::Span;
+use crate::rule_test::RuleTest;
 use crate::{Malformed, Rule, SynopsisMaker, skim};
 
 /// A longer value makes its line a suspect without being tested. Otherwise a tag with many false matches of a key
@@ -33,7 +34,7 @@ pub struct Rules {
 struct KeyRules {
     key_and_equals: Finder<'static>,
     /// The user's tests.
-    tests: Vec<AttributeTest>,
+    tests: Vec<RuleTest>,
 }
 
 impl Rules {
@@ -49,7 +50,8 @@ impl Rules {
             tests,
         });
         // An index that a release with a narrower reading of the user's rules has stored gets another hash.
-        let mut lines = Vec::from_iter(added.iter().map(|rule| format!("by value: {rule}\n")));
+        let mut lines =
+            Vec::from_iter(added.iter().map(|rule| format!("by plain value: {rule}\n")));
         lines.sort();
         let hash = xxhash_rust::xxh3::xxh3_64(
             format!("error=1\nerror=true\n{}", lines.concat()).as_bytes(),
