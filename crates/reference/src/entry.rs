@@ -15,9 +15,18 @@ pub(crate) struct Span<'a> {
 }
 
 impl Span<'_> {
+    /// A hash of all that the output must preserve.
     pub fn digest(&self) -> Digest {
-        let sent = etg_conventions::without_stamped(self.bytes);
-        (u128::from_le_bytes(digest(sent)) ^ u128::from_le_bytes(self.context)).to_le_bytes()
+        self.digest_with(self.bytes).to_le_bytes()
+    }
+
+    /// A hash that copies share. It leaves out the attributes that a receiver has added, as a retry may have got others.
+    pub fn copy_hash(&self) -> u64 {
+        self.digest_with(etg_conventions::without_stamped(self.bytes)) as u64
+    }
+
+    fn digest_with(&self, bytes: &[u8]) -> u128 {
+        u128::from_le_bytes(digest(bytes)) ^ u128::from_le_bytes(self.context)
     }
 }
 
@@ -27,4 +36,24 @@ pub(crate) enum Entry<'a> {
     Malformed,
     /// An empty line or record.
     Padding,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_span_that_has_lost_an_added_attribute_differs_but_is_still_a_copy() {
+        let added = [&b"error=true"[..], etg_conventions::STAMP].concat();
+        let stamped = [b"sent", &added[..], &[added.len() as u8 + 1]].concat();
+        let [with, without] = [&stamped[..], b"sent"].map(|bytes| Span {
+            trace_id: TraceId([0; 32]),
+            start: 0,
+            is_error: false,
+            bytes,
+            context: Digest::default(),
+        });
+        assert_ne!(with.digest(), without.digest());
+        assert_eq!(with.copy_hash(), without.copy_hash());
+    }
 }

@@ -26,6 +26,7 @@ pub(crate) struct FailingSpan {
     /// The span's index among all spans of the stream. It orders the spans within one OTLP record.
     number: u64,
     pub digest: Digest,
+    copy_hash: u64,
     /// Whether an identical OTLP span comes before it, so that it is not to be output.
     pub is_copy: bool,
 }
@@ -227,7 +228,7 @@ fn mark_copies(sorted: &mut [FailingSpan]) {
     let ties = sorted.par_chunk_by_mut(|a, b| (a.trace, a.start) == (b.trace, b.start));
     ties.filter(|ties| ties.len() > 1).for_each(|ties| {
         let mut seen = HashSet::new();
-        ties.iter_mut().for_each(|span| span.is_copy = !seen.insert(span.digest));
+        ties.iter_mut().for_each(|span| span.is_copy = !seen.insert(span.copy_hash));
     });
 }
 
@@ -278,6 +279,7 @@ fn collect_spans(
                 position,
                 number: found.spans,
                 digest: span.digest(),
+                copy_hash: span.copy_hash(),
                 is_copy: false,
             });
             found.failing_bytes += span.bytes.len() as u64 + 1;

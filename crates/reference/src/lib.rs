@@ -6,7 +6,7 @@
 //!
 //! - [`Rules`] says which spans are errors, and [`Input`] how the streams are encoded.
 //! - [`Expected`] reads every stream twice: once to find the failing traces, once to collect their
-//!   spans, which it then sorts. It keeps 48 bytes for each of those spans, not the span itself.
+//!   spans, which it then sorts. It keeps 64 bytes for each of those spans, not the span itself.
 //! - [`Expected::check`] compares the bytes of `etg cat --format items` with that answer, and gives
 //!   a [`Report`] that names each [`Flaw`].
 //! - [`Expected::with_late_records`] is for stores with a lookback.
