@@ -95,3 +95,14 @@ fn a_check_fails_a_file_with_which_no_receiver_starts() {
         assert_eq!(world.etg("--config etg.toml check").exits().success(), is_right, "{receiver}");
     }
 }
+
+#[test]
+fn span_files_beside_a_receiver_are_refused_as_they_would_never_be_read() {
+    let (world, address) = (world_of_otlp_json(), etg_harness::free_address().unwrap());
+    for command in [format!("up --follow --listen-otlp {address}"), "init --request-log".into()] {
+        let refusal = world.etg(&format!("{command} --streams streams --store store")).fails();
+        assert!(refusal.contains("would never be read"), "{refusal}");
+    }
+    assert_eq!(std::fs::read_dir(world.path("streams")).unwrap().count(), 2, "a log was made");
+    assert!(!world.path("store").exists());
+}
