@@ -20,6 +20,7 @@ use object_store::{
     PutResult, Result,
 };
 
+use super::credentials::Generation;
 use super::hedging::{Class, Hedging};
 use crate::Provider;
 
@@ -33,11 +34,17 @@ pub(super) struct Client {
     objects: Arc<dyn ObjectStore>,
     hedging: Arc<Hedging>,
     provider: Provider,
+    generation: Generation,
 }
 
 impl Client {
     pub fn new(objects: Arc<dyn ObjectStore>, hedging: Arc<Hedging>, provider: Provider) -> Self {
-        Self { objects, hedging, provider }
+        Self { objects, hedging, provider, generation: Generation::default() }
+    }
+
+    /// The same client, which repeats a request that has failed while this `generation` of its credentials changed.
+    pub fn retrying_by(self, generation: Generation) -> Self {
+        Self { generation, ..self }
     }
 
     /// Succeeds if any copy of this call has created the object. [`Error::AlreadyExists`] means that the object was seen.
@@ -69,7 +76,8 @@ impl Client {
                 },
                 result => result,
             };
-        self.hedging.request(Class::create(content.content_length()), &send).await
+        let class = Class::create(content.content_length());
+        self.generation.retrying(|| self.hedging.request(class, &send)).await
     }
 
     async fn look_at(&self, name: &Path) -> Result<GetResult> {
@@ -78,7 +86,8 @@ impl Client {
 
     async fn open(&self, name: &Path, options: GetOptions) -> Result<GetResult> {
         let get = |_| self.objects.get_opts(name, options.clone());
-        self.hedging.request(Class::READ, get).await.map_err(|error| match error {
+        let opened = self.generation.retrying(|| self.hedging.request(Class::READ, get)).await;
+        opened.map_err(|error| match error {
             Error::NotFound { source, .. } if is_bucket_away(&source.to_string()) => {
                 Error::Generic { store: "bucket", source }
             }
@@ -120,7 +129,8 @@ impl Client {
         };
         let listing = async move {
             let first_page = |_| with_first_item(open(&offset));
-            let (first, rest) = client.hedging.request(Class::LIST, first_page).await?;
+            let request = || client.hedging.request(Class::LIST, first_page);
+            let (first, rest) = client.generation.retrying(request).await?;
             let names = stream::iter(first.map(Ok)).chain(rest).boxed();
             // Names are listed in order, so a listing can go on after any of them.
             let advance = |after: &mut _, it: &ObjectMeta| *after = Some(it.location.clone());
@@ -185,7 +195,10 @@ impl ObjectStore for Client {
     ) -> Result<PutResult> {
         match options.mode {
             PutMode::Create => self.create(name, content, options).await,
-            _ => self.objects.put_opts(name, content, options).await,
+            _ => {
+                let put = || self.objects.put_opts(name, content.clone(), options.clone());
+                self.generation.retrying(put).await
+            }
         }
     }
 
@@ -209,7 +222,8 @@ impl ObjectStore for Client {
     }
 
     async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
-        self.hedging.request(Class::LIST, |_| self.objects.list_with_delimiter(prefix)).await
+        let list = |_| self.objects.list_with_delimiter(prefix);
+        self.generation.retrying(|| self.hedging.request(Class::LIST, list)).await
     }
 
     fn delete_stream(&self, names: Items<Path>) -> Items<Path> {

@@ -9,6 +9,7 @@ use object_store::client::{
 };
 
 use super::counts::{RequestCounts, RequestKind};
+use super::credentials::Renewable;
 use super::hedging::Hedging;
 
 impl RequestKind {
@@ -25,26 +26,29 @@ impl RequestKind {
 }
 
 /// Makes the library's usual HTTP clients, and watches what they send.
-#[derive(Debug)]
-pub(super) struct Meter(Arc<Hedging>);
+#[derive(Clone, Debug)]
+pub(super) struct Meter {
+    hedging: Arc<Hedging>,
+    credentials: Arc<dyn Renewable>,
+}
 
 impl Meter {
-    pub fn new(hedging: Arc<Hedging>) -> Self {
-        Self(hedging)
+    pub fn new(hedging: Arc<Hedging>, credentials: Arc<dyn Renewable>) -> Self {
+        Self { hedging, credentials }
     }
 }
 
 impl HttpConnector for Meter {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
         let client = ReqwestConnector::default().connect(options)?;
-        Ok(HttpClient::new(Metered { client, hedging: self.0.clone() }))
+        Ok(HttpClient::new(Metered { client, meter: self.clone() }))
     }
 }
 
 #[derive(Debug)]
 struct Metered {
     client: HttpClient,
-    hedging: Arc<Hedging>,
+    meter: Meter,
 }
 
 #[async_trait]
@@ -57,7 +61,11 @@ impl HttpService for Metered {
         if is_throttled {
             counts.count_throttled(kind);
         }
-        self.hedging.on_response(is_throttled);
+        self.meter.hedging.on_response(is_throttled);
+        // S3 answers 400 to a token that has expired, and says why only in a body, which a HEAD does not get.
+        if matches!(response.status().as_u16(), 400 | 401 | 403) {
+            self.meter.credentials.renew_rejected().await;
+        }
         Ok(response)
     }
 }

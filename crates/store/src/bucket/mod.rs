@@ -3,14 +3,21 @@
 //! | Module | Job |
 //! |---|---|
 //! | `client` | The object store that hedges reads and creates, and settles a refused create |
+//! | `credentials`, `lazy_client` | Renews credentials in the background, and after a rejection |
+//! | `google`, `federation`, `json_call` | Google's external accounts, and the settings of its buckets |
 //! | `hedging` | When a slow request is sent again |
-//! | `meter`, `counts` | Counts the HTTP requests, and notices when the bucket throttles them |
+//! | `meter`, `counts` | Counts the HTTP requests, and notices when the bucket throttles or rejects them |
 //! | `prefixes` | Lists a part of a folder |
 //! | `probe` | The test of a bucket at the start |
 
 mod client;
 mod counts;
+mod credentials;
+mod federation;
+mod google;
 mod hedging;
+mod json_call;
+mod lazy_client;
 mod meter;
 mod prefixes;
 mod probe;
@@ -28,7 +35,9 @@ use object_store::{BackoffConfig, ClientConfigKey, ObjectStore, RetryConfig};
 
 use self::client::Client;
 pub use self::counts::{RequestCounts, RequestKind};
+use self::credentials::{Credentials, Generation};
 use self::hedging::Hedging;
+use self::lazy_client::LazyConnector;
 use self::meter::Meter;
 use self::prefixes::Prefixes;
 use crate::{PrefixListing, Provider, Store, StoreError};
@@ -48,24 +57,39 @@ impl Store {
             base: 4.0,
         };
         let retry = RetryConfig { backoff, max_retries: 4, retry_timeout: Duration::from_secs(5) };
-        let hedging = Arc::new(Hedging::default());
-        let meter = Meter::new(hedging.clone());
+        let (hedging, generation) = (Arc::new(Hedging::default()), Generation::default());
         let (objects, pages) = match provider {
             Provider::S3 => {
-                let builder = s3_from_env()?.with_bucket_name(bucket);
-                shared(builder.with_retry(retry).with_http_connector(meter).build()?)
+                let builder = s3_from_env()?.with_bucket_name(bucket).with_retry(retry);
+                let signing = builder.clone().with_http_connector(LazyConnector);
+                let new_provider = move || Ok(signing.clone().build()?.credentials().clone());
+                let credentials = Credentials::new(&generation, new_provider)?;
+                let meter = Meter::new(hedging.clone(), credentials.clone());
+                shared(builder.with_credentials(credentials).with_http_connector(meter).build()?)
             }
             Provider::Google => {
-                let builder = GoogleCloudStorageBuilder::from_env().with_bucket_name(bucket);
-                shared(builder.with_retry(retry).with_http_connector(meter).build()?)
+                let builder = GoogleCloudStorageBuilder::from_env()
+                    .with_bucket_name(bucket)
+                    .with_retry(retry);
+                let signing = builder.clone();
+                let new_provider = move || google::provider(signing.clone());
+                let credentials = Credentials::new(&generation, new_provider)?;
+                let meter = Meter::new(hedging.clone(), credentials.clone());
+                shared(builder.with_credentials(credentials).with_http_connector(meter).build()?)
             }
             Provider::Azure => {
-                let builder = MicrosoftAzureBuilder::from_env().with_container_name(bucket);
-                shared(builder.with_retry(retry).with_http_connector(meter).build()?)
+                let builder =
+                    MicrosoftAzureBuilder::from_env().with_container_name(bucket).with_retry(retry);
+                let signing = builder.clone().with_http_connector(LazyConnector);
+                let new_provider = move || Ok(signing.clone().build()?.credentials().clone());
+                let credentials = Credentials::new(&generation, new_provider)?;
+                let meter = Meter::new(hedging.clone(), credentials.clone());
+                shared(builder.with_credentials(credentials).with_http_connector(meter).build()?)
             }
         };
         let prefixes = Prefixes { pages, hedging: hedging.clone(), root: prefix.clone() };
-        let objects = PrefixStore::new(Client::new(objects, hedging, provider), prefix.clone());
+        let client = Client::new(objects, hedging, provider).retrying_by(generation);
+        let objects = PrefixStore::new(client, prefix.clone());
         Ok(Self { prefixes: Some(Arc::new(prefixes)), ..Self::new(Arc::new(objects)).billed() })
     }
 

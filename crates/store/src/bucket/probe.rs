@@ -1,11 +1,15 @@
 //! The test of a bucket at the start: whether it does all that the store and the log rely on.
 
+use std::time::Duration;
+
 use futures::TryStreamExt;
 use futures::future::join_all;
 use object_store::path::Path;
 use object_store::{ObjectStoreExt, PutMode};
+use tokio::time::timeout;
 use tracing::warn;
 
+use super::google;
 use crate::{Location, Provider, Store, StoreError};
 
 /// The size of the conditional-write test. A server that implements `If-None-Match` as a check
@@ -14,6 +18,8 @@ use crate::{Location, Provider, Store, StoreError};
 const RACES: usize = 8;
 const RACERS: u8 = 8;
 const RACER_BYTES: usize = 8 << 10;
+/// A start waits no longer for a bucket's settings, which only decide about a warning.
+const SETTINGS_TIME_MAX: Duration = Duration::from_secs(5);
 
 impl Store {
     /// Tests that the bucket creates an object at most once, lists names in order and deletes them.
@@ -72,19 +78,40 @@ impl Store {
 
     /// Warns if the bucket at `location` keeps what is deleted from it.
     pub async fn warn_of_versioning(&self, location: &Location) {
-        // Google numbers every object, whether or not it keeps old ones.
-        let Location::Bucket { provider: Provider::S3 | Provider::Azure, .. } = location else {
-            return;
+        let has_versioning = match location {
+            Location::Folder(_) => false,
+            // Google numbers every object, whether or not it keeps old ones.
+            Location::Bucket { provider: Provider::Google, bucket, .. } => {
+                let keeping = timeout(SETTINGS_TIME_MAX, google::keeping(bucket)).await;
+                let keeping = keeping.ok().and_then(Result::ok);
+                let finding = match &keeping {
+                    Some(it) => it.soft_deletes.then_some("has soft deletion on"),
+                    None => Some("does not say whether soft deletion is on, as it is by default"),
+                };
+                finding.inspect(|finding| {
+                    warn!(
+                        "{location} {finding}; with it, all that etg deletes is billed for a week or more, so run \
+                         `gcloud storage buckets update gs://{bucket} --clear-soft-delete`"
+                    );
+                });
+                keeping.is_some_and(|it| it.has_versioning)
+            }
+            Location::Bucket { .. } => self.numbers_versions().await,
         };
-        let name = Path::from(format!("probes/{:016x}", fastrand::u64(..)));
-        let Ok(written) = self.objects.put(&name, "".into()).await else { return };
-        _ = self.delete(&name).await;
-        if written.version.is_some_and(|version| version != "null") {
+        if has_versioning {
             warn!(
                 "{location} keeps old versions of objects, so retention frees nothing and listings get \
                  slower; turn versioning off, or have old versions and delete markers expire after a day"
             );
         }
+    }
+
+    /// Whether a new object gets a version.
+    async fn numbers_versions(&self) -> bool {
+        let name = Path::from(format!("probes/{:016x}", fastrand::u64(..)));
+        let Ok(written) = self.objects.put(&name, "".into()).await else { return false };
+        _ = self.delete(&name).await;
+        written.version.is_some_and(|version| version != "null")
     }
 
     /// Runs one race, and returns whether at most one writer succeeded and the object kept that
