@@ -26,6 +26,7 @@ mod client;
 mod connection;
 mod deposed;
 mod dwindling;
+mod earlier_layouts;
 mod fetch_size;
 mod hung_writes;
 mod in_touch;

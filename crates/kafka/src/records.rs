@@ -13,7 +13,8 @@ use etg_stream::Cursor;
 use kafka_protocol::messages::fetch_response::AbortedTransaction;
 
 use crate::batch::{Batch, Values};
-use crate::json_layout::{HEAD_BYTES, Layout};
+use crate::earlier_layouts::{HEAD_BYTES, Layout};
+use crate::json_layout::{AHEAD_BYTES, JsonLines};
 use crate::unzstd::ZstdBudget;
 
 /// Once a read has this much, it ends with the current batch. The caller may later fetch again from
@@ -29,7 +30,7 @@ const PARKED_BYTES_MIN: u64 = 16 << 20;
 pub struct Decoders {
     zstd: Arc<ZstdBudget>,
     /// There is only one, as it takes as much memory as a reader does.
-    parked: Mutex<Option<(Values, Place)>>,
+    parked: Mutex<Option<(Values, Place, Delimiter)>>,
 }
 
 /// Where a reader stood in its open batch.
@@ -48,7 +49,9 @@ pub enum Delimiter {
     Newline,
     /// As [`Self::Newline`], but each request of indented JSON becomes one line, with spaces in place of its newlines.
     NewlineAfterJson,
-    /// As [`Self::Newline`], but a value whose first line is a lone `{` becomes one line. The positions of older stores count so.
+    /// As [`Self::NewlineAfterJson`], but only if the value begins with an indented request. Blocks of older stores count so.
+    NewlineAfterJsonByHead,
+    /// As [`Self::Newline`], but a value whose first line is a lone `{` becomes one line. Blocks of still older stores count so.
     NewlineAfterLoneBrace,
     /// Its length before it, in four bytes, big-endian.
     Length,
@@ -59,7 +62,8 @@ pub struct Records {
     /// The place of the next byte. Its offset never exceeds `until`.
     pub cursor: Cursor,
     pub until: u64,
-    delimiter: Delimiter,
+    /// It may be changed before the first read.
+    pub delimiter: Delimiter,
     decoders: Arc<Decoders>,
     /// Bytes of keys, headers and aborted records since the last pause.
     skipped_bytes: u64,
@@ -81,9 +85,17 @@ struct Record {
     length_left: usize,
     value_left: usize,
     owes_newline: bool,
-    layout: Layout,
+    joining: Joining,
     /// How many of these bytes lie before the cursor.
     unwanted_bytes: usize,
+}
+
+/// Which newlines in the rest of a value become spaces.
+#[derive(Clone, Copy)]
+enum Joining {
+    None,
+    Json(JsonLines),
+    Earlier(Layout),
 }
 
 impl Records {
@@ -214,11 +226,11 @@ impl Records {
     /// The parked decoder, if it is that of `batch` and has not passed the cursor.
     fn unpark(&mut self, batch: &Batch) -> Option<Values> {
         let order = |it: Cursor| (it.offset, it.skip_bytes);
-        let is_usable = |(values, (cursor, _)): &mut (Values, Place)| {
-            (&values.offsets, values.checksum) == (&batch.offsets, batch.checksum)
+        let is_usable = |(values, (cursor, _), delimiter): &mut (Values, Place, Delimiter)| {
+            (&values.offsets, values.checksum, *delimiter) == (&batch.offsets, batch.checksum, self.delimiter)
                 && order(*cursor) <= order(self.cursor)
         };
-        let (values, (cursor, record)) = self.decoders.parked.lock().unwrap().take_if(is_usable)?;
+        let (values, (cursor, record), _) = self.decoders.parked.lock().unwrap().take_if(is_usable)?;
         let wanted = self.cursor;
         (self.cursor, self.record) = (cursor, record);
         self.seek(wanted);
@@ -234,19 +246,23 @@ impl Records {
         self.advance_to(offset);
         if offset == self.cursor.offset {
             self.skipped_bytes += skipped_bytes;
-            let layout = match (self.delimiter, &mut self.values) {
+            let joining = match (self.delimiter, &mut self.values) {
                 (Delimiter::NewlineAfterJson, Some(values)) => {
-                    Layout::of(&values.peek(value_bytes.min(HEAD_BYTES))?, value_bytes)
+                    Joining::Json(JsonLines::new(&values.peek(value_bytes.min(AHEAD_BYTES))?))
                 }
-                (Delimiter::NewlineAfterLoneBrace, _) => Layout::BeforeBrace,
-                _ => Layout::Plain,
+                (Delimiter::NewlineAfterJsonByHead, Some(values)) => {
+                    let head = values.peek(value_bytes.min(HEAD_BYTES))?;
+                    Joining::Earlier(Layout::of(&head, value_bytes))
+                }
+                (Delimiter::NewlineAfterLoneBrace, _) => Joining::Earlier(Layout::BeforeBrace),
+                _ => Joining::None,
             };
             self.record = Some(Record {
                 length: (value_bytes as u32).to_be_bytes(),
                 length_left: if self.delimiter == Delimiter::Length { 4 } else { 0 },
                 value_left: value_bytes,
                 owes_newline: self.delimiter != Delimiter::Length,
-                layout,
+                joining,
                 unwanted_bytes: self.cursor.skip_bytes as usize,
             });
         }
@@ -266,7 +282,7 @@ impl Drop for Records {
         if let Some((mut values, place)) = self.values.take().zip(self.mark.take())
             && values.rewind()
         {
-            *self.decoders.parked.lock().unwrap() = Some((values, place));
+            *self.decoders.parked.lock().unwrap() = Some((values, place, self.delimiter));
         }
     }
 }
@@ -296,8 +312,16 @@ impl Record {
             let bytes = self.value_left.min(buffer.len());
             values.read(&mut buffer[..bytes])?;
             self.value_left -= bytes;
-            // The last byte is left as it is, as a newline there ends the line.
-            self.layout.join_lines(&mut buffer[..bytes - usize::from(self.value_left == 0)]);
+            match &mut self.joining {
+                Joining::None => {}
+                Joining::Json(lines) => {
+                    lines.join(&mut buffer[..bytes], &values.peek(self.value_left.min(AHEAD_BYTES))?);
+                }
+                // The last byte is left as it is, as a newline there ends the line.
+                Joining::Earlier(layout) => {
+                    layout.join_lines(&mut buffer[..bytes - usize::from(self.value_left == 0)]);
+                }
+            }
             self.owes_newline &= self.value_left > 0 || buffer[bytes - 1] != b'\n';
             Ok(bytes)
         } else {
@@ -403,7 +427,23 @@ mod tests {
             let values = Vec::from_iter(torn.clone().chain([twice]));
             let values = Vec::from_iter(values.iter().map(String::as_bytes));
             let lines = format!("{}\u{feff}{line}\n{line}\n", String::from_iter(torn));
-            assert!(read_json(&values, 0, Delimiter::NewlineAfterJson) == lines.as_bytes());
+            for delimiter in [Delimiter::NewlineAfterJson, Delimiter::NewlineAfterJsonByHead] {
+                assert!(read_json(&values, 0, delimiter) == lines.as_bytes());
+            }
+        }
+    }
+
+    #[test]
+    fn no_request_is_judged_by_the_beginning_of_its_record() {
+        let spans = vec![r#"{"name":"a"}"#; HEAD_BYTES / 4].join(",\n");
+        let long = format!("{{\"resourceSpans\":[{{\"scopeSpans\":[{{\"spans\":[\n{spans}\n]}}]}}]}}");
+        let late = long.replacen('\n', "", HEAD_BYTES / 8);
+        for requests in [vec![&*long], vec![&late], vec![r#"{"resourceSpans":[]}"#, &long, &late]] {
+            let lines = String::from_iter(requests.iter().map(|it| it.replace('\n', " ") + "\n"));
+            let value = requests.join("\n");
+            let read = |delimiter| read_json(&[value.as_bytes()], 0, delimiter);
+            assert!(read(Delimiter::NewlineAfterJson) == lines.as_bytes());
+            assert!(read(Delimiter::NewlineAfterJsonByHead) == (value.clone() + "\n").as_bytes());
         }
     }
 

@@ -10,6 +10,7 @@ use std::fs::File;
 use std::os::unix::fs::FileExt;
 
 use etg_span::line::{LINE_BYTES_MAX, Span};
+use etg_span::otlp::Envelope;
 use etg_span::{Format, TraceId};
 use etg_stream::{Framing, Interval, StreamEnd};
 
@@ -90,16 +91,11 @@ fn is_own_line(format: Format, id_digits: &[usize], tail: &[u8], line: &[u8]) ->
             let joined = [tail, span.trace_id].concat();
             TraceId::parse(&joined).is_none() || oddness(span.trace_id) < oddness(&joined)
         }),
-        _ if begins_request(line) => true,
+        // No inner object has the keys of these two.
+        _ if Envelope::of(line) == Some(Envelope::Wrapper) => true,
+        _ if Envelope::of(line) == Some(Envelope::Request) => !Envelope::awaits_request(tail),
         _ => line.starts_with(b"{\"") && !matches!(tail.trim_ascii_end(), [.., b'[' | b',' | b':']),
     }
-}
-
-/// Whether `line` begins with a key that only the outermost object of a request has.
-fn begins_request(line: &[u8]) -> bool {
-    let text = line.strip_prefix("\u{feff}".as_bytes()).unwrap_or(line).trim_ascii_start();
-    let members = text.strip_prefix(b"{").unwrap_or_default().trim_ascii_start();
-    members.starts_with(b"\"resourceSpans\"") || members.starts_with(b"\"resource_spans\"")
 }
 
 #[cfg(test)]
@@ -109,6 +105,11 @@ mod tests {
     #[test]
     fn the_rest_of_a_line_is_no_line_of_its_own_wherever_it_was_cut() {
         let json = br#"{"resourceSpans": [{"resource":{"a":1}}, {"b":2}]}"#;
+        let wrapped = br#"{"result": {"resourceSpans":[]}}"#;
+        assert!(!is_own_line(Format::OtlpJson, &[], &wrapped[..11], &wrapped[11..]));
+        for line in [&wrapped[..], br#"{"batches":[]}"#] {
+            assert!(is_own_line(Format::OtlpJson, &[], br#"{"batches":["#, line));
+        }
         for (format, line) in
             [(Format::Lines, &b"a1b2|7|1f|0|3|pay|op|host|error=1"[..]), (Format::OtlpJson, json)]
         {

@@ -150,6 +150,9 @@ pub trait Reader: Send {
         Ok(None)
     }
 
+    /// Divides records into lines as the store did before version 15. It is called before the first read.
+    fn use_earlier_layout(&mut self) {}
+
     /// In a log of requests, the room that all the segments take whose end it has moved past.
     fn stored_bytes(&self) -> u64 {
         0

@@ -34,6 +34,51 @@ pub fn as_request(record: &[u8]) -> Cow<'_, [u8]> {
     without_old_scopes(&request).map_or(request, Cow::from)
 }
 
+/// What an object in JSON is, as far as its keys tell which of the [forms](as_request) it has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Envelope {
+    /// It has a request within `result` or `trace`.
+    Wrapper,
+    /// It has a list of resources.
+    Request,
+    /// It is a `ResourceSpans`, whether bare or within a request.
+    Resource,
+    /// It has none of those keys. This is a hash of its first one.
+    Other(u64),
+}
+
+impl Envelope {
+    /// Whether `text` begins with an object.
+    pub fn is_at_start(text: &[u8]) -> bool {
+        text.strip_prefix(BYTE_ORDER_MARK).unwrap_or(text).trim_ascii_start().starts_with(b"{")
+    }
+
+    /// Whether `text` ends where a wrapper has its request.
+    pub fn awaits_request(text: &[u8]) -> bool {
+        [&br#""result":"#[..], br#""trace":"#].iter().any(|key| text.trim_ascii_end().ends_with(key))
+    }
+
+    /// That of the object with which `text` begins, if it has a key. The text may end anywhere.
+    pub fn of(text: &[u8]) -> Option<Self> {
+        let mut found = None;
+        Reader::new(text.strip_prefix(BYTE_ORDER_MARK).unwrap_or(text)).members(|reader, key| {
+            found = Some(match (key, reader.peek()?) {
+                (b"result" | b"trace", b'{') => Self::Wrapper,
+                (b"batches", b'[') => Self::Request,
+                (b"resource", b'{') => Self::Resource,
+                _ if holds_children(Level::Request, key) => Self::Request,
+                _ if holds_children(Level::Resource, key) => Self::Resource,
+                _ => {
+                    found.get_or_insert_with(|| Self::Other(xxhash_rust::xxh3::xxh3_64(key)));
+                    return reader.skip();
+                }
+            });
+            None
+        });
+        found
+    }
+}
+
 /// Returns `None` for a request, and for what is in none of the other forms.
 fn unwrapped(record: &[u8]) -> Option<Vec<u8>> {
     let (mut reader, mut request) = (Reader::new(record), None);

@@ -10,6 +10,7 @@
 mod exports;
 pub mod json;
 mod links;
+mod nesting;
 pub mod protobuf;
 mod service;
 mod span_fields;
@@ -19,8 +20,9 @@ mod walk_protobuf;
 
 use std::ops::Range;
 
-pub use self::exports::as_request;
+pub use self::exports::{Envelope, as_request};
 pub use self::links::{for_each_link, is_consumer, takes_messages};
+pub use self::nesting::Nesting;
 pub use self::service::service_hash;
 pub use self::span_fields::{SpanFields, resource_attributes};
 pub use self::visitor::{BadSpan, Visitor};
