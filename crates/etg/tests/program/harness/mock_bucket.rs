@@ -23,17 +23,45 @@ pub enum Flavour {
 type Objects = BTreeMap<String, Vec<u8>>;
 type Reply = (u16, Vec<u8>, Vec<(&'static str, String)>);
 
+/// A request to the mock.
+pub struct Call<'a> {
+    pub url: &'a str,
+    pub body: &'a [u8],
+    request: &'a Request,
+}
+
+impl Call<'_> {
+    pub fn header(&self, name: &'static str) -> Option<&str> {
+        self.request.headers().iter().find(|it| it.field.equiv(name)).map(|it| it.value.as_str())
+    }
+}
+
 /// Serves the bucket `traces` on loopback until it is dropped.
 pub struct MockBucket(Arc<Server>);
 
 impl MockBucket {
     pub fn start(flavour: Flavour) -> Self {
+        Self::intercepted(flavour, |_| None)
+    }
+
+    /// A bucket that gets only the calls for which `intercept` has no status and body of its own.
+    pub fn intercepted(
+        flavour: Flavour,
+        intercept: impl Fn(&Call<'_>) -> Option<(u16, String)> + Send + 'static,
+    ) -> Self {
         let bucket = Self(Arc::new(Server::http("127.0.0.1:0").unwrap()));
         let server = bucket.0.clone();
         thread::spawn(move || {
             let mut objects = Objects::new();
             for mut request in server.incoming_requests() {
-                let (status, body, mut headers) = answer(flavour, &mut objects, &mut request);
+                let mut body = Vec::new();
+                let is_whole = request.as_reader().read_to_end(&mut body).is_ok();
+                let call = Call { url: request.url(), body: &body, request: &request };
+                let (status, body, mut headers) = match intercept(&call) {
+                    Some((status, body)) => (status, body.into(), vec![]),
+                    None if is_whole => answer(flavour, &mut objects, &call),
+                    None => refusal(400, "IncompleteBody"),
+                };
                 headers.push(("ETag", "\"1\"".into()));
                 headers.push(("Last-Modified", "Mon, 01 Jun 2026 00:00:00 GMT".into()));
                 headers.push(("x-goog-generation", "1".into()));
@@ -61,19 +89,15 @@ impl Drop for MockBucket {
     }
 }
 
-fn answer(flavour: Flavour, objects: &mut Objects, request: &mut Request) -> Reply {
-    let mut body = Vec::new();
-    if request.as_reader().read_to_end(&mut body).is_err() {
-        return refusal(400, "IncompleteBody");
-    }
+fn answer(flavour: Flavour, objects: &mut Objects, call: &Call<'_>) -> Reply {
+    let (request, body) = (call.request, call.body.to_vec());
     let decode = |text: &str| percent_decode_str(text).decode_utf8_lossy().into_owned();
     let (path, query) = request.url().split_once('?').unwrap_or((request.url(), ""));
     let query = BTreeMap::from_iter(
         query.split('&').filter_map(|it| it.split_once('=')).map(|(k, v)| (k, decode(v))),
     );
     let name = decode(path).trim_start_matches("/traces").trim_start_matches('/').to_owned();
-    let header =
-        |name| request.headers().iter().find(|it| it.field.equiv(name)).map(|it| it.value.as_str());
+    let header = |name| call.header(name);
     let is_create = match flavour {
         Flavour::Google => header("x-goog-if-generation-match") == Some("0"),
         _ => header("If-None-Match") == Some("*"),

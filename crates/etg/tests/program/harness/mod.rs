@@ -11,7 +11,7 @@ use std::thread::sleep;
 use std::time::Duration;
 
 pub use etg_harness::{Node, http_get, send_signal as send};
-pub use mock_bucket::{Flavour, MockBucket};
+pub use mock_bucket::{Call, Flavour, MockBucket};
 pub use process::Process;
 pub use receiving::Sender;
 pub use traffic::{Traffic, noise};
