@@ -13,7 +13,7 @@ pub enum Doubt {
     BeganBeforeLookback,
     /// It lies near a [`Gap`](crate::Gap).
     NearGap,
-    /// A span with its trace ID could not be decoded, and was left out.
+    /// A span with its trace ID could not be decoded or was too long, and was left out or cut short.
     UndecodableSpan,
     /// It was output before it was over because of its size.
     TooLargeToHold,

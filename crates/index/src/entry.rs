@@ -22,7 +22,7 @@ pub enum EntryKind {
     Span,
     /// A consumer, often of another trace, has taken the message that a span of this trace has sent.
     Link,
-    /// A span of the trace that cannot be decoded. It is never an error and is never output.
+    /// A span of the trace that cannot be decoded, or what was cut off one that is too long. It is never an error and is never output.
     Undecodable,
 }
 
@@ -34,6 +34,7 @@ pub struct EntryHash(pub u64);
 impl EntryHash {
     const KIND_BITS: u64 = 3;
     pub(super) const UNDECODABLE: Self = Self(EntryKind::Undecodable as u64);
+    pub(super) const SHORTENED: Self = Self(Self::UNDECODABLE.0 + Self::KIND_BITS + 1);
 
     /// The hash of a `Span` message, before any of its context is [added](Self::within).
     #[inline]

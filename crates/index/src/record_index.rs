@@ -1,5 +1,6 @@
 //! The index of one OTLP record.
 
+use std::collections::BTreeSet;
 use std::ops::{Range, RangeInclusive};
 
 use etg_core::ResourceId;
@@ -136,9 +137,22 @@ impl RecordIndex {
 
     pub(super) fn defects(&self) -> impl Iterator<Item = Malformed> {
         let bad = self.entries.iter().filter(|entry| entry.hash.kind() == EntryKind::Undecodable);
-        bad.map(
-            |it| if it.key == TraceKey::NONE { Malformed::SpanTraceId } else { Malformed::Span },
-        )
+        bad.map(|it| match it.hash {
+            EntryHash::SHORTENED => Malformed::SpanTooLong,
+            _ if it.key == TraceKey::NONE => Malformed::SpanTraceId,
+            _ => Malformed::Span,
+        })
+    }
+
+    /// The same index for a record whose values were cut. Each of its traces gets an entry that marks it, between the spans and the links.
+    #[must_use]
+    pub fn shortened(mut self) -> Self {
+        let spans = self.entries.partition_point(|it| it.hash.kind() != EntryKind::Link);
+        let mut keys = BTreeSet::from_iter(self.entries[..spans].iter().map(|it| it.key));
+        keys.remove(&TraceKey::NONE);
+        let marks = keys.into_iter().map(|key| Entry { key, hash: EntryHash::SHORTENED });
+        self.entries.splice(spans..spans, marks);
+        self
     }
 
     /// The hash of each of its spans.

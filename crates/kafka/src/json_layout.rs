@@ -48,7 +48,9 @@ impl JsonLines {
             self.pass(&line[..at]);
             let next = match rest.get(..AHEAD_BYTES) {
                 Some(next) => Cow::Borrowed(next),
-                None => Cow::Owned([rest, &ahead[..ahead.len().min(AHEAD_BYTES - rest.len())]].concat()),
+                None => {
+                    Cow::Owned([rest, &ahead[..ahead.len().min(AHEAD_BYTES - rest.len())]].concat())
+                }
             };
             if self.goes_on_with(&next) {
                 (line[at], self.is_indented) = (b' ', true);
@@ -162,7 +164,8 @@ mod tests {
                 let line = request.replace('\n', " ");
                 for cut in 1..request.len() {
                     for fragment in [&request[..cut], &form[cut.min(form.len())..]] {
-                        let lines = lines_of(&format!("{request}\n{fragment}\n{request}\n{request}"));
+                        let lines =
+                            lines_of(&format!("{request}\n{fragment}\n{request}\n{request}"));
                         let whole = lines.iter().filter(|it| **it == line).count();
                         assert_eq!(whole, 3, "beside {fragment}");
                     }

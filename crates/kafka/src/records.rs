@@ -227,10 +227,12 @@ impl Records {
     fn unpark(&mut self, batch: &Batch) -> Option<Values> {
         let order = |it: Cursor| (it.offset, it.skip_bytes);
         let is_usable = |(values, (cursor, _), delimiter): &mut (Values, Place, Delimiter)| {
-            (&values.offsets, values.checksum, *delimiter) == (&batch.offsets, batch.checksum, self.delimiter)
+            (&values.offsets, values.checksum, *delimiter)
+                == (&batch.offsets, batch.checksum, self.delimiter)
                 && order(*cursor) <= order(self.cursor)
         };
-        let (values, (cursor, record), _) = self.decoders.parked.lock().unwrap().take_if(is_usable)?;
+        let (values, (cursor, record), _) =
+            self.decoders.parked.lock().unwrap().take_if(is_usable)?;
         let wanted = self.cursor;
         (self.cursor, self.record) = (cursor, record);
         self.seek(wanted);
@@ -315,7 +317,10 @@ impl Record {
             match &mut self.joining {
                 Joining::None => {}
                 Joining::Json(lines) => {
-                    lines.join(&mut buffer[..bytes], &values.peek(self.value_left.min(AHEAD_BYTES))?);
+                    lines.join(
+                        &mut buffer[..bytes],
+                        &values.peek(self.value_left.min(AHEAD_BYTES))?,
+                    );
                 }
                 // The last byte is left as it is, as a newline there ends the line.
                 Joining::Earlier(layout) => {
@@ -436,7 +441,8 @@ mod tests {
     #[test]
     fn no_request_is_judged_by_the_beginning_of_its_record() {
         let spans = vec![r#"{"name":"a"}"#; HEAD_BYTES / 4].join(",\n");
-        let long = format!("{{\"resourceSpans\":[{{\"scopeSpans\":[{{\"spans\":[\n{spans}\n]}}]}}]}}");
+        let long =
+            format!("{{\"resourceSpans\":[{{\"scopeSpans\":[{{\"spans\":[\n{spans}\n]}}]}}]}}");
         let late = long.replacen('\n', "", HEAD_BYTES / 8);
         for requests in [vec![&*long], vec![&late], vec![r#"{"resourceSpans":[]}"#, &long, &late]] {
             let lines = String::from_iter(requests.iter().map(|it| it.replace('\n', " ") + "\n"));

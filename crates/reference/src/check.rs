@@ -119,7 +119,8 @@ impl Checker<'_> {
         if may_be_late && !printed.has_error {
             return self.report_flaw(Flaw::Healthy, id, "was output without its error span");
         }
-        let pieces = self.comparable(id, trace, printed);
+        let mut pieces = self.comparable(id, trace, printed);
+        self.report.with_giants += u64::from(restore_giants(with_copies, &mut pieces));
         let pieces = || pieces.iter();
         let starts = with_copies.iter().filter(|_| self.expected.is_partial);
         let starts = HashMap::<_, _>::from_iter(starts.map(|span| (span.digest, span.start)));
@@ -186,6 +187,19 @@ impl Checker<'_> {
             self.expected.positions(trace).max()? - self.expected.positions(trace).min()?;
         (distance > reach).then_some(distance)
     }
+}
+
+/// A giant span is output with other bytes. So the first unknown spans among the `pieces` get the digests of the giants among a trace's
+/// `spans`. Returns whether it has any.
+fn restore_giants(spans: &[FailingSpan], pieces: &mut [Vec<Digest>]) -> bool {
+    let giants = Vec::from_iter(spans.iter().filter(|it| it.is_giant && !it.is_copy));
+    if giants.is_empty() {
+        return false;
+    }
+    let known = HashSet::<_>::from_iter(spans.iter().map(|it| it.digest));
+    let unknown = pieces.iter_mut().flatten().filter(|it| !known.contains(*it));
+    unknown.zip(giants).for_each(|(digest, giant)| *digest = giant.digest);
+    true
 }
 
 /// Whether an absent one of a trace's `spans` can no longer come, as a span from a later record of its stream has been output.

@@ -12,6 +12,8 @@ pub(crate) struct Span<'a> {
     pub bytes: &'a [u8],
     /// A digest of the request, resource and scope around an OTLP span.
     pub context: Digest,
+    /// Whether it is too large to be output as it is.
+    pub is_giant: bool,
 }
 
 impl Span<'_> {
@@ -52,6 +54,7 @@ mod tests {
             is_error: false,
             bytes,
             context: Digest::default(),
+            is_giant: false,
         });
         assert_ne!(with.digest(), without.digest());
         assert_eq!(with.copy_hash(), without.copy_hash());

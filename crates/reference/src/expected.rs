@@ -29,6 +29,8 @@ pub(crate) struct FailingSpan {
     copy_hash: u64,
     /// Whether an identical OTLP span comes before it, so that it is not to be output.
     pub is_copy: bool,
+    /// Whether it is output with its values cut.
+    pub is_giant: bool,
 }
 
 /// What one stream holds.
@@ -281,6 +283,7 @@ fn collect_spans(
                 digest: span.digest(),
                 copy_hash: span.copy_hash(),
                 is_copy: false,
+                is_giant: span.is_giant,
             });
             found.failing_bytes += span.bytes.len() as u64 + 1;
         }

@@ -69,7 +69,14 @@ fn line_entry<'a>(bytes: &'a [u8], rules: Option<&Rules>) -> Entry<'a> {
         return Entry::Malformed;
     };
     let is_error = rules.is_some_and(|rules| rules.is_error(tags));
-    Entry::Span(Span { trace_id, start: start_us, is_error, bytes, context: Digest::default() })
+    Entry::Span(Span {
+        trace_id,
+        start: start_us,
+        is_error,
+        bytes,
+        context: Digest::default(),
+        is_giant: false,
+    })
 }
 
 /// A record that is too long, or cut off by the stream's end, is `None`.

@@ -46,6 +46,7 @@ pub struct Report {
     pub(crate) late_records: u64,
     pub(crate) late_spans: u64,
     pub(crate) unchecked: u64,
+    pub(crate) with_giants: u64,
     flaws: BTreeMap<Flaw, Cases>,
     /// Traces that lack spans, for which there may be a good reason.
     not_whole: Cases,
@@ -106,6 +107,11 @@ impl Report {
     /// How many traces could not be held against the streams in full, as their spans were deleted there.
     pub fn unchecked(&self) -> u64 {
         self.unchecked
+    }
+
+    /// How many traces have a span of over 16 MiB, whose place was checked but not its content.
+    pub fn with_giants(&self) -> u64 {
+        self.with_giants
     }
 
     /// The kinds of flaw that were found.

@@ -99,7 +99,7 @@ impl Partition {
     }
 }
 
-/// `value` with each JSON document on one line, up to the first that is malformed. That one takes the rest with it, if it is plainly indented.
+/// `value` with each JSON document on one line. A malformed one lasts until a line begins with `{`, and is one line if it is plainly indented.
 fn unindented(value: &[u8]) -> Vec<u8> {
     let mut lines = value.to_vec();
     let mut rest = value.strip_prefix(b"\xef\xbb\xbf").unwrap_or(value).trim_ascii_start();
@@ -108,13 +108,15 @@ fn unindented(value: &[u8]) -> Vec<u8> {
             serde_json::Deserializer::from_slice(rest).into_iter::<&serde_json::value::RawValue>();
         let mut filled =
             rest.split(|&it| it == b'\n').map(<[u8]>::trim_ascii).filter(|it| !it.is_empty());
-        let bytes = match (documents.next(), filled.next(), filled.next()) {
-            (Some(Ok(_)), ..) => documents.byte_offset(),
-            (_, Some(b"{"), Some([b'"', ..])) => rest.len(),
-            _ => return lines,
+        let next_start = || rest.windows(2).position(|it| it == b"\n{").unwrap_or(rest.len());
+        let (bytes, is_joined) = match (documents.next(), filled.next(), filled.next()) {
+            (None, ..) => return lines,
+            (Some(Ok(_)), ..) => (documents.byte_offset(), true),
+            (_, Some(b"{"), Some([b'"', ..])) => (next_start(), true),
+            _ => (next_start(), false),
         };
         let document = &mut lines[value.len() - rest.len()..][..bytes];
-        document.iter_mut().filter(|it| **it == b'\n').for_each(|it| *it = b' ');
+        document.iter_mut().filter(|it| is_joined && **it == b'\n').for_each(|it| *it = b' ');
         rest = rest[bytes..].trim_ascii_start();
     }
 }

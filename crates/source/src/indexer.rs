@@ -123,6 +123,21 @@ impl<'a, 'b> Indexer<'a, 'b> {
         if stop == Stop::IntervalEnd && self.interval.until.is_final {
             self.end_stream()?;
         }
+        Ok((self.into_new_block()?, stop))
+    }
+
+    /// Indexes a new block of just the first so many `bytes`, which were read a moment ago and end with a line or record.
+    pub async fn index_first(
+        mut self,
+        bytes: usize,
+        error_bytes_max: usize,
+    ) -> Result<CachedBlock, SourceError> {
+        self.index.limit_errors(error_bytes_max.max(LISTED_ERROR_BYTES_MIN));
+        self.read_up_to(bytes).await?;
+        self.into_new_block()
+    }
+
+    fn into_new_block(self) -> Result<CachedBlock, SourceError> {
         let block = Block {
             stream: self.interval.stream,
             start: self.interval.from,
@@ -131,7 +146,7 @@ impl<'a, 'b> Indexer<'a, 'b> {
             digest: self.index.digest(),
         };
         let cached = CachedBlock::new(block, self.index, self.chunks);
-        Ok((CachedBlock { may_have_filled_tear: self.may_have_filled_tear, ..cached }, stop))
+        Ok(CachedBlock { may_have_filled_tear: self.may_have_filled_tear, ..cached })
     }
 
     /// Indexes `block` again, and checks that this gives what it gave the first time.
@@ -143,8 +158,22 @@ impl<'a, 'b> Indexer<'a, 'b> {
         if is_verbatim {
             self.index.read_verbatim();
         }
-        let bytes = block.counts.bytes as usize;
         self.index.limit_errors(0);
+        self.read_up_to(block.counts.bytes as usize).await?;
+        if block.end.has_ended() {
+            self.end_stream()?;
+        }
+        let (found, expected) = (self.index.counts(), block.counts);
+        if (found.positions, found.bytes, self.index.digest())
+            != (expected.positions, expected.bytes, block.digest)
+        {
+            return Err(Change::Replaced.into());
+        }
+        Ok(CachedBlock::new(block, self.index, self.chunks))
+    }
+
+    /// Indexes the first so many `bytes`, which the interval is known to have had.
+    async fn read_up_to(&mut self, bytes: usize) -> Result<(), SourceError> {
         while self.read_bytes() < bytes {
             let left_bytes = bytes - self.read_bytes();
             let more = self.step(STEP_BYTES.min(left_bytes), left_bytes).await?;
@@ -156,16 +185,7 @@ impl<'a, 'b> Indexer<'a, 'b> {
                 return Err(Change::Replaced.into());
             }
         }
-        if block.end.has_ended() {
-            self.end_stream()?;
-        }
-        let (found, expected) = (self.index.counts(), block.counts);
-        if (found.positions, found.bytes, self.index.digest())
-            != (expected.positions, expected.bytes, block.digest)
-        {
-            return Err(Change::Replaced.into());
-        }
-        Ok(CachedBlock::new(block, self.index, self.chunks))
+        Ok(())
     }
 
     fn read_bytes(&self) -> usize {

@@ -57,6 +57,13 @@ pub enum Malformed {
         "the fields of a resource or a scope are scattered between its spans, as no encoder writes them"
     )]
     RecordIsScattered,
+    /// A span that is kept without the ends of its longest values.
+    #[error(
+        "one of its spans has over {} MiB, so it is kept with its longest values cut, and its trace is marked; limit the \
+         length of attributes in the SDK",
+        OTLP_RECORD_BYTES_MAX >> 20
+    )]
+    SpanTooLong,
 }
 
 /// A line, a record or a span of one that belongs to no trace.

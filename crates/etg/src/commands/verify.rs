@@ -138,6 +138,13 @@ impl Limits {
                 several(self.skipped_records, "record")
             )?;
         }
+        if report.with_giants() > 0 {
+            let traces = several(report.with_giants(), "trace");
+            writeln!(
+                out,
+                "in {traces} with a span of over 16 MiB, the content of that span could not be checked"
+            )?;
+        }
         let cause = match self.parts_given_up {
             parts @ 1.. => Some(format!("an operator has given up {}", several(parts, "part"))),
             _ if self.has_gaps => Some("an operator has accepted a gap".into()),

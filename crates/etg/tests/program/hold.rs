@@ -196,7 +196,10 @@ fn a_trace_says_if_it_began_before_the_lookback_or_has_an_undecodable_span() {
         warnings.lines().filter_map(|line| line.split("incomplete: ").nth(1)).collect();
     assert_eq!(
         reasons,
-        ["it began before the lookback", "one of its spans could not be decoded, and was left out"]
+        [
+            "it began before the lookback",
+            "one of its spans could not be decoded or was too long, and was left out or cut short"
+        ]
     );
 }
 

@@ -11,8 +11,9 @@ use crate::line::{Digest, TraceId, digest};
 /// A record is malformed if it has more unusual runs, counted once for each span within their message. Each run of
 /// a message's other fields after the second is unusual.
 const UNUSUAL_RUNS_MAX: usize = 128 * 1024;
-/// So is one with more spans than this, or with a span that is larger with its resource and scope than the next.
+/// So is one with more spans than this.
 const SPANS_MAX: usize = 300_000;
+/// A span that is larger with its resource and scope has its values cut. Its record is malformed if its name alone takes half of this.
 pub const SPAN_BYTES_MAX: usize = 16 * 1024 * 1024;
 
 /// How a request, a resource or a scope is decoded: into its children, and the runs of other bytes
@@ -35,8 +36,8 @@ pub fn json(record: &[u8], rules: Option<&Rules>, mut visit: impl FnMut(Entry<'_
     visit_all(spans(record.as_bytes(), json::split), json::span, rules, visit);
 }
 
-/// Each span's bytes, with a digest of the other fields of the three messages around it.
-fn spans(record: &[u8], split: Split) -> Option<Vec<(&[u8], Digest)>> {
+/// Each span's bytes, a digest of the other fields of the three messages around it, and whether it is a giant.
+fn spans(record: &[u8], split: Split) -> Option<Vec<(&[u8], Digest, bool)>> {
     let mut messages = vec![(record, Digest::default(), 0, 0)];
     for depth in 0..3 {
         for (message, outer, outer_runs, outer_bytes) in std::mem::take(&mut messages) {
@@ -50,22 +51,28 @@ fn spans(record: &[u8], split: Split) -> Option<Vec<(&[u8], Digest)>> {
         }
     }
     let unusual_runs: usize = messages.iter().map(|(_, _, runs, _)| runs).sum();
-    let fits = messages.len() <= SPANS_MAX
-        && messages.iter().all(|(span, .., around)| span.len() + around <= SPAN_BYTES_MAX);
-    let spans = messages.into_iter().map(|(span, context, ..)| (span, context));
+    let fits = messages.len() <= SPANS_MAX;
+    let spans = messages
+        .into_iter()
+        .map(|(span, context, _, around)| (span, context, span.len() + around > SPAN_BYTES_MAX));
     (fits && unusual_runs <= UNUSUAL_RUNS_MAX).then(|| spans.collect())
 }
 
 fn visit_all(
-    spans: Option<Vec<(&[u8], Digest)>>,
+    spans: Option<Vec<(&[u8], Digest, bool)>>,
     decode: fn(&[u8], bool) -> Option<Decoded<'_>>,
     rules: Option<&Rules>,
     mut visit: impl FnMut(Entry<'_>),
 ) {
-    let Some(spans) = spans else { return visit(Entry::Malformed) };
-    for (bytes, context) in spans {
+    let cannot_be_cut = |&(bytes, _, is_giant): &(&[u8], Digest, bool)| {
+        is_giant && decode(bytes, false).is_none_or(|it| it.name_bytes > SPAN_BYTES_MAX / 2)
+    };
+    let Some(spans) = spans.filter(|it| !it.iter().any(cannot_be_cut)) else {
+        return visit(Entry::Malformed);
+    };
+    for (bytes, context, is_giant) in spans {
         let span = decode(bytes, rules.is_some()).and_then(|span| to_span(span, context, rules));
-        visit(span.map_or(Entry::Malformed, Entry::Span));
+        visit(span.map_or(Entry::Malformed, |span| Entry::Span(Span { is_giant, ..span })));
     }
 }
 
@@ -78,5 +85,12 @@ fn to_span<'a>(span: Decoded<'a>, context: Digest, rules: Option<&Rules>) -> Opt
             || span.attributes.iter().any(|(key, value)| rules.is_error_attribute(key, value))
     });
     let trace_id = TraceId::parse(span.trace_id.to_ascii_lowercase().as_bytes())?;
-    Some(Span { trace_id, start: span.start_ns, is_error, bytes: span.bytes, context })
+    Some(Span {
+        trace_id,
+        start: span.start_ns,
+        is_error,
+        bytes: span.bytes,
+        context,
+        is_giant: false,
+    })
 }

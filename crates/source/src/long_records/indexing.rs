@@ -10,7 +10,7 @@ use etg_span::otlp::{LONG_RECORD_BYTES_MAX, RECORD_BYTES_MAX};
 use etg_span::{Format, Rules};
 use etg_stream::{Cursor, Framing, Interval, Offset, StreamEnd};
 
-use super::pieces::{LENGTH_BYTES, LongRecord, Piece, Scanner};
+use super::pieces::{FittedPiece, LENGTH_BYTES, LongRecord, Scanner};
 use super::spill::Spill;
 use super::{json, protobuf};
 use crate::cached_block::CachedBlock;
@@ -25,8 +25,8 @@ pub enum Found {
     Indivisible,
 }
 
-/// The first record in a new block that may have been skipped for its length, if it starts at an offset.
-pub fn first_skipped(cached: &CachedBlock, source: &dyn Source) -> Option<Offset> {
+/// At which byte of a new block the first record begins that may have been skipped for its length.
+pub fn first_skipped(cached: &CachedBlock, source: &dyn Source) -> Option<usize> {
     let CachedBlock { block, index, .. } = cached;
     let is_skipping =
         matches!(block.end.framing, Framing::InsideLongLine | Framing::InsideLongRecord { .. });
@@ -38,14 +38,8 @@ pub fn first_skipped(cached: &CachedBlock, source: &dyn Source) -> Option<Offset
     let records = whole.chain(is_skipping.then_some(unfinished));
     let mut begun_here = records.skip(usize::from(block.start.framing != Framing::LineStart));
     let long = begun_here.find(|bytes| bytes.len() > RECORD_BYTES_MAX)?;
-    if !source.is_remote() {
-        return source.file(block.stream).map(|_| block.start.offset + u64::from(long.start));
-    }
-    let (cursor, at) = match long.end {
-        u32::MAX => (block.end, block.counts.bytes as u32),
-        _ => cached.restart_before(long.start),
-    };
-    (at.checked_sub(cursor.skip_bytes) == Some(long.start)).then_some(cursor.offset)
+    let can_read_again = source.is_remote() || source.file(block.stream).is_some();
+    can_read_again.then_some(long.start as usize)
 }
 
 /// Whether `block` may have been made by [`index`].
@@ -66,7 +60,7 @@ pub async fn index(
     let (file, within, spilled) = match source.file(interval.stream) {
         _ if format == Format::Lines => return Ok(Found::Indivisible),
         Some(file) => (file?, interval, None),
-        None => match Spill::of(source, interval.stream, interval.from).await? {
+        None => match Spill::of(source, format, interval).await? {
             Some(Spill { file, bytes, end }) => {
                 let until = StreamEnd { offset: bytes, is_final: true };
                 (file, Interval { from: Cursor::at(0), until, ..interval }, Some(end))
@@ -91,13 +85,14 @@ pub async fn index(
     let (mut whole, mut record) =
         (RecordIndex::default(), LongRecord { format, pieces: Vec::new() });
     for piece in pieces {
-        let request = piece.read(&file, vec![0; piece.bytes()])?;
+        let request = piece.read(format, &file, vec![0; piece.bytes])?;
         let indexed = RecordIndex::of(
             format,
             &index.request_in(&request),
             tools.rules.unwrap_or(&no_rules),
             tools.secret,
         );
+        let indexed = indexed.map(|it| if piece.is_shortened() { it.shortened() } else { it });
         match indexed.and_then(|it| index.add_piece(&mut whole, it)) {
             Ok(first_span) => record.pieces.push((first_span, piece)),
             Err(_) => return Ok(Found::Indivisible),
@@ -113,7 +108,8 @@ pub async fn index(
         Some(end) => end,
         None => cursor_after(source, interval, bytes).await?,
     };
-    let has_ended = interval.until.is_final && end.offset == interval.until.offset;
+    let has_ended =
+        interval.until.is_final && (end.offset, end.skip_bytes) == (interval.until.offset, 0);
     let framing = if has_ended { Framing::Ended } else { Framing::LineStart };
     let block = Block {
         stream: interval.stream,
@@ -146,7 +142,7 @@ fn divide(
     file: &File,
     format: Format,
     interval: Interval,
-) -> io::Result<Option<(Offset, Vec<Piece>)>> {
+) -> io::Result<Option<(Offset, Vec<FittedPiece>)>> {
     let (start, until) = (interval.from.offset, interval.until.offset);
     let (scanner, end_max) =
         (&mut Scanner::new(file, start)?, start + LONG_RECORD_BYTES_MAX as u64);
@@ -166,5 +162,6 @@ fn divide(
         return Ok(None);
     }
     let divide = if format == Format::OtlpProto { protobuf::divide } else { json::divide };
-    Ok(Some((end, divide(scanner, content)?)))
+    let pieces = divide(scanner, content)?.into_iter().map(|it| it.fitted(format, file));
+    Ok(Some((end, pieces.collect::<io::Result<_>>()?)))
 }

@@ -9,8 +9,9 @@
 //!
 //! 1. **A long record takes one position and is a block by itself.** Its index is the one that it would have if it were read whole.
 //! 2. **The pieces depend only on the record's bytes**, so any collector finds the same ones.
-//! 3. **A record that cannot be divided is skipped as too long**, which marks the traces near it. That is one with a single span of over
-//!    the limit, with more spans than any record may have, or of over 1 GiB. So is a line that shares a Kafka record with others.
+//! 3. **A piece that is too long by itself has its longest [values cut](etg_otlp::ValueLimits)**, and the traces in it are marked.
+//! 4. **A record that cannot be divided is skipped as too long**, which marks the traces near it. That is one with a name or a key of
+//!    megabytes, with more spans than any record may have, or of over 1 GiB.
 
 pub mod indexing;
 mod json;

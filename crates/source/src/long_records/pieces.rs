@@ -1,11 +1,12 @@
 //! The pieces of a long record, and the scanner with which they are found.
 
 use std::fs::File;
-use std::io::{self, BufRead, BufReader, Seek, SeekFrom};
+use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
 use etg_index::{BlockIndex, OpenRecord};
+use etg_otlp::ValueLimits;
 use etg_span::Format;
 use etg_span::otlp::RECORD_BYTES_MAX;
 use etg_stream::Offset;
@@ -18,6 +19,8 @@ pub const LENGTH_BYTES: usize = 4;
 pub const PIECE_BYTES: u64 = 2 << 20;
 /// A piece is made of no more parts than this. No encoder scatters the fields of a resource or a scope so widely.
 pub const PARTS_MAX: usize = 64;
+
+const READ_BYTES: usize = 128 << 10;
 
 /// A request that has some of a record's spans.
 #[derive(Debug)]
@@ -44,26 +47,99 @@ impl Piece {
         self.0.iter().map(Part::bytes).sum()
     }
 
-    /// The same piece within the parts `before` and `after`. Fails if that is too large for a record.
+    /// The same piece within the parts `before` and `after`. Fails if those are too many.
     pub fn within(self, before: &[Part], after: &[Part]) -> io::Result<Self> {
         let piece = Self([before, &self.0, after].concat());
-        ensure(piece.0.len() <= PARTS_MAX && piece.bytes() <= RECORD_BYTES_MAX).map(|()| piece)
+        ensure(piece.0.len() <= PARTS_MAX).map(|()| piece)
     }
 
-    /// Reads it into the end of `bytes`.
-    pub fn read(&self, file: &File, mut bytes: Vec<u8>) -> Result<Vec<u8>, SourceError> {
-        let start = bytes.len() - self.bytes();
-        let mut rest = &mut bytes[start..];
-        for part in &self.0 {
-            let target = rest.split_off_mut(..part.bytes()).expect("the parts were measured");
-            match part {
-                Part::File(range) => {
-                    file.read_exact_at(target, range.start).map_err(SourceError::of_read)?
+    /// Finds out how it can be read. Fails if it is too large for a record even with its values cut.
+    pub fn fitted(self, format: Format, file: &File) -> io::Result<FittedPiece> {
+        if self.bytes() <= RECORD_BYTES_MAX {
+            return Ok(FittedPiece { bytes: self.bytes(), piece: self, limits: None });
+        }
+        for limits in ValueLimits::ALL {
+            match self.shortened(limits, format, file) {
+                Ok(it) => {
+                    return Ok(FittedPiece { bytes: it.len(), piece: self, limits: Some(limits) });
                 }
-                Part::Header(header) => target.copy_from_slice(header),
+                Err(error) if error.kind() == io::ErrorKind::InvalidData => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Err(io::ErrorKind::InvalidData.into())
+    }
+
+    fn shortened(&self, limits: ValueLimits, format: Format, file: &File) -> io::Result<Vec<u8>> {
+        let reader = BufReader::with_capacity(READ_BYTES, self.reader(file));
+        limits.apply(format, reader, self.bytes() as u64)
+    }
+
+    fn reader<'a>(&self, file: &'a File) -> PieceReader<'a> {
+        PieceReader { file, unread: self.0.iter().rev().cloned().collect() }
+    }
+}
+
+struct PieceReader<'a> {
+    file: &'a File,
+    /// The next part is the last.
+    unread: Vec<Part>,
+}
+
+impl Read for PieceReader<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        while self.unread.pop_if(|it| it.bytes() == 0).is_some() {}
+        let Some(part) = self.unread.last_mut() else { return Ok(0) };
+        let bytes = part.bytes().min(buffer.len());
+        match part {
+            Part::File(range) => {
+                self.file.read_exact_at(&mut buffer[..bytes], range.start)?;
+                range.start += bytes as u64;
+            }
+            Part::Header(header) => {
+                buffer[..bytes].copy_from_slice(header.drain(..bytes).as_slice())
             }
         }
         Ok(bytes)
+    }
+}
+
+/// A piece that fits a record.
+#[derive(Debug)]
+pub struct FittedPiece {
+    piece: Piece,
+    /// Set if it fits only with its values cut to these.
+    limits: Option<ValueLimits>,
+    /// Its size when it is read.
+    pub bytes: usize,
+}
+
+impl FittedPiece {
+    pub fn is_shortened(&self) -> bool {
+        self.limits.is_some()
+    }
+
+    /// Reads it into the end of `bytes`.
+    pub fn read(
+        &self,
+        format: Format,
+        file: &File,
+        mut bytes: Vec<u8>,
+    ) -> Result<Vec<u8>, SourceError> {
+        let start = bytes.len() - self.bytes;
+        let target = &mut bytes[start..];
+        let read = match self.limits {
+            None => self.piece.reader(file).read_exact(target),
+            Some(limits) => self.piece.shortened(limits, format, file).and_then(|it| {
+                ensure(it.len() == target.len()).map(|()| target.copy_from_slice(&it))
+            }),
+        };
+        match read {
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                Err(Change::Replaced.into())
+            }
+            read => read.map(|()| bytes).map_err(SourceError::of_read),
+        }
     }
 }
 
@@ -93,7 +169,7 @@ pub struct Scanner<'a> {
 impl<'a> Scanner<'a> {
     pub fn new(mut file: &'a File, offset: Offset) -> io::Result<Self> {
         file.seek(SeekFrom::Start(offset))?;
-        Ok(Self { reader: BufReader::with_capacity(128 << 10, file), offset })
+        Ok(Self { reader: BufReader::with_capacity(READ_BYTES, file), offset })
     }
 
     pub fn offset(&self) -> Offset {
@@ -138,7 +214,7 @@ impl<'a> Scanner<'a> {
 pub struct LongRecord {
     pub format: Format,
     /// Each piece, after the number of its first span in the record.
-    pub pieces: Vec<(usize, Piece)>,
+    pub pieces: Vec<(usize, FittedPiece)>,
 }
 
 impl LongRecord {
@@ -157,8 +233,10 @@ impl LongRecord {
     ) -> Result<OpenRecord, SourceError> {
         let (first_span, piece) = &self.pieces[piece];
         let framing_bytes = if self.format == Format::OtlpProto { LENGTH_BYTES } else { 0 };
-        let record =
-            OpenRecord::new(index, piece.read(file, make_room(framing_bytes + piece.bytes()))?);
+        let record = OpenRecord::new(
+            index,
+            piece.read(self.format, file, make_room(framing_bytes + piece.bytes))?,
+        );
         Ok(record.ok_or(Change::Replaced)?.numbered_from(*first_span))
     }
 }

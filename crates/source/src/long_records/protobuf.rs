@@ -4,7 +4,7 @@ use std::io;
 use std::ops::Range;
 
 use etg_span::otlp::Level;
-use etg_span::otlp::protobuf::put_header;
+use etg_span::otlp::protobuf::{put_header, read_varint};
 use etg_stream::Offset;
 
 use super::pieces::{PARTS_MAX, PIECE_BYTES, Part, Piece, Scanner, add_child, ensure};
@@ -50,13 +50,5 @@ fn divide_message(
 }
 
 fn varint(scanner: &mut Scanner, end: Offset) -> io::Result<u64> {
-    let mut value = 0;
-    for shift in (0..u64::BITS).step_by(7) {
-        let byte = scanner.byte(end)?;
-        value |= u64::from(byte & 0x7f) << shift;
-        if byte < 0x80 {
-            return Ok(value);
-        }
-    }
-    Err(io::ErrorKind::InvalidData.into())
+    read_varint(|| scanner.byte(end))
 }

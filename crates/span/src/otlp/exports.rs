@@ -55,7 +55,9 @@ impl Envelope {
 
     /// Whether `text` ends where a wrapper has its request.
     pub fn awaits_request(text: &[u8]) -> bool {
-        [&br#""result":"#[..], br#""trace":"#].iter().any(|key| text.trim_ascii_end().ends_with(key))
+        [&br#""result":"#[..], br#""trace":"#]
+            .iter()
+            .any(|key| text.trim_ascii_end().ends_with(key))
     }
 
     /// That of the object with which `text` begins, if it has a key. The text may end anywhere.

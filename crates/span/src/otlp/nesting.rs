@@ -55,7 +55,10 @@ impl Nesting {
             }
             let opened = (vector.simd_eq(b'{').to_bitmask() & !in_string).count_ones();
             let closed = (vector.simd_eq(b'}').to_bitmask() & !in_string).count_ones();
-            if self.is_escaped || vector.simd_eq(b'\\').to_bitmask() != 0 || closed > self.open_braces {
+            if self.is_escaped
+                || vector.simd_eq(b'\\').to_bitmask() != 0
+                || closed > self.open_braces
+            {
                 bytes.iter().for_each(|&byte| self.pass_byte(byte));
             } else {
                 self.open_braces = self.open_braces - closed + opened;

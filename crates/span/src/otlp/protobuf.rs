@@ -1,5 +1,7 @@
 //! Protobuf's wire format, read without copying or allocating.
 
+use std::io;
+
 /// A field's value, as far as the wire format tells it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Value<'a> {
@@ -136,6 +138,19 @@ fn after_group(mut fields: Fields<'_>) -> Option<&[u8]> {
         }
     }
     Some(fields.0)
+}
+
+/// Reads a varint from a stream, whose bytes `next_byte` gives.
+pub fn read_varint(mut next_byte: impl FnMut() -> io::Result<u8>) -> io::Result<u64> {
+    let mut value = 0;
+    for shift in (0..u64::BITS).step_by(7) {
+        let byte = next_byte()?;
+        value |= u64::from(byte & 0x7f) << shift;
+        if byte < 0x80 {
+            return Ok(value);
+        }
+    }
+    Err(io::ErrorKind::InvalidData.into())
 }
 
 /// Appends the tag and length of a length-delimited field. `number` must be below 2,048.

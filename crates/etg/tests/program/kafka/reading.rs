@@ -507,3 +507,53 @@ fn indented_json_is_read_however_it_begins() {
     let verdict = String::from_utf8(site.etg("verify").succeeds().stdout()).unwrap();
     assert!(verdict.contains("4 traces output, 4 expected"), "{verdict}");
 }
+
+#[test]
+fn json_is_read_wherever_its_newlines_are() {
+    use crate::otlp::{record, span};
+
+    let line = |traces: std::ops::Range<u128>| {
+        let spans = Vec::from_iter(traces.map(|it| span(it, 1, "op", true)));
+        String::from_utf8(record(etg_span::Format::OtlpJson, &spans)).unwrap()
+    };
+    let indented = |it: String| format!("{:#}\n", it.parse::<serde_json::Value>().unwrap());
+    let (site, torn) = (Site::new(1), &indented(line(9_000..9_001))[..60]);
+    let producer = site.producer(&[("compression.type", "zstd")]);
+    for value in [
+        line(1..2_001).replace("},{", "},\n{"),
+        line(2_001..2_002)
+            + &indented(line(2_002..2_003))
+            + torn
+            + "\n"
+            + &indented(line(2_003..2_004)),
+    ] {
+        put(&producer, 0, value.as_bytes());
+    }
+    producer.flush(PATIENCE).unwrap();
+    site.etg("up --run-dir run --input otlp-json --collectors 1 --stop-at-end").succeeds();
+    let verdict = String::from_utf8(site.etg("verify").succeeds().stdout()).unwrap();
+    assert!(verdict.contains("2003 traces output, 2003 expected"), "{verdict}");
+}
+
+#[test]
+fn a_long_line_is_read_between_others_of_its_record() {
+    use etg_span::Format::OtlpJson;
+
+    use crate::giant_spans::{assert_has_giants, request_with_giants};
+    use crate::otlp::{record, span};
+
+    let site = Site::new(1);
+    let producer =
+        site.producer(&[("compression.type", "zstd"), ("message.max.bytes", "60000000")]);
+    let [before, after, last] = [4, 5, 6].map(|it| record(OtlpJson, &[span(it, 0, "short", true)]));
+    put(&producer, 0, &[before, request_with_giants(OtlpJson), b"\n".into(), after].concat());
+    put(&producer, 0, &last);
+    producer.flush(PATIENCE).unwrap();
+    site.etg("up --run-dir run --input otlp-json --collectors 1 --memory 64MiB --stop-at-end")
+        .succeeds();
+    site.world.stored("part").iter().for_each(|part| fs::remove_file(part).unwrap());
+    site.etg("repair").succeeds();
+    assert_has_giants(&site.world);
+    let verdict = String::from_utf8(site.etg("verify").succeeds().stdout()).unwrap();
+    assert!(verdict.contains("6 traces output, 6 expected"), "{verdict}");
+}
