@@ -10,7 +10,7 @@
 
 use std::fmt::{self, Debug};
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -57,6 +57,9 @@ impl Generation {
 pub(super) trait Renewable: Debug + Send + Sync {
     /// Tries to get other credentials, because the bucket has rejected a request.
     async fn renew_rejected(&self);
+
+    /// The count of their changes.
+    fn generation(&self) -> Generation;
 }
 
 /// A provider that always has credentials at hand, once it has got the first.
@@ -78,16 +81,26 @@ struct Fetcher<C> {
 }
 
 impl<C: PartialEq + Send + Sync + 'static> Credentials<C> {
+    /// The credentials in `cell`, which all handles of this process share, so that a new handle too has some at hand.
+    pub fn shared(
+        cell: &OnceLock<Arc<Self>>,
+        new_provider: impl Fn() -> Result<Provider<C>> + Send + Sync + 'static,
+    ) -> Result<Arc<Self>> {
+        if cell.get().is_none() {
+            _ = cell.set(Self::new(new_provider)?);
+        }
+        Ok(cell.get().expect("it was just set").clone())
+    }
+
     /// Wraps what `new_provider` makes. This makes no request.
-    pub fn new(
-        generation: &Generation,
+    fn new(
         new_provider: impl Fn() -> Result<Provider<C>> + Send + Sync + 'static,
     ) -> Result<Arc<Self>> {
         let fetcher = Fetcher { provider: new_provider()?, replaced_at: None, is_failing: false };
         Ok(Arc::new(Self(Arc::new(Shared {
             new_provider: Box::new(new_provider),
             current: Mutex::default(),
-            generation: generation.clone(),
+            generation: Generation::default(),
             fetcher: Arc::new(fetcher.into()),
         }))))
     }
@@ -168,6 +181,10 @@ impl<C: PartialEq + Send + Sync + 'static> Renewable for Credentials<C> {
             _ = timeout(REJECTION_PATIENCE, tokio::spawn(self.0.clone().replace_provider())).await;
         }
     }
+
+    fn generation(&self) -> Generation {
+        self.0.generation.clone()
+    }
 }
 
 /// It shows no secret.
@@ -202,8 +219,7 @@ mod tests {
 
     fn issued_by(service: &Arc<AtomicU64>) -> Arc<Credentials<u64>> {
         let service = service.clone();
-        Credentials::new(&Generation::default(), move || Ok(Arc::new(Issuer(service.clone()))))
-            .unwrap()
+        Credentials::new(move || Ok(Arc::new(Issuer(service.clone())))).unwrap()
     }
 
     /// The credentials that a request gets without any wait, after a few checks.
@@ -231,16 +247,16 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn rejections_replace_the_provider_at_a_bounded_rate() {
-        let (made, generation) = (AtomicU64::new(10), Generation::default());
+        let made = AtomicU64::new(10);
         let new_provider = move || {
             Ok(Arc::new(Issuer(Arc::new(made.fetch_add(1, SeqCst).into()))) as Provider<u64>)
         };
-        let credentials = Credentials::new(&generation, new_provider).unwrap();
+        let credentials = Credentials::new(new_provider).unwrap();
         assert_eq!(soon(&credentials).await, 10);
         for expected in [11, 11, 12] {
             credentials.renew_rejected().await;
             assert_eq!(soon(&credentials).await, expected);
         }
-        assert_eq!(generation.get(), 2);
+        assert_eq!(credentials.generation().get(), 2);
     }
 }

@@ -1,15 +1,18 @@
 //! What a bucket of Google's needs beyond the library: more kinds of credentials, and a look at its settings.
 
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use http::header::AUTHORIZATION;
 use http::{Request, StatusCode};
 use object_store::client::{HttpClient, HttpConnector};
-use object_store::gcp::{GcpCredentialProvider, GoogleCloudStorageBuilder, GoogleConfigKey};
-use object_store::{ClientConfigKey, ClientOptions, Error};
+use object_store::gcp::{
+    GcpCredential, GcpCredentialProvider, GoogleCloudStorageBuilder, GoogleConfigKey,
+};
+use object_store::{ClientConfigKey, ClientOptions, CredentialProvider, Error};
 use serde_json::Value;
 
+use super::credentials::Credentials;
 use super::federation::Federation;
 use super::json_call::{Failure, Refusal, call_for_json};
 use super::lazy_client::LazyConnector;
@@ -18,8 +21,15 @@ const BASE_URL_DEFAULT: &str = "https://storage.googleapis.com";
 /// Where `gcloud` puts the credentials for applications, within the home folder.
 const CREDENTIALS_DEFAULT: &str = ".config/gcloud/application_default_credentials.json";
 
-/// The provider of the credentials that `builder` names.
-pub(super) fn provider(builder: GoogleCloudStorageBuilder) -> Result<GcpCredentialProvider, Error> {
+/// The credentials that `builder` names.
+pub(super) fn credentials(
+    builder: GoogleCloudStorageBuilder,
+) -> Result<Arc<Credentials<GcpCredential>>, Error> {
+    static CREDENTIALS: OnceLock<Arc<Credentials<GcpCredential>>> = OnceLock::new();
+    Credentials::shared(&CREDENTIALS, move || provider(builder.clone()))
+}
+
+fn provider(builder: GoogleCloudStorageBuilder) -> Result<GcpCredentialProvider, Error> {
     let Some((path, account)) = external_account(&builder) else {
         return Ok(builder.with_http_connector(LazyConnector).build()?.credentials().clone());
     };
@@ -77,7 +87,7 @@ pub(super) async fn keeping(bucket: &str) -> Result<Keeping, Failure> {
     let builder = GoogleCloudStorageBuilder::from_env().with_bucket_name(bucket);
     let (client, url) =
         (client(&builder)?, format!("{}/storage/v1/b/{bucket}", base_url(&builder)));
-    let credential = provider(builder)?.get_credential().await?;
+    let credential = credentials(builder)?.get_credential().await?;
     let get = |rest: &str| {
         let request = Request::get(format!("{url}{rest}"));
         let bearer = format!("Bearer {}", credential.bearer);

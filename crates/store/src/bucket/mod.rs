@@ -22,11 +22,11 @@ mod meter;
 mod prefixes;
 mod probe;
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
-use object_store::azure::MicrosoftAzureBuilder;
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, AwsCredential};
+use object_store::azure::{AzureCredential, MicrosoftAzureBuilder};
 use object_store::gcp::GoogleCloudStorageBuilder;
 use object_store::list::PaginatedListStore;
 use object_store::path::Path;
@@ -35,7 +35,7 @@ use object_store::{BackoffConfig, ClientConfigKey, ObjectStore, RetryConfig};
 
 use self::client::Client;
 pub use self::counts::{RequestCounts, RequestKind};
-use self::credentials::{Credentials, Generation};
+use self::credentials::{Credentials, Renewable};
 use self::hedging::Hedging;
 use self::lazy_client::LazyConnector;
 use self::meter::Meter;
@@ -57,38 +57,41 @@ impl Store {
             base: 4.0,
         };
         let retry = RetryConfig { backoff, max_retries: 4, retry_timeout: Duration::from_secs(5) };
-        let (hedging, generation) = (Arc::new(Hedging::default()), Generation::default());
-        let (objects, pages) = match provider {
+        let hedging = Arc::new(Hedging::default());
+        let (objects, pages, credentials) = match provider {
             Provider::S3 => {
+                static CREDENTIALS: OnceLock<Arc<Credentials<AwsCredential>>> = OnceLock::new();
                 let builder = s3_from_env()?.with_bucket_name(bucket).with_retry(retry);
                 let signing = builder.clone().with_http_connector(LazyConnector);
                 let new_provider = move || Ok(signing.clone().build()?.credentials().clone());
-                let credentials = Credentials::new(&generation, new_provider)?;
-                let meter = Meter::new(hedging.clone(), credentials.clone());
-                shared(builder.with_credentials(credentials).with_http_connector(meter).build()?)
+                let credentials = Credentials::shared(&CREDENTIALS, new_provider)?;
+                let builder =
+                    builder.with_http_connector(Meter::new(hedging.clone(), credentials.clone()));
+                shared(builder.with_credentials(credentials.clone()).build()?, credentials)
             }
             Provider::Google => {
                 let builder = GoogleCloudStorageBuilder::from_env()
                     .with_bucket_name(bucket)
                     .with_retry(retry);
-                let signing = builder.clone();
-                let new_provider = move || google::provider(signing.clone());
-                let credentials = Credentials::new(&generation, new_provider)?;
-                let meter = Meter::new(hedging.clone(), credentials.clone());
-                shared(builder.with_credentials(credentials).with_http_connector(meter).build()?)
+                let credentials = google::credentials(builder.clone())?;
+                let builder =
+                    builder.with_http_connector(Meter::new(hedging.clone(), credentials.clone()));
+                shared(builder.with_credentials(credentials.clone()).build()?, credentials)
             }
             Provider::Azure => {
+                static CREDENTIALS: OnceLock<Arc<Credentials<AzureCredential>>> = OnceLock::new();
                 let builder =
                     MicrosoftAzureBuilder::from_env().with_container_name(bucket).with_retry(retry);
                 let signing = builder.clone().with_http_connector(LazyConnector);
                 let new_provider = move || Ok(signing.clone().build()?.credentials().clone());
-                let credentials = Credentials::new(&generation, new_provider)?;
-                let meter = Meter::new(hedging.clone(), credentials.clone());
-                shared(builder.with_credentials(credentials).with_http_connector(meter).build()?)
+                let credentials = Credentials::shared(&CREDENTIALS, new_provider)?;
+                let builder =
+                    builder.with_http_connector(Meter::new(hedging.clone(), credentials.clone()));
+                shared(builder.with_credentials(credentials.clone()).build()?, credentials)
             }
         };
         let prefixes = Prefixes { pages, hedging: hedging.clone(), root: prefix.clone() };
-        let client = Client::new(objects, hedging, provider).retrying_by(generation);
+        let client = Client::new(objects, hedging, provider).retrying_by(credentials.generation());
         let objects = PrefixStore::new(client, prefix.clone());
         Ok(Self { prefixes: Some(Arc::new(prefixes)), ..Self::new(Arc::new(objects)).billed() })
     }
@@ -101,9 +104,10 @@ impl Store {
 
 fn shared(
     bucket: impl ObjectStore + PaginatedListStore,
-) -> (Arc<dyn ObjectStore>, Arc<dyn PaginatedListStore>) {
+    credentials: Arc<dyn Renewable>,
+) -> (Arc<dyn ObjectStore>, Arc<dyn PaginatedListStore>, Arc<dyn Renewable>) {
     let bucket = Arc::new(bucket);
-    (bucket.clone(), bucket)
+    (bucket.clone(), bucket, credentials)
 }
 
 fn s3_from_env() -> Result<AmazonS3Builder, StoreError> {
