@@ -109,7 +109,8 @@ impl Rule {
     fn matches(&self, value: &Value) -> bool {
         let mut forms = vec![value.clone()];
         if let Value::Text(text) = value {
-            let trimmed = text.trim_ascii_end();
+            let trimmed =
+                &text[..text.iter().rposition(|it| !b" \t".contains(it)).map_or(0, |it| it + 1)];
             let whole = trimmed.split(|&it| it == b'.').next().unwrap_or_default();
             let is_whole = decimal(whole).is_some()
                 && matches!(&trimmed[whole.len()..], [b'.', b'0', zeros @ ..] if zeros.iter().all(|&it| it == b'0'));

@@ -3,7 +3,7 @@
 use crate::attribute::{Attribute, AttributeTest, ValueTest, parse_i64};
 
 /// The test of an error rule. Producers format one value in several ways, so a text also stands for its *plain form*, which has no
-/// blanks at its end and no fraction of zeros: `503 ` and `503.0` both stand for `503`.
+/// spaces or tabs at its end and no fraction of zeros: `503 ` and `503.0` both stand for `503`.
 #[derive(Clone, Debug)]
 pub struct RuleTest {
     test: AttributeTest,
@@ -25,7 +25,7 @@ impl RuleTest {
         let passes = self.test.passes(value);
         match value {
             // Either form can match, and so a negated test needs both to differ.
-            Attribute::Text(text @ [.., ..=b' ' | b'0']) if passes == self.is_negated => {
+            Attribute::Text(text @ [.., b' ' | b'\t' | b'0']) if passes == self.is_negated => {
                 let plain = plain_form(text);
                 if plain == text { passes } else { self.test.passes(Attribute::Text(plain)) }
             }
@@ -35,7 +35,8 @@ impl RuleTest {
 }
 
 fn plain_form(text: &[u8]) -> &[u8] {
-    let text = text.trim_ascii_end();
+    let blanks = text.iter().rev().take_while(|it| b" \t".contains(it)).count();
+    let text = &text[..text.len() - blanks];
     let zeros = text.iter().rev().take_while(|&&it| it == b'0').count();
     match &text[..text.len() - zeros] {
         [whole @ .., b'.'] if zeros > 0 && parse_i64(whole).is_some() => whole,
