@@ -369,6 +369,30 @@ fn partitions_with_an_uneven_past_and_uneven_retention_are_aligned_by_their_trac
     start_after_an_uneven_past(5_000);
 }
 
+/// The first partition has lost its first traces, and the second is behind. With a trimming of 150, a wrong reading finds most of the sample.
+#[test]
+fn so_are_partitions_of_which_neither_the_starts_nor_the_offsets_nor_the_ends_are_level() {
+    for trimmed in [3_000, 150] {
+        let mut site = Site::new(2);
+        for (stream, past, lines) in [(0, 600, 12_000), (1, 1_900, 10_000)] {
+            let tags = |number| if stream == 0 && number % 10 == 0 { "error=1" } else { "" };
+            let line = |number| span(&format!("a{number}"), stream, "op", tags(number));
+            site.world.append(stream, span("b", 1, "op", "").repeat(past));
+            site.world.append(stream, String::from_iter((0..lines).map(line)));
+        }
+        site.send();
+        site.delete_before(&[600 + trimmed, 1_900]);
+        site.etg("up --run-dir run --input lines --reach 100 --collectors 2 --stop-at-end")
+            .succeeds();
+        let output = String::from_utf8(site.world.cat()).unwrap();
+        for number in (trimmed..10_000).step_by(10) {
+            assert_eq!(output.matches(&format!("a{number}|")).count(), 2, "trace {number}");
+        }
+        let status = site.world.json("status");
+        assert_eq!(status["counts"]["traces"], (12_000 - trimmed) / 10, "{status}");
+    }
+}
+
 /// Two partitions have lost pasts of different lengths, and the first also so many `trimmed` lines of those that are level.
 fn start_after_an_uneven_past(trimmed: u32) {
     let mut site = Site { record_lines: 1, ..Site::new(2) };
