@@ -12,13 +12,14 @@ use etg_planner::{Event, Failure, Planner, Task};
 use etg_rpc::protocol::CopyId;
 use etg_rpc::{Collectors, Peers, Throttle};
 use etg_store::StoreError;
-use etg_stream::{Offset, StreamId};
+use etg_stream::StreamId;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use super::assignment::Assignment;
 use super::halt::{Halt, retry};
 use super::retention::Retainer;
+use super::standstills::Standstills;
 
 /// Why a leader has stopped planning.
 pub enum Outcome {
@@ -49,8 +50,8 @@ pub struct Driver<'a> {
     pub queries: AtomicU64,
     /// The number of the last query for the streams' ends that was slow, and when it was answered.
     pub slow_query: Mutex<Option<(u64, Instant)>>,
-    /// The length of each copy of a file that is behind another, and since when it has had that.
-    pub short_copies: Mutex<BTreeMap<(CopyId, StreamId), (Offset, Instant)>>,
+    /// When each copy of a file has stood still behind another.
+    pub standstills: Mutex<BTreeMap<(CopyId, StreamId), Standstills>>,
     pub broken_copy_reports: Throttle,
     /// The newest requests for the slots of a log, each with its turn among those of all slots.
     pub turns: Mutex<VecDeque<(IndexRequest, u64)>>,
@@ -88,7 +89,7 @@ impl<'a> Driver<'a> {
             fresh: Mutex::default(),
             queries: AtomicU64::new(0),
             slow_query: Mutex::default(),
-            short_copies: Mutex::default(),
+            standstills: Mutex::default(),
             broken_copy_reports: Throttle::new(1, Duration::from_secs(60)),
             // The planner reads the settings when it resumes, which is after this.
             settings_read_at: Mutex::new(Instant::now()),

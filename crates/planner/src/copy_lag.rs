@@ -16,7 +16,7 @@
 //! - But a single delay is no lag. Once a stream's copies are level, evidence about any stream lowers it to what its last two separate
 //!   deliveries have both shown. Otherwise one hitch in copying a quiet file would slow all traces for good.
 //! - A single delay may still be the first sign of a lag. That matters only once the longest copy is lost, so the last delivery counts in
-//!   full again while any copy is out of reach.
+//!   full again while any copy is out of reach. So does a round of a copy that stands still for too long to be waited for otherwise.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::iter::from_fn;
@@ -34,6 +34,9 @@ pub struct Copies {
     pub shortest: Vec<(StreamId, Offset)>,
     /// Those of these streams that have no more than one working copy.
     pub alone: Vec<StreamId>,
+    /// For each copy that seems to be made in long rounds, its stream and the milliseconds of a round. It is left out of `shortest` for
+    /// most of each round.
+    pub rounds: Vec<(StreamId, u64)>,
     /// Whether every copy was looked at.
     pub are_all_seen: bool,
 }
@@ -105,7 +108,9 @@ impl CopyLag {
 
     /// A cut is answered at `time`. It has `new_ends` if any stream has grown.
     pub fn on_cut(&mut self, time: LogicalTime, new_ends: Option<&[StreamEnd]>, reach_millis: u64) {
-        let Some(Copies { shortest, alone, are_all_seen }) = self.found.take() else { return };
+        let Some(Copies { shortest, alone, rounds, are_all_seen }) = self.found.take() else {
+            return;
+        };
         let (shortest, alone) = (BTreeMap::from_iter(shortest), BTreeSet::from_iter(alone));
         let new_ends = new_ends.unwrap_or_default();
         self.streams.resize_with(self.streams.len().max(new_ends.len()), StreamLag::default);
@@ -113,7 +118,8 @@ impl CopyLag {
         for (stream, lag) in (0..).map(StreamId).zip(&mut self.streams) {
             let length = shortest.get(&stream).copied();
             if !are_all_seen {
-                lag.recall_last_delivery();
+                lag.raise_to(lag.deliveries[1]);
+                rounds.iter().filter(|it| it.0 == stream).for_each(|it| lag.raise_to(it.1));
             }
             let reached = lag.measure(time, length.unwrap_or(Offset::MAX), are_all_seen);
             let cannot_lag = length.is_none() || alone.contains(&stream) && !lag.was_behind;
@@ -178,8 +184,7 @@ impl StreamLag {
         }
     }
 
-    fn recall_last_delivery(&mut self) {
-        let millis = self.deliveries[1];
+    fn raise_to(&mut self, millis: u64) {
         if millis > self.peaks.iter().map(|it| it.1).max().unwrap_or(0) {
             self.peaks.push_front((self.delivered_at, millis));
         }
@@ -212,7 +217,8 @@ mod tests {
     fn cut(lag: &mut CopyLag, second: u64, lengths: impl Fn(u64) -> [Offset; 2]) -> u64 {
         let (ends, copied) = (lengths(second), lengths(second.saturating_sub(8))[1]);
         let shortest = vec![(StreamId(0), ends[0]), (StreamId(1), copied)];
-        lag.found = Some(Copies { shortest, alone: Vec::new(), are_all_seen: true });
+        lag.found =
+            Some(Copies { shortest, alone: Vec::new(), rounds: Vec::new(), are_all_seen: true });
         let is_new = ends != lengths(second - 1);
         let ends = ends.map(StreamEnd::at);
         lag.on_cut(LogicalTime(1_000 * second), is_new.then_some(&ends), 3_000);
@@ -279,7 +285,7 @@ mod tests {
         for second in 40..80 {
             let (alone, ends) = (vec![StreamId(0), StreamId(1)], lengths(second));
             let shortest = alone.iter().copied().zip(ends).collect();
-            lag.found = Some(Copies { shortest, alone, are_all_seen: false });
+            lag.found = Some(Copies { shortest, alone, rounds: Vec::new(), are_all_seen: false });
             lag.on_cut(LogicalTime(1_000 * second), Some(&ends.map(StreamEnd::at)), 3_000);
             assert_eq!(lag.millis(), 8_000);
         }

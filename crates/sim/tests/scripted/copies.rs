@@ -64,3 +64,16 @@ fn a_copy_that_stands_still_or_has_caught_up_ceases_to_delay_traces() {
         assert!(script.check().last_output_at() < seconds(74.0));
     }
 }
+
+/// The copy is made every 50 s. The last trace lies across one of its rounds.
+#[test]
+fn traces_stay_whole_when_only_a_copy_is_left_that_is_made_in_long_rounds() {
+    for lost_at in [60.0, 95.0] {
+        let mut script = Script::files(1).nodes(2, 1).reach_seconds(3.0).trickle(0.5..100.0);
+        for round in [2.0, 52.0, 102.0] {
+            script = script.fault(round..round + 49.0, CopyLags(Collector(1), 0));
+        }
+        let script = script.trace(&[error(0, 101.5), span(0, 103.0)]).ends_at(240.0);
+        script.fault(lost_at.., Crash(Collector(0))).check();
+    }
+}

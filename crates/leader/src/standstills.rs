@@ -1,0 +1,40 @@
+//! Tells a copy of a file that is broken from one that is behind, or made in long rounds.
+
+use std::time::Duration;
+
+use etg_stream::Offset;
+use tokio::time::Instant;
+
+/// A copy that has not grown for so long, while a longer one answers, is taken to be broken. It delays no trace until it grows
+/// again, or is the longest that is left.
+const STANDSTILL_MAX: Duration = Duration::from_secs(30);
+/// A copy that then grows again may be one that is made in rounds. So while another is out of reach, it counts as behind by as long as
+/// it has stood still, up to this.
+const ROUND_MAX: Duration = Duration::from_secs(300);
+
+/// What the leader remembers of one copy of a stream.
+#[derive(Default)]
+pub struct Standstills {
+    /// While it is behind: its length, and since when it has had that.
+    current: Option<(Offset, Instant)>,
+    /// The last one that made it count as broken: when that ended, and how long it was.
+    last_long: Option<(Instant, Duration)>,
+}
+
+impl Standstills {
+    /// Notes the copy's `length`, and returns whether it has stood still behind the `longest` for too long.
+    pub fn note(&mut self, length: Offset, longest: Offset) -> bool {
+        if let Some((_, since)) = self.current.take_if(|it| it.0 != length || length == longest)
+            && since.elapsed() >= STANDSTILL_MAX
+        {
+            self.last_long = Some((Instant::now(), since.elapsed().min(ROUND_MAX)));
+        }
+        length < longest
+            && self.current.get_or_insert((length, Instant::now())).1.elapsed() >= STANDSTILL_MAX
+    }
+
+    /// How long its rounds are, unless the next is long overdue.
+    pub fn round(&self) -> Option<Duration> {
+        self.last_long.filter(|(ended, length)| ended.elapsed() < 2 * *length).map(|it| it.1)
+    }
+}
