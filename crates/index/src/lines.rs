@@ -78,6 +78,9 @@ impl BlockIndex {
             }
             Err(defect) => {
                 defect.inspect(|&defect| self.record_malformed(defect));
+                let is_glued =
+                    defect == Some(Malformed::StartTime) && Span::is_torn_before_another(line);
+                self.counts.glued_lines += u64::from(is_glued);
                 if self.folds.is_folding() {
                     return self.fold(1, stream_bytes);
                 }

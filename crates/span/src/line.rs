@@ -98,6 +98,18 @@ impl<'a> Span<'a> {
             .any(|(before, start)| ends_like_id(before) && parse_u64(start).is_some_and(is_near))
     }
 
+    /// Whether a malformed `line` is one that was torn within its start time, followed by a whole one. Its second field then ends in a
+    /// trace ID as long as its first, and the rest of a span follows.
+    pub fn is_torn_before_another(line: &[u8]) -> bool {
+        let mut bars = memchr::memchr_iter(b'|', line);
+        let (Some(id_bytes), Some(second_bar)) = (bars.next(), bars.next()) else { return false };
+        let start = second_bar - id_bytes;
+        start > id_bytes
+            && TraceId::is_valid(&line[..id_bytes])
+            && line[id_bytes + 1..start].iter().all(u8::is_ascii_digit)
+            && Span::parse(&line[start..]).is_ok()
+    }
+
     /// The key and value of each tag. A tag without `=` has an empty value.
     #[inline]
     pub fn keys_and_values(&self) -> impl Iterator<Item = (&'a [u8], &'a [u8])> + use<'a> {

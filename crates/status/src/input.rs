@@ -46,7 +46,7 @@ pub fn input_warnings(
         let count = totals.clone().map(|it| it.ambiguous_lines).fold(0, u64::saturating_add);
         format!(
             "{} of {streams} may hide an error, by a missing newline or by blanks after the last tag. The leader's \
-             log has the positions.",
+             log has the positions. `--error-rule error=1` also matches that tag before blanks.",
             several(count, "line")
         )
     });

@@ -112,6 +112,21 @@ fn half_a_line_of_json_marks_the_traces_near_it_but_a_stray_line_does_not() {
 }
 
 #[test]
+fn a_line_that_is_torn_within_its_start_time_marks_the_traces_near_it() {
+    let (failing, swallowed) =
+        ("a1|1|1|0|9|svc|op|h|error=1\n", "b2|1589285985482007|1|0|9|svc|op|h|\n");
+    for (line, is_marked) in
+        [(["c3|15892", swallowed].concat(), true), ("c3|12x|1|0|9|svc|op|h|\n".into(), false)]
+    {
+        let world = World::new(1);
+        world.append(0, line + failing);
+        world.up("--collectors 1").succeeds();
+        let marks = world.etg("cat --store store --format lines").succeeds().stderr();
+        assert_eq!(marks.contains("trace a1 is possibly incomplete"), is_marked, "{marks}");
+    }
+}
+
+#[test]
 fn a_new_file_halts_the_work_once_it_has_something_in_it() {
     let (world, line) = (World::new(1), "a|1|1|0|9|svc|op|h|error=1\n");
     let mut up = world.up_live("--collectors 2 --reach-time 200ms");
