@@ -86,6 +86,11 @@ impl Monitor {
         })
     }
 
+    /// What the node is.
+    pub fn role(&self) -> Role {
+        self.role
+    }
+
     /// The folder that this collector reads, where `etg show` may search too.
     pub fn set_folder(&self, folder: String) {
         _ = self.folder.set(folder);

@@ -198,6 +198,9 @@ impl Observer {
         let causes = detail.absence_warning.clone().into_iter().chain(faults.clone());
         nodes::explain(&mut status.verdict, &Vec::from_iter(causes), detail.store_seconds);
         status.warnings.extend(faults);
+        if self.store.is_billed() && self.manifest.log.is_some_and(|it| it.is_with_store) {
+            status.warnings.extend(status.receivers.iter().filter_map(|it| it.port_warning()));
+        }
         status
     }
 

@@ -27,7 +27,19 @@ impl ReceiverStatus {
             refused_requests: report.refused_requests,
             fault_seconds: report.fault_millis as f64 / 1e3,
             uptime_seconds: report.uptime_millis as f64 / 1e3,
+            is_uncallable: report.answers_at.is_none(),
         }
+    }
+
+    /// For a log in a bucket, a sentence that says so if it has started without its port for metrics.
+    pub(crate) fn port_warning(&self) -> Option<String> {
+        (self.is_uncallable && self.state == ReceiverState::Accepting).then(|| {
+            format!(
+                "Receiver {} could not listen on its --metrics address when it started, so a load balancer that checks /readyz \
+                 there may leave it out. Its log says why. Free that port or give it another, and restart it.",
+                self.id
+            )
+        })
     }
 
     /// A clause that says what is wrong with it, if anything is.

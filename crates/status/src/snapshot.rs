@@ -440,6 +440,9 @@ pub struct ReceiverStatus {
     pub fault_seconds: f64,
     /// The time from its start to its last report.
     pub uptime_seconds: f64,
+    /// Whether it names no port at which collectors can call it. With a log in a folder, none does.
+    #[serde(default)]
+    pub is_uncallable: bool,
 }
 
 /// What a receiver is doing.

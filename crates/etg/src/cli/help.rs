@@ -76,7 +76,7 @@ const EXAMPLES: &[(&str, &str, &str)] = &[
     (
         "collector",
         "Serve the assemblers and Prometheus",
-        "--streams streams --store store --follow --listen 0.0.0.0:7400 --tls tls --metrics 0.0.0.0:7480",
+        "--streams streams --store store --follow --listen 0.0.0.0:7400 --tls tls --metrics 0.0.0.0:7481",
     ),
     (
         "assembler",

@@ -5,18 +5,28 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
-use etg_status::Monitor;
+use etg_status::{Monitor, Role};
 use tokio::net::TcpListener;
 use tracing::{info, warn};
 
-const PORT_DEFAULT: u16 = 7480;
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
+
+/// Each role has a port of its own. Otherwise a node that starts first would take the one at which a load balancer checks a receiver.
+fn default_port(role: Role) -> u16 {
+    match role {
+        Role::Receiver => 7480,
+        Role::Collector => 7481,
+        Role::Assembler => 7482,
+    }
+}
 
 /// Serves for ever, at `address` or else on loopback.
 pub async fn serve(address: Option<SocketAddr>, monitor: Arc<Monitor>) {
     let choices = match address {
         Some(address) => vec![address],
-        None => [PORT_DEFAULT, 0].map(|port| (Ipv4Addr::LOCALHOST, port).into()).into(),
+        None => {
+            [default_port(monitor.role()), 0].map(|port| (Ipv4Addr::LOCALHOST, port).into()).into()
+        }
     };
     let mut has_warned = false;
     let listener = loop {

@@ -52,8 +52,8 @@ pub struct NodeFlags {
     /// The most memory that this node may use
     #[arg(long, value_name = "SIZE", default_value = MEMORY_DEFAULT, value_parser = memory_bytes)]
     pub memory: u64,
-    /// Where to serve /metrics, /healthz and /readyz, in plain HTTP [default: 127.0.0.1:7480, or a
-    /// free port if that is taken]
+    /// Where to serve /metrics, /healthz and /readyz, in plain HTTP [default: 127.0.0.1:7481 for a collector and
+    /// 127.0.0.1:7482 for an assembler, or a free port if that is taken]
     #[arg(long, value_name = "ADDR")]
     metrics: Option<SocketAddr>,
     #[command(flatten)]

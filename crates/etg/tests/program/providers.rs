@@ -98,3 +98,17 @@ fn a_write_or_a_read_that_hangs_is_no_fault() {
     up.runs_until("the trace", || !cat(&world, "").0.is_empty());
     assert_eq!(cat(&world, ""), (vec!["1:1".into()], String::new()));
 }
+
+#[test]
+fn the_status_names_a_receiver_whose_port_for_metrics_is_taken() {
+    let (mut world, sender) = (World::new(0), Sender::new());
+    let _bucket = serve(&mut world, |_, _| Fate::Pass);
+    let _up = world.up_receiving(&sender, "--run-dir run --reach-time 1s");
+    sender.send(&[exception(1)]);
+    let taken = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let (listen, metrics) = (etg_harness::free_address().unwrap(), taken.local_addr().unwrap());
+    let _receiver = world
+        .etg(&format!("receiver --store store --id 7 --listen-otlp {listen} --metrics {metrics}"));
+    world.await_warning("Receiver 7 could not listen on its --metrics address");
+    assert!(!world.json("status")["warnings"].to_string().contains("Receiver 0 could not"));
+}
