@@ -177,6 +177,14 @@ async fn request(
             // If another command has taken this number, its revision supersedes the spare one just as well.
             store.request_settings_from(SettingsOrigin::Flags, next + 1, &settings).await?;
         }
+        if settings.bounds.lines_alone().is_some()
+            && settings.analysis.policies != current.analysis.policies
+        {
+            tracing::warn!(
+                "with a reach in lines, nothing says when a trace was written, so the new policies also judge the traces that \
+                 are in the streams but not output yet; a store with --reach-time has no such limit"
+            );
+        }
         let (old, new) = (bounds::all_flags(current), bounds::all_flags(&settings));
         terminal::print(&match is_same {
             true => format!("nothing changes; the settings are {old}\n"),

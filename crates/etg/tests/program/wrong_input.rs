@@ -106,3 +106,15 @@ fn span_files_beside_a_receiver_are_refused_as_they_would_never_be_read() {
     assert_eq!(std::fs::read_dir(world.path("streams")).unwrap().count(), 2, "a log was made");
     assert!(!world.path("store").exists());
 }
+
+#[test]
+fn new_policies_for_a_reach_in_lines_say_that_they_judge_the_backlog_too() {
+    for (reach, is_said) in [("--reach 100", true), ("--reach-time 1s", false)] {
+        let world = world_of_otlp_json();
+        world
+            .etg(&format!("init --streams streams --store store --input otlp-json {reach}"))
+            .succeeds();
+        let log = world.etg("reconfigure --store store --keep-percent 1").succeeds().stderr();
+        assert_eq!(log.contains("also judge the traces"), is_said, "{log}");
+    }
+}
