@@ -134,6 +134,7 @@ was doing other work too. Every answer was right.
 - [Bugs](bugs/README.md): an entry for each since then, with its cause, its fix, what that cost, and its test.
 - [The chart](chart.md): settings with two writers, old values, generated secrets, and runs on a real Kubernetes.
 - [Migrating old stores](migration.md): copying the output, and reading the old lookback again without repeating it.
+- [A bucket's credentials](bucket-credentials.md): renewing them in the background and after a rejection, Google's external accounts, and soft deletion.
 - [Redacting attributes](redaction.md): why receivers do it, and on the wire format.
 - [The release build](release-build.md): where its time goes, what was saved, and how the packages are made.
 - [Running the shards](running-the-shards.md): errors grouped by shard, threads, the number of shards, and open windows.

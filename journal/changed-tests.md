@@ -971,3 +971,13 @@ It also tried to refute the arguments that no fix is possible. It accepted those
 | 870 | Refuse to raise the version while old nodes run |
 | 361 | Save which traces had the mark beside the digest's copy |
 | 1241 | Exempt a copy whose original was answered well before the fault |
+
+## Changes beside the fixes of input
+
+| Test | Change |
+|---|---|
+| The reference's `Span::digest` | Restored: it covers what a receiver has added. Only the search for copies leaves that out |
+| The reference's rules | They read a text also without a fraction of zeros and without blanks at its end, as the manual now says |
+| The reference's records | A span of over 16 MiB no longer makes its record malformed, unless that is due to its name. It must be output in its place, with any content. In Kafka, JSON after a torn request is read too |
+| `hold`'s sentence for `undecodable_span` | It has the new words, which also cover a span that was cut short |
+| `copy_lag`'s and `records`' unit tests | They set a new field, and run for one more delimiter. The assertions are the same |

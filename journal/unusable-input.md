@@ -32,7 +32,7 @@ A pull that takes several replies reads the earlier pieces again for each, so a 
 
 ## Skipped records
 
-A record that is cut off, garbled or has a span beyond the limit is
+A record that is cut off, garbled or beyond the limits is
 marked by place, as gaps are. Plain text without a trace ID marks nothing, or one stray log line a minute would mark every trace. Malformed *lines* belong to no trace by definition, and mark none.
 
 ## Files as people save them

@@ -519,7 +519,7 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md).
 | ST3 | [An assembler that falls behind by nearly the hold all but stops](st3-backlog-wakes-held-rows.md) | fixed |
 | ST5 | [A whole job with over 32,768 linked messages is held and marked](st5-many-links-are-forgotten.md) | fixed |
 |  | [The index briefly counts traces that it has dropped](tallies-of-dropped-segments.md) | fixed |
-| US2 and US13 | [Valid lines hid an error in silence](us2-lines-that-hide-an-error.md) | open |
+| US2 and US13 | [Valid lines hid an error in silence](us2-lines-that-hide-an-error.md) | a limit |
 | US4 | [A second `etg up` takes the first one's monitoring with it](us4-second-run-takes-the-lists.md) | fixed |
 | US5 | [An empty further file keeps `etg up` from resuming](us5-empty-further-file.md) | open |
 | US6 | [`follow = true` in the configuration file makes `etg cat` wait for ever](us6-follow-in-the-file.md) | fixed |
@@ -601,11 +601,9 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md).
 | NV3 | [An attempt with its call's ID ends the wait for its retry](nv3-attempts-share-their-calls-id.md) | open |
 | NV4 | [A whole trace is held if a client leaves a proxy during a download](nv4-download-is-broken-off.md) | open |
 | NV5 | [A whole trace is held if two attempts have the same missing parent](nv5-attempts-behind-a-proxy.md) | open |
-| NW2 | [The advised rule misses in silence if a pattern follows `=`](nw2-advice-escapes-a-pattern.md) | open |
-| NW3 | [Some wildcards, lists and ranges within a pattern are accepted, and miss](nw3-wildcards-within-a-pattern.md) | open |
-| NW5 | [A pattern does not take the text 503.0 for 503](nw5-pattern-and-a-fraction.md) | open |
-| NW1 | [A large JSON request in Kafka is lost if its spans begin lines](nw1-span-on-each-line.md) | open |
-| NW4 | [Indented requests after a compact one in a Kafka record are lost](nw4-indented-after-compact.md) | open |
+| NW2, NW3 and NW5 | [Error rules missed in silence](nw2-advice-escapes-a-pattern.md) | fixed |
+| NW1 and NW4 | [Valid JSON in Kafka was skipped](nw1-span-on-each-line.md) | fixed |
+| | [Span files beside a receiver were never read, and a collector took its port](files-and-ports-beside-a-receiver.md) | fixed |
 | NM2 | [A longer reach resolves alerts while the failures go on](nm2-longer-reach-resolves-alerts.md) | open |
 | NM4 | [An alert that has fired since a backup never resolves after its restore](nm4-alert-outlives-a-restore.md) | open |
 | NM3 | [After a rollback, an alert resolves under another key](nm3-rollback-changes-the-group-key.md) | open |

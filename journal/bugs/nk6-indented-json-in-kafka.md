@@ -17,6 +17,6 @@ Several indented requests in one record are now a line each.
 
 **Cost.** One more search for a newline in each JSON record, and one more pass over the first line of a record that has several. That was not timed.
 
-**What remains.** The rule sets positions, so a store that has begun keeps the old one. A request whose first line has over 64 KiB is read as lines, and so is an indented one that follows a request on one line.
+**What remains.** That guess still lost valid requests, and [was replaced](nw1-span-on-each-line.md).
 
 **Tests.** `program`'s `kafka::reading::indented_json_is_read_however_it_begins` and `a_torn_line_of_json_costs_no_other_line_of_its_record`, `indented_json_of_any_size_is_told_from_a_torn_line` in `etg-kafka`, and the checks NK6 and NS2.

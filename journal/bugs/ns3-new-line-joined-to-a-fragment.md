@@ -8,7 +8,7 @@
 
 **Cause.** Whatever could be the fragment's rest was taken for that.
 
-**Fix.** A line that begins with the key `resourceSpans` is a request of its own, as no inner object has that key. A line of the format `lines` stands alone if its ID is then nearer in length to one of the IDs in the 64 KiB before it.
+**Fix.** A line with the key `resourceSpans`, or that of another outermost object, is a request of its own, as no inner object has such a key. A line of the format `lines` stands alone if its ID is then nearer in length to one of the IDs in the 64 KiB before it.
 
 **Options that were not taken.** Parsing both readings of JSON would take a read of up to 1 GiB.
 

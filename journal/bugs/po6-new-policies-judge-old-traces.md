@@ -17,4 +17,4 @@ Putting the change off until the backlog is judged would be simpler. But one cut
 
 **Test.** The script `sampled::a_trace_is_judged_by_the_policies_under_which_it_has_entered`.
 
-**What remains.** With a reach in lines, nothing says when a line was written, so a window still goes by its own settings. [Traces across a change](na5-around-a-change-of-policies.md) needed a further fix.
+**What remains.** With a reach in lines, nothing says when a line was written, so a window still goes by its own settings, and `etg reconfigure` says so. To refuse the change there would leave such a store no way to change its policies at all. [Traces across a change](na5-around-a-change-of-policies.md) needed a further fix.
