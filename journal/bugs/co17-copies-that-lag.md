@@ -23,6 +23,7 @@
 - A lag below 0.4 s goes unseen, and can use up that much of the reach if the fresh copy is lost.
 - A lag that no two copies have ever shown cannot be known, as when a machine is lost before its file had any line.
 - A copy that stands still for over 30 s is not waited for, so a copy that was made every 50 s cut traces once the fresh one was lost. The leader now remembers such a round, which counts as the lag while any copy is out of reach (`leader/src/standstills.rs`).
+  A first version took the loss of the longer copy for the end of a round, which was then too short.
   To wait for it always would let one broken copy delay all traces by minutes. A round of over five minutes counts as five, and a leader that takes over must first see one end.
 
 **Tests.** `copies::` in the simulator's scripted tests.

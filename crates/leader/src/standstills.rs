@@ -15,7 +15,7 @@ const ROUND_MAX: Duration = Duration::from_secs(300);
 /// What the leader remembers of one copy of a stream.
 #[derive(Default)]
 pub struct Standstills {
-    /// While it is behind: its length, and since when it has had that.
+    /// Its length, and since when it has been behind with that. Only growth ends this, as the longer copy may merely be out of reach.
     current: Option<(Offset, Instant)>,
     /// The last one that made it count as broken: when that ended, and how long it was.
     last_long: Option<(Instant, Duration)>,
@@ -24,7 +24,7 @@ pub struct Standstills {
 impl Standstills {
     /// Notes the copy's `length`, and returns whether it has stood still behind the `longest` for too long.
     pub fn note(&mut self, length: Offset, longest: Offset) -> bool {
-        if let Some((_, since)) = self.current.take_if(|it| it.0 != length || length == longest)
+        if let Some((_, since)) = self.current.take_if(|it| it.0 != length)
             && since.elapsed() >= STANDSTILL_MAX
         {
             self.last_long = Some((Instant::now(), since.elapsed().min(ROUND_MAX)));
