@@ -18,6 +18,7 @@ use tonic_types::StatusExt;
 use tower::ServiceExt;
 
 use super::Target;
+use super::foreign_encoding::readable;
 use super::http::gzip;
 use super::outcome::{Outcome, mentions_size_limit};
 use super::target::USER_AGENT;
@@ -75,18 +76,19 @@ impl Client {
         let prefix =
             [&[u8::from(self.is_gzipped)][..], &(message.len() as u32).to_be_bytes()[..]].concat();
         let frames = [prefix.into(), message];
-        let mut grpc =
-            Grpc::new(channel.clone().map_request(move |request: http::Request<Body>| {
-                let frames = frames.clone().map(|it| Ok::<_, Status>(Frame::data(it)));
-                request.map(|_| Body::new(StreamBody::new(stream::iter(frames))))
-            }));
+        let service = channel.clone().map_request(move |request: http::Request<Body>| {
+            let frames = frames.clone().map(|it| Ok::<_, Status>(Frame::data(it)));
+            request.map(|_| Body::new(StreamBody::new(stream::iter(frames))))
+        });
+        let service = service.map_err(|error: transport::Error| Status::from_error(error.into()));
+        let mut grpc = Grpc::new(service.and_then(readable));
         if self.is_gzipped {
             grpc = grpc.send_compressed(CompressionEncoding::Gzip);
         }
         let mut grpc = REPLY_ENCODINGS.into_iter().fold(grpc, Grpc::accept_compressed);
         let request = Request::from_parts(self.metadata.clone(), Extensions::new(), ());
         let call = async {
-            grpc.ready().await.map_err(|error| Status::from_error(error.into()))?;
+            grpc.ready().await?;
             grpc.unary(request, PathAndQuery::from_static(self.method), AsBytes).await
         };
         match tokio::time::timeout(self.timeout, call).await {

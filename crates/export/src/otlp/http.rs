@@ -19,7 +19,7 @@ use super::target::USER_AGENT;
 
 const PATH: &str = "/v1/traces";
 /// A longer answer is cut off, so it is not understood as a success.
-const ANSWER_BYTES_MAX: usize = 4 << 20;
+pub const ANSWER_BYTES_MAX: usize = 4 << 20;
 
 /// Clones share their connections.
 #[derive(Clone)]
@@ -124,7 +124,7 @@ fn outcome_of(status: StatusCode, headers: &HeaderMap, answer: &[u8]) -> Outcome
         200..300 => Outcome::of_success(answer, kind.contains("protobuf")),
         // A gateway gives this status to the size limit of a gRPC server behind it.
         429 if reason.contains("larger than max") => Outcome::TooLarge(reason),
-        429 | 502 | 503 | 504 => {
+        408 | 429 | 502 | 503 | 504 => {
             Outcome::Retry { after: retry_after(headers).unwrap_or_default(), reason }
         }
         413 => Outcome::TooLarge(reason),
@@ -160,6 +160,16 @@ mod tests {
             add_path(&mut url);
             assert_eq!(url.as_str(), posted_to);
         }
+    }
+
+    #[test]
+    fn every_status_that_asks_for_a_retry_sets_the_pause_that_it_names() {
+        let headers = HeaderMap::from_iter([(RETRY_AFTER, 7.into())]);
+        let pauses = |code: &u16| {
+            let outcome = outcome_of(StatusCode::from_u16(*code).unwrap(), &headers, b"");
+            matches!(outcome, Outcome::Retry { after, .. } if after.as_secs() == 7)
+        };
+        assert_eq!(Vec::from_iter((400..600).filter(pauses)), [408, 429, 502, 503, 504]);
     }
 
     #[test]

@@ -10,6 +10,7 @@
 mod backlog;
 mod client;
 mod delivery;
+mod foreign_encoding;
 mod grpc;
 mod http;
 mod in_flight;

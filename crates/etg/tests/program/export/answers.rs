@@ -67,6 +67,7 @@ fn compress(encoding: &str, bytes: &[u8]) -> Vec<u8> {
     let mut encoder: Box<dyn Read> = match encoding {
         "gzip" => Box::new(GzEncoder::new(bytes, Compression::fast())),
         "deflate" => Box::new(ZlibEncoder::new(bytes, Compression::fast())),
+        "snappy" => Box::new(snap::read::FrameEncoder::new(bytes)),
         _ => Box::new(zstd::stream::read::Encoder::new(bytes, 1).unwrap()),
     };
     let mut compressed = Vec::new();
@@ -143,6 +144,10 @@ fn answers_over_grpc() -> Vec<(Reply, Fate)> {
         (grpc(b""), Delivered),
         (grpc(WARNING), Delivered),
         (grpc(b"").with("grpc-encoding", "gzip"), Delivered),
+        (compressed_grpc("unheard-of", WARNING), Delivered),
+        (Reply { trailer: Some(14), ..compressed_grpc("unheard-of", b"") }, Retried),
+        (grpc(REJECTION).with("grpc-encoding", "unheard-of"), Rejected),
+        (grpc_status(14).with("grpc-encoding", "unheard-of"), Retried),
         (grpc(REJECTION), Rejected),
         (grpc(REJECTION_CUT_IN_A_CHARACTER), Rejected),
         (grpc(&REJECTION[..5]), Stopped),
@@ -153,7 +158,7 @@ fn answers_over_grpc() -> Vec<(Reply, Fate)> {
         (http(503, "", ""), Retried),
         (http(404, "", ""), Stopped),
     ];
-    for encoding in ["gzip", "deflate", "zstd"] {
+    for encoding in ["gzip", "deflate", "zstd", "snappy"] {
         answers.push((compressed_grpc(encoding, WARNING), Delivered));
         answers.push((compressed_grpc(encoding, REJECTION), Rejected));
     }
