@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use etg_core::Version;
+use etg_export::finish_logging_losses;
 use etg_status::STORE_TIMEOUT;
 use etg_store::{Location, ReaderHealth, ReaderKind, ReaderReport, Store, StoreError};
 use tokio::signal::unix::{SignalKind, signal};
@@ -78,6 +79,8 @@ impl Reporting {
                 is_signalled
             });
             if is_signalled {
+                let logged = async { timeout(LAST_WRITE_TIMEOUT, finish_logging_losses()).await };
+                _ = runtime.block_on(logged);
                 // Readers are safe to stop at any point, and the main thread may be blocked.
                 signal_hook::low_level::exit(if supervised::is_supervised() {
                     supervised::EXIT_STOPPED.into()

@@ -1,9 +1,12 @@
 //! Keeps the checkpoints under one name to one target.
 //!
 //! Processes with the same name share checkpoints and divide the shares. If they sent to different targets, such as two
-//! tenants of one host, each target would lack what the other got. So the store has a hash of the target that the name
+//! tenants of one host, each target would lack what the other got. So the store has the [`Identity`] of the target that the name
 //! stands for. A process that starts may replace it, as for a new token. Every process compares it with its own at each
 //! heartbeat and before it records any delivery, and stops once it is displaced.
+//!
+//! Two targets could still take the name in turns. So the store also remembers which targets have been sent to, and
+//! an exporter can tell that it [is returning](Claim::is_returning) to a checkpoint which another has moved on.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -13,41 +16,99 @@ use tokio::sync::OnceCell;
 use crate::ExportError;
 use crate::unavailable::retry_while_unavailable;
 
+/// Hashes that tell one target from another.
+#[derive(Clone, Copy)]
+pub struct Identity {
+    /// See [`ExporterTag::Target`].
+    pub target: u32,
+    /// See [`ExporterTag::Peer`].
+    pub peer: u32,
+}
+
+impl Identity {
+    fn hash(self) -> u32 {
+        self.target ^ self.peer
+    }
+}
+
 /// One process's hold on the name of its export.
 pub struct Claim {
     store: Store,
     pub name: ExporterName,
-    target: OnceCell<u32>,
+    /// The user has said that this process may reach the name's target by another peer than other processes do.
+    pub accepts_any_peer: bool,
+    own: OnceCell<Identity>,
+    has_noted_sending: OnceCell<()>,
     is_displaced: AtomicBool,
 }
 
 impl Claim {
     pub fn new(store: &Store, name: ExporterName) -> Self {
-        let (target, is_displaced) = Default::default();
-        Self { store: store.clone(), name, target, is_displaced }
+        let (accepts_any_peer, own, has_noted_sending, is_displaced) = Default::default();
+        Self { store: store.clone(), name, accepts_any_peer, own, has_noted_sending, is_displaced }
+    }
+
+    async fn tag(&self, tag: ExporterTag) -> Result<Option<u32>, StoreError> {
+        self.store.exporter_tag(&self.name, tag).await
+    }
+
+    async fn set(&self, tag: ExporterTag, value: u32) -> Result<(), StoreError> {
+        if self.tag(tag).await? != Some(value) {
+            self.store.set_exporter_tag(&self.name, tag, value).await?;
+        }
+        Ok(())
     }
 
     /// The target that the name stands for now.
     pub async fn holder(&self) -> Result<Option<u32>, StoreError> {
-        self.store.exporter_tag(&self.name, ExporterTag::Target).await
+        self.tag(ExporterTag::Target).await
     }
 
-    /// Makes the name stand for `target`. A process does so only once, so two never take it from each other in turn.
-    pub async fn take(&self, target: u32) -> Result<(), StoreError> {
+    /// Whether the name is known to stand for another peer than that of `own`.
+    pub async fn has_other_peer(&self, own: Identity) -> Result<bool, StoreError> {
+        Ok(!self.accepts_any_peer
+            && self.tag(ExporterTag::Peer).await?.is_some_and(|it| it != own.peer))
+    }
+
+    /// Whether the name is known to stand for anything else than `own`.
+    pub async fn is_held_by_another(&self, own: Identity) -> Result<bool, StoreError> {
+        let (holder, has_other_peer) = tokio::try_join!(self.holder(), self.has_other_peer(own))?;
+        Ok(has_other_peer || holder.is_some_and(|it| it != own.target))
+    }
+
+    /// Whether traces were sent to `own` under this name, and to another target since.
+    pub async fn is_returning(&self, own: Identity) -> Result<bool, StoreError> {
+        Ok(self.tag(ExporterTag::HasSent(own.hash())).await?.is_some()
+            && self.tag(ExporterTag::Sender).await?.is_some_and(|it| it != own.hash())
+            && self.is_held_by_another(own).await?)
+    }
+
+    /// Makes the name stand for `own`. A process does so only once, so two never take it from each other in turn.
+    pub async fn take(&self, own: Identity) -> Result<(), StoreError> {
         let write = async || {
-            if self.holder().await? != Some(target) {
-                self.store.set_exporter_tag(&self.name, ExporterTag::Target, target).await?;
+            // A process that accepts any peer leaves the peer of its running copies as it is.
+            if !self.accepts_any_peer || self.holder().await? != Some(own.target) {
+                self.set(ExporterTag::Peer, own.peer).await?;
             }
-            Ok(target)
+            self.set(ExporterTag::Target, own.target).await.map(|()| own)
         };
-        self.target.get_or_try_init(write).await.map(drop)
+        self.own.get_or_try_init(write).await.map(drop)
+    }
+
+    /// Records that a checkpoint is about to pass traces that this process has sent.
+    pub async fn note_sending(&self) -> Result<(), StoreError> {
+        let Some(own) = self.own.get() else { return Ok(()) };
+        let write = async || {
+            self.set(ExporterTag::HasSent(own.hash()), 1).await?;
+            self.set(ExporterTag::Sender, own.hash()).await
+        };
+        self.has_noted_sending.get_or_try_init(write).await.map(drop)
     }
 
     /// Looks whether a process with another target has taken the name.
     pub async fn refresh(&self) -> Result<(), StoreError> {
-        if let Some(&own) = self.target.get() {
-            let holder = self.holder().await?;
-            self.is_displaced.fetch_or(holder.is_some_and(|it| it != own), Relaxed);
+        if let Some(&own) = self.own.get() {
+            self.is_displaced.fetch_or(self.is_held_by_another(own).await?, Relaxed);
         }
         Ok(())
     }
@@ -60,9 +121,11 @@ impl Claim {
 
     /// Fails if any [look](Self::refresh) has found the name taken.
     pub fn check(&self) -> Result<(), ExportError> {
-        match self.target.get().filter(|_| self.is_displaced.load(Relaxed)) {
+        match self.own.get().filter(|_| self.is_displaced.load(Relaxed)) {
             None => Ok(()),
-            Some(&target) => Err(ExportError::Displaced { name: self.name.clone(), target }),
+            Some(own) => {
+                Err(ExportError::Displaced { name: self.name.clone(), target: own.target })
+            }
         }
     }
 }

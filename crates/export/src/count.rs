@@ -44,6 +44,10 @@ impl Count {
         }
     }
 
+    pub fn sum(self) -> u64 {
+        self.traces + self.late_records
+    }
+
     pub fn is_zero(self) -> bool {
         self == Self::default()
     }

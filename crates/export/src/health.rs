@@ -6,7 +6,6 @@ use std::time::{Duration, Instant};
 
 use etg_core::WindowId;
 use etg_store::{ExporterName, ReaderHealth, Share, Store};
-use tracing::error;
 
 use crate::count::Count;
 use crate::position::{Position, count_expired};
@@ -218,7 +217,6 @@ impl ShareHealth {
 
     /// The store no longer has so many `spans` that the backend had refused.
     pub(crate) fn count_expired(&self, spans: u64) {
-        error!("{spans} spans are lost to this export: the store no longer has them");
         self.with(|state| {
             state.expired_spans += spans;
             state.has_lost_traces = true;
@@ -227,18 +225,15 @@ impl ShareHealth {
 
     /// Retention has deleted so many sampled traces unsent, and no error trace.
     pub(crate) fn count_expired_sampled(&self, lost: Count) {
-        error!(
-            "{lost} are lost to this export: retention has deleted sampled traces before they were sent"
-        );
         self.with(|state| {
             state.skipped = state.skipped.with(lost, u64::saturating_add);
             state.has_lost_traces = true;
         });
     }
 
-    /// The exporter has skipped to the `low_watermark`. `counts` has the output before both places, if that is known.
-    pub(crate) fn count_skipped(&self, counts: Option<(Count, Count)>, low_watermark: WindowId) {
-        let lost = self.with(|state| {
+    /// The exporter has skipped to the low watermark. `counts` has the output before both places, if that is known.
+    pub(crate) fn count_skipped(&self, counts: Option<(Count, Count)>) {
+        self.with(|state| {
             let lost = counts.map(|(passed, expired)| {
                 let lost = state.uncounted(passed, expired);
                 state.skipped = state.skipped.with(lost, u64::saturating_add);
@@ -246,14 +241,7 @@ impl ShareHealth {
                 lost
             });
             state.has_lost_traces |= !lost.is_some_and(Count::is_zero);
-            lost
         });
-        if !lost.is_some_and(Count::is_zero) {
-            error!(
-                "{} are lost to this export: retention has deleted windows below {low_watermark} before they were sent",
-                lost.map_or("traces".into(), |lost| lost.to_string())
-            );
-        }
     }
 
     /// Another process is at work for this exporter, and reports on it.

@@ -23,6 +23,7 @@ mod count;
 mod health;
 pub mod kafka;
 mod large_contexts;
+mod loss;
 pub mod otlp;
 mod position;
 mod reading;
@@ -35,6 +36,7 @@ mod unavailable;
 use etg_store::StoreError;
 
 pub use self::health::Health;
+pub use self::loss::finish_logging_losses;
 
 /// Why an exporter stopped. Its checkpoint is kept, and an operator has to act.
 #[derive(Debug, thiserror::Error)]

@@ -5,6 +5,7 @@ use etg_store::{Checkpoint, History, Manifest, Next, Output, Share, Store, Store
 use serde::{Deserialize, Serialize};
 
 use crate::count::{Count, SampledFrom};
+use crate::loss::Loss;
 use crate::reading::{BATCH_BYTES, Reader, Source};
 use crate::unavailable::retry_while_unavailable;
 
@@ -18,6 +19,12 @@ pub struct Position {
     pub passed: Option<Count>,
     #[serde(default)]
     pub sampled: SampledFrom,
+    /// All shares together have at least so many traces and late records before the checkpoint.
+    #[serde(default)]
+    pub output_before_min: u64,
+    /// What the export has lost before the checkpoint.
+    #[serde(default, skip_serializing_if = "Loss::is_none")]
+    pub loss: Loss,
 }
 
 impl Position {
@@ -27,7 +34,8 @@ impl Position {
         let checkpoint = Checkpoint { window, ..Checkpoint::default() };
         let first = store.sampled_low_watermark().await?.window.max(window);
         let sampled = SampledFrom { expected: first, sent: first };
-        Ok(Self { checkpoint, history: History::new(manifest), passed, sampled })
+        let (history, output_before_min) = (History::new(manifest), passed.map_or(0, Count::sum));
+        Ok(Self { checkpoint, history, passed, sampled, output_before_min, loss: Loss::default() })
     }
 
     /// The same position with the output before it counted, as far as the store can still tell. Fails with

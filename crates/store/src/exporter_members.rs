@@ -5,7 +5,7 @@
 //! | Under `exports/FOLDER/` | Meaning |
 //! |---|---|
 //! | `shares-N` | The export has at least N shares. Each smaller power of two has such a mark too |
-//! | `target`, `generation`, `has-rejections`, `has-losses` | An [`ExporterTag`]. It is replaced |
+//! | `target`, `peer`, `sender`, `has-sent-HASH`, `generation`, `has-rejections`, `has-losses` | An [`ExporterTag`]. It is replaced |
 //! | `members/ID` | The heartbeat of one process, as a [`Member`]. It is replaced, and decides only who does the work |
 
 use futures::future::try_join_all;
@@ -40,6 +40,12 @@ pub struct Member {
 pub enum ExporterTag {
     /// A hash of where the export goes.
     Target,
+    /// A hash of the backend's host and the client certificate's subject, or of the Kafka cluster's ID.
+    Peer,
+    /// A hash of the OTLP target and peer that was the last to begin sending.
+    Sender,
+    /// Set once the OTLP target and peer with this hash has begun sending.
+    HasSent(u32),
     /// Raised whenever an export to Kafka is to start over.
     Generation,
     /// Set once an OTLP backend has dropped spans from a request that it accepted.
@@ -50,10 +56,13 @@ pub enum ExporterTag {
 
 fn tag_name(exporter: &ExporterName, tag: ExporterTag) -> Path {
     exporter.folder().join(match tag {
-        ExporterTag::Target => "target",
-        ExporterTag::Generation => "generation",
-        ExporterTag::HasRejections => "has-rejections",
-        ExporterTag::HasLosses => "has-losses",
+        ExporterTag::Target => "target".into(),
+        ExporterTag::Peer => "peer".into(),
+        ExporterTag::Sender => "sender".into(),
+        ExporterTag::HasSent(hash) => format!("has-sent-{hash:08x}"),
+        ExporterTag::Generation => "generation".into(),
+        ExporterTag::HasRejections => "has-rejections".into(),
+        ExporterTag::HasLosses => "has-losses".into(),
     })
 }
 

@@ -112,6 +112,10 @@ pub struct OtlpArgs {
     /// The name under which the store keeps this exporter's checkpoint [default: the URL's HOST-PORT]
     #[arg(long, value_parser = name)]
     name: Option<String>,
+    /// Say that the checkpoint's backend is this one, although other copies reach it by another host or client certificate,
+    /// or an earlier URL or token has come back into use
+    #[arg(long)]
+    same_backend: bool,
     /// The largest request
     #[arg(long, default_value = "4MB", value_name = "SIZE", value_parser = size_bytes)]
     request_size: usize,
@@ -205,6 +209,7 @@ async fn to_kafka(args: KafkaArgs) -> Result<()> {
         client,
         checkpoints_topic: args.checkpoints_topic.unwrap_or_else(|| format!("{topic}-bookmarks")),
         name: args.name.unwrap_or_else(|| topic.clone()),
+        is_name_chosen,
         topic,
         shares: args.shares.count,
         may_interleave: args.interleave,
@@ -224,7 +229,7 @@ async fn to_kafka(args: KafkaArgs) -> Result<()> {
                 settings.name = kafka::name_apart(&settings.topic, target);
                 let own = ExporterName::Kafka(settings.name.clone());
                 tracing::warn!(
-                    "an exporter with another target has taken the name {name}; going on as {own}"
+                    "an exporter with another target has the name {name}; going on as {own}"
                 );
                 reporting.finish(Ok(()))?;
             }
@@ -270,6 +275,7 @@ impl OtlpArgs {
         Ok(otlp::Settings {
             name: self.name.clone().unwrap_or_else(|| host_and_port(&self.to)),
             is_name_chosen: self.name.is_some(),
+            is_same_backend: self.same_backend,
             target: otlp::Target {
                 endpoint: self.to.clone(),
                 has_path: Variable::ENDPOINT.is_for_traces(&self.to),

@@ -16,6 +16,7 @@ use super::pin;
 use super::receipt::{Destination, reconcile};
 use super::session::Session;
 use super::settings::Settings;
+use crate::loss::Loss;
 use crate::reading::Source;
 
 /// Two halves would fence each other's sessions of their parent, so those in one process take turns.
@@ -54,6 +55,9 @@ pub async fn beginning(
         session.open()?;
         checkpoints.send(&session, &Committed::Divided { divided_at: position })?;
         session.commit()?;
+    }
+    if source.share != Share::WHOLE {
+        position.position.loss = Loss::default();
     }
     Ok(position)
 }

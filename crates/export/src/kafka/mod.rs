@@ -52,6 +52,7 @@ use crate::health::ShareHealth;
 use crate::position::Position;
 use crate::reading::{BATCH_BYTES, Batch, Batches, Ready, Sizes, Source};
 use crate::sharing::{self, Ended, Job};
+use crate::unavailable::retry_while_unavailable;
 use crate::{ExportError, Health};
 
 /// The smallest limit on a record that leaves room for some of a trace.
@@ -69,6 +70,8 @@ const STANDBY_BACKOFF_MAX: Duration = Duration::from_secs(120);
 struct Exporter<'a> {
     job: &'a Job,
     settings: Settings,
+    /// Whether it leaves its name to an export to another cluster: see [`naming`].
+    yields_name: bool,
     identity: String,
     checkpoints: Checkpoints,
     pin: Pin,
@@ -88,15 +91,19 @@ pub async fn run(
 ) -> Result<(), ExportError> {
     // Otherwise the brokers would make a mistyped topic, or one that is yet to be created, with their defaults.
     settings.client.set("allow.auto.create.topics", "false");
+    // Registering makes the name expected, also if an operator had retired its last holder.
+    let name = ExporterName::Kafka(settings.name.clone());
+    let expected = retry_while_unavailable(async || store.expected_exporters().await).await?;
+    let yields_name = !settings.is_name_chosen && expected.contains(&name);
     // This keeps the traces of the shares that have not begun.
     Pin::register(store, manifest, &settings.name, Share::WHOLE).await?;
-    let shares = (Claim::new(store, ExporterName::Kafka(settings.name.clone())), settings.shares);
-    let export = async move |job: &Job| export(job, settings.clone()).await;
+    let shares = (Claim::new(store, name), settings.shares);
+    let export = async move |job: &Job| export(job, settings.clone(), yields_name).await;
     sharing::run((store, manifest), shares, health, export).await
 }
 
 /// Exports one share. This blocks the thread while it waits for Kafka.
-async fn export(job: &Job, settings: Settings) -> Result<Ended, ExportError> {
+async fn export(job: &Job, settings: Settings, yields_name: bool) -> Result<Ended, ExportError> {
     let Job { source: Source { store, manifest, share, .. }, health, .. } = job;
     let identity = checkpoints::identity(manifest.output_id(), *share);
     let (checkpoints, standby_backoff) =
@@ -109,6 +116,7 @@ async fn export(job: &Job, settings: Settings) -> Result<Ended, ExportError> {
     let mut exporter = Exporter {
         job,
         settings,
+        yields_name,
         identity,
         checkpoints,
         pin,
@@ -213,11 +221,17 @@ impl Exporter<'_> {
     /// Gets the topics ready. It also returns how many partitions that of the traces has.
     async fn prepare(&mut self) -> Result<(Destination, u32), Failure> {
         let topics = Topics::look(&self.settings)?;
-        let (target, starts_over) = (topics.identity(), topics.checkpoints.is_none());
+        let (own, starts_over) = (topics.identity(), topics.checkpoints.is_none());
+        let (claim, target) = (&self.job.claim, own.target);
+        if self.yields_name
+            && retry_while_unavailable(async || claim.has_other_peer(own).await).await?
+        {
+            return Err(ExportError::Displaced { name: claim.name.clone(), target }.into());
+        }
         let destination = self.pin.destination(&self.job.source, target, starts_over).await?;
         topics.prepare().await?;
         let destination = Destination { checkpoints_id: topics.checkpoints_id()?, ..destination };
-        self.pin.note(self.job.claim.take(target).await);
+        self.pin.note(claim.take(own).await);
         Ok((destination, topics.traces.partitions))
     }
 
@@ -231,6 +245,8 @@ impl Exporter<'_> {
         let Progress { position, partitions } = receipt.progress;
         let Settings { ref topic, format, record_bytes_max, takeover, .. } = self.settings;
         info!("exporting to {topic}, from {}", position.checkpoint);
+        position.loss.log_total(self.job.source.share);
+        let mut logged_loss = position.loss;
         if partitions.is_some() && self.settings.may_interleave {
             warn!("--interleave has no effect, as this export was first divided without it");
         }
@@ -268,12 +284,15 @@ impl Exporter<'_> {
                 filled.inspect_err(|_| adapt(false))?;
             let checkpoint = Committed::At(Progress { position, partitions });
             self.checkpoints.send(session, &checkpoint).inspect_err(|_| adapt(false))?;
+            let logging = position.loss.delay_exit(logged_loss).await;
             let committed = session.commit();
             adapt(committed.is_ok());
             if let Ok(()) | Err(Failure::CommitRepeated) = committed {
                 receipt.progress.position = position;
                 receipt.last_records.extend(session.take_last_records());
+                position.loss.log_beyond(&mut logged_loss);
             }
+            drop(logging);
             committed?;
             health.set_trouble(None);
             caught_up_at.inspect(|&time| health.set_caught_up(time));

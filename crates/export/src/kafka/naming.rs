@@ -1,8 +1,8 @@
 //! The names of exports that the user has not named.
 //!
-//! Such an export is named after its topic, and a successor in another cluster takes that name over, so that retention
-//! does not wait for an exporter that is gone. But one that finds itself displaced is evidently still running. It moves to a
-//! [name apart](name_apart), which every later process with its target adopts.
+//! Such an export is named after its topic. If that name belongs to an export to another cluster, for which retention still
+//! waits, the newcomer moves to a [name apart](name_apart). Retention would otherwise follow only the exporter that has run last.
+//! An exporter also moves if it finds itself displaced. Every later process with its target adopts the new name.
 
 use etg_store::{ExporterName, Store, StoreError};
 use rdkafka::error::KafkaError::{ClientConfig, ClientCreation};
@@ -28,7 +28,7 @@ pub async fn default_name(store: &Store, settings: &Settings) -> Result<String, 
     let mut moved = retry_while_unavailable(async || store.exporters().await).await?;
     moved.retain(|it| matches!(it, ExporterName::Kafka(name) if name.starts_with(&prefix)));
     while !moved.is_empty() {
-        match Topics::look(settings).map(|it| name_apart(topic, it.identity())) {
+        match Topics::look(settings).map(|it| name_apart(topic, it.identity().target)) {
             Ok(name) if moved.contains(&ExporterName::Kafka(name.clone())) => return Ok(name),
             // The export itself reports wrong settings, without quoting their values.
             Ok(_)

@@ -14,6 +14,8 @@ pub struct Settings {
     pub topic: String,
     /// The name under which the store knows this exporter.
     pub name: String,
+    /// Whether the user has chosen that name, and so lets this export take it from one to another cluster.
+    pub is_name_chosen: bool,
     /// The compacted topic for the checkpoint, which is created if need be.
     pub checkpoints_topic: String,
     /// The export is divided into at least so many shares, which must be a power of two.

@@ -11,6 +11,7 @@ use super::login;
 use super::settings::Settings;
 use super::topic_id::topic_id;
 use crate::ExportError;
+use crate::claim::Identity;
 
 const BROKERS_DEFAULT_REPLICAS: i32 = -1;
 const MIN_IN_SYNC: &str = "min.insync.replicas";
@@ -60,11 +61,12 @@ impl<'a> Topics<'a> {
         Ok(Self { admin, settings, traces, checkpoints })
     }
 
-    /// A hash of the cluster's ID and the names of both topics.
-    pub fn identity(&self) -> u32 {
+    /// Hashes of the cluster's ID with the names of both topics, and of that ID alone.
+    pub fn identity(&self) -> Identity {
         let Settings { topic, checkpoints_topic, timeout, .. } = self.settings;
         let cluster = self.admin.inner().fetch_cluster_id(*timeout).unwrap_or_default();
-        xxh3_64(format!("{cluster}/{topic}/{checkpoints_topic}").as_bytes()) as u32
+        let target = xxh3_64(format!("{cluster}/{topic}/{checkpoints_topic}").as_bytes()) as u32;
+        Identity { target, peer: xxh3_64(cluster.as_bytes()) as u32 }
     }
 
     /// Creates the checkpoint topic if necessary, and checks that it is compacted. With time-based retention, Kafka would
@@ -73,6 +75,13 @@ impl<'a> Topics<'a> {
         let Settings { topic: traces, checkpoints_topic: topic, .. } = self.settings;
         match self.checkpoints {
             None => self.create().await?,
+            Some(Shape { replicas: 1, .. }) if self.traces.replicas > 1 => {
+                return Err(Failure::NotReady(format!(
+                    "{topic} has one replica and {traces} has {}, so the loss of one disk could repeat \
+                     traces; add replicas to {topic} with kafka-reassign-partitions",
+                    self.traces.replicas
+                )));
+            }
             Some(Shape { replicas, .. }) if replicas < self.traces.replicas => warn!(
                 "{topic} has {replicas} replicas and {traces} has {}, so the export stands still when \
                  fewer brokers fail; add replicas with kafka-reassign-partitions",

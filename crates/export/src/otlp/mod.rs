@@ -49,7 +49,9 @@ use self::progress::Progress;
 use self::request::Request;
 pub use self::target::{Protocol, Target, parse_headers};
 pub use self::variables::Variable;
-use crate::claim::Claim;
+use crate::claim::{Claim, Identity};
+use crate::loss::Loss;
+use crate::position::Position;
 use crate::reading::{BATCH_BYTES, Batch, Batches, Sizes, Source, read_again};
 use crate::registration::Registration;
 use crate::sharing::{self, Ended, Job};
@@ -72,6 +74,8 @@ pub struct Settings {
     /// Whether the user has chosen the name, and so says that its checkpoint is this export's. Otherwise a
     /// checkpoint that was saved for another target is refused.
     pub is_name_chosen: bool,
+    /// The user says that the target is the backend to which the name's checkpoint belongs, however it differs.
+    pub is_same_backend: bool,
     /// The export is divided into at least so many shares, which must be a power of two.
     pub shares: u32,
     /// The maximum size of a request. It is lowered for a while if the receiver takes only smaller ones.
@@ -85,6 +89,7 @@ struct Exporter<'a> {
     sizes: Sizes,
     delivery: Delivery,
     progress: Progress,
+    logged_loss: Loss,
     registration: Registration<Progress>,
     set_aside: &'a set_aside::Queue,
     /// Whether the last batch had all that the store held.
@@ -101,11 +106,11 @@ impl Settings {
     /// Fails unless this export may go on from a checkpoint that was saved for another target.
     fn allow_takeover(&self) -> Result<(), ExportError> {
         let name = &self.name;
-        match self.is_name_chosen {
+        match self.is_name_chosen || self.is_same_backend {
             true => Ok(()),
             false => Err(ExportError::Refused(format!(
-                "the checkpoint {name} belongs to an export with another URL or other headers; give \
-                 `--name {name}` to go on from it, or another --name to send every trace"
+                "the checkpoint {name} belongs to an export with another URL, other headers or another \
+                 client certificate; give `--name {name}` to go on from it, or another --name to send every trace"
             ))),
         }
     }
@@ -157,19 +162,34 @@ async fn claim(
     manifest: &Manifest,
     settings: &Settings,
 ) -> Result<Claim, ExportError> {
-    let claim = Claim::new(store, ExporterName::Otlp(settings.name.clone()));
+    let mut claim = Claim::new(store, ExporterName::Otlp(settings.name.clone()));
+    claim.accepts_any_peer = settings.is_same_backend;
     let target = &settings.target;
-    let (identity, fingerprint) = (target.identity(manifest.id), target.fingerprint(manifest.id));
+    let identity =
+        Identity { target: target.identity(manifest.id), peer: target.peer(manifest.id) };
+    let fingerprint = target.fingerprint(manifest.id);
     let holder = retry_while_unavailable(async || claim.holder().await).await?;
     let begun =
         retry_while_unavailable(async || Progress::targets_begun(store, &claim.name).await).await?;
     // An earlier release moves the checkpoints to a new target and leaves the holder. So the holder counts only for what
     // the checkpoints cannot tell.
     let has_another_query = holder.is_some_and(|it| target.differs_only_by_query(it, manifest.id));
-    if begun.iter().any(|&it| it != fingerprint || has_another_query) {
+    let has_other_peer =
+        retry_while_unavailable(async || claim.has_other_peer(identity).await).await?;
+    if begun.iter().any(|&it| it != fingerprint || has_another_query || has_other_peer) {
         settings.allow_takeover()?;
     }
-    if holder.is_some_and(|it| it != identity) {
+    if !settings.is_same_backend
+        && !begun.is_empty()
+        && retry_while_unavailable(async || claim.is_returning(identity).await).await?
+    {
+        return Err(ExportError::Refused(format!(
+            "since this target last had the checkpoint {}, traces were sent to another, and this one would \
+             lack them; give each target a --name of its own, or --same-backend if both are one",
+            settings.name
+        )));
+    }
+    if has_other_peer || holder.is_some_and(|it| it != identity.target) {
         probe::await_admission(Client::new(target)?).await?;
     }
     retry_while_unavailable(async || claim.take(identity).await).await?;
@@ -198,6 +218,7 @@ async fn export(
         settings.allow_takeover()?;
     }
     info!("exporting as {name}, from {}", saved.position.checkpoint);
+    saved.position.loss.log_total(*share);
     let progress = Progress { target, ..saved };
     let set_aside =
         &set_aside::Queue::open(store, &exporter, *share, registration.log.clone()).await?;
@@ -210,6 +231,7 @@ async fn export(
             shares_contexts: true,
         },
         delivery,
+        logged_loss: progress.position.loss,
         progress,
         registration,
         set_aside,
@@ -275,8 +297,11 @@ impl Exporter<'_> {
                 }
             }
             health.note_progress();
+            // The follower does not know what has become of the backlog.
+            let refused_spans = self.progress.position.loss.refused_spans;
+            let loss = Loss { refused_spans, ..batch.position.loss };
             (self.progress.position, self.is_caught_up) =
-                (batch.position, batch.caught_up_at.is_some());
+                (Position { loss, ..batch.position }, batch.caught_up_at.is_some());
             if batch.is_last {
                 return Ok(true);
             }
@@ -406,7 +431,8 @@ impl Exporter<'_> {
             None if spans > 0
                 && !self.job.source.is_done_by_another(stretch.start.window).await? =>
             {
-                self.job.health.count_expired(spans)
+                self.job.health.count_expired(spans);
+                self.progress.position.loss.refused_spans += spans;
             }
             None => {}
         }
@@ -426,7 +452,7 @@ impl Exporter<'_> {
 
     /// Saves the progress, unless another process of the export has got further.
     async fn save(&mut self) -> Result<(), ExportError> {
-        let Self { delivery, registration, progress, job, .. } = self;
+        let Self { delivery, registration, progress, logged_loss, job, .. } = self;
         let Job { health, source, claim, .. } = job;
         let known = (progress.has_rejections, progress.has_losses);
         progress.has_rejections |= health.rejected_spans() > 0;
@@ -437,8 +463,13 @@ impl Exporter<'_> {
         }
         delivery.rejections.save(&registration.log).await?;
         let oldest = progress.backlog.start().unwrap_or(progress.position.checkpoint).window;
+        let logging = progress.position.loss.delay_exit(*logged_loss).await;
         while registration.saved.as_ref() != Some(progress) {
             claim.confirm().await?;
+            if registration.saved.as_ref().is_some_and(|it| it.spans_read < progress.spans_read) {
+                // The checkpoint must not wait for room that only it can make. The next save tries again.
+                _ = claim.note_sending().await;
+            }
             // Retention follows the other process, so an older checkpoint would make what it deletes look lost.
             if registration.is_contested && source.is_done_by_another(oldest).await? {
                 registration.postpone();
@@ -446,6 +477,8 @@ impl Exporter<'_> {
             }
             retry_while_unavailable(async || registration.try_save(progress).await).await?;
         }
+        progress.position.loss.log_beyond(logged_loss);
+        drop(logging);
         // Retention too can empty the backlog, while the backend is still down.
         if self.is_caught_up && progress.backlog.spans() == 0 && !health.is_in_trouble() {
             retry_while_unavailable(async || registration.note_caught_up().await).await?;

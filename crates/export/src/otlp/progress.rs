@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use tracing::warn;
 
 use super::backlog::Backlog;
+use crate::loss::Loss;
 use crate::position::Position;
 use crate::reading::Source;
 use crate::registration::Registration;
@@ -78,11 +79,12 @@ impl Progress {
         for ancestor in share.lineage() {
             let open = async || Registration::<Self>::open(store, name, ancestor).await;
             let Some(mut saved) = retry_while_unavailable(open).await?.saved else { continue };
-            // A backlog counts the spans of its own share, so a half goes back to where that begins.
-            if ancestor != *share
-                && let Some(start) = std::mem::take(&mut saved.backlog).start()
-            {
-                saved.position.checkpoint = start;
+            if ancestor != *share {
+                saved.position.loss = Loss::default();
+                // A backlog counts the spans of its own share, so a half goes back to where that begins.
+                if let Some(start) = std::mem::take(&mut saved.backlog).start() {
+                    (saved.position.checkpoint, saved.position.output_before_min) = (start, 0);
+                }
             }
             match saved.position.checked(source).await {
                 Err(error @ StoreError::Diverged(_)) => {

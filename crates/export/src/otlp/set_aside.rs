@@ -22,7 +22,7 @@ use etg_store::{CheckpointLog, CopiedTrace, ExporterName, SetAside, Share, Store
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::sleep;
-use tracing::warn;
+use tracing::{error, warn};
 
 use super::backlog::{RETRY_BACKOFF_MAX, backoff};
 use super::delivery::{Delivery, Origin, Tally};
@@ -272,6 +272,7 @@ impl Queue {
             Err(StoreError::Damaged { .. }) => {
                 job.health.count_expired(object.spans);
                 self.delete(&object, job).await?;
+                error!("{} spans are lost to this export: {object} is damaged", object.spans);
                 return Ok(Tally::default());
             }
             Err(error) => return Err(error.into()),

@@ -60,6 +60,20 @@ impl Target {
         self.fingerprint(salt) ^ u32::from(hash as u16)
     }
 
+    /// A hash of the backend's host and of the subject of the client certificate, which a renewal leaves as it is. The port is
+    /// left out, as one backend has several.
+    pub(super) fn peer(&self, salt: u64) -> u32 {
+        let url = reqwest::Url::parse(&self.endpoint).ok();
+        let host = url.as_ref().and_then(|it| it.host_str()).unwrap_or_default();
+        let subject = self.identity_pem.as_ref().and_then(|(chain, _)| {
+            let mut blocks = x509_parser::pem::Pem::iter_from_buffer(chain).map_while(Result::ok);
+            let first = blocks.find(|it| it.label == "CERTIFICATE")?;
+            Some(first.parse_x509().ok()?.subject().to_string())
+        });
+        let peer = format!("{host}\n{}", subject.unwrap_or_default());
+        xxhash_rust::xxh3::xxh3_64_with_seed(peer.as_bytes(), salt) as u32
+    }
+
     /// Whether `other` is the [identity](Self::identity) of a target with this fingerprint and another query.
     pub(super) fn differs_only_by_query(&self, other: u32, salt: u64) -> bool {
         (1..=u16::MAX.into()).contains(&(other ^ self.identity(salt)))

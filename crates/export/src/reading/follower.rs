@@ -12,6 +12,7 @@ use super::{Sizes, Source};
 use crate::count::Count;
 use crate::health::ShareHealth;
 use crate::large_contexts::SharedSize;
+use crate::loss::Loss;
 use crate::position::{Position, count_expired};
 use crate::trace::ExportedTrace;
 use crate::unavailable::retry_while_unavailable;
@@ -47,6 +48,7 @@ pub struct Follower {
     sizes: Sizes,
     /// The output before the next piece.
     passed: Option<Count>,
+    loss: Loss,
     reader: Reader,
     health: ShareHealth,
     is_caught_up: bool,
@@ -55,11 +57,12 @@ pub struct Follower {
 impl Follower {
     pub fn new(source: Source, from: Position, sizes: Sizes, health: ShareHealth) -> Self {
         health.set_position(&from);
-        let Position { checkpoint, history, passed, sampled } = from;
+        let Position { checkpoint, history, passed, sampled, output_before_min, loss } = from;
         let output = Output::from_part(source.store.clone(), checkpoint.window, checkpoint.shard);
-        let reader =
+        let mut reader =
             Reader::new(&source, output, (checkpoint, history, sampled), sizes.piece_bytes);
-        Self { source, sizes, passed, reader, health, is_caught_up: false }
+        reader.output_before_min = output_before_min;
+        Self { source, sizes, passed, loss, reader, health, is_caught_up: false }
     }
 
     /// Returns the traces that are available now. If the previous batch reached the end of the
@@ -79,6 +82,7 @@ impl Follower {
                 && !self.source.is_done_by_another(WindowId(self.reader.sampled.sent.0 - 1)).await?
             {
                 self.health.count_expired_sampled(lost);
+                self.loss.sampled = self.loss.sampled.with(lost, u64::saturating_add);
             }
             let Some(next) = self.skip_if_expired(next).await? else { continue };
             let Next::Page(trace) = next else {
@@ -93,8 +97,9 @@ impl Follower {
                 break (end, false);
             }
         };
-        let Reader { history, sampled, .. } = self.reader;
-        let position = Position { checkpoint, history, passed: self.passed, sampled };
+        let Reader { history, sampled, output_before_min, .. } = self.reader;
+        let Self { passed, loss, .. } = *self;
+        let position = Position { checkpoint, history, passed, sampled, output_before_min, loss };
         self.health.set_position(&position);
         Ok(Batch {
             traces,
@@ -116,17 +121,29 @@ impl Follower {
             retry_while_unavailable(async || count_expired(store).await).await?;
         // A share has no count of its own, so only the plans can tell that it has missed nothing.
         let skipped = self.reader.output.awaited().0..low_watermark;
+        let skipped_max = expired.map(|it| it.sum().saturating_sub(self.reader.output_before_min));
+        let were_quiet = async || store.were_quiet(skipped.clone()).await;
         let is_nothing = self.passed.is_none()
-            && retry_while_unavailable(async || store.were_quiet(skipped.clone()).await).await?;
+            && (skipped_max == Some(0) || retry_while_unavailable(were_quiet).await?);
         if !is_nothing
             && !self.source.is_done_by_another(WindowId(low_watermark.0.saturating_sub(1))).await?
         {
-            self.health.count_skipped(self.passed.zip(expired), low_watermark);
+            self.health.count_skipped(self.passed.zip(expired));
+            let loss = &mut self.loss;
+            if let Some((passed, expired)) = self.passed.zip(expired) {
+                let lost = expired.with(passed, u64::saturating_sub);
+                loss.skipped = loss.skipped.with(lost, u64::saturating_add);
+            } else {
+                loss.uncounted_skips += 1;
+                loss.uncounted_max =
+                    loss.uncounted_max.saturating_add(skipped_max.unwrap_or(u64::MAX));
+            }
             if self.passed.is_none() || self.passed != expired {
                 self.reader.sampled.sent = self.reader.sampled.sent.max(low_watermark);
             }
         }
         self.passed = Count::of_share(expired, *share);
+        self.reader.output_before_min = expired.map_or(self.reader.output_before_min, Count::sum);
         self.reader.output.skip_to(low_watermark);
         Ok(None)
     }

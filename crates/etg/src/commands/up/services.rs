@@ -202,7 +202,7 @@ impl Services<'_> {
         }
         if let Some(url) = &self.flags.forward_to {
             let name = export::forwarder_name(url);
-            let words = ["otlp", "--store", inherited.store, "--name", &name];
+            let words = ["otlp", "--store", inherited.store, "--name", &name, "--same-backend"];
             let to = PrivateFlags::new(inherited.run_dir, "to", url.as_str());
             processes
                 .push(Process::new(Role::Export, 0, Vec::new(), &words)?.with_private(Some(to))?);

@@ -210,3 +210,67 @@ fn kafka_exporters_without_names_both_go_on_when_their_targets_differ() {
     export("a").succeeds();
     assert_eq!(holder(), before);
 }
+
+#[test]
+fn hosts_do_not_share_a_name_or_take_it_in_turns_unless_they_are_said_to_be_one_backend() {
+    let (world, receiver) = (World::new(1), Receiver::start(|_, _| Answer::Accept));
+    let mut up = world.up_live(IN_TIME);
+    let export = |host, flags| {
+        let to = format!("--to http://{host}:{} {flags}", receiver.port);
+        world.etg(&format!("export otlp --store store --name same {to}"))
+    };
+    let has_sent = |count| {
+        let objects =
+            fs::read_dir(world.path("store/exports/same")).into_iter().flatten().flatten();
+        objects.filter(|it| it.file_name().to_string_lossy().starts_with("has-sent")).count()
+            == count
+    };
+    let mut first = export("127.0.0.1", "");
+    export_one_more(&world, &receiver, "1");
+    first.runs_until("its checkpoint", || has_sent(1));
+    let mut second = export("localhost", "");
+    assert!(first.fails().contains(DISPLACED));
+    export_one_more(&world, &receiver, "2");
+    second.runs_until("its checkpoint", || has_sent(2));
+    world.end_streams();
+    up.succeeds();
+    second.succeeds();
+    assert!(export("127.0.0.1", "").fails().contains("traces were sent to another"));
+    export("127.0.0.1", "--same-backend").succeeds();
+    export("localhost", "").succeeds();
+}
+
+#[test]
+fn a_renewed_client_certificate_keeps_the_checkpoint_and_one_for_another_subject_is_refused() {
+    let (world, receiver) = (finished_world(), Receiver::start(|_, _| Answer::Accept));
+    let export = |subject| {
+        let (key, mut params) =
+            (rcgen::KeyPair::generate().unwrap(), rcgen::CertificateParams::default());
+        params.distinguished_name.push(rcgen::DnType::CommonName, subject);
+        fs::write(world.path("client.crt"), params.self_signed(&key).unwrap().pem()).unwrap();
+        fs::write(world.path("client.key"), key.serialize_pem()).unwrap();
+        export_with_token(&world, &receiver, "1", "--certificate client.crt --key client.key")
+    };
+    export("team-a").succeeds();
+    export("team-a").succeeds();
+    assert!(export("team-b").fails().contains("another client certificate"));
+}
+
+#[test]
+fn a_kafka_exporter_leaves_its_default_name_to_a_stopped_one_for_another_cluster() {
+    let (world, kafka) = (finished_world(), kafka::kafka_with(&["traces"], &[]));
+    let export = || kafka::export(&world, &kafka.bootstrap(), "traces", "--format lines");
+    let names = || fs::read_dir(world.path("store/exports")).unwrap().count();
+    export().succeeds();
+    export().succeeds();
+    assert_eq!(names(), 1);
+    // All brokers of the tests have one cluster ID, so the name is given to another cluster by hand.
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let store = etg_store::Store::in_folder(&world.path("store")).unwrap();
+        let name = etg_store::ExporterName::Kafka("traces".into());
+        store.set_exporter_tag(&name, etg_store::ExporterTag::Peer, 1).await.unwrap();
+    });
+    assert!(export().succeeds().stderr().contains("going on as kafka-traces.at-"));
+    assert_eq!(names(), 2);
+    kafka::assert_lines_once(&world, &kafka, "traces");
+}

@@ -43,6 +43,17 @@ fn it_waits_for_its_topic_and_makes_the_checkpoints_as_durable_as_that() {
         topic.contains("ReplicationFactor: 3") && topic.contains("min.insync.replicas=2"),
         "{topic}"
     );
+
+    tool(
+        "--create --topic single --partitions 1 --replication-factor 1 --config cleanup.policy=compact",
+    );
+    let flags = "--format lines --name single --checkpoints-topic single";
+    let mut refused = export(&world, &kafka.bootstrap(), "traces", flags);
+    crate::harness::wait_for("a complaint", || {
+        assert!(refused.is_running(), "it has put its checkpoint on one disk");
+        refused.stderr().contains("single has one replica and").then_some(())
+    });
+    assert_lines_once(&world, &kafka, "traces");
 }
 
 #[test]

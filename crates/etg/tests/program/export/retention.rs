@@ -88,7 +88,8 @@ fn a_backend_that_is_away_for_longer_than_the_retention_gets_every_trace() {
 
 #[test]
 fn retention_passes_an_exporter_only_when_told_to_and_the_loss_is_counted_exactly() {
-    for answer in [Answer::Unavailable, Answer::Unauthenticated] {
+    let (away, refusing) = (Answer::Unavailable, Answer::Unauthenticated);
+    for (answer, restarts) in [(away, false), (away, true), (refusing, true)] {
         let (world, (receiver, is_broken)) = (World::new(1), broken_backend(answer));
         let name = format!("otlp-forward-127.0.0.1-{}", receiver.port);
         let mut run =
@@ -96,17 +97,18 @@ fn retention_passes_an_exporter_only_when_told_to_and_the_loss_is_counted_exactl
         run.await_overdraft(&name);
         world.etg(&format!("export release --store store {name}")).succeeds();
         run.outlive_all_parts();
-        // Each run of an exporter that dies at once counts the loss so far, so only the last one's log is read.
-        if answer == Answer::Unauthenticated {
+        let mut log = String::new();
+        if restarts {
             run.up.signal(Signal::TERM);
             run.up.exits();
+            log = run.up.stderr();
             is_broken.store(false, SeqCst);
             let to = format!("--forward-to http://127.0.0.1:{}", receiver.port);
             run.up = world.up(&format!("--follow --collectors 1 --reach-time 200ms {to}"));
         }
         is_broken.store(false, SeqCst);
         world.end_streams();
-        let log = run.up.fails();
+        log += &run.up.fails();
         let lost = sum_before(&log, " traces are lost") + sum_before(&log, " spans are lost") / 2;
         assert!(log.contains("not all traces were forwarded") && lost > 0, "{log}");
         assert_eq!(run.missing_at(&receiver), lost, "{log}");
@@ -142,6 +144,25 @@ fn retention_waits_again_for_a_released_exporter_that_has_caught_up_but_not_for_
     world.etg("status --store store --forget otlp-http").succeeds();
     run.outlive_all_parts();
     assert!(world.etg("export release --store store http").fails().contains("otlp-http"));
+}
+
+#[test]
+fn shares_that_retention_has_passed_say_how_much_they_can_have_lost() {
+    let (world, receiver) = (World::new(1), Receiver::start(|_, _| Answer::Accept));
+    let mut run = ShortLived::start(&world, "");
+    let mut exporter = export(&world, &receiver, "http", "--shares 2");
+    let has_begun = |share| world.path(format!("store/exports/http/share-{share}")).exists();
+    exporter.runs_until("both shares", || has_begun(2) && has_begun(3));
+    drop(exporter);
+    world.etg("export release --store store otlp-http").succeeds();
+    run.outlive_all_parts();
+    world.end_streams();
+    run.up.succeeds();
+    let log = export(&world, &receiver, "http", "").succeeds().stderr();
+    let bound = sum_before(&log, " traces and late records are lost");
+    assert!(bound > 0 && bound == 2 * run.missing_at(&receiver), "{log}");
+    let log = export(&world, &receiver, "http", "").succeeds().stderr();
+    assert!(!log.contains("are lost") && log.contains("perhaps further traces"), "{log}");
 }
 
 #[test]
