@@ -46,9 +46,12 @@ pub struct CountedUntil {
     pub next_revision: u64,
     /// How many gaps the store had. A later one may have set counted windows aside.
     pub gaps: usize,
-    /// How far each stream had been counted before any rewind. Plans that are made anew list those records again.
+    /// The records before these places were counted before a rewind. Plans that are made anew list them again.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub before_rewind: Vec<RestartPoint>,
+    /// What `streams` was at some earlier times, oldest first. The requests of all later records are still remembered.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub earlier_streams: Vec<(LogicalTime, Vec<RestartPoint>)>,
     /// The requests that are remembered, oldest first.
     pub requests: Vec<RequestList>,
 }

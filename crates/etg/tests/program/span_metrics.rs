@@ -86,6 +86,27 @@ fn each_span_counts_once_after_a_rewind_also_if_its_request_is_forgotten() {
 }
 
 #[test]
+fn new_spans_count_after_a_rewind_although_they_stand_where_a_file_has_lost_counted_ones() {
+    let world = World::new(1);
+    let flags = "--input otlp-json --reach 1 --collectors 1 --span-metrics";
+    let mut up = world.up_live(flags);
+    let old = Vec::from_iter((1..=4).map(|trace| line(trace, "old", 1, json!([]))));
+    for (count, line) in (1..).zip(&old) {
+        world.append(0, line);
+        up.runs_until("its count", || sum_of(&world, "calls_total") == count);
+    }
+    world.kill_everything();
+    world.stored("plan").iter().for_each(|plan| fs::remove_file(plan).unwrap());
+    let file = fs::read_dir(world.path("streams")).unwrap().next().unwrap().unwrap().path();
+    fs::write(file, old[..2].concat()).unwrap();
+    (5..=10).for_each(|trace| world.append(0, line(trace, "new", 1, json!([]))));
+    world.etg("accept-gap --store store --streams streams --yes").exits();
+    world.end_streams();
+    world.up(flags).succeeds();
+    assert_eq!(sum_of(&world, "calls_total"), 10);
+}
+
+#[test]
 fn spans_whose_totals_are_lost_count_as_uncounted() {
     let world = World::new(1);
     let flags = "--input otlp-json --reach 1 --collectors 1 --span-metrics --retain 1s";

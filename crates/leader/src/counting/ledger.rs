@@ -3,12 +3,16 @@
 //! The IDs of the counted requests stay in the store for as long as a sender may retry, which is at least an hour. Each
 //! checkpoint names their lists, and says when the requests of each have ended. A copy has ended when its original has, so
 //! fresh requests are compared only with the last few lists, and an old list is read only when an old request comes.
+//!
+//! After a rewind, the plans list records again that were counted. Their offsets do not prove that, because the crash that cost
+//! the plans may have cost a stream its end too, and other records then stand at those offsets. So the records of the last
+//! 40 minutes or more go by their requests, like any copies. Only older records, whose requests may be forgotten, go by their offsets.
 
 use etg_core::{BlockEntry, Gaps, Plan, RestartPoint, StreamPlan, WindowId};
 use etg_metrics::Totals;
 use etg_span::RequestId;
 use etg_store::{CountedUntil, Manifest, RequestList, Store, StoreError};
-use etg_stream::Position;
+use etg_stream::{LogicalTime, Position};
 use futures::{StreamExt, stream};
 use tracing::warn;
 
@@ -24,6 +28,9 @@ const AT_HAND_MILLIS: u64 = 300_000;
 /// Each checkpoint stores the newest requests anew, until they are so many or the list before is so old. Lists thus stay few.
 const LIST_REQUESTS: usize = 16 << 10;
 const LIST_MILLIS: u64 = 60_000;
+/// The ends of the streams are noted this often, and each note is kept for less than [`REMEMBERED_MILLIS_MIN`].
+const ENDS_INTERVAL_MILLIS: u64 = 600_000;
+const ENDS_AGE_MILLIS_MAX: u64 = 3_000_000;
 const READS_AT_ONCE: usize = 4;
 
 /// Why counting must go back to the newest checkpoint.
@@ -56,13 +63,21 @@ impl Ledger {
         let planned_below = store.latest_window().await?.map_or(WindowId(0), WindowId::next);
         let rewinds = gaps.0.iter().skip(until.gaps).filter_map(|it| it.rewinds_to);
         let valid_below = rewinds.fold(planned_below, Ord::min);
+        if until.earlier_streams.is_empty() {
+            until.earlier_streams.push((LogicalTime(0), until.streams.clone()));
+        }
         if valid_below < until.window {
             until.window = valid_below;
+            let remembered_from = match has_all_requests(store, &until).await? {
+                true => &until.earlier_streams[0].1,
+                false => &until.streams,
+            };
             let ends = &mut until.before_rewind;
-            ends.resize(ends.len().max(until.streams.len()), RestartPoint::default());
-            for (end, &counted) in ends.iter_mut().zip(&until.streams) {
+            ends.resize(ends.len().max(remembered_from.len()), RestartPoint::default());
+            for (end, &counted) in ends.iter_mut().zip(remembered_from) {
                 *end = std::cmp::max_by_key(*end, counted, |it| it.offset);
             }
+            until.earlier_streams = vec![(LogicalTime(0), until.before_rewind.clone())];
         }
         until.gaps = until.gaps.max(gaps.0.len());
         Ok(Self { until, totals, requests: Requests::new(memory_bytes) })
@@ -127,6 +142,11 @@ impl Ledger {
         };
         self.until.window = plan.window.next();
         self.until.streams = plan.streams.iter().map(end).collect();
+        let earlier = &mut self.until.earlier_streams;
+        if earlier.last().is_none_or(|it| plan.indexed_until.since(it.0) >= ENDS_INTERVAL_MILLIS) {
+            earlier.push((plan.indexed_until, self.until.streams.clone()));
+        }
+        earlier.retain(|it| plan.indexed_until.since(it.0) <= ENDS_AGE_MILLIS_MAX);
         self.until.is_counting = plan.settings.analysis.span_metrics.is_some();
         self.until.next_revision = plan.revision.number + 1;
     }
@@ -190,12 +210,22 @@ impl Ledger {
     }
 }
 
+/// Whether all lists of requests that `until` names can be read.
+async fn has_all_requests(store: &Store, until: &CountedUntil) -> Result<bool, StoreError> {
+    for list in &until.requests {
+        match store.requests(list).await {
+            Err(StoreError::Damaged { .. }) => return Ok(false),
+            read => read?,
+        };
+    }
+    Ok(true)
+}
+
 #[cfg(test)]
 mod tests {
     use std::sync::Arc;
 
     use etg_core::{Bounds, Settings};
-    use etg_stream::LogicalTime;
     use object_store::ObjectStore;
     use object_store::memory::InMemory;
 
@@ -219,6 +249,8 @@ mod tests {
             (plan.first_plan_needed, plan.indexed_until) = (plan.window, plan.time);
             let is_new = ledger.add_requests(&store, &plan, &requests(second)).await.unwrap();
             assert_eq!(is_new, [true; 2]);
+            plan.streams[0].indexed.offset = second;
+            ledger.pass(&plan);
             ledger.save(&store, &plan).await.unwrap();
             assert!(lists_at_hand(&ledger) <= 6);
         }
@@ -227,6 +259,18 @@ mod tests {
 
     fn lists_at_hand(ledger: &Ledger) -> usize {
         ledger.until.requests.iter().filter(|it| ledger.requests.has_run(it.checksum)).count()
+    }
+
+    /// The store has no plan, so loading the ledger is as after a rewind to the start. Each offset is a second.
+    #[tokio::test]
+    async fn after_a_rewind_only_old_records_go_by_their_offsets_and_all_others_are_remembered() {
+        let (objects, plan) = count_for_three_hours(60).await;
+        let store = Store::new(objects);
+        let mut ledger = Ledger::load(&store, &Gaps::default(), 1 << 20).await.unwrap();
+        let trusted_below = ledger.until.before_rewind[0].offset;
+        assert!((7_200..=8_400).contains(&trusted_below), "{trusted_below}");
+        let copies = Vec::from_iter((trusted_below..=10_800).step_by(3).flat_map(requests));
+        assert!(!ledger.add_requests(&store, &plan, &copies).await.unwrap().contains(&true));
     }
 
     #[tokio::test]
