@@ -342,6 +342,34 @@ fn an_empty_list_of_values_matches_nothing_and_is_noted() {
 }
 
 #[test]
+fn a_limit_or_a_drop_is_noted_as_not_thinning_the_error_traces() {
+    let limit = "{type: rate_limiting, rate_limiting: {spans_per_second: 60}}";
+    let all = "{type: always_sample}";
+    for (policy, words) in [
+        (
+            format!("{{name: x, type: and, and: {{and_sub_policy: [{limit}]}}}}"),
+            "thins no error traces",
+        ),
+        (format!("{{name: x, type: drop, drop: {{drop_sub_policy: [{all}]}}}}"), "is still stored"),
+    ] {
+        let notes = read(&file(&[&policy])).unwrap().notes;
+        assert!(matches!(&notes[..], [note] if note.text.contains(words)), "{notes:?}");
+    }
+}
+
+#[test]
+fn a_value_with_a_separate_accent_is_warned_of_with_its_usual_form() {
+    let warnings = |value: &str| {
+        let settings = format!("string_attribute: {{key: city, values: [{value}]}}");
+        read(&file(&[&format!("{{name: x, type: string_attribute, {settings}}}")]))
+            .unwrap()
+            .warnings
+    };
+    assert!(warnings("Z\u{fc}rich").is_empty());
+    assert!(matches!(&warnings("Zu\u{308}rich")[..], [it] if it.text.contains("\"Z\u{fc}rich\"")));
+}
+
+#[test]
 fn of_a_key_that_comes_twice_the_first_value_counts() {
     let twice = ["a", "b"].map(|it| json!({"key": "k", "value": {"stringValue": it}}));
     let span = json!({"attributes": twice, "events": [{"attributes": twice}]});

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use etg_core::{Settings, Version};
-use etg_policy::{Dialect, Parsed, Policies, without_dialect};
+use etg_policy::{Dialect, Note, Parsed, Policies, without_dialect};
 use etg_span::Format;
 use etg_status::words::sanitize;
 use serde_json::{Value, json};
@@ -54,8 +54,12 @@ pub fn read(path: &Path, processor: Option<&str>) -> Result<Parsed> {
     let text = decoded(&bytes).filter(|it| !it.contains('\0')).with_context(|| {
         format!("{file} is neither UTF-8, nor UTF-16 with a byte-order mark; save it as UTF-8")
     })?;
-    etg_policy::parse(&text, processor, &|name| std::env::var(name).ok())
-        .map_err(|refusal| anyhow!("{file}, {}", shown(&refusal.to_string())))
+    let parsed = etg_policy::parse(&text, processor, &|name| std::env::var(name).ok())
+        .map_err(|refusal| anyhow!("{file}, {}", shown(&refusal.to_string())))?;
+    for Note { line, text } in &parsed.warnings {
+        eprintln!("warning: {file}, line {line}: {}", shown(text));
+    }
+    Ok(parsed)
 }
 
 /// The text of a YAML file. As in the Collector, it is UTF-8 unless a byte-order mark says UTF-16.

@@ -11,6 +11,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use etg_span::attribute::KeyFilter;
+use unicode_normalization::{UnicodeNormalization, is_nfc};
 
 pub use self::node::Refusal;
 use self::node::{Node, Result};
@@ -47,6 +48,8 @@ pub struct Parsed {
     pub policies: Policies,
     /// What its user may not expect, in the order of the lines.
     pub notes: Vec<Note>,
+    /// Those of the notes that name a probable mistake which cannot be seen in the file.
+    pub warnings: Vec<Note>,
 }
 
 /// Reads the policies of a `tail_sampling` processor from `text`, which is YAML.
@@ -65,8 +68,11 @@ pub fn parse(
         Some((name, settings.get(key)?.clone()))
     });
     let kept = Node { line: settings.line, content: node::Content::Map(kept.collect()) };
-    let (policies, mut notes) =
-        build(&variables::resolved(&kept, environment)?, Dialect::Collector)?;
+    let kept = variables::resolved(&kept, environment)?;
+    let (policies, mut notes) = build(&kept, Dialect::Collector)?;
+    let mut warnings = Vec::new();
+    note_decomposed_texts(&kept, &mut warnings);
+    notes.extend(warnings.clone());
     let mut note = |text| notes.push(Note { line: settings.line, text });
     let unused = Vec::from_iter(TUNING.into_iter().filter(|key| settings.get(key).is_some()));
     if !unused.is_empty() {
@@ -83,7 +89,27 @@ pub fn parse(
     }
     notes.sort();
     notes.dedup();
-    Ok(Parsed { processor: name, policies, notes })
+    Ok(Parsed { processor: name, policies, notes, warnings })
+}
+
+/// Notes each value in `node` that is not in Unicode's composed form (NFC). Programs nearly always send that form, and
+/// values are compared byte by byte, as in the Collector.
+fn note_decomposed_texts(node: &Node, notes: &mut Vec<Note>) {
+    match &node.content {
+        node::Content::Text(text) if !is_nfc(text) => {
+            let text = format!(
+                "{text:?} is not in Unicode's usual form (NFC), so it misses spans that have the same letters in that \
+                 form; write \"{}\" unless your spans have it so",
+                String::from_iter(text.nfc())
+            );
+            notes.push(Note { line: node.line, text });
+        }
+        node::Content::List(items) => items.iter().for_each(|it| note_decomposed_texts(it, notes)),
+        _ => {
+            let compared = node.entries().filter(|it| it.0 != "name");
+            compared.for_each(|it| note_decomposed_texts(it.1, notes));
+        }
+    }
 }
 
 /// `settings` has no variables left.

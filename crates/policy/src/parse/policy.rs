@@ -102,6 +102,11 @@ impl Builder {
             if matches!(test, Test::Not(_)) && node.text("type")? != Some("not") {
                 self.note(node, "an inverted policy keeps every trace without a match, and vetoes nothing; to leave traces out, use `drop`");
             }
+            if drops {
+                self.note(node, "an error trace that this drops is not exported, but is still stored and shown on the page");
+            } else if test.has_limit() {
+                self.note(node, "unlike in the Collector, this limit thins no error traces: all are kept and exported; to thin them, use --export-limit or a `drop` policy");
+            }
             let triggers = if drops {
                 Vec::new()
             } else {
