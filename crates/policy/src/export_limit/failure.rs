@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3Default;
 
-/// Kinds of failure are hashed to so many values.
-const KINDS: u64 = 4_096;
+/// A limit tells so many kinds apart. Further kinds are [folded](FailureKind::folded) onto as many values.
+pub(super) const KINDS_MAX: u32 = 4_096;
 /// A word with more digits is an ID.
 const NAME_DIGITS_MAX: usize = 2;
 /// The length of `v1alpha1`.
@@ -21,7 +21,7 @@ pub struct Failure {
 
 /// What alike failures share: the service and the name of the span in which they began.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct FailureKind(pub(super) u16);
+pub struct FailureKind(pub(super) u32);
 
 impl FailureKind {
     /// IDs are left out of the `span_name`, so that those in a URL do not make one failure look like many.
@@ -31,7 +31,9 @@ impl FailureKind {
         for ended in span_name.split_inclusive(is_separator) {
             let word = ended.split(is_separator).next().unwrap_or_default();
             let is_minor_version = follows_version && word.len() <= NAME_DIGITS_MAX;
-            follows_version = matches!(ended, [b'v' | b'V', b'0'..=b'9', b'.']);
+            follows_version = matches!(ended, [b'v' | b'V', b'0'..=b'9', b'.'])
+                || is_minor_version && ended.ends_with(b".")
+                || ended.eq_ignore_ascii_case(b"api/");
             // A piece of a UUID may happen to have no digit.
             if is_minor_version || !is_hex_id(word) {
                 let pieces = word.split(|byte| b"-_".contains(byte));
@@ -43,11 +45,12 @@ impl FailureKind {
                     .for_each(|it| hasher.update(it));
             }
         }
-        Self::of_hash(&hasher)
+        Self(hasher.digest() as u32)
     }
 
-    fn of_hash(hasher: &Xxh3Default) -> Self {
-        Self((hasher.digest() % KINDS) as u16)
+    /// The kind that this one counts as while a limit has no room for it.
+    pub(super) fn folded(self) -> Self {
+        Self(self.0 % KINDS_MAX)
     }
 }
 

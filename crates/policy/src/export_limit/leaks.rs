@@ -1,15 +1,15 @@
-//! Finds the traces whose late records alone exceed the limit for long, as when a service has leaked a trace ID into all its work.
+//! Finds the traces whose late records exceed the limit for long, as when a service has leaked a trace ID into all its work.
 //!
 //! Late records follow their trace, so that the backend has it whole. But such a trace never is whole, and would defeat the limit
-//! for as long as it grows. So each trace has a leaky bucket for its late records, which drains at the limit. While that is
-//! overfull, the trace's late records are left out, and it drains at only an equal share, which leaves one for all other traces.
+//! for as long as it grows. So each trace has a leaky bucket for its late records, and all buckets together drain at the limit. While
+//! a bucket is overfull, its trace's late records are left out, and one equal share of the limit is left for all other traces.
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
 /// Beyond twice so many traces, only so many with the fullest buckets are remembered. The others begin again with empty ones.
-const TRACES_MAX: usize = 16;
+const TRACES_MAX: usize = 64;
 
 /// What is in the buckets that are not empty, in seconds of the limit, by trace ID.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -31,11 +31,15 @@ impl Leaks {
         true
     }
 
-    pub fn drain(&mut self, elapsed: f64, capacity: f64) {
-        let shares = 1 + self.0.values().filter(|&&it| it > capacity).count();
-        self.0.retain(|_, fill| {
-            *fill -= if *fill > capacity { elapsed / shares as f64 } else { elapsed };
-            *fill > 0.0
-        });
+    /// Divides the time that has `elapsed` equally among the buckets. What a bucket does not need goes to the fuller ones.
+    pub fn drain(&mut self, mut elapsed: f64, capacity: f64) {
+        let mut fills = Vec::from_iter(self.0.values_mut());
+        fills.sort_by(|a, b| a.total_cmp(b));
+        let (count, has_leak) = (fills.len(), fills.last().is_some_and(|it| **it > capacity));
+        for (place, fill) in fills.into_iter().enumerate() {
+            let drained = fill.min(elapsed / (count - place + usize::from(has_leak)) as f64);
+            (*fill, elapsed) = (*fill - drained, elapsed - drained);
+        }
+        self.0.retain(|_, fill| *fill > 0.0);
     }
 }

@@ -71,9 +71,12 @@ fn run<const N: usize>(sources: [Source; N], fault: Range<u64>) -> [Outcome; N] 
         );
         for (id, (place, arrival)) in traces {
             let (Source { kind, trace_spans, .. }, sum) = (&sources[place], &mut sums[place]);
-            if let Some(it) =
-                limit.admit(id.to_be_bytes(), kind.map(FailureKind), *trace_spans, &arrival)
-            {
+            if let Some(it) = limit.admit(
+                id.to_be_bytes(),
+                kind.map(|it| FailureKind(it.into())),
+                *trace_spans,
+                &arrival,
+            ) {
                 *sum = (sum.0 + 1.0, sum.1 + 1.0 / it.probability());
             }
         }

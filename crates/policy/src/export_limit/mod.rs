@@ -29,6 +29,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use self::choice::choose;
+use self::failure::KINDS_MAX;
 pub use self::failure::{Failure, FailureKind};
 use self::leaks::Leaks;
 use crate::Threshold;
@@ -154,6 +155,9 @@ impl ExportLimit {
         arrival: &Arrival,
     ) -> Option<Threshold> {
         let (offers, cost) = (self.offers(arrival), spans as f64 / self.per_second);
+        let has_room =
+            |kind| self.kinds.len() < KINDS_MAX as usize || self.kinds.contains_key(&kind);
+        let kind = kind.map(|it| if has_room(it) { it } else { it.folded() });
         let offer = if kind.is_some() { &offers.errors } else { &offers.total };
         let usual = offer.usual_part(cost);
         self.total_pressure.add(&offers.total, usual);

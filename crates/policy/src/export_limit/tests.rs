@@ -37,7 +37,7 @@ fn new_limit() -> Timed {
 }
 
 fn failure(kind: u16, millis: u64) -> Failure {
-    Failure { start_nanos: u128::from(millis) * 1_000_000, kind: FailureKind(kind) }
+    Failure { start_nanos: u128::from(millis) * 1_000_000, kind: FailureKind(kind.into()) }
 }
 
 /// What was exported of one source of traces, in spans a second.
@@ -222,6 +222,8 @@ fn a_version_or_a_product_with_a_digit_is_no_id() {
     for [a, b] in [
         ["POST /api/v1/checkout", "POST /api/v2/checkout"],
         ["POST /api/v1.0/checkout", "POST /api/v1.1/checkout"],
+        ["POST /api/1/checkout", "POST /api/2/checkout"],
+        ["GET /rest/api/2.0/issue", "GET /rest/api/2.1/issue"],
         ["shop.v1beta1.Cart/Get", "shop.v1beta2.Cart/Get"],
         ["S3.ListObjectsV2", "S3.GetObjectV2"],
         ["s3.put", "ec2.put"],
@@ -371,5 +373,64 @@ fn a_small_kind_passes_in_the_backlog_of_a_storm_and_the_limit_holds() {
         assert_eq!((backlog[1].1, after[1].1), (240, 240));
         assert!(passed_spans(&backlog) <= 250 * 80, "{backlog:?}");
         assert_near(passed_spans(&[backlog, after].concat()) as f64, 250.0 * 120.0, 0.05);
+    }
+}
+
+#[test]
+fn ten_thousand_names_are_as_many_kinds_and_the_limit_remembers_a_bounded_number() {
+    let name = |number: u32| {
+        String::from_iter((0..4).map(|it| char::from(b'g' + (number >> (4 * it) & 15) as u8)))
+    };
+    let kinds = (0..10_000).map(|it| FailureKind::new(b"shop", name(it).as_bytes()));
+    let (kinds, mut limit) = (std::collections::BTreeSet::from_iter(kinds), new_limit());
+    assert_eq!(kinds.len(), 10_000);
+    limit.advance(WINDOW_MILLIS, 1_000.0, 1);
+    kinds
+        .into_iter()
+        .for_each(|kind| _ = limit.admit([7; 16], Some(Failure { start_nanos: 0, kind }), 1));
+    assert!(limit.0.kinds.len() <= 2 * KINDS_MAX as usize);
+}
+
+/// Each leak has half of the limit, and a slow job beside them a hundredth.
+#[test]
+fn leaks_that_exceed_the_limit_only_together_are_held_to_it_and_a_slow_job_loses_nothing() {
+    for leaks in [4, 40] {
+        let (mut limit, mut passed) = (new_limit(), 0);
+        for window in 0..1_500 {
+            limit.advance(WINDOW_MILLIS, 1_000.0, 1);
+            let arrival = Arrival::within(limit.1.clone());
+            for leak in 0..leaks {
+                let is_admitted = limit.0.admit_late([leak; 16], true, 200, &arrival);
+                passed += 200 * u64::from(is_admitted && window >= 750);
+            }
+            assert!(
+                limit.0.admit_late([255; 16], true, 4, &arrival),
+                "{leaks} leaks, window {window}"
+            );
+        }
+        assert!((200_000..=300_000).contains(&passed), "{leaks} leaks: {passed} spans in 300 s");
+    }
+}
+
+/// A shard's part is one to seven traces a second, and traces come at random. A few of them pass with a very low probability, so
+/// the sum of the weights settles only over hours.
+#[test]
+fn the_thresholds_add_up_to_the_traffic_where_a_shards_part_of_the_limit_is_small() {
+    for (shards, kinds) in [(8, 70), (3, 300), (16, 30)] {
+        let (mut limit, mut random) = (new_limit(), fastrand::Rng::with_seed(1));
+        let (mut offered, mut sent, mut counted) = (0.0, 0.0, 0.0);
+        for _ in 0..500_000 {
+            limit.advance(WINDOW_MILLIS, 250.0, shards);
+            for _ in 0..(0..11).filter(|_| random.u32(..shards) == 0).count() {
+                let (id, kind, spans) = (random.u128(..), random.u16(..kinds), random.u64(4..=20));
+                offered += spans as f64;
+                if let Some(it) = limit.admit(id.to_be_bytes(), Some(failure(kind, 0)), spans) {
+                    (sent, counted) =
+                        (sent + spans as f64, counted + spans as f64 / it.probability());
+                }
+            }
+        }
+        assert_near(counted, offered, 0.01);
+        assert_near(sent * f64::from(shards), 250.0 * 200_000.0, 0.01);
     }
 }
