@@ -208,6 +208,7 @@ impl<'store> PartMaker<'_, 'store> {
                 && (self.format == Format::Lines || copies.is_first(key.start_time(), &item)?)
             {
                 let watchdog = &self.puller.plans.watchdog;
+                self.part.note_start(key.start_time());
                 write_sorted_item(self.format, &mut self.part, watchdog, arena, item).await?;
             }
         }

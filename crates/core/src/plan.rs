@@ -77,6 +77,10 @@ pub struct Plan {
     /// So many windows just before `finished_below` have [nothing for any reader](PartSummary::is_empty).
     #[serde(default)]
     pub quiet_windows: u64,
+    /// The latest [start](PartSummary::latest_start_nanos) in the summaries of this plan and of the earlier plans of its
+    /// [group](Self::GROUP_LENGTH), if that is known.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub latest_start_nanos: Option<u64>,
     /// The size of all earlier plans, and of all parts before `finished_below`.
     pub stored_bytes: u64,
     /// The output of all windows before `finished_below`.
@@ -130,6 +134,17 @@ pub struct RestartPoint {
 }
 
 impl Plan {
+    /// A *group* is so many consecutive plans, of which the first has a multiple of this as its window. A reader that seeks a
+    /// time reads one plan of each group, and a span with a wrong clock is forgotten with its group.
+    pub const GROUP_LENGTH: u64 = 1_024;
+
+    /// The [`Self::latest_start_nanos`] of the plan that follows `previous` and has these `summaries`.
+    pub fn latest_start_after(previous: Option<&Self>, summaries: &[PartSummary]) -> Option<u64> {
+        let in_group = previous.filter(|it| !it.window.next().0.is_multiple_of(Self::GROUP_LENGTH));
+        let earlier = in_group.map_or(Some(0), |it| it.latest_start_nanos)?;
+        summaries.iter().try_fold(earlier, |latest, it| Some(latest.max(it.latest_start_nanos?)))
+    }
+
     /// A plan without parts, in which none of so many `streams` has been read.
     pub fn empty(window: WindowId, settings: Settings, streams: usize) -> Self {
         Self {
@@ -155,6 +170,7 @@ impl Plan {
             finished_below: Default::default(),
             part_summaries: Vec::new(),
             quiet_windows: 0,
+            latest_start_nanos: None,
             stored_bytes: 0,
             output: Default::default(),
         }
@@ -359,6 +375,9 @@ pub struct PartSummary {
     /// How many [gaps](crate::Gaps) it was made under.
     #[serde(default)]
     pub gaps: u32,
+    /// No span in it starts later, by its host's clock. That is not known of the parts of earlier releases.
+    #[serde(default)]
+    pub latest_start_nanos: Option<u64>,
 }
 crate::growable!(PartSummary);
 

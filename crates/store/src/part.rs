@@ -107,6 +107,9 @@ pub(crate) struct Header {
     /// As [`PartSummary::gaps`].
     #[serde(default, skip_serializing_if = "is_default")]
     pub gaps: u32,
+    /// As [`PartSummary::latest_start_nanos`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub latest_start_nanos: Option<u64>,
     /// The part was given up, and this is its [`Placeholder`](crate::Placeholder).
     #[serde(default, skip_serializing_if = "is_default")]
     pub is_placeholder: bool,
@@ -224,7 +227,16 @@ impl Header {
     pub fn part_summary(&self, window: WindowId, bytes: u64) -> PartSummary {
         let Self { shard, digest, counts: output, table, pages_bytes, gaps, .. } = *self;
         let bytes = crate::envelope::in_blocks(bytes).saturating_add(pages_bytes);
-        PartSummary { window, shard, digest, bytes, output, table, gaps }
+        PartSummary {
+            window,
+            shard,
+            digest,
+            bytes,
+            output,
+            table,
+            gaps,
+            latest_start_nanos: self.latest_start_nanos,
+        }
     }
 }
 

@@ -94,6 +94,7 @@ impl Scene {
             finished_below,
             part_summaries,
             quiet_windows: 0,
+            latest_start_nanos: None,
             stored_bytes: 0,
             output,
         };

@@ -227,6 +227,26 @@ fn cat_since_a_time_reads_no_window_that_was_planned_long_before() {
 }
 
 #[test]
+fn cat_since_a_time_prints_a_trace_that_was_stored_long_before_its_clock_says() {
+    for reach in ["--reach 100", "--reach-time 200ms"] {
+        let (world, now) = (World::new(1), SystemTime::now());
+        let micros = now.duration_since(UNIX_EPOCH).unwrap().as_micros();
+        let mut up = world.up_live(&format!("--collectors 1 {reach}"));
+        let line =
+            |id| format!("{id}|{}|1|0|5|db|get|h|error=1\n", if id == 2 { micros } else { 1 });
+        for id in 1..=4 {
+            world.append(0, line(id) + &padding(200));
+            world.await_traces(&mut up, id);
+        }
+        world.finish(&mut up);
+        for plan in world.stored("plan") {
+            fs::File::open(plan).unwrap().set_modified(now - Duration::from_secs(7_200)).unwrap();
+        }
+        assert_eq!(printed(&world, "cat --format lines --since 1h"), line(2) + "\n", "{reach}");
+    }
+}
+
+#[test]
 fn reads_from_a_checkpoint_add_up_to_the_output() {
     let world = World::new(2);
     let mut up = world.up_live(FLAGS);

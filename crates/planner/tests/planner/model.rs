@@ -412,13 +412,22 @@ impl Run<'_> {
             Pending::Other(Action::Assemble { plan, .. }) => {
                 let (window, table) = (plan.window, self.summaries[plan.window.0 as usize]);
                 let part = |shard| {
-                    let (digest, bytes, output, gaps) = Default::default();
+                    let (digest, bytes, output, gaps, latest_start_nanos) = Default::default();
                     let table = Some(if shard == 0 {
                         table
                     } else {
                         TableSummary { held: 0, next_due: None, needs: None, ..table }
                     });
-                    PartSummary { window, shard, digest, bytes, output, table, gaps }
+                    PartSummary {
+                        window,
+                        shard,
+                        digest,
+                        bytes,
+                        output,
+                        table,
+                        gaps,
+                        latest_start_nanos,
+                    }
                 };
                 // Now and then a part was damaged, and has no summary.
                 let is_known =

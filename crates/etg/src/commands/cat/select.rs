@@ -16,7 +16,8 @@ use super::resume::CheckpointFile;
 use super::retry::RetryPolicy;
 use crate::abridging::abridger;
 
-/// `--since` begins to read so much earlier, for producers whose clocks are ahead of the store's.
+/// `--since` also reads all that was stored from so much earlier on. That finds the traces of a part whose starts no plan has
+/// recorded, as when the part was repaired later, unless their clocks are further ahead.
 const CLOCK_ERROR_MAX: Duration = Duration::from_secs(30);
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -104,11 +105,13 @@ impl Selection {
     ) -> Result<(Traces, Checkpoint)> {
         let saved = self.start(store, manifest).await?;
         let mut checkpoint = saved.start(store, manifest, sections).await?;
-        let since = self.since.map(|nanos| UNIX_EPOCH + Duration::from_nanos(nanos));
-        // Whoever asks for the future has spans whose times are not those of any clock.
-        if let Some(since) = since.filter(|&it| it < SystemTime::now()) {
-            let window =
-                store.first_window_since(checkpoint.window, since - CLOCK_ERROR_MAX).await?;
+        if let Some(nanos) = self.since {
+            let stored_since = UNIX_EPOCH + Duration::from_nanos(nanos) - CLOCK_ERROR_MAX;
+            let (by_storing, by_start) = tokio::try_join!(
+                store.first_window_since(checkpoint.window, stored_since),
+                store.first_window_with_start(checkpoint.window, nanos),
+            )?;
+            let window = by_storing.min(by_start);
             checkpoint = checkpoint.max(Checkpoint { window, ..Checkpoint::default() });
         }
         let traces = Traces::new(store.clone(), manifest.input, checkpoint)
