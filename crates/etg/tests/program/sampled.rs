@@ -105,10 +105,21 @@ fn bulky(trace: u64, status: u8) -> String {
 
 #[test]
 fn sampled_traces_push_no_error_trace_out_and_that_stays_repairable() {
+    outlive_sampled_traces_and_repair("", &[".r", ".t"]);
+}
+
+/// The patience is so short that the records of the sampled traces expire too.
+#[test]
+fn an_error_trace_also_stays_repairable_once_the_records_of_sampled_traces_have_expired() {
+    outlive_sampled_traces_and_repair("--sender-patience 1s", &[".r"]);
+}
+
+/// Retention is awaited for all of the first pages, but those whose names have one of the `lasting` prefixes.
+fn outlive_sampled_traces_and_repair(patience: &str, lasting: &[&str]) {
     let world = World::new(1);
-    // The patience is so short that the records of the sampled traces expire too.
-    let flags = "--input otlp-json --reach-time 300ms --lookback 1s --hold 0s --keep-percent 100 \
-        --sender-patience 1s";
+    let flags = format!(
+        "--input otlp-json --reach-time 300ms --lookback 1s --hold 0s --keep-percent 100 {patience}"
+    );
     let mut up = world
         .up_live(&format!("{flags} --collectors 1 --retain-size 8MB --retain-sampled-size 1MB"));
     world.append(0, bulky(1, 2));
@@ -119,7 +130,9 @@ fn sampled_traces_push_no_error_trace_out_and_that_stays_repairable() {
         world.await_status("the traces", |it| it["counts"]["sampled_traces"] == sent);
         if first_pages.is_empty() {
             first_pages = world.stored("page");
-            first_pages.retain(|it| !it.file_name().unwrap().to_str().unwrap().contains(".r"));
+            let name =
+                |page: &std::path::Path| page.file_name().unwrap().to_string_lossy().into_owned();
+            first_pages.retain(|page| lasting.iter().all(|it| !name(page).contains(it)));
         }
     }
     world.end_streams();
@@ -165,15 +178,24 @@ fn a_repair_keeps_the_trigger_of_a_held_trace_in_a_part_whose_sampled_traces_hav
 /// among the common records.
 #[test]
 fn a_part_is_repaired_although_expired_sampled_traces_had_a_say_in_it() {
+    repair_parts_that_expired_sampled_traces_have_swayed("");
+}
+
+#[test]
+fn such_a_part_is_repaired_also_once_their_records_have_expired() {
+    repair_parts_that_expired_sampled_traces_have_swayed("--sender-patience 1s");
+}
+
+fn repair_parts_that_expired_sampled_traces_have_swayed(patience: &str) {
     let world = World::new(1);
     let policies = "policies: [{name: all, type: always_sample},\n  \
         {name: few, type: rate_limiting, rate_limiting: {spans_per_second: 9}}]";
     fs::write(world.path("policies.yaml"), policies).unwrap();
-    let mut up = world.up_live(
+    let mut up = world.up_live(&format!(
         "--input otlp-json --reach-time 300ms --lookback 3s --hold 0s --collectors 1 --assemblers 1 \
          --policies policies.yaml --export-limit 20 --retain-size 80MB --retain-sampled-size 1MB \
-         --sender-patience 1s",
-    );
+         {patience}",
+    ));
     let (mut round, mut first_pages) = (0, Vec::<std::path::PathBuf>::new());
     while round < 5 || first_pages.iter().any(|it| it.exists()) {
         round += 1;

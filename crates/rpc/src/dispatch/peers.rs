@@ -826,6 +826,25 @@ mod tests {
         assert!((1..2_000).contains(&hedged_millis), "{hedged_millis}");
     }
 
+    #[test]
+    fn a_change_is_confirmed_only_by_more_nodes_than_have_not_looked_at_the_stream() {
+        let changed = || CallError::StreamChanged("it has shrunk".into());
+        let reason = || "it is away".to_owned();
+        assert!(is_change_confirmed(&[changed()], 0) && !is_change_confirmed(&[changed()], 1));
+        assert!(!is_change_confirmed(&[], 0));
+        for other in
+            [CallError::Unreachable(reason()), CallError::Declined(reason()), CallError::TimedOut]
+        {
+            let errors = [other, changed(), changed()];
+            assert!(!is_change_confirmed(&errors[..2], 0), "{}", errors[0]);
+            assert!(
+                is_change_confirmed(&errors, 0) && !is_change_confirmed(&errors, 1),
+                "{}",
+                errors[0]
+            );
+        }
+    }
+
     #[tokio::test(start_paused = true)]
     async fn a_hedge_that_was_withdrawn_is_made_again() {
         assert_eq!(assemble(vec![500..1_500, 8_000..u128::MAX]).await.0, 1);

@@ -1,6 +1,7 @@
 //! Overlapping incidents whose truth is known, from a store through the index to a ledger. Each seed has its own incidents, wrong
 //! clocks, restarts and retention, a time in which the output stands still, and one in which senders drop their spans.
 
+mod bounds;
 mod calm;
 
 use std::ops::Range;
