@@ -8,10 +8,11 @@
 //! | HAProxy | HTTP 504, or a termination state if the response had begun |
 //! | Cloudflare | HTTP 524 |
 //! | Any proxy, as its gRPC client sees it | `UNAVAILABLE`, with the proxy's message or its HTTP status in the text |
+//! | MCP's clients and gateways | The JSON-RPC code -32001, or 408 in older versions |
 //!
-//! A status message is the wording of one library in one version, and so is `error.type`. Only the words for a timeout
-//! are looked for in them, on which libraries agree.
+//! `reasons.rs` reads what a failed call says in words.
 
+use crate::reasons::{Reasons, has_one_of};
 use crate::{GrpcStatus, Key, Value};
 
 /// Envoy's flags for the timeouts of a route or a try, of an idle stream, of a stream's length, and of a connection's.
@@ -19,8 +20,15 @@ const ENVOY_TIMEOUTS: [&[u8]; 4] = [b"UT", b"SI", b"UMSDR", b"DT"];
 /// Envoy's flags for a client that has closed its connection, or reset its stream.
 const ENVOY_CANCELLATIONS: [&[u8]; 2] = [b"DC", b"DR"];
 
+/// Envoy's flags for an upstream to which it could not connect, that has no healthy host, or whose circuit breaker is open.
+const ENVOY_UNSENT: [&[u8]; 3] = [b"UF", b"UH", b"UO"];
+/// The codes by which JSON-RPC protocols report a timeout, and a cancelled request.
+const RPC_TIMEOUTS: [i64; 3] = [-32_001, 408, 504];
+const RPC_CANCELLATION: i64 = -32_800;
+
 /// What [`Key::Ending`] may list.
-const WORDS: [&str; 5] = ["timeout", "cancelled", "by_proxy", "unanswered", "unavailable"];
+const WORDS: [&str; 7] =
+    ["timeout", "cancelled", "by_proxy", "unanswered", "unavailable", "unsent", "replied"];
 
 /// It lists this too if the span's peer, whose name was redacted, is one that the user has named as silent.
 pub const SILENT_PEER: &str = "silent_peer";
@@ -44,9 +52,12 @@ pub struct Ending {
     had_proxy_status: bool,
     was_unavailable: bool,
     had_silent_peer: bool,
-    /// What the [reasons](Self::read_reason) for its failure speak of.
-    blames_timeout: bool,
-    blames_cancellation: bool,
+    /// Whether it was never sent, if a proxy's flag or a receiver that has redacted it says so.
+    was_unsent: Option<bool>,
+    /// A proxy has noted something unusual about it, and may have answered it itself.
+    has_proxy_note: bool,
+    /// What its `error.type` and its [other reasons](Self::read_reason) say.
+    reasons: Reasons,
 }
 
 impl Ending {
@@ -57,29 +68,43 @@ impl Ending {
             (Key::RpcStatus, _) => {
                 self.has_rpc_status = true;
                 self.grpc_status = GrpcStatus::of(value).or(self.grpc_status);
+                self.read_code(value);
             }
             (Key::ErrorType, Value::Text(text)) => {
-                self.names_timeout |= has_one_of(text, &["timeout", "deadline"]);
-                self.names_cancellation |= has_one_of(text, &["cancel"]);
+                // Above zero, a number is rather an HTTP status.
+                if value.integer().is_none_or(|it| it < 0) {
+                    self.read_code(value);
+                }
+                if GrpcStatus::of(value).is_none() {
+                    self.reasons.read(text, &[]);
+                }
             }
             (Key::ResponseFlags, Value::Text(flags)) => {
                 let has =
                     |some: &[&[u8]]| flags.split(|&it| it == b',').any(|it| some.contains(&it));
                 self.read_proxy(has(&ENVOY_TIMEOUTS), has(&ENVOY_CANCELLATIONS));
+                self.was_unsent = self.was_unsent.or(has(&ENVOY_UNSENT).then_some(true));
+                self.has_proxy_note |= !matches!(flags, b"" | b"-");
             }
             // The first letter says which side has timed out (lower case) or hung up. The second says that the server
             // had the request by then: HAProxy was waiting for its headers, or passing its data on.
-            (Key::TerminationState, Value::Text(&[side, b'H' | b'D' | b'L', ..])) => {
-                self.read_proxy(matches!(side, b's' | b'c'), side == b'C');
+            (Key::TerminationState, Value::Text(&[side, step, ..])) => {
+                let had_request = matches!(step, b'H' | b'D' | b'L');
+                self.read_proxy(had_request && b"sc".contains(&side), had_request && side == b'C');
+                self.was_unsent = self.was_unsent.or(b"CQ".contains(&step).then_some(true));
+                self.has_proxy_note |= side != b'-';
             }
             (Key::Ending, Value::Text(words)) => {
-                let [timeout, cancelled, by_proxy, unanswered, unavailable] =
+                let [timeout, cancelled, by_proxy, unanswered, unavailable, unsent, replied] =
                     WORDS.map(|word| has_one_of(words, &[word]));
                 self.names_timeout |= timeout;
                 self.names_cancellation |= cancelled;
                 self.is_by_proxy |= by_proxy;
                 self.had_proxy_status |= unanswered;
                 self.was_unavailable |= unavailable;
+                self.was_unsent =
+                    (unsent || timeout || cancelled).then_some(unsent).or(self.was_unsent);
+                self.reasons.status = self.reasons.status.or(replied.then_some(500));
                 self.had_silent_peer |= has_one_of(words, &[SILENT_PEER]);
             }
             _ => {}
@@ -87,30 +112,21 @@ impl Ending {
     }
 
     /// Takes in a reason that a failed call gives: its status message, or the value of one of the [`EXCEPTION_KEYS`].
-    /// Words with a slash are left out, as a URL may well have `/cancel` or `?timeout=5s` in it. So are the names of
-    /// its peer, which may be called `cancellations`. `peer` has the values of the span's [`PEER_KEYS`].
+    /// `peer` has the values of the span's [`PEER_KEYS`], whose words are no reason.
     pub fn read_reason(&mut self, text: &[u8], peer: &[&[u8]]) {
-        self.blames_timeout |= has_one_of(text, &["timed out"]);
-        let pieces = text.split(u8::is_ascii_whitespace).filter(|it| !it.contains(&b'/'));
-        for word in pieces.flat_map(words_of) {
-            let is_timeout = has_one_of(word, &["timeout", "timedout", "deadline"]);
-            let is_cancellation = has_one_of(word, &["cancel", "aborterror"]);
-            if (is_timeout || is_cancellation) && !is_name_of(peer, word) {
-                self.blames_timeout |= is_timeout;
-                self.blames_cancellation |= is_cancellation;
-            }
-        }
+        self.reasons.read(text, peer);
     }
 
     /// Whether its reasons say that the caller has timed out, and that it has cancelled the call. After a status of failure
     /// they say neither, as they then quote the callee. After one of success, the caller was still reading the body.
     fn caller_gave_up(&self) -> [bool; 2] {
-        let has_failed_rpc = self.has_rpc_status && self.grpc_status != Some(GrpcStatus::Ok);
+        // Other protocols than gRPC have no agreed code for a timeout, so only the words can tell.
+        let has_failed_rpc = self.grpc_status.is_some_and(|it| it != GrpcStatus::Ok);
         let is_callers = !has_failed_rpc && self.http_status.is_none_or(|it| it < 400);
-        [self.blames_timeout && is_callers, self.blames_cancellation && is_callers]
+        [self.reasons.has_timeout && is_callers, self.reasons.has_cancellation && is_callers]
     }
 
-    /// The value of [`Key::Ending`] for a span with this status `message`. It has each sign that a callee may still be at work,
+    /// The value of [`Key::Ending`] for a span with this status `message`. It has each sign of whether a callee may still be at work,
     /// and nothing else. For most spans it is empty.
     pub fn in_words(&self, message: &[u8]) -> String {
         let has = |status| self.grpc_status == Some(status);
@@ -124,8 +140,19 @@ impl Ending {
             self.is_by_proxy,
             self.has_proxy_status(),
             self.is_unavailable(),
+            self.never_connected(),
+            self.http_status.is_none() && self.reply_status().is_some(),
         ];
         Vec::from_iter(WORDS.into_iter().zip(signs).filter(|it| it.1).map(|it| it.0)).join(",")
+    }
+
+    /// Takes in the code or the name of an error.
+    fn read_code(&mut self, value: Value<'_>) {
+        let (code, name) =
+            (value.integer(), if let Value::Text(text) = value { text } else { &[] });
+        self.names_timeout |= code.is_some_and(|it| RPC_TIMEOUTS.contains(&it))
+            || has_one_of(name, &["timeout", "deadline"]);
+        self.names_cancellation |= code == Some(RPC_CANCELLATION) || has_one_of(name, &["cancel"]);
     }
 
     fn read_proxy(&mut self, is_timeout: bool, is_cancelled: bool) {
@@ -137,6 +164,30 @@ impl Ending {
     /// The HTTP status. Browsers and Envoy write 0 if there was no response.
     pub fn http_status(&self) -> Option<i64> {
         self.http_status
+    }
+
+    /// The HTTP status, or else the one that its reasons quote. Beside a timeout, a number may as well be its length.
+    pub fn reply_status(&self) -> Option<i64> {
+        let Reasons { status, has_timeout, has_cancellation, .. } = self.reasons;
+        self.http_status.or(status.filter(|_| !has_timeout && !has_cancellation))
+    }
+
+    /// Whether no attempt of the call has reached a server, so that no span of its callee can come.
+    pub fn never_connected(&self) -> bool {
+        let has_no_reply = match self.grpc_status {
+            Some(status) => {
+                matches!(status, GrpcStatus::Unavailable | GrpcStatus::DeadlineExceeded)
+            }
+            None => matches!(self.http_status, None | Some(0 | 502 | 503)),
+        };
+        has_no_reply
+            && !self.is_by_proxy
+            && self.was_unsent.unwrap_or(self.reasons.never_connected())
+    }
+
+    /// Whether Envoy or HAProxy has noted something unusual about the request, as when it has turned that away.
+    pub fn has_proxy_note(&self) -> bool {
+        self.has_proxy_note
     }
 
     /// The status of a gRPC or Connect call.
@@ -165,7 +216,7 @@ impl Ending {
 
     /// Whether it has an HTTP status by which a proxy says that it, or its client, has stopped waiting.
     pub fn has_proxy_status(&self) -> bool {
-        self.had_proxy_status || matches!(self.http_status, Some(499 | 504 | 524))
+        self.had_proxy_status || matches!(self.reply_status(), Some(499 | 504 | 524))
     }
 
     /// Whether more than an HTTP status says that it has timed out or was cancelled. Any server may send such a status.
@@ -186,13 +237,13 @@ impl Ending {
     pub fn is_unavailable(&self) -> bool {
         self.was_unavailable
             || self.grpc_status == Some(GrpcStatus::Unavailable)
-            || matches!(self.http_status, Some(502 | 503))
+            || matches!(self.reply_status(), Some(502 | 503))
     }
 
     /// Whether it [is unavailable](Self::is_unavailable), and the span's status `message` or another reason gives a timeout as the cause.
     pub fn is_unavailable_by_timeout(&self, message: &[u8]) -> bool {
         self.is_unavailable()
-            && (self.blames_timeout || has_one_of(message, &["timeout", "timed out", " 504"]))
+            && (self.reasons.has_timeout || has_one_of(message, &["timeout", "timed out", " 504"]))
     }
 
     /// Whether it has the word [`SILENT_PEER`].
@@ -206,23 +257,6 @@ impl Ending {
             || matches!(self.http_status, Some(400..499));
         is_refused && !self.is_by_proxy
     }
-}
-
-fn words_of(text: &[u8]) -> impl Iterator<Item = &[u8]> {
-    text.split(|it| !it.is_ascii_alphanumeric() && !b"-_".contains(it))
-}
-
-/// Whether `word` is part of a name of the `peer`. The bare words of libraries never are, since a URL may have those too.
-fn is_name_of(peer: &[&[u8]], word: &[u8]) -> bool {
-    let is_word = |it: &[u8]| it.eq_ignore_ascii_case(word);
-    !["timeout", "deadline", "canceled", "cancelled"].iter().any(|it| is_word(it.as_bytes()))
-        && peer.iter().copied().flat_map(words_of).any(is_word)
-}
-
-/// Whether `text` contains one of `words`, in upper or lower case.
-fn has_one_of(text: &[u8], words: &[&str]) -> bool {
-    let has = |word: &[u8]| text.windows(word.len()).any(|it| it.eq_ignore_ascii_case(word));
-    words.iter().any(|word| has(word.as_bytes()))
 }
 
 #[cfg(test)]
@@ -264,6 +298,9 @@ mod tests {
             "http.response.status_code=200 haproxy.termination_state=sD--",
             "http.response.status_code=504.0",
             "rpc.response.status_code=DEADLINE_EXCEEDED",
+            "rpc.jsonrpc.error_code=-32001",
+            "rpc.response.status_code=SERVER_TIMEOUT",
+            "error.type=-32001",
             "error.type=java.net.SocketTimeoutException",
         ] {
             assert_eq!(ending(tags), [true, false, false], "{tags}");

@@ -67,6 +67,12 @@ keys! {
     MessagingOperation: b"messaging.operation.type" | b"messaging.operation",
     /// A queue or a topic.
     Destination: b"messaging.destination.name" | b"messaging.destination",
+    /// What the names of several queues or topics have in common, such as `gates/{id}`.
+    DestinationTemplate: b"messaging.destination.template",
+    /// Whether a queue lasts only as long as its connection.
+    TemporaryDestination: b"messaging.destination.temporary" | b"messaging.temp_destination",
+    /// Whether a queue has no name, or one that was generated.
+    AnonymousDestination: b"messaging.destination.anonymous",
     /// The group to which a consumer belongs.
     ConsumerGroup: b"messaging.consumer.group.name" | b"messaging.kafka.consumer.group",
     /// The name of the service that is called.
@@ -79,6 +85,20 @@ keys! {
     PeerAddress: b"network.peer.address" | b"net.sock.peer.addr" | b"net.peer.ip",
     /// The port at the other end of a connection.
     PeerPort: b"network.peer.port" | b"net.sock.peer.port",
+    /// OpenTracing's name of the host at the other end. Its tags are keys of their own, as rules and policies never took them for synonyms.
+    OpenTracingHost: b"peer.hostname",
+    /// OpenTracing's address of that host, which may have a port or be a URL.
+    OpenTracingAddress: b"peer.address",
+    /// OpenTracing's IPv4 address of that host, which may be a number.
+    OpenTracingIpv4: b"peer.ipv4",
+    /// OpenTracing's IPv6 address of that host.
+    OpenTracingIpv6: b"peer.ipv6",
+    /// OpenTracing's port of that host.
+    OpenTracingPort: b"peer.port",
+    /// OpenTracing's queue or topic.
+    OpenTracingDestination: b"message_bus.destination",
+    /// OpenTracing's kind of database.
+    OpenTracingDbType: b"db.type",
     /// The address of the client behind all proxies.
     ClientAddress: b"client.address" | b"http.client_ip",
     /// The environment of a resource, such as `production`.

@@ -9,6 +9,7 @@
 //! - A [`Value`] reads a number in any of its forms.
 //! - A [`GrpcStatus`] is known by its number or its name.
 //! - An [`Ending`] adds up the attributes that say how a request ended, including a proxy's word that it has timed out.
+//! - [`without_ids`] gives the same name for queues or hosts that differ only in an ID.
 //! - [`without_stamped`] leaves out the attributes that a receiver has added, which do not count when spans are compared.
 //! - [`duration_nanos`] and [`is_possible_time`] tell a time that is missing, or in the wrong unit.
 //!
@@ -27,7 +28,9 @@
 
 mod ending;
 mod grpc;
+mod ids;
 mod key;
+mod reasons;
 mod renamed;
 mod stamp;
 mod times;
@@ -35,6 +38,7 @@ mod value;
 
 pub use ending::{EXCEPTION_KEYS, Ending, PEER_KEYS, SILENT_PEER};
 pub use grpc::GrpcStatus;
+pub use ids::without_ids;
 pub use key::{Key, synonyms};
 pub use renamed::{is_header, names_of_the_same_data, with_other_prefixes};
 pub use stamp::{STAMP, without_stamped};
