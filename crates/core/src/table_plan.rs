@@ -215,6 +215,9 @@ pub struct TableSummary {
     /// While rows [wait for senders](TablePlan::settles), about the size of their spans.
     #[serde(default)]
     pub held_bytes: u64,
+    /// When the first error of the oldest held trace entered.
+    #[serde(default)]
+    pub held_since: Option<LogicalTime>,
 }
 crate::growable!(TableSummary);
 
@@ -267,6 +270,7 @@ impl TableSummary {
             is_degraded: self.is_degraded || more.is_degraded,
             has_deferred: self.has_deferred || more.has_deferred,
             held_bytes: self.held_bytes.saturating_add(more.held_bytes),
+            held_since: self.held_since.into_iter().chain(more.held_since).min(),
         }
     }
 }

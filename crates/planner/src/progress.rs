@@ -30,6 +30,8 @@ pub struct Progress {
     pub windows_open: u64,
     /// How many traces are held because they do not seem to be over.
     pub held: u64,
+    /// How long ago the first error of the oldest of those entered, in milliseconds of logical time.
+    pub held_millis: u64,
     /// How far back the log of requests reaches, if it is too small for the lookback.
     pub shortened_lookback: Option<Duration>,
     /// How the log of requests is doing for room, if there is one.
@@ -96,6 +98,10 @@ impl Planner {
             waits: self.waits.values().cloned().collect(),
             windows: self.stored_windows().0,
             held: self.table.held,
+            held_millis: self
+                .table
+                .held_since
+                .map_or(0, |it| self.cuts.indexed_until.logical.since(it)),
             shortened_lookback: self
                 .stored
                 .as_ref()

@@ -170,6 +170,8 @@ pub struct Counts {
     pub open_ended: u64,
     /// Traces that are held now because they are still arriving. This is not a total.
     pub arriving: u64,
+    /// How long ago the first error of the oldest of those entered. [`ClusterStatus::oldest_error_seconds`] leaves held traces out.
+    pub held_millis: u64,
     /// Spans that came after their trace was output.
     pub late_spans: u64,
     /// Traces without an error that a sampling policy has kept. No count above includes them.
@@ -218,6 +220,7 @@ impl Counts {
             reasons: Reasons(by_doubt),
             open_ended,
             arriving,
+            held_millis: 0,
             late_spans,
             sampled_traces: output.sampled_traces,
             shed_traces: output.shed_traces,
@@ -419,10 +422,20 @@ pub struct Sample {
     pub time_millis: u64,
     /// The greatest age that the oldest error had during the second.
     pub oldest_error_seconds: f64,
+    /// The age of the oldest held trace at the end of the second, from its first error.
+    #[serde(default)]
+    pub held_seconds: f64,
     /// The rate at which spans were read.
     pub spans_per_second: f64,
     /// The rate at which traces were output.
     pub traces_per_second: f64,
+}
+
+impl Sample {
+    /// The age of the oldest error that was not output, whether or not its trace was held.
+    pub fn longest_wait_seconds(&self) -> f64 {
+        self.oldest_error_seconds.max(self.held_seconds)
+    }
 }
 
 /// One receiver, as its reports in the log of requests show it.

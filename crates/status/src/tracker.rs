@@ -94,8 +94,9 @@ impl Tracker {
         if let Some(output_until) = progress.output_until {
             self.merge_age(output_until.into(), 0.0);
         }
-        let Progress { output, held, windows, windows_open, .. } = *progress;
-        self.merge_counts(Counts::new(streams, output, held, windows, windows_open));
+        let Progress { output, held, held_millis, windows, windows_open, .. } = *progress;
+        let counts = Counts::new(streams, output, held, windows, windows_open);
+        self.merge_counts(Counts { held_millis, ..counts });
     }
 
     /// Merges the answer of another assembler, which was asked at `asked_at`.
@@ -122,6 +123,7 @@ impl Tracker {
         self.history.push_back(Sample {
             time_millis: now_millis(),
             oldest_error_seconds: (peak * 1e3).round() / 1e3,
+            held_seconds: counts.held_millis as f64 / 1e3,
             spans_per_second: rate(counts.spans, before.spans),
             traces_per_second: rate(counts.traces, before.traces),
         });

@@ -314,6 +314,7 @@ mod tests {
         let settings = Settings::new(Bounds { reach, lookback: None }, vec![]);
         Progress {
             held: 0,
+            held_millis: 0,
             shortened_lookback: None,
             log: Default::default(),
             settings,

@@ -207,6 +207,11 @@ impl Holds {
         self.groups.values().map(|group| group.rows).sum()
     }
 
+    /// When the first error of the oldest held row entered.
+    pub fn held_since(&self, window: &Window) -> Option<LogicalTime> {
+        self.groups.keys().find(|(_, block)| !window.unowned.contains_key(block)).map(|it| it.0)
+    }
+
     /// How many rows are held, as their first error is owned, and a time before which no hold of theirs runs out.
     pub fn held(&self, window: &Window) -> (u64, Option<LogicalTime>) {
         let held =

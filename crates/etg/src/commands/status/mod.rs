@@ -7,7 +7,7 @@ use std::fmt::Write;
 
 use anyhow::{Result, ensure};
 use etg_status::words::{seconds, several};
-use etg_status::{ClusterStatus, Condition, Observer, STORE_TIMEOUT};
+use etg_status::{ClusterStatus, Condition, Observer, STORE_TIMEOUT, Sample};
 use etg_store::{Manifest, Store, StoreError};
 use tokio::time::timeout;
 use unicode_width::UnicodeWidthStr;
@@ -132,9 +132,9 @@ fn describe(status: &ClusterStatus, all: bool, width: usize) -> Result<String, s
     Ok(text)
 }
 
-/// The longest wait in each interval of the history, as a row of bars.
+/// The longest wait in each interval of the history, as a row of bars. A held trace waits too.
 fn wait_plot(status: &ClusterStatus, width: usize) -> Option<String> {
-    let waits: Vec<_> = status.history.iter().map(|sample| sample.oldest_error_seconds).collect();
+    let waits = Vec::from_iter(status.history.iter().map(Sample::longest_wait_seconds));
     let peak = waits.iter().copied().reduce(f64::max)?;
     let stretches = waits.chunks(waits.len().div_ceil(width.saturating_sub(52).clamp(1, 60)));
     let height = |waits: &[f64]| waits.iter().copied().fold(0.0, f64::max) / peak.max(2.0);

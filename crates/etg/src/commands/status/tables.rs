@@ -121,6 +121,10 @@ pub fn figures(status: &ClusterStatus) -> Vec<(&'static str, String)> {
         unless_none(counts.late_spans, format!(", {}", several(counts.late_spans, "late span"))),
     );
     let mut figures = vec![("Oldest error", oldest), ("Read", read), ("Output", output)];
+    if counts.arriving > 0 && counts.held_millis > 0 {
+        let (traces, age) = (several(counts.arriving, "trace"), counts.held_millis as f64 / 1e3);
+        figures.push(("Held", format!("{traces}, for up to {} since the error", seconds(age))));
+    }
     figures.extend(trace_states(counts).map(|states| ("Traces", states)));
     if counts.sampled_traces > 0 || !status.matches.policies.is_empty() {
         let shed =

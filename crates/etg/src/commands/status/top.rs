@@ -130,7 +130,7 @@ impl Screen {
         frame.render_widget(summary, top);
         let halves = Layout::horizontal([Constraint::Fill(1); 2]);
         let [left, right] = plots.layout(&halves);
-        self.plot(frame, left, "Wait", Color::Yellow, 2.0, |sample| sample.oldest_error_seconds);
+        self.plot(frame, left, "Wait", Color::Yellow, 2.0, Sample::longest_wait_seconds);
         self.plot(frame, right, "Spans/s", Color::Cyan, 1.0, |sample| sample.spans_per_second);
 
         let tables = [tables::streams(&self.status), tables::nodes(&self.status, false)];

@@ -114,6 +114,8 @@ fn a_held_trace_is_shown_at_once_and_counts_once_also_after_a_restart_or_a_rebui
     assert_eq!(String::from_utf8(download).unwrap().matches("spanId").count(), 2);
     world.await_status("a held trace", |status| status["counts"]["arriving"] == 1);
     assert!(printed(&world, "status").contains("0 complete, 1 still arriving"));
+    world.await_status("its age", |status| status["counts"]["held_millis"].as_u64() >= Some(3_000));
+    assert!(printed(&world, "status").contains("1 trace, for up to "));
     up.runs_until("the metric", || leader_metrics(&world).contains("etg_traces_arriving 1.0\n"));
 
     // A newer snapshot, whose parent is missing. The index is restarted in between.
