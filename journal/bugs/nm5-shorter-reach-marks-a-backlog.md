@@ -1,6 +1,6 @@
 # NM5. A shorter reach soon after a restart marks whole traces
 
-**Status:** open
+**Status:** fixed in version 15
 
 **Found by** an independent check of the page and the operator's tools.
 
@@ -8,6 +8,6 @@
 
 **Cause.** `was_hurried` in `table/src/row.rs` does not ask for how long a pending trace has been quiet.
 
-**Fix.** None has been tried.
+**Fix.** A trace that had been quiet for the old reach when the new one was adopted is not marked. By then all spans have entered that were due.
 
-**Tests.** The case NM5, which is an expected failure.
+**Tests.** The case NM5.
