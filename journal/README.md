@@ -28,6 +28,7 @@ was doing other work too. Every answer was right.
 - [Changing the settings](reconfigure.md): a log of requests in the store, and the larger of old and new until the old has passed.
 - [Settings one by one](settings-one-by-one.md): a command changes only the settings that it names.
 - [What a trace is called](what-a-trace-is-called.md): learning decides only how long it waits. Proxies, delayed jobs, open ends that were excused, and why learning is not made faster.
+- [Which spans to await](which-spans-to-await.md): every span has a signature, what usually comes decides the mark, and what comes late decides the wait.
 - [Whole traces, measured](whole-traces-measured.md): the real program on real SDKs, beside `tail_sampling`, and what holding costs.
 - [Where to hold a trace](where-to-hold.md): in the assemblers, as a list that each window hands on to the next. The next entry replaces it.
 - [A table of traces](table-of-traces.md): with a reach in time, each shard is a fold over the plans, and a window costs what is new in it.

@@ -981,3 +981,15 @@ It also tried to refute the arguments that no fix is possible. It accepted those
 | The reference's records | A span of over 16 MiB no longer makes its record malformed, unless that is due to its name. It must be output in its place, with any content. In Kafka, JSON after a torn request is read too |
 | `hold`'s sentence for `undecodable_span` | It has the new words, which also cover a span that was cut short |
 | `copy_lag`'s and `records`' unit tests | They set a new field, and run for one more delimiter. The assertions are the same |
+
+## With the new rules on which spans to await
+
+Each of the first three demanded what [the new rules](which-spans-to-await.md) set out to change.
+
+| Test | Change |
+|---|---|
+| The script `a_held_trace_goes_on_awaiting_a_peer_that_has_ceased_to_be_usual` | It demands 21 marks in place of 20. The further trace lacks its server span, and had to be unmarked before |
+| The checker `a_doubtful_excuse_is_marked_truthfully` | It also accepts `not_awaited` on a trace that lacks the server span of an answered call, if eight earlier traces have had such a span. It accepted `hold_expired` on the same terms |
+| The hold's `the_parent_of_an_entry_span_is_awaited_until_…` | It demanded that a parent within a process is never excused. It now demands that the verdict `Excused` does so, and `Usual` does not |
+| The hold's `sorted_clues_show_the_open_ends_that_outlines_do` and `awaited_either_way` | Ported to the new clues. The first compares one more sign, under two more verdicts |
+| The planted bugs of learning and of open ends | Moved with their code |

@@ -471,11 +471,15 @@ plant copies-are-late 'copies_neither_prolong a_copy_after_the_lookback' \
 plant released-trace-is-not-watched a_span_within_the_lookback \
     'self.active_in > self.released_in.filter(|_| plan.settings.bounds.lookback.is_none())' 'false'
 
-file=planner/src/learning.rs
+file=planner/src/learning/mod.rs
 plant nothing-is-learned 'silence_the_sample_has_confirmed a_caller_from_outside a_peer_that_sends_no awaits_a_peer_whose second_consumer_group' \
-    'history.judge(signature.awaited())' 'None'
+    'history.judge(signature.awaited(), now)' 'None'
 plant new-excuse-releases-nothing as_soon_as_its_open_end \
     'has_changed && verdict.is_some_and(Verdict::excuses)' 'false'
+file=planner/src/learning/history.rs
+plant failing-traces-revoke-what-is-usual of_a_failing_pod_is_marked \
+    'is_within(ANSWERS_COUNT_MILLIS, self.usual_at, now)' 'self.witnesses().usually_have() && !self.has_waited_in_vain()'
+plant a-late-span-brings-no-wait-back until_one_span_is_late 'tally.was_late' 'false'
 plant excuse-needs-no-confirming that_the_sample_has_missed \
     'self.drawn < Draw::CONFIRMING_WEIGHT' 'false'
 plant one-answer-is-not-stored a_single_answer_is_remembered \
@@ -488,6 +492,7 @@ plant new-leader-forgets-the-sample is_awaited_by_a_new_leader \
     'Recent { traces: answered, answered }' 'Recent::default()'
 
 file=assembler/src/table/sampling.rs
+plant a-call-counts-only-after-the-hold for_one_call_in_three 'signature.awaited().may_be_implied()' 'false'
 plant nothing-is-sampled 'only_in_healthy_traces that_most_healthy_traces_have' \
     '(plan.settings.hold.is_some(), Wanted::default())' '(false, Wanted::default())'
 plant quiet-failures-speak-for-busy-times after_the_traffic_has_ebbed \
@@ -511,7 +516,7 @@ file=collector/src/reply.rs
 plant slow-pull-begins-anew longer_than_a_call_goes_on \
     'self.started.elapsed() > FETCHING_TIME_MAX' 'false'
 
-file=hold/src/open_ends.rs
+file=hold/src/examine.rs
 plant late-answers-teach-nothing 'a_late_callee_revokes late_parents_revoke' \
     'lacks.extend(further.into_iter().chain(below_messages))' 'lacks.clear()'
 plant only-the-first-call-is-remembered whichever_call \
@@ -519,10 +524,11 @@ plant only-the-first-call-is-remembered whichever_call \
 plant only-excused-ends-are-remembered before_any_excuse \
     'count == 0' 'count == 0 && verdict.is_some_and(Verdict::excuses)'
 plant rare-parent-is-not-marked 'that_seldom_comes that_came_just_once' \
-    'self.has_doubtful_excuse |= is_doubted(kind, verdict)' 'self.has_doubtful_excuse |= false'
+    'self.found.signs.add(kind, verdict, count)' '{ let fate = self.found.signs.add(kind, verdict, count); self.found.signs.has_doubtful_excuse = false; fate }'
 plant entry-awaits-no-parent 'whose_parent_usually_comes inside_and_outside a_slow_parent_is_awaited' \
-    'entry.is_some_and(|it| it.is_from_outside)' 'entry.is_some()'
-plant excused-ends-pass-for-complete a_silent_peer_is_not_awaited 'count < expected(Some(kind), None)' 'false'
+    'span.entry.is_some_and(|it| it.is_from_outside)' 'span.entry.is_some()'
+file=hold/src/expectation.rs
+plant excused-ends-pass-for-complete a_silent_peer_is_not_awaited 'count < expected(kind, None)' 'false'
 
 file=hold/src/outline.rs
 plant a-proxy-excuses-its-timeouts 'had_behind_the_proxy behind_the_proxy_revokes although_their_clock_is_wrong' \
@@ -538,7 +544,7 @@ file=core/src/learned.rs
 plant late-callees-are-never-usual have_all_been_late_records \
     'signature.awaited() != Awaited::Consumer' 'signature.awaited() == Awaited::Parent'
 
-file=planner/src/learning.rs
+file=planner/src/learning/history.rs
 plant pieces-pass-for-traces too_large_to_pull \
     'tally.is_unsure' 'false'
 
@@ -895,7 +901,7 @@ plant a-leader-recalls-no-answers outlives_a_fault_at_any_moment \
 file=assembler/src/table/examining.rs
 plant late-answers-are-not-recorded in_different_late_records_add_up 'gained.is_empty()' \
     'gained.iter().for_each(|(&it, &most)| tallies.add_late_answer(it, most)) == ()'
-file=hold/src/open_ends.rs
+file=hold/src/messages.rs
 plant only-a-message-is-named a_span_below_its_message 'lacks[1].len() >= LACKS_MAX' 'true'
 file=table/src/row.rs
 plant a-stop-uses-up-the-lookback lasted_through_a_stop 'outages.stops.is_empty()' 'true'

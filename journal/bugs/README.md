@@ -596,11 +596,11 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md).
 | SD6 | [An exporter reports a loss again after a restart](sd6-loss-is-reported-again-after-a-restart.md) | open |
 | SD7 | [A whole trace is held and marked if a timeout's only server span is short](sd7-short-server-span-leaves-a-timeout-open.md) | open |
 |  | [A client counts as heard later than it was if the kernel's ticks lag](ticks-lag-behind-the-clock.md) | probably fixed |
-| NV1 | [An attempt that has panicked ends the wait for its retry](nv1-panic-passes-for-a-success.md) | open |
-| NV2 | [An attempt on a host whose clock is ahead ends the wait for its retry](nv2-first-attempt-with-a-fast-clock.md) | open |
-| NV3 | [An attempt with its call's ID ends the wait for its retry](nv3-attempts-share-their-calls-id.md) | open |
-| NV4 | [A whole trace is held if a client leaves a proxy during a download](nv4-download-is-broken-off.md) | open |
-| NV5 | [A whole trace is held if two attempts have the same missing parent](nv5-attempts-behind-a-proxy.md) | open |
+| NV1 | [An attempt that has panicked ends the wait for its retry](nv1-panic-passes-for-a-success.md) | fixed |
+| NV2 | [An attempt on a host whose clock is ahead ends the wait for its retry](nv2-first-attempt-with-a-fast-clock.md) | fixed |
+| NV3 | [An attempt with its call's ID ends the wait for its retry](nv3-attempts-share-their-calls-id.md) | fixed |
+| NV4 | [A whole trace is held if a client leaves a proxy during a download](nv4-download-is-broken-off.md) | fixed |
+| NV5 | [A whole trace is held if two attempts have the same missing parent](nv5-attempts-behind-a-proxy.md) | fixed |
 | NW2, NW3 and NW5 | [Error rules missed in silence](nw2-advice-escapes-a-pattern.md) | fixed |
 | NW1 and NW4 | [Valid JSON in Kafka was skipped](nw1-span-on-each-line.md) | fixed |
 | | [Span files beside a receiver were never read, and a collector took its port](files-and-ports-beside-a-receiver.md) | fixed |
@@ -608,4 +608,4 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md).
 | NM4 | [An alert that has fired since a backup never resolves after its restore](nm4-alert-outlives-a-restore.md) | open |
 | NM3 | [After a rollback, an alert resolves under another key](nm3-rollback-changes-the-group-key.md) | open |
 | NM1 | [A sampled trace that fails and is held is listed twice](nm1-sampled-and-held.md) | open |
-| NM5 | [A shorter reach soon after a restart marks whole traces](nm5-shorter-reach-marks-a-backlog.md) | open |
+| NM5 | [A shorter reach soon after a restart marks whole traces](nm5-shorter-reach-marks-a-backlog.md) | fixed |

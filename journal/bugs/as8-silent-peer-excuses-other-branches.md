@@ -18,3 +18,5 @@ The calls are now searched by their times, which also removes the cap of 256 of 
 **Tests.** The hold's `a_silent_peer_excuses_no_parent_that_an_unanswered_call_beside_it_may_lead_to`, `a_span_behind_another_peer_does_not_answer_an_abandoned_call_to_a_proxy` and `any_number_of_calls_to_a_silent_proxy_excuse_the_parents_behind_it`.
 
 **What remains.** If only the client span in `cart` is late, and its server span has come, nothing tells the trace from one in which the bank is a proxy. It leaves as open-ended.
+
+**Since version 15**, such a trace [is marked, or earlier traces decide](../which-spans-to-await.md#shapes-with-two-readings).

@@ -15,3 +15,5 @@
 **What remains.** This is a judgement from the shape of a trace. A POST to a registry that ends in the second half of the producer's span counts as a consumer, as it did in version 13, unless the messaging system rules that out ([NY3](ny3-registry-counts-as-consumer.md)). A plain worker beneath a request that looks like a side call still shows this bug.
 
 **Tests.** The hold's `a_plain_server_span_beneath_the_call_that_has_sent_a_message_is_its_consumer`.
+
+**Since version 15**, such a trace [is marked, or earlier traces decide](../which-spans-to-await.md#shapes-with-two-readings).

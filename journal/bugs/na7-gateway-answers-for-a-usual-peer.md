@@ -12,6 +12,6 @@
 
 **Why no fix is possible.** Take two histories with the same healthy traces and the same client span with 429. In one a gateway has answered. In the other the peer has, and its span enters 14 s later. After the reach, `etg` has the same input from both. To release the first trace then is to release the second without its span.
 
-**What bounds it.** Once ten failing traces have lacked the peer's span, it is no longer awaited.
+**What bounds it.** Once ten failing traces have lacked the peer's span, it is no longer awaited. Since version 15 the later traces are marked all the same, as they look like [those of a failing pod](../which-spans-to-await.md).
 
 **Tests.** The case NA7 in `lab/checks` is expected to fail.

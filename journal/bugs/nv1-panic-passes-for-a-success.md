@@ -1,6 +1,6 @@
 # NV1. An attempt that has panicked ends the wait for its retry
 
-**Status:** open
+**Status:** fixed in version 15
 
 **Found by** an independent check of the core.
 
@@ -8,6 +8,6 @@
 
 **Cause.** `hold/src/conventions.rs` and `outline.rs` take a missing status for a success.
 
-**Fix.** None has been tried.
+**Fix.** A server span is a success only if it has no exception event, and has a status where its protocol has one. See [which spans to await](../which-spans-to-await.md).
 
-**Tests.** The case NV1, which is an expected failure.
+**Tests.** The case NV1, and the hold's `a_quick_attempt_is_a_success_only_with_a_status_and_without_an_exception`.

@@ -1,6 +1,6 @@
 # NV2. An attempt on a host whose clock is ahead ends the wait for its retry
 
-**Status:** open
+**Status:** fixed in version 15
 
 **Found by** an independent check of the core.
 
@@ -8,6 +8,6 @@
 
 **Cause.** `hold/src/served.rs` compares the two hosts' clocks, unless the status invites a retry.
 
-**Fix.** None has been tried.
+**Fix.** A short failure ends the wait by its clock only if the call's server spans together last as long as the call. See [which spans to await](../which-spans-to-await.md).
 
-**Tests.** The case NV2, which is an expected failure.
+**Tests.** The case NV2, and the hold's `a_short_failure_is_not_the_last_attempt_by_its_clock_alone`.

@@ -1,6 +1,6 @@
 # NV4. A whole trace is held if a client leaves a proxy during a download
 
-**Status:** open
+**Status:** fixed in version 15
 
 **Found by** an independent check of the core.
 
@@ -8,6 +8,6 @@
 
 **Cause.** `hold/src/served.rs` lets no quick success end a proxy's wait, as that may be a call for authorization. By reading, this came with 20415443.
 
-**Fix.** None has been tried.
+**Fix.** A quick success ends a proxy's wait too if the proxy has a status of success, as it has then begun to pass a reply on. See [which spans to await](../which-spans-to-await.md).
 
-**Tests.** The case NV4, which is an expected failure.
+**Tests.** The case NV4, and the hold's `a_proxy_whose_client_leaves_during_a_download_awaits_no_further_attempt`.

@@ -17,3 +17,5 @@
 **What remains.** With another system, RabbitMQ included, such a POST has the same spans as a delivery by HTTP, which the cases of NA4 send.
 
 **Tests.** The hold's `no_plain_server_span_beneath_a_request_consumes_what_consumers_must_fetch`.
+
+**Since version 15**, such a trace [is marked, or earlier traces decide](../which-spans-to-await.md#shapes-with-two-readings).

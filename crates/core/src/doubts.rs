@@ -82,7 +82,7 @@ impl fmt::Display for Doubt {
             }
             Self::ReachShortened => "the reach was shortened while it was under way",
             Self::NotAwaited => {
-                "it was output without a span, which was not awaited as earlier failing traces have lacked it too"
+                "it was output without a span, which was not awaited as earlier traces have lacked it too"
             }
         })
     }

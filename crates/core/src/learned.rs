@@ -16,6 +16,14 @@
 //! called under heavy traffic. So an excuse is [unconfirmed](Verdict::Unconfirmed), and its traces are marked, until the
 //! lack has been seen in enough traces that were [drawn](Draw) at random, failing or not.
 //!
+//! Some spans are not awaited at first: the server span of a call that got its reply, and the [follow-up](Awaited::FollowUp) of
+//! any other span. Whether those usually come decides the mark, and whether they ever come late decides the wait.
+//!
+//! | | Waiting has brought some, or has not been tried | Waiting has been in vain |
+//! |---|---|---|
+//! | They usually come | [`Verdict::Usual`]: awaited, and then marked | [`Verdict::Lossy`]: marked at once |
+//! | They often do not | [`Verdict::Slow`] if one came late: awaited, and not marked | [`Verdict::Answered`]: neither |
+//!
 //! # Invariants
 //!
 //! - A window decides by the verdicts that its plan names, and by nothing else that was learned. So tallies may be lost
@@ -49,24 +57,62 @@ pub enum Awaited {
     Consumer,
     /// A server span behind the peer of a call, which is then a proxy that sends no span of its own.
     Behind,
+    /// The parent of a span within its process, which a filter may have dropped.
+    LocalParent,
+    /// A child that runs elsewhere or outlives its parent, where that parent is no call and no message.
+    FollowUp,
+}
+
+impl Awaited {
+    /// Whether it is a parent of either kind.
+    pub fn is_parent(self) -> bool {
+        matches!(self, Self::Parent | Self::LocalParent)
+    }
+
+    /// Whether a trace may have to wait for it although nothing in that trace says that it is unfinished.
+    pub fn may_be_implied(self) -> bool {
+        matches!(self, Self::Callee | Self::FollowUp)
+    }
 }
 
 /// Stands for all open ends that are alike: the parents of one endpoint, the calls to one peer, or the messages to
 /// one destination. It has an [`Awaited`] in its lowest two bits, and a hash of those names in the others.
+///
+/// Stores have signatures with all four values of those bits. So the last two kinds also have their highest 20 bits set.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Signature(u64);
 
 impl Signature {
+    const FURTHER_KINDS: u64 = !(u64::MAX >> 20);
+
     /// The signature of the open ends that await this kind of span and have these `names`.
     #[inline]
     pub fn new(awaited: Awaited, names: [&[u8]; 2]) -> Self {
         let hash = names.iter().fold(0, |seed, name| xxh3_64_with_seed(name, seed));
-        Self(hash << 2 | awaited as u64)
+        Self::of_hash(awaited, hash)
+    }
+
+    /// The same for names that have this `hash`.
+    #[inline]
+    pub fn of_hash(awaited: Awaited, hash: u64) -> Self {
+        let bits = hash << 2 | awaited as u64 & 3;
+        Self(match awaited {
+            Awaited::LocalParent | Awaited::FollowUp => bits | Self::FURTHER_KINDS,
+            _ if bits >= Self::FURTHER_KINDS => bits & u64::MAX >> 1,
+            _ => bits,
+        })
+    }
+
+    /// A further signature of this kind, for those of its open ends that also have this `name`.
+    pub fn variant(self, awaited: Awaited, name: &[u8]) -> Self {
+        Self::new(awaited, [name, &self.0.to_le_bytes()])
     }
 
     /// The kind of span that it awaits.
     pub fn awaited(self) -> Awaited {
         match self.0 & 3 {
+            0 if self.0 >= Self::FURTHER_KINDS => Awaited::LocalParent,
+            1 if self.0 >= Self::FURTHER_KINDS => Awaited::FollowUp,
             0 => Awaited::Parent,
             1 => Awaited::Callee,
             2 => Awaited::Consumer,
@@ -81,12 +127,12 @@ impl Signature {
 
     /// Stands for all signatures of this kind whose verdicts [lengthened a wait](Verdict::lengthens), and were forgotten for lack of room.
     pub fn of_forgotten(awaited: Awaited) -> Self {
-        Self(awaited as u64)
+        Self::of_hash(awaited, 0)
     }
 
     /// Whether it stands for [those that were forgotten](Self::of_forgotten).
     pub fn is_of_forgotten(self) -> bool {
-        self == Self::of_forgotten(self.awaited())
+        self.0 <= 3
     }
 
     /// The signature whose excuse an answer to this one calls into question: itself, or the peer that it is behind.
@@ -114,6 +160,11 @@ pub enum Verdict {
     Rare,
     /// Its span has not been seen, but the sample may have missed it. It is not awaited, and a trace without it is marked.
     Unconfirmed,
+    /// It would be [usual](Self::Usual), but those that were missing have never come. After a reply it is not awaited, and
+    /// a trace without it is marked.
+    Lossy,
+    /// It often comes, and has come late. It is awaited even after a reply, but a trace without it is not marked.
+    Slow,
 }
 
 impl Verdict {
@@ -126,16 +177,17 @@ impl Verdict {
     pub fn answers(self) -> u16 {
         match self {
             Self::Excused | Self::Unconfirmed => 0,
-            Self::Seen | Self::Usual | Self::Rare => 1,
+            Self::Seen | Self::Usual | Self::Rare | Self::Lossy | Self::Slow => 1,
             Self::Answered(most) => most,
         }
     }
 
-    /// Whether a trace waits for a span of this kind for which it would not wait without the verdict.
+    /// Whether a trace waits or is marked for a span of this kind, for which it would be neither without the verdict.
+    /// Follow-ups are left out, as no verdict for the forgotten could stand for them.
     pub fn lengthens(self, awaited: Awaited) -> bool {
         match awaited {
-            Awaited::Parent => false,
-            Awaited::Callee => self == Self::Usual,
+            Awaited::Parent | Awaited::LocalParent | Awaited::FollowUp => false,
+            Awaited::Callee => matches!(self, Self::Usual | Self::Lossy | Self::Slow),
             Awaited::Consumer => self.answers() > 1,
             Awaited::Behind => true,
         }
@@ -173,6 +225,13 @@ impl Verdicts {
     /// Whether a span has been seen behind `peer`, so that a call to it which was abandoned is never excused.
     pub fn is_proxy(&self, peer: Signature) -> bool {
         self.for_waiting(peer.behind()).is_some()
+    }
+
+    /// Those on [local parents](Awaited::LocalParent) and [follow-ups](Awaited::FollowUp). Every span has those two
+    /// signatures, so they are tallied in full only once they have a verdict.
+    #[must_use]
+    pub fn on_any_span(&self) -> Self {
+        Self(self.0[self.0.partition_point(|it| it.0.0 < Signature::FURTHER_KINDS)..].into())
     }
 
     /// All of them.
@@ -265,6 +324,11 @@ pub struct Share {
 }
 
 impl Share {
+    /// One trace, which has so many `answers`.
+    pub fn of_one(answers: u16) -> Self {
+        Self { traces: 1, answered: (answers > 0).into() }
+    }
+
     fn add(&mut self, answers: u16) {
         self.traces += 1;
         self.answered += u32::from(answers > 0);
@@ -287,6 +351,12 @@ pub struct Tally {
     pub has_reply: bool,
     /// A trace of the sample was too large to tell whether it had an answer.
     pub is_unsure: bool,
+    /// Its span has come over a reach after the span that announced it, although that had not timed out.
+    #[serde(default)]
+    pub was_late: bool,
+    /// So many released traces, and so many of the sample, have [implied](Awaited::may_be_implied) its span and never had it.
+    #[serde(default)]
+    pub in_vain: [u32; 2],
 }
 crate::growable!(Tally);
 
@@ -325,8 +395,9 @@ impl Tallies {
         let answers = self.0.iter().map(|(&signature, tally)| (signature, tally.most));
         let known = |signature| verdicts.of(signature).map_or(0, Verdict::answers);
         let mut news = Vec::from_iter(answers.filter(|&(it, most)| most > known(it)));
+        news.retain(|&(it, _)| it.awaited() != Awaited::LocalParent || verdicts.of(it).is_some());
         news.sort_by_key(|&(it, _)| {
-            (verdicts.of(it.concerns()).is_none(), it.awaited() == Awaited::Parent)
+            (verdicts.of(it.concerns()).is_none(), it.awaited().is_parent())
         });
         news.truncate(ANSWERS_MAX);
         Answers(news)
@@ -335,24 +406,42 @@ impl Tallies {
     /// All its answers, without the counts that another assembler may have reported too.
     #[must_use]
     pub fn answers_alone(self) -> Self {
-        let answered = self.0.into_iter().filter(|it| it.1.most > 0);
-        Answers(answered.map(|(signature, tally)| (signature, tally.most)).collect()).into()
+        let mut answers = Self::default();
+        answers.add_answers(self);
+        answers
     }
 
-    /// Takes in the answers of `others`, and nothing else.
+    /// Takes in the answers of `others`, and nothing else. That can shorten no wait.
     pub fn add_answers(&mut self, others: Self) {
-        for (signature, Tally { most, .. }) in others.answers_alone().0 {
+        for (signature, Tally { most, was_late, .. }) in
+            others.0.into_iter().filter(|it| it.1.most > 0)
+        {
             let tally = self.0.entry(signature).or_default();
-            tally.most = tally.most.max(most);
+            (tally.most, tally.was_late) = (tally.most.max(most), tally.was_late | was_late);
         }
     }
 
-    /// Counts a late answer to a [`Lack`], with which that has so many `answers`. For a parent or a callee, it takes back
+    /// Counts a late answer to a [`Lack`], with which that has so many `answers`. Unless that is a consumer, it takes back
     /// the lack that was counted at the release.
     pub fn add_late_answer(&mut self, signature: Signature, answers: u16) {
         let tally = self.0.entry(signature).or_default();
         tally.released.answered += u32::from(signature.awaited() != Awaited::Consumer);
-        tally.most = tally.most.max(answers);
+        (tally.most, tally.was_late) = (tally.most.max(answers), true);
+    }
+
+    /// Notes that the span of `signature` [was late](Tally::was_late) in some trace.
+    pub fn add_lateness(&mut self, signature: Signature) {
+        if self.has_room_for_answers(signature, 1) {
+            let tally = self.0.entry(signature).or_default();
+            (tally.most, tally.was_late) = (tally.most.max(1), true);
+        }
+    }
+
+    /// Counts a trace that has implied the span of `signature` [in vain](Tally::in_vain). It was released, unless it `is_of_sample`.
+    pub fn add_vain_wait(&mut self, signature: Signature, is_of_sample: bool) {
+        if self.has_room_for_answers(signature, 1) {
+            self.0.entry(signature).or_default().in_vain[usize::from(is_of_sample)] += 1;
+        }
     }
 
     /// Notes that `signature` had so many `answers` in a trace that a policy has chosen. As in the sample, that can prevent an excuse.
@@ -366,7 +455,12 @@ impl Tallies {
 
     /// Counts a trace in which `signature` had so many `answers`, in a window that has these `verdicts`.
     pub fn add(&mut self, signature: Signature, answers: u16, draw: Draw, verdicts: &Verdicts) {
-        if self.has_room_for_answers(signature, answers) || verdicts.of(signature).is_some() {
+        // Nearly every span has its local parent. Until some trace has lacked that, a random few are enough to show it.
+        let is_routine =
+            answers > 0 && signature.awaited() == Awaited::LocalParent && draw == Draw::Biased;
+        if !is_routine && self.has_room_for_answers(signature, answers)
+            || verdicts.of(signature).is_some()
+        {
             let tally = self.0.entry(signature).or_default();
             tally.released.add(answers);
             tally.drawn = tally.drawn.saturating_add(draw.weight());
@@ -374,11 +468,18 @@ impl Tallies {
         }
     }
 
-    /// Tallies a healthy trace of the sample, in which `signature` has so many `answers`.
-    pub fn add_sampled(&mut self, signature: Signature, answers: u16, draw: Draw) {
-        if self.has_room_for_answers(signature, answers) {
+    /// Adds to the `share` of the sample for `signature`, which has so many `answers` in a trace of that.
+    pub fn add_sampled(
+        &mut self,
+        (signature, answers): (Signature, u16),
+        share: Share,
+        draw: Draw,
+        verdicts: &Verdicts,
+    ) {
+        if self.has_room_for_answers(signature, answers) || verdicts.of(signature).is_some() {
             let tally = self.0.entry(signature).or_default();
-            tally.sampled.add(answers);
+            tally.sampled.traces += share.traces;
+            tally.sampled.answered += share.answered;
             tally.drawn = tally.drawn.saturating_add(draw.weight());
             tally.most = tally.most.max(answers);
         }
@@ -415,8 +516,11 @@ impl Tallies {
     /// These tallies of released traces, together with those of a `sample`.
     #[must_use]
     pub fn and(mut self, sample: Self) -> Self {
-        for (signature, Tally { drawn, sampled, most, has_reply, is_unsure, .. }) in sample.0 {
+        for (signature, more) in sample.0 {
+            let Tally { drawn, sampled, most, has_reply, is_unsure, was_late, in_vain, .. } = more;
             let tally = self.0.entry(signature).or_default();
+            tally.was_late |= was_late;
+            tally.in_vain[1] += in_vain[1];
             tally.sampled.traces += sampled.traces;
             tally.sampled.answered += sampled.answered;
             tally.most = tally.most.max(most);
@@ -428,14 +532,18 @@ impl Tallies {
     }
 
     /// The answers of peers and destinations can lengthen a wait, so a crowd of endpoints must leave room for them.
+    /// The parents within processes in turn leave room for all others.
     fn has_room_for_answers(&self, signature: Signature, answers: u16) -> bool {
-        self.has_room_for(signature)
-            || answers > 0
-                && signature.awaited() != Awaited::Parent
-                && self.0.len() < 2 * TALLIES_MAX
+        let room = match signature.awaited() {
+            _ if answers == 0 => TALLIES_MAX,
+            Awaited::LocalParent => TALLIES_MAX / 2,
+            Awaited::Parent => TALLIES_MAX,
+            _ => 2 * TALLIES_MAX,
+        };
+        self.0.len() < room || self.0.contains_key(&signature)
     }
 
     fn has_room_for(&self, signature: Signature) -> bool {
-        self.0.len() < TALLIES_MAX || self.0.contains_key(&signature)
+        self.has_room_for_answers(signature, 0)
     }
 }

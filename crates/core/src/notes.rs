@@ -15,6 +15,10 @@ pub struct TraceNotes {
     /// show which end that is, but not whether a consumer in another trace has linked to a message.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_open_ended: bool,
+    /// If it is marked for missing spans: the first few of those, each by the ID of the span that announces it, or by its
+    /// own if it is a parent. Its spans alone do not show what earlier traces have led the store to expect.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub missing: Vec<u64>,
     /// The names of the sampling policies that keep it, in the order of their file. An error trace is output without any.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub kept_by: Vec<String>,
@@ -65,6 +69,9 @@ fn is_zero(number: &u64) -> bool {
 }
 
 impl TraceNotes {
+    /// How many spans [`Self::missing`] lists.
+    pub const MISSING_MAX: usize = 8;
+
     /// Whether there is nothing to say.
     pub fn is_empty(&self) -> bool {
         *self == Self::default()

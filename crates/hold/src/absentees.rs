@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::behind::{COMPARED_MAX, is_within};
-use crate::open_ends::{OpenEnd, open_ends};
+use crate::open_end::OpenEnd;
+use crate::open_ends::open_ends;
 use crate::outline::{Outline, Service};
 use crate::span::{SpanFacts, SpanId};
 
@@ -46,14 +47,16 @@ pub fn absentees(spans: &[SpanFacts], linked: &BTreeSet<SpanId>) -> BTreeSet<Abs
         spans.iter().filter(|it| !children.contains_key(&it.id)).map(|it| (outline(it), it));
     let calls = calls.filter(|it| it.0.exit.is_some_and(|it| it.kind.is_call()));
     let calls =
-        Vec::from_iter(calls.take(COMPARED_MAX).map(|it| (it.0, it.1.conventions.peer_name())));
+        Vec::from_iter(calls.take(COMPARED_MAX).map(|it| (it.0, it.1.conventions.peer.name())));
     let first = spans.iter().min_by_key(|it| (it.parent.is_some(), it.start_nanos));
     let edge = first.filter(|it| it.parent.is_some()).map(|it| &it.service);
     let parent_of = |child: &SpanFacts| {
         if !child.is_entry() {
             return Absentee::ParentIn(service(child));
         } else if child.is_job() {
-            return Absentee::ProducerOf(child.conventions.destination().map(Into::into));
+            return Absentee::ProducerOf(
+                child.conventions.peer.queue_names().next().map(Into::into),
+            );
         } else if edge == Some(&child.service) {
             return Absentee::Caller;
         }
@@ -66,9 +69,10 @@ pub fn absentees(spans: &[SpanFacts], linked: &BTreeSet<SpanId>) -> BTreeSet<Abs
     };
     let absentee = |end| match end {
         OpenEnd::Parent { parent } => parent_of(children[&parent]),
-        OpenEnd::Callee { peer, .. } => Absentee::Peer(peer),
+        OpenEnd::Callee { peer, .. } | OpenEnd::Attempt { peer, .. } => Absentee::Peer(peer),
         OpenEnd::Upstream { request } => Absentee::UpstreamOf(service(servers[&request])),
         OpenEnd::Consumer { peer, .. } => Absentee::ConsumerOf(peer),
+        OpenEnd::FollowUp { .. } => unreachable!("only verdicts make a trace await a follow-up"),
     };
     let all = BTreeSet::from_iter(ends.into_iter().map(absentee));
     let is_named_twice = |it: &Absentee| matches!(it, Absentee::Peer(peer) if all.contains(&Absentee::Proxy(peer.clone())));

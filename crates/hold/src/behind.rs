@@ -15,6 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use etg_core::{Sighting, Signature, Verdict, Verdicts};
 
+use crate::attempts::Attempts;
 use crate::outline::{ExitKind, Outline, Sorted};
 use crate::span::SpanId;
 
@@ -29,10 +30,27 @@ const OVERHANG_NANOS: u64 = 10_000_000;
 pub(crate) struct Unpaired<'a> {
     /// Those that got a reply come first, and each kind in the order of their ends.
     calls: Vec<Call<'a>>,
-    /// One for each missing parent, in the order of their starts.
-    orphans: Vec<&'a Outline>,
+    /// In the order of their starts.
+    orphans: Vec<Orphan<'a>>,
     /// There are more calls than these.
     has_overflowed: bool,
+}
+
+/// The first server span that names a missing parent, which stands for all that do.
+#[derive(Clone, derive_more::Deref)]
+struct Orphan<'a> {
+    #[deref]
+    first: &'a Outline,
+    /// A proxy may give each attempt of a call the same parent.
+    attempts: Vec<&'a Outline>,
+}
+
+impl Orphan<'_> {
+    fn includes_last_attempt_of(&self, call: &Outline) -> bool {
+        let mut attempts = Attempts::default();
+        self.attempts.iter().for_each(|it| attempts.add(call, it));
+        attempts.include_last(call)
+    }
 }
 
 struct Call<'a> {
@@ -48,6 +66,14 @@ pub(crate) fn is_within(span: &Outline, call: &Outline) -> bool {
     span.is_server
         && span.service != call.service
         && (call.times.0..=call.times.1).contains(&span.times.0)
+}
+
+/// Whether a proxy can have passed `call` on. A client span beneath another that is no request and names no peer is rather a step
+/// of that, such as a handshake.
+pub(crate) fn may_be_proxied(call: &Outline, spans: &Sorted) -> bool {
+    let is_named = call.exit.is_some_and(|it| it.is_named);
+    call.is_plain_call
+        && (call.is_request || is_named || !spans.parent_of(call).is_some_and(|it| it.is_client))
 }
 
 impl Call<'_> {
@@ -67,7 +93,12 @@ impl<'a> Unpaired<'a> {
         let call = |span: &'a Outline| {
             let exit = span.exit.filter(|it| it.kind.is_call() && !served.contains(&span.id))?;
             let is_abandoned = exit.kind == ExitKind::Abandoned;
-            Some(Call { span, peer: exit.signature?, is_abandoned, top: span.id })
+            may_be_proxied(span, spans).then_some(Call {
+                span,
+                peer: exit.signature,
+                is_abandoned,
+                top: span.id,
+            })
         };
         let mut calls = Vec::from_iter(spans.iter().filter_map(call).take(COMPARED_MAX + 1));
         let has_overflowed = calls.len() > COMPARED_MAX;
@@ -117,7 +148,7 @@ impl<'a> Unpaired<'a> {
         for leads_to in [Call::seems_to_lead_to, Call::may_lead_to] {
             calls.retain(|call| {
                 let answers =
-                    |it: &&Outline| leads_to(call, it) && it.may_be_last_attempt_of(call.span);
+                    |it: &Orphan| leads_to(call, it) && it.includes_last_attempt_of(call.span);
                 let Some(place) = orphans.iter().position(answers) else {
                     return true;
                 };
@@ -137,14 +168,16 @@ impl<'a> Unpaired<'a> {
 
 /// The orphans, without those at which the trace came in from outside. If it has no root, those are the ones in the
 /// service where it begins: a browser may call that several times in one trace.
-fn inner_orphans(spans: &Sorted) -> Vec<&Outline> {
+fn inner_orphans(spans: &Sorted) -> Vec<Orphan<'_>> {
     let tops = Vec::from_iter(spans.iter().filter(|it| spans.parent_of(it).is_none()));
     let first = tops.iter().min_by_key(|it| (it.parent.is_some(), it.times.0));
     let edge = first.filter(|it| it.parent.is_some()).map(|it| it.service);
     let mut orphans = tops;
     orphans.retain(|it| it.is_server && it.parent.is_some() && Some(it.service) != edge);
     orphans.sort_by_key(|it| (it.parent, it.times.0));
-    orphans.dedup_by_key(|it| it.parent);
+    let siblings = orphans.chunk_by(|a, b| a.parent == b.parent);
+    let mut orphans =
+        Vec::from_iter(siblings.map(|it| Orphan { first: it[0], attempts: it.to_vec() }));
     orphans.sort_by_key(|it| it.times.0);
     orphans.truncate(COMPARED_MAX);
     orphans

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use etg_core::{Awaited, Lack, Signature};
 
-use crate::open_ends::COUNTED_CONSUMERS_MAX;
+use crate::expectation::COUNTED_CONSUMERS_MAX;
 use crate::outline::Service;
 use crate::span::{SpanFacts, SpanId, SpanKind};
 
@@ -39,7 +39,8 @@ impl LateAnswers {
         for (before, lack) in &mut self.lacks {
             let (id, awaited) = (SpanId(lack.span_id), lack.signature.awaited());
             let is_answer = match awaited {
-                Awaited::Parent => span.id == id,
+                Awaited::Parent | Awaited::LocalParent => span.id == id,
+                Awaited::FollowUp => span.parent == Some(id),
                 Awaited::Behind => false,
                 // The broker may have put an ID of its own in the message.
                 _ if *before == 0
@@ -58,7 +59,7 @@ impl LateAnswers {
                 add_group(&mut lack.groups, group);
                 lack.was_linked |= span.has_links;
             }
-            is_explained |= is_answer && awaited != Awaited::Parent;
+            is_explained |= is_answer && !awaited.is_parent();
         }
         let (ids, id) = match span.kind {
             SpanKind::Client => (&mut self.calls, Some(span.id)),

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use etg_core::{Awaited, Signature};
 
+use crate::attempts::Reply;
 use crate::conventions::{Conventions, Outcome};
 
 /// A callee that is found unavailable only after this long has rather timed out at a proxy.
@@ -15,7 +16,7 @@ const SLOW_FAILURE: Duration = Duration::from_secs(5);
 const TIMEOUT_MIN: Duration = Duration::from_millis(10);
 
 /// A span's ID, which is unique within its trace.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
 pub struct SpanId(pub [u8; 8]);
 
 /// The order of the bytes., compared as one number.
@@ -76,6 +77,8 @@ pub struct SpanFacts<'a> {
     pub start_nanos: u64,
     /// Whether it links to any span.
     pub has_links: bool,
+    /// It is an entry span with an exception among its events.
+    pub(crate) has_exception: bool,
     /// The name of its service, if it was decoded [with its resource](Self::of_item).
     pub(crate) service: Option<Vec<u8>>,
     /// What its name and its attributes say.
@@ -105,7 +108,7 @@ impl SpanFacts<'_> {
         let may_have_been_sent = self.duration >= duration_min;
         self.kind == SpanKind::Client
             && match self.conventions.outcome() {
-                Outcome::Settled => false,
+                Outcome::Settled | Outcome::Unsent => false,
                 Outcome::Abandoned => true,
                 Outcome::Unanswered if self.conventions.ending.has_proxy_status() => {
                     self.may_have_timed_out(duration_min)
@@ -136,6 +139,33 @@ impl SpanFacts<'_> {
                 || ending.has_proxy_status() && self.may_have_timed_out(duration_min))
     }
 
+    /// Whether this is the server span of a proxy that has passed its upstream's reply on.
+    pub(crate) fn has_forwarded(&self) -> bool {
+        let Conventions { ending, .. } = &self.conventions;
+        self.kind == SpanKind::Server
+            && !self.conventions.upstream().is_empty()
+            && !ending.has_proxy_note()
+            && self.conventions.has_reply(self.is_error)
+    }
+
+    /// How it has ended, for a caller that may try again. A handler that panics may leave an exception and no status.
+    pub(crate) fn reply(&self) -> Reply {
+        let conventions = &self.conventions;
+        if conventions.ending.is_refusal()
+            && !matches!(conventions.ending.http_status(), Some(408 | 429))
+        {
+            Reply::Refusal
+        } else if self.is_error
+            || self.has_exception
+            || conventions.lacks_status()
+            || !conventions.is_success()
+        {
+            Reply::Failure
+        } else {
+            Reply::Success
+        }
+    }
+
     /// Whether this is the entry of a job, whose parent may have ended any time before.
     pub(crate) fn is_job(&self) -> bool {
         self.is_consumer() || self.conventions.names_queue()
@@ -143,8 +173,7 @@ impl SpanFacts<'_> {
 
     /// The signature of the messages to the queue that a job names.
     pub(crate) fn queue(&self) -> Option<Signature> {
-        self.conventions.destination().filter(|_| self.is_job())?;
-        self.conventions.signature(Awaited::Consumer)
+        self.is_job().then(|| self.conventions.peer.queue_signature(Awaited::Consumer))?
     }
 
     /// Whether this is a call that got its reply from a callee which may send spans.

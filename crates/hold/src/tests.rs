@@ -7,10 +7,13 @@ use proptest::prelude::*;
 use proptest::sample::select;
 
 use super::SpanKind::{Client, Consumer, Internal, Producer, Server};
-use super::conventions::Value::Integer;
-use super::conventions::{Conventions, Value};
+use super::conventions::Conventions;
+use super::value::Value;
+use super::value::Value::Integer;
 use super::*;
 
+mod attempts;
+mod learning;
 mod proxies;
 mod stand_ins;
 
@@ -38,6 +41,7 @@ fn span(number: u64, parent: u64, kind: SpanKind) -> SpanFacts<'static> {
         duration: Duration::from_secs(1),
         start_nanos: 0,
         has_links: false,
+        has_exception: false,
         service: None,
         conventions: Conventions::default(),
     }
@@ -89,7 +93,8 @@ fn the_parent_of_an_entry_span_is_awaited_until_it_is_excused_or_its_service_is_
         assert_eq!(open_ends(&spans, &BTreeSet::new(), &["edge".into()]), []);
     }
     let local = [of("edge", SpanFacts { flags: 0x101, ..span(2, 1, Internal) })];
-    assert_eq!(after(&local, Verdict::Excused, &local), parents(&[1]));
+    assert_eq!(after(&local, Verdict::Usual, &local), parents(&[1]));
+    assert_eq!(after(&local, Verdict::Excused, &local), []);
     assert_eq!(open_ends(&local, &BTreeSet::new(), &["edge".into()]), parents(&[1]));
 }
 
@@ -181,8 +186,8 @@ fn a_server_span_behind_a_proxy_awaits_no_parent() {
     for (verdict, is_marked) in [(Verdict::Excused, false), (Verdict::Unconfirmed, true)] {
         let verdicts = Verdicts::from_iter([(peer, verdict)]);
         let behind = examined(&trace(5), &verdicts);
-        assert_eq!((behind.open_ends, behind.has_doubtful_excuse), (Vec::new(), is_marked));
-        assert!(!examined(&call, &verdicts).has_doubtful_excuse);
+        assert_eq!((behind.open_ends, behind.signs.has_doubtful_excuse), (Vec::new(), is_marked));
+        assert!(!examined(&call, &verdicts).signs.has_doubtful_excuse);
     }
 }
 
@@ -371,6 +376,19 @@ fn any_trace() -> impl Strategy<Value = Vec<SpanFacts<'static>>> {
     })
 }
 
+/// What the clues of `outlines` add up to, after their way through a file.
+fn reckoned(
+    outlines: &[Outline],
+    is_linked: impl Fn(SpanId) -> bool,
+    verdicts: &Verdicts,
+) -> Signs {
+    let mut clues = Vec::from_iter(outlines.iter().flat_map(|it| it.clues()));
+    clues.sort_by_key(Clue::key);
+    let mut reckoning = Reckoning::new(is_linked, verdicts);
+    clues.iter().for_each(|it| reckoning.add(Clue::from_bytes(&it.to_bytes())));
+    reckoning.finish()
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(5_000))]
 
@@ -379,7 +397,7 @@ proptest! {
     fn sorted_clues_show_the_open_ends_that_outlines_do(
         spans in any_trace(),
         linked in 0..5u64,
-        verdicts in vec(select(vec![Verdict::Excused, Verdict::Rare, Verdict::Unconfirmed, Verdict::Usual, Verdict::Answered(1), Verdict::Answered(2)]), 0..4),
+        verdicts in vec(select(vec![Verdict::Excused, Verdict::Rare, Verdict::Unconfirmed, Verdict::Usual, Verdict::Lossy, Verdict::Slow, Verdict::Answered(1), Verdict::Answered(2)]), 0..4),
     ) {
         let is_below_message = |span: &SpanFacts| {
             !span.is_entry() && spans.iter().any(|it| Some(it.id) == span.parent && it.kind == Producer)
@@ -390,14 +408,10 @@ proptest! {
         let verdicts = Verdicts::from_iter(signatures.zip(verdicts).filter(is_possible));
         let outlines = Vec::from_iter(spans.iter().map(|it| it.outline(Service::default(), &[])));
         let is_linked = |it| it == id(linked);
-        let (mut clues, mut reckoning) = (Vec::new(), Reckoning::default());
-        outlines.iter().chain(&outlines).for_each(|it| clues.extend(it.clues(is_linked, &verdicts)));
-        clues.sort();
-        clues.into_iter().for_each(|it| reckoning.add(it));
+        let reckoned = reckoned(&[&outlines[..], &outlines].concat(), is_linked, &verdicts);
         let examined = examine(outlines, is_linked, &verdicts);
-        prop_assert_eq!(reckoning.has_open_ends, !examined.open_ends.is_empty());
-        prop_assert_eq!(reckoning.is_open_ended, examined.is_open_ended);
-        prop_assert_eq!(reckoning.has_doubtful_excuse, examined.has_doubtful_excuse);
+        prop_assert_eq!(reckoned.has_open_ends, !examined.open_ends.is_empty());
+        prop_assert_eq!(reckoned, examined.signs);
     }
 }
 

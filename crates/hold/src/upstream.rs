@@ -4,20 +4,22 @@
 //! is its child. So if it reports a timeout, it is an abandoned call as well. But an application's server span can have
 //! the status 504 too, and other proxies have a client span for the upstream. Then those calls are judged in its place.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use etg_core::Signature;
 
+use crate::attempts::Attempts;
 use crate::outline::{CallEnd, ExitKind, Outline, Sorted};
 use crate::span::SpanId;
 
 /// Middleware puts fewer spans than this between a server span and a call.
 const DEPTH_MAX: usize = 32;
 
-/// Takes the exit from each server span that has given up if a call is judged in its place, and returns the others that
-/// have their upstream's span.
-pub(crate) fn settle(spans: &mut Sorted) -> BTreeSet<SpanId> {
-    let (mut answered, mut delegated, mut abandoned) = <(_, BTreeSet<_>, BTreeSet<_>)>::default();
+/// Takes the exit from each server span that has given up if a call is judged in its place, and returns the
+/// spans of the upstreams of the others.
+pub(crate) fn settle(spans: &mut Sorted) -> BTreeMap<SpanId, Attempts> {
+    let (mut answered, mut delegated, mut abandoned) =
+        <(BTreeMap<_, Attempts>, BTreeSet<_>, BTreeSet<_>)>::default();
     if !spans.iter().any(Outline::has_given_up) {
         return answered;
     }
@@ -33,7 +35,7 @@ pub(crate) fn settle(spans: &mut Sorted) -> BTreeSet<SpanId> {
         let is_in_place = is_cause || !is_proxy || span.call == Some(CallEnd::Failed);
         match span.entry {
             Some(_) if span.service != server.service => {
-                answered.extend(span.may_be_last_attempt_of(server).then_some(server.id))
+                answered.entry(server.id).or_default().add(server, span)
             }
             Some(_) => _ = delegated.insert(server.id),
             None => delegated.extend(is_in_place.then_some(server.id)),

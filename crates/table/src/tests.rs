@@ -25,6 +25,7 @@ const QUIET: Findings = Findings {
     has_begun_early: false,
     searched_from: None,
     has_open_ends: false,
+    awaits_only_unusual_spans: false,
     has_doubtful_excuse: false,
     longest_millis: 0,
     stopped_millis: 0,

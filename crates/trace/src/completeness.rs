@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use etg_core::{Doubt, Doubts};
-use etg_hold::{Absentee, OpenEnd, SpanFacts, absentees, consumer_links, open_ends};
+use etg_hold::{Absentee, OpenEnd, SpanFacts, absentees, consumer_links, missing_spans};
 use etg_span::Format;
 
 /// A sentence names at most this many awaited spans, and a trace suggests as many silent peers.
@@ -64,7 +64,9 @@ pub struct Completeness {
     /// Whether it has an open end, excused or not. It is `None` if the store does not say, until the spans
     /// [are looked at](Self::with_open_ends).
     pub is_open_ended: Option<bool>,
-    /// The spans that it awaits, or did when its hold ran out. See [`Self::with_open_ends`].
+    /// As [`etg_core::TraceNotes::missing`].
+    pub missing: Vec<u64>,
+    /// The spans that it awaits, or for which it is marked. See [`Self::with_open_ends`].
     pub open_ends: Vec<OpenEnd>,
     /// All from whom it has no span although it points to one, awaited or not.
     pub absentees: BTreeSet<Absentee>,
@@ -80,7 +82,9 @@ impl Completeness {
     pub fn needs_spans(&self) -> bool {
         // What the store has noted at the output says nothing of the spans that came later.
         let is_known_closed = self.is_open_ended == Some(false) && self.late_spans == 0;
-        self.may_have_open_ends() || self.is_end_inferred && !is_known_closed
+        self.may_have_open_ends()
+            || !self.missing.is_empty()
+            || self.is_end_inferred && !is_known_closed
     }
 
     /// Finds the open ends among the trace's `items`, if it may have any. Late spans belong among
@@ -105,22 +109,26 @@ impl Completeness {
             linked.extend(consumer_links(format, item).into_iter().map(|(_, span)| span));
         }
         let absentees = absentees(&spans, &linked);
+        let mut ends = match self.may_have_open_ends() || !self.missing.is_empty() {
+            true => {
+                missing_spans((&spans, self.late_spans > 0), &linked, silent_peers, &self.missing)
+            }
+            false => Vec::new(),
+        };
+        for end in &mut ends {
+            end.forget_name_unless(is_showable);
+        }
         if !self.may_have_open_ends() {
             // The items of a giant trace may be only its first. So only late spans can overrule the store.
             let is_noted = self.is_open_ended == Some(true) && self.late_spans == 0;
             return Self {
                 is_open_ended: Some(is_noted || !absentees.is_empty()),
+                open_ends: ends,
                 absentees,
                 ..self
             };
         }
-        let mut open_ends = open_ends(&spans, &linked, silent_peers);
-        for open_end in &mut open_ends {
-            if let OpenEnd::Callee { peer, .. } | OpenEnd::Consumer { peer, .. } = open_end {
-                peer.take_if(|name| !is_showable(name));
-            }
-        }
-        Self { open_ends, absentees, ..self }
+        Self { open_ends: ends, absentees, ..self }
     }
 
     /// Which of the four states the trace is in.
@@ -188,10 +196,16 @@ impl Completeness {
     pub fn unanswered_peers(&self) -> Vec<&str> {
         let peers = self.open_ends.iter().filter_map(|open_end| match open_end {
             OpenEnd::Callee { peer, .. } | OpenEnd::Consumer { peer, .. } => peer.as_deref(),
-            OpenEnd::Parent { .. } | OpenEnd::Upstream { .. } => None,
+            _ => None,
         });
-        // The flag takes a leading `*` for a wildcard, which would silence other peers too.
-        let peers = peers.filter(|peer| !self.is_arriving && !peer.starts_with('*'));
+        // The flag takes a `*` for a wildcard, which would silence other peers too.
+        let peers = peers.filter(|peer| !self.is_arriving && !peer.contains('*'));
+        // A peer that was awaited only because it usually sends spans is no absentee, and is not silent.
+        let is_absent = |peer: &str| {
+            let absentees = [Absentee::Peer, Absentee::ConsumerOf].map(|it| it(Some(peer.into())));
+            self.may_have_open_ends() && absentees.iter().any(|it| self.absentees.contains(it))
+        };
+        let peers = peers.filter(|peer| self.missing.is_empty() || is_absent(peer));
         // To name a proxy would also stop the wait for the spans behind it.
         let is_proxy = |peer: &str| self.absentees.contains(&Absentee::Proxy(Some(peer.into())));
         let peers = peers.filter(|peer| !is_proxy(peer));

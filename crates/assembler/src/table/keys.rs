@@ -289,6 +289,7 @@ impl KeySink<'_, '_> {
         for &(key, entries) in &traces {
             if rows.may_have(key) {
                 with_row.push(key);
+                picker.passes_over(key);
             } else if picker.picks(key, entries as usize) {
                 picker.picked.add(block, &listed.entry, [key]);
             }

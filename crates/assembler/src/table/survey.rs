@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use etg_conventions::{duration_nanos, is_possible_time};
 use etg_core::{Verdicts, WindowId};
-use etg_hold::{Clue, Examined, Outline, Reckoning, Service, SpanFacts, SpanId, examine};
+use etg_hold::{Clue, Examined, Outline, Reckoning, Service, Signs, SpanFacts, SpanId, examine};
 use etg_index::EntryHash;
 use etg_span::otlp::Facts;
 use etg_span::{Format, Rules, TraceId};
@@ -33,8 +33,8 @@ pub struct Survey<'a> {
     services: &'a mut Services,
     outlines: Vec<Outline>,
     findings: Findings,
-    /// Its clues show that it [is open-ended](Examined::is_open_ended).
-    is_open_ended: bool,
+    /// What its clues show, if it was searched by those.
+    reckoned: Option<Signs>,
 }
 
 /// Finds the services that resources name. Parsing a resource takes longer than parsing a span.
@@ -94,7 +94,7 @@ impl<'a> Survey<'a> {
             services,
             outlines,
             findings,
-            is_open_ended: false,
+            reckoned: None,
         }
     }
 
@@ -118,25 +118,23 @@ impl<'a> Survey<'a> {
             }
             is_giant |= seen.len() > HASHES_MAX;
             while is_giant && let Some(outline) = self.outlines.pop() {
-                let is_linked = |id: SpanId| row.is_linked(id.0);
-                for Clue { about, says } in outline.clues(is_linked, self.verdicts) {
-                    let key = SortKey::within_trace(about, StreamId(0), Position(says), 0);
-                    sorter.push(key, &says.to_le_bytes()).await?;
+                for clue in outline.clues() {
+                    let (about, place) = clue.key();
+                    let key = SortKey::within_trace(about, StreamId(0), Position(place), 0);
+                    sorter.push(key, &clue.to_bytes()).await?;
                 }
             }
             yield_now_and_then(&mut steps).await;
         }
         self.findings.mistaken_arrival =
             row.last_arrival_of(self.window, |it| unmatched.contains(&it));
-        let (mut sorted, mut reckoning) = (sorter.sorted().await?, Reckoning::default());
-        while let Some((key, says)) = sorted.next()? {
-            let says = u64::from_le_bytes(says.as_chunks().0[0]);
-            reckoning.add(Clue { about: key.start_time_within_trace(), says });
+        let mut reckoning = Reckoning::new(|id: SpanId| row.is_linked(id.0), self.verdicts);
+        let mut sorted = sorter.sorted().await?;
+        while let Some((_, clue)) = sorted.next()? {
+            reckoning.add(Clue::from_bytes(clue));
             yield_now_and_then(&mut steps).await;
         }
-        self.findings.has_open_ends = reckoning.has_open_ends;
-        self.findings.has_doubtful_excuse = reckoning.has_doubtful_excuse;
-        self.is_open_ended = reckoning.is_open_ended;
+        self.reckoned = is_giant.then(|| reckoning.finish());
         Ok(())
     }
 
@@ -158,7 +156,8 @@ impl<'a> Survey<'a> {
         self.findings.spans += 1;
         if let Some((decoded, hold)) = decoded.flatten().zip(hold) {
             let service = self.services.of(self.format, span, &hold.silent_peers);
-            self.outlines.push(decoded.outline(service, &hold.silent_peers));
+            let entered = self.row.pulled.entered(span.hash).map(|it| it.0);
+            self.outlines.push(decoded.outline(service, &hold.silent_peers).arrived_at(entered));
             let root_millis = decoded.parent.is_none().then_some(facts.start_nanos / 1_000_000);
             self.root_millis = self.root_millis.into_iter().chain(root_millis).min();
         }
@@ -277,9 +276,11 @@ impl<'a> Survey<'a> {
             self.findings.has_old_start && self.predates_expired_postings();
         self.findings.stopped_millis = self.findings.longest_millis - self.longest_logical_millis;
         let mut examined = examine(self.outlines, |id| self.row.is_linked(id.0), self.verdicts);
-        self.findings.has_open_ends |= !examined.open_ends.is_empty();
-        self.findings.has_doubtful_excuse |= examined.has_doubtful_excuse;
-        examined.is_open_ended |= self.is_open_ended;
+        examined.signs = self.reckoned.unwrap_or(examined.signs);
+        let Signs { has_open_ends, awaits_usual_span, has_doubtful_excuse, .. } = examined.signs;
+        self.findings.has_open_ends = has_open_ends;
+        self.findings.awaits_only_unusual_spans = has_open_ends && !awaits_usual_span;
+        self.findings.has_doubtful_excuse = has_doubtful_excuse;
         (self.findings, examined)
     }
 }

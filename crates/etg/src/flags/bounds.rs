@@ -45,7 +45,7 @@ pub struct BoundsFlags {
     #[arg(long, value_name = "TIME", value_parser = millis)]
     hold: Option<u64>,
     /// A peer that never sends spans, such as a payment provider, so that no trace is held for it: a
-    /// host, host:port, service or queue, or a pattern such as '*.example.com'. The name of your own service or queue
+    /// host, host:port, service or queue, or a pattern such as '*.example.com' or 'gates/*'. The name of your own service or queue
     /// says that its callers or producers send no spans. Otherwise this is learned from ten traces. Do not name a proxy
     /// that has your own services behind it. May be repeated
     #[arg(long = "silent-peer", value_name = "NAME")]

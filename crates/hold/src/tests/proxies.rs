@@ -213,7 +213,7 @@ fn a_job_without_its_producer_is_doubted_unless_its_service_or_queue_is_named() 
         let excuse =
             Verdicts::from_iter([(examined(&job, &Verdicts::NONE).answers[0].0, Verdict::Excused)]);
         let excused = examined(&job, &excuse);
-        assert!(excused.open_ends.is_empty() && excused.has_doubtful_excuse);
+        assert!(excused.open_ends.is_empty() && excused.signs.has_doubtful_excuse);
         for name in ["worker", "expiries"] {
             assert_eq!(open_ends(&job, &BTreeSet::new(), &[name.into()]), []);
         }

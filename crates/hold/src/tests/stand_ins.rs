@@ -4,12 +4,10 @@ use super::proxies::{during, status};
 use super::*;
 
 /// What `spans` await. Their clues must show an open end if their outlines do.
-fn awaited_either_way(spans: &[SpanFacts]) -> Vec<OpenEnd> {
+pub fn awaited_either_way(spans: &[SpanFacts]) -> Vec<OpenEnd> {
     let outlines =
         spans.iter().map(|it| it.outline(Service::named(it.service.as_deref(), &[]), &[]));
-    let clues = outlines.flat_map(|it| it.clues(|_| false, &Verdicts::NONE));
-    let mut reckoning = Reckoning::default();
-    BTreeSet::from_iter(clues).into_iter().for_each(|it| reckoning.add(it));
+    let reckoning = reckoned(&Vec::from_iter(outlines), |_| false, &Verdicts::NONE);
     let ends = awaited(spans);
     assert!(ends.is_empty() || reckoning.has_open_ends, "the clues miss {ends:?}");
     ends

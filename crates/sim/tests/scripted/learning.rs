@@ -86,8 +86,8 @@ fn a_call_that_got_its_reply_awaits_a_peer_whose_exporter_has_stalled() {
     }
 }
 
-/// The peer's spans are missing from 20 s on, so it is no longer usual once those holds have run out, at about 52 s. The
-/// traces of 40 s are held by then. One gets its span at 65 s, and the other leaves at the end of its hold, without a mark.
+/// The peer's spans are missing from 20 s on, so it is no longer awaited once those holds have run out, at about 52 s. The
+/// traces of 40 s are held by then. One gets its span at 65 s, and the other leaves at the end of its hold, with a mark.
 #[test]
 fn a_held_trace_goes_on_awaiting_a_peer_that_has_ceased_to_be_usual() {
     let answered = |at, callee_at| {
@@ -98,7 +98,52 @@ fn a_held_trace_goes_on_awaiting_a_peer_that_has_ceased_to_be_usual() {
     let script = (0..20).fold(script, |it, _| it.sdk_trace(&replied(20.0)));
     let record = busy(script, 90).true_clocks().check();
     assert_eq!(record.counts.late_spans, 0);
-    assert_eq!(marked(&record, HoldExpired).len(), 20);
+    assert_eq!(marked(&record, HoldExpired).len(), 21);
+}
+
+fn served_at(mut call: Vec<SdkSpan>, at: f64) -> Vec<SdkSpan> {
+    call.push(SdkSpan::new(Server).child_of(1).enters(1, at));
+    call
+}
+
+/// The first forty traces fail at a pod whose spans are lost, while the peer's other pods go on sending theirs.
+#[test]
+fn every_trace_that_lacks_the_span_of_a_failing_pod_is_marked_and_the_later_ones_are_prompt() {
+    let script = (10..50).fold(store(), |it, n| it.sdk_trace(&replied(f64::from(n) * 1.5)));
+    let script = (1..80).fold(script, |it, n| it.sdk_trace(&served_call(n.into())));
+    for script in with_and_without_takeover(script.lookback_seconds(10.0)) {
+        let record = script.check();
+        let (expired, prompt) = (marked(&record, HoldExpired), marked(&record, NotAwaited));
+        assert!(
+            (0..40).all(|it| expired.contains(&it) || prompt.contains(&it)),
+            "{expired:?} {prompt:?}"
+        );
+        assert!(expired.contains(&0) && prompt.contains(&39), "{expired:?} {prompt:?}");
+    }
+}
+
+/// One healthy trace in five loses its server span. That of the second failing trace is late, and so is that of the third.
+#[test]
+fn healthy_traces_show_that_waiting_is_in_vain_until_one_span_is_late() {
+    let script = store().lookback_seconds(20.0).sdk_trace(&replied(70.0));
+    let script = [75.0, 100.0]
+        .into_iter()
+        .fold(script, |it, at| it.sdk_trace(&served_at(replied(at), at + 8.0)));
+    let healthy =
+        |n: u32| if n.is_multiple_of(5) { healthy_call } else { served_call }(f64::from(n) / 3.0);
+    let record = (1..330).fold(script, |it, n| it.sdk_trace(&healthy(n))).true_clocks().check();
+    assert_eq!((marked(&record, NotAwaited), record.counts.late_spans), (vec![0, 1], 1));
+    assert_eq!(record.counts.possibly_incomplete, 2);
+}
+
+/// The sample sees the answers at once, and must not wait a hold to count the calls that have none.
+#[test]
+fn a_peer_that_sends_a_span_for_one_call_in_three_is_neither_awaited_nor_marked() {
+    let script = [20.0, 70.0].into_iter().fold(store(), |it, at| it.sdk_trace(&replied(at)));
+    let healthy =
+        |n: u32| if n.is_multiple_of(3) { served_call } else { healthy_call }(f64::from(n) / 3.0);
+    let record = (1..220).fold(script, |it, n| it.sdk_trace(&healthy(n))).true_clocks().check();
+    assert_eq!(record.counts.possibly_incomplete, 0);
 }
 
 #[test]

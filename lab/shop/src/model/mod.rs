@@ -89,7 +89,10 @@ fn describe_open_end(open_end: Option<&OpenEnd>) -> String {
     match open_end {
         None => "nothing, but spans were still arriving".into(),
         Some(OpenEnd::Parent { .. }) => "a parent".into(),
-        Some(OpenEnd::Callee { peer, .. }) => format!("the server span of {}", named(peer)),
+        Some(OpenEnd::FollowUp { .. }) => "a follow-up".into(),
+        Some(OpenEnd::Callee { peer, .. } | OpenEnd::Attempt { peer, .. }) => {
+            format!("the server span of {}", named(peer))
+        }
         Some(OpenEnd::Upstream { .. }) => "the server span behind a proxy".into(),
         Some(OpenEnd::Consumer { peer, .. }) => format!("the consumer of {}", named(peer)),
     }

@@ -30,6 +30,8 @@ pub struct Stored {
     pub is_arriving: bool,
     pub doubts: Doubts,
     pub is_open_ended: Option<bool>,
+    /// As [`etg_core::TraceNotes::missing`].
+    pub missing: Vec<u64>,
 }
 
 impl Stored {
@@ -41,6 +43,7 @@ impl Stored {
             is_end_inferred: hold.is_some(),
             late_spans: format.items(&self.late).count() as u64,
             is_open_ended: self.is_open_ended,
+            missing: self.missing.clone(),
             ..Completeness::default()
         };
         let items = format.items(&self.framed).chain(format.items(&self.late));
@@ -111,7 +114,8 @@ pub async fn find(
             earlier => search.add(earlier?, manifest.input),
         }
         let is_open_ended = search.found.as_ref().and_then(TracePiece::is_open_ended);
-        if let Some(TracePiece { plan, start: checkpoint, is_arriving, doubts, .. }) = search.found
+        if let Some(TracePiece { plan, start: checkpoint, is_arriving, doubts, notes, .. }) =
+            search.found
         {
             let Search { framed, late, spans_left_out, .. } = search;
             return Ok(Some(Stored {
@@ -123,6 +127,7 @@ pub async fn find(
                 is_arriving,
                 doubts,
                 is_open_ended,
+                missing: notes.map(|it| it.missing.clone()).unwrap_or_default(),
             }));
         }
         bar.set_position(windows.end - window.0);

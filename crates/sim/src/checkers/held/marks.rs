@@ -124,7 +124,7 @@ pub fn an_expired_hold_is_marked_truthfully(evidence: &Evidence) -> Result<(), S
 }
 
 /// The mark needs a missing parent, of an endpoint that has one in another trace. Or it needs a missing span that
-/// earlier traces can have excused.
+/// earlier traces can have excused, or the server span of a call whose peer earlier traces have shown to send those.
 pub fn a_doubtful_excuse_is_marked_truthfully(evidence: &Evidence) -> Result<(), String> {
     let has_parent = |spans: &Vec<SdkSpan>| {
         let mut parents = spans.iter().filter(|it| it.has_shared_endpoint).flat_map(|it| it.parent);
@@ -136,6 +136,8 @@ pub fn a_doubtful_excuse_is_marked_truthfully(evidence: &Evidence) -> Result<(),
         let lacks = history.lacks(&trace.spans, |at| seen.contains(&at));
         !trace.is_marked(Doubt::NotAwaited)
             || has_come && lacks.contains(&Lack::SharedParent)
+            || lacks.contains(&Lack::AnsweredCallee)
+                && history.may_be_open([Lack::AnsweredCallee].into())
             || history.may_be_excused(lacks)
     })
 }

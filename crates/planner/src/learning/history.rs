@@ -1,0 +1,243 @@
+//! What the traces have shown of one signature, and the verdict that follows.
+//!
+//! - A **parent** is excused once three quarters of at least ten recent traces have lacked it, and as many of the
+//!   sample. So an endpoint that is mostly called from outside does not wait for ever because of its few callers inside.
+//!   But if a parent has come within a day, the next may be such a caller's, so the traces that lack it are marked.
+//! - A **callee** or a **consumer** is excused after ten traces, and only if none has come for a day, in the sample
+//!   either. One answer revokes the excuse, even a late one. A peer must also have replied to some call: one that only
+//!   ever times out may be down, which says nothing about whether it sends spans.
+//! - A peer is a **proxy** for a day after a span was surely seen behind it, or possibly so in half of at least three
+//!   recent traces. Its own span may be excused, but a call to it that was abandoned awaits a span behind it.
+//! - An excuse without any answer is unconfirmed until enough traces that were [drawn](Draw) at random have lacked the span.
+//!   One that was too large to tell starts that count again.
+//! - A message awaits as many consumers as its destination has had within a day, in the sample too.
+//! - A callee or a **follow-up** is *usual* for a day after three quarters of at least ten recent traces had it, among the failing
+//!   ones or in the sample. So no number of traces that a bad pod or a stuck Collector leaves without it revokes that.
+//! - A usual callee is awaited even after its reply. So is any callee or follow-up that has come late, and in a quarter of the traces.
+//!   That ends when ten waits have been in vain, and begins again with one span that is late.
+//!
+//! A parent's verdict is revoked only once its share has moved by an eighth, so that it does not flap.
+
+use etg_core::{Awaited, Draw, Share, Signature, Tally, Verdict};
+use etg_stream::LogicalTime;
+
+/// Counts are kept in fractions of a trace, as older traces fade.
+const ONE_TRACE: u64 = 256;
+const ENOUGH: u64 = 10 * ONE_TRACE;
+/// Many endpoints have an ID in their name, and are met once. Those are only [seen](Verdict::Seen).
+const RECURRING: u64 = 3 * ONE_TRACE;
+/// Earlier traces fade so that all of them together count as no more than this.
+const RECENT: u64 = 32 * ONE_TRACE;
+/// The sample counts a call when it sees that, and the answer when that comes. SDKs send both in batches, which must not outweigh all else.
+const RECENT_CALLS: u64 = 256 * ONE_TRACE;
+pub const ANSWERS_COUNT_MILLIS: u64 = 24 * 3_600_000;
+/// Waits that were in vain count for so long after the last of them, and not at all for so long after a span was late.
+const WAITS_COUNT_MILLIS: u64 = 600_000;
+/// So many traces with an answer make up for one wait in vain. Rarer losses cost too few waits to give up the late spans for.
+const ANSWERS_PER_VAIN_WAIT: u64 = 32;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct History {
+    released: Recent,
+    sampled: Recent,
+    /// The weight of the traces that were drawn at random since the last that may have had an answer, failing or not.
+    drawn: u32,
+    /// The most answers in one trace, and when that was last so.
+    most: (u16, LogicalTime),
+    has_reply: bool,
+    /// When most traces last had its span.
+    usual_at: Option<LogicalTime>,
+    /// When its span last came late, unless enough waits have been in vain since.
+    late_at: Option<LogicalTime>,
+    /// Those of released traces, and those of the sample.
+    vain_waits: [VainWaits; 2],
+    pub seen_at: LogicalTime,
+    pub verdict: Option<Verdict>,
+}
+
+/// The recent traces, and those of them that had an answer.
+#[derive(Clone, Copy, Debug, Default)]
+struct Recent {
+    traces: u64,
+    answered: u64,
+}
+
+impl Recent {
+    fn add(&mut self, share: Share, traces_max: u64) {
+        self.traces += u64::from(share.traces) * ONE_TRACE;
+        self.answered = self.traces.min(self.answered + u64::from(share.answered) * ONE_TRACE);
+        if self.traces > traces_max {
+            (self.traces, self.answered) = (traces_max, self.answered * traces_max / self.traces);
+        }
+    }
+
+    /// Whether three quarters lack it. That takes fewer if it `was_so` before.
+    fn mostly_lack(self, was_so: bool) -> bool {
+        8 * (self.traces - self.answered) >= if was_so { 5 } else { 6 } * self.traces
+    }
+
+    fn usually_have(self) -> bool {
+        self.traces >= ENOUGH && 4 * self.answered >= 3 * self.traces
+    }
+
+    fn often_have(self) -> bool {
+        self.answered >= RECENT / 4 && 4 * self.answered >= self.traces
+    }
+}
+
+/// A leaky bucket, which each wait in vain fills and each answer drains.
+#[derive(Clone, Copy, Debug, Default)]
+struct VainWaits {
+    level: u64,
+    last_at: LogicalTime,
+}
+
+impl VainWaits {
+    fn add(&mut self, waits: u32, answers: u32, now: LogicalTime) {
+        let kept = if now.since(self.last_at) > WAITS_COUNT_MILLIS { 0 } else { self.level };
+        let drained = u64::from(answers) * ONE_TRACE / ANSWERS_PER_VAIN_WAIT;
+        self.level = (kept + u64::from(waits) * ONE_TRACE).saturating_sub(drained).min(2 * ENOUGH);
+        if waits > 0 {
+            self.last_at = now;
+        }
+    }
+}
+
+fn is_within(millis: u64, time: Option<LogicalTime>, now: LogicalTime) -> bool {
+    time.is_some_and(|it| now.since(it) <= millis)
+}
+
+impl History {
+    /// The least history that leads to `verdict`.
+    pub fn of(verdict: Verdict, awaited: Awaited, now: LogicalTime) -> Self {
+        let (traces, answered) = match verdict {
+            Verdict::Excused | Verdict::Unconfirmed | Verdict::Rare => (ENOUGH, 0),
+            Verdict::Seen | Verdict::Answered(_) => (0, 0),
+            Verdict::Usual | Verdict::Lossy => (ENOUGH, ENOUGH),
+            Verdict::Slow => (RECENT, RECENT / 2),
+        };
+        let was_late =
+            verdict == Verdict::Slow || (verdict, awaited) == (Verdict::Usual, Awaited::FollowUp);
+        let level = if verdict == Verdict::Lossy { 2 * ENOUGH } else { 0 };
+        Self {
+            released: Recent { traces, answered },
+            sampled: if verdict == Verdict::Slow {
+                Recent::default()
+            } else {
+                Recent { traces: answered, answered }
+            },
+            drawn: if verdict == Verdict::Excused { Draw::CONFIRMING_WEIGHT } else { 0 },
+            most: (verdict.answers(), now),
+            has_reply: verdict.excuses(),
+            usual_at: matches!(verdict, Verdict::Usual | Verdict::Lossy).then_some(now),
+            late_at: was_late.then_some(now),
+            vain_waits: [VainWaits { level, last_at: now }; 2],
+            seen_at: now,
+            verdict: Some(verdict),
+        }
+    }
+
+    pub fn add(&mut self, awaited: Awaited, mut tally: Tally, now: LogicalTime) {
+        self.released.add(tally.released, RECENT);
+        self.sampled
+            .add(tally.sampled, if awaited.may_be_implied() { RECENT_CALLS } else { RECENT });
+        let Recent { traces, answered } = self.sampled;
+        if awaited == Awaited::Behind && traces >= RECURRING && 2 * answered >= traces {
+            tally.most = 1;
+        }
+        let may_be_answered = tally.most > 0 || tally.is_unsure;
+        self.drawn = if may_be_answered { 0 } else { self.drawn.saturating_add(tally.drawn) };
+        if tally.most >= self.most.0 || now.since(self.most.1) > ANSWERS_COUNT_MILLIS {
+            self.most = (tally.most, now);
+        }
+        self.has_reply |= tally.has_reply;
+        self.seen_at = now;
+        if awaited.may_be_implied() {
+            self.add_waits(awaited, tally, now);
+        }
+    }
+
+    fn add_waits(&mut self, awaited: Awaited, tally: Tally, now: LogicalTime) {
+        // Failing traces overstate a follow-up, which may be the very span that has failed. And while a slow span is awaited, the
+        // traces that have it are released a hold before those that lack it.
+        let is_skewed = awaited == Awaited::FollowUp || self.verdict == Some(Verdict::Slow);
+        let witnesses = if is_skewed { self.witnesses() } else { self.released };
+        if self.sampled.usually_have() || witnesses.usually_have() {
+            self.usual_at = Some(now);
+        }
+        if tally.was_late {
+            (self.late_at, self.vain_waits) = (Some(now), Default::default());
+        }
+        if !is_within(WAITS_COUNT_MILLIS, self.late_at, now) {
+            self.vain_waits[0].add(tally.in_vain[0], tally.released.answered, now);
+            self.vain_waits[1].add(tally.in_vain[1], tally.sampled.answered, now);
+        }
+        if self.has_waited_in_vain() {
+            self.late_at = None;
+        }
+    }
+
+    /// The sample, unless that has hardly met the signature.
+    fn witnesses(&self) -> Recent {
+        if self.sampled.traces >= ENOUGH { self.sampled } else { self.released }
+    }
+
+    fn has_waited_in_vain(&self) -> bool {
+        let enough = if self.verdict == Some(Verdict::Lossy) { ENOUGH / 2 } else { ENOUGH };
+        self.vain_waits.iter().any(|it| it.level >= enough)
+    }
+
+    pub fn lengthens(&self, signature: Signature) -> bool {
+        self.verdict.is_some_and(|it| it.lengthens(signature.awaited()))
+    }
+
+    /// Whether a released trace has had it, and not only one of the sample.
+    pub fn was_released(&self) -> bool {
+        self.released.traces > 0
+    }
+
+    pub fn judge(&self, awaited: Awaited, now: LogicalTime) -> Option<Verdict> {
+        let Self { released, sampled, most: (most, _), verdict, .. } = *self;
+        let was_excused = verdict.is_some_and(Verdict::excuses);
+        let is_lacking = released.traces >= ENOUGH && released.mostly_lack(was_excused);
+        let is_recurring = verdict.is_some_and(|it| it != Verdict::Seen)
+            || most > 1
+            || released.traces + sampled.traces >= RECURRING
+            || !awaited.is_parent() && released.traces > 0;
+        match (awaited, most) {
+            (Awaited::Behind, _) => (most > 0).then_some(Verdict::Answered(1)),
+            (Awaited::FollowUp, _) => (most > 0).then(|| self.judge_implied(awaited, now)),
+            (Awaited::Callee, 0) if !self.has_reply => None,
+            (_, 0) if self.drawn < Draw::CONFIRMING_WEIGHT => {
+                is_lacking.then_some(Verdict::Unconfirmed)
+            }
+            (_, 0) => is_lacking.then_some(Verdict::Excused),
+            // The plans have no room for the name of every span.
+            (Awaited::LocalParent, _)
+                if verdict.is_none() && released.answered == released.traces =>
+            {
+                None
+            }
+            _ if !is_recurring => Some(Verdict::Seen),
+            _ if awaited.is_parent() && !sampled.mostly_lack(was_excused) => Some(Verdict::Usual),
+            _ if awaited.is_parent() && is_lacking => Some(Verdict::Rare),
+            (Awaited::Callee, _) => Some(self.judge_implied(awaited, now)),
+            _ => Some(Verdict::Answered(most)),
+        }
+    }
+
+    /// The verdict on a callee or a follow-up that has come within a day.
+    fn judge_implied(&self, awaited: Awaited, now: LogicalTime) -> Verdict {
+        let is_usual = is_within(ANSWERS_COUNT_MILLIS, self.usual_at, now);
+        let was_late = self.late_at.is_some();
+        if is_usual && self.has_waited_in_vain() {
+            Verdict::Lossy
+        } else if is_usual && (was_late || awaited == Awaited::Callee) {
+            Verdict::Usual
+        } else if was_late && self.witnesses().often_have() {
+            Verdict::Slow
+        } else {
+            Verdict::Answered(1)
+        }
+    }
+}

@@ -1,0 +1,253 @@
+use etg_core::{Draw, Share, Tally};
+
+use super::*;
+
+/// The verdict after traces with so many answers each, which come so many seconds apart.
+fn after(awaited: Awaited, seconds: u64, answers: &[&[u16]]) -> Option<Verdict> {
+    let (signature, mut learner) = (Signature::new(awaited, [b"a", b"b"]), Learner::default());
+    for (number, answers) in (0..).zip(answers.concat()) {
+        let mut tallies = Tallies::default();
+        tallies.add(signature, answers, Draw::Exhaustive, &Verdicts::NONE);
+        tallies.add_reply(signature);
+        learner.add(tallies, LogicalTime(number * seconds * 1_000));
+    }
+    learner.verdicts().of(signature)
+}
+
+#[test]
+fn a_parent_is_excused_while_most_recent_traces_lack_it() {
+    let verdict = |answers: &[&[u16]]| after(Awaited::Parent, 1, answers);
+    assert_eq!([verdict(&[&[0; 9]]), verdict(&[&[0; 10]])], [None, Some(Verdict::Excused)]);
+    assert_eq!(verdict(&[&[1; 3], &[0; 9]]), Some(Verdict::Rare));
+    assert_eq!(verdict(&[&[1; 100], &[0; 30]]), Some(Verdict::Answered(1)));
+    assert_eq!(verdict(&[&[1; 100], &[0; 50]]), Some(Verdict::Rare));
+    assert_eq!(verdict(&[&[0; 100], &[1; 20]]), Some(Verdict::Answered(1)));
+    assert_eq!(after(Awaited::Parent, 100, &[&[1], &[0; 1_000]]), Some(Verdict::Excused));
+}
+
+#[test]
+fn a_peer_is_excused_only_if_it_has_not_answered_for_a_day() {
+    let verdict = |seconds, answers: &[&[u16]]| after(Awaited::Callee, seconds, answers);
+    assert_eq!(verdict(1, &[&[0; 10]]), Some(Verdict::Excused));
+    assert_eq!(verdict(1, &[&[0; 10], &[1]]), Some(Verdict::Answered(1)));
+    assert_eq!(verdict(1, &[&[1], &[0; 1_000]]), Some(Verdict::Answered(1)));
+    assert_eq!(verdict(100, &[&[1], &[0; 1_000]]), Some(Verdict::Excused));
+    assert_eq!(verdict(1, &[&[1; 8], &[0; 2]]), Some(Verdict::Usual));
+}
+
+#[test]
+fn healthy_traces_alone_make_a_peer_usual() {
+    let (peer, mut learner) = (Signature::new(Awaited::Callee, [b"a", b""]), Learner::default());
+    let tally = Tally { sampled: Share { traces: 10, answered: 10 }, most: 1, ..Tally::default() };
+    learner.add(Tallies([(peer, tally)].into()), LogicalTime(0));
+    assert_eq!(learner.verdicts().of(peer), Some(Verdict::Usual));
+}
+
+#[test]
+fn a_message_awaits_the_most_consumers_of_the_last_day() {
+    let verdict = |seconds| after(Awaited::Consumer, seconds, &[&[1, 3, 2], &[1; 1_000]]);
+    assert_eq!([1, 100].map(verdict), [3, 1].map(|it| Some(Verdict::Answered(it))));
+}
+
+#[test]
+fn verdicts_that_lengthen_a_wait_outlast_any_crowd_of_endpoints() {
+    let tally =
+        |most| Tally { released: Share { traces: 10, answered: 10 }, most, ..Tally::default() };
+    let [peer, queue] =
+        [Awaited::Callee, Awaited::Consumer].map(|it| Signature::new(it, [b"a", b""]));
+    let mut learner = Learner::default();
+    let lessons = [(peer, tally(1)), (peer.behind(), tally(1)), (queue, tally(2))];
+    learner.add(Tallies(lessons.into()), LogicalTime(0));
+    for n in 1..2 * SIGNATURES_MAX as u32 {
+        let endpoint = Signature::new(Awaited::Parent, [&n.to_le_bytes(), b""]);
+        learner.add(Tallies([(endpoint, tally(1))].into()), LogicalTime(n.into()));
+    }
+    let verdicts = learner.verdicts();
+    assert_eq!(
+        [peer, queue].map(|it| verdicts.of(it)),
+        [Verdict::Usual, Verdict::Answered(2)].map(Some)
+    );
+    assert!(verdicts.is_proxy(peer));
+}
+
+#[test]
+fn beyond_the_cap_on_those_every_end_that_may_have_had_one_waits_for_a_day() {
+    for (awaited, most, verdict) in
+        [(Awaited::Callee, 1, Verdict::Usual), (Awaited::Consumer, 3, Verdict::Answered(3))]
+    {
+        let signature = |n: usize| Signature::new(awaited, [&n.to_le_bytes(), b""]);
+        let tally =
+            Tally { released: Share { traces: 10, answered: 10 }, most, ..Tally::default() };
+        let mut learner = Learner::default();
+        learner.add(
+            Tallies((0..LENGTHENING_MAX).map(|n| (signature(n), tally)).collect()),
+            LogicalTime(0),
+        );
+        assert_eq!(learner.verdicts().for_waiting(signature(usize::MAX)), None);
+        learner.add(Tallies([(signature(LENGTHENING_MAX), tally)].into()), LogicalTime(1));
+        let verdicts = learner.verdicts();
+        assert!(verdicts.as_slice().len() <= LENGTHENING_MAX);
+        assert!((0..=LENGTHENING_MAX).all(|n| verdicts.for_waiting(signature(n)) == Some(verdict)));
+        learner.add(Tallies::default(), LogicalTime(ANSWERS_COUNT_MILLIS + 1));
+        assert_eq!(learner.verdicts().for_waiting(signature(usize::MAX)), None);
+    }
+}
+
+#[test]
+fn a_flood_of_signatures_is_forgotten_and_takes_no_verdict_with_it() {
+    let signature = |n: u32| Signature::new(Awaited::Parent, [&n.to_le_bytes(), b""]);
+    let (mut learner, tally) = (Learner::default(), |traces| Tally {
+        released: Share { traces, answered: 0 },
+        drawn: Draw::CONFIRMING_WEIGHT,
+        ..Tally::default()
+    });
+    for n in 0..3 * SIGNATURES_MAX as u32 {
+        let tallies = Tallies([(signature(n), tally(if n == 0 { 10 } else { 1 }))].into());
+        learner.add(tallies, LogicalTime(n.into()));
+    }
+    assert!(learner.signatures.len() <= SIGNATURES_MAX);
+    assert_eq!(learner.verdicts().as_slice(), [(signature(0), Verdict::Excused)]);
+}
+
+/// One signature's lessons, each a second after the last.
+struct Lessons {
+    signature: Signature,
+    learner: Learner,
+    now: LogicalTime,
+}
+
+impl Lessons {
+    fn new(awaited: Awaited) -> Self {
+        let signature = Signature::new(awaited, [b"a", b""]);
+        Self { signature, learner: Learner::default(), now: LogicalTime(0) }
+    }
+
+    /// The verdict after `tally`.
+    fn add(&mut self, tally: Tally) -> Option<Verdict> {
+        self.now = self.now.plus(1_000);
+        self.learner.add(Tallies([(self.signature, tally)].into()), self.now);
+        self.learner.verdicts().of(self.signature)
+    }
+
+    /// The verdict after so many `traces` of the sample, of which so many were `answered`. The others are `vain` once they have waited.
+    fn sample(&mut self, traces: u32, answered: u32, vain: u32) -> Option<Verdict> {
+        let (sampled, most) = (Share { traces, answered }, (answered > 0).into());
+        self.add(Tally { sampled, most, has_reply: true, in_vain: [0, vain], ..Tally::default() })
+    }
+
+    /// The verdict after so many failing `traces` have lacked the span of a call that got its reply.
+    fn lack(&mut self, traces: u32) -> Option<Verdict> {
+        let released = Share { traces, answered: 0 };
+        self.add(Tally { released, has_reply: true, in_vain: [traces, 0], ..Tally::default() })
+    }
+
+    fn come_late(&mut self) -> Option<Verdict> {
+        self.add(Tally { most: 1, was_late: true, ..Tally::default() })
+    }
+
+    /// The verdict of a leader that has only the verdicts of this one, after one more trace.
+    fn hand_over(&mut self) -> Option<Verdict> {
+        let recalled = |it: &mut History| {
+            *it = History::of(it.verdict.unwrap(), self.signature.awaited(), self.now)
+        };
+        self.learner.signatures.values_mut().for_each(recalled);
+        self.sample(1, 1, 0)
+    }
+}
+
+#[test]
+fn no_number_of_traces_that_lack_a_usual_span_ends_their_mark_within_a_day() {
+    let mut peer = Lessons::new(Awaited::Callee);
+    assert_eq!(peer.sample(10, 10, 0), Some(Verdict::Usual));
+    assert_eq!([peer.lack(9), peer.lack(1)], [Verdict::Usual, Verdict::Lossy].map(Some));
+    assert_eq!([peer.lack(1_000), peer.sample(1_000, 0, 1_000)], [Some(Verdict::Lossy); 2]);
+    assert_eq!(peer.hand_over(), Some(Verdict::Lossy));
+    peer.sample(1_000, 1, 999);
+    peer.lack(1_000);
+    peer.now = peer.now.plus(ANSWERS_COUNT_MILLIS);
+    assert_eq!(peer.sample(1_000, 1, 999), Some(Verdict::Answered(1)));
+}
+
+#[test]
+fn one_late_span_brings_the_wait_back_for_ten_minutes() {
+    let mut peer = Lessons::new(Awaited::Callee);
+    assert_eq!(peer.sample(100, 81, 19), Some(Verdict::Lossy));
+    assert_eq!(peer.come_late(), Some(Verdict::Usual));
+    assert!(peer.learner.has_news());
+    assert_eq!(peer.sample(100, 81, 19), Some(Verdict::Usual));
+    peer.now = peer.now.plus(600_000);
+    assert_eq!(peer.sample(100, 81, 19), Some(Verdict::Lossy));
+}
+
+#[test]
+fn rare_losses_and_those_of_one_crash_do_not_end_the_wait_for_good() {
+    let mut peer = Lessons::new(Awaited::Callee);
+    assert!((0..100).all(|_| peer.sample(100, 99, 1) == Some(Verdict::Usual)));
+    assert_eq!(peer.lack(50), Some(Verdict::Lossy));
+    peer.now = peer.now.plus(600_000);
+    assert_eq!(peer.sample(1, 1, 0), Some(Verdict::Usual));
+}
+
+#[test]
+fn a_span_that_often_does_not_come_is_awaited_only_once_it_was_late() {
+    for awaited in [Awaited::Callee, Awaited::FollowUp] {
+        let mut often = Lessons::new(awaited);
+        assert_eq!(often.sample(100, 40, 0), Some(Verdict::Answered(1)));
+        assert_eq!([often.come_late(), often.hand_over()], [Some(Verdict::Slow); 2]);
+        often.now = often.now.plus(600_000);
+        assert_eq!(often.lack(10), Some(Verdict::Answered(1)));
+
+        let mut seldom = Lessons::new(awaited);
+        seldom.sample(100, 10, 0);
+        assert_eq!(seldom.come_late(), Some(Verdict::Answered(1)));
+    }
+}
+
+#[test]
+fn a_follow_up_is_awaited_only_if_it_comes_late() {
+    let mut work = Lessons::new(Awaited::FollowUp);
+    assert_eq!(work.sample(10, 10, 0), Some(Verdict::Answered(1)));
+    assert_eq!([work.come_late(), work.hand_over()], [Some(Verdict::Usual); 2]);
+}
+
+#[test]
+fn a_local_parent_gets_a_verdict_only_once_a_trace_has_lacked_it() {
+    let mut child = Lessons::new(Awaited::LocalParent);
+    assert_eq!([child.sample(100, 100, 0), child.lack(50)], [None, Some(Verdict::Usual)]);
+    assert_eq!(after(Awaited::LocalParent, 1, &[&[0; 10]]), Some(Verdict::Excused));
+}
+
+#[test]
+fn a_crowd_of_peers_from_version_14_is_forgotten_and_a_few_are_kept() {
+    let peer = |n: usize| Signature::new(Awaited::Callee, [&n.to_le_bytes(), b""]);
+    let queue = (Signature::new(Awaited::Consumer, [b"a", b""]), Verdict::Answered(2));
+    for (peers, kept) in [(200, 202), (LENGTHENING_MAX - 1, 1)] {
+        let all = (0..peers).map(peer).chain([Signature::of_forgotten(Awaited::Callee)]);
+        let all = all.map(|it| (it, Verdict::Usual)).chain([queue]);
+        let history = |(it, verdict): (Signature, _)| {
+            (it, History::of(verdict, it.awaited(), LogicalTime(0)))
+        };
+        let mut learner = Learner { signatures: all.map(history).collect(), ..Learner::default() };
+        learner.forget_addresses();
+        assert_eq!(learner.verdicts().as_slice().len(), kept);
+    }
+}
+
+#[test]
+fn failing_traces_do_not_speak_for_a_follow_up_that_the_sample_seldom_has() {
+    let mut work = Lessons::new(Awaited::FollowUp);
+    work.sample(100, 2, 0);
+    let released = Share { traces: 20, answered: 20 };
+    let tally = Tally { released, most: 1, was_late: true, ..Tally::default() };
+    assert_eq!(work.add(tally), Some(Verdict::Answered(1)));
+}
+
+#[test]
+fn no_wait_is_given_up_while_learning_is_put_off() {
+    let mut peer = Lessons::new(Awaited::Callee);
+    peer.sample(10, 10, 0);
+    peer.learner.is_put_off = true;
+    assert_eq!(peer.lack(50), Some(Verdict::Usual));
+    peer.learner.is_put_off = false;
+    assert_eq!(peer.lack(1), Some(Verdict::Lossy));
+}

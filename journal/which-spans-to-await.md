@@ -1,0 +1,50 @@
+# Which spans to await
+
+**Problem.** Independent checks of 436a3c48 found wrong answers in plain use, and all came from what is learned about open ends.
+
+| Traffic | Result | Cause |
+|---|---|---|
+| One call in five goes to a pod whose spans are lost | 294 of 304 traces lacked the cause, and were called complete | Ten failing traces outvoted all healthy ones |
+| Work is handed over by SQS or Temporal, or an MCP call times out | 22 of 22 were partial and unmarked | Such a span had no signature, or its code was not known as a timeout |
+| A filter drops a parent, a failing call names no peer, or a topic has an ID | 22 of 22 whole traces waited for the hold, for ever | No signature, or a new one for each trace |
+| A callee cannot be reached | 475 of 475 waited 60 s and were marked | Every timeout awaited a server span |
+| 12,000 pods are called by address | 50 of 50 waited 60 s and were marked | Each address had a verdict, and those beyond the cap became one for all peers |
+| A call is retried within one span | [NV1](bugs/nv1-panic-passes-for-a-success.md) to [NV5](bugs/nv5-attempts-behind-a-proxy.md) | Four places judged attempts, each a little differently |
+
+[The limits](../docs/limits.md#what-is-learned) have the rules that came of it. Where aims conflict, the order was whole traces, true marks, promptness.
+
+## The mark and the wait are two questions
+
+A peer is *usual* for a day once three quarters of the traces had its span, and that alone decides the mark. The wait ends after ten waits in vain, and one late span brings it back.
+
+- **Letting the sample decide was not enough.** With one of two Collectors stuck, half of the healthy traces lack the span too. So the verdict has to outlast the evidence against it.
+- **That exposed a bias.** The sample tallied an answer at once, and a lack only after the hold. For a minute, any peer that ever answered was at 100%, and would now have stayed usual for a day. A call therefore counts as soon as the sample sees it. Its share fades over 256 traces in place of 32, since one batch of answers would otherwise fill it.
+- **Waits in vain fill a leaky bucket**, which 32 answers drain by one. With a plain count, a peer that loses one span in a thousand would give up its wait sooner or later, and the next stalled exporter would cost whole traces. Failing traces and the sample have a bucket each, or heavy healthy traffic would hide a failing pod.
+- **The sample must be sure.** It misses spans when it thins out, when a pull fails, and when a sampled trace fails and goes to a row. None of those counts as a wait in vain.
+- **After a late span, no wait counts for ten minutes.** Otherwise a peer that loses some spans and delays others would be back to not waiting within a second.
+
+The cost is that a gateway which answers for a usual peer has all those traces marked ([NA7](bugs/na7-gateway-answers-for-a-usual-peer.md)), where the marks used to end after ten.
+
+## Every span has a signature
+
+- **Addresses.** Service, kind and name alone would make an uninstrumented server look like the pods that the same code calls. A verdict for each address grows with the pods, and knows nothing of a new pod that fails from its start. So the signature is the calling place, the port and the /16 network. Instrumented and other servers that share all three are judged as one.
+- **Parents within a process** are tallied for every span, but get a verdict only once a trace has lacked one. Otherwise each plan would list the name of every span. Tallying only after the first lack was rejected: a crash brings its ten lacks at once, and they would excuse a parent that has always come.
+- **Follow-ups.** Any span may hand work over. Its signature is tallied only after such a child has come over a reach late, which the sample sees, or a late record does. For that, a release remembers three childless spans, chosen as if at random, for about 57 bytes. A span's failure is part of the signature, since a handler that fails early hands nothing over.
+- **Names of endpoints keep their IDs.** Taking those out would change the signatures that stores have, and was not needed for any report.
+- **Stored verdicts.** A named peer, queue or endpoint has the signature that it had. The two new kinds set the highest 20 bits, since the two bits for the kind were used up. If a plan of version 14 has over 4,096 verdicts on peers, a new leader drops those, as they are addresses that would push others beyond the cap.
+
+On the way, a further bug showed. A library's span counted as answered by its own nested request. If both named a peer without spans, that peer became usual, and every call to it waited for the hold.
+
+## One judge of attempts
+
+`hold/src/attempts.rs` serves children, shared IDs, proxies' spans and spans behind proxies. The search in giant traces had its own copy of the rule, in 21 kinds of clue. A clue is now the span's outline, filed under its ID and its parent's, so that search calls the same functions.
+
+"Never compare clocks for a short failed span" failed an existing test, in which a last attempt fails quickly after an earlier one. So such a span counts if the attempts together last as long as the call, which takes only the callee's clocks.
+"Success needs a status" failed another, whose server span follows no convention. So it is demanded only of HTTP and gRPC. A request that waits in a queue beyond the timeout and then fails at once is now held and marked.
+
+A failure to connect is recognised by words, which can be wrong in two ways. A callee may quote its own failure to connect, so the words count only without a reply. And a span may cover several attempts, so any word of reading, or of the whole call's deadline, overrules them.
+
+## Shapes with two readings
+
+Marking every POST beneath a producer was not possible: a delivery by HTTP has the same spans as a call to a schema registry, and [NA4](bugs/na4-plain-worker-is-no-consumer.md) demands that it is unmarked. So such messages have two further signatures. One real consumer shows a registry, and ten traces without any show a worker. Until then the trace is marked.
+In a store's first seconds, those ten can come before the first slow consumer does. The traces in between are partial and unmarked.
