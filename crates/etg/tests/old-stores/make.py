@@ -425,6 +425,25 @@ def sampled(world: World) -> None:
     (world.root / "printed/metrics").write_bytes(world.run("metrics").stdout)
 
 
+def sharded(world: World) -> None:
+    """From version 14: four shards, of which only some have their parts of the open windows. The odd traces are held."""
+    (world.root / "run").mkdir()
+    (world.root / "run/nodes.json").write_text("[]")
+    world.run("init --request-log --reach-time 300ms --lookback 10m --hold 10m").check_returncode()
+    collector, assemblers = free_address(), [free_address(), free_address()]
+    world.start(f"receiver --listen-otlp {world.address}")
+    world.start(f"collector --listen {collector}")
+    members = f"--min-shards 4 --collectors {collector} --assemblers {','.join(assemblers)}"
+    _, follower = [world.start(f"assembler --listen {it} {members}") for it in assemblers]
+    for trace in range(1, 201):
+        world.send(timeout(trace) if trace % 2 else exception(trace))
+        time.sleep(0.05)
+        if trace == 160:
+            world.await_trace(100)
+        if trace == 190:
+            follower.send_signal(signal.SIGSTOP)
+
+
 def ended(world: World) -> None:
     """Files of lines that were read to their end, with an error rule."""
     write_lines(world, range(7, 41))
@@ -562,6 +581,7 @@ def given_up(world: World) -> None:
 
 # Those that open in place, and are made by default. The others are for `etg migrate`.
 ALL = [requests, gap, outage, learned, short_log, lines, lines_in_time, exposed, told, sampled, sampled_short_log]
+ALL += [sharded]
 TO_MIGRATE = [ended, unfinished, json_in_time, late_lines, ahead, dropped, changed_rules, other_matches, freed, given_up]
 STORES = {it.__name__: it for it in ALL + TO_MIGRATE}
 
