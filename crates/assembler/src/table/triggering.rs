@@ -94,7 +94,9 @@ impl RowMaker<'_, '_> {
         fetcher: &Fetcher<'_>,
     ) -> Result<(), CallError> {
         let (plan, assembler) = (self.plan, self.table.assembler);
-        let Some(Range { start, end }) = table_of(plan).compares else { return Ok(()) };
+        // A plan from before version 14 does not say which, and the next plan will not go back to its blocks.
+        let Range { start, end } =
+            *table_of(plan).compares.as_ref().unwrap_or(&table_of(plan).admits);
         let windows = (start.max(plan.first_plan_needed).0..end.0).map(WindowId);
         let listings: Vec<_> = assembler.plans.outlines(windows).try_collect().await?;
         let searches = Vec::from_iter(
