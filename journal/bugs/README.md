@@ -576,7 +576,7 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md).
 | NZ2 | [A rewind into the windows of a migration never outputs their traces again](nz2-rewind-into-migrated-windows.md) | partly fixed |
 | NZ3 | [After a rewind, the span metrics skip a backlog that fills their series](nz3-metrics-skip-a-backlog.md) | fixed |
 | NZ4 | [With both checkpoints damaged, the span metrics fall in silence](nz4-lost-totals-are-not-reported.md) | fixed |
-| NZ5 | [Without any low watermark, `etg accept-gap` reports false losses](nz5-all-low-watermarks-are-lost.md) | open |
+| NZ5 | [Without any low watermark, `etg accept-gap` reports false losses](nz5-all-low-watermarks-are-lost.md) | fixed |
 | NZ6 | [After `etg migrate`, `--forward-to` sends the whole store again](nz6-forwarding-after-a-migration.md) | fixed |
 | O8 | [One deletion that hangs stops the exporter](o8-deletion-hangs.md) | fixed |
 | OP16 | [Idle nodes are slow to notice that a bucket was restored](op16-idle-nodes-miss-a-restore.md) | fixed |

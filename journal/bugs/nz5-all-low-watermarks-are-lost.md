@@ -1,6 +1,6 @@
 # NZ5. Without any low watermark, `etg accept-gap` reports false losses
 
-**Status:** open
+**Status:** fixed
 
 **Found by** an independent check of the operator's tools.
 
@@ -8,6 +8,9 @@
 
 **Cause.** An empty folder means that retention has never run.
 
-**Not tried.** The command could take the oldest plan for the watermark. It would then hide a real loss of the oldest windows in a store without retention.
+**Fix.** The first low watermark, which is written once, has a copy in `spares/`. `etg accept-gap` restores it, and then finds the newest from the oldest part, as it did when only that one was lost. `etg repair` refuses until then.
+The class sampled had the same flaw. Nothing implies its watermark, so each of those gets a copy, at two more requests for each step of its retention.
 
-**Tests.** The case NZ5.
+**Options not taken.** Taking the oldest plan for the watermark would hide a real loss of the oldest windows in a store without retention. A copy of each low watermark would cost requests in every store.
+
+**Tests.** `gaps::a_lost_low_watermark_is_written_again`, `the_low_watermarks_of_both_classes_come_back_…` in `etg-store`, and the case NZ5.

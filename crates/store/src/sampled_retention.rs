@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::envelope::Envelope;
 use crate::names::{SAMPLED_LOW_WATERMARKS, window_of};
+use crate::spares::spare_name;
 use crate::{Store, StoreError};
 
 /// The boundary below which retention may delete sampled traces.
@@ -114,8 +115,10 @@ impl Store {
         let lowered = SampledLowWatermark { window: first, records_from, swept };
         self.replace(&name(first), &Envelope::of_json(&lowered)).await?;
         self.make_durable(&name(first)).await?;
+        self.keep_spare(&name(first)).await?;
         for higher in self.list_sampled_low_watermarks().await?.into_iter().filter(|&it| it > first)
         {
+            self.delete_spare(&name(higher)).await?;
             self.delete(&name(higher)).await?;
             self.make_durable(&name(higher)).await?;
         }
@@ -133,7 +136,11 @@ impl Store {
         let records_from = first_kept.sampled_records_from().min(first_kept.first_plan_needed);
         let raised = SampledLowWatermark { window, records_from, ..current };
         self.create(&name(window), &Envelope::of_json(&raised)).await?;
-        let older = self.list_sampled_low_watermarks().await?.into_iter().rev().skip(2);
-        self.delete_all(older.map(name).collect()).await.map(|_| raised)
+        // On a full disk, retention must go on without it.
+        _ = self.create(&spare_name(&name(window)), &Envelope::of_json(&raised)).await;
+        let older = self.list_sampled_low_watermarks().await?.into_iter().rev().skip(2).map(name);
+        let older = Vec::from_iter(older);
+        self.delete_all(older.iter().map(spare_name).collect()).await?;
+        self.delete_all(older).await.map(|_| raised)
     }
 }

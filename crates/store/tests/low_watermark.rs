@@ -220,3 +220,27 @@ async fn the_sampled_traces_of_windows_that_are_planned_anew_have_not_expired() 
         assert_eq!([now.window, now.swept.traces, now.swept.records], [WindowId(first_new); 3]);
     }
 }
+
+#[tokio::test]
+async fn the_low_watermarks_of_both_classes_come_back_if_their_folders_are_lost() {
+    let [store, fresh] = handles().await;
+    raise(&store, 3).await;
+    let mut sampled = Default::default();
+    for window in 4..9 {
+        let plan = store.existing_plan(WindowId(window)).await.unwrap();
+        sampled = store.raise_sampled_low_watermark(&plan, sampled).await.unwrap();
+    }
+    assert!(store.restorable().await.unwrap().is_empty());
+    for folder in ["low-watermarks", "sampled-low-watermarks"] {
+        let listed = store.objects().list_with_delimiter(Some(&folder.into())).await.unwrap();
+        for object in listed.objects {
+            store.objects().delete(&object.location).await.unwrap();
+        }
+    }
+    for name in fresh.restorable().await.unwrap() {
+        fresh.restore(&name).await.unwrap();
+    }
+    assert!(fresh.mend_low_watermarks().await.unwrap());
+    assert!(low_watermark(&fresh).await >= 3);
+    assert_eq!(fresh.sampled_low_watermark().await.unwrap().window, WindowId(8));
+}

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use etg_assembler::{Assembler, AssemblerLimits};
 use etg_collector::{Collector, CollectorLimits};
 use etg_recovery::{Repair, RepairReport};
@@ -29,6 +29,10 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<()> {
     let (store, manifest) = args.store.open().await?;
     let store = store.giving_up_bad_sectors();
+    // Without its low watermarks, a repair would bring back what retention has deleted.
+    if let [lost, ..] = &store.restorable().await?[..] {
+        bail!("the store has lost {lost}; restore that from its spare copy with `etg accept-gap`");
+    }
     let assembler = &assembler(&args.streams, &args.store.location, &store, &manifest).await?;
     let report = Repair { assembler, trusts_streams: args.trust_streams }.run().await?;
     let is_decided = report.undecided().is_none();
