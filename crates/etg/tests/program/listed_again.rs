@@ -3,7 +3,6 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
 
 use etg_otlp::proto::trace::v1::Span;
 use etg_otlp::proto::trace::v1::span::SpanKind;
@@ -184,8 +183,13 @@ fn lose_a_part_too(is_table_lost: bool, is_interrupted: bool) -> Vec<String> {
         sender.send(&[span(99, 1, 0, SpanKind::Server)]);
         newest_plan(&world)["table"]["finished"]["saved_below"].as_u64() > Some(*parts.end())
     });
-    let stopped_at = Instant::now();
-    stop(&world, up);
+    // With a receiver that stays, no trace deserves a mark, however long the commands take.
+    let other = Sender::new();
+    let _receiver =
+        world.etg(&format!("receiver --store store --id 1 --listen-otlp {}", other.address));
+    other.send(&[span(98, 1, 0, SpanKind::Server)]);
+    up.signal(etg_harness::Signal::TERM);
+    up.exits();
     lose(&plans);
     // Without the saved tables, only their names show that there were such parts.
     let objects = [world.stored("part"), world.stored("page")].concat();
@@ -214,14 +218,10 @@ fn lose_a_part_too(is_table_lost: bool, is_interrupted: bool) -> Vec<String> {
 
     let mut up = world.up_receiving(&sender, LONG);
     sender.send(&[callee(9), exception(7), failed(span(1, 2, 1, SpanKind::Internal))]);
-    // On a busy machine, the commands keep the receiver away for long enough to deserve that one mark.
-    let was_outage = stopped_at.elapsed() >= Duration::from_secs(5);
     send_and_await(&world, &mut up, &sender, 2005);
     let mut traces = below_1000(send_and_await(&world, &mut up, &sender, 2006));
-    for mark in cat(&world, "").1.lines().filter(|it| it.contains("incomplete")) {
-        let outage = "incomplete: a receiver was unavailable, so senders may have dropped spans";
-        assert!(was_outage && mark.ends_with(outage), "{mark}");
-    }
+    let warnings = cat(&world, "").1;
+    assert!(!warnings.contains("incomplete"), "{warnings}");
     traces.sort();
     traces
 }
