@@ -486,6 +486,7 @@ plant 44-lost-segment-passes segment_is_lost_in_the_middle_of_the_log \
     'lost.filter(|it| it.end > from.offset)' 'lost.filter(|_| false)'
 plant 44-running-assembler-passes 'not_listed_again_beside_an_assembler beside_an_assembler_that_uses_tls' \
     'observer.without_collectors().finds_an_assembler().await' 'false'
+plant 44-running-assembler-passes '' 'following::has_assembler(&self.store, &self.args.store.location).await?' 'false'
 plant 44-old-stand-ins-are-kept stand_ins_that_a_rewind_makes_needed \
     'self.store.delete_stand_ins_needed_by(&oldest).await?' '()'
 plant 44-freed-start-is-read 'a_file_whose_start_was_freed first_whole_record' \

@@ -22,7 +22,7 @@ use crate::{
 pub struct Plan {
     /// Which window this is.
     pub window: WindowId,
-    /// The rules by which it decides.
+    /// The version of the release that has made it.
     #[serde(default)]
     pub version: Version,
     /// The settings in force.

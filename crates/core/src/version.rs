@@ -1,17 +1,18 @@
 //! The versions of a store.
 //!
-//! A version covers both how objects are encoded and the rules by which a window decides, since a part that is rebuilt
-//! must come out as it did the first time. Each [`Plan`](crate::Plan) names its own, so one store has windows of several.
+//! A version covers how objects are encoded, and no rules. A build has one set of rules, by which it decides every window,
+//! whichever version the window's [`Plan`](crate::Plan) names. So one store has plans of several versions, and a part that
+//! an older release has made may come out differently today. A repair then refuses it.
 //!
 //! # Invariants
 //!
-//! 1. **A release reads every version from [`Version::OLDEST`] on**, and decides each window by the rules of its plan.
+//! 1. **A release reads every version from [`Version::OLDEST`] on**, and finishes the windows that those have left open.
 //! 2. **Within a version, formats grow only by what an older release may ignore**: fields of JSON objects, fields at the
-//!    end of [growable](mod@crate::growable) structs, and tagged sections. Two releases can then work side by side.
+//!    end of [growable](mod@crate::growable) structs, and tagged sections.
 //! 3. **Anything else takes a new version**, and is written only once the store's manifest has that version. So an
 //!    object that is intact but cannot be decoded is damaged only if the manifest's version is a known one.
-//! 4. **Only `etg upgrade` raises a store above [`Version::OLDEST_WRITTEN`].** A new version therefore changes
-//!    [`Version::NEWEST`] alone, and its release can be rolled back until the operator has run that command.
+//! 4. **A release that changes a rule begins a version too.** Nodes that find a later version in the manifest exit, and an
+//!    assembler works only once the manifest has its own. So two sets of rules never take turns on a store.
 
 use derive_more::Display;
 use serde::{Deserialize, Serialize};
@@ -25,29 +26,21 @@ impl Version {
     pub const V10: Self = Self(10);
     /// The first whose formats can grow.
     pub const V11: Self = Self(11);
-    /// The first from which an upgrade goes one node at a time, and can be rolled back.
+    /// The first whose nodes can read the segments of today's receivers.
     pub const V12: Self = Self(12);
-    /// The first to which only `etg upgrade` raises a store.
-    ///
-    /// - The limit on exports tells a backlog from a flood by the failures' own times.
-    /// - With policies, the high half of a part's digest covers only the error traces' spans and marks.
+    /// With policies, the high half of a part's digest covers only the error traces' spans and marks.
     pub const V13: Self = Self(13);
-    /// The last in which each window kept the rules of its own version.
+    /// The first whose policies mean what they do in the Collector.
     pub const V14: Self = Self(14);
     /// The first that covers only formats.
     pub const V15: Self = Self(15);
 
     /// The oldest that this release reads.
     pub const OLDEST: Self = Self::V10;
-    /// The oldest that it writes. An older store is raised to this one by the first write.
-    pub const OLDEST_WRITTEN: Self = Self::V15;
+    /// The oldest that a store can have while a receiver of this release writes to its log.
+    pub const OLDEST_RECEIVING: Self = Self::V12;
     /// The newest that it knows, and that of a new store.
     pub const NEWEST: Self = Self::V15;
-
-    /// The version of new windows in a store whose manifest has this one.
-    pub fn written(self) -> Self {
-        self.max(Self::OLDEST_WRITTEN)
-    }
 }
 
 /// The version of an object that names none.

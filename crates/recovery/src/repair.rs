@@ -2,6 +2,7 @@
 //!
 //! A part is a function of its plan and the streams, so it can be made again for as long as the streams
 //! have what its window read. It is published only if it has the digest of the part that it replaces.
+//! A part of an older version is made by today's rules too, and so is refused if a rule that bears on it has changed.
 //! A repair is safe beside a running cluster, in which it is just one more assembler.
 
 use std::collections::BTreeSet;
@@ -68,6 +69,11 @@ pub enum RebuildError {
     /// It came out with another digest. The text names the ranges that its window reads.
     #[error("it would not be what was output, so a stream has changed; restore lines {0}")]
     Differs(String),
+    /// It came out with another digest, and its plan is of this older version.
+    #[error(
+        "it was made under version {0}, and today's rules do not give the same part; restore it from a backup"
+    )]
+    OtherRules(Version),
     /// The streams no longer have what its window reads. The text says what they lack.
     #[error("{0}")]
     InputIsGone(String),
@@ -292,6 +298,9 @@ impl<'a> Repair<'a> {
             // Without a digest, a guess counts only if it shows that the lost postings make no difference.
             Ok(part) if part.is_degraded() => {
                 (RebuildError::TableIsGone, digest.unwrap_or(part.digest()))
+            }
+            Ok(_) if plan.version < Version::NEWEST => {
+                return Err(RebuildError::OtherRules(plan.version));
             }
             Ok(_) => return Err(RebuildError::Differs(self.read_ranges(plan))),
             Err(error) => match (RebuildError::from(error), digest) {

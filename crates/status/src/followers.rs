@@ -53,6 +53,12 @@ impl Followers {
         Ok(Self::await_heartbeat(store, info).await?.unwrap_or(answer))
     }
 
+    /// Whether a leader is writing the heartbeat of `store`, wherever it runs. That takes 14 s if the last one has died.
+    pub async fn finds_a_heartbeat(store: &Store) -> Result<bool, StoreError> {
+        let Some(info) = store.cluster_info().await? else { return Ok(false) };
+        Ok(Self::await_heartbeat(store, info).await?.is_some())
+    }
+
     /// What a live leader says, unless that is that nobody follows. It takes two changes of `info` to show that it
     /// lives, as the last write of one that has just died may still arrive.
     async fn await_heartbeat(

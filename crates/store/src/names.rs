@@ -9,7 +9,8 @@ use crate::Disk;
 pub(crate) const MANIFEST: &str = "manifest";
 pub(crate) const INDEX: &str = "index";
 pub(crate) const GAPS: &str = "gaps";
-pub(crate) const SPARES: &str = "spares";
+/// The folder of the spare copies.
+pub const SPARES: &str = "spares";
 pub(crate) const STREAMS_FOLDER: &str = "streams-folder";
 pub(crate) const EXPORTS: &str = "exports";
 pub(crate) const SET_ASIDE: &str = "set-aside";

@@ -143,6 +143,7 @@ impl Store {
         for name in &names {
             self.make_durable(name).await?;
         }
+        self.delete_spare(&low_watermark_name(WindowId(0))).await?;
         for name in [WindowId(0), window].map(low_watermark_name) {
             self.delete(&name).await?;
             self.make_durable(&name).await?;
@@ -161,6 +162,7 @@ impl Store {
         self.create(&MANIFEST.into(), &Envelope::of_json(manifest)).await?;
         self.manifest().await?.ok_or_else(|| StoreError::damaged(&MANIFEST.into(), "missing"))?;
         // Earlier windows may have joined it.
+        self.delete_spare(&low_watermark_name(WindowId(0))).await?;
         self.delete_all(self.list(Some(&LOW_WATERMARKS.into())).await?).await?;
         if first > WindowId(0) {
             let [window, plans_from, held_from, records_from] = [first; 4];
@@ -193,7 +195,7 @@ fn bare_plan(manifest: &Manifest, settings: &Settings, window: WindowId, shards:
     let sharding = Sharding { since: window, count: shards.max(1) };
     let table = TablePlan { sharding, ..TablePlan::default() };
     Plan {
-        version: manifest.version.written(),
+        version: manifest.version,
         shards,
         errors_max: shards.into(),
         table: settings.bounds.reach.millis.map(|_| table),

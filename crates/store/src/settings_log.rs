@@ -21,7 +21,7 @@ struct Entry {
     settings: Settings,
     #[serde(default, skip_serializing_if = "SettingsOrigin::is_unknown")]
     origin: SettingsOrigin,
-    /// If this is set, it is the revision's settings, and the others are only [shown](Store::show_settings) to earlier releases.
+    /// If this is set, it is the revision's settings. Version 14 wrote it, and showed the others to older nodes.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     requested: Option<Settings>,
 }
@@ -112,30 +112,6 @@ impl Store {
         settings: &Settings,
     ) -> Result<(), StoreError> {
         self.replace(&settings_name(revision), &entry(settings, SettingsOrigin::Flags)).await?;
-        self.make_durable(&settings_name(revision)).await
-    }
-
-    /// Whether a release of version 13 or earlier finds just these `settings` in the log.
-    pub async fn shows_settings(
-        &self,
-        manifest: &Manifest,
-        settings: &Settings,
-    ) -> Result<bool, StoreError> {
-        let (mut shown, mut revision) = (Some(manifest.settings.clone()), 0);
-        while shown.as_ref().is_some_and(|it| it != settings) {
-            revision += 1;
-            shown = self.settings_entry(revision).await?.map(|it| it.settings);
-        }
-        Ok(shown.is_some())
-    }
-
-    /// Has such a release find `settings` as `revision`, which stays as it is for later ones. A newer revision must exist, and every
-    /// leader must know of it, so that none adopts this one any more.
-    pub async fn show_settings(&self, revision: u64, settings: Settings) -> Result<(), StoreError> {
-        let Some(entry) = self.settings_entry(revision).await? else { return Ok(()) };
-        let requested = entry.requested.or(Some(entry.settings));
-        let entry = Envelope::of_json(&Entry { settings, origin: entry.origin, requested });
-        self.replace(&settings_name(revision), &entry).await?;
         self.make_durable(&settings_name(revision)).await
     }
 

@@ -47,7 +47,7 @@ const EXAMPLES: &[(&str, &str, &str)] = &[
         "See what would be given up",
         "--streams kafka://broker:9092/otlp_spans --store store --dry-run",
     ),
-    ("upgrade", "Put the formats and rules of this release in force", "--store store"),
+    ("upgrade", "Confirm an upgrade, or raise a stopped store's version", "--store store"),
     ("migrate", "Bring an old store's traces and requests over", "--from old --store store"),
     ("positions", "See what may be deleted from the streams", "--store store"),
     (

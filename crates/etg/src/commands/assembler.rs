@@ -18,7 +18,7 @@ use super::init;
 use crate::flags::{KafkaConfigFlag, RetentionFlags, Source, open_log, spare_memory};
 use crate::node::members::{MemberFlags, Membership};
 use crate::node::shard_threads::ShardThreads;
-use crate::node::{NodeFlags, boot_time, identity, terminated, topic};
+use crate::node::{NodeFlags, boot_time, following, identity, terminated, topic, upgrading};
 
 const PROOF_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -70,7 +70,7 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
     let (store, manifest, away_for) =
         args.node.start(format!("assembler {name}"), &monitor).await?;
     init::check_config(&store, &manifest, cli).await?;
-    probe_bucket(&store).await?;
+    let (log, _mark) = join_store(&args, &store, &manifest, &monitor).await?;
     let credentials = args.node.credentials(&manifest)?;
     let mut membership =
         Membership::discover(args.members, cli, &credentials, args.id, args.node.listen).await?;
@@ -88,7 +88,6 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
         Some(Source::Topic(address)) => Some(args.kafka.client(address)?),
         _ => None,
     };
-    let log = own_log(args.streams.as_ref(), &args.node, &store, &manifest).await?;
     let watch = Arc::new(Watch::new(assembler.clone(), store.clone(), manifest.clone()));
     monitor.set_watch(watch.clone());
     let timed = assembler.clone();
@@ -133,6 +132,19 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
         Some(error) = OptionFuture::from(log.as_ref().map(identity::log_is_replaced)) => Err(error),
         never = topic::watch_compaction(&assembler, client.as_ref(), &monitor) => match never {},
     }
+}
+
+/// Waits until this assembler may work for `store`. Returns the log of requests, and the mark that it must hold while it runs.
+async fn join_store(
+    args: &Args,
+    store: &Store,
+    manifest: &Manifest,
+    monitor: &Monitor,
+) -> Result<(Option<Log>, Option<std::fs::File>)> {
+    probe_bucket(store).await?;
+    let log = own_log(args.streams.as_ref(), &args.node, store, manifest).await?;
+    upgrading::await_newest_version(store, manifest, log.as_ref(), monitor).await?;
+    Ok((log, following::mark_assembler(&args.node.store.location).await))
 }
 
 fn pace(

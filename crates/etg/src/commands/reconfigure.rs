@@ -8,13 +8,13 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use etg_core::{Plan, Revision, Settings};
 use etg_status::{NodeState, Observer, Role, Verdict};
-use etg_store::{Manifest, SettingsOrigin, Store, StoredPlan};
+use etg_store::{Manifest, Store, StoredPlan};
 use tracing::info;
 
 use super::status::ClusterFlags;
 use crate::flags::bounds::{self, BoundsFlags};
 use crate::flags::{Setting, Values, policies, rules};
-use crate::settings::{Change, History, SettingsFile, Wanted, unknown_to_older_nodes};
+use crate::settings::{Change, History, SettingsFile, Wanted};
 use crate::{log, terminal};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -96,7 +96,7 @@ pub async fn run(args: Args) -> Result<()> {
         );
     }
     let (store, manifest) = args.cluster.store.open().await?;
-    let Some(Requested { revision, settings, observer, receivers_lease, spare }) =
+    let Some(Requested { revision, settings, observer, receivers_lease }) =
         request(&args, &sources, &store, &manifest).await?
     else {
         return Ok(());
@@ -111,9 +111,6 @@ pub async fn run(args: Args) -> Result<()> {
         }
     };
     receivers_have_it.await;
-    if let Some((spare, of_file)) = spare {
-        store.show_settings(spare, of_file).await?;
-    }
     terminal::print(&outcome)
 }
 
@@ -124,8 +121,6 @@ struct Requested {
     observer: Observer,
     /// For so long, receivers may still redact by other error rules.
     receivers_lease: Duration,
-    /// A revision before it, and the settings of the file, which that is to show to nodes that are rolled back.
-    spare: Option<(u64, Settings)>,
 }
 
 /// Appends the changed settings to the log, unless they are its newest already. If another command appends first, the change
@@ -163,19 +158,9 @@ async fn request(
         let waits = !is_same || args.previous.is_none() || is_edited;
         let observer = waits.then(|| args.cluster.observer(store.clone(), manifest.clone()));
         let observer = observer.transpose()?.map(Observer::without_collectors);
-        let spare = match sources.file.as_ref().filter(|_| waits && !has_ended) {
-            Some(file) => {
-                Some(next).zip(unknown_to_older_nodes(file, &settings, store, manifest).await?)
-            }
-            None => None,
-        };
-        let appends = !is_same || change.must_be_recorded && !has_ended || spare.is_some();
+        let appends = !is_same || change.must_be_recorded && !has_ended;
         if appends && !store.request_settings_from(change.origin, next, &settings).await? {
             continue;
-        }
-        if spare.is_some() {
-            // If another command has taken this number, its revision supersedes the spare one just as well.
-            store.request_settings_from(SettingsOrigin::Flags, next + 1, &settings).await?;
         }
         if settings.bounds.lines_alone().is_some()
             && settings.analysis.policies != current.analysis.policies
@@ -190,7 +175,7 @@ async fn request(
             true => format!("nothing changes; the settings are {old}\n"),
             false => format!("before: {old}\nafter:  {new}\n"),
         })?;
-        let revision = if appends { next + u64::from(spare.is_some()) } else { next - 1 };
+        let revision = if appends { next } else { next - 1 };
         let observer = observer.filter(|_| revision > 0);
         let had_other_rules = history.log.iter().any(|it| it.error_rules != settings.error_rules);
         let receivers_lease =
@@ -200,7 +185,6 @@ async fn request(
             settings,
             observer,
             receivers_lease,
-            spare,
         }));
     }
 }

@@ -1,4 +1,6 @@
-//! `etg upgrade`: puts this release's [`Version`] in force, once no node of an older release is left.
+//! `etg upgrade`: puts this release's [`Version`] in force, once no process of an older release is left.
+//!
+//! A new assembler [does that by itself](crate::node::upgrading). So after a rollout this command only confirms it.
 
 use std::io::ErrorKind;
 use std::time::Duration;
@@ -7,17 +9,18 @@ use anyhow::{Result, ensure};
 use etg_core::{ReceiverReport, ReceiverState, Version};
 use etg_log::Log;
 use etg_rpc::Node;
-use etg_rpc::grpc::{CallLimits, Credentials, Remote};
-use etg_rpc::protocol::{Answer, Call};
+use etg_rpc::grpc::{CallLimits, Credentials, OTHER_PROTOCOL, Remote};
+use etg_rpc::protocol::Call;
 use etg_status::{Addresses, ClusterInfo, Followers};
-use etg_store::{Manifest, ReaderKind, ReaderReport, SettingsOrigin, Store};
+use etg_store::{Manifest, ReaderKind, ReaderReport, Store};
 use futures::future::join_all;
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 use super::status::ClusterFlags;
-use crate::flags::{Source, open_log, policies};
+use crate::flags::{Source, open_log};
 use crate::node::following::{followers, live_receivers};
+use crate::node::upgrading;
 use crate::terminal::say;
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -51,22 +54,11 @@ pub async fn run(args: Args) -> Result<()> {
     restate_policies(&store, &manifest).await
 }
 
-/// Adds a revision of the settings if the newest version reads the store's policies in another way. Earlier windows keep theirs.
 async fn restate_policies(store: &Store, manifest: &Manifest) -> Result<()> {
-    loop {
-        let log = store.settings_log(manifest).await?;
-        let current = &log[log.len() - 1];
-        let restated = policies::for_version(current.clone(), Version::NEWEST)?;
-        if restated == *current || store.has_ended().await? {
-            return Ok(());
-        }
-        if store.request_settings_from(SettingsOrigin::Flags, log.len() as u64, &restated).await? {
-            say!(
-                "the conditions and patterns of its policies now mean what they do in the Collector"
-            );
-            return Ok(());
-        }
+    if upgrading::restate_policies(store, manifest).await? {
+        say!("the conditions and patterns of its policies now mean what they do in the Collector");
     }
+    Ok(())
 }
 
 /// A clause about each node and reader that may be running a release which does not know the newest version.
@@ -143,8 +135,10 @@ async fn probe(address: &str, credentials: &Credentials) -> Probed {
             return Probed::OutOfReach;
         };
         match remote.call(Call::Probe { is_leaving: false }).await {
-            Ok(Answer::Health(it)) if it.newest_version >= Version::NEWEST => Probed::Newest,
-            Ok(_) => Probed::Obstacle("is of an older release".into()),
+            Ok(_) => Probed::Newest,
+            Err(error) if error.to_string().contains(OTHER_PROTOCOL) => {
+                Probed::Obstacle("is of an older release".into())
+            }
             Err(error) => Probed::Obstacle(format!("does not say its release ({error})")),
         }
     };

@@ -9,7 +9,7 @@
 //! A log of requests is also not ended while a receiver reports.
 
 use std::fs::{File, TryLockError};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
@@ -106,6 +106,27 @@ pub async fn followers(
     })
 }
 
+/// Marks a store in a folder as having a live assembler, until the result is dropped. A bucket has the leader's heartbeat instead.
+pub async fn mark_assembler(location: &Location) -> Option<File> {
+    mark(&assemblers_lock(location)?).await
+}
+
+/// Whether an assembler works for `store`, even one that cannot be reached from here.
+pub async fn has_assembler(store: &Store, location: &Location) -> Result<bool> {
+    match assemblers_lock(location) {
+        Some(folder) => Ok(folder.try_exists()? && is_marked(&folder).await?),
+        None => Ok(Followers::finds_a_heartbeat(store).await?),
+    }
+}
+
+/// Followers lock the store's own folder, so assemblers take one within it that is never deleted.
+fn assemblers_lock(location: &Location) -> Option<PathBuf> {
+    match location {
+        Location::Folder(folder) => Some(folder.join(etg_store::SPARES)),
+        Location::Bucket { .. } => None,
+    }
+}
+
 /// Those of the `chosen` receivers that go on reporting. That takes no clock of theirs, and no way to their machines.
 pub async fn live_receivers(
     log: &etg_log::Log,
@@ -124,7 +145,7 @@ pub async fn live_receivers(
     Ok(running().await?.into_iter().filter(|report| !before.contains(report)).collect())
 }
 
-/// Takes the shared lock that marks the store in `folder` as followed, until the result is dropped.
+/// Takes the shared lock that marks `folder` as in use, until the result is dropped.
 /// Returns `None` if the file system has no locks, or if someone holds an exclusive lock. Any
 /// reader of the folder could do that, so it must not prevent the run.
 async fn mark(folder: &Path) -> Option<File> {

@@ -12,6 +12,7 @@ pub mod shard_threads;
 pub mod supervised;
 pub mod suspension;
 pub mod topic;
+pub mod upgrading;
 
 use std::net::SocketAddr;
 use std::path::Path;

@@ -8,14 +8,11 @@
 //! - `file` reads the settings that a configuration file names.
 //! - `history` answers what the store has had, and from whom.
 //! - `change` has the rules for each kind of writer.
-//! - `rollback` keeps a merged file acceptable to the last release.
 
 mod change;
 mod file;
 mod history;
-mod rollback;
 
 pub use self::change::{Change, withdrawals};
 pub use self::file::{SettingsFile, Wanted};
 pub use self::history::History;
-pub use self::rollback::unknown_to_older_nodes;

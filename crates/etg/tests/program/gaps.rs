@@ -986,6 +986,22 @@ fn windows_are_not_planned_anew_beside_an_assembler_that_uses_tls() {
 }
 
 #[test]
+fn nor_beside_one_that_cannot_be_reached_from_here() {
+    let (world, sender) = (World::new(0), Sender::new());
+    let mut up = world.up_receiving(&sender, LONG);
+    send_and_await(&world, &mut up, &sender, 1);
+    world.assemblers().iter().for_each(Node::pause);
+    let elsewhere =
+        serde_json::json!({"addresses": {"assemblers": ["127.0.0.1:1"], "collectors": []}});
+    fs::write(world.path("store/cluster-info"), etg_store::Envelope::of_json(&elsewhere).bytes())
+        .unwrap();
+    let parts = world.stored("part");
+    flip_a_bit(&world.stored("plan").pop().unwrap(), |bytes| bytes / 2);
+    assert!(world.etg("accept-gap --store store").fails().contains("stop the assemblers"));
+    assert_eq!(world.stored("part"), parts);
+}
+
+#[test]
 fn a_lost_low_watermark_is_written_again() {
     let (world, sender) = (World::new(0), Sender::new());
     let mut up = world.up_receiving(&sender, &format!("{SHORT} --retain 3s"));
@@ -1005,8 +1021,9 @@ fn a_lost_low_watermark_is_written_again() {
     stop(&world, up);
     world.etg("repair --store store").succeeds();
     let (output, mut mended) = (world.cat(), None);
-    for lost in [0, 1] {
-        fs::remove_file(&low_watermarks()[lost]).unwrap();
+    for lost in [0..1, 1..2, 0..2] {
+        low_watermarks()[lost].iter().for_each(|it| fs::remove_file(it).unwrap());
+        assert!(world.etg("repair --store store").fails().contains("`etg accept-gap`"));
         assert!(world.etg("cat --store store").fails().contains("`etg accept-gap`"));
         assert!(accept_gap(&world, "").ends_with("nothing had to be given up\n"));
         // The command also makes a window that the cluster has left unfinished.

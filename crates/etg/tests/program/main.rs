@@ -76,6 +76,7 @@ mod terminal;
 mod time;
 mod unusable_input;
 mod up_receiving;
+mod upgrades;
 mod uptime;
 mod verify;
 mod via_receiver;

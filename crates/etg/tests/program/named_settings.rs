@@ -382,26 +382,14 @@ fn a_files_reach_lengthens_the_lookback_only_as_far_and_as_long_as_it_must() {
     }
 }
 
-/// Nodes of version 13 start only with a file whose rules some revision has exactly. They ignore further keys of a revision.
 #[test]
-fn until_the_upgrade_a_superseded_revision_shows_older_nodes_a_merged_file_as_it_is() {
+fn a_file_is_merged_with_the_rules_of_a_store_that_an_older_release_has_written() {
     let world = crate::old_stores::unpack(13, "requests");
     let mut site = Site { world, keys: Keys::new(), section: "" };
     site.by_flags("--error-rule by.hand=1");
     site.keys.insert("error-rule", "b=1");
     site.write("etg.toml");
-    let revisions = || {
-        let files = fs::read_dir(site.world.path("store/settings")).unwrap();
-        let files = BTreeSet::from_iter(files.map(|it| it.unwrap().path()));
-        Vec::from_iter(files.iter().map(|path| {
-            let json = zstd::decode_all(fs::File::open(path).unwrap()).unwrap();
-            serde_json::from_slice::<serde_json::Value>(&json).unwrap()["error_rules"].to_string()
-        }))
-    };
     site.world.etg("reconfigure --config etg.toml").succeeds();
-    let rules = revisions();
-    assert_eq!(rules[rules.len() - 2..], [r#"["b=1"]"#, r#"["b=1","by.hand=1"]"#]);
     assert_eq!(values(&site.beside_file(""), "error-rule"), ["b=1", "by.hand=1"]);
-    assert_eq!(revisions(), rules);
     assert_eq!(values(&site.apply([], ""), "error-rule"), ["by.hand=1"]);
 }

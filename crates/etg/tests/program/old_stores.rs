@@ -1,7 +1,8 @@
 //! Stores that earlier releases wrote, and were killed in. `tests/old-stores/make.py` says what each one holds.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
+use std::path::PathBuf;
 use std::process::Command;
 
 use etg_otlp::proto::trace::v1::span::SpanKind;
@@ -12,9 +13,10 @@ use crate::harness::{Sender, World, wait_for};
 use crate::hold::{callee, cat, exception, failed, span};
 use crate::query::Query;
 
-const VERSIONS: [u64; 4] = [10, 11, 12, 13];
+const VERSIONS: [u64; 5] = [10, 11, 12, 13, 14];
+pub const NEWEST: u64 = etg_core::Version::NEWEST.0 as u64;
 /// Each store with its version, and the first window whose spans its streams still have.
-const STORES: [(u64, &str, u64); 36] = [
+const STORES: [(u64, &str, u64); 47] = [
     (10, "requests", 0),
     (10, "gap", 1),
     (10, "outage", 0),
@@ -51,6 +53,17 @@ const STORES: [(u64, &str, u64); 36] = [
     (13, "exposed", 0),
     (13, "told", 0),
     (13, "sampled", 0),
+    (14, "requests", 0),
+    (14, "gap", 2),
+    (14, "outage", 0),
+    (14, "learned", 0),
+    (14, "short_log", 15),
+    (14, "lines", 0),
+    (14, "lines_in_time", 0),
+    (14, "exposed", 0),
+    (14, "told", 0),
+    (14, "sampled", 0),
+    (14, "sharded", 0),
 ];
 pub const LONG: &str = "--reach-time 300ms --lookback 10m --hold 10m";
 
@@ -135,26 +148,64 @@ fn each_is_read_as_the_release_read_it_and_is_left_as_it_was() {
     }
 }
 
-/// A repair publishes a part only if it has the digest of the lost one, so this shows that old windows decide as they did.
+/// Every object below the store's `windows`, with its bytes.
+fn window_objects(world: &World) -> BTreeMap<PathBuf, Vec<u8>> {
+    let objects = ["plan", "part", "page"].into_iter().flat_map(|it| world.stored(it));
+    objects.map(|it| (it.clone(), fs::read(it).unwrap())).collect()
+}
+
+/// Loses parts by `lose`, and has them repaired. Returns whether today's rules have given them all. The repair must refuse each
+/// of the others as being of an older version, and change nothing. Those are then put back from a backup.
+#[track_caller]
+fn is_repaired(world: &World, lose: impl FnOnce()) -> bool {
+    let (version, backup) = (version_of(world), window_objects(world));
+    lose();
+    let kept = window_objects(world);
+    let streams = if world.stream(0).exists() { "--streams streams" } else { "" };
+    let mut repair = world.etg(&format!("repair --store store {streams}"));
+    let is_repaired = repair.exits().success();
+    let (said, repaired) = (repair.stderr(), window_objects(world));
+    assert!(is_repaired || said.contains("today's rules do not give the same part"), "{said}");
+    assert!(!said.contains("stream has changed"), "{said}");
+    assert_eq!(version_of(world), version);
+    assert!(kept.iter().all(|(path, bytes)| repaired.get(path).is_none_or(|it| it == bytes)));
+
+    let is_part = |path: &&PathBuf| path.extension().unwrap() == "part";
+    let missing = Vec::from_iter(backup.keys().filter(is_part).filter(|it| !it.exists()));
+    assert_eq!(missing.len(), said.matches("cannot rebuild part").count(), "{said}");
+    for part in missing {
+        let stem = format!("{}.", part.file_stem().unwrap().display());
+        let is_of_part =
+            |path: &&PathBuf| path.file_name().unwrap().to_str().unwrap().starts_with(&stem);
+        assert!(repaired.keys().filter(is_of_part).all(|it| kept.contains_key(it)), "{stem}");
+        backup.keys().filter(is_of_part).for_each(|it| fs::write(it, &backup[it]).unwrap());
+    }
+    assert!(begins_as_then(world));
+    is_repaired
+}
+
+/// No rule that bears on these stores of lines has changed.
 #[test]
-fn every_part_is_rebuilt_as_it_was() {
-    for (version, name, first) in STORES {
+fn every_part_is_rebuilt_as_it_was_or_is_refused_if_a_rule_has_changed() {
+    // The open windows of that store are left to its cluster.
+    for (version, name, first) in STORES.into_iter().filter(|it| it.1 != "sharded") {
         let world = unpack(version, name);
-        lose_parts(&world, first);
-        let streams = if world.stream(0).exists() { "--streams streams" } else { "" };
-        world.etg(&format!("repair --store store {streams}")).succeeds();
-        assert!(begins_as_then(&world), "{version}/{name}");
+        let is_repaired = is_repaired(&world, || lose_parts(&world, first));
+        println!("{version}/{name}: {is_repaired}");
+        let has_same_rules = ["lines", "lines_in_time", "told"].contains(&name);
+        assert!(is_repaired || !has_same_rules, "{version}/{name}");
     }
 }
 
 /// The first of these parts has saved rows, and its digest covers them. The second has none, though a repair saves some.
 #[test]
-fn parts_of_a_short_log_with_a_policy_are_rebuilt_whichever_rows_they_had_saved() {
+fn parts_of_a_short_log_with_a_policy_are_rebuilt_or_refused_whichever_rows_they_had_saved() {
     let world = unpack(13, "sampled_short_log");
     let parts = [94, 95].map(|it| world.path(format!("store/windows/000000/{it:010}-0.part")));
-    parts.iter().for_each(|part| fs::remove_file(part).unwrap());
-    world.etg("repair --store store").succeeds();
-    assert!(parts.iter().all(|part| part.exists()) && begins_as_then(&world));
+    println!(
+        "{}",
+        is_repaired(&world, || parts.iter().for_each(|it| fs::remove_file(it).unwrap()))
+    );
 }
 
 /// Sends `spans` to a store with a log of requests, and a copy of all that it has output. Has a cluster finish it, and
@@ -179,7 +230,7 @@ pub fn resume(
     let nodes = "--run-dir run --collectors 1 --assemblers 2";
     world.etg(&format!("up --store store --request-log --stop-at-end {nodes} {flags}")).succeeds();
     assert!(!begins_as_then(world));
-    assert!(version_of(world) > 11, "the old release must not write to it again");
+    assert_eq!(version_of(world), NEWEST, "the old release must not write to it again");
     [("", before[0]), ("--late", before[1])].map(|(flags, before)| {
         let mut new = cat(world, flags).0.split_off(before);
         new.sort_by_key(|it| it.split(':').next().unwrap().parse::<u64>().unwrap());
@@ -243,7 +294,7 @@ fn files_of_lines_are_resumed() {
         let world = unpack(version, name);
         world.up(&format!("{flags} --collectors 1")).succeeds();
         assert!(!begins_as_then(&world));
-        assert_eq!(version_of(&world), version.max(12), "only `etg upgrade` goes further");
+        assert_eq!(version_of(&world), NEWEST);
         let output = String::from_utf8(world.cat()).unwrap();
         let traces = output.split_terminator("\n\n").map(|trace| {
             (
@@ -298,7 +349,7 @@ fn notes_of_open_ends_and_the_pin_of_an_exporter_are_read() {
 fn a_trace_that_was_exposed_gets_the_span_of_its_sender() {
     let flags = "--reach-time 5s --lookback 2h --hold 1h --failover 10m";
     let spans = [span(10, 2, 1, SpanKind::Internal)];
-    for version in [11, 12, 13] {
+    for version in [11, 12, 13, 14] {
         assert_eq!(resume(&unpack(version, "exposed"), flags, &spans), ["10:1,2 30:1", ""]);
     }
 }
@@ -312,8 +363,7 @@ fn sampled_traces_and_span_metrics_are_repaired_and_resumed_before_an_upgrade_an
         if is_upgraded {
             printed("upgrade --force");
         }
-        lose_parts(&world, 0);
-        printed("repair");
+        is_repaired(&world, || lose_parts(&world, 0));
         assert!(printed("cat --format items --class sampled") == printed_then(&world, "sampled"));
 
         // Trace 1 was output as a sampled one, and trace 10 is held for its root.
@@ -391,7 +441,7 @@ fn an_upgrade_waits_for_receivers_exporters_and_pages() {
         let mut exporter = world.etg(&format!("export otlp --store store --name backend {to}"));
         exporter.runs_until("the new exporter's report", || !refusal().contains(older[1]));
 
-        // A new receiver raises a store this old by itself. With the old manifest back, it is as in a later upgrade.
+        // A new receiver raises a store from before version 12 by itself. With the old manifest back, it is as in a later upgrade.
         let (manifest, sender) = (fs::read(world.path("store/manifest")).unwrap(), Sender::new());
         let mut receiver =
             world.etg(&format!("receiver --store store --listen-otlp {}", sender.address));
@@ -403,7 +453,7 @@ fn an_upgrade_waits_for_receivers_exporters_and_pages() {
         let page = refusal().split_once("index ").unwrap().1.split(' ').next().unwrap().to_owned();
         assert!(with_store(&world, async |store| store.forget_reader(&page).await).unwrap());
         world.etg("upgrade --store store").succeeds();
-        assert!(version_of(&world) > 11);
+        assert!(version_of(&world) == NEWEST);
     }
 }
 
@@ -427,7 +477,7 @@ fn an_upgrade_is_finalised_only_once_no_node_can_be_of_an_older_release() {
     collector.runs_until("the collector", || std::net::TcpStream::connect(&address).is_ok());
     set_collector(&address);
     world.etg("upgrade --store store").succeeds();
-    assert!(version_of(&world) > 11 && begins_as_then(&world));
+    assert!(version_of(&world) == NEWEST && begins_as_then(&world));
     let again = world.etg("upgrade --store store").succeeds().stdout();
     assert!(String::from_utf8(again).unwrap().contains("already"));
 }
@@ -475,7 +525,7 @@ fn a_store_that_a_newer_release_has_upgraded_is_left_alone_by_running_nodes_and_
 fn a_webhook_that_was_told_of_an_incident_is_told_only_of_its_end() {
     // Each waits for 30 s of calm.
     std::thread::scope(|scope| {
-        for version in [11, 12, 13] {
+        for version in [11, 12, 13, 14] {
             scope.spawn(move || is_told_only_of_the_end(&unpack(version, "told")));
         }
     });

@@ -10,8 +10,8 @@ mod generated {
     tonic::include_proto!("etg.v1");
 }
 
-/// Calls [grow](crate::protocol) without a change of this number, so that nodes of two releases can work together.
-pub const PROTOCOL: u64 = 15;
+/// It changes with each [`Version`](etg_core::Version), as nodes that have different rules must not work on one part.
+pub const PROTOCOL: u64 = 16;
 pub const PROTOCOL_HEADER: &str = "etg-protocol";
 pub const STORE_HEADER: &str = "etg-store";
 pub const ZONE_HEADER: &str = "etg-zone";

@@ -10,13 +10,10 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use etg_core::Version;
 use object_store::ObjectStoreExt;
-use object_store::path::Path;
 use serde::Deserialize;
 
 use crate::envelope::Envelope;
-use crate::names::{GAPS, MANIFEST, WINDOWS};
-use crate::store::END;
-use crate::tables::TABLES;
+use crate::names::MANIFEST;
 use crate::{Manifest, Store, StoreError};
 
 /// The field that the manifest has in every version.
@@ -46,23 +43,15 @@ impl Store {
         Some(self.known_version.load(Relaxed)).filter(|&it| it > 0).map(Version)
     }
 
-    /// Keeps older releases from the store before something is written that they would take for damage. It takes no
-    /// request unless the store has such a version.
-    pub async fn prepare_to_write(&self) -> Result<(), StoreError> {
+    /// Keeps those releases from the store that would take a new receiver's segments for damage. It takes no request
+    /// unless the store has the version of such a release.
+    pub async fn prepare_to_receive(&self) -> Result<(), StoreError> {
         match self.version() {
-            Some(version) if version < Version::OLDEST_WRITTEN => {
-                self.raise_version(Version::OLDEST_WRITTEN).await
+            Some(version) if version < Version::OLDEST_RECEIVING => {
+                self.raise_version(Version::OLDEST_RECEIVING).await
             }
             _ => Ok(()),
         }
-    }
-
-    /// Raises an old store's version before the object `name` is written. Readers write only objects that any release can read, and need
-    /// no permission to replace the manifest.
-    pub(crate) async fn prepare_to_write_object(&self, name: &Path) -> Result<(), StoreError> {
-        let is_of_engine =
-            [WINDOWS, TABLES, GAPS, END].iter().any(|it| name.as_ref().starts_with(it));
-        if is_of_engine { self.prepare_to_write().await } else { Ok(()) }
     }
 
     /// Puts `version` in force, unless the store has that or a later one.

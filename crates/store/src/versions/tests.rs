@@ -112,16 +112,19 @@ async fn the_pages_of_a_further_section_are_no_leftovers() {
 }
 
 #[tokio::test]
-async fn the_first_write_of_the_engine_raises_an_old_store_under_its_running_nodes() {
+async fn an_old_store_is_raised_under_its_running_nodes_and_not_by_a_mere_write() {
     let folder = tempfile::tempdir().unwrap();
     let store = Store::in_folder(folder.path()).unwrap();
     initialise(&store, Version::V10).await;
     let node = store.clone().pinned().unwrap();
     store.manifest().await.unwrap();
     store.write_cluster_info(&()).await.unwrap();
+    store.create_plan(Arc::new(Plan { version: Version::V10, ..plan() }), &[]).await.unwrap();
     assert_eq!(store.manifest().await.unwrap().unwrap().version, Version::V10);
 
-    store.create_plan(Arc::new(plan()), &[]).await.unwrap();
+    store.prepare_to_receive().await.unwrap();
+    assert_eq!(store.manifest().await.unwrap().unwrap().version, Version::V12);
+    store.raise_version(Version::NEWEST).await.unwrap();
     for name in [MANIFEST, "spares/manifest"] {
         let json: Value = store.get_as(&name.into(), |it| it.json()).await.unwrap().unwrap();
         assert_eq!(
@@ -130,6 +133,15 @@ async fn the_first_write_of_the_engine_raises_an_old_store_under_its_running_nod
         );
     }
     node.write_cluster_info(&()).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_revision_that_version_14_has_shown_to_older_nodes_keeps_its_requested_settings() {
+    let (store, requested) = (Store::in_memory(), Settings::new(Bounds::lines(7), Vec::new()));
+    let mut entry = json!(settings());
+    entry["requested"] = json!(requested);
+    store.create(&"settings/000001".into(), &Envelope::of_json(&entry)).await.unwrap();
+    assert_eq!(store.settings(1).await.unwrap(), Some(requested));
 }
 
 #[tokio::test]

@@ -85,7 +85,7 @@ impl Search {
                 range.end - 1
             );
         }
-        if self.is_confirmed()? {
+        if self.is_confirmed().await? {
             self.accept_gap(&Gap { resumes_at, ..gap }).await?;
         }
         Ok(true)

@@ -19,7 +19,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use etg_core::{Gap, Gaps, WindowId};
+use etg_core::{Gap, Gaps, Version, WindowId};
 use etg_kafka::{Address, Edge};
 use etg_log::{Log, Rescue, SlotDamage};
 use etg_recovery::{PartId, RebuildError, Repair};
@@ -34,6 +34,7 @@ use tokio::time::timeout;
 
 use super::repair;
 use crate::flags::{Source, StoreFlag, StreamsFlags, log_location};
+use crate::node::upgrading;
 use crate::terminal::say;
 
 /// A window that takes longer may merely be large, so only an operator can say that it is hopeless.
@@ -206,7 +207,7 @@ impl Search {
                 "revision {revision} of the settings is damaged or missing; this gives up what it requested and the \
                  cluster has not put in force, and loses no trace"
             );
-            if self.is_confirmed()? {
+            if self.is_confirmed().await? {
                 self.store.replace_settings(*revision, settings).await?;
                 say!("accepted: check the settings with `etg reconfigure`");
             }
@@ -229,7 +230,7 @@ impl Search {
         let Some(gap) = self.propose_gap(deleted.collect(), describe).await? else {
             return Ok(false);
         };
-        if self.is_confirmed()? {
+        if self.is_confirmed().await? {
             self.accept_gap(&gap).await?;
         }
         Ok(true)
@@ -268,7 +269,7 @@ impl Search {
             let (damage, gap) = self.find_lost_segments(&log).await?;
             // A log is not begun anew without asking, even if the plans need nothing of the old one.
             let must_ask = is_gone || gap.is_some();
-            if self.args.dry_run || must_ask && !self.is_confirmed()? {
+            if self.args.dry_run || must_ask && !self.is_confirmed().await? {
                 return Ok(gap.is_some());
             }
             if log.fence(origin.id, &damage).await? {
@@ -322,7 +323,7 @@ impl Search {
             "this gives up the oldest of those spans, and the wait for those requests; with a larger \
              --log-size or more free disk, nothing is lost"
         );
-        if self.is_confirmed()? {
+        if self.is_confirmed().await? {
             self.store.accept_gap(&gap).await?;
             say!(
                 "accepted: the log takes requests again, and the traces that lose by it are marked"
@@ -379,7 +380,9 @@ impl Search {
 
     async fn try_window(&self, repair: Repair<'_>) -> Result<bool> {
         let window = self.store.first_unfinished().await?;
-        let Some(plan) = self.store.plan(window).await? else { return Ok(false) };
+        // An older assembler may be at work on it, and must not find a part of today's formats.
+        let plan = self.store.plan(window).await?.filter(|_| !self.is_of_older_release());
+        let Some(plan) = plan else { return Ok(false) };
         match timeout(WINDOW_TIMEOUT, repair.finish_window(&plan)).await {
             Ok(Ok(())) => Ok(false),
             // A running cluster has finished the window, and may have deleted what it read.
@@ -415,7 +418,7 @@ impl Search {
             let placeholder = self.store.placeholder_for(&self.manifest, plan, *shard).await?;
             say!("giving up {} loses {}", id(plan, *shard), describe_loss(&placeholder));
         }
-        if !parts.is_empty() && self.is_confirmed()? {
+        if !parts.is_empty() && self.is_confirmed().await? {
             // A placeholder may keep a large page, so they are not all held in memory.
             for (plan, shard) in &parts {
                 let placeholder = self.store.placeholder_for(&self.manifest, plan, *shard).await?;
@@ -440,13 +443,34 @@ impl Search {
     }
 
     /// Whether to give up what was just described. It fails if the operator declines.
-    fn is_confirmed(&self) -> Result<bool> {
+    ///
+    /// An older release might misread what is written next, so this raises the version of its store.
+    async fn is_confirmed(&self) -> Result<bool> {
         if !self.args.dry_run && !self.args.yes && io::stdin().is_terminal() {
             eprint!("Give that up for good? [y/N] ");
             let answer = io::stdin().lines().next().transpose()?.unwrap_or_default();
             ensure!(["y", "yes"].contains(&&*answer.trim().to_lowercase()), "it was not given up");
         }
+        if !self.args.dry_run && self.is_of_older_release() {
+            self.raise_version().await?;
+        }
         Ok(!self.args.dry_run)
+    }
+
+    fn is_of_older_release(&self) -> bool {
+        self.store.version() < Some(Version::NEWEST)
+    }
+
+    async fn raise_version(&self) -> Result<()> {
+        let location = self.manifest.log.map(|_| self.log_location()).transpose()?;
+        let log = location.as_ref().map(Log::open).transpose()?;
+        if let Some(older) = upgrading::raise_unless_receiving(&self.store, log.as_ref()).await? {
+            bail!(
+                "nothing was given up, as {older}; replace it first, or run this command of its release"
+            );
+        }
+        say!("the store now has version {}, which older releases refuse", Version::NEWEST);
+        Ok(())
     }
 }
 

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use anyhow::{Context, Result, ensure};
-use etg_core::{Gap, Gaps, StreamPlan, Version, WindowId};
+use etg_core::{Gap, Gaps, StreamPlan, WindowId};
 use etg_log::Log;
 use etg_source::{SourceError, open_one};
 use etg_status::Observer;
@@ -16,6 +16,7 @@ use super::freed::freed_bytes;
 use super::stretches::Listed;
 use crate::commands::repair;
 use crate::flags::{EndFlags, Source};
+use crate::node::following;
 use crate::terminal::say;
 
 /// What the streams lack for making some windows again.
@@ -200,25 +201,17 @@ impl Search {
         }
         self.check_nothing_copied_is_rewound(tail.start).await?;
         self.check_assemblers_are_stopped().await?;
-        if self.is_confirmed()? {
+        if self.is_confirmed().await? {
             if let Some(gap) = freed {
                 self.store.accept_gap(&gap).await?;
             }
             let next = if starts_over { WindowId(0) } else { tail.start };
-            self.record_rewind(next).await?;
+            self.store.accept_gap(&Gap { rewinds_to: Some(next), ..Gap::default() }).await?;
             let aside = self.store.rewind(&self.manifest, tail.start).await?;
             say!(
                 "accepted: the cluster can go on from window {next}; what was there is in {aside}/, which \
                  `etg cat` and `etg export` take as a --store"
             );
-        }
-        Ok(())
-    }
-
-    async fn record_rewind(&self, next: WindowId) -> Result<()> {
-        // Earlier releases take that record for a sign that there are receivers.
-        if self.manifest.log.is_some() || self.manifest.version >= Version::V14 {
-            self.store.accept_gap(&Gap { rewinds_to: Some(next), ..Gap::default() }).await?;
         }
         Ok(())
     }
@@ -256,11 +249,13 @@ impl Search {
     }
 
     async fn check_assemblers_are_stopped(&self) -> Result<()> {
+        if self.args.dry_run {
+            return Ok(());
+        }
         let observer = Observer::new(self.store.clone(), self.manifest.clone(), None);
-        ensure!(
-            self.args.dry_run || !observer.without_collectors().finds_an_assembler().await,
-            "nothing was given up; stop the assemblers first"
-        );
+        let is_running = observer.without_collectors().finds_an_assembler().await
+            || following::has_assembler(&self.store, &self.args.store.location).await?;
+        ensure!(!is_running, "nothing was given up; stop the assemblers first");
         Ok(())
     }
 
@@ -404,7 +399,7 @@ impl Search {
             );
             self.check_assemblers_are_stopped().await?;
         }
-        if !self.is_confirmed()? {
+        if !self.is_confirmed().await? {
             return Ok(());
         }
         let needed_by = needed_by.map(|it| &**it);

@@ -42,7 +42,7 @@ impl Search {
             );
             resumes_at.push((*stream, files.cursor_at(*stream, tear.end)?));
         }
-        if self.is_confirmed()? {
+        if self.is_confirmed().await? {
             // The plans will list each tear, and so show which windows would have read it.
             self.accept_gap(&Gap { lost, resumes_at, was_indexed: true, is_of_tears: true, ..gap })
                 .await?;

@@ -389,9 +389,8 @@ fn a_record_of_indented_json_is_one_request_and_an_ignored_setting_is_named() {
     assert!(verdict.contains("3 traces output, 3 expected"), "{verdict}");
 }
 
-/// The release before could not read its block again after a rollback.
 #[test]
-fn a_store_of_version_13_still_skips_a_record_of_over_16_mib() {
+fn a_store_of_version_13_reads_a_record_of_over_16_mib_by_todays_rules() {
     let (site, format) = (Site::new(1), etg_span::Format::OtlpProto);
     site.etg("init").succeeds();
     let path = site.world.path("store/manifest");
@@ -404,7 +403,9 @@ fn a_store_of_version_13_still_skips_a_record_of_over_16_mib() {
     put(&producer, 0, format.split_first(&crate::otlp::long_record(format)).unwrap().0);
     producer.flush(PATIENCE).unwrap();
     let log = site.etg("up --run-dir run --collectors 1 --stop-at-end").succeeds().stderr();
-    assert!(log.contains("longer than 16777216 bytes"), "{log}");
+    assert!(!log.contains("longer than 16777216 bytes"), "{log}");
+    let verdict = String::from_utf8(site.etg("verify").succeeds().stdout()).unwrap();
+    assert!(!verdict.contains(" 0 expected"), "{verdict}");
 }
 
 /// It compresses so well that a broker takes it by default.
