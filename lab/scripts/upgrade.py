@@ -2,15 +2,16 @@
 """Upgrades a cluster under load, one node at a time, and checks every trace: upgrade.py OLD NEW ROLE..
 
 OLD and NEW are two programs. The ROLEs give the order, as in `collector assembler receiver`, and each names two
-nodes. With --back, all nodes are then rolled back and upgraded again. With --migrate, all are killed instead, and start
-again on a migrated store. Senders retry until they are acknowledged, so every failing trace must come out once and
-whole. It exits with 1 otherwise.
+nodes. With --all, the nodes are instead all stopped, all killed, or killed and started again on a migrated store. Every failing
+trace must come out once and whole. Senders use the receivers that are ready, as behind a load balancer, and retry until they are
+acknowledged. While nodes are replaced one at a time, no request may need a retry. It exits with 1 otherwise.
 """
 
 import argparse
 import http.client
 import json
 import random
+import signal
 import socket
 import subprocess
 import sys
@@ -47,27 +48,44 @@ def span(trace: int, number: int) -> dict[str, object]:
     }
 
 
-def deliver(spans: list[dict[str, object]], receivers: list[str]) -> None:
-    body = json.dumps({"resourceSpans": [{"scopeSpans": [{"spans": spans}]}]})
-    while True:
-        connection = http.client.HTTPConnection(random.choice(receivers), timeout=5)
-        try:
-            connection.request("POST", "/v1/traces", body, {"Content-Type": "application/json"})
-            if connection.getresponse().status == 200:
-                return
-        except (OSError, http.client.HTTPException):
-            pass
-        finally:
-            connection.close()
-        time.sleep(0.2)
+def call(address: str, path: str, body: str | None = None) -> bool:
+    connection = http.client.HTTPConnection(address, timeout=10)
+    try:
+        connection.request("POST" if body else "GET", path, body, {"Content-Type": "application/json"})
+        return connection.getresponse().status == 200
+    except (OSError, http.client.HTTPException):
+        return False
+    finally:
+        connection.close()
+
+
+class Balancer(threading.Thread):
+    """Knows which receivers are ready, and counts the attempts that none has acknowledged."""
+
+    def __init__(self, health_checks: dict[str, str]) -> None:
+        super().__init__(daemon=True)
+        self.health_checks = health_checks
+        self.ready: list[str] = []
+        self.refusals: list[float] = []
+
+    def run(self) -> None:
+        while True:
+            self.ready = [receiver for receiver, check in self.health_checks.items() if call(check, "/readyz")]
+            time.sleep(0.2)
+
+    def deliver(self, spans: list[dict[str, object]]) -> None:
+        body = json.dumps({"resourceSpans": [{"scopeSpans": [{"spans": spans}]}]})
+        while not call(random.choice(self.ready or list(self.health_checks)), "/v1/traces", body):
+            self.refusals.append(time.monotonic())
+            time.sleep(0.2)
 
 
 class Traffic(threading.Thread):
     """Begins traces until it is told to stop. A trace's spans are sent half a second apart, to any receiver."""
 
-    def __init__(self, receivers: list[str]) -> None:
+    def __init__(self, balancer: Balancer) -> None:
         super().__init__(daemon=True)
-        self.receivers, self.traces, self.stop = receivers, 0, threading.Event()
+        self.balancer, self.traces, self.stop = balancer, 0, threading.Event()
 
     def run(self) -> None:
         due: dict[int, list[tuple[int, int]]] = {}
@@ -79,7 +97,7 @@ class Traffic(threading.Thread):
                     delay = CALLEE_TICKS if number == 3 and self.traces % HELD == 0 else 5 * number
                     due.setdefault(tick + delay, []).append((self.traces, number))
             spans = [span(*it) for it in due.pop(tick, [])]
-            requests.append(threading.Thread(target=deliver, args=(spans, self.receivers), daemon=True))
+            requests.append(threading.Thread(target=self.balancer.deliver, args=(spans,), daemon=True))
             requests[-1].start()
             tick += 1
             time.sleep(max(0, started + tick * TICK_SECONDS - time.monotonic()))
@@ -93,6 +111,7 @@ class Cluster:
     def __init__(self, folder: Path) -> None:
         self.folder = folder
         self.addresses = {role: [free_address(), free_address()] for role in ["collector", "assembler", "receiver"]}
+        self.metrics = {address: free_address() for pair in self.addresses.values() for address in pair}
         self.nodes: dict[tuple[str, int], tuple[str, subprocess.Popen[bytes]]] = {}
 
     def start(self, program: str, role: str, number: int) -> None:
@@ -103,7 +122,7 @@ class Cluster:
             "assembler": f"--listen {address} --id {number} {lists}",
             "receiver": f"--listen-otlp {address} --id {number}",
         }[role]
-        command = [program, role, *flags.split(), "--store", "store", "--drain", "3s", "--metrics", "127.0.0.1:0"]
+        command = [program, role, *flags.split(), "--store", "store", "--drain", "8s", "--metrics", self.metrics[address]]
         with open(self.folder / f"{role}-{number}.log", "ab") as log:
             self.nodes[role, number] = program, subprocess.Popen(command, cwd=self.folder, stderr=log)
 
@@ -119,16 +138,20 @@ class Cluster:
             self.nodes[role, number][1].terminate()
             self.nodes[role, number][1].wait()
             self.start(program, role, number)
+            while not call(self.metrics[self.addresses[role][number]], "/readyz"):
+                self.supervise(1)
             self.supervise(5)
 
-    def migrate(self, program: str) -> None:
+    def replace_all(self, program: str, how: str) -> None:
         for _, process in self.nodes.values():
-            process.kill()
+            process.send_signal(signal.SIGTERM if how == "stop" else signal.SIGKILL)
+        for _, process in self.nodes.values():
             process.wait()
-        (self.folder / "store").rename(self.folder / "old")
-        migrated = self.run(program, "migrate --from old")
-        print(migrated.stdout + migrated.stderr, end="")
-        migrated.check_returncode()
+        if how == "migrate":
+            (self.folder / "store").rename(self.folder / "old")
+            migrated = self.run(program, "migrate --from old")
+            print(migrated.stdout + migrated.stderr, end="")
+            migrated.check_returncode()
         for role, number in list(self.nodes):
             self.start(program, role, number)
 
@@ -157,31 +180,36 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("programs", nargs=2, type=lambda it: str(Path(it).resolve()))
     parser.add_argument("roles", nargs=3, choices=["collector", "assembler", "receiver"])
-    parser.add_argument("--back", action="store_true")
-    parser.add_argument("--migrate", action="store_true")
+    parser.add_argument("--all", choices=["stop", "kill", "migrate"])
     arguments = parser.parse_args()
     old, new = arguments.programs
     cluster = Cluster(Path(tempfile.mkdtemp(prefix="etg-upgrade-")))
     print(f"the store and the logs are in {cluster.folder}")
     cluster.run(old, "init --request-log").check_returncode()
-    traffic = Traffic(cluster.addresses["receiver"])
+    balancer = Balancer({it: cluster.metrics[it] for it in cluster.addresses["receiver"]})
+    traffic = Traffic(balancer)
     try:
         for role in cluster.addresses:
             for number in (0, 1):
                 cluster.start(old, role, number)
+        balancer.start()
+        while len(balancer.ready) < 2:
+            cluster.supervise(1)
         traffic.start()
         cluster.supervise(25)
-        if arguments.migrate:
-            cluster.migrate(new)
+        if arguments.all:
+            cluster.replace_all(new, arguments.all)
         else:
-            for program in [new, old, new] if arguments.back else [new]:
-                cluster.replace(program, arguments.roles)
+            cluster.replace(new, arguments.roles)
+        cluster.supervise(20)
         finalised = cluster.run(new, "upgrade")
         print(finalised.stdout + finalised.stderr, end="")
         cluster.supervise(10)
         traffic.stop.set()
         traffic.join()
-        return 0 if judge(cluster, new, traffic.traces) and finalised.returncode == 0 else 1
+        print(f"attempts that were refused: {len(balancer.refusals)}")
+        is_intake_kept = arguments.all or not balancer.refusals
+        return 0 if judge(cluster, new, traffic.traces) and is_intake_kept and "already" in finalised.stdout else 1
     finally:
         for _, process in cluster.nodes.values():
             process.kill()

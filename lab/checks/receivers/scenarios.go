@@ -568,11 +568,10 @@ func scenarios() (all []Scenario) {
 
 	if previous := os.Getenv("PREVIOUS_ETG"); previous != "" {
 		everything := []option{allPolicies, counts, page, shared(4), balanced, nodes(2, 2, 2), func(s *Setup) { s.Release = previous }}
-		add("upgrade-side-by-side", "nodes drain in any order and return with the new release, `etg upgrade` runs, and workers fail", 190,
-			inTurn(0, rollOut(true), finishUpgrade, after(15, chaos(1, workers...))), append(everything, bucket)...)
-		add("upgrade-rolled-back", "the same without that command, and then back to the previous release", 200, inTurn(0, rollOut(true), rollOut(false)), everything...)
+		add("upgrade-swap", "nodes drain in any order and return with the new release, `etg upgrade` confirms it, and workers fail", 190,
+			inTurn(0, swap(rollOut), after(15, chaos(1, workers...))), append(everything, bucket)...)
 		add("upgrade-mixed-chaos", "one node of each role has the new release while every role fails, and then the upgrade is finished", 200,
-			inTurn(0, mixReleases(90), killOldNodes, finishUpgrade), append(everything, failover, bucket)...)
+			inTurn(0, swap(inTurn(0, mixReleases(90), killOldNodes))), append(everything, failover, bucket)...)
 	}
 	if old := os.Getenv("OLD_ETG"); old != "" {
 		upgrades := func(s *Setup) { s.Release, s.Forwards = old, true }

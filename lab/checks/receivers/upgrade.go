@@ -1,6 +1,6 @@
 package main
 
-// An upgrade in place under load, from a release that works beside this one (PREVIOUS_ETG), or from one that does not (OLD_ETG).
+// An upgrade in place under load, from a release whose receivers work beside the new ones (PREVIOUS_ETG), or from an older one (OLD_ETG).
 
 import (
 	"slices"
@@ -22,24 +22,31 @@ func (w *World) releaseOf(n *Node) string {
 	return w.release()
 }
 
-// replaceReaders gives commands, exporters and the page the new release, or the previous one.
-func (w *World) replaceReaders(isNew bool) {
-	w.isUpgraded.Store(isNew)
+// replaceReaders gives commands, exporters and the page the new release.
+func (w *World) replaceReaders() {
+	w.isUpgraded.Store(true)
 	for i := range w.backend.exporters {
 		w.backend.exporters[i].signal(syscall.SIGKILL)
 	}
 	w.page.signal(syscall.SIGKILL)
 }
 
-// rollOut follows the manual for releases that work side by side. Each step is a drain, for which nothing is excused.
-func rollOut(isNew bool) func(*World) {
+// swap records the time in which both releases run. Traces may wait meanwhile, but no request may be refused for that.
+func swap(replace func(*World)) func(*World) {
 	return func(w *World) {
-		for left := w.all(""); len(left) > 0; rest(w.Lag) {
-			at := w.dice(len(left))
-			left[at].isUpgraded.Store(isNew)
-			w.restart(left[at])
-			left = slices.Delete(left, at, at+1)
-		}
+		w.during(Fault{How: swapping, Effect: Stop}, nil, func() { replace(w); finishUpgrade(w) })
+	}
+}
+
+const swapping = "swap of releases"
+
+// rollOut drains the nodes in any order, and starts the new release in their place.
+func rollOut(w *World) {
+	for left := w.all(""); len(left) > 0; rest(w.Lag) {
+		at := w.dice(len(left))
+		left[at].isUpgraded.Store(true)
+		w.restart(left[at])
+		left = slices.Delete(left, at, at+1)
 	}
 }
 
@@ -69,7 +76,7 @@ func killOldNodes(w *World) {
 // finishUpgrade runs `etg upgrade`, which must succeed without --force soon after the last old process has gone.
 func finishUpgrade(w *World) {
 	w.during(Fault{How: "etg upgrade", Effect: Drain}, nil, func() {
-		w.replaceReaders(true)
+		w.replaceReaders()
 		for until := now() + 30; ; rest(2) {
 			output, err := w.etg("upgrade").CombinedOutput()
 			if w.say("etg upgrade: %s", output); err == nil {
@@ -86,7 +93,7 @@ func finishUpgrade(w *World) {
 func upgrade(replace func(*World)) func(*World) {
 	return func(w *World) {
 		w.during(Fault{How: "upgrade", Effect: Outage}, w.all(""), func() {
-			w.replaceReaders(true)
+			w.replaceReaders()
 			replace(w)
 		})
 	}

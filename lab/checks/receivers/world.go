@@ -336,6 +336,8 @@ func (w *World) start(n *Node) {
 		// A node may refuse to start while its store is away.
 		if code == 1 && now() < startedAt+60 && w.storeWasAway(startedAt-1) && w.storeWasAway(now()-30) {
 			w.say("%s could not start: %s", n.Name, w.lastWords(n.Name))
+		} else if n.Role != "receiver" && strings.Contains(w.lastWords(n.Name), "written by a newer etg") {
+			w.say("%s has exited, as the store's version has risen", n.Name)
 		} else {
 			w.incident("R18", fmt.Sprintf("one %s ended by itself (%v)", n.Role, command.ProcessState), w.lastWords(n.Name))
 		}

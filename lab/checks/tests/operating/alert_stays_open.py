@@ -1,18 +1,17 @@
 """A service fails for 10 s, and its alert fires at a webhook. Each `groupKey` that has fired must be resolved.
 
-case=rollback: the earlier release takes over while it fires. Control: this release is restarted.
-case=restore: a backup from before the incident is put back while it fires. Control: a restart without that."""
+A backup from before the incident is put back while it fires. Control: a restart without that."""
 
 import http.server
 import json
 import shutil
 
-from checker import Process, release
-from harness import ETG, SCRATCH, SERVER, Sender, background, give_up, new_trace, now, option, request, sleep_until, span, until, verdict
+from checker import Process
+from harness import ETG, SCRATCH, SERVER, Sender, background, give_up, new_trace, now, request, sleep_until, span, until, verdict
 from rig import CONTROL, copy
 
-ROLLS_BACK, STORE, BACKUP = option("case", "rollback") == "rollback", SCRATCH / "etg-data/store", SCRATCH / "backup"
-FIRST, told, sender = release("57fcce70") if ROLLS_BACK else ETG, [], Sender(4317)
+STORE, BACKUP = SCRATCH / "etg-data/store", SCRATCH / "backup"
+told, sender = [], Sender(4317)
 
 
 class Webhook(http.server.BaseHTTPRequestHandler):
@@ -38,7 +37,7 @@ def send(seconds, error=False):
 
 
 background(http.server.ThreadingHTTPServer(("127.0.0.1", 9999), Webhook).serve_forever)
-cluster = start(FIRST)
+cluster = start(ETG)
 send(15)
 cluster.stop()
 copy(STORE, BACKUP)
@@ -47,9 +46,9 @@ send(20)
 send(10, error=True)
 until(lambda: send(1) or told, 60) or give_up("the alert did not fire")
 cluster.stop()
-if not ROLLS_BACK and not CONTROL:
+if not CONTROL:
     shutil.rmtree(STORE)
     copy(BACKUP, STORE)
-start(ETG if CONTROL else FIRST)
+start(ETG)
 send(130)
 verdict(any(("resolved", key) not in told for _, key in told), f"130 s after the last failure, the notices are {told}")
