@@ -993,3 +993,22 @@ Each of the first three demanded what [the new rules](which-spans-to-await.md) s
 | The hold's `the_parent_of_an_entry_span_is_awaited_until_…` | It demanded that a parent within a process is never excused. It now demands that the verdict `Excused` does so, and `Usual` does not |
 | The hold's `sorted_clues_show_the_open_ends_that_outlines_do` and `awaited_either_way` | Ported to the new clues. The first compares one more sign, under two more verdicts |
 | The planted bugs of learning and of open ends | Moved with their code |
+
+## With version 15
+
+A [version no longer covers rules](versions-cover-formats.md), and there is no rollback.
+
+| Test | Change |
+|---|---|
+| `old_stores::every_part_is_rebuilt_as_it_was`, `parts_of_a_short_log_with_a_policy_…`, and the repair in `sampled_traces_and_span_metrics_…` | Replaced. Each lost part is rebuilt as it was, or is refused with nothing changed and is then read whole from a backup. Stores of lines must be rebuilt |
+| The other tests in `old_stores::` | They also open stores of version 14, and demand the newest version after a run |
+| `a_plan_of_version_10_awaits_none_of_this`, `without_claims_it_decides_as_version_12_did`, and one assertion on version 13 each in `copies_count_once_…` and `a_row_with_more_links_…` | Deleted with the rules that they pinned |
+| The planner's `versions` | Deleted. A planner writes only its own version |
+| `a_store_of_version_13_still_skips_a_record_of_over_16_mib` | Replaced. Such a store now reads the record |
+| `the_first_write_of_the_engine_raises_an_old_store_…` | Replaced. A write must not raise it, and a raise keeps unknown fields and the spare |
+| `until_the_upgrade_a_superseded_revision_shows_older_nodes_…` | Replaced by the same merge without the revision for rollbacks. A unit test reads such a revision |
+| The cases NU2, NS5 and NM3, the scenario `upgrade-rolled-back`, and `--back` of `upgrade.py` | Deleted, as they demanded a rollback. `upgrades::` and `upgrade.py` demand a swap without a refused request |
+| The scenarios `upgrade-side-by-side`, now `upgrade-swap`, and `upgrade-mixed-chaos` | Traces may wait during the swap, and old collectors and assemblers may exit once the version has risen |
+| `lose_a_part_too` | Stricter. A second receiver stays, and no mark is allowed |
+| `a_lost_low_watermark_is_written_again` | Stricter. It also loses all of them, and demands that a repair refuses |
+| Seven planted bugs | Ported with their expressions |

@@ -18,7 +18,8 @@
 
 **Cost.** A window that no machine has room for is given up only with `--window`, which the status names.
 
-**What remains.** An assembler that cannot be reached counts as stopped, where a rewind needs all of them stopped.
+**An assembler that could not be reached counted as stopped**, where a rewind needs all of them stopped. In a folder each now holds a lock, which the kernel releases at its death. In a bucket the command watches the leader's heartbeat, which takes 14 s if there is none.
+A paused assembler on a bucket that is also out of reach still looks dead, and so does one whose cluster does not follow its streams.
 
-**Tests.** `gaps::a_part_is_not_given_up_for_lack_of_room_to_rebuild_it`, `gaps::no_window_is_rewound_while_a_stream_cannot_be_read` and `location::tests` in `etg-store`.
+**Tests.** `gaps::nor_beside_one_that_cannot_be_reached_from_here`, `gaps::a_part_is_not_given_up_for_lack_of_room_to_rebuild_it`, `gaps::no_window_is_rewound_while_a_stream_cannot_be_read` and `location::tests` in `etg-store`.
 `gaps::a_window_that_cannot_be_made_is_given_up_and_later_ones_come_out` had demanded the bug in one of its two rounds, and now demands a refusal there.
