@@ -138,6 +138,7 @@ was doing other work too. Every answer was right.
 - [Migrating old stores](migration.md): copying the output, and reading the old lookback again without repeating it.
 - [A bucket's credentials](bucket-credentials.md): renewing them in the background and after a rejection, Google's external accounts, and soft deletion.
 - [Redacting attributes](redaction.md): why receivers do it, and on the wire format.
+- [One queue for all tests](test-queue.md): where CI's time went, declared cores, and why neither nextest nor shared brokers.
 - [The release build](release-build.md): where its time goes, what was saved, and how the packages are made.
 - [Running the shards](running-the-shards.md): errors grouped by shard, threads, the number of shards, and open windows.
 - [From the plan to the stored part](plan-to-part.md): compression on several threads, publishing in a pipeline, and where a step's time goes at 2M spans/s.

@@ -1012,3 +1012,15 @@ A [version no longer covers rules](versions-cover-formats.md), and there is no r
 | `lose_a_part_too` | Stricter. A second receiver stays, and no mark is allowed |
 | `a_lost_low_watermark_is_written_again` | Stricter. It also loses all of them, and demands that a repair refuses |
 | Seven planted bugs | Ported with their expressions |
+
+## The test runner and the expected failures
+
+| Test | Change |
+|---|---|
+| The tests of `xtask`'s `totals` | Rewritten for one result from each process. They demand the same of known failures, and also that a process which ran no test has not passed |
+| Every test of Kafka | Its brokers run with Java's first compiler only. No limit or workload has changed |
+| 34 lines of `lab/checks/expected-failures.txt` | Stricter. Each names its finding, and `compare` accepts no line that names none. The patterns of O10, NU1, NH1, AS16 and NP8 come from their scripts: the first three were not run, and the others passed |
+
+Of the earlier easings, `a_spilled_index_finds_…` keeps its bound of 18 blocks, and R23 and R28 keep their rules. The judge of R23 still allows only 2.6 s.
+`light_traffic_has_one_shard_…` allows 26 windows for 20 because windows were made more frequent on purpose, and its limit on waits fell from 8 s to 7.2 s.
+The allowance of `trimmed_within` and the limits for senders that stay are still milder than they were.
