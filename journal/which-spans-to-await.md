@@ -30,7 +30,7 @@ The cost is that a gateway which answers for a usual peer has all those traces m
 - **Addresses.** Service, kind and name alone would make an uninstrumented server look like the pods that the same code calls. A verdict for each address grows with the pods, and knows nothing of a new pod that fails from its start. So the signature is the calling place, the port and the /16 network. Instrumented and other servers that share all three are judged as one.
 - **Parents within a process** are tallied for every span, but get a verdict only once a trace has lacked one. Otherwise each plan would list the name of every span. Tallying only after the first lack was rejected: a crash brings its ten lacks at once, and they would excuse a parent that has always come.
 - **Follow-ups.** Any span may hand work over. Its signature is tallied only after such a child has come over a reach late, which the sample sees, or a late record does. For that, a release remembers three childless spans, chosen as if at random, for about 57 bytes. A span's failure is part of the signature, since a handler that fails early hands nothing over.
-- **Names of endpoints keep their IDs.** Taking those out would change the signatures that stores have, and was not needed for any report.
+- **Endpoints** lose their IDs too if a path or a queue is in their name, or a browser's `GET /users/17` would never be learned.
 - **Stored verdicts.** A named peer, queue or endpoint has the signature that it had. The two new kinds set the highest 20 bits, since the two bits for the kind were used up. If a plan of version 14 has over 4,096 verdicts on peers, a new leader drops those, as they are addresses that would push others beyond the cap.
 
 On the way, a further bug showed. A library's span counted as answered by its own nested request. If both named a peer without spans, that peer became usual, and every call to it waited for the hold.

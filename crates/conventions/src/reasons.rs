@@ -21,14 +21,16 @@ fn pattern(alternatives: &[&str]) -> Regex {
 static CONNECTING: LazyLock<Regex> = LazyLock::new(|| {
     pattern(&[
         // Go and gRPC.
-        r"\bdial (tcp|udp|unix)|while dialing|waiting.for.(connection|(new )?lb )|balancer error",
+        r"\bdial (tcp|udp|unix)|while dialing|waiting.for.(connection|(new )?lb )|balancer error|no connection established",
         // Java, Python, Node.js, Ruby, Rust and curl.
         r"connect[ _]?(timeout|timed out|exception|etimedout)|(failed to|cannot|unable to|could not|couldn't) connect",
         r"(httpx|httpcore)\.connecterror|(newconnection|clientconnector\w*|connectiontimeout|tcp connect )error",
-        r"failed to (establish a new|open tcp) connection|connection attempts failed|connection timeout to host|opentimeout",
-        r"handshake ?(timeout|timed out|exception)|pool(acquire)?timeout|connectionrequesttimeout",
+        r"failed to (establish a new|open tcp) connection|connection attempts? (failed|timed out)|connection timeout to host|opentimeout",
+        r"dnsnameresolver|pool(acquire)?timeout|connectionrequesttimeout",
+        // TLS.
+        r"handshake[ _]?(timeout|timed out|exception|fail)|certificate.verify.failed|\bx509:|pkix path|cert_has_expired",
         // .NET.
-        r"^(secure_)?connection_error$|connection could not be established|connection attempt failed",
+        r"^(secure_)?connection_error$|connection could not be established",
         // Envoy, as its gRPC clients quote it.
         r"reset reason: (remote |local )?connection (timeout|failure)",
     ])
@@ -167,6 +169,8 @@ mod tests {
             "EAI_AGAIN|getaddrinfo EAI_AGAIN stock",
             "connect EHOSTUNREACH 10.0.0.5:80",
             "name_resolution_error",
+            "tls: failed to verify certificate: x509: certificate has expired",
+            "failed to connect to all addresses; last error: connection attempt timed out before receiving SETTINGS frame",
             "Net::OpenTimeout|execution expired",
             "upstream connect error or disconnect/reset before headers. reset reason: connection timeout",
         ] {

@@ -357,6 +357,9 @@ pub struct Tally {
     /// So many released traces, and so many of the sample, have [implied](Awaited::may_be_implied) its span and never had it.
     #[serde(default)]
     pub in_vain: [u32; 2],
+    /// So many traces that the sample has counted without an answer have failed since, so that it could not have seen one.
+    #[serde(default)]
+    pub retracted: u32,
 }
 crate::growable!(Tally);
 
@@ -444,6 +447,13 @@ impl Tallies {
         }
     }
 
+    /// [Retracts](Tally::retracted) a trace of the sample that has lacked the span of `signature`.
+    pub fn retract(&mut self, signature: Signature) {
+        if self.has_room_for_answers(signature, 1) {
+            self.0.entry(signature).or_default().retracted += 1;
+        }
+    }
+
     /// Notes that `signature` had so many `answers` in a trace that a policy has chosen. As in the sample, that can prevent an excuse.
     /// It counts towards no share, since policies do not choose at random.
     pub fn add_chosen_answer(&mut self, signature: Signature, answers: u16, verdicts: &Verdicts) {
@@ -520,6 +530,7 @@ impl Tallies {
             let Tally { drawn, sampled, most, has_reply, is_unsure, was_late, in_vain, .. } = more;
             let tally = self.0.entry(signature).or_default();
             tally.was_late |= was_late;
+            tally.retracted += more.retracted;
             tally.in_vain[1] += in_vain[1];
             tally.sampled.traces += sampled.traces;
             tally.sampled.answered += sampled.answered;

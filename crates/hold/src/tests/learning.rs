@@ -38,6 +38,15 @@ fn a_parent_that_a_filter_drops_is_excused_for_one_name_of_child() {
 }
 
 #[test]
+fn endpoints_that_differ_only_in_an_id_are_alike() {
+    for (attribute, kind) in [(NEW_GET, Server), (("messaging.system", text("mqtt")), Consumer)] {
+        let entry = |name| [named(name, with(std::slice::from_ref(&attribute), span(2, 1, kind)))];
+        let awaits = |name| after(&entry("gates/17"), Verdict::Excused, &entry(name)).len();
+        assert_eq!([awaits("gates/18"), awaits("doors/17")], [0, 1]);
+    }
+}
+
+#[test]
 fn destinations_that_differ_only_in_an_id_are_alike() {
     let name = "messaging.destination.name";
     let cases: [(&[_], [&str; 2]); 5] = [

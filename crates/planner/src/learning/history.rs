@@ -141,6 +141,8 @@ impl History {
         self.released.add(tally.released, RECENT);
         self.sampled
             .add(tally.sampled, if awaited.may_be_implied() { RECENT_CALLS } else { RECENT });
+        let kept = self.sampled.traces.saturating_sub(u64::from(tally.retracted) * ONE_TRACE);
+        self.sampled.traces = kept.max(self.sampled.answered);
         let Recent { traces, answered } = self.sampled;
         if awaited == Awaited::Behind && traces >= RECURRING && 2 * answered >= traces {
             tally.most = 1;

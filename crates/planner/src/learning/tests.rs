@@ -251,3 +251,10 @@ fn no_wait_is_given_up_while_learning_is_put_off() {
     peer.learner.is_put_off = false;
     assert_eq!(peer.lack(1), Some(Verdict::Lossy));
 }
+
+#[test]
+fn sampled_traces_that_have_failed_since_do_not_count_against_a_span() {
+    let mut peer = Lessons::new(Awaited::Callee);
+    assert_eq!(peer.sample(40, 20, 0), Some(Verdict::Answered(1)));
+    assert_eq!(peer.add(Tally { retracted: 20, ..Tally::default() }), Some(Verdict::Usual));
+}
