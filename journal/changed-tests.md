@@ -992,6 +992,7 @@ Each of the first three demanded what [the new rules](which-spans-to-await.md) s
 | The checker `a_doubtful_excuse_is_marked_truthfully` | It also accepts `not_awaited` on a trace that lacks the server span of an answered call, if eight earlier traces have had such a span. It accepted `hold_expired` on the same terms |
 | The hold's `the_parent_of_an_entry_span_is_awaited_until_…` | It demanded that a parent within a process is never excused. It now demands that the verdict `Excused` does so, and `Usual` does not |
 | The hold's `sorted_clues_show_the_open_ends_that_outlines_do` and `awaited_either_way` | Ported to the new clues. The first compares one more sign, under two more verdicts |
+| The hold's `the_server_span_of_a_call_beneath_a_producer_is_no_consumer` | It still demands one group of consumers. It also demands the registry's answer to the call, which now has a signature |
 | The planted bugs of learning and of open ends | Moved with their code |
 
 ## With version 15

@@ -96,7 +96,8 @@ fn the_server_span_of_a_call_beneath_a_producer_is_no_consumer() {
     for span in [registry, of("mail", span(4, 1, Consumer))] {
         late.add(&span, || Service::named(span.service.as_deref(), &[]));
     }
-    assert_eq!(Vec::from_iter(late.finish(|_| false).0.into_values()), [1]);
+    let gained = late.finish(|_| false).0.into_iter().map(|it| (it.0.awaited(), it.1));
+    assert_eq!(BTreeSet::from_iter(gained), [(Awaited::Callee, 1), (Awaited::Consumer, 1)].into());
 }
 
 #[test]
