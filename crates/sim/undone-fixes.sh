@@ -105,9 +105,9 @@ file=senders/src/outages.rs
 suite=etg_senders plant 13-lookback-follows-one-outage overlapping_outages_back \
     'entered.since(during.start) <= self.patience_millis()' 'false'
 
-file=planner/src/learning.rs
+file=planner/src/learning/history.rs
 plant any-lack-excuses excused_while_most_recent \
-    'self.are_most(self.traces - self.answered, was_so)' 'was_so || self.traces - self.answered >= ENOUGH'
+    '8 * (self.traces - self.answered) >= if was_so { 5 } else { 6 } * self.traces' 'was_so || self.traces - self.answered >= ENOUGH'
 
 file=core/src/receiver.rs
 plant 30-refusals-are-not-joined refusals_that_are_seconds_apart \
@@ -122,7 +122,8 @@ suite=etg_table plant 31-hold-that-is-turned-off-marks-nothing because_the_hold_
 suite=etg_hold
 file=conventions/src/ending.rs
 plant 24-only-one-word-is-a-timeout awaited_only_if_it_says_that_it_timed_out \
-    'has_one_of(text, &["timeout", "deadline"])' 'text == b"timeout"'
+    'has_one_of(name, &["timeout", "deadline"])' 'name == b"timeout"'
+file=conventions/src/reasons.rs plant 24-only-one-word-is-a-timeout '' 'self.read_clause(&pieces.join(&b'"' '"'), peer)' '()'
 
 suite=etg_receive
 file=receive/src/lost_replies.rs
