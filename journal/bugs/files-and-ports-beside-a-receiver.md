@@ -18,4 +18,4 @@ A first version checked that at each node's start, where a stray `*.log` would h
 
 With the log in the store's bucket, the status also names a receiver that started without its port. In a folder, reports do not have that port, so only the receiver's log says so.
 
-**Tests.** `program`'s `wrong_input::span_files_beside_a_receiver_are_refused_as_they_would_never_be_read` and `providers::the_status_names_a_receiver_whose_port_for_metrics_is_taken`.
+**Tests.** `program`'s `wrong_input::span_files_beside_a_receiver_are_refused_as_they_would_never_be_read` and `providers::the_status_names_a_receiver_whose_port_for_metrics_is_taken`, and the check PORT1.

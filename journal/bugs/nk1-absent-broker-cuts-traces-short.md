@@ -22,7 +22,7 @@ A start of all collectors beside a silent replica costs 60 s. Each query makes o
 
 **What remains.**
 
-- A producer with a longer timeout is waited for only if `--sender-retry` declares the excess, which runs from the end of those 60 s. Nothing shows such a producer, and a mark for its sake would fall on the whole traces of every lost broker. Nor is one waited for that first writes to the silent broker after Kafka has dropped it.
+- A producer with a longer timeout is waited for only if `--sender-retry` declares the excess, which runs from the end of those 60 s. That declaration could at first only shorten a wait: with a timeout of 110 s and `--sender-retry 55s`, 1,064 of 1,397 traces were still cut. It now counts in full after an outage of 60 s (`declared_retry` in `etg-senders`). Nothing shows such a producer, and a mark for its sake would fall on the whole traces of every lost broker. Nor is one waited for that first writes to the silent broker after Kafka has dropped it.
 - Before Kafka 4.0, collectors that all start after a silent broker was dropped [may not know of it](ns11-restart-beside-a-paused-broker.md).
 - A live broker that stalls only another topic goes unseen.
 

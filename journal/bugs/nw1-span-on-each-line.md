@@ -25,4 +25,4 @@ A first version took any `:` at depth 1 for that of a wrapper. The test that tea
 
 **What remains.** A torn line swallows one request if it ends in `[`, `,` or `:`, and that request has another form than the torn one and could stand there. That is reported and marked. Two requests on one line are still malformed.
 
-**Tests.** `json_layout` and `no_request_is_judged_by_the_beginning_of_its_record` in `etg-kafka`, `program`'s `kafka::reading::json_is_read_wherever_its_newlines_are`, and the checks NW1 and NW4.
+**Tests.** `json_layout` and `no_request_is_judged_by_the_beginning_of_its_record` and `a_block_of_json_from_before_version_15_…` in `etg-kafka`, `program`'s `kafka::reading::json_is_read_wherever_its_newlines_are`, and the checks NW1 and NW4.

@@ -34,6 +34,8 @@ const STUCK_FAILURES_MAX: usize = 32;
 const NEXT_REQUEST_MILLIS: u64 = 500;
 /// Two checks at HAProxy's default interval take up to 4 s.
 const DISCOVERY_MILLIS_MIN: u64 = 5_000;
+/// A Kafka producer's usual timeout. An outage in which a silent broker was given up has lasted at least this long.
+const PRODUCER_TIMEOUT_MILLIS: u64 = 60_000;
 
 /// What is assumed of the senders. By default that is the worst ordinary one, and an operator can declare better.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -431,6 +433,10 @@ impl Derived<'_> {
         };
         // One collector that hangs can take a few seconds to get past. That must cost no more than a reach.
         let end = match it.millis >= LOSS_MILLIS_MIN {
+            // Only the operator knows of a producer that waits for longer than usual at a silent broker.
+            true if it.millis >= PRODUCER_TIMEOUT_MILLIS && declared_millis < u64::MAX => {
+                during.end.plus(declared_millis)
+            }
             true => caught_up(Backoff::Tcp, it.millis),
             false => caught_up(Backoff::Tcp, it.millis).min(during.end.plus(self.reach_millis)),
         };

@@ -5,8 +5,9 @@ use std::time::{Duration, Instant};
 
 use etg_core::Block;
 use etg_harness::KafkaOptions;
-use etg_kafka::{Edge, Ending};
-use etg_source::{BlockReader, Stop};
+use etg_kafka::{Delimiter, Edge, Ending, Topic};
+use etg_source::{BlockReader, ReaderLimits, Stop};
+use etg_span::{Format, Secret};
 use etg_stream::{Cursor, StreamEnd};
 use rdkafka::producer::{BaseRecord, Producer};
 
@@ -188,4 +189,33 @@ async fn cpu_for_the_ends_of_512_idle_partitions() {
         tokio::time::sleep(Duration::from_millis(400)).await;
     }
     eprintln!("a call takes {:.2?}, and {:.2?} of CPU", waited / 50, (cpu() - before) / 50);
+}
+
+/// Otherwise a cluster would halt after its upgrade, as if the topic had been rewritten.
+#[tokio::test]
+async fn a_block_of_json_from_before_version_15_is_indexed_again_with_the_lines_that_it_had() {
+    let site = Site::new(1);
+    let id = answer(async || Ok(site.client().describe().await?)).await.id;
+    let reader = |delimiter, earlier| {
+        let topic = Topic::new(site.client(), id.clone(), delimiter, Ending::Never, 8 << 20);
+        let limits = ReaderLimits { readers: 1, cached_bytes: 0, open_bytes: 0 };
+        let topic = Box::new(topic.with_earlier_delimiter(earlier));
+        BlockReader::new(topic, Format::OtlpJson, Secret::NONE, limits)
+    };
+    let producer = site.transactional_producer();
+    producer.begin_transaction().unwrap();
+    let value = "{\"resourceSpans\":[]}\n{\n\"resourceSpans\":[]\n}";
+    producer.send(BaseRecord::to(TOPIC).key("key").payload(value)).unwrap();
+    producer.commit_transaction(PATIENCE).unwrap();
+    let [by_head, current] = [Delimiter::NewlineAfterJsonByHead, Delimiter::NewlineAfterJson];
+    for (delimiter, lines) in [(by_head, 4), (current, 2)] {
+        let first = reader(delimiter, delimiter);
+        let block = answer(async || {
+            let (block, stop) = index(&first, interval(0, Cursor::at(0), 1)).await?;
+            only_if(stop != Stop::OpenTransaction).map(|()| block)
+        });
+        let (block, upgraded) = (block.await, reader(current, by_head));
+        assert_eq!(block.counts.positions, lines);
+        answer(async || upgraded.index_again(block).await).await;
+    }
 }
