@@ -9,10 +9,10 @@ These figures are from 436a3c48, on 12 cores of a machine whose load was 60 to 2
 
 | Work | CPU seconds | Wall seconds, added up | Longest piece |
 |---|---|---|---|
-| Cold build of the tests, on all 32 cores | about 4,500 | 183 in all | `etg`, 72 s |
+| Cold build of the tests, on all 32 cores | 3,700 for the workspace alone | 183 in all | `etg`, 72 s |
 | Jaeger, the Collector, the S3 server, Helm | about 1,200, once for each machine | | Jaeger, 164 s on 4 cores |
-| 1,933 tests with a real clock | 5,900 | 16,300 | 210 s |
-| 753 tests of the simulation | 4,500 | | 133 CPU-seconds on one thread |
+| 1,932 tests with a real clock | 5,900 | 16,300 | 210 s |
+| 754 tests of the simulation | 4,500 | | 133 CPU-seconds on one thread |
 
 The first guess was that the build mattered, and it takes three minutes. The tests are 10,400 CPU-seconds, which is five and a half minutes of 32 cores.
 `cargo test` spent the rest waiting: it runs one program at a time and waits for that program's slowest test, and a test with real processes uses a third of the core that it occupies.
@@ -40,6 +40,6 @@ Brokers in tests do run with Java's first compiler only and the serial collector
 
 ## Result
 
-Two runs on 12 busy cores had no failure that load caused. Replaying the second run's times through the queue gives 420 s on 32 cores for the tests with a clock, which are the longest stage.
+In two runs on 12 busy cores, load made no test with a clock fail. Replaying the second run's times through the queue gives 420 s on 32 cores for the tests with a clock, which are the longest stage.
 With 20 s to build the runner and 190 s for the build, that is under 11 minutes. This is a calculation, and a run on a quiet machine has yet to confirm it.
 On two cores the same replay gives two hours.
