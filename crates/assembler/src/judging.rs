@@ -79,6 +79,11 @@ impl<'a> Judge<'a> {
         TraceNotes { threshold, export: Export::Sent(threshold), ..notes }
     }
 
+    /// The policies by which it judges.
+    pub fn policies(&self) -> &'a Policies {
+        self.policies
+    }
+
     /// Tells its policies from others.
     pub fn policies_hash(&self) -> u64 {
         self.policies_hash

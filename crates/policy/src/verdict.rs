@@ -1,11 +1,12 @@
 //! Which policies keep an assembled trace.
 
 use std::fmt;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use crate::chance::{CERTAIN, chance_of};
 use crate::model::{Draw, Test};
-use crate::{Demand, Evidence, Policies, Shares};
+use crate::{Demand, Evidence, Policies, Policy, Shares};
 
 /// What the policies say of one trace. Policies are named by their place in [`Policies::list`].
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -108,11 +109,25 @@ impl Policies {
     ///
     /// A policy whose limit has refused it does not count. The traces that the limit took stand for this one already.
     pub fn awaits_more(&self, id: [u8; 16], trace: &Evidence) -> bool {
-        let mut without_limits = |lot: Lot| match lot {
+        self.awaiting(id, trace).next().is_some()
+    }
+
+    /// Whether a `new` span calls for another verdict on a trace whose spans added up to `judged` at the last one. It does if
+    /// the span changes the answer to a question of a policy that [awaits more](Self::awaits_more), or if later spans might do so only
+    /// together with it. So the spans that do not can be forgotten.
+    pub fn is_advanced_by(&self, id: [u8; 16], judged: &Evidence, new: Evidence) -> bool {
+        let mut sum = *judged;
+        sum += new;
+        self.awaiting(id, judged).any(|it| it.test.is_advanced(judged, &sum, false))
+    }
+
+    /// The policies that a further span which is no trigger could make keep this `trace`.
+    fn awaiting(&self, id: [u8; 16], trace: &Evidence) -> impl Iterator<Item = &Policy> {
+        let mut without_limits = move |lot: Lot| match lot {
             Lot::Draw(draw) => draw.takes(id),
             Lot::Limit(_) => true,
         };
-        self.list().iter().any(|it| {
+        self.list().iter().filter(move |it| {
             it.test.questions() > 1
                 && it.triggers.iter().any(|it| it.fires(id, trace))
                 && !it.test.passes(trace, &mut without_limits)
@@ -214,6 +229,26 @@ impl Trial<'_> {
 }
 
 impl Test {
+    /// See [`Policies::is_advanced_by`]. `is_negated` says that the trace is wanted to fail this test.
+    fn is_advanced(&self, judged: &Evidence, sum: &Evidence, is_negated: bool) -> bool {
+        // A trace only grows, so it can enter a range from below, or leave one at its end.
+        let next_bound = |range: &RangeInclusive<u64>, value: u64| match is_negated {
+            false => Some(*range.start()).filter(|&it| value < it),
+            true => range.end().checked_add(1).filter(|_| range.contains(&value)),
+        };
+        match self {
+            Self::SomeSpan(it) => !is_negated && sum.met.has(*it) && !judged.met.has(*it),
+            Self::Lasts(millis) => next_bound(millis, judged.millis())
+                .is_some_and(|it| sum.millis() >= it || sum.start_nanos < judged.start_nanos),
+            // Only a verdict can count the spans, as it alone tells copies.
+            Self::Spans(count) => next_bound(count, judged.spans).is_some(),
+            Self::Drawn(_) | Self::Within(_) => false,
+            Self::Not(inner) => inner.is_advanced(judged, sum, !is_negated),
+            Self::All(parts) => parts.iter().any(|it| it.is_advanced(judged, sum, is_negated)),
+            Self::First(parts) => parts.iter().any(|it| it.0.is_advanced(judged, sum, is_negated)),
+        }
+    }
+
     /// Whether the trace passes.
     fn passes(&self, trace: &Evidence, luck: &mut Luck<'_>) -> bool {
         match self {

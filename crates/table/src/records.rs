@@ -202,6 +202,10 @@ enum Event {
     Undecided,
     /// Rate limits have left it out. This goes with the record of that verdict. Since version 14.
     Refused(Refusal),
+    /// A late record of a sampled trace was output, with these spans unless they are many. See [`extension_key`].
+    Extended { hashes: Vec<[u8; 8]> },
+    /// As [`Self::Dropped`], but a further span makes a row again if it adds to this evidence, which the assembler encodes.
+    Weighed { evidence: Vec<u8> },
 }
 
 /// Which rate limits have left a trace out.
@@ -269,6 +273,26 @@ impl Record {
     /// No policy has kept the trace, but one may after a further span that is no trigger.
     pub fn undecided(id: TraceId, window: WindowId) -> Self {
         Self::new(id, window, Event::Undecided)
+    }
+
+    /// As [`Self::undecided`], for a trace that is too large to be judged after each span. Its spans add up to this `evidence`.
+    pub fn weighed(id: TraceId, window: WindowId, evidence: Vec<u8>) -> Self {
+        Self::new(id, window, Event::Weighed { evidence })
+    }
+
+    /// A late record of the sampled trace was output, with the spans of these `hashes`. If they are many, none is kept.
+    pub fn extended(id: TraceId, window: WindowId, hashes: &[EntryHash]) -> Self {
+        let hashes = if hashes.len() > Self::HASHES_MAX { &[] } else { hashes };
+        let hashes = hashes.iter().map(|hash| hash.0.to_le_bytes()).collect();
+        Self::new(id, window, Event::Extended { hashes })
+    }
+
+    /// If it says that its window has output spans of the trace: their hashes, or none if they are many.
+    pub fn output_spans(&self) -> Option<Vec<EntryHash>> {
+        let (Event::Released { hashes, .. } | Event::Extended { hashes }) = &self.event else {
+            return None;
+        };
+        Some(hashes.iter().map(|&it| EntryHash(u64::from_le_bytes(it))).collect())
     }
 
     /// Rate limits have left the trace out.
@@ -348,6 +372,9 @@ pub struct Past {
     /// Its last [refusal](Record::refused), with the window. Rows do not store that either.
     #[serde(skip)]
     pub refusal: Option<Box<(WindowId, Refusal)>>,
+    /// The evidence with which it was last [weighed](Record::weighed), and that window. Rows do not store that either.
+    #[serde(skip)]
+    pub weighed: Option<Box<(WindowId, Vec<u8>)>>,
     /// The origin that its last row has [inherited](Record::inherited).
     pub inherited: Option<WindowId>,
     /// What exporters do with it.
@@ -360,7 +387,8 @@ impl Past {
     /// About the memory that it holds besides itself.
     pub fn heap_bytes(&self) -> usize {
         let lacks = self.lacks.iter().map(|it| size_of_val(it) + size_of_val(&it.groups[..]));
-        lacks.chain(self.refusal.as_deref().map(size_of_val)).sum()
+        let weighed = self.weighed.as_deref().map(|it| size_of_val(it) + it.1.len());
+        lacks.chain(self.refusal.as_deref().map(size_of_val)).chain(weighed).sum()
     }
 
     /// Whether late spans of it are output. Without a lookback they are only near a further error.
@@ -399,7 +427,11 @@ impl Past {
             Event::Answered { lacks } if self.lacks_in < window => {
                 (self.lacks, self.lacks_in) = (lacks, window);
             }
-            Event::Answered { .. } => {}
+            Event::Answered { .. } | Event::Extended { .. } => {}
+            Event::Weighed { evidence } => {
+                self.dropped_in = self.dropped_in.max(window);
+                self.weighed = self.weighed.take().max(Some(Box::new((record.window, evidence))));
+            }
             Event::Inherited { origin } => self.inherited = self.inherited.max(Some(origin)),
             Event::Exported(export) => self.export = export,
             Event::Dropped | Event::Vetoed => self.dropped_in = self.dropped_in.max(window),
@@ -468,4 +500,10 @@ impl IndexKind {
 /// The key of one span in [`IndexKind::LateSpans`]. It says nothing about the shard of its trace.
 pub fn late_span_key(trace: TraceKey, span: EntryHash) -> TraceKey {
     TraceKey(xxhash_rust::xxh3::xxh3_64_with_seed(&span.0.to_le_bytes(), trace.0))
+}
+
+/// The key in [`IndexKind::SampledRecords`] of a trace's [extensions](Record::extended). A trace that keeps growing has one for
+/// each window, so they are kept apart from the records that every lookup of the trace decodes. The shard is the same.
+pub fn extension_key(trace: TraceKey) -> TraceKey {
+    TraceKey(trace.0 ^ 1 << 63)
 }

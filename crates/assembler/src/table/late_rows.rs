@@ -9,7 +9,7 @@ use std::ops::{ControlFlow, Range};
 
 use etg_core::{Plan, WindowId};
 use etg_span::{TraceId, TraceKey};
-use etg_table::{BlockId, IndexKind, Past, Row, State, Trigger};
+use etg_table::{BlockId, IndexKind, Row, State, Trigger};
 
 use super::indexes::Indexes;
 use super::pasts::{PastLookup, Pasts};
@@ -135,7 +135,8 @@ impl Table<'_> {
                 match sought {
                     Sought::Released => self.add_late_rows(plan, pasts, &batch, is_old)?,
                     Sought::Dropped => {
-                        self.make_sampled_rows(plan, self.regrown(plan, pasts, &batch)?).await?
+                        let triggers = self.regrown(plan, pasts, &batch).await?;
+                        self.make_sampled_rows(plan, triggers).await?
                     }
                 }
                 self.yield_if_busy().await;
@@ -145,12 +146,13 @@ impl Table<'_> {
     }
 
     /// A trigger for each block in which `lists` have the key of a trace among `pasts` that was left undecided before the block was listed.
-    fn regrown(
-        &self,
+    /// For a trace that was weighed, the block's spans must also add to its evidence.
+    async fn regrown(
+        &mut self,
         plan: &Plan,
         pasts: Pasts,
         lists: &[(BlockId, Vec<TraceKey>)],
-    ) -> Result<Vec<Trigger>, SpillError> {
+    ) -> Result<Vec<Trigger>, CallError> {
         let mut dropped = Vec::from_iter(pasts.into_iter().filter(|it| it.1.active_in.is_none()));
         // A new row would not learn of this window's keys that have come already. Such a trace gets its row when those are owned.
         for (block, _) in self.unowned.range(BlockId::new(plan.window, 0)..) {
@@ -159,20 +161,28 @@ impl Table<'_> {
                 dropped.retain(|((key, _), _)| !has(&keys, *key));
             }
         }
-        let triggers = |((key, id), past): ((TraceKey, TraceId), Past)| {
-            let dropped_in = past.undecided_in.filter(|&it| Some(it) == past.dropped_in)?;
+        let (mut grown, mut to_weigh) = (Vec::new(), Vec::new());
+        for &((key, id), ref past) in &dropped {
             let later =
-                lists.iter().filter(|(block, keys)| block.window() > dropped_in && has(keys, key));
-            let entered = later.map(|it| (it.0, self.listed[&it.0].entry.entered.clone()));
-            Some(Vec::from_iter(entered.map(|(block, entered)| Trigger {
-                id: id.to_otlp(),
-                since: plan.window,
-                window: plan.window,
-                block,
-                entered,
-            })))
+                lists.iter().filter(|it| Some(it.0.window()) > past.dropped_in && has(&it.1, key));
+            let later = later.map(|it| it.0);
+            if past.undecided_in.is_some() && past.undecided_in == past.dropped_in {
+                grown.extend(later.map(|block| (id, block)));
+            } else if let Some(it) =
+                past.weighed.as_ref().filter(|it| Some(it.0) == past.dropped_in)
+            {
+                to_weigh.push(((key, id), &it.1[..], later.collect()));
+            }
+        }
+        grown.extend(Box::pin(self.weigh(plan, to_weigh)).await?);
+        let trigger = |(id, block): (TraceId, BlockId)| Trigger {
+            id: id.to_otlp(),
+            since: plan.window,
+            window: plan.window,
+            block,
+            entered: self.listed[&block].entry.entered.clone(),
         };
-        Ok(dropped.into_iter().filter_map(triggers).flatten().collect())
+        Ok(grown.into_iter().map(trigger).collect())
     }
 
     /// Makes a row for each released trace among `pasts` that lacks one of the blocks in which `lists` have its key.

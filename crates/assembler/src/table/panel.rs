@@ -9,15 +9,18 @@ use etg_policy::{Arrival, Evidence, RateLimits, Trial};
 use etg_span::TraceId;
 use etg_stream::LogicalTime;
 use etg_synopsis::Analyser;
-use etg_table::{Class, Refusal, Row};
+use etg_table::{Class, Record, Refusal, Row};
 
 use super::spans::Span;
 use crate::judging::Judge;
 use crate::sorter::SpillError;
 
 /// A further verdict pulls the whole trace again, while error traces wait. So once a trace is dropped with more spans than
-/// this, only a trigger has it judged again.
+/// this, its further spans are [weighed](super::weighing) first.
 const UNDECIDED_SPANS_MAX: u64 = 1_000;
+
+/// What a trace's spans add up to for each set of policies that may yet keep it, by the [hash](Judge::policies_hash) of that set.
+pub type Weights = Vec<(u64, Evidence)>;
 
 /// The rate limits of each set of policies, by its [hash](Judge::policies_hash).
 pub type Budgets = std::collections::BTreeMap<u64, RateLimits>;
@@ -124,12 +127,23 @@ impl<'a> Panel<'a> {
         }
     }
 
-    /// Whether the trace `id`, which it has just judged and not kept, is to be judged again after any further span.
-    pub fn is_undecided(&self, id: TraceId) -> bool {
+    /// The record of the trace `id`, which it has just judged and not kept. That says which further spans have it judged again.
+    pub fn record_of_unkept(&self, id: TraceId) -> Record {
         let judges = self.sitting.iter().filter_map(|it| self.judges[it.0].as_ref());
-        judges.map(Judge::last_trial).any(|it| {
-            it.trace.spans <= UNDECIDED_SPANS_MAX && it.policies.awaits_more(id.to_otlp(), it.trace)
-        })
+        let awaiting = judges.filter_map(|judge| {
+            let Trial { policies, trace, .. } = judge.last_trial();
+            policies.awaits_more(id.to_otlp(), trace).then_some((judge.policies_hash(), *trace))
+        });
+        let (weights, window) = (Weights::from_iter(awaiting), self.plan.window);
+        match weights.first() {
+            None => Record::dropped(id, window),
+            Some((_, trace)) if trace.spans <= UNDECIDED_SPANS_MAX => Record::undecided(id, window),
+            Some(_) => Record::weighed(
+                id,
+                window,
+                postcard::to_stdvec(&weights).expect("it is plain data"),
+            ),
+        }
     }
 
     /// What its verdicts add to the counts of a part, which has the matches of the current policies only.

@@ -237,6 +237,28 @@ fn a_held_sampled_trace_loses_no_span_by_failing() {
     }
 }
 
+/// The job is output at the end of its lookback, and fails over a lookback after its first late records. Its last span needs
+/// the first as its parent, so the error trace is whole only with both the sampled trace and those records.
+#[test]
+fn a_sampled_trace_that_fails_much_later_has_all_its_spans_as_an_error_trace() {
+    let job = |seconds: &[u32]| {
+        let spans = seconds.iter().map(|&it| at(it.into()).child_of(0));
+        Vec::from_iter([at(1.0)].into_iter().chain(spans).chain([at(70.0).child_of(0).failed()]))
+    };
+    let steady = Vec::from_iter((3..70).step_by(2));
+    for (seconds, restart) in
+        [(&steady[..], 30.0), (&steady, 73.0), (&steady, 79.0), (&[2, 12], 60.0)]
+    {
+        let script = sampling(&[ALL]).nodes(2, 2).lookback_seconds(20.0).hold_seconds(8.0);
+        let script = (1..95)
+            .fold(script.sdk_trace(&job(seconds)), |it, time| it.sdk_trace(&[at(time.into())]));
+        let Record { counts, output, .. } =
+            with_all_restarted(script.true_clocks(), restart).check();
+        let spans = output.split(|&it| it == b'\n').filter(|it| !it.is_empty()).count();
+        assert_eq!((counts.traces, spans), (1, seconds.len() + 2), "{restart}");
+    }
+}
+
 /// The second row of the trace may be held for a lookback from its own trigger, and so gets all spans.
 #[test]
 fn a_takeover_does_not_give_a_row_the_trigger_of_one_that_was_dropped() {
@@ -430,6 +452,31 @@ fn a_later_span_completes_an_and_in_a_trace_of_a_thousand() {
 #[test]
 fn a_later_span_completes_an_and_in_a_larger_trace() {
     assert_eq!(kept_after_one_more_than(1_001), 1, "the large trace is not judged again");
+}
+
+/// Each trace has a heartbeat that completes nothing. The second then gets its last part, and the third stays without.
+#[test]
+fn the_parts_of_an_and_add_up_over_the_pauses_of_a_large_trace() {
+    let lasts = |seconds| {
+        format!(
+            "{{type: ottl_condition, ottl_condition: {{span: ['end_time - start_time == Duration(\"{seconds}s\")']}}}}"
+        )
+    };
+    let all = format!(
+        "{{name: all, type: and, and: {{and_sub_policy: [{ROOT}, {}, {}]}}}}",
+        lasts(2),
+        lasts(3)
+    );
+    let trace = |last_seconds| {
+        let later = [at(10.0), at(20.0).lasts(2.0), at(30.0), at(40.0).lasts(last_seconds)];
+        let children = std::iter::repeat_n(at(1.0), 1_100).chain(later).map(|it| it.child_of(0));
+        Vec::from_iter([at(1.0)].into_iter().chain(children))
+    };
+    let script = sampling(&[&all]).nodes(2, 2).sdk_trace(&trace(3.0)).sdk_trace(&trace(4.0));
+    for restart in [15.0, 35.0] {
+        let record = with_all_restarted(script.clone().true_clocks(), restart).check();
+        assert_eq!(sampled(&record), [(false, 1_105)], "{restart}");
+    }
 }
 
 #[test]

@@ -1,0 +1,103 @@
+//! Which earlier parts have spans of an error trace, because it was output as a sampled trace before it failed.
+//!
+//! A job can run for longer than the lookback. If a policy has kept it, the store has its first spans, although the streams no
+//! longer do. So the error trace takes those spans from the parts that have the sampled trace and its late records.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use etg_core::{Export, WindowId};
+use etg_index::EntryHash;
+
+use crate::records::{Past, Record};
+
+/// What the records of one sampled trace say about its output.
+#[derive(Debug, Default)]
+pub struct SampledOutputs {
+    past: Past,
+    /// By window, the spans that were output. A list is empty if they were too many to record.
+    spans: BTreeMap<WindowId, Vec<EntryHash>>,
+}
+
+/// A part that is worth reading for an error trace.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SampledOutput {
+    /// The part's window.
+    pub window: WindowId,
+    /// The error trace is known to lack a span of it. Otherwise it only may.
+    pub is_lacked: bool,
+}
+
+impl SampledOutputs {
+    /// An error trace takes spans from at most so many parts, the oldest first. All other traces of its window wait for that.
+    pub const PARTS_MAX: usize = 4_096;
+
+    /// Takes in a record or an [extension](Record::extended) of the trace, if it is of one of `windows`.
+    pub fn add(&mut self, record: Record, windows: &Range<WindowId>) {
+        if let Some(hashes) = record.output_spans().filter(|_| windows.contains(&record.window())) {
+            self.spans.insert(record.window(), hashes);
+            // One more is kept than is read, which shows that some are left out.
+            if self.spans.len() > Self::PARTS_MAX + 1 {
+                self.spans.pop_last();
+            }
+        }
+        self.past.add(record, windows);
+    }
+
+    /// Whether the trace was output as a sampled trace.
+    pub fn is_released(&self) -> bool {
+        self.past.active_in.is_some()
+    }
+
+    /// The window that has released the sampled trace, if exporters have sent that.
+    pub fn exported_in(&self) -> Option<WindowId> {
+        self.past.released_in.filter(|_| matches!(self.past.export, Export::Sent(_)))
+    }
+
+    /// The spans that are known to have been output.
+    pub fn known_spans(&self) -> impl Iterator<Item = EntryHash> {
+        self.spans.values().flatten().copied()
+    }
+
+    /// The parts to read, oldest first, for an error trace that `has` a span or not, or cannot tell. Where the records do not
+    /// settle it, a part is read only if the trace `seems_partial`.
+    pub fn to_read(
+        &self,
+        has: impl Fn(EntryHash) -> Option<bool>,
+        seems_partial: bool,
+    ) -> Vec<SampledOutput> {
+        let output = |(&window, hashes): (&WindowId, &Vec<EntryHash>)| {
+            let is_lacked = hashes.iter().any(|&it| has(it) == Some(false));
+            let is_unsettled = hashes.is_empty() || hashes.iter().any(|&it| has(it).is_none());
+            (is_lacked || is_unsettled && seems_partial)
+                .then_some(SampledOutput { window, is_lacked })
+        };
+        self.spans.iter().filter_map(output).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use etg_span::TraceId;
+
+    use super::*;
+
+    #[test]
+    fn a_part_is_read_if_it_has_a_lacking_span_or_may_have_one_of_a_trace_that_seems_partial() {
+        let (id, mut outputs) = (TraceId::new(1, 32), SampledOutputs::default());
+        let many = Vec::from_iter((0..=Record::HASHES_MAX as u64).map(EntryHash));
+        for record in [
+            Record::released(id, WindowId(1), &[EntryHash(1), EntryHash(2)]),
+            Record::extended(id, WindowId(2), &many),
+            Record::extended(id, WindowId(3), &[EntryHash(3)]),
+            Record::extended(id, WindowId(9), &[EntryHash(1)]),
+        ] {
+            outputs.add(record, &(WindowId(0)..WindowId(9)));
+        }
+        let read = |seems_partial| {
+            let parts = outputs.to_read(|it| Some(it.0 > 1), seems_partial);
+            Vec::from_iter(parts.iter().map(|it| (it.window.0, it.is_lacked)))
+        };
+        assert_eq!((read(false), read(true)), (vec![(1, true)], vec![(1, true), (2, false)]));
+    }
+}
