@@ -5,7 +5,7 @@
 //! | Under `exports/FOLDER/` | Meaning |
 //! |---|---|
 //! | `shares-N` | The export has at least N shares. Each smaller power of two has such a mark too |
-//! | `target`, `peer`, `sender`, `has-sent-HASH`, `generation`, `has-rejections`, `has-losses` | An [`ExporterTag`]. It is replaced |
+//! | `target`, `peer`, `sender`, `has-sent-HASH`, `partitions`, `generation`, `has-rejections`, `has-losses` | An [`ExporterTag`]. It is replaced |
 //! | `members/ID` | The heartbeat of one process, as a [`Member`]. It is replaced, and decides only who does the work |
 
 use futures::future::try_join_all;
@@ -46,6 +46,8 @@ pub enum ExporterTag {
     Sender,
     /// Set once the OTLP target and peer with this hash has begun sending.
     HasSent(u32),
+    /// How many partitions the Kafka topic had at the last session.
+    Partitions,
     /// Raised whenever an export to Kafka is to start over.
     Generation,
     /// Set once an OTLP backend has dropped spans from a request that it accepted.
@@ -60,6 +62,7 @@ fn tag_name(exporter: &ExporterName, tag: ExporterTag) -> Path {
         ExporterTag::Peer => "peer".into(),
         ExporterTag::Sender => "sender".into(),
         ExporterTag::HasSent(hash) => format!("has-sent-{hash:08x}"),
+        ExporterTag::Partitions => "partitions".into(),
         ExporterTag::Generation => "generation".into(),
         ExporterTag::HasRejections => "has-rejections".into(),
         ExporterTag::HasLosses => "has-losses".into(),

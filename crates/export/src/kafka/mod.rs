@@ -232,7 +232,9 @@ impl Exporter<'_> {
         topics.prepare().await?;
         let destination = Destination { checkpoints_id: topics.checkpoints_id()?, ..destination };
         self.pin.note(claim.take(own).await);
-        Ok((destination, topics.traces.partitions))
+        let (source, partitions) = (&self.job.source, topics.traces.partitions);
+        self.pin.note(partitions::note_growth(source, &self.settings.topic, partitions).await);
+        Ok((destination, partitions))
     }
 
     /// Goes on from `receipt`, and keeps that at the last commit.

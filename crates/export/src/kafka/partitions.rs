@@ -6,10 +6,25 @@
 //!
 //! The topic may grow all the same. With a multiple of that number, each partition still has the traces of one share.
 
+use etg_store::{ExporterTag, StoreError};
 use tracing::warn;
 
 use crate::ExportError;
+use crate::reading::Source;
 use crate::trace::kafka_partition;
+
+/// Warns if `topic` has more partitions `now` than at the export's last session.
+pub async fn note_growth(source: &Source, topic: &str, now: u32) -> Result<(), StoreError> {
+    let (Source { store, exporter, .. }, tag) = (source, ExporterTag::Partitions);
+    let before = store.exporter_tag(exporter, tag).await?;
+    if let Some(before) = before.filter(|&it| it < now) {
+        warn!(
+            "{topic} has grown from {before} to {now} partitions, so the late records of earlier traces may be in \
+             other partitions than those traces"
+        );
+    }
+    if before == Some(now) { Ok(()) } else { store.set_exporter_tag(exporter, tag, now).await }
+}
 
 /// How many partitions a share writes to.
 #[derive(Clone, Copy)]

@@ -1,4 +1,5 @@
-"""A Collector's `kafka` receiver reads what `etg export kafka` writes. The exporter is killed in a transaction, but not in the control."""
+"""A Collector's `kafka` receiver reads what `etg export kafka` writes. The exporter is killed in a transaction, but not in the control.
+With demand=committed, only a consumer of committed records must get each trace once."""
 
 import collections
 import random
@@ -8,7 +9,7 @@ import time
 import yaml
 from broker import BROKER, create_topic
 from confluent_kafka import Consumer, TopicPartition
-from harness import ETG, SCRATCH, SERVER, Sender, Up, background, give_up, new_trace, request, span, until, verdict
+from harness import ETG, SCRATCH, SERVER, Sender, Up, background, give_up, new_trace, option, request, span, until, verdict
 from outside import IS_CONTROL, backend, program, start
 
 create_topic("errors", 1)
@@ -74,4 +75,5 @@ time.sleep(5)
 consumers[1].assign([TopicPartition("errors", 0, 0)])
 committed = len(consumers[1].consume(10 * len(sent), 5))
 doubled = sum(count > 1 for count in collections.Counter(it.trace_id for it in spans).values())
-verdict(doubled, f"{len(sent)} traces were sent and {committed} records committed, and the Collector passed {doubled} traces on twice")
+is_wrong = committed != len(sent) if option("demand", "once") == "committed" else doubled
+verdict(is_wrong, f"{len(sent)} traces were sent and {committed} records committed, and the Collector passed {doubled} traces on twice")

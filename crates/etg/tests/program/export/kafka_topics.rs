@@ -174,4 +174,7 @@ fn the_pieces_of_a_trace_stay_in_one_partition_while_the_topic_grows() {
     assert_lines_once(&world, &kafka, "traces");
     let records = topic::read_committed(&kafka.bootstrap(), "traces");
     assert!(records.iter().all(|it| it.partition == records[0].partition));
+    let mut again = export(&world, &kafka.bootstrap(), "traces", "--format lines");
+    again.succeeds();
+    assert!((exporter.stderr() + &again.stderr()).contains("traces has grown from 1 to"));
 }
