@@ -1025,3 +1025,17 @@ A [version no longer covers rules](versions-cover-formats.md), and there is no r
 Of the earlier easings, `a_spilled_index_finds_…` keeps its bound of 18 blocks, and R23 and R28 keep their rules. The judge of R23 still allows only 2.6 s.
 `light_traffic_has_one_shard_…` allows 26 windows for 20 because windows were made more frequent on purpose, and its limit on waits fell from 8 s to 7.2 s.
 The allowance of `trimmed_within` and the limits for senders that stay are still milder than they were.
+
+## Policies and exporters in version 15
+
+None of these has had an independent reading yet.
+
+| Test | Change |
+|---|---|
+| `retention_passes_an_exporter_only_when_told_to_…` | Its third case is back. Every case now adds up the logs of all runs, which is stricter |
+| `sampled_traces_push_no_error_trace_out…`, `a_part_is_repaired_although_expired_…` | Both have the default patience again, and a twin keeps that of 1 s. With the default, the first does not await the deletion of the sampled records, which last for the patience |
+| `bounds_from_wide_bins_are_moved_to_the_second` | Is back, through the index |
+| `a_change_is_confirmed_only_by_more_nodes_…` | New, for `is_change_confirmed` |
+| The export limit of version 13 | Needs no test, as its code is gone |
+| `it_waits_for_its_topic_…`, `the_pieces_of_a_trace_stay_in_one_partition_…`, `export::answers`, `a_version_or_a_product_with_a_digit_is_no_id` | Have further cases |
+| The cases NA9, CO13, O9 and 500 | Each has an option `demand` for a second case. Their expected failures, and that of 984, now name their findings |

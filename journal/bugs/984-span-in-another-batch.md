@@ -1,6 +1,6 @@
 # 984. Span metrics count a span twice if it is sent again in another batch
 
-**Status:** open. [A request that is sent again whole](984-fresh-seeds-with-policies.md) counts once.
+**Status:** a stated limit. [A request that is sent again whole](984-fresh-seeds-with-policies.md) counts once.
 
 **How it shows.** 100 spans are sent, and then again in two batches. They count as 200. The case is `connectors/batched_anew.py` in `lab/checks`.
 

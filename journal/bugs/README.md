@@ -365,7 +365,7 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md).
 | NF1 | [Opening a stream again loses other streams' error traces](nf1-reopening-hides-errors.md) | fixed |
 | NI3 | [One sender's own lag delays every trace](ni3-a-senders-own-lag-delays-all-traces.md) | partly fixed |
 | NI8 | [Adding a receiver delays all traces if a sender's clock is slow](ni8-slow-clock-at-an-added-receiver.md) | fixed |
-| 984 | [Span metrics count a span twice if it is sent again in another batch](984-span-in-another-batch.md) | open |
+| 984 | [Span metrics count a span twice if it is sent again in another batch](984-span-in-another-batch.md) | a limit |
 | AS4 | [Healthy traces teach neither consumer groups nor usual peers](as4-healthy-traces-teach-nothing.md) | fixed |
 | AS5 | [Common timeouts are not awaited](as5-timeouts-are-not-awaited.md) | fixed |
 | AS6 | [What was learned is dropped beyond 4,096 signatures](as6-verdicts-are-displaced.md) | fixed |
@@ -383,7 +383,7 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md).
 | CO9 | [Lines that `--export-limit` has thinned get no `th`](co9-lines-get-no-threshold.md) | fixed |
 | CO11 | [A restart forgets a rejection](co11-restart-forgets-a-rejection.md) | fixed |
 | CO12 | [The Kafka group `etg` is ahead of an error whose trace is held](co12-group-passes-a-held-error.md) | fixed |
-| CO13 | [After the topic grows, a late record is in another partition than its trace](co13-late-record-after-growth.md) | open |
+| CO13 | [After the topic grows, a late record is in another partition than its trace](co13-late-record-after-growth.md) | a limit |
 | CO14 | [gRPC to a port with only HTTP/1.1 is retried for ever](co14-grpc-to-an-http-1-port.md) | fixed |
 | CO15 | [One trace that gets no answer holds up all others](co15-one-unanswered-trace.md) | fixed |
 | D3 | [The declared failover is too short for a killed receiver](d3-declared-failover-is-too-short.md) | fixed |
@@ -593,7 +593,9 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md).
 | ST4 | [With `--redact`, one request takes a receiver over its budget](st4-redaction-exceeds-the-budget.md) | fixed |
 |  | [`etg verify` checked nothing after the freed start of a protobuf file](verify-after-a-freed-start.md) | fixed |
 | NJ2, NJ3, NJ4 | [Retries crowd out new traces, and a huge resource is still repeated](nj2-retries-and-huge-resources.md) | open |
-| SD6 | [An exporter reports a loss again after a restart](sd6-loss-is-reported-again-after-a-restart.md) | open |
+| SD6 | [An exporter reports a loss again after a restart](sd6-loss-is-reported-again-after-a-restart.md) | fixed |
+| NH5 | [After a rewind, span metrics skip the spans that stand where a file has lost its end](nh5-new-spans-at-counted-offsets.md) | fixed |
+| US14 | [`etg cat --since` omits traces whose clocks are ahead](us14-since-skips-clocks-that-are-ahead.md) | fixed |
 | SD7 | [A whole trace is held and marked if a timeout's only server span is short](sd7-short-server-span-leaves-a-timeout-open.md) | open |
 |  | [A client counts as heard later than it was if the kernel's ticks lag](ticks-lag-behind-the-clock.md) | probably fixed |
 | NV1 | [An attempt that has panicked ends the wait for its retry](nv1-panic-passes-for-a-success.md) | fixed |

@@ -20,6 +20,16 @@ The first version made the displaced process panic: its other shares were still 
 
 **Cost.** One small read for each save and each heartbeat.
 
-**Not covered.** Targets that differ only by a client certificate, or by their host under one `--name`, count as one. Exporters of 57fcce70 do not read the hash.
+**Hosts, certificates and turns.** Targets that differed only by host or client certificate still counted as one, and two that took the name in turns each missed what the other got.
+A second tag now has the host and the certificate's subject, or the Kafka cluster's ID. A checkpoint without it adopts the first that it meets. The store also remembers each OTLP target that has sent, and refuses one that returns after another.
+A Kafka exporter without `--name` leaves the default name to another cluster's export, unless that is retired. `--same-backend` overrides the rules for OTLP, and `etg up` gives it, as it runs one exporter.
+
+| Option | Why not |
+|---|---|
+| Demand a flag for every change of the target | The manual promises that `--name` is enough to replace a URL or a token |
+| Compare the port too | One backend has a port for each protocol, and copies behind local proxies differ only by that |
+
+**Not covered.** The second target under one `--name` still begins at the checkpoint, as that is what a move looks like. Backends that differ only by their port count as one.
 
 **Tests.** `export::copies::of_two_tenants_that_start_before_any_trace_the_first_stops_and_the_second_gets_all`, `a_displaced_exporter_leaves_what_is_set_aside_to_its_successor` and `a_kafka_exporter_stops_when_its_name_is_taken_for_another_topic`.
+`hosts_do_not_share_a_name_or_take_it_in_turns_…`, `a_renewed_client_certificate_keeps_the_checkpoint_…` and `a_kafka_exporter_leaves_its_default_name_…`.

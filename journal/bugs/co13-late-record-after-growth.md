@@ -1,6 +1,6 @@
 # CO13. After the topic grows, a late record is in another partition than its trace
 
-**Status:** open
+**Status:** a stated limit
 
 **Found by** an independent check of the exporters.
 
@@ -8,7 +8,7 @@
 
 **Cause.** A key's partition depends on the present number of partitions.
 
-**Tests.** The case CO13 is expected to fail.
+**Tests.** The case CO13 is expected to fail. With `demand=warning`, it demands the warning of the next session.
 
 **What remains.** Two fixes were weighed on paper, and none was built. Keeping the first number for ever would leave new partitions unused, and break the promise that keys are partitioned as by the Java client. Using the number at the trace's time needs the window of a late record's trace, which the exporter is not given, and a history of the numbers in its checkpoint.
 

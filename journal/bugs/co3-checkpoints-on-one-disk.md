@@ -20,7 +20,7 @@ The copy of the checkpoint in the store now names the last record in each partit
 
 **Cost.** The copy has about 40 bytes for each partition. Going on from it takes the right to read the traces' topic.
 
-**Not covered.** An existing topic with one replica only gets a warning, and the export still stands still while its broker is down. If the exporter is killed along with that broker's disk, about a second of traces is repeated, or 10 s on a bucket. So is a last commit that got no answer.
+**Not covered.** The export now waits while an existing topic has one replica and the traces' topic more. A checkpoint in a header of the traces' own records would have needed no such rule, but every consumer would see it. If the exporter is killed while all replicas lose records, about a second of traces is repeated, or 10 s on a bucket. So is a last commit that got no answer.
 See also [NE8](ne8-no-receipt-after-an-upgrade.md) and [NE9](ne9-checkpoint-topic-made-anew.md).
 
 **Tests.** `export::kafka_topics`.

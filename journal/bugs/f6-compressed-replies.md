@@ -12,6 +12,8 @@
 
 **Cost.** None.
 
-**Not covered.** A server that ignores `grpc-accept-encoding`, and answers in snappy, still stops the exporter. The message names the encoding.
+**Not covered.** A reply in snappy is now read too (`foreign_encoding.rs`). One in an unknown encoding goes by its status, with a warning, so a partial rejection in it is not seen.
+
+**HTTP 408** was taken for a fault of the spans, so its `Retry-After` was ignored: 46 requests came during a pause of 8 s. It now asks for a retry, as in OTLP 1.12.
 
 **Test.** `export::answers`.

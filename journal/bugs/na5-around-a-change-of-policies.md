@@ -32,3 +32,5 @@ At 100,000 spans a second, error traces waited 7.1 s in the median and at most 8
 **Tests.** The scripts in `policy_changes`, `export::sampled::a_new_drop_applies_as_soon_as_the_command_has_returned`, and the cases of the three IDs.
 
 **What remains.** A set misses a trace whose only trigger lies beyond the overlap on the other side. After a change on a stopped cluster, the first cut's traces still count as backlog, and either set may keep them.
+
+**The overlap is now a stated limit.** Without one, replaced policies would search all new blocks for a whole lookback, and new ones all old blocks. That is five times today's cost of a change, which already delays traces (NH7). It was weighed on paper only.

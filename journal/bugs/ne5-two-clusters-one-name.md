@@ -18,6 +18,6 @@
 
 **Cost.** If an exporter overlaps with its replacement for another target, retention waits for it until it is forgotten. The same holds for the second name after a rollback.
 
-**Not covered.** Two exporters that never run at the same time still share the name, as under 57fcce70. For the up to 5 s until the move, retention follows only the newcomer.
+**Not covered.** Two exporters that never run at the same time share the name only if they have one cluster ([CO1](co1-two-targets-one-name.md)). For the up to 5 s until the move, retention follows only the newcomer.
 
 **Test.** `export::copies::kafka_exporters_without_names_both_go_on_when_their_targets_differ`.

@@ -1,6 +1,6 @@
 # NH1, NH5, NH7. Three fixes have rarer bugs of their own
 
-**Status:** open
+**Status:** open, but for [NH5](nh5-new-spans-at-counted-offsets.md)
 
 **Found by** an independent check of the fixes of policies, redaction and rules.
 

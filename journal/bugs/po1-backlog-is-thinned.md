@@ -32,6 +32,10 @@ A flood from a host whose clock is behind, by up to 15 minutes, can once use wha
 **What remains.**
 
 - Each shard has an equal part of a limit. Traffic close to the limit is thinned where a shard's part is only a few traces, or where the traces fall unevenly.
+  With random arrivals at 80% of the limit, 100% pass at a part of three traces a second, 98% at one, and 86 to 96% at 0.3.
+  Dividing by the shards' last demand was not built: keys make their demands independent from one second to the next, so the last says nothing about the next.
+- Counts by `th` seemed 4% low on 8 shards. The guess was the probability of 0 for a trace that the debt does not afford. A steep curve in its place made that 3.6%, and was undone.
+  Over 55 hours of random traffic the counts are within 0.35% with either, so a short run mostly lacks the few traces with very high weights. `the_thresholds_add_up_to_the_traffic_…` guards that.
 - A backlog whose cause `etg` has not seen is a surge as far as it is over 15 minutes old, or its hosts' clocks are ahead.
 - If all machines have rebooted and a collector's wall clock has lost part of that time without going back, the backlog gets that much less.
 - A change of the shards forgets what was spent.

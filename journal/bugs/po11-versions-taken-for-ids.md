@@ -14,4 +14,4 @@
 
 **Test.** `export_limit::tests::a_version_or_a_product_with_a_digit_is_no_id`.
 
-**What remains.** It is a guess from one name. `/api/1/checkout` and `/api/2/checkout` are still one kind, and so are two kinds in 4,096 by their hash.
+**What remains.** It is a guess from one name. One or two digits after `api/` now count as a version. Kinds now have 32 bits, and are folded onto 4,096 values only while a shard knows as many.

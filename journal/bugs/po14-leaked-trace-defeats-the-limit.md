@@ -17,4 +17,7 @@
 
 **Test.** `program`'s `export::sampled::a_trace_that_keeps_growing_is_held_to_the_limit_and_others_get_their_late_records`.
 
-**What remains.** Several traces that exceed the limit only together still pass, and so may more than 16 leaks in one shard.
+**Several leaks** each had a bucket that drained at the whole limit. All buckets now share one drain equally. A common bucket was dropped on paper, as it would refuse a slow job beside the leaks.
+The test is `leaks_that_exceed_the_limit_only_together_are_held_to_it_…`.
+
+**What remains.** Each leak gets its 20 s once, and more than 64 in one shard may pass.

@@ -1,6 +1,6 @@
 # PO17. A sampled job loses its first spans by failing
 
-**Status:** fixed from version 14 on for a trace that is still held. Open for one that was output already
+**Status:** fixed
 
 **Found by** an independent check of the policies.
 
@@ -14,5 +14,26 @@
 
 **Test.** The script `sampled::a_held_sampled_trace_loses_no_span_by_failing`.
 
-**What remains.** If the sampled trace was output over a lookback before it fails, the error trace lacks those spans. None is lost: they are in the class *sampled*, and at the backend.
-The streams may no longer have them, so they could come only from the earlier parts. That was considered on paper and left: `--retain-sampled` deletes those parts, after which the later one could not be repaired. The case is `policies/fails_later.py case=out` in `lab/checks`.
+## A trace that was output already
+
+**How it showed.** The job was output as sampled at the end of its lookback, grew by late records, and failed later. The error trace had only the spans of its own lookback. The case is `policies/fails_later.py case=out`.
+
+| Option | Judgement |
+|---|---|
+| Pin the log for as long as a sampled trace grows | On paper. A leaked ID would pin it for ever, and a job that pauses is not covered |
+| Save the spans of growing sampled traces in the table | On paper. It stores them twice, for the few that fail |
+| Copy the spans while the error trace is written | On paper. The hold rule would still see a missing parent, and mark a whole trace `hold_expired` |
+| Copy them at every examination | On paper. A rebuilt table examines at other times, and each snapshot would read the parts again |
+| **Copy them when the row is about to be released, and examine it again** | Chosen (`table/src/sampled_output.rs`, `assembler/src/table/sampled_spans.rs`) |
+
+Each late record of a sampled trace now leaves a record with its spans' hashes, under a key of its own. A part is read only if its hashes show a span that the row lacks.
+Records from before the lookback are looked up only in a batch that has a trace with an old start or an open end, as that lookup covers a day.
+A budget of reads for a whole window was dropped on paper: a rebuilt table examines more rows, and would spend it differently.
+
+**Cost.** One record for each late record of a sampled trace. All traces of a window wait while a job's parts are read, four at a time. A job that lacks a parent still waits for its hold first.
+The first version overflowed the simulator's stack, since the readers lay in the step's future. They are boxed now.
+
+**Test.** The script `sampled::a_sampled_trace_that_fails_much_later_has_all_its_spans_as_an_error_trace`.
+
+**What remains.** This is the one case in which a part depends on what retention has kept. If the sampled trace is gone, the error trace is marked. If it goes later, `etg repair` cannot make that part again.
+The trace can be whole and still be marked `began_before_lookback`, as nothing proves that the sampled trace was watched without a break. Late records that an earlier release wrote are not found.
