@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use etg_core::{Export, WindowId};
+use etg_core::{Export, Plan, WindowId};
 use etg_index::EntryHash;
 
 use crate::records::{Past, Record};
@@ -15,6 +15,7 @@ use crate::records::{Past, Record};
 #[derive(Debug, Default)]
 pub struct SampledOutputs {
     past: Past,
+    has_release: bool,
     /// By window, the spans that were output. A list is empty if they were too many to record.
     spans: BTreeMap<WindowId, Vec<EntryHash>>,
 }
@@ -36,6 +37,7 @@ impl SampledOutputs {
     pub fn add(&mut self, record: Record, windows: &Range<WindowId>) {
         if let Some(hashes) = record.output_spans().filter(|_| windows.contains(&record.window())) {
             self.spans.insert(record.window(), hashes);
+            self.has_release |= record.is_release();
             // One more is kept than is read, which shows that some are left out.
             if self.spans.len() > Self::PARTS_MAX + 1 {
                 self.spans.pop_last();
@@ -47,6 +49,11 @@ impl SampledOutputs {
     /// Whether the trace was output as a sampled trace.
     pub fn is_released(&self) -> bool {
         self.past.active_in.is_some()
+    }
+
+    /// Whether the window of `plan` still made late records of all new spans of the sampled trace, and the records go back to its release.
+    pub fn is_watched_in(&self, plan: &Plan) -> bool {
+        self.has_release && self.past.is_watched(plan) && self.past.is_recent(plan)
     }
 
     /// The window that has released the sampled trace, if exporters have sent that.

@@ -65,6 +65,10 @@ impl Assembler {
             let mut table =
                 Table::open(self, (&plan, shard), gaps.clone(), saved, damaged_in).await?;
             table.guesses = guesses;
+            if plan.may_sample() {
+                table.stored_takers =
+                    Some(self.store.traces_that_have_taken((plan.window, shard)).await?);
+            }
             let background = table.background.clone();
             let part = async {
                 table.rebuild(&plan).await?;
@@ -113,6 +117,7 @@ impl<'a> Table<'a> {
         Ok(Self {
             assembler,
             guesses: None,
+            stored_takers: None,
             is_standby: false,
             surveys_alike_from: None,
             sharding: table.sharding,

@@ -3,18 +3,18 @@
 //! This happens once a row is about to be released. The spans join those that were pulled ahead, which a row keeps for only
 //! one examination, and the row is then examined again. So a table that is rebuilt needs to know nothing of them.
 //!
-//! A part that retention has deleted, or that is damaged, stops nothing: the trace is marked instead. That is the one way in
-//! which a part depends on more than the plans and the streams. Of two assemblers that disagree on it, the first to publish counts.
+//! A part that retention has deleted, or that is damaged, stops nothing: the trace is marked instead. What a trace gets is
+//! [stored](TakenSpans) before it is used, so the part does not depend on when it is made.
 
 use std::collections::BTreeSet;
 use std::ops::{ControlFlow, Range};
 
-use etg_core::{Plan, WindowId};
-use etg_index::RecordIndex;
+use etg_core::{Doubt, Doubts, Plan, WindowId};
+use etg_index::{EntryHash, RecordIndex};
 use etg_rpc::protocol::CallError;
 use etg_span::otlp::Item;
-use etg_span::{TraceId, TraceKey};
-use etg_store::{Checkpoint, NextTrace, Sections, StoreError, Traces};
+use etg_span::{Shard, TraceId, TraceKey};
+use etg_store::{Checkpoint, NextTrace, Sections, Store, StoreError, TakenSpans, Traces};
 use etg_stream::{Position, StreamId};
 use etg_table::{IndexKind, Record, SampledOutput, SampledOutputs, extension_key, late_span_key};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -29,7 +29,7 @@ use crate::sorter::SpillError;
 
 /// So many parts are opened at once. Their spans are then taken from one part at a time.
 const PARTS_AT_ONCE: usize = 4;
-const PIECE_BYTES: usize = 256 << 10;
+const PIECE_BYTES: usize = 1 << 20;
 /// A trace takes no further spans beyond this size, with their contexts.
 const TAKEN_BYTES_MAX: usize = 64 << 20;
 
@@ -40,10 +40,29 @@ pub enum SampledSpans {
     Unknown,
     /// It has records as a sampled trace.
     Recorded,
+    /// The store has what it has taken, and a repair is about to use that.
+    Stored,
     /// The row lacks no span of that output, as far as can be told.
     Settled,
+    /// That output had all its spans from before its first error, so it has lost none by a shortened lookback.
+    Complete,
     /// The row lacks some that cannot be had.
     Lost,
+}
+
+impl SampledSpans {
+    /// Whether the row must wait for more to be known, given that it `may_lack` spans of a sampled output.
+    pub fn is_awaited(self, may_lack: bool) -> bool {
+        self == Self::Stored || may_lack && matches!(self, Self::Unknown | Self::Recorded)
+    }
+
+    /// The marks of a trace that would otherwise have these `doubts`.
+    pub fn doubts(self, doubts: Doubts) -> Doubts {
+        let kept =
+            doubts.iter().filter(|&it| self != Self::Complete || it != Doubt::LookbackShortened);
+        let kept = kept.fold(Doubts::default(), |all, it| all.with(it, true));
+        kept.with(Doubt::BeganBeforeLookback, self == Self::Lost && doubts.is_empty())
+    }
 }
 
 /// The reader of the sampled output in the part of `window` that has the trace `id`, and the first thing that it has read.
@@ -71,6 +90,54 @@ fn unless_lost<T>(read: Result<T, StoreError>) -> Result<Option<T>, StoreError> 
     }
 }
 
+/// Copies the spans that `parts` have of the trace `id` into pieces of the part `to` in `store`. The result is complete if each
+/// of them had the trace, and no mark on it but one for a hold that was over while spans still came.
+async fn copy_spans(
+    assembler: &Assembler,
+    (store, to): (&Store, (WindowId, Shard)),
+    id: TraceId,
+    parts: &[SampledOutput],
+) -> Result<TakenSpans, StoreError> {
+    let has_too_many = parts.len() > SampledOutputs::PARTS_MAX;
+    let mut taken =
+        TakenSpans { pieces: Vec::new(), has_lost: has_too_many, is_complete: !has_too_many };
+    let parts = Vec::from_iter(parts.iter().copied().take(SampledOutputs::PARTS_MAX));
+    let opened = stream::iter(parts).map(|it| async move {
+        unless_lost(open(assembler, it.window, id).await).map(|opened| (it, opened.flatten()))
+    });
+    let (mut opened, mut framed, mut bytes) =
+        (opened.buffered(PARTS_AT_ONCE).boxed(), Vec::new(), 0);
+    while let Some((part, mut reading)) = opened.try_next().await? {
+        let mut has_ended = false;
+        while let Some((mut traces, NextTrace::Trace(piece))) = reading.take()
+            && bytes < TAKEN_BYTES_MAX
+        {
+            if piece.id == id {
+                framed.extend_from_slice(&piece.framed);
+                (bytes, has_ended) = (bytes + piece.framed.len(), piece.is_last);
+                taken.is_complete &= piece.doubts.iter().all(|it| it == Doubt::HoldExpired);
+            }
+            if framed.len() >= PIECE_BYTES {
+                let written = store.write_taken_piece(to, &framed);
+                taken.pieces.push(assembler.watchdog.during(written).await?);
+                framed.clear();
+            }
+            if !has_ended {
+                reading = unless_lost(traces.next().await)?.map(|next| (traces, next));
+            }
+        }
+        taken.has_lost |= !has_ended && (part.is_lacked || bytes >= TAKEN_BYTES_MAX);
+        taken.is_complete &= has_ended;
+        if !has_ended && bytes >= TAKEN_BYTES_MAX {
+            break;
+        }
+    }
+    if !framed.is_empty() {
+        taken.pieces.push(assembler.watchdog.during(store.write_taken_piece(to, &framed)).await?);
+    }
+    Ok(taken)
+}
+
 impl Table<'_> {
     /// Takes the next step towards settling the [`SampledSpans`] of the first row in `batch`, which `seems_partial` or not.
     /// The spans that exporters have had are added to `copies`.
@@ -86,28 +153,73 @@ impl Table<'_> {
         }
         let due = &mut batch[0];
         let outputs = self.sampled_outputs(plan, due).await?;
-        let to_read = |Kept { row, .. }: &mut Kept| {
-            outputs.to_read(
-                |it| (!row.pulled.has_overflowed).then(|| row.pulled.has(it)),
-                seems_partial,
-            )
-        };
-        let mut parts =
-            self.rows.with(due.key, due.id, to_read).map_err(SpillError::from)?.unwrap_or_default();
-        // An unfinished window may not be published yet. Its spans are too new to have left any lookback but the shortest.
-        parts.retain(|it| it.window < plan.finished_below);
-        let mut is_lost = parts.len() > SampledOutputs::PARTS_MAX;
-        parts.truncate(SampledOutputs::PARTS_MAX);
         due.was_sampled |= outputs.is_released();
         due.exported_in = due.exported_in.or(outputs.exported_in());
         let (key, is_exported) = (due.key, due.exported_in.is_some());
         let mut note_output = |hash| copies.extend(is_exported.then(|| late_span_key(key, hash)));
         outputs.known_spans().for_each(&mut note_output);
-        is_lost |= !self.take_spans(plan, due, parts, note_output).await?;
+        let (store, taken) = self.settle_taken(plan, due, &outputs, seems_partial).await?;
+        let (mut has_all, part) = (true, (plan.window, self.shard));
+        for checksum in taken.pieces {
+            let read = self.assembler.watchdog.during(store.read_taken_piece(part, checksum));
+            match read.await? {
+                Some(framed) => self
+                    .add_taken(plan, due, &framed, &mut note_output)
+                    .map_err(SpillError::from)?,
+                None => has_all = false,
+            }
+            self.yield_if_busy().await;
+        }
         // What has expired of the trace is judged by its spans, which are now more.
         due.expired = None;
-        due.sampled_spans = if is_lost { SampledSpans::Lost } else { SampledSpans::Settled };
+        due.sampled_spans = match (has_all && !taken.has_lost, taken.is_complete) {
+            (false, _) => SampledSpans::Lost,
+            (true, false) => SampledSpans::Settled,
+            (true, true) => SampledSpans::Complete,
+        };
         Ok(())
+    }
+
+    /// What the trace of `due` takes from its sampled `outputs` in the window of `plan`, and the store that has those pieces.
+    async fn settle_taken(
+        &mut self,
+        plan: &Plan,
+        due: &Due,
+        outputs: &SampledOutputs,
+        seems_partial: bool,
+    ) -> Result<(Store, TakenSpans), CallError> {
+        let (assembler, part) = (self.assembler, (plan.window, self.shard));
+        let look = |Kept { row, .. }: &mut Kept| {
+            // To lift the mark of a shortened lookback, the marks of all outputs must be read.
+            let reads_all = row.pulled.doubts.iter().any(|it| it == Doubt::LookbackShortened);
+            let has = |it| (!row.pulled.has_overflowed && !reads_all).then(|| row.pulled.has(it));
+            (
+                outputs.to_read(has, seems_partial || reads_all),
+                reads_all,
+                row.as_pending().map(|it| it.since),
+            )
+        };
+        let found = self.rows.with(due.key, due.id, look).map_err(SpillError::from)?;
+        let (mut parts, reads_all, since) = found.expect("it was touched");
+        // An unfinished window may not be published yet. Its spans are too new to have left any lookback but the shortest.
+        let has_unfinished = parts.iter().any(|it| it.window >= plan.finished_below);
+        parts.retain(|it| it.window < plan.finished_below);
+        if parts.is_empty() && due.sampled_spans != SampledSpans::Stored {
+            return Ok((assembler.store.clone(), TakenSpans::default()));
+        } else if let Some(taken) =
+            assembler.watchdog.during(assembler.store.taken_spans(part, due.id)).await?
+        {
+            return Ok((assembler.store.clone(), taken));
+        }
+        // A repair changes nothing before its part is confirmed.
+        let store =
+            if self.stored_takers.is_some() { Store::in_memory() } else { assembler.store.clone() };
+        let mut taken = copy_spans(assembler, (&store, part), due.id, &parts).await?;
+        let failed_in = assembler.plans.outline(since.unwrap_or(plan.window)).await?;
+        taken.is_complete &= reads_all && !has_unfinished && outputs.is_watched_in(&failed_in.plan);
+        let taken =
+            assembler.watchdog.during(store.settle_taken_spans(part, due.id, taken)).await?;
+        Ok((store, taken))
     }
 
     /// Finds the traces of `batch` that have any record as sampled traces. Few do, and one lookup serves all.
@@ -154,52 +266,28 @@ impl Table<'_> {
         Ok(outputs)
     }
 
-    /// Adds the spans that `parts` have of the trace of `due` to its row. Returns false if the row still lacks some.
-    async fn take_spans(
+    /// Adds some `framed` items to the spans that the row of `due` has ahead.
+    fn add_taken(
         &mut self,
         plan: &Plan,
-        &Due { key, id, .. }: &Due,
-        parts: Vec<SampledOutput>,
-        mut note_output: impl FnMut(etg_index::EntryHash),
-    ) -> Result<bool, CallError> {
-        let (assembler, format, rules) =
-            (self.assembler, self.assembler.manifest.input, plan.rules());
-        let opened = stream::iter(parts).map(|it| async move {
-            unless_lost(open(assembler, it.window, id).await).map(|opened| (it, opened.flatten()))
-        });
-        let mut opened = opened.buffered(PARTS_AT_ONCE).boxed();
-        let (mut shortener, mut bytes, mut has_all) = (Shortener::new(format), 0, true);
-        while let Some((part, mut reading)) = opened.try_next().await? {
-            let mut has_ended = false;
-            while !has_ended && let Some((mut traces, NextTrace::Trace(piece))) = reading.take() {
-                for item in piece.items().filter(|_| piece.id == id) {
-                    let index = RecordIndex::of(format, item, &rules, self.secret).ok();
-                    let hash = index.and_then(|it| it.span_hashes().next());
-                    let Some((hash, item)) = hash.zip(Item::parse(format, item, None)) else {
-                        continue;
-                    };
-                    note_output(hash);
-                    shortener.begin_buffer();
-                    let context = shortener.shorten(item.context, &mut self.spans.arena);
-                    // A part does not record where a span stood in the streams. It stood before all that were pulled.
-                    let place = (StreamId(0), Position(0));
-                    let span =
-                        Span::new(hash, place, context.map_err(SpillError::from)?, item.span);
-                    let ids = self.spans.intern(span.context);
-                    let push = |it: &mut Kept| self.spans.push(&mut it.spans_ahead, span, ids);
-                    let pushed = self.rows.with(key, id, push).map_err(SpillError::from)?;
-                    pushed.transpose().map_err(SpillError::from)?;
-                }
-                bytes += if piece.id == id { piece.whole_bytes } else { 0 };
-                if bytes > TAKEN_BYTES_MAX {
-                    return Ok(false);
-                }
-                has_ended = piece.id == id && piece.is_last;
-                reading = unless_lost(traces.next().await)?.map(|next| (traces, next));
-            }
-            has_all &= has_ended || !part.is_lacked;
-            self.yield_if_busy().await;
+        due: &Due,
+        framed: &[u8],
+        mut note_output: impl FnMut(EntryHash),
+    ) -> std::io::Result<()> {
+        let (format, rules) = (self.assembler.manifest.input, plan.rules());
+        let mut shortener = Shortener::new(format);
+        for item in format.items(framed) {
+            let index = RecordIndex::of(format, item, &rules, self.secret).ok();
+            let hash = index.and_then(|it| it.span_hashes().next());
+            let Some((hash, item)) = hash.zip(Item::parse(format, item, None)) else { continue };
+            note_output(hash);
+            let context = shortener.shorten(item.context, &mut self.spans.arena)?;
+            // A part does not record where a span stood in the streams. It stood before all that were pulled.
+            let span = Span::new(hash, (StreamId(0), Position(0)), context, item.span);
+            let ids = self.spans.intern(span.context);
+            let push = |it: &mut Kept| self.spans.push(&mut it.spans_ahead, span, ids);
+            self.rows.with(due.key, due.id, push)?.transpose()?;
         }
-        Ok(has_all)
+        Ok(())
     }
 }

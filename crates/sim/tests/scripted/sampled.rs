@@ -259,6 +259,19 @@ fn a_sampled_trace_that_fails_much_later_has_all_its_spans_as_an_error_trace() {
     }
 }
 
+/// The simulator makes every part again from a store that has kept everything, so what was gone at the time must be recorded.
+#[test]
+fn an_error_trace_whose_sampled_spans_have_expired_is_marked_and_comes_out_the_same_again() {
+    let job = [at(1.0), at(12.0).child_of(0), at(24.0).child_of(0), at(40.0).child_of(0).failed()];
+    let script = sampling(&[ALL]).lookback_seconds(20.0).hold_seconds(8.0).sdk_trace(&job);
+    let script = (2..60).fold(script, |script, time| script.sdk_trace(&[at(time.into())]));
+    let script = script.true_clocks().layout(|it| {
+        (it.retention.sampled_age, it.retention.interval) = (Some(seconds(1.0)), seconds(0.5));
+    });
+    let Record { counts, .. } = script.check();
+    assert_eq!((counts.traces, counts.possibly_incomplete), (1, 1));
+}
+
 /// The second row of the trace may be held for a lookback from its own trigger, and so gets all spans.
 #[test]
 fn a_takeover_does_not_give_a_row_the_trigger_of_one_that_was_dropped() {
