@@ -65,6 +65,11 @@ impl SampledSpans {
     }
 }
 
+/// Whether one of these `doubts` says that the trace may have lost spans to the lookback.
+pub fn blames_lookback(doubts: Doubts) -> bool {
+    doubts.iter().any(|it| matches!(it, Doubt::BeganBeforeLookback | Doubt::LookbackShortened))
+}
+
 /// The reader of the sampled output in the part of `window` that has the trace `id`, and the first thing that it has read.
 async fn open(
     assembler: &Assembler,
