@@ -91,3 +91,12 @@ async fn a_damaged_segment_stops_no_receiver_of_another_slot() {
     std::fs::write(root.path().join("segments/001/000000000000"), "damaged").unwrap();
     appender(&log, 0, u64::MAX).append(plain("a")).await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_receiver_finds_the_newest_revision_that_a_leader_has_announced() {
+    let log = Log::new(std::sync::Arc::new(object_store::memory::InMemory::new()));
+    for (adopted, announced) in [(None, 0), (Some(2), 2), (Some(11), 11), (Some(3), 11)] {
+        _ = tokio::time::timeout(Duration::from_secs(1), log.announce_revisions(|| adopted)).await;
+        assert_eq!(log.announced_revision().await.unwrap(), announced);
+    }
+}
