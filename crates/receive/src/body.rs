@@ -107,6 +107,9 @@ async fn read_rest(
     let mut upload = pool.upload(announced_bytes.map(|bytes| bytes as usize));
     upload.extend(&first, bytes_max)?;
     let mut received_bytes = first.len();
+    if received_bytes > 0 {
+        uploading.record_received(received_bytes);
+    }
     // It shares the connection's read buffer, which could not be reused or freed otherwise.
     drop(first);
     loop {

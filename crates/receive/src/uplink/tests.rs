@@ -208,3 +208,20 @@ async fn a_prompt_sender_at_a_congested_address_shows_that_the_link_is_not_conge
         assert_eq!(effect(uplink.look(None)), (held_seconds, false));
     }
 }
+
+/// An address whose large requests were not counted never becomes known, so its gaps would hold nothing back.
+#[tokio::test]
+async fn a_grpc_request_of_one_frame_counts_with_all_its_bytes() {
+    use crate::route::{Encoding, Protocol};
+    let log = etg_log::Log::new(std::sync::Arc::new(object_store::memory::InMemory::new()));
+    let appender = log.unstarted_appender(0, etg_log::AppendLimits::default()).0;
+    let (evidence, connection) =
+        (crate::evidence::Evidence::new(appender.clone()), crate::connections::Connection::new());
+    let uploading = &mut crate::uploading::Uploading::new(&appender, &evidence, &connection, false);
+    let pool = &crate::pool::Pool::new(1 << 20);
+    let message = [&[0][..], &3_000_u32.to_be_bytes(), &[0; 3_000]].concat();
+    let body = &mut http_body_util::Full::new(bytes::Bytes::from(message));
+    let destination = crate::body::Destination { pool, bytes_max: 1 << 20, uploading };
+    assert!(crate::body::read(body, Protocol::Grpc, Encoding::Identity, destination).await.is_ok());
+    assert_eq!(connection.body_bytes(), 3_000);
+}
