@@ -277,11 +277,21 @@ fn a_report_that_comes_late_does_not_hide_that_its_receiver_is_paused() {
 /// The second receiver has had no request, so it has not noticed.
 #[test]
 fn a_full_log_is_pulled_and_then_holds_the_clock_and_every_release() {
+    assert_full_log_holds_everything_for_400_seconds(401_000);
+}
+
+/// A Collector counts its patience from each request's first try, so its queue outlasts the one that is declared.
+#[test]
+fn a_full_log_holds_the_clock_for_a_queue_that_outlasts_the_patience() {
+    assert_full_log_holds_everything_for_400_seconds(300_000);
+}
+
+fn assert_full_log_holds_everything_for_400_seconds(patience_millis: u64) {
     let mut rig = Rig::new(2);
-    rig.senders.patience_millis = 401_000;
+    rig.senders.patience_millis = patience_millis;
     rig.report(0).state = ReceiverState::LogFull;
     rig.run(400_000);
-    assert!(rig.time < LogicalTime(57_000), "{:?}", rig.time);
+    assert!(rig.time < LogicalTime(57_000), "the clock has run on to {:?}", rig.time);
     let due = LogicalTime(10_000 + REACH_MILLIS);
     assert_eq!(rig.outages.deadline(LogicalTime(10_000), REACH_MILLIS), due);
     assert!(rig.outages.last_retried(due, REACH_MILLIS) > rig.time.plus(45_000));
