@@ -67,6 +67,7 @@ was doing other work too. Every answer was right.
 - [Idle gRPC connections, and the receiver's time](idle-connections.md): 15,000 fit because the library keeps none that is idle. Its CPU time has no large saving left.
 - [The status without its store](status-without-store.md): a verdict within 3 s, whatever the bucket does.
 - [Traces wait for their own senders](exposure.md): each record notes its connection, and the evidence goes through the log.
+- [Following the senders' progress](senders-progress.md): all traces wait for a steady sender that is late or silent, and no cause is diagnosed.
 - [A receiver's fault is an outage](receiver-outages.md): reports in the log, a clock that stands still, and when traces are marked.
 - [Giving something up](giving-up.md): one command for lost segments, parts and windows, and why a part records its gaps.
 - [A full disk](full-disk.md): a reserve, and the order in which writers give way.

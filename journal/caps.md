@@ -12,10 +12,7 @@ Beyond these, a trace can be partial without a mark. Its missing spans become la
 
 | Cap | Value | Beyond it | Test |
 |---|---|---|---|
-| `planner/exposing/rules` `EXPOSURES_MAX` | 2,048 | Further failed routes expose no trace | None |
-| `planner/exposing/deliveries` `REMEMBERED_MAX` | 65,536 | Further resources are not exposed when their receiver fails | None |
-| `receive/evidence` `DELIVERIES_MAX` | Twice 8,192 in 10 s | A resource is noted with a later request, and is not exposed if its receiver fails before that | `the_resources_for_which_requests_have_no_room_are_noted_afterwards`, for the first 8,192 |
-| `receive/sender_queues` `RESOURCES_MAX` | 4,096 | Further senders are followed only by connection and group | None |
+| `receive/sender_queues` `RESOURCES_MAX` | 4,096 | Further senders are followed only by connection and group, and by `receive/progress`, which has room for 8,192 resources | None |
 | `receive/lost_replies` `UNPROVEN_MAX` | 256 | Older connections without an accepted request are not searched for lost packets | None |
 | `kafka` `RETRIES_MAX`, `CATCH_UP_MAX`; `leader/copies` `STANDSTILL_MAX`; `planner/reconfiguring` `QUEUE_MILLIS_MAX`, `UNFILLED_MILLIS_MAX` | 300 s, 4 s, 30 s, 60 s, 600 s | The wait for a hung producer, a follower, a file's copy or a queue ends, or the marking after a shortened lookback | `a_copy_that_stands_still_or_has_caught_up_ceases_to_delay_traces` |
 
@@ -52,6 +49,11 @@ Beyond these, one trace teaches less than it could. A later trace makes up for t
 | `stream/real_time` `PAUSES_MAX` | 32 | The shortest joins the next | `no_time_is_lost_when_pauses_are_too_many_or_forgotten` |
 | `planner/cuts` `PENDING_MAX`, `SAVED_MAX`; `copy_lag` `UNREACHED_MAX`; `state` `SUMMARIES_MAX` | 256, 64, 128, 32,768 | Neighbours are merged, so traces wait longer | `a_backlog_of_many_cuts_keeps_its_times` |
 | `store/migrated` `TRACES_MAX` | 32,768 | All traces get the mark | `a_mark_of_too_many_traces_is_given_to_all` |
+| `planner/exposing/packing` `ENTRIES_MAX`, `MEMBERS_MAX` | 2,048, 32,768 | All traces of the time are marked ([IN8](bugs/in8-only-2048-senders-are-awaited.md)) | See there |
+| `planner/exposing/deliveries` `REMEMBERED_MAX`; `receive/evidence` `DELIVERIES_MAX` | 65,536; twice 8,192 in 10 s | If that receiver fails, all traces are marked while senders may be stuck, for up to ten minutes | `a_lost_receiver_with_more_resources_than_are_remembered_marks_all_traces` |
+| `receive/closed_connections` `CLOSED_MAX` | 1,024 | A silent connection from the address of a forgotten one marks all traces | `a_silent_sender_whose_closed_connections_are_forgotten_marks_all_traces` |
+| `receive/progress` `SENDERS_MAX`; `planner/senders` `REMEMBERED_MAX` | 16,384, 131,072 | Every connection that falls silent counts as steady. The lateness of further senders is seen only as a queue | `a_connection_for_which_there_is_no_room_is_noted`, for the first |
+| `senders/faults` `SILENT_SENDERS_MAX`; `senders/model` `OPEN_SILENCES_MAX` | 4,096, 64 | Further senders count as silent for good | None |
 | `receive/evidence` `UNWRITTEN_MAX` | 16,384 | A further failure of a connection counts as a refusal | `a_failure_for_which_there_is_no_room_is_a_refusal` |
 | `log` `Request::NOTICES_MAX` | 256 | Further resources are noted 6 to 8 s later | `the_resources_for_which_requests_have_no_room_are_noted_afterwards` |
 | `receive/sender_queues` `DEBT_PER_REQUEST_MAX` | 60 s | Only the traces that have a span from that sender wait for the rest of its queue, and are marked | `and_for_the_part_of_a_queue_that_is_beyond_the_cap_on_its_debt` |

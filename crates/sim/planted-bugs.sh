@@ -1041,3 +1041,17 @@ plant rows-are-saved-whole in_proportion_to_its_length 'kept.saved_in == Some(ep
 plant rows-are-never-rewritten that_are_released_meanwhile 'self.is_rewrite_due()' 'false'
 file=assembler/src/table/restoring.rs plant increments-are-not-restored saved_in_pieces 'series.len() > 1' 'false'
 file=assembler/src/table/held.rs plant copies-are-not-carried-over has_become_too_large 'unsaved.push(key)' '()'
+
+file=planner/src/senders.rs
+plant no-sender-is-steady 'cut_off_before_its_first_span also_waits_through_a_change beyond_the_lease a_silent_sender_costs_one_wait' \
+    'ids.iter().any(|it| self.was_steady(it, since))' 'false'
+plant only-connections-are-steady has_just_moved_to_another_receiver \
+    'ids.iter().any(|it| self.was_steady(it, since))' 'self.was_steady(&ids[0], since)'
+plant every-sender-is-steady falls_idle_or_was_never_steady \
+    'ids.iter().any(|it| self.was_steady(it, since))' 'true'
+file=senders/src/model.rs plant lost-machine-marks-for-long lost_with_a_steady_sender \
+    'it.is_explained && self.model.leave_failed_receivers()' 'false'
+file=planner/src/receivers/mod.rs plant failover-frees-the-log kept_until_some_receiver_is_reached \
+    'self.record_unheard(times, faults)' '()'
+file=planner/src/receivers/queues.rs plant queue-holds-pulling-back but_not_their_snapshots \
+    'without_queues.since(self.confirmed) >= LONG_QUEUE_MILLIS_MIN' 'false'

@@ -1,6 +1,6 @@
 # 457. One sender's bad link cuts its traces short, without a mark
 
-**Status:** partly fixed
+**Status:** fixed for steady senders
 
 **How it showed.** One of two connected senders was cut off for 8 s. Its request did not even time out, but the span in it came after its trace was out.
 
@@ -15,3 +15,5 @@ and that must neither delay nor mark the traces of others (`the_trace_of_a_clien
 No rule can pass both, as the two histories have the same packets until the link heals after 20 s, and the trace is due after 10 s. Nor would it help to learn which senders take part in which traces: a pod that has lost power took part in the same ones.
 
 **Tests.** `cargo test -p etg --test program one_sender::`, and `cargo test -p etg-core --lib exposing`.
+
+**Later.** All traces wait for a sender that was steady, which the clients in those two tests are not: see [Following the senders' progress](../senders-progress.md). The case passes.

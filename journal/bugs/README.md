@@ -188,7 +188,7 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md).
 | 454 | [A lost segment that no window needs stops all receivers](454-retired-slot-stops-receivers.md) | fixed |
 | 455 | [The 257th receiver takes a running receiver's slot](455-too-many-receivers.md) | fixed |
 | 456 | [Strangers that only open connections delay and mark all traces](456-idle-strangers.md) | fixed |
-| 457 | [One sender's bad link cuts its traces short, without a mark](457-one-senders-link.md) | partly fixed |
+| 457 | [One sender's bad link cuts its traces short, without a mark](457-one-senders-link.md) | fixed for steady senders |
 | 458 | [An overload cuts traces short although no request fails](458-spans-wait-in-a-senders-queue.md) | fixed |
 | 459 | [A sender that stays with a failed receiver leaves its traces partial](459-sender-stays-with-a-failed-receiver.md) | fixed |
 | 480 | [Behind a proxy that sends no span, every timeout loses its callee](480-timeout-behind-a-proxy.md) | fixed |
@@ -390,7 +390,7 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md).
 | F7 | [All webhook messages share one key](f7-one-group-key.md) | fixed |
 | IN4 | [A Collector on HTTP/1 is cut off from a healthy receiver](in4-collector-on-http1-is-cut-off.md) | fixed |
 | IN5 | [A sender still backs off after its receiver is back](in5-sender-backs-off-after-the-return.md) | partly fixed |
-| IN6 | [A receiver that has never reported is not waited for](in6-receiver-that-has-never-reported.md) | partly fixed |
+| IN6 | [A receiver that has never reported is not waited for](in6-receiver-that-has-never-reported.md) | fixed, unless senders start before the store is made |
 | IN7 | [Another instance ends the wait for a sender that is cut off](in7-another-instance-ends-the-wait.md) | fixed |
 | IN8 | [Only 2,048 senders are waited for](in8-only-2048-senders-are-awaited.md) | fixed |
 | IN10 | [Spans that are dropped in gRPC's backoff leave no mark](in10-dropped-in-grpc-backoff.md) | fixed |
@@ -431,7 +431,7 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md).
 | NP8 | [`--keep-slower-than` makes error traces fall behind](np8-slow-policy-delays-errors.md) | partly fixed |
 | NQ1 | [A receiver with a slow link cuts traces short](nq1-receiver-on-a-slow-link.md) | fixed |
 | NQ2 | [A receiver's expired certificate loses acknowledged spans](nq2-expired-certificate.md) | fixed |
-| NQ3, NQ4 | [A receiver's link loses large packets, or very many](nq3-link-drops-large-packets.md) | partly fixed |
+| NQ3, NQ4 | [A receiver's link loses large packets, or very many](nq3-link-drops-large-packets.md) | NQ3 fixed, NQ4 partly |
 | NQ5 | [`etg cat --checkpoint` skips traces after a loss of power](nq5-checkpoint-outlives-the-output.md) | fixed |
 | NQ6 | [A loss of power halts a store whose files were not synced](nq6-unsynced-files-after-a-loss-of-power.md) | fixed |
 | NR2, NR7 | [Failed handshakes count too readily, and not always](nr2-handshakes-and-expired-certificates.md) | fixed |
@@ -543,7 +543,7 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md).
 | NG2, NG5 | [One client's bad way stops or delays all traces](ng2-one-bad-way-holds-all-traces.md) | fixed |
 | NG3, NG4 | [With an expired certificate, a new sender is not awaited and a health check is](ng3-who-turns-a-certificate-down.md) | fixed |
 | NG6 | [After an outage, a lag that wanders counts as a draining queue](ng6-wandering-lag-after-an-outage.md) | fixed |
-| NG9, NG10 | [A queue behind a slow link is missed, and scattered clocks pass for one](ng9-slow-link-and-scattered-clocks.md) | open |
+| NG9, NG10 | [A queue behind a slow link is missed, and scattered clocks pass for one](ng9-slow-link-and-scattered-clocks.md) | NG9 fixed, NG10 open |
 | NH1, NH5, NH7 | [Three fixes have rarer bugs of their own](nh1-costs-of-three-fixes.md) | open |
 | NH2, NH3, NH4, NH6 | [Four small regressions of fixes](nh2-valid-input-was-refused.md) | fixed |
 | NI7 | [A fault's queue is not awaited if its hosts' clock is ahead](ni7-clock-ahead-hides-a-queue.md) | fixed |
@@ -552,7 +552,7 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md).
 | NK9 | [A wrong password for Kafka is retried for ever](nk9-wrong-password-retried.md) | fixed |
 | NK10 | [Nothing reports an exporter that fails on a finished store](nk10-exporter-of-a-finished-store.md) | fixed |
 | NP6 | [A file still removes settings that flags gave](np6-file-removes-what-flags-gave.md) | fixed |
-| NR3 | [A Collector on a slow link of its own delays all traces](nr3-a-senders-own-slow-link.md) | open |
+| NR3 | [A Collector on a slow link of its own delays all traces](nr3-a-senders-own-slow-link.md) | the page is prompt, and the output waits |
 | NR10 | [A job that has exited gets all traces marked for an hour](nr10-exited-job-marks-all-traces.md) | partly fixed |
 | NT1 | [The export of a rewound folder uses its store's checkpoint in Kafka](nt1-rewound-folder-shares-a-checkpoint.md) | fixed |
 | NT3 | [An error trace is exported without its sampled spans after those were given up](nt3-sampled-spans-given-up.md) | fixed |

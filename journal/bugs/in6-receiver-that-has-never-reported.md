@@ -1,7 +1,6 @@
 # IN6. A receiver that has never reported is not waited for
 
-**Status:** partly fixed
-**Known issue:** If senders start long before a store's first receiver, traces of that time can come out partial and unmarked. Their other spans become late records.
+**Status:** fixed, unless senders start before the store is made
 
 **How it showed.** In an independent check of the intake, in two ways. A receiver was added while it could not reach the bucket, and let a request hang for 10 s. And senders that had started 82 s before a new store's receiver left about 130 of 144 traces partial.
 
@@ -17,3 +16,5 @@ A receiver that can read the log but not write it is not waited for either.
 **Cost.** In the moment of a receiver's start, a connection is refused where it used to wait.
 
 **Tests.** `receiver::lifecycle::a_receiver_lets_no_sender_hang_before_it_has_reached_the_store`, and the cases IN6.
+
+**Later.** A span that ended after the log was made and over 5 s before its first receiver started, beside fresh ones, makes that time an outage (`planner/src/receivers/first_start.rs`). A replay or a slow clock rarely falls into that time. Both cases pass. Senders that start before the store is made still look like a replay.

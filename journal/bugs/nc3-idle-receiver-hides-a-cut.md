@@ -18,3 +18,6 @@ To count it as a time without any receiver would have been simpler. But a sole s
 **Not covered.** The busy receiver is killed or drained while the idle one is cut off. No process sees a cut then, and it looks like senders that have nothing to send.
 
 **Tests.** `cargo test -p etg-planner cut_from_all`, `a_sole_sender_that_dies`, and the cases NC3 and NI6.
+
+**Later.** If steady senders were delivering until a failure and no receiver accepts a request afterwards, the log is kept whatever is declared. So no span is lost in that last form either. Its traces do not wait beyond a declared failover, or traffic that merely ends with a failure would stay in for the patience.
+The test is `progress::with_a_failover_the_log_is_kept_until_some_receiver_is_reached`.

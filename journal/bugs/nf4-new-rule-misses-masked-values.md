@@ -1,6 +1,6 @@
 # NF4. A new error rule misses masked values for a moment
 
-**Status:** fixed, but for a receiver that reaches its log and not the store
+**Status:** fixed
 
 **Found by** an independent check of [the fix of redaction](po9-redaction-leaves-secrets.md).
 
@@ -20,3 +20,5 @@ Until the lease is renewed, requests wait and hold traces back. After 5 s they a
 **What remains.** If the log is kept apart from the store, a receiver that gets no answer from the store for a second goes on with its last rules. It cannot tell a store that is away for all, in which no rule can change, from one that only it cannot reach.
 Refusing would have senders drop spans in every outage of the store, after which traces are promised to be whole.
 The command could wait for such a receiver if its reports in the log named its revision. That was not tried. The case NF4b is an expected failure.
+
+**Later.** The leader announces each revision in a log that is kept apart, and a receiver without the store renews its lease only if that log shows no newer one. The command cannot announce it itself, as it is not told where the log is. It waits 3 s more for the leader. So a receiver is still late if no leader can write to the log just then.

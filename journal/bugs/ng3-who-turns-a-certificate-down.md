@@ -15,3 +15,5 @@
 **What remains.** A health check that begins only after the expiry, at an address where a sender's connection has closed, gives the same bytes as that sender. Traces wait for it.
 
 **Tests.** `cargo test -p etg-receive locked_out`, and `an_alert_is_a_refusal_even_while_…` in `--test expired_certificate`.
+
+**Later.** Rejections count as refusals for two minutes. After that they only mark traces and keep the log, if the receiver still accepts other requests. The test is `a_lockout_holds_traces_for_the_lease_…`.

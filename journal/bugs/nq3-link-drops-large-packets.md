@@ -1,6 +1,6 @@
 # NQ3, NQ4. A receiver's link loses large packets, or very many
 
-**Status:** partly fixed
+**Status:** NQ3 fixed, NQ4 partly
 
 **Found by** an independent check of the core.
 
@@ -29,3 +29,5 @@ The kernel's counters, read five times a second, showed what does tell. Data tha
 A wrong MTU that hits just one address looks the same at either end of the way, and [must not stop the output](ng2-one-bad-way-holds-all-traces.md). So other traces wait for at most 75 s, and not at all beside a sender that gets through. Nor do they wait if the MTU was wrong from the receiver's start.
 
 **Tests.** `cargo test -p etg-receive uplink`, `cargo test -p etg-receive tcp::`, and the cases NQ3 and NQ4. Both are expected failures: since the fix of NG2, 15 of 702 traces of NQ3 lose spans again. Not even the wait of 75 s begins there. `receive/src/body.rs` counts only a body's later frames, so a request of one frame has no bytes, and its address never becomes a known witness. A build with logging confirmed that. Left to try: give `Meter::add` the whole size.
+
+**Later.** The meter now counts a gRPC body's first frame, and a steady sender whose gap stands is silent, so all traces wait and the log is kept: see [Following the senders' progress](../senders-progress.md). The case NQ3 passes.

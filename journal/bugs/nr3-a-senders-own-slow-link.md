@@ -1,6 +1,6 @@
 # NR3. A Collector on a slow link of its own delays all traces
 
-**Status:** open; a fix was undone
+**Status:** the page is prompt, and the output waits
 
 **Found by** an independent check of the fixes for senders and alerts.
 
@@ -14,3 +14,5 @@ But a trace whose only spans from it were still in its queue came out [partial a
 **What remains.** All traces wait, for at most a minute for each request that the sender has had in flight. A receiver cannot know which traces have spans in a queue, so the only other right answer is to mark them all. That was not tried.
 
 **Tests.** The case NR3 is an expected failure.
+
+**Later.** The queue no longer holds pulling back, so the page shows the waiting traces after one reach: see [Following the senders' progress](../senders-progress.md).

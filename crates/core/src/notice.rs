@@ -3,7 +3,9 @@
 use serde::{Deserialize, Serialize};
 
 /// Tells a connection to a receiver from all others, almost surely.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize,
+)]
 pub struct ConnectionId(pub u32);
 
 impl ConnectionId {
@@ -37,6 +39,64 @@ pub enum Notice {
     Answered(ConnectionId),
     /// The last request with this resource came so many milliseconds ago, which was too soon after another to be noted then.
     LastDelivered(ResourceId, u32),
+    /// A fact about a sender's progress. Only stores from version 15 on have these.
+    Sender(SenderFact),
+}
+
+/// What a sender is followed by. Nothing in a request names its sender, so each request counts for both.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum SenderId {
+    /// A connection. This recognises a gateway, whose requests begin with ever different resources.
+    Connection(ConnectionId),
+    /// A request's first resource. This recognises a sender behind a proxy, and one that has moved to another receiver.
+    Resource(ResourceId),
+}
+
+/// What a receiver has seen of a sender's progress, whatever the cause. The planner's module `senders` draws the conclusions.
+///
+/// The *age* of a request is by how many milliseconds the receiver's wall clock is ahead of the end of its newest span.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SenderFact {
+    /// The sender keeps delivering requests of this age. This is repeated every [`Self::STEADY_EVERY_MILLIS`].
+    Steady(SenderId, i64),
+    /// The sender has gone on to older spans, as after a step of its clock. Its usual age no longer holds.
+    Rewound(SenderId),
+    /// The sender's requests have this age, which is over [`Self::LATE_MILLIS_MIN`] more than usual, or than zero if the receiver
+    /// knows no usual age.
+    Late(SenderId, i64),
+    /// Nothing has got through on a connection for so many milliseconds. An idle connection that answers probes is not silent.
+    Silent {
+        /// The connection.
+        connection: ConnectionId,
+        /// The first resource in the last request that it has delivered.
+        resource: ResourceId,
+        /// How long ago the silence began.
+        millis: u32,
+    },
+    /// A connection gets through again, after a silence of so many milliseconds.
+    Reachable(ConnectionId, u32),
+    /// Some sender may have been held up for so many milliseconds, and the receiver cannot follow it.
+    Unfollowed(u32),
+    /// A span has come that ended after the log was made, and well before this receiver started.
+    Predates {
+        /// When the log was made, in milliseconds on a wall clock.
+        log_made_at: u64,
+        /// When the span ended, on its host's clock.
+        ended_at: u64,
+    },
+    /// A Collector has delivered over HTTP, where it lets a try hang for 30 s by default. This is repeated like a delivery.
+    LongTimeout,
+    /// More resources come than the receiver can note. This is repeated like a delivery.
+    TooManyResources,
+    /// More connections deliver than the receiver can follow, so any of them may be steady. This is repeated like a delivery.
+    TooManyConnections,
+}
+
+impl SenderFact {
+    /// While a sender stays steady, that is noted this often.
+    pub const STEADY_EVERY_MILLIS: u64 = 30_000;
+    /// An SDK holds a span for up to 5 s. A request that is older than usual by more than this has waited elsewhere.
+    pub const LATE_MILLIS_MIN: i64 = 5_500;
 }
 
 impl Notice {

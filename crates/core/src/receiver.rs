@@ -203,6 +203,15 @@ pub struct KnownReceivers {
     /// The part of a drain in which a load balancer may have had no receiver, as far as that is neither ruled out nor recorded as a fault.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub handover: Option<Range<LogicalTime>>,
+    /// The time that all receivers have confirmed, if a sender's queue keeps that behind the time that the cuts cover.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub confirmed: Option<LogicalTime>,
+    /// When the store's first receiver started, until the first senders can have retried.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first_start: Option<Moment>,
+    /// When a receiver last noted a steady sender.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub steady_at: Option<LogicalTime>,
 }
 
 /// Requests that have entered at very different times, but have the same logical time.

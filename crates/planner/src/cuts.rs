@@ -12,7 +12,7 @@
 //!
 //! With a log of requests, a cut claims a little less: it covers only the time that all receivers have
 //! confirmed. A span that a failing receiver has yet to write then holds its trace back, like one that
-//! is not yet indexed. So does a span that some [copy of a file](super::copy_lag) has yet to get.
+//! is not yet indexed. (A long queue at a sender is an outage instead.) So does a span that some [copy of a file](super::copy_lag) has yet to get.
 //!
 //! Any cut may be dropped before that, as happens when a long backlog piles them up. Its blocks then
 //! count as lying between the neighbouring cuts, which makes their times vaguer but never wrong.
@@ -391,8 +391,8 @@ impl Cuts {
             reach_millis,
         };
         let covered_before = self.covered_until;
-        self.covered_until =
-            self.receivers.observe(found.reports, times, &mut self.faults, &self.outages);
+        self.receivers.observe(found.reports, times, &mut self.faults, &self.outages);
+        self.covered_until = self.receivers.cover(&mut self.faults);
         self.copy_lag.on_cut(self.time, found.is_new.then_some(&found.ends), reach_millis);
         if let lag_millis @ 1.. = self.copy_lag.millis() {
             let copied_until = LogicalTime(self.covered_until.0.saturating_sub(lag_millis));

@@ -17,6 +17,8 @@ use super::state::Planner;
 pub struct Progress {
     /// The settings in force.
     pub settings: Settings,
+    /// The number of the newest revision of the settings that it has adopted.
+    pub revision: u64,
     /// One for each stream.
     pub streams: Vec<StreamProgress>,
     /// Every error span that entered a stream before this is output, with its trace. Unknown while
@@ -92,6 +94,7 @@ impl Planner {
             });
         Progress {
             settings: self.setup.settings.clone(),
+            revision: self.revision.number,
             // `None` is less than any time.
             output_until: waiting_since.min().unwrap_or(Some(self.planned_at)),
             streams,
@@ -115,11 +118,17 @@ impl Planner {
             outage_left: self.cuts.outage_left(self.setup.settings.bounds.reach.millis),
             is_source_outage: self.cuts.is_source_outage(),
             awaits_receiver: self.cuts.receivers.is_none_accepting(),
-            senders: self
-                .stored
-                .as_ref()
-                .map(|it| self.deliveries.progress(it))
-                .unwrap_or_default(),
+            senders: self.stored.as_ref().map(|it| self.senders_progress(it)).unwrap_or_default(),
+        }
+    }
+
+    fn senders_progress(&self, newest: &Plan) -> SendersProgress {
+        let now = self.cuts.indexed_until.logical;
+        let silent_since = self.cuts.faults.silent_since(now.minus(etg_senders::FORGOTTEN_MILLIS));
+        SendersProgress {
+            silent_for: silent_since.map(|it| Duration::from_millis(now.since(it))),
+            late_by: self.steady_senders.late_millis(now).map(Duration::from_millis),
+            ..self.deliveries.progress(newest)
         }
     }
 

@@ -8,6 +8,7 @@
 //! many IDs as requests in flight, however many connections it goes through, and what it retries after a cut comes under IDs that are exposed.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::net::IpAddr;
 use std::time::Duration;
 
@@ -16,8 +17,10 @@ use tokio::time::Instant;
 
 /// A closed connection is remembered for this long, and a resource for at least this long after its last request.
 const KEPT_FOR: Duration = Duration::from_secs(60);
-/// So many are remembered, in under 1 MB. Beyond that the oldest are forgotten, and their traces wait only for their open ends.
+/// So many are remembered, in under 1 MB. Beyond that only the addresses of the oldest are, and a silence there marks all traces.
 const CLOSED_MAX: usize = 1 << 10;
+/// Addresses are remembered by so many hashes. Those that share one only cause each other's marks.
+const ADDRESS_HASHES: u32 = 8 << 10;
 /// A connection is known by so many of its resources. They are those with the lowest hashes, on which a gateway's connections agree.
 const RESOURCES_MAX: usize = 8;
 
@@ -65,6 +68,11 @@ impl Identity {
         }
     }
 
+    fn address_hash(&self) -> Option<u32> {
+        let hash = BuildHasherDefault::<DefaultHasher>::new().hash_one(self.address?);
+        Some(hash as u32 % ADDRESS_HASHES)
+    }
+
     fn keys(&self) -> impl Iterator<Item = (IpAddr, ResourceId)> {
         self.resources.iter().flatten().filter_map(|&resource| Some((self.address?, resource)))
     }
@@ -76,6 +84,8 @@ pub struct ClosedConnections {
     all: BTreeMap<u64, (Instant, Identity)>,
     by_key: BTreeSet<((IpAddr, ResourceId), u64)>,
     count: u64,
+    /// When the last connection closed that has had no room, by the hash of its address.
+    forgotten: BTreeMap<u32, Instant>,
 }
 
 impl ClosedConnections {
@@ -111,10 +121,17 @@ impl ClosedConnections {
         taken
     }
 
+    /// Whether a connection from the address of `identity` has closed lately, and is no longer remembered.
+    pub fn may_have_forgotten(&self, identity: &Identity) -> bool {
+        let closed_at = identity.address_hash().and_then(|it| self.forgotten.get(&it));
+        closed_at.is_some_and(|it| it.elapsed() <= KEPT_FOR)
+    }
+
     fn forget_old(&mut self) {
-        while let Some((&number, (closed_at, _))) = self.all.first_key_value()
+        while let Some((&number, (closed_at, identity))) = self.all.first_key_value()
             && (self.all.len() > CLOSED_MAX || closed_at.elapsed() > KEPT_FOR)
         {
+            self.forgotten.extend(identity.address_hash().map(|it| (it, *closed_at)));
             self.remove(number);
         }
     }

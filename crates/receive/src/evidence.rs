@@ -17,10 +17,11 @@
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::convert::Infallible;
 use std::net::IpAddr;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Mutex, OnceLock};
 use std::time::Duration;
 
-use etg_core::{ConnectionId, Notice, ResourceId};
+use etg_core::{ConnectionId, Notice, ResourceId, SenderFact};
 use etg_log::{Appender, Request};
 use etg_senders::LOSS_MILLIS_MIN;
 use tokio::sync::Notify;
@@ -57,7 +58,8 @@ struct Noted {
     is_closed: bool,
     /// The first resource of its last request.
     resource: ResourceId,
-    is_silent: bool,
+    /// Since when it has been silent, if it is.
+    silent_since: Option<Instant>,
     is_broken: bool,
     /// When the failure began that has had no answer yet.
     failed_at: Option<Instant>,
@@ -72,6 +74,8 @@ pub struct Evidence {
     appender: Appender,
     state: Mutex<State>,
     has_unwritten: Notify,
+    /// Whether the store's version has [facts](SenderFact). An older release would pass over all notices of a segment that has one.
+    pub may_note_facts: AtomicBool,
 }
 
 struct State {
@@ -84,6 +88,10 @@ struct State {
     recent: VecDeque<(Instant, ResourceId)>,
     /// When the other resources last came whose last delivery is not noted.
     unnoted: BTreeMap<ResourceId, Instant>,
+    /// Some resource has had no room there either, since the last [fact](SenderFact::TooManyResources) about that.
+    has_left_resources_out: bool,
+    /// When it was last noted that a silent sender may have had closed connections which are forgotten.
+    unfollowed_at: Option<Instant>,
     /// Failures and answers, with the times at which they were found.
     unwritten: VecDeque<(Instant, Notice)>,
 }
@@ -97,9 +105,12 @@ impl Evidence {
             noted_at,
             recent,
             unnoted,
+            has_left_resources_out: false,
+            unfollowed_at: None,
             unwritten,
         };
-        Self { appender, state: Mutex::new(state), has_unwritten: Notify::new() }
+        let (has_unwritten, may_note_facts) = Default::default();
+        Self { appender, state: Mutex::new(state), has_unwritten, may_note_facts }
     }
 
     /// Gives the `records` of a request their connection, and the notices for the request's `resources`.
@@ -130,6 +141,8 @@ impl Evidence {
             } else {
                 if state.unnoted.len() < DELIVERIES_MAX {
                     state.unnoted.entry(resource).or_insert(now);
+                } else if !state.unnoted.contains_key(&resource) {
+                    state.has_left_resources_out = true;
                 }
                 continue;
             }
@@ -177,8 +190,23 @@ impl Evidence {
         if let Some(time) = silent_for.filter(|it| it.as_millis() >= LOSS_MILLIS_MIN.into()) {
             noted.stale_until = Some(Instant::now() + time);
         }
-        if std::mem::replace(&mut noted.is_silent, silent_for.is_some()) == silent_for.is_some() {
-            return;
+        let (connection, resource) = (noted.identity.id, noted.resource);
+        let millis = |time: Duration| time.as_millis() as u32;
+        if let Some(time) =
+            silent_for.filter(|_| self.state.lock().unwrap().must_mark_all(&noted.identity))
+        {
+            self.note_fact(SenderFact::Unfollowed(millis(time)));
+        }
+        match (noted.silent_since, silent_for) {
+            (None, Some(time)) => {
+                noted.silent_since = Instant::now().checked_sub(time).or(Some(Instant::now()));
+                self.note_fact(SenderFact::Silent { connection, resource, millis: millis(time) });
+            }
+            (Some(since), None) => {
+                noted.silent_since = None;
+                self.note_fact(SenderFact::Reachable(connection, millis(since.elapsed())));
+            }
+            _ => return,
         }
         match silent_for {
             Some(time) => self.note_failure(noted, time),
@@ -191,7 +219,7 @@ impl Evidence {
     pub fn on_closed(&self, trail: &Trail) {
         if let Some(noted) = trail.noted.lock().unwrap().as_mut() {
             noted.is_closed = true;
-            if !noted.is_silent && !noted.is_broken {
+            if noted.silent_since.is_none() && !noted.is_broken {
                 self.state.lock().unwrap().closed.add(noted.identity.clone());
             }
         }
@@ -226,6 +254,13 @@ impl Evidence {
         std::mem::take(&mut noted.siblings).into_iter().chain(own).for_each(|it| closed.add(it));
     }
 
+    /// Has `fact` written without a request.
+    pub fn note_fact(&self, fact: SenderFact) {
+        if self.may_note_facts.load(Relaxed) {
+            self.push(Notice::Sender(fact));
+        }
+    }
+
     fn push(&self, notice: Notice) {
         let unwritten = &mut self.state.lock().unwrap().unwritten;
         if unwritten.len() < UNWRITTEN_MAX {
@@ -238,7 +273,14 @@ impl Evidence {
 
     /// Keeps writing failures and answers to the log, in their order, and the last deliveries of quiet resources.
     pub async fn write_all(&self) -> Infallible {
+        let mut overflow_due = Instant::now();
         loop {
+            if Instant::now() >= overflow_due
+                && std::mem::take(&mut self.state.lock().unwrap().has_left_resources_out)
+            {
+                overflow_due = Instant::now() + REPEATED_AFTER;
+                self.note_fact(SenderFact::TooManyResources);
+            }
             let notices = self.state.lock().unwrap().due_notices();
             let writes =
                 notices.chunks(Request::NOTICES_MAX).map(|it| self.appender.notify(it.into()));
@@ -255,14 +297,14 @@ impl Evidence {
 
 impl Noted {
     fn new(identity: Identity) -> Self {
-        let (siblings, is_closed, is_silent, is_broken, failed_at, stale_until) =
+        let (siblings, is_closed, silent_since, is_broken, failed_at, stale_until) =
             Default::default();
         Self {
             identity,
             siblings,
             is_closed,
             resource: ResourceId(0),
-            is_silent,
+            silent_since,
             is_broken,
             failed_at,
             noticed_at: None,
@@ -283,6 +325,14 @@ impl Noted {
 }
 
 impl State {
+    /// Whether to note now that the traces of the silent sender with this `identity` cannot be told from others.
+    fn must_mark_all(&mut self, identity: &Identity) -> bool {
+        let is_due = self.unfollowed_at.is_none_or(|it| it.elapsed() >= QUIET_LOOK_INTERVAL)
+            && self.closed.may_have_forgotten(identity);
+        self.unfollowed_at = is_due.then(Instant::now).or(self.unfollowed_at);
+        is_due
+    }
+
     fn forget_before(&mut self, time: Option<Instant>) {
         while let Some((at, resource)) = self.recent.pop_front_if(|it| Some(it.0) < time) {
             if let Some(&(_, came_at)) = self.noted_at.get(&resource).filter(|it| it.0 == at) {
@@ -302,7 +352,9 @@ impl State {
         let quiet = ages.filter(|&(_, age)| age >= QUIET_AFTER);
         let quiet = quiet.map(|(it, age)| Notice::LastDelivered(it, age.as_millis() as u32));
         let unwritten = self.unwritten.iter().map(|&(found_at, mut notice)| {
-            if let Notice::Failed { millis, .. } = &mut notice {
+            if let Notice::Failed { millis, .. }
+            | Notice::Sender(SenderFact::Silent { millis, .. }) = &mut notice
+            {
                 *millis = millis.saturating_add((now - found_at).as_millis() as u32);
             }
             notice
@@ -421,6 +473,32 @@ mod tests {
             sleep(QUIET_AFTER).await;
             let last = Notice::LastDelivered(resources[count - 1], QUIET_AFTER.as_millis() as u32);
             assert_eq!(evidence.state.lock().unwrap().due_notices(), [last]);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_resource_for_which_there_is_no_room_at_all_is_an_overflow() {
+        for (count, overflows) in [(2 * DELIVERIES_MAX, false), (2 * DELIVERIES_MAX + 1, true)] {
+            let (evidence, trail) = (evidence(), Trail::default());
+            for resources in Vec::from_iter((0..count as u32).map(ResourceId)).chunks(100) {
+                let request = Request::new(Default::default(), Compression::None, 0);
+                evidence.annotate(&trail, &mut [request], resources);
+            }
+            assert_eq!(evidence.state.lock().unwrap().has_left_resources_out, overflows);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_silent_sender_whose_closed_connections_are_forgotten_marks_all_traces() {
+        for (host, is_marked) in [(1, true), (3, false)] {
+            let evidence = evidence();
+            evidence.may_note_facts.store(true, Relaxed);
+            let silent = connect(&evidence, host, [1]).0;
+            evidence.on_closed(&connect(&evidence, 1, [1]).0);
+            (2..2_000).for_each(|it| evidence.on_closed(&connect(&evidence, 2, [it]).0));
+            evidence.on_probed(&silent, Some(Duration::from_secs(2)));
+            let notices = evidence.state.lock().unwrap().due_notices();
+            assert_eq!(notices.contains(&Notice::Sender(SenderFact::Unfollowed(2_000))), is_marked);
         }
     }
 

@@ -6,6 +6,9 @@
 //! counts only from an address where a sender is *missing*: within the senders' patience, a connection that had delivered has closed, and no
 //! new one has made up for that. Even there it does not count if the address has hung up on a valid certificate too, or if its senders
 //! put up with the expired one.
+//!
+//! One such client must not stop the output for good. Once a [`Lockout`] has outlasted the lease and other senders still deliver, traces
+//! are marked and no longer wait.
 
 use std::collections::HashMap;
 use std::io;
@@ -13,6 +16,7 @@ use std::net::IpAddr;
 use std::sync::Mutex;
 use std::time::Duration;
 
+use etg_senders::{BACKOFF_SETTLED_MILLIS, LEASE_MILLIS};
 use tokio::time::Instant;
 use tokio_rustls::rustls;
 
@@ -93,6 +97,53 @@ impl LockedOut {
     }
 }
 
+/// A time in which clients keep turning an expired certificate down.
+#[derive(Default)]
+pub struct Lockout(Mutex<Option<Rejections>>);
+
+struct Rejections {
+    first_at: Instant,
+    last_at: Instant,
+    /// How many requests the receiver had accepted at the first rejection after the lease.
+    accepted_after_lease: Option<u64>,
+    noted_at: Instant,
+}
+
+/// What follows from one rejection.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Consequence {
+    /// Traces wait for the retry.
+    Refusal,
+    /// Traces are marked, as the lockout has lasted for this long.
+    Mark(Duration),
+    /// They were marked a moment ago.
+    Nothing,
+}
+
+impl Lockout {
+    /// Takes in a rejection by a possible sender. The receiver has `accepted` so many requests since its start.
+    pub fn on_rejection(&self, accepted: u64) -> Consequence {
+        const NOTED_EVERY: Duration = Duration::from_secs(1);
+        let (mut rejections, now) = (self.0.lock().unwrap(), Instant::now());
+        rejections.take_if(|it| now - it.last_at > Duration::from_millis(BACKOFF_SETTLED_MILLIS));
+        let first =
+            Rejections { first_at: now, last_at: now, accepted_after_lease: None, noted_at: now };
+        let Rejections { first_at, last_at, accepted_after_lease, noted_at } =
+            rejections.get_or_insert(first);
+        *last_at = now;
+        if now - *first_at < Duration::from_millis(LEASE_MILLIS)
+            || *accepted_after_lease.get_or_insert(accepted) == accepted
+        {
+            Consequence::Refusal
+        } else if now - *noted_at >= NOTED_EVERY {
+            *noted_at = now;
+            Consequence::Mark(now - *first_at)
+        } else {
+            Consequence::Nothing
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use std::net::Ipv4Addr;
@@ -125,6 +176,20 @@ mod tests {
         assert_eq!([SENDER, NEWCOMER].map(|it| counts(&all, it)), [[true, true], [true, false]]);
         tokio::time::advance(PATIENCE / 2).await;
         assert_eq!(counts(&all, SENDER), [true, false]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_lockout_holds_traces_for_the_lease_and_then_marks_them_if_other_senders_deliver() {
+        for (others_per_try, expected) in
+            [(0, Consequence::Refusal), (1, Consequence::Mark(Duration::from_secs(150)))]
+        {
+            let lockout = Lockout::default();
+            for tries in 0..5 {
+                assert_eq!(lockout.on_rejection(tries * others_per_try), Consequence::Refusal);
+                tokio::time::advance(Duration::from_secs(30)).await;
+            }
+            assert_eq!(lockout.on_rejection(5 * others_per_try), expected);
+        }
     }
 
     #[test]

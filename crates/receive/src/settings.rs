@@ -7,7 +7,10 @@
 //!
 //! A request is redacted by settings whose reading began at most [`Revision::RECEIVERS_LEASE`] before it came, and `etg reconfigure`
 //! returns no sooner than that after it has stored new rules. So a span that is sent afterwards gets them, also at a receiver that
-//! has just started, or was paused or cut off. [`Lease::outlasts_outages`] is the one exception.
+//! has just started, or was paused or cut off.
+//!
+//! An outage of the store must not stop the intake of a log that is kept apart. So while the store does not answer, such a log renews the
+//! lease unless the leader has [announced](etg_log::Log::announce_revisions) a newer revision there.
 
 use std::pin::pin;
 use std::sync::Mutex;
@@ -33,31 +36,31 @@ impl SpanSettings {
 }
 
 /// Says for which requests the settings are recent enough.
+#[derive(Default)]
 pub struct Lease {
-    /// Set if the log is kept apart from the store. While the store does not answer, the last settings then stay valid. Otherwise
-    /// every outage of the store would stop the intake, and senders would drop spans that the log could take.
-    outlasts_outages: bool,
     renewed_at: Mutex<Option<Instant>>,
 }
 
 impl Lease {
-    pub fn new(outlasts_outages: bool) -> Self {
-        Self { outlasts_outages, renewed_at: Mutex::default() }
-    }
-
     pub fn covers(&self, request_came_at: Instant) -> bool {
         let renewed_at = *self.renewed_at.lock().unwrap();
         renewed_at.is_some_and(|it| request_came_at < it + Revision::RECEIVERS_LEASE)
     }
 
-    /// Runs `update`, which reads the newest settings and puts them in force.
-    pub async fn renew_by(&self, update: impl Future<Output = Result<(), StoreError>>) {
+    /// Runs `update`, which reads the newest settings and puts them in force. While the store does not answer, `are_unchanged` asks
+    /// the log whether the last settings are still the newest.
+    pub async fn renew_by<F: Future<Output = bool>>(
+        &self,
+        update: impl Future<Output = Result<(), StoreError>>,
+        are_unchanged: impl Fn() -> F,
+    ) {
         let (began_at, mut update) = (Instant::now(), pin!(update));
         loop {
             let outcome = timeout(Revision::RECEIVERS_LEASE / 2, &mut update).await;
             let valid_at = match outcome {
                 Err(_) | Ok(Err(StoreError::Unavailable(_))) => {
-                    self.outlasts_outages.then(Instant::now)
+                    let asked_at = Instant::now();
+                    are_unchanged().await.then_some(asked_at)
                 }
                 // The leader does not adopt settings that are damaged either.
                 Ok(_) => Some(began_at),
@@ -87,18 +90,18 @@ mod tests {
     use super::*;
 
     #[tokio::test(start_paused = true)]
-    async fn a_reading_that_hangs_renews_the_lease_only_beside_a_log_that_is_kept_apart() {
-        for is_log_apart in [false, true] {
-            let lease = Lease::new(is_log_apart);
+    async fn a_reading_that_hangs_renews_the_lease_only_if_the_log_shows_no_newer_settings() {
+        for are_unchanged in [false, true] {
+            let (lease, ask_log) = (Lease::default(), || async move { are_unchanged });
             assert!(!lease.covers(Instant::now()), "the manifest has only the first settings");
-            lease.renew_by(async { Ok(()) }).await;
+            lease.renew_by(async { Ok(()) }, ask_log).await;
             assert!(lease.covers(Instant::now()));
             let slow = async {
                 sleep(Duration::from_secs(60)).await;
                 Ok(())
             };
-            lease.renew_by(slow).await;
-            assert_eq!(lease.covers(Instant::now()), is_log_apart);
+            lease.renew_by(slow, ask_log).await;
+            assert_eq!(lease.covers(Instant::now()), are_unchanged);
         }
     }
 }

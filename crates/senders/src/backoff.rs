@@ -2,6 +2,8 @@
 
 /// OTLP senders wait this long for an answer by default.
 pub const SENDER_TIMEOUT_MILLIS: u64 = 10_000;
+/// A Collector that sends over HTTP waits this long.
+pub const LONG_TIMEOUT_MILLIS: u64 = 30_000;
 /// Senders go on using a failed receiver until their first request to it has timed out. The last request
 /// that they sent before then takes as long again.
 pub const FAILOVER_MILLIS: u64 = 2 * SENDER_TIMEOUT_MILLIS;
@@ -58,6 +60,11 @@ impl Backoff {
         let failures =
             Self::at_each_failure().take_while(|&it| it <= millis.min(BACKOFF_SETTLED_MILLIS));
         Self::Sender.catch_up_millis(failures.last().unwrap_or(0))
+    }
+
+    /// By how much a request is late at most if its tries hang for `millis`. Only part of that time goes into rests.
+    pub(crate) fn failover_millis(millis: u64) -> u64 {
+        millis.saturating_add(Self::Sender.catch_up_millis(millis / 5 * 2))
     }
 
     /// How long after a fault that has `lasted_millis` all senders have tried again. Backoff is exponential, so the

@@ -5,12 +5,17 @@ use std::ops::Range;
 use etg_stream::{LogicalTime, Moment, StreamId};
 use serde::{Deserialize, Serialize};
 
-use super::backoff::{BACKOFF_MILLIS_FIRST, Backoff};
+use super::backoff::{BACKOFF_MILLIS_FIRST, Backoff, FIRST_RETRY_MILLIS, LOSS_MILLIS_MIN};
 use super::losses::Loss;
-use super::outages::Outages;
+use super::outages::{OutageKind, Outages};
+use super::progress::{Silence, SilentSender};
 
 /// Refusals that go on are recorded as a new fault after so long, so that the wait for the first ones has an end.
 const REFUSALS_MILLIS_MAX: u64 = 60_000;
+/// Senders that fall silent within this time of the first are one fault.
+const SILENCE_STEP_MILLIS: u64 = 2_000;
+/// All silences together list so many senders, in about 250 kB.
+const SILENT_SENDERS_MAX: usize = 4 << 10;
 
 /// The faults that may still keep a span from entering, or may have cost one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,6 +63,8 @@ pub enum Cause {
     WriteOff(u64),
     /// Collectors could not read the streams, or nobody knows whether they could have.
     StreamsAway(StreamsAway),
+    /// Steady senders have fallen silent.
+    Silence(Silence),
 }
 
 /// See [`Cause::Failure`].
@@ -79,6 +86,9 @@ pub struct Failure {
     /// It is known to have refused requests, or to have been dead. Tries then fail without hanging, so senders back off faster.
     #[serde(default)]
     pub fails_tries_at_once: bool,
+    /// It has refused requests in this failure, so they do not hang there.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_refused: bool,
     /// Its [`ReceiverReport::has_grpc_senders`](etg_core::ReceiverReport::has_grpc_senders).
     pub has_grpc_senders: bool,
     /// When a receiver was accepting at its address again.
@@ -206,6 +216,7 @@ impl Cause {
             Self::Stranded { since, how, .. } => (5, since.0, *how as u8),
             Self::WriteOff(_) => (6, 0, 0),
             Self::StreamsAway(it) => (7, it.millis, it.has_failed.into()),
+            Self::Silence(_) => (8, 0, 0),
         }
     }
 
@@ -346,6 +357,7 @@ impl Faults {
             }
         }
         self.record(during, Cause::Failure(failure));
+        self.explain_silences();
     }
 
     /// Whether the receiver at `address` has come back from a failure before `time`, and its senders may not all have retried by then.
@@ -381,5 +393,105 @@ impl Faults {
             Cause::Failure(failure) => Some((it.during.start, failure)),
             _ => None,
         })
+    }
+}
+
+/// The facts about senders' progress.
+impl Faults {
+    /// Records that a steady `sender` has been silent `since` then.
+    pub fn record_silence(&mut self, since: LogicalTime, sender: SilentSender) {
+        let listed: usize = self.silences().map(|(_, it)| it.senders.len()).sum();
+        let is_near =
+            |start: LogicalTime| (start..start.plus(SILENCE_STEP_MILLIS)).contains(&since);
+        if !self.silences().any(|(during, _)| is_near(during.start)) {
+            self.record(since..since, Cause::Silence(Silence::default()));
+            self.explain_silences();
+        }
+        let (_, silence) =
+            self.silences().find(|(during, _)| is_near(during.start)).expect("it was recorded");
+        match listed < SILENT_SENDERS_MAX {
+            true => silence.senders.push(sender),
+            false => silence.has_unlisted = true,
+        }
+    }
+
+    /// Records that `connection` gets through again at `time`, after so many real `millis`. Returns whether it was listed as silent.
+    pub fn record_reachable(&mut self, connection: u32, time: LogicalTime, millis: u64) -> bool {
+        let mut was_listed = false;
+        for (during, silence) in self.silences() {
+            for sender in
+                Vec::from_iter(silence.senders.extract_if(.., |it| it.connection == connection))
+            {
+                was_listed = true;
+                // A sender that has moved after a receiver's failure has long left that connection.
+                if !(sender.has_moved && silence.is_explained) {
+                    (during.end, silence.millis) =
+                        (during.end.max(time), silence.millis.max(millis));
+                }
+            }
+        }
+        was_listed
+    }
+
+    /// Records that the silent senders have moved whose resource `has_come` within `entered`. Returns whether there was any.
+    /// What enters in the first seconds may have been sent before the silence.
+    pub fn record_moves(
+        &mut self,
+        entered: &Range<LogicalTime>,
+        has_come: impl Fn(u32) -> bool,
+    ) -> bool {
+        let mut has_any_moved = false;
+        for (during, silence) in self.silences() {
+            if during.start.plus(LOSS_MILLIS_MIN) < entered.start {
+                for sender in
+                    silence.senders.iter_mut().filter(|it| !it.has_moved && has_come(it.resource))
+                {
+                    (sender.has_moved, has_any_moved) = (true, true);
+                    during.end = during.end.max(entered.end);
+                }
+            }
+        }
+        has_any_moved
+    }
+
+    /// When the oldest silence began whose senders are unheard and that no failure explains, if there is one that began `after` then.
+    pub fn silent_since(&self, after: LogicalTime) -> Option<LogicalTime> {
+        let is_unheard = |it: &&Fault| matches!(&it.cause, Cause::Silence(it) if it.is_open() && !it.is_explained);
+        self.recent.iter().filter(is_unheard).map(|it| it.during.start).find(|&it| after <= it)
+    }
+
+    /// Records that a steady sender has delivered spans within `entered` that are so many `millis` older than usual.
+    pub fn record_lateness(&mut self, entered: Range<LogicalTime>, millis: u64) {
+        self.earlier.add_lateness(entered, millis);
+    }
+
+    /// Records that some sender had been held up for so many `millis` within `entered`, and that no trace waits for it.
+    pub fn record_unawaited(&mut self, entered: Range<LogicalTime>, millis: u64) {
+        self.earlier.add_unawaited(entered, millis);
+    }
+
+    /// Records that receivers have confirmed only the start of `during`, because of a sender's queue, while cuts cover the rest.
+    pub fn record_queue(&mut self, during: Range<LogicalTime>) {
+        self.earlier.record(OutageKind::Queue, during);
+    }
+
+    fn silences(&mut self) -> impl Iterator<Item = (&mut Range<LogicalTime>, &mut Silence)> {
+        self.recent.iter_mut().filter_map(|Fault { during, cause }| match cause {
+            Cause::Silence(silence) => Some((during, silence)),
+            _ => None,
+        })
+    }
+
+    /// While only a receiver's replies are lost, each retransmission ends a silence and a new one begins. So a failure explains the
+    /// silences that begin until its senders' first retry.
+    fn explain_silences(&mut self) {
+        let failed = self.failures().filter(|(_, it)| it.how == How::Failed);
+        let explained = Vec::from_iter(failed.map(|(since, it)| {
+            let until = since.plus(FIRST_RETRY_MILLIS);
+            since.minus(LOSS_MILLIS_MIN)..it.back.map_or(until, |back| back.min(until))
+        }));
+        for (during, silence) in self.silences() {
+            silence.is_explained |= explained.iter().any(|it| it.contains(&during.start));
+        }
     }
 }

@@ -10,6 +10,8 @@
 //! Plans carry both: the faults for the next planner, and the outages for the table of traces. A window therefore stays the
 //! same function of its plan, whatever a later release assumes of senders.
 //!
+//! The faults are those of `etg` itself, and the times in which a steady sender was late or silent (`progress`).
+//!
 //! # Invariants
 //!
 //! 1. **A fault is recorded before any time in it counts towards a reach.** While it goes on, the end of its outage stays
@@ -29,14 +31,16 @@ mod faults;
 mod losses;
 mod model;
 mod outages;
+mod progress;
 mod retries;
 
 pub use backoff::{
     BACKOFF_MILLIS_FIRST, BACKOFF_SETTLED_MILLIS, Backoff, FAILOVER_MILLIS, FIRST_RETRY_MILLIS,
-    LOSS_MILLIS_MIN, ONE_RETRY_MILLIS, SECOND_REST_MILLIS, SENDER_TIMEOUT_MILLIS,
-    THIRD_TIMEOUT_MILLIS,
+    LONG_TIMEOUT_MILLIS, LOSS_MILLIS_MIN, ONE_RETRY_MILLIS, SECOND_REST_MILLIS,
+    SENDER_TIMEOUT_MILLIS, THIRD_TIMEOUT_MILLIS,
 };
 pub use faults::{Break, Cause, CutOff, Failure, Faults, How, Refusals, StreamsAway};
 pub use losses::{Loss, UnderWay};
 pub use model::{LostReceiver, SenderModel};
 pub use outages::{OutageKind, Outages};
+pub use progress::{FORGOTTEN_MILLIS, LEASE_MILLIS, NOTED_AGAIN_MILLIS, Silence, SilentSender};

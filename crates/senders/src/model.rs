@@ -8,11 +8,13 @@
 //! |---|---|---|---|
 //! | A stall, or a slow write | Its end, and as long again for a stall | The same | The same |
 //! | A receiver fails | 20 s later. After that, one try and one rest later for as long as it is away | That time and one rest later | That time later |
+//! | It fails while others are lost | One try and one rest later for each of them | As if it were alone | As if it were alone |
 //! | It is cut off, and no other is reached | As if it had failed. Its senders are stuck until one is heard | The same | The same |
 //! | A receiver stops | As if it had failed, unless senders are balanced | Nothing | As if it had failed |
 //! | Refusals | One rest after the last | The same | The same |
 //! | No receiver, or a full log | One rest after its end | The same | The same |
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use etg_stream::{LogicalTime, Moment, StreamId};
@@ -30,6 +32,10 @@ use super::retries::Retries;
 const FAULTS_MAX: usize = 32;
 /// That spares so many failures whose senders may still be stuck, the oldest first. The traces of any others are marked.
 const STUCK_FAILURES_MAX: usize = 32;
+/// It also spares so many silences whose senders are unheard. The senders of any others count as silent for good.
+const OPEN_SILENCES_MAX: usize = 64;
+/// A request is awaited while it times out at so many lost receivers in a row, which takes 101 s. Traces of that time are marked anyway.
+const LOST_IN_A_ROW_MAX: usize = 4;
 /// Once a slow write is done, a sender's next request has entered within this time.
 const NEXT_REQUEST_MILLIS: u64 = 500;
 /// Two checks at HAProxy's default interval take up to 4 s.
@@ -169,7 +175,7 @@ impl SenderModel {
         let Faults { recent, earlier } = faults;
         let newest = recent.iter().map(|it| it.during.end).max().unwrap_or_default();
         let mut excess = recent.len().saturating_sub(FAULTS_MAX);
-        let mut stuck = 0;
+        let (mut stuck, mut silent) = (0, 0);
         let is_settled = |it: &mut Fault| {
             let is_stuck = matches!(&it.cause, Cause::Failure(failure)
                 if failure.back.is_some() && newest < self.stuck_until(it.during.start, failure));
@@ -177,7 +183,18 @@ impl SenderModel {
             if is_stuck && stuck <= STUCK_FAILURES_MAX && time <= newest {
                 return false;
             }
-            let is_open = matches!(it.cause, Cause::Failure(Failure { back: None, .. }));
+            let is_open = match &it.cause {
+                Cause::Failure(failure) => failure.back.is_none(),
+                // It has no effect, and may list thousands of senders.
+                Cause::Silence(it) if it.is_explained && self.leave_failed_receivers() => {
+                    return true;
+                }
+                Cause::Silence(silence) => {
+                    silent += usize::from(silence.is_open());
+                    silence.is_open() && silent <= OPEN_SILENCES_MAX
+                }
+                _ => false,
+            };
             let is_excess = !is_open && excess > 0 && it.during.end < newest;
             excess -= usize::from(is_excess);
             let is_forgotten = it.during.start.plus(self.patience_millis) < time;
@@ -254,6 +271,10 @@ impl Derived<'_> {
                 self.outages.record_loss(Loss::new(start..time, ended, false));
             }
             Cause::StreamsAway(it) => self.add_streams_away(during, it),
+            Cause::Silence(ref it) if it.is_explained && self.model.leave_failed_receivers() => {}
+            Cause::Silence(ref it) => {
+                it.add_to(&mut self.outages, during, self.model.failover_millis, self.reach_millis);
+            }
         }
     }
 
@@ -309,8 +330,7 @@ impl Derived<'_> {
             // A try that hangs takes time too, so only part of the failover goes into rests. But until the receiver is back, tries
             // may also fail at once.
             let used_millis = used_until.min(hung_until).since(since);
-            let hanging_millis =
-                used_millis.saturating_add(Backoff::Sender.catch_up_millis(used_millis / 5 * 2));
+            let hanging_millis = Backoff::failover_millis(used_millis);
             let away_millis =
                 failure.back.map_or(used_millis, |it| it.since(since).min(used_millis));
             let millis =
@@ -319,8 +339,64 @@ impl Derived<'_> {
         } else {
             let end = since.plus(FAILOVER_MILLIS);
             self.outages.begin_failover(outage(OutageKind::Failover, end, None));
+            if !failure.was_never_used && !failure.has_refused {
+                self.fail_at_each_lost(&during, failure);
+            }
             self.outages.unite(outage(OutageKind::Absence, hung_until, None));
         }
+    }
+
+    /// A request that meets this `failure` may go on to each other receiver that is lost at its start, and time out there too.
+    fn fail_at_each_lost(&mut self, during: &Range<LogicalTime>, failure: &Failure) {
+        let hangs_until = |during: &Range<LogicalTime>, it: &Failure| {
+            it.back.unwrap_or(during.end.plus(SENDER_TIMEOUT_MILLIS))
+        };
+        let (since, own_until) = (during.start, hangs_until(during, failure));
+        let mut lost = BTreeMap::from([(failure.address, own_until)]);
+        for Fault { during, cause } in self.faults.iter().take_while(|it| it.during.start <= since)
+        {
+            if let Cause::Failure(other @ Failure { how: How::Failed, was_never_used: false, .. }) =
+                cause
+                && !other.has_refused
+                && other.address != failure.address
+                && since < hangs_until(during, other)
+            {
+                lost.insert(other.address, hangs_until(during, other));
+            }
+        }
+        // It is latest if it tries those first that are back first.
+        let mut ends = Vec::from_iter(lost.into_values().map(|it| it.since(since)));
+        ends.sort_unstable();
+        let (mut count, mut millis, mut backed_off_millis) = (0, 0, 0);
+        let mut failures = Backoff::at_each_failure().take(LOST_IN_A_ROW_MAX).peekable();
+        for away_millis in ends {
+            if let Some(earliest) = failures.next_if(|&it| it <= away_millis) {
+                millis = (millis + SENDER_TIMEOUT_MILLIS).min(away_millis)
+                    + Backoff::Sender.catch_up_millis(earliest);
+                (count, backed_off_millis) = (count + 1, earliest);
+            }
+        }
+        // What a full log has refused is awaited through any number of failures anyway.
+        // So is what has met a time without any receiver.
+        let is_near_break = |it: &Fault| {
+            matches!(it.cause, Cause::Break(_))
+                && it.during.start <= since.plus(SENDER_TIMEOUT_MILLIS)
+                && since <= it.during.end
+        };
+        if count <= 1
+            || self.outages.refused_since(since) < since
+            || self.faults.iter().any(is_near_break)
+        {
+            return;
+        }
+        let culprit =
+            failure.address.map(|address| Culprit { address, backed_off_millis, sizes: 0 });
+        // A request that was due earlier may have begun with one of the others.
+        let counts = |it: Culprit| self.is_another_in_use(it, failure.address);
+        let due_since = self.outages.retries_at(since, self.reach_millis, counts).due_since;
+        let end = own_until.min(since.plus(SENDER_TIMEOUT_MILLIS)).plus(millis);
+        let outage = Outage::new(OutageKind::Failover, due_since.max(since.minus(millis))..end);
+        self.outages.add(Outage { delay_millis: Some(millis), culprit, ..outage });
     }
 
     /// The requests that other faults have sent to the receiver at `address` may fail there too, `during` this time.

@@ -84,6 +84,12 @@ pub enum OutageKind {
     WrittenOff,
     /// A sender may be stuck at a failed receiver. No trace waits, but the lookback of an error counts from when it was first sent.
     Stranded,
+    /// Receivers had confirmed only its start, because of a sender's queue. Whatever falls due later, also by another outage, waits
+    /// until its end. Each cut that finds the queue records one.
+    Queue,
+    /// A steady sender was late or silent. The span enters by the outage's end. That allows for the sender's queue, so a
+    /// [`Self::Queue`] does not add to it.
+    Sender,
 }
 
 impl Outage {
@@ -93,13 +99,19 @@ impl Outage {
 
     /// By when a span has entered that was `due` before the outage's end.
     fn delivered_by(&self, due: LogicalTime, reach_millis: u64) -> LogicalTime {
-        let queue_millis = if self.kind == OutageKind::Stall { 0 } else { reach_millis };
+        let has_failed =
+            !matches!(self.kind, OutageKind::Stall | OutageKind::Queue | OutageKind::Sender);
+        let queue_millis = if has_failed { reach_millis } else { 0 };
         self.during.end.plus(queue_millis).min(due.plus(self.delay_millis_max()))
     }
 
     pub fn delay_millis_max(&self) -> u64 {
         self.delay_millis.unwrap_or(match self.kind {
-            OutageKind::Stall | OutageKind::Total | OutageKind::FullLog => u64::MAX,
+            OutageKind::Stall
+            | OutageKind::Total
+            | OutageKind::FullLog
+            | OutageKind::Queue
+            | OutageKind::Sender => u64::MAX,
             OutageKind::Failover => FAILOVER_MILLIS,
             OutageKind::Absence => SENDER_TIMEOUT_MILLIS + BACKOFF_MILLIS_FIRST,
             OutageKind::WrittenOff | OutageKind::Stranded => 0,
@@ -275,6 +287,13 @@ impl Outages {
         self.failures().map(|it| it.end).max().unwrap_or_default()
     }
 
+    /// Whether traces wait at `time` for the requests that a receiver's fault has failed.
+    pub fn awaits_retries_at(&self, time: LogicalTime, reach_millis: u64) -> bool {
+        let with_reach =
+            |it: &Range<LogicalTime>| it.start.minus(reach_millis)..it.end.plus(reach_millis);
+        self.failures_and_refusals().any(|it| with_reach(it).contains(&time))
+    }
+
     /// The times of the failovers, of the total outages, and of those of a full log.
     pub fn failures_and_refusals(&self) -> impl Iterator<Item = &Range<LogicalTime>> {
         self.failures().chain(self.of(&[OutageKind::FullLog]).map(|it| &it.during))
@@ -301,8 +320,29 @@ impl Outages {
     pub fn deadline(&self, entered: LogicalTime, reach_millis: u64) -> LogicalTime {
         let due = entered.plus(reach_millis);
         let begun = self.outages.iter().take_while(|it| it.during.start < due);
-        let begun = begun.filter(|it| it.kind != OutageKind::FullLog);
-        begun.map(|it| it.delivered_by(due, reach_millis)).fold(due, Ord::max)
+        let of_senders = begun.clone().filter(|it| it.kind == OutageKind::Sender);
+        let begun = begun.filter(|it| {
+            !matches!(it.kind, OutageKind::FullLog | OutageKind::Queue | OutageKind::Sender)
+        });
+        let retried = begun.map(|it| it.delivered_by(due, reach_millis)).fold(due, Ord::max);
+        of_senders.map(|it| it.during.end).fold(self.confirmed_at(retried), Ord::max)
+    }
+
+    /// When no sender's queue keeps `time` from being confirmed any longer.
+    fn confirmed_at(&self, time: LogicalTime) -> LogicalTime {
+        let queues = self.of(&[OutageKind::Queue]).take_while(|it| it.during.start < time);
+        queues.map(|it| it.during.end).fold(time, Ord::max)
+    }
+
+    /// The time that receivers had confirmed when cuts covered `time`.
+    fn confirmed_by(&self, time: LogicalTime) -> LogicalTime {
+        let queue = self.of(&[OutageKind::Queue]).find(|it| time < it.during.end);
+        queue.map_or(time, |it| it.during.start.min(time))
+    }
+
+    /// By how much a sender's queue keeps the confirmed time behind `time`.
+    pub fn queued_millis(&self, time: LogicalTime) -> u64 {
+        time.since(self.confirmed_by(time))
     }
 
     /// How long senders take to leave a receiver that has failed at `time`. It is 0 if they had left before.
@@ -322,18 +362,21 @@ impl Outages {
     /// The time by which senders have delivered a span that was `due` by then, if a full log has refused it since.
     pub fn last_retried(&self, due: LogicalTime, reach_millis: u64) -> LogicalTime {
         let begun = self.of(&[OutageKind::FullLog]).filter(|it| it.during.start < due);
-        begun.map(|it| it.over_at(reach_millis)).fold(due, Ord::max)
+        begun.map(|it| self.confirmed_at(it.over_at(reach_millis))).fold(due, Ord::max)
     }
 
     /// Whether [`Self::last_retried`] can lie in `times`, or at their end, for a span that was due earlier.
     pub fn ends_refusal(&self, times: Range<LogicalTime>, reach_millis: u64) -> bool {
-        let mut ends = self.of(&[OutageKind::FullLog]).map(|it| it.over_at(reach_millis));
+        let full_logs = self.of(&[OutageKind::FullLog]);
+        let mut ends = full_logs.map(|it| self.confirmed_at(it.over_at(reach_millis)));
         ends.any(|end| times.start < end && end <= times.end)
     }
 
     /// The earliest that a span can have been ready to be written, if it entered after `entered`.
     pub fn due_at_the_earliest(&self, entered: LogicalTime, reach_millis: u64) -> LogicalTime {
-        let recent = self.outages.iter().filter(|it| entered <= it.over_at(reach_millis));
+        let entered = self.confirmed_by(entered);
+        let faults = self.outages.iter().filter(|it| it.kind != OutageKind::Queue);
+        let recent = faults.filter(|it| entered <= it.over_at(reach_millis));
         let first_due = |it: &Outage| match it.kind {
             OutageKind::Absence | OutageKind::WrittenOff | OutageKind::Stranded => {
                 it.during.start.max(entered.minus(it.delay_millis_max()))

@@ -48,6 +48,7 @@ fn failures(count: u64, apart_millis: u64, back: Option<u64>) -> Faults {
             slot: Some(StreamId(number as u32)),
             is_slot_taken: false,
             fails_tries_at_once: false,
+            has_refused: false,
             has_grpc_senders: false,
             back: back.map(LogicalTime),
             relapsed_until: None,
@@ -106,4 +107,24 @@ fn every_retry_after_a_time_without_a_receiver_is_awaited() {
         faults.record(LogicalTime(START)..time, Cause::Break(cause));
         assert_awaits(SenderModel::default(), &faults, (time.0, i32::MAX));
     }
+}
+
+#[test]
+fn a_late_sender_is_awaited_until_it_has_delivered_the_spans_of_a_traces_time() {
+    let deadline = |entered, late_millis, queued_millis| {
+        let mut faults = Faults::default();
+        for now in (2 * START..2 * START + 20_000).step_by(500) {
+            faults.record_lateness(LogicalTime(now)..LogicalTime(now), late_millis);
+            faults.record_queue(LogicalTime(now - queued_millis)..LogicalTime(now));
+        }
+        let outages = SenderModel::default().outages(&faults, REACH_MILLIS);
+        outages.deadline(LogicalTime(entered), REACH_MILLIS).0 - entered
+    };
+    assert!((16_000..21_000).contains(&deadline(2 * START, 10_000, 0)));
+    assert_eq!(
+        deadline(2 * START, 10_000, 8_000),
+        deadline(2 * START, 10_000, 0),
+        "the same queue counts twice"
+    );
+    assert_eq!(deadline(2 * START - 130_000, 300_000, 0), REACH_MILLIS, "it is beyond the lease");
 }

@@ -32,6 +32,7 @@ mod overdraft;
 mod readers;
 mod receivers;
 mod report;
+mod senders;
 mod snapshot;
 mod stored;
 mod tracker;

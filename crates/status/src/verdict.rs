@@ -146,7 +146,8 @@ impl Situation<'_> {
     fn flowing(&self) -> Verdict {
         Condition::Flowing.because(match receivers::stuck_senders(self.progress) {
             Some(stuck) => format!("Some senders are held up. {stuck}"),
-            None => "Nothing is holding output up.".into(),
+            None => crate::senders::silence(self.progress)
+                .unwrap_or_else(|| "Nothing is holding output up.".into()),
         })
     }
 
@@ -236,6 +237,7 @@ impl Situation<'_> {
                     seconds(self.progress.outage_left.as_secs_f64()),
                 ))
             }
+            _ if is_overdue && let Some(verdict) = crate::senders::verdict(self.progress) => verdict,
             _ if is_overdue => Condition::Overdue.because(format!(
                 "Output is overdue: the oldest error has waited {}, and the reach is {}.",
                 seconds(self.oldest_error_seconds),
@@ -329,6 +331,7 @@ mod tests {
             outage_left: Default::default(),
             is_source_outage: false,
             awaits_receiver: false,
+            revision: 0,
             senders: Default::default(),
         }
     }
@@ -416,6 +419,14 @@ mod tests {
         assert_eq!(verdict(&progress, 1.0).condition, Condition::ReceiverFailing);
         progress.settings.senders.is_balanced = true;
         assert_eq!(verdict(&progress, 1.0).condition, Condition::Flowing);
+        progress.senders.silent_for = Some(Duration::from_secs(30));
+        for (age, expected) in [(1.0, Condition::Flowing), (30.0, Condition::Backlog)] {
+            let Verdict { condition, sentence } = verdict(&progress, age);
+            assert!(
+                condition == expected && sentence.contains("Nothing has got through"),
+                "{sentence}"
+            );
+        }
         progress.settings.senders.is_balanced = false;
         progress.receivers[0].report = report;
         progress.receivers[0].is_overdue = true;

@@ -122,6 +122,9 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
     };
     let on_failure = || assembler.note_failed_trimming();
     let trimming = log.as_ref().map(|log| log.keep_trimmed(|| assembler.progress(), on_failure));
+    let log_apart = log.as_ref().filter(|_| manifest.log.is_some_and(|it| !it.is_with_store));
+    let announcing =
+        log_apart.map(|it| it.announce_revisions(|| Some(assembler.progress()?.revision)));
     tokio::select! {
         biased;
         served = args.node.serve(monitor.serve(assembler.clone()), Role::Assembler, &store, &manifest) => served,
@@ -129,6 +132,7 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
         never = assembler.run_tables(|work| threads.execute(work)) => match never {},
         never = topic::publish(&assembler, client.as_ref(), &args.group) => match never {},
         Some(never) = OptionFuture::from(trimming) => match never {},
+        Some(never) = OptionFuture::from(announcing) => match never {},
         Some(error) = OptionFuture::from(log.as_ref().map(identity::log_is_replaced)) => Err(error),
         never = topic::watch_compaction(&assembler, client.as_ref(), &monitor) => match never {},
     }

@@ -1,4 +1,4 @@
-//! A fault of one sender's connection holds up that sender's traces, and no others.
+//! A fault of one sender's connection holds up that sender's traces, and no others unless the sender was steady.
 
 use std::io::{Read, Write};
 use std::net::{Shutdown, TcpStream};
@@ -149,4 +149,33 @@ fn a_trace_waits_for_its_sender_although_its_own_connection_has_closed() {
     SockRef::from(&kept).detach_filter().unwrap();
     acknowledged(&mut kept, &from("own", 0, 1));
     assert_eq!(second_trace(&world).1, 2);
+}
+
+/// The request with span 1 of the trace of `batch`, which has just ended.
+fn fresh_from(name: &str, batch: u64) -> Vec<u8> {
+    let mut request = ExportTraceServiceRequest::decode(&from(name, batch, 1)[..]).unwrap();
+    let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_nanos() as u64;
+    for span in &mut request.resource_spans[0].scope_spans[0].spans {
+        (span.start_time_unix_nano, span.end_time_unix_nano) = (now - 1, now);
+    }
+    request.encode_to_vec()
+}
+
+/// Nothing announces the steady sender's span, and the cut outlasts the reach.
+#[test]
+fn a_trace_waits_for_a_steady_sender_that_is_cut_off_before_its_first_span() {
+    let world = World::new(0);
+    let (_up, receiver) = start_one(&world, "");
+    let [mut steady, mut other] = [(); 2].map(|()| working_connection(&receiver));
+    for batch in 1..=16 {
+        acknowledged(&mut steady, &fresh_from("steady", batch));
+        linger(1);
+    }
+    acknowledged(&mut other, &from("other", 0, 2));
+    drop_incoming(&steady);
+    linger(12);
+    SockRef::from(&steady).detach_filter().unwrap();
+    acknowledged(&mut steady, &fresh_from("steady", 0));
+    world.await_status("the trace", |it| it["counts"]["traces"] == 1);
+    assert_eq!(output(&world), [(0, 2, true)]);
 }

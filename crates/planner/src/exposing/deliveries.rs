@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use etg_core::{BlockEntry, ConnectionId, Notice, ResourceId};
+use etg_core::{BlockEntry, ConnectionId, Notice, ResourceId, SenderFact};
 use etg_senders::{FIRST_RETRY_MILLIS, LostReceiver, ONE_RETRY_MILLIS};
 use etg_stream::{LogicalTime, StreamId};
 
@@ -18,7 +18,7 @@ const OPENING_KEPT_MILLIS: u64 = 10_000;
 /// A resource that keeps coming is noted at least this often.
 const GAP_MILLIS_MAX: u64 = 2 * Notice::REPEATED_AFTER_MILLIS;
 /// An SDK exports a span within this time after its end.
-const EXPORT_MILLIS: u64 = 5_000;
+pub const EXPORT_MILLIS: u64 = 5_000;
 /// A busy sender's newest span is no older than this when it is indexed, unless a try has failed.
 const USUAL_AGE_MILLIS: u64 = 2_000;
 /// So many deliveries are remembered, in about 4 MB, and as many openings.
@@ -49,6 +49,10 @@ pub struct Deliveries {
     opened: BTreeMap<ResourceId, (ConnectionId, Heard)>,
     /// For the requests that came later than one retry explains: the second in which their spans had ended, and their slot.
     retried_again: BTreeSet<(LogicalTime, StreamId)>,
+    /// When each slot last had a sender with a [long timeout](SenderFact::LongTimeout).
+    long_timeouts: BTreeMap<StreamId, LogicalTime>,
+    /// When each slot last had a resource for which its receiver or the planner had no room.
+    overflows: BTreeMap<StreamId, LogicalTime>,
     pruned_at: LogicalTime,
 }
 
@@ -66,7 +70,15 @@ impl Deliveries {
             let (resource, ago_millis) = match *notice {
                 Notice::Delivered(resource) | Notice::Opened(_, resource) => (resource, 0),
                 Notice::LastDelivered(resource, millis) => (resource, millis.into()),
-                Notice::Failed { .. } | Notice::Answered(_) => continue,
+                Notice::Sender(SenderFact::LongTimeout) => {
+                    self.long_timeouts.insert(indexed.block.stream, entered.end);
+                    continue;
+                }
+                Notice::Sender(SenderFact::TooManyResources) => {
+                    self.overflows.insert(indexed.block.stream, entered.end);
+                    continue;
+                }
+                Notice::Failed { .. } | Notice::Answered(_) | Notice::Sender(_) => continue,
             };
             let came = entered.start.minus(ago_millis)..entered.end.minus(ago_millis);
             let key = (resource, indexed.block.stream);
@@ -81,6 +93,8 @@ impl Deliveries {
                     }
                 }
                 *last = last.start.max(came.start)..last.end.max(came.end);
+            } else {
+                self.overflows.insert(key.1, entered.end);
             }
             if let Notice::Opened(connection, _) = *notice
                 && self.opened.len() < REMEMBERED_MAX
@@ -120,6 +134,23 @@ impl Deliveries {
             *slot == lost.slot && lost.stuck.start.since(notes.last.end) <= millis
         });
         own.map(|((resource, _), _)| *resource)
+    }
+
+    /// Whether the `lost` receiver has lately had a sender with a [long timeout](SenderFact::LongTimeout).
+    pub fn had_long_timeouts(&self, lost: &LostReceiver) -> bool {
+        let noted_at = self.long_timeouts.get(&lost.slot);
+        noted_at.is_some_and(|&it| lost.stuck.start.since(it) <= GAP_MILLIS_MAX)
+    }
+
+    /// Whether the `lost` receiver may have had resources that are not remembered.
+    pub fn may_lack_resources_of(&self, lost: &LostReceiver) -> bool {
+        let overflowed_at = self.overflows.get(&lost.slot);
+        overflowed_at.is_some_and(|&it| lost.stuck.start.since(it) <= QUIET_MILLIS_MAX)
+    }
+
+    /// The slots to which `resource` has lately come.
+    pub fn slots_of(&self, resource: ResourceId) -> impl Iterator<Item = StreamId> {
+        self.notes_of(resource).map(|(slot, _)| slot)
     }
 
     /// Whether `resource` had stopped coming by `time`, as that of a process does which has exited. At every slot it must have been

@@ -82,6 +82,7 @@ impl SenderEvidence {
             stuck: StuckSenders::of(plan),
             retries_left: progress::retries_left(plan),
             retried_late,
+            ..SendersProgress::default()
         }
     }
 }

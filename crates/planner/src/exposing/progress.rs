@@ -20,6 +20,10 @@ pub struct SendersProgress {
     pub retries_left: Duration,
     /// The slot of a failed receiver whose senders delivered again, but far later than `--sender-retry` says.
     pub retried_late: Option<StreamId>,
+    /// For how long a steady sender has been silent, if traces wait or are marked for it.
+    pub silent_for: Option<Duration>,
+    /// By how much a steady sender is late, if traces wait for it.
+    pub late_by: Option<Duration>,
 }
 
 /// Senders that may be stuck at a failed receiver. Their traces wait, and no hold runs out.

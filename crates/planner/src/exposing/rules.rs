@@ -23,14 +23,14 @@ use std::ops::Range;
 
 use etg_core::{BlockEntry, Exposure, Exposures, Failed, Notice, ResourceId, Route};
 use etg_senders::{
-    Backoff, FIRST_RETRY_MILLIS, LOSS_MILLIS_MIN, LostReceiver, SECOND_REST_MILLIS,
-    THIRD_TIMEOUT_MILLIS,
+    BACKOFF_MILLIS_FIRST, Backoff, FIRST_RETRY_MILLIS, LONG_TIMEOUT_MILLIS, LOSS_MILLIS_MIN,
+    LostReceiver, SECOND_REST_MILLIS, THIRD_TIMEOUT_MILLIS,
 };
 use etg_stream::{LogicalTime, StreamId};
 
-use super::bystanders::expose_bystanders;
+use super::bystanders::{expose_all, expose_bystanders};
 use super::deliveries::{
-    Deliveries, Heard, LAST_WRITE_MILLIS, MOVED_WITHIN_MILLIS, QUIET_MILLIS_MAX,
+    Deliveries, EXPORT_MILLIS, Heard, LAST_WRITE_MILLIS, MOVED_WITHIN_MILLIS, QUIET_MILLIS_MAX,
 };
 use super::packing::pack;
 use crate::receivers::ABSENT_KEPT_MILLIS;
@@ -63,6 +63,16 @@ impl Step<'_> {
             let due = lost.stuck.start.plus(MOVED_WITHIN_MILLIS);
             if self.time.start < due && due <= self.time.end && self.time.start < lost.stuck.end {
                 all.extend(self.expose_resources(lost));
+                all.extend(self.expose_hung_requests(lost));
+            }
+            // Nothing tells whether the senders of unknown resources have moved.
+            let marked_until =
+                self.time.end.min(lost.stuck.end).min(lost.stuck.start.plus(ABSENT_KEPT_MILLIS));
+            if due <= marked_until
+                && self.time.start < marked_until
+                && self.deliveries.may_lack_resources_of(lost)
+            {
+                expose_all(&mut all, lost.stuck.start..marked_until);
             }
         }
         let moved = Vec::from_iter(all.iter_mut().filter_map(|it| self.follow(it)));
@@ -127,6 +137,29 @@ impl Step<'_> {
             is_lossy: false,
             had_ceased: self.deliveries.had_ceased(resource, lost.stuck.start),
         })
+    }
+
+    /// A Collector on HTTP lets a request hang at the `lost` receiver for 30 s, while its other requests reach another. So the traces of
+    /// that receiver's resources wait for that try and one rest, wherever their spans have come.
+    fn expose_hung_requests(&self, lost: &LostReceiver) -> Vec<Exposure> {
+        if !self.deliveries.had_long_timeouts(lost) {
+            return Vec::new();
+        }
+        let timed_out = lost.stuck.start.plus(EXPORT_MILLIS + LONG_TIMEOUT_MILLIS);
+        let failed_by = lost.back.map_or(timed_out, |back| back.min(timed_out));
+        let during = lost.stuck.start..rounded(failed_by.plus(BACKOFF_MILLIS_FIRST));
+        let resources = self.deliveries.resources_of(lost, MOVED_WITHIN_MILLIS);
+        let routes =
+            resources.flat_map(|it| self.deliveries.slots_of(it).map(move |slot| (it, slot)));
+        let exposure = |(resource, slot)| Exposure {
+            route: Route::of_resource(resource, slot),
+            during: during.clone(),
+            resource,
+            failed: None,
+            is_lossy: false,
+            had_ceased: false,
+        };
+        routes.map(exposure).collect()
     }
 
     /// Ends `exposure` if its sender has been heard elsewhere, or can no longer be stuck. If a stuck sender has come to another slot,

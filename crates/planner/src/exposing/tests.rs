@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use etg_core::{Block, IndexedBlock};
-use etg_core::{ConnectionId, Exposure, Failed, Notice, ResourceId, Route};
+use etg_core::{ConnectionId, Exposure, Failed, Notice, ResourceId, Route, SenderFact};
 use etg_senders::{LostReceiver, SenderModel};
 use etg_stream::StreamId;
 use etg_stream::{Cursor, Position};
@@ -407,5 +407,41 @@ fn beyond_the_cap_on_exposures_all_traces_of_their_time_are_marked() {
     for (count, is_marked) in [(32_768, false), (32_769, true)] {
         let exposures = exposures_at(108, &silent_connections(count), &[]);
         assert_eq!(fate(&exposures, another_route(), 99..108), (false, is_marked));
+    }
+}
+
+/// The trace has a span only from the receiver to which the Collector has moved at once.
+#[test]
+fn a_request_that_hangs_for_a_collectors_30_seconds_is_awaited_by_the_traces_of_its_resource() {
+    let moves = [(95, 0, Notice::Delivered(OWN)), (101, 1, Notice::Delivered(OWN))];
+    let collector = [&moves[..], &[(95, 0, Notice::Sender(SenderFact::LongTimeout))]].concat();
+    let awaited_until = |notices: &[_], resource, lost: &[_]| {
+        let (exposures, routes) =
+            (exposures_at(120, notices, lost), [Route::of_resource(resource, StreamId(1))]);
+        exposures
+            .of_trace(&routes, LogicalTime(101_000)..LogicalTime(107_000))
+            .map(|it| it.during.end.0)
+            .max()
+    };
+    let mut lost = lost_until(600);
+    assert_eq!(awaited_until(&collector, OWN, &lost), Some(142_500));
+    assert_eq!(
+        [awaited_until(&moves, OWN, &lost), awaited_until(&collector, ResourceId(8), &lost)],
+        [None; 2]
+    );
+    assert_eq!(awaited_until(&collector, OWN, &lost_until(100)), None, "a failover is declared");
+    lost[0].back = Some(LogicalTime(114_000));
+    assert_eq!(awaited_until(&collector, OWN, &lost), Some(121_500));
+}
+
+#[test]
+fn a_lost_receiver_with_more_resources_than_are_remembered_marks_all_traces() {
+    let crowd = Vec::from_iter(
+        (0..=64 << 10).map(|it| (95, u32::from(it < 64 << 10), Notice::Delivered(ResourceId(it)))),
+    );
+    let overflow = [(95, 0, Notice::Sender(SenderFact::TooManyResources))];
+    for (notices, is_marked) in [(&crowd[1..], false), (&crowd[..], true), (&overflow[..], true)] {
+        let exposures = exposures_at(120, notices, &lost_until(600));
+        assert_eq!(exposures.iter().any(|it| it.route == Route::ALL && it.is_lossy), is_marked);
     }
 }

@@ -2,13 +2,14 @@
 
 use etg_core::{ReceiverHealth, ReceiverReport, ReceiverState};
 use etg_senders::{
-    BACKOFF_MILLIS_FIRST, Cause, CutOff, Failure, Faults, How, LOSS_MILLIS_MIN, Loss,
-    SENDER_TIMEOUT_MILLIS,
+    BACKOFF_MILLIS_FIRST, Cause, CutOff, FAILOVER_MILLIS, Failure, Faults, How, LOSS_MILLIS_MIN,
+    Loss, SENDER_TIMEOUT_MILLIS,
 };
 use etg_stream::{LogicalTime, Moment};
 
 use super::Receivers;
 use super::process::{CutTimes, Process, Refused};
+use crate::senders::STEADY_FOR_MILLIS;
 
 /// Once no request has been accepted for this long, nothing shows that senders still reach a receiver.
 const LULL_MILLIS_MIN: u64 = 5_000;
@@ -49,6 +50,7 @@ impl Receivers {
                                 && it.address() != process.address()
                         }),
                         fails_tries_at_once: back.is_some() || since < process.saved.refused_at,
+                        has_refused: since < process.saved.refused_at,
                         was_never_used: process.was_never_used(),
                         has_grpc_senders: process.saved.has_grpc_senders,
                         back,
@@ -133,6 +135,31 @@ impl Receivers {
                     || state == Some(ReceiverState::Ready)
                     || times.requested.since(since) >= times.patience_millis;
                 failure.cut_off = Some(CutOff { until: times.answered, is_over });
+            }
+        }
+    }
+
+    /// Some receiver has noted a steady sender by this `time`.
+    pub fn on_steady_sender(&mut self, time: LogicalTime) {
+        self.shared.steady_at = self.shared.steady_at.max(Some(time));
+    }
+
+    /// Keeps the log while senders that were steady until a failure reach no receiver at all, whatever is declared. The others may be
+    /// cut off, which a receiver without connections cannot notice.
+    pub(super) fn record_unheard(&self, times: CutTimes, faults: &mut Faults) {
+        let unheard = faults.failures().filter(|(since, failure)| {
+            failure.how != How::LogFull
+                && self.shared.steady_at.is_some_and(|it| since.since(it) <= STEADY_FOR_MILLIS)
+                && since.since(self.shared.accepted_after) <= SENDER_TIMEOUT_MILLIS
+                && !self.is_any_reached(*since)
+                && times.requested.since(*since) < times.patience_millis
+        });
+        let unheard = unheard.map(|(since, &mut Failure { how, has_grpc_senders, .. })| {
+            (since, Cause::Stranded { since, how, has_grpc_senders, may_be_total: true })
+        });
+        for (since, cause) in Vec::from_iter(unheard) {
+            if times.requested.since(since) >= FAILOVER_MILLIS {
+                faults.record(since..times.answered, cause);
             }
         }
     }

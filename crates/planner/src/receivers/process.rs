@@ -80,6 +80,8 @@ pub struct Process {
     pub made_by: LogicalTime,
     /// It was accepting up to this time, or has had its outage.
     pub confirmed: LogicalTime,
+    /// What it would have confirmed if none of its senders had a queue.
+    pub confirmed_without_queue: LogicalTime,
     /// The [`ReceiverReport::queued_millis`] of the last report in which it was ready.
     pub queued_millis: u64,
     /// What its count of faults was before the present one.
@@ -400,6 +402,8 @@ impl Process {
                 let due = made_after.minus(report.behind_millis);
                 let confirmable = outages.confirmable_with_queue(due, times.reach_millis);
                 let confirmable = confirmable.min(due.plus(report.queued_millis));
+                self.confirmed_without_queue =
+                    made_after.minus(report.behind_millis.saturating_sub(report.queued_millis));
                 // A sender may bring a queue from another receiver, which has held time back for it so far.
                 self.confirmed = match report.queued_millis {
                     0 => self.confirmed.max(confirmable),
@@ -421,7 +425,8 @@ impl Process {
     /// A time after which it has accepted a request, if its next `report` shows one and no fault.
     pub fn accepted_after(&self, report: &ReceiverReport) -> Option<LogicalTime> {
         let has_accepted = self.report?.accepted_requests < report.accepted_requests;
-        (has_accepted && report.state == ReceiverState::Ready).then_some(self.confirmed)
+        let reported_at = self.confirmed.max(self.confirmed_without_queue);
+        (has_accepted && report.state == ReceiverState::Ready).then_some(reported_at)
     }
 
     /// When spans may have been lost in the failure that `report` tells of, if that has lasted long enough.

@@ -17,6 +17,8 @@
 //! 1. **While a sender has a backlog, the receiver confirms no time beyond what that sender has delivered.**
 //! 2. **It holds back no more time than `etg` owes that sender**, so a sender's own delays hold no other sender up.
 //! 3. **A backlog ends when its sender falls silent**, unless the sender may be cut off, or resting after trouble at this receiver.
+//!    A resource that no longer comes first in a request, or a connection that has closed, is no silent sender. If the track of its group
+//!    shows the queue too, that one alone outlasts trouble.
 //!
 //! For example, acknowledgements take 2 s from 100 s on, and a Collector gets twice what it can send. At 160 s it delivers spans that ended at 130 s.
 //! So only the time up to 130 s counts towards any trace's reach.
@@ -89,6 +91,10 @@ struct Backlog {
     heard_at: Instant,
     /// See [`Finding::Backlog`].
     owed: Duration,
+    /// The track of its sender's group has shown a backlog in the same request.
+    is_of_group: bool,
+    /// Its track is that of an open connection or of a group, so the sender's next request would count in it.
+    is_followed: bool,
 }
 
 #[derive(Default)]
@@ -119,6 +125,21 @@ struct State {
 }
 
 impl State {
+    /// Notes in the backlogs of a request that was just judged whether the track of its group has one too.
+    fn note_group_backlog(&mut self, pace: &Pace, resources: &[ResourceId]) {
+        let is_of_group =
+            pace.read_group(|it| it.ids().any(|id| self.backlogs.contains_key(&id))) == Some(true);
+        let resource = self.senders.track_of_resource(resources).into_iter().flat_map(Track::ids);
+        let connection = pace.connection_track_ids().into_iter();
+        for (id, is_followed) in
+            resource.map(|it| (it, false)).chain(connection.map(|it| (it, true)))
+        {
+            if let Some(backlog) = self.backlogs.get_mut(&id) {
+                (backlog.is_of_group, backlog.is_followed) = (is_of_group, is_followed);
+            }
+        }
+    }
+
     /// The lag of spans that arrive `now`.
     fn lag_millis(&mut self, now: Instant, ended_millis: i64) -> i64 {
         millis(now - *self.origin.get_or_insert(now)) - ended_millis
@@ -180,7 +201,14 @@ impl SenderQueues {
                     standing.is_behind |= !owed.is_zero();
                     standing.unawaited = standing.unawaited.max(exceeds_debt.then_some(queued_for));
                     let due_at = now.checked_sub(queued_for);
-                    due_at.map(|due_at| Backlog { due_at, advanced_at: now, heard_at: now, owed })
+                    due_at.map(|due_at| Backlog {
+                        due_at,
+                        advanced_at: now,
+                        heard_at: now,
+                        owed,
+                        is_of_group: false,
+                        is_followed: true,
+                    })
                 }
             };
             state.backlogs.extend(backlog.map(|it| (track.id, it)));
@@ -199,6 +227,9 @@ impl SenderQueues {
                 judge(twin, sample, &for_twins);
             }
         });
+        if !state.backlogs.is_empty() {
+            state.note_group_backlog(pace, resources);
+        }
         Standing {
             sender: pace.read_group(|it| it.id.number()).unwrap_or(0),
             unawaited: standing.unawaited.max(left_by_cut),
@@ -228,6 +259,14 @@ impl SenderQueues {
             }
         });
         queued_for.min(state.held_back)
+    }
+
+    /// The connection with this `pace` has closed.
+    pub fn on_closed(&self, pace: &Pace) {
+        let backlogs = &mut self.state.lock().unwrap().backlogs;
+        for id in pace.connection_track_ids() {
+            backlogs.entry(id).and_modify(|it| it.is_followed = false);
+        }
     }
 
     /// The receiver has just held a request up for this `time`, and may do so for as long again.
@@ -279,7 +318,8 @@ impl SenderQueues {
         state.senders.forget_quiet_resources(now);
         let is_troubled = state.saturation.is_troubled(now);
         state.backlogs.retain(|_, it| {
-            now - it.advanced_at < QUIET_MAX && (is_troubled || now - it.heard_at < TROUBLE_MIN)
+            let may_be_resting = is_troubled && (it.is_followed || !it.is_of_group);
+            now - it.advanced_at < QUIET_MAX && (may_be_resting || now - it.heard_at < TROUBLE_MIN)
         });
         // An old debt keeps a backlog waited for, but begins no wait and lengthens none.
         let debt = match state.saturation.is_saturated || is_troubled {

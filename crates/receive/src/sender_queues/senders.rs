@@ -17,7 +17,7 @@ use std::time::Duration;
 use etg_core::ResourceId;
 use tokio::time::Instant;
 
-use super::track::Track;
+use super::track::{Track, TrackId};
 
 /// So many resources are remembered at most, which takes about 2 MB. Requests with others count only for their connections and groups.
 const RESOURCES_MAX: usize = 4 << 10;
@@ -34,6 +34,12 @@ pub struct Pace {
 }
 
 impl Pace {
+    /// The IDs of its connection's own track.
+    pub(super) fn connection_track_ids(&self) -> Vec<TrackId> {
+        let member = self.member.lock().unwrap();
+        member.iter().flat_map(|it| &it.track).flat_map(|it| it.ids()).collect()
+    }
+
     /// Calls `read` with the track of its group, if that has one.
     pub(super) fn read_group<T>(&self, read: impl FnOnce(&Track) -> T) -> Option<T> {
         let mut member = self.member.lock().unwrap();
@@ -122,6 +128,11 @@ impl Senders {
             visit(&mut connection.group.0.lock().unwrap().track);
             visit(&mut connection.track);
         }
+    }
+
+    /// The track of the first of a request's `resources`.
+    pub fn track_of_resource(&self, resources: &[ResourceId]) -> Option<&Track> {
+        self.resources.get(resources.first()?)?.0.track.as_deref()
     }
 
     pub fn forget_quiet_resources(&mut self, now: Instant) {

@@ -68,6 +68,26 @@ async fn a_sender_that_falls_silent_is_awaited_only_if_its_request_may_have_fail
     }
 }
 
+/// The sender is 10 s behind at 20 s, and has caught up at 24 s. Its first resource and its first connection have left by then.
+#[tokio::test(start_paused = true)]
+async fn a_queue_that_has_drained_is_not_awaited_for_a_resource_or_a_connection_that_has_left() {
+    let (queues, mut pace, mut since) = (SenderQueues::default(), Pace::default(), None);
+    for millis in (0..28_000).step_by(STEP_MILLIS as usize) {
+        tokio::time::advance(Duration::from_millis(STEP_MILLIS)).await;
+        if millis == 20_000 {
+            queues.on_closed(&std::mem::take(&mut pace));
+        }
+        let (resources, ended_millis) = match millis {
+            ..20_000 => ([1, 2], millis / 2),
+            _ => ([2, 1], millis.min(10_000 + (millis - 20_000) * 7 / 2)),
+        };
+        queues.on_request(&pace, Instant::now(), &resources.map(ResourceId), ended_millis);
+        since = queues.look(Duration::ZERO, millis < 20_000);
+        assert!(millis != 19_000 || since.is_some_and(|it| it.elapsed().as_secs() >= 8));
+    }
+    assert_eq!(since.map(|it| it.elapsed()), None);
+}
+
 /// By how many seconds time is held back at 69, 99 and 159 s. The receiver is saturated from 10 s until this many `seconds`. A request comes
 /// at every so many steps, and `ended` says when its newest span has, given the time in milliseconds.
 async fn held_back(seconds: u64, steps: u64, ended: impl Fn(u64) -> u64) -> [u64; 3] {

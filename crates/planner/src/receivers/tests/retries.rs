@@ -134,6 +134,18 @@ fn a_declared_failover_allows_for_tries_that_fail_at_once() {
     assert!(deadline.since(killed_at) >= 26_875, "{deadline:?}");
 }
 
+#[test]
+fn a_request_is_awaited_that_times_out_at_each_of_two_lost_receivers() {
+    for apart_millis in [0, CUT_MILLIS, 60_000] {
+        let mut rig = Rig::new(3);
+        rig.kill(0);
+        rig.run(apart_millis);
+        rig.kill(1);
+        let late_millis = rig.release(|_, _| ()).0 - REACH_MILLIS;
+        assert!((38_750..40_000).contains(&late_millis), "{late_millis} if {apart_millis} apart");
+    }
+}
+
 /// It is ready often enough for its balancer to keep it. If it `is_heard`, it can report its faults while they last.
 #[test]
 fn the_refusals_of_a_receiver_that_keeps_failing_add_to_the_backoff() {
@@ -154,5 +166,26 @@ fn the_refusals_of_a_receiver_that_keeps_failing_add_to_the_backoff() {
         }
         let left_millis = rig.outages.deadline(entered, REACH_MILLIS).since(rig.time);
         assert!((45_000..55_000).contains(&left_millis), "{left_millis} if heard: {is_heard}");
+    }
+}
+
+#[test]
+fn a_span_from_before_the_first_receiver_shows_an_outage_since_the_log_was_made() {
+    for (ended_at, run_millis, is_outage) in
+        [(150_000, 800, true), (179_000, 800, false), (150_000, 200_000, false)]
+    {
+        let mut rig = Rig::new(0);
+        rig.wall_millis = 182_000;
+        rig.start(0);
+        rig.run(run_millis);
+        rig.change_planner();
+        assert_eq!(rig.receivers.on_early_span(100_000, ended_at, &mut rig.faults), is_outage);
+        rig.run(CUT_MILLIS);
+        let (wait_millis, is_marked) = rig.release(|_, _| ());
+        assert_eq!(
+            (wait_millis > 45_000 + 62_000, is_marked),
+            (is_outage, is_outage),
+            "{wait_millis}"
+        );
     }
 }

@@ -1,0 +1,166 @@
+//! Merges what receivers note about the progress of senders, and records it as faults. [`etg_senders::Silence`] has what follows.
+//!
+//! Senders move between receivers, so only the planner knows that a sender which is new to one receiver was steady at another, and
+//! how old its requests usually are. A new planner learns that again from the plans. Only a sender that was steady counts: one
+//! that is always old, or sends now and then, is at its normal.
+//!
+//! A fact is recorded when its block is indexed, which is before any later time counts towards a reach.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use etg_core::{BlockEntry, Notice, SenderFact, SenderId};
+use etg_senders::SilentSender;
+use etg_stream::LogicalTime;
+
+use super::cuts::Cuts;
+
+/// A sender counts as steady for this long after that was noted, which covers the time in which another receiver gets to know it.
+pub const STEADY_FOR_MILLIS: u64 = SenderFact::STEADY_EVERY_MILLIS + 15_000;
+/// Its usual age is remembered for this long, as it may come back late from a silence.
+const REMEMBERED_MILLIS: u64 = etg_senders::FORGOTTEN_MILLIS;
+/// So many senders are remembered, in about 6 MB. While there are more, every connection that falls silent counts as steady.
+const REMEMBERED_MAX: usize = 128 << 10;
+/// Two measures of the same queue differ by up to this much.
+const QUEUE_MARGIN_MILLIS: u64 = 1_000;
+const PRUNED_EVERY_MILLIS: u64 = 10_000;
+
+#[derive(Clone, Copy, Debug)]
+struct Known {
+    /// Unknown once the sender has gone on to older spans.
+    usual_age_millis: Option<i64>,
+    /// When it was last noted as steady.
+    steady_at: LogicalTime,
+    /// When it was last noted as steady or late.
+    noted_at: LogicalTime,
+}
+
+/// The senders that are steady, or were so lately.
+#[derive(Debug, Default)]
+pub struct SteadySenders {
+    known: BTreeMap<SenderId, Known>,
+    /// When the planner or a receiver last had no room for a sender.
+    overflowed_at: Option<LogicalTime>,
+    pruned_at: LogicalTime,
+    /// When a sender was last recorded as late, and by how much. This is only shown.
+    last_lateness: Option<(LogicalTime, u64)>,
+}
+
+impl SteadySenders {
+    /// Takes in a block whose faults are recorded already.
+    pub fn replay(&mut self, block: &BlockEntry) {
+        let time = block.entered.end;
+        self.forget_old(time);
+        for fact in facts_in(block) {
+            match fact {
+                SenderFact::Steady(sender, age_millis) => {
+                    if self.known.len() < REMEMBERED_MAX || self.known.contains_key(&sender) {
+                        let known = Known {
+                            usual_age_millis: Some(age_millis),
+                            steady_at: time,
+                            noted_at: time,
+                        };
+                        self.known.insert(sender, known);
+                    } else {
+                        self.overflowed_at = Some(time);
+                    }
+                }
+                SenderFact::TooManyConnections => self.overflowed_at = Some(time),
+                SenderFact::Rewound(sender) => {
+                    self.known.entry(sender).and_modify(|it| it.usual_age_millis = None);
+                }
+                SenderFact::Late(sender, _) if self.lateness(fact, time).is_some() => {
+                    self.known.entry(sender).and_modify(|it| it.noted_at = time);
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Takes in a block that was just indexed, and records its faults in `cuts`. Returns whether the outages must be derived anew.
+    pub fn add(&mut self, block: &BlockEntry, cuts: &mut Cuts, reach_millis: u64) -> bool {
+        let entered = &block.entered;
+        let late_millis = facts_in(block).filter_map(|it| self.lateness(it, entered.end)).max();
+        self.replay(block);
+        // Traces wait for it anyway if it is due to a receiver's fault, or if a receiver has reported it as a queue.
+        let is_explained = |millis: u64| {
+            cuts.outages.awaits_retries_at(entered.end.minus(millis), reach_millis)
+                || millis <= cuts.outages.queued_millis(entered.start) + QUEUE_MARGIN_MILLIS
+        };
+        let late_millis = late_millis.filter(|&it| !is_explained(it));
+        self.last_lateness = late_millis.map(|it| (entered.end, it)).or(self.last_lateness);
+        let (faults, mut has_changed) = (&mut cuts.faults, late_millis.is_some());
+        late_millis.into_iter().for_each(|it| faults.record_lateness(entered.clone(), it));
+        for fact in facts_in(block) {
+            match fact {
+                SenderFact::Silent { connection, resource, millis } => {
+                    let since = entered.start.minus(millis.into());
+                    let ids = [SenderId::Connection(connection), SenderId::Resource(resource)];
+                    if ids.iter().any(|it| self.was_steady(it, since)) {
+                        let (connection, resource) = (connection.0, resource.0);
+                        faults.record_silence(
+                            since,
+                            SilentSender { connection, resource, has_moved: false },
+                        );
+                        has_changed = true;
+                    }
+                }
+                SenderFact::Reachable(connection, millis) => {
+                    has_changed |=
+                        faults.record_reachable(connection.0, entered.end, millis.into());
+                }
+                SenderFact::Unfollowed(millis) => {
+                    faults.record_unawaited(entered.clone(), millis.into());
+                    has_changed = true;
+                }
+                SenderFact::Predates { log_made_at, ended_at } => {
+                    has_changed |= cuts.receivers.on_early_span(log_made_at, ended_at, faults);
+                }
+                SenderFact::Steady(..) => cuts.receivers.on_steady_sender(entered.end),
+                _ => {}
+            }
+        }
+        let delivered = block.indexed.notices.iter().filter_map(|notice| match notice {
+            Notice::Delivered(resource) | Notice::Opened(_, resource) => Some(resource.0),
+            _ => None,
+        });
+        let delivered = std::cell::LazyCell::new(|| BTreeSet::from_iter(delivered));
+        faults.record_moves(entered, |it| delivered.contains(&it)) || has_changed
+    }
+
+    /// By how much the sender is late for which traces wait at `time`, if there is one.
+    pub fn late_millis(&self, time: LogicalTime) -> Option<u64> {
+        let (noted_at, millis) = self.last_lateness?;
+        (time.since(noted_at) <= etg_senders::NOTED_AGAIN_MILLIS).then_some(millis)
+    }
+
+    /// By how much a steady sender is later than usual at `time`, if `fact` says that.
+    fn lateness(&self, fact: SenderFact, time: LogicalTime) -> Option<u64> {
+        let SenderFact::Late(sender, age_millis) = fact else { return None };
+        let known = self.known.get(&sender)?;
+        let millis = age_millis.saturating_sub(known.usual_age_millis?);
+        // The sender cannot be behind what it has delivered before. Older spans are a replay, or come from another clock.
+        let is_plausible = |&it: &u64| it <= time.since(known.steady_at) + STEADY_FOR_MILLIS;
+        (millis > SenderFact::LATE_MILLIS_MIN).then_some(millis.unsigned_abs()).filter(is_plausible)
+    }
+
+    fn was_steady(&self, sender: &SenderId, time: LogicalTime) -> bool {
+        let noted_at = self.known.get(sender).map(|it| it.noted_at).max(self.overflowed_at);
+        noted_at.is_some_and(|it| time.since(it) <= STEADY_FOR_MILLIS)
+    }
+
+    fn forget_old(&mut self, time: LogicalTime) {
+        if time.since(self.pruned_at) >= PRUNED_EVERY_MILLIS {
+            let is_full = self.known.len() >= REMEMBERED_MAX;
+            let kept_millis = if is_full { STEADY_FOR_MILLIS } else { REMEMBERED_MILLIS };
+            self.known.retain(|_, it| time.since(it.noted_at) <= kept_millis);
+            self.pruned_at = time;
+        }
+    }
+}
+
+fn facts_in(block: &BlockEntry) -> impl Iterator<Item = SenderFact> {
+    block.indexed.notices.iter().filter_map(|notice| match notice {
+        Notice::Sender(fact) => Some(*fact),
+        _ => None,
+    })
+}

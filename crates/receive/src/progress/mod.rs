@@ -1,0 +1,265 @@
+//! Follows the progress of each sender, and notes it in the log as [facts](SenderFact). No cause is diagnosed.
+//!
+//! A sender's progress is the end of the newest spans that it has delivered. One request proves nothing, so everything goes by the
+//! last three.
+//!
+//! - A sender is *steady* once it has delivered fresh spans for 8 s without a long pause. If its spans are always older or newer than
+//!   that, as with a wrong clock, their age must stay the same for a minute. That age is then its usual one.
+//! - It is *late* if it advances to newer spans that are much older than usual, and that it already had when it sent the request
+//!   before. So long batches are never late, and neither are old spans among fresh ones.
+//! - It has *rewound* if it keeps sending spans that are older than those it has delivered. No queue does that.
+//!
+//! For example, a Collector's requests are usually 0.2 s old. From 100 s on its link carries only half of them. At 112 s they are 6 s
+//! old, and it is noted as late twice a second. If its clock is set back by 6 s instead, it has rewound.
+
+use std::collections::HashMap;
+use std::time::{Duration, SystemTime};
+
+use etg_core::{Notice, SenderFact, SenderId};
+use etg_senders::LOSS_MILLIS_MIN;
+use tokio::time::Instant;
+
+const LATE_MILLIS_MIN: i64 = SenderFact::LATE_MILLIS_MIN;
+/// An SDK that has spans exports every 5 s.
+const PAUSE_MILLIS_MAX: i64 = 7_500;
+/// A sender with fresh spans is steady after this long, and so many requests.
+const STEADY_MILLIS_MIN: i64 = 8_000;
+const STEADY_REQUESTS_MIN: u32 = 5;
+/// Any other age is usual once it has moved by less than the second time within the first.
+const STANDSTILL_MILLIS_MIN: i64 = 60_000;
+const STANDSTILL_SPREAD_MILLIS: i64 = 2_500;
+/// A sender has rewound once its spans have been older than its newest by the first time, for as long as the second.
+const REWOUND_BY_MILLIS_MIN: i64 = 1_000;
+const REWOUND_FOR_MILLIS_MIN: i64 = 2_500;
+/// The usual age may rise by a millisecond in so many, which is more than clocks drift.
+const DRIFT_DIVISOR: i64 = 500;
+const LATE_EVERY_MILLIS: i64 = 500;
+/// Beyond so many in a second, only a sender is noted as late that is later than all those.
+const LATE_PER_SECOND_MAX: u32 = 64;
+/// So many senders are followed, in about 3 MB. Connections may take all places, and resources half of them.
+const SENDERS_MAX: usize = 16 << 10;
+const FORGOTTEN_AFTER_MILLIS: i64 = 60_000;
+
+/// One request. All times are milliseconds on the receiver's wall clock, or on that of the spans' host.
+#[derive(Clone, Copy)]
+struct Sample {
+    ended_at: i64,
+    arrived_at: i64,
+    /// When the request before it arrived.
+    previous_at: i64,
+}
+
+/// Requests that have followed each other without a long pause, at about the same age.
+#[derive(Clone, Copy)]
+struct Run {
+    since: i64,
+    requests: u32,
+    /// Whether that is the sender's usual age, or that of fresh spans if it has none yet.
+    is_usual: bool,
+    first_age: i64,
+    least_age: i64,
+}
+
+struct Track {
+    /// The oldest is first.
+    recent: [Sample; 3],
+    newest_end: i64,
+    /// With the time from which it may have drifted.
+    usual_age: Option<(i64, i64)>,
+    run: Option<Run>,
+    rewound_since: Option<i64>,
+    steady_noted_at: i64,
+    late_noted_at: i64,
+}
+
+impl Track {
+    fn new(ended_at: i64, now: i64) -> Self {
+        Self {
+            recent: [Sample { ended_at, arrived_at: now, previous_at: 0 }; 3],
+            newest_end: ended_at,
+            usual_age: None,
+            run: None,
+            rewound_since: None,
+            steady_noted_at: i64::MIN,
+            late_noted_at: i64::MIN,
+        }
+    }
+
+    fn median(&self, value: impl Fn(Sample) -> i64) -> i64 {
+        let [a, b, c] = self.recent.map(value);
+        a.min(b).max(a.max(b).min(c))
+    }
+
+    fn usual_age_at(&self, now: i64) -> Option<i64> {
+        self.usual_age.map(|(age, since)| age + (now - since) / DRIFT_DIVISOR)
+    }
+
+    /// Takes in a request of `sender` whose newest span `ended_at` this time, and returns what is worth noting.
+    fn add(&mut self, sender: SenderId, ended_at: i64, now: i64) -> Option<SenderFact> {
+        let [_, earlier, last] = self.recent;
+        self.recent =
+            [earlier, last, Sample { ended_at, arrived_at: now, previous_at: last.arrived_at }];
+        let (end, age) =
+            (self.median(|it| it.ended_at), self.median(|it| it.arrived_at - it.ended_at));
+        let progress = end - self.newest_end;
+        self.newest_end = self.newest_end.max(end);
+        let usual_age = self.usual_age_at(now);
+        let is_usual = match usual_age {
+            Some(usual_age) => age - usual_age <= LATE_MILLIS_MIN,
+            None => age.abs() <= LATE_MILLIS_MIN,
+        };
+        if usual_age.is_some_and(|it| age < it) {
+            self.usual_age = Some((age, now));
+        }
+
+        let is_rewinding = !is_usual && progress < -REWOUND_BY_MILLIS_MIN;
+        self.rewound_since = self.rewound_since.or(Some(now)).filter(|_| is_rewinding);
+        if self.rewound_since.is_some_and(|since| now - since >= REWOUND_FOR_MILLIS_MIN) {
+            *self = Self::new(ended_at, now);
+            return usual_age.map(|_| SenderFact::Rewound(sender));
+        }
+        if self.is_steady(age, is_usual, now) {
+            let usual_age = self.usual_age_at(now)?;
+            let is_due =
+                self.steady_noted_at <= now - SenderFact::STEADY_EVERY_MILLIS as i64 || !is_usual;
+            self.steady_noted_at = if is_due { now } else { self.steady_noted_at };
+            return is_due.then_some(SenderFact::Steady(sender, usual_age));
+        }
+        let late_from = usual_age.unwrap_or(0) + LATE_MILLIS_MIN;
+        let is_late = progress > 0
+            && self.recent.iter().all(|it| it.previous_at - it.ended_at > late_from)
+            && self.late_noted_at <= now - LATE_EVERY_MILLIS;
+        self.late_noted_at = if is_late { now } else { self.late_noted_at };
+        is_late.then_some(SenderFact::Late(sender, age))
+    }
+
+    /// Adds the last request to the run, and returns whether that is long enough. Its age is then the usual one.
+    fn is_steady(&mut self, age: i64, is_usual: bool, now: i64) -> bool {
+        let has_paused = now - self.recent[2].previous_at > PAUSE_MILLIS_MAX;
+        let goes_on = |run: &Run| {
+            let stands_still = (age - run.first_age).abs() <= STANDSTILL_SPREAD_MILLIS;
+            !has_paused && run.is_usual == is_usual && (is_usual || stands_still)
+        };
+        let new = Run { since: now, requests: 0, is_usual, first_age: age, least_age: age };
+        let run = self.run.filter(goes_on).unwrap_or(new);
+        let run = Run {
+            requests: run.requests.saturating_add(1),
+            least_age: run.least_age.min(age),
+            ..run
+        };
+        self.run = Some(run);
+        let millis_min = if is_usual { STEADY_MILLIS_MIN } else { STANDSTILL_MILLIS_MIN };
+        let is_steady = run.requests >= STEADY_REQUESTS_MIN && now - run.since >= millis_min;
+        if is_steady && (!is_usual || self.usual_age.is_none()) {
+            self.usual_age = Some((run.least_age, now));
+        }
+        is_steady
+    }
+}
+
+/// All senders of one receiver.
+#[derive(Default)]
+pub struct Progress {
+    /// The receiver's start on its wall clock. Time is counted on from there, so a step of that clock makes no sender late.
+    started: Option<(Instant, i64)>,
+    /// When the log was made, until a span has come that [predates](SenderFact::Predates) this receiver.
+    log_made_at: Option<u64>,
+    /// That fact, until a fresh request shows that the traffic is live.
+    predates: Option<SenderFact>,
+    tracks: HashMap<SenderId, Track>,
+    pruned_at: i64,
+    /// The present second, how many senders were noted as late in it, and the latest of them by its own usual age.
+    late: (i64, u32, i64),
+    long_timeout: Repeated,
+    too_many_connections: Repeated,
+}
+
+/// A fact that is noted as often as a delivery, for as long as it keeps occurring.
+#[derive(Default)]
+struct Repeated {
+    has_occurred: bool,
+    noted_at: i64,
+}
+
+impl Repeated {
+    fn is_due(&mut self, now: i64) -> bool {
+        let is_due = now - self.noted_at >= Notice::REPEATED_AFTER_MILLIS as i64
+            && std::mem::take(&mut self.has_occurred);
+        self.noted_at = if is_due { now } else { self.noted_at };
+        is_due
+    }
+}
+
+impl Progress {
+    /// Begins to follow senders. The wall clock shows `now`.
+    pub fn start(&mut self, now: SystemTime, log_made_at: Option<SystemTime>) {
+        self.started = Some((Instant::now(), millis(now) as i64));
+        self.log_made_at = log_made_at.map(millis);
+    }
+
+    /// A sender with a [long timeout](SenderFact::LongTimeout) has sent a request.
+    pub fn on_long_timeout(&mut self) {
+        self.long_timeout.has_occurred = true;
+    }
+
+    /// Takes in a request of these `senders` whose newest span `ended_at` this time, and returns the facts to store with it.
+    pub fn add(&mut self, senders: [SenderId; 2], ended_at: u64) -> Vec<SenderFact> {
+        let Some((started, started_at)) = self.started else { return Vec::new() };
+        let now = started_at + started.elapsed().as_millis() as i64;
+        if now - self.pruned_at >= FORGOTTEN_AFTER_MILLIS / 4 {
+            self.tracks.retain(|_, it| now - it.recent[2].arrived_at < FORGOTTEN_AFTER_MILLIS);
+            self.pruned_at = now;
+        }
+        let mut facts = Vec::from_iter(
+            senders.into_iter().filter_map(|it| self.follow(it, ended_at as i64, now)),
+        );
+        let well_before_start = (started_at as u64).saturating_sub(LOSS_MILLIS_MIN);
+        if let Some(log_made_at) =
+            self.log_made_at.take_if(|it| (*it..well_before_start).contains(&ended_at))
+        {
+            self.predates = Some(SenderFact::Predates { log_made_at, ended_at });
+        }
+        facts.extend(self.predates.take_if(|_| (now - ended_at as i64).abs() <= LATE_MILLIS_MIN));
+        facts.extend(self.long_timeout.is_due(now).then_some(SenderFact::LongTimeout));
+        facts.extend(
+            self.too_many_connections.is_due(now).then_some(SenderFact::TooManyConnections),
+        );
+        facts
+    }
+
+    fn follow(&mut self, sender: SenderId, ended_at: i64, now: i64) -> Option<SenderFact> {
+        let Some(track) = self.tracks.get_mut(&sender) else {
+            let is_connection = matches!(sender, SenderId::Connection(_));
+            if self.tracks.len() < if is_connection { SENDERS_MAX } else { SENDERS_MAX / 2 } {
+                self.tracks.insert(sender, Track::new(ended_at, now));
+            } else {
+                self.too_many_connections.has_occurred |= is_connection;
+            }
+            return None;
+        };
+        let fact = track.add(sender, ended_at, now)?;
+        let SenderFact::Late(_, age) = fact else { return Some(fact) };
+        let millis = track.usual_age_at(now).map_or(0, |it| age - it);
+        if self.late.0 != now / 1_000 {
+            self.late = (now / 1_000, 0, 0);
+        }
+        let (_, count, latest_millis) = &mut self.late;
+        let is_noted = *count < LATE_PER_SECOND_MAX || millis > *latest_millis;
+        (*count, *latest_millis) = (*count + 1, millis.max(*latest_millis));
+        is_noted.then_some(fact)
+    }
+}
+
+/// Whether `agent` is the `User-Agent` of a Collector's exporter, which ends with its platform, as in `otelcol/0.165.0 (linux/amd64)`.
+pub fn is_collector(agent: &str) -> bool {
+    let platform = agent.strip_suffix(')').and_then(|it| it.rsplit_once(" (")?.1.split_once('/'));
+    let is_name = |it: &str| it.bytes().all(|it| it.is_ascii_lowercase() || it.is_ascii_digit());
+    platform.is_some_and(|(system, processor)| is_name(system) && is_name(processor))
+}
+
+fn millis(time: SystemTime) -> u64 {
+    time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or(Duration::ZERO).as_millis() as u64
+}
+
+#[cfg(test)]
+mod tests;

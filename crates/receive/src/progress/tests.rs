@@ -1,0 +1,143 @@
+use etg_core::{ConnectionId, ResourceId};
+
+use super::*;
+
+const SENDER: SenderId = SenderId::Resource(ResourceId(1));
+const START: i64 = 1_000_000_000;
+
+/// The facts about a sender whose requests come `every` so many milliseconds for three minutes, each with its second. `age` gives a
+/// request's age from the milliseconds since the first.
+fn facts(every: usize, mut age: impl FnMut(i64) -> i64) -> Vec<(i64, SenderFact)> {
+    let mut track = Track::new(START - age(0), START);
+    let mut add =
+        |at: i64| Some((at / 1_000, track.add(SENDER, START + at - age(at), START + at)?));
+    (0..180_000).step_by(every).skip(1).filter_map(&mut add).collect()
+}
+
+fn seconds_of(facts: &[(i64, SenderFact)], is_wanted: fn(&SenderFact) -> bool) -> Vec<i64> {
+    facts.iter().filter(|it| is_wanted(&it.1)).map(|it| it.0).collect()
+}
+
+fn steady(facts: &[(i64, SenderFact)]) -> Vec<i64> {
+    seconds_of(facts, |it| matches!(it, SenderFact::Steady(..)))
+}
+
+fn late(facts: &[(i64, SenderFact)]) -> Vec<i64> {
+    seconds_of(facts, |it| matches!(it, SenderFact::Late(..)))
+}
+
+/// Numbers below `limit` that look random.
+fn scattered(at: i64, limit: i64) -> i64 {
+    ((at as u64)
+        .wrapping_mul(0x9e37_79b9_7f4a_7c15)
+        .rotate_left(23)
+        .wrapping_mul(0xbf58_476d_1ce4_e5b9)
+        >> 33) as i64
+        % limit
+}
+
+#[test]
+fn a_prompt_sender_is_noted_as_steady_twice_a_minute() {
+    assert_eq!(steady(&facts(100, |_| 200)), [8, 38, 68, 98, 128, 158]);
+    assert_eq!(steady(&facts(5_000, |_| 200))[0], 25);
+}
+
+#[test]
+fn a_steady_sender_is_late_once_its_queue_is_longer_than_an_sdk_holds_spans() {
+    let with_queue = facts(100, |at| 200 + (at - 30_000).max(0) / 2);
+    assert_eq!(late(&with_queue)[..3], [41, 42, 42]);
+    assert_eq!(late(&with_queue).last(), Some(&179));
+}
+
+#[test]
+fn long_batches_and_old_spans_among_fresh_ones_are_not_late() {
+    for every in [5_000, 7_000, 15_000] {
+        assert_eq!(
+            late(&facts(every, |at| scattered(at, every as i64))),
+            [0; 0],
+            "batches of {every}"
+        );
+    }
+    for one_in in [3, 20] {
+        let phones =
+            facts(
+                50,
+                |at| if scattered(at, one_in) == 0 { scattered(at + 1, 600_000) } else { 100 },
+            );
+        assert_eq!(late(&phones), [0; 0], "one in {one_in}");
+    }
+}
+
+#[test]
+fn the_last_batches_of_sdks_whose_traffic_has_stopped_are_not_late() {
+    assert_eq!(late(&facts(100, |at| if at % 20_000 < 15_000 { 100 } else { at % 5_000 })), [0; 0]);
+}
+
+#[test]
+fn a_replay_never_becomes_steady() {
+    assert_eq!(steady(&facts(100, |at| 86_400_000 + at * 3 / 4)), [0; 0]);
+    assert_eq!(steady(&facts(100, |at| at)), [0; 0], "its spans all have one time");
+}
+
+#[test]
+fn an_age_that_stays_the_same_for_a_minute_is_usual() {
+    for offset in [25_000, -25_000] {
+        assert_eq!(
+            facts(100, |_| offset).iter().find(|it| it.0 > 60),
+            Some(&(90, SenderFact::Steady(SENDER, offset)))
+        );
+    }
+    let behind = facts(100, |at| (at / 2 - 10_000).clamp(0, 30_000));
+    assert!(late(&behind).last().is_some_and(|it| (130..=140).contains(it)), "{behind:?}");
+}
+
+#[test]
+fn a_clock_that_is_set_back_makes_no_steady_sender_late() {
+    let stepped = facts(100, |at| if at < 30_000 { 200 } else { 20_200 });
+    assert_eq!(stepped[1], (32, SenderFact::Rewound(SENDER)));
+}
+
+#[test]
+fn one_span_from_the_future_does_not_change_the_usual_age() {
+    let with_future = facts(100, |at| if at == 20_000 { -3_600_000 } else { 200 });
+    assert_eq!(with_future, facts(100, |_| 200));
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_live_traffic_with_a_span_from_after_the_log_was_made_predates_a_receiver() {
+    let at = |seconds: u64| SystemTime::UNIX_EPOCH + Duration::from_secs(seconds);
+    let predates = |ends: [u64; 2]| {
+        let mut progress = Progress::default();
+        progress.start(at(1_000), Some(at(900)));
+        let senders = [SenderId::Connection(ConnectionId(1)), SENDER];
+        ends.map(|it| progress.add(senders, it * 1_000)).concat()
+    };
+    assert_eq!(
+        predates([950, 1_000]),
+        [SenderFact::Predates { log_made_at: 900_000, ended_at: 950_000 }]
+    );
+    for ends in [[850, 1_000], [997, 1_000], [950, 960]] {
+        assert_eq!(predates(ends), [], "{ends:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_connection_for_which_there_is_no_room_is_noted() {
+    let mut progress = Progress::default();
+    progress.start(SystemTime::UNIX_EPOCH + Duration::from_secs(1_000), None);
+    let mut add = |id| progress.add([SenderId::Connection(ConnectionId(id)), SENDER], 1_000_000);
+    assert!((1..SENDERS_MAX as u32).all(|id| add(id).is_empty()));
+    assert_eq!(add(0), [SenderFact::TooManyConnections]);
+}
+
+#[test]
+fn a_collector_is_told_from_sdks_by_its_user_agent() {
+    assert!(
+        is_collector("OpenTelemetry Collector Contrib/0.165.0 (linux/amd64)")
+            && is_collector("/ (darwin/arm64)")
+    );
+    assert!(
+        !is_collector("OTel-OTLP-Exporter-Python/1.38.0")
+            && !is_collector("Mozilla/5.0 (X11; Linux x86_64)")
+    );
+}

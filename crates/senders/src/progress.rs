@@ -1,0 +1,129 @@
+//! What follows if a steady sender is late or silent. No cause is diagnosed.
+//!
+//! Any trace may have a span at that sender, whether or not it has one from there yet. So all traces wait.
+//!
+//! | The sender is | Traces wait | Traces are marked | The log is kept |
+//! |---|---|---|---|
+//! | Late | Until it has delivered the spans of their time, for at most the lease | If it is later than the lease | While it is late |
+//! | Silent, and then heard | Until one backoff after that | Until then, if it was silent for 5 s | Until then |
+//! | Silent for good | For the lease, or a declared failover | For ten minutes | For the senders' patience |
+//!
+//! A dead sender and one that is cut off are both silent, so the lease only chooses between a wait and a mark.
+//!
+//! A delay that begins with a fault of `etg` is *explained*, and adds nothing to that fault's wait. If senders are declared to leave a
+//! failed receiver, an explained silence has no effect at all, so that the loss of a machine or a zone heals within a minute.
+//!
+//! For example, a sender's link is cut at 100 s and is back at 120 s. The sender may rest for up to 37.5 s, so every trace that was
+//! under way at 100 s or begins later waits until a reach after 157.5 s, and is marked.
+
+use std::ops::Range;
+
+use etg_stream::{LogicalTime, Moment};
+use serde::{Deserialize, Serialize};
+
+use super::backoff::{Backoff, LOSS_MILLIS_MIN};
+use super::losses::Loss;
+use super::outages::{Outage, OutageKind, Outages};
+
+/// Traces wait for at most this long for a sender that is late or silent.
+pub const LEASE_MILLIS: u64 = 120_000;
+/// A sender that has been silent for this long marks no further traces.
+pub const FORGOTTEN_MILLIS: u64 = 600_000;
+/// A sender's requests overtake each other by up to this much.
+const OVERTAKING_MILLIS: u64 = 1_000;
+/// A sender that stays late is noted again within this time.
+pub const NOTED_AGAIN_MILLIS: u64 = 3_000;
+
+/// Steady senders that have fallen silent at about the same time. The fault lasts until the last of them was heard so far.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Silence {
+    /// Those whose connections are still silent.
+    pub senders: Vec<SilentSender>,
+    /// There were more than plans have room for. Those count as silent for good.
+    pub has_unlisted: bool,
+    /// The longest that one was silent in real time, of which the logical clock may have left some out.
+    pub millis: u64,
+    /// It has begun with a receiver's failure.
+    pub is_explained: bool,
+}
+
+/// One sender of a [`Silence`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SilentSender {
+    /// The ID of its connection.
+    pub connection: u32,
+    /// The ID of a resource that it has delivered.
+    pub resource: u32,
+    /// That resource has come again. This ends the wait. But instances of a service can share a resource, so traces are marked
+    /// for as long as the receiver goes on probing the connection, which is the lease.
+    pub has_moved: bool,
+}
+
+impl Silence {
+    /// Whether some sender has not been heard again.
+    pub fn is_open(&self) -> bool {
+        self.has_unlisted || self.senders.iter().any(|it| !it.has_moved)
+    }
+
+    /// Adds what follows from this silence to `outages`. It has lasted `during` this time.
+    pub(super) fn add_to(
+        &self,
+        outages: &mut Outages,
+        during: Range<LogicalTime>,
+        failover_millis: Option<u64>,
+        reach_millis: u64,
+    ) {
+        let (since, millis) = (during.start, during.end.since(during.start).max(self.millis));
+        let may_have_failed = self.is_open() || millis >= LOSS_MILLIS_MIN;
+        let caught_up = during.end.plus(match may_have_failed {
+            true => Backoff::Sender.catch_up_millis(millis) + reach_millis,
+            false => Backoff::Tcp.catch_up_millis(millis),
+        });
+        let lease_end = since.plus(LEASE_MILLIS);
+        if !self.is_explained {
+            let is_in_time = !self.is_open() && during.end <= lease_end;
+            let declared = since.plus(failover_millis.map_or(u64::MAX, Backoff::failover_millis));
+            let end = if is_in_time { caught_up } else { lease_end };
+            outages.record(OutageKind::Sender, since..end.min(declared));
+        }
+        let at_risk_until = |millis| match self.is_open() {
+            true => caught_up.max(since.plus(millis)),
+            false if self.senders.is_empty() || self.is_explained => caught_up,
+            false => caught_up.max(lease_end),
+        };
+        if may_have_failed {
+            outages.mark(since..at_risk_until(FORGOTTEN_MILLIS));
+            outages.keep_log(since..at_risk_until(outages.patience_millis()));
+        }
+    }
+}
+
+impl Outages {
+    /// A steady sender has delivered spans within `entered` that are so many `millis` older than usual.
+    pub(super) fn add_lateness(&mut self, entered: Range<LogicalTime>, millis: u64) {
+        let since = entered.start.minus(millis.min(LEASE_MILLIS) + OVERTAKING_MILLIS);
+        self.record(OutageKind::Sender, since..entered.end.plus(NOTED_AGAIN_MILLIS));
+        if millis > LEASE_MILLIS {
+            self.add_unawaited(entered, millis);
+        }
+    }
+
+    /// Within `entered`, some sender has been held up for so many `millis`, and traces do not wait for all of that.
+    pub(super) fn add_unawaited(&mut self, entered: Range<LogicalTime>, millis: u64) {
+        let caught_up = entered.end.plus(Backoff::Sender.catch_up_millis(millis));
+        let during = entered.start.minus(millis)..caught_up;
+        self.mark(during.clone());
+        self.keep_log(during);
+    }
+
+    /// Marks the traces that are under way `during` this time, whatever any wall clock says.
+    fn mark(&mut self, during: Range<LogicalTime>) {
+        let ended = Moment { time: during.end, at_millis: 0 };
+        self.record_loss(Loss::new(during, ended, false));
+    }
+
+    /// Has the lookback of the errors that enter `during` this time count from its start.
+    fn keep_log(&mut self, during: Range<LogicalTime>) {
+        self.unite(Outage::new(OutageKind::Stranded, during));
+    }
+}
