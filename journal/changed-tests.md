@@ -1039,3 +1039,12 @@ None of these has had an independent reading yet.
 | The export limit of version 13 | Needs no test, as its code is gone |
 | `it_waits_for_its_topic_…`, `the_pieces_of_a_trace_stay_in_one_partition_…`, `export::answers`, `a_version_or_a_product_with_a_digit_is_no_id` | Have further cases |
 | The cases NA9, CO13, O9 and 500 | Each has an option `demand` for a second case. Their expected failures, and that of 984, now name their findings |
+## With the senders' progress
+
+| Test | Change |
+|---|---|
+| `a_full_log_is_pulled_and_then_holds_the_clock_…` | Its first form, which goes beyond the patience, is back beside it as a known failure (NI1) |
+| `uplink::tests::one_gap_that_stays_…` | Unchanged. Its first form took one address's gap for refusals, which let any client stop the output (NG2). What it hid is now demanded by the case NQ3 and by `a_grpc_request_of_one_frame_…` |
+| `a_reading_that_hangs_renews_the_lease_…` | Stricter. A log that is kept apart no longer renews the lease unless it shows no newer revision |
+| `a_request_is_awaited_that_times_out_at_each_of_two_lost_receivers` | Restored with the fix of IN12 |
+| The expected failure of NQ4 | Stricter. It excuses only marked traces |

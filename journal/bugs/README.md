@@ -395,7 +395,7 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md).
 | IN8 | [Only 2,048 senders are waited for](in8-only-2048-senders-are-awaited.md) | fixed |
 | IN10 | [Spans that are dropped in gRPC's backoff leave no mark](in10-dropped-in-grpc-backoff.md) | fixed |
 | IN11 | [A stuck sender whose batches have over 8 MiB is not waited for](in11-large-batches-have-no-resources.md) | fixed |
-| IN12 | [Two receivers are lost at once](in12-two-receivers-lost-at-once.md) | open |
+| IN12 | [Two receivers are lost at once](in12-two-receivers-lost-at-once.md) | fixed |
 | IN13 | [A sender is cut off while no assembler runs](in13-cut-while-no-assembler-runs.md) | fixed |
 |  | [The index counts as complete while it has expired rows](index-is-fresh-before-its-expiry.md) | fixed |
 | NA1 | [Rare failures are not exported beside a storm of equally large traces](na1-rare-giants-share-a-loan.md) | fixed |

@@ -1,7 +1,6 @@
 # IN12. Two receivers are lost at once
 
-**Status:** open
-**Known issue:** If a sender times out at two lost receivers in a row, its traces can come out partial and marked. Its spans become late records.
+**Status:** fixed
 
 **How it showed.** In an independent check of the intake, two of six receivers lost power. A sender tried both, and delivered after 27 to 33 s. Its trace was out by 26 s, partial and marked.
 
@@ -17,4 +16,9 @@
 
 So it was taken back. The last two were not traced to their end. The longer wait may pin a small log for too long, or only shift those runs onto a bound that was tight before.
 
-**Tests.** `a_request_that_fails_once_at_each_lost_receiver_is_awaited` is a known failure, as is the case IN12.
+**Fix.** The last form is back. In 379000000037 the log was erratic for ten minutes, so all four receivers failed again and again by refusing or by failing to report. The rule took that for four lost machines. The log then filled again 53 s after the last fault, and its pin ended late.
+A try does not hang at a receiver that refuses it, and a time without any receiver has a full backoff of its own. So the rule now leaves those out, and CI's seeds pass. Which of the two exceptions that seed needs was not tried.
+
+**Cost.** With nothing declared, two receivers that are lost together delay traces by 39 s in place of 20, three by 66 s, and more by 101 s.
+
+**Tests.** `a_request_that_fails_once_at_each_lost_receiver_is_awaited`, and the case IN12.

@@ -111,6 +111,10 @@ pub async fn run(args: Args) -> Result<()> {
         }
     };
     receivers_have_it.await;
+    if manifest.log.is_some_and(|it| !it.is_with_store) {
+        // A receiver that cannot reach the store learns of the change only from the leader, which gets half a lease to announce it.
+        tokio::time::sleep(receivers_lease * 3 / 2).await;
+    }
     terminal::print(&outcome)
 }
 
