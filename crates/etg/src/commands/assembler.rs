@@ -1,5 +1,6 @@
 //! `etg assembler`: one assembler, and its coordinator, in one process.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -120,21 +121,25 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
             return Ok(());
         }
     };
-    let on_failure = || assembler.note_failed_trimming();
-    let trimming = log.as_ref().map(|log| log.keep_trimmed(|| assembler.progress(), on_failure));
-    let log_apart = log.as_ref().filter(|_| manifest.log.is_some_and(|it| !it.is_with_store));
-    let announcing =
-        log_apart.map(|it| it.announce_revisions(|| Some(assembler.progress()?.revision)));
+    let tending = log.as_ref().map(|log| tend_log(log, &assembler, &manifest));
     tokio::select! {
         biased;
         served = args.node.serve(monitor.serve(assembler.clone()), Role::Assembler, &store, &manifest) => served,
         planned = plan => planned,
         never = assembler.run_tables(|work| threads.execute(work)) => match never {},
         never = topic::publish(&assembler, client.as_ref(), &args.group) => match never {},
-        Some(never) = OptionFuture::from(trimming) => match never {},
-        Some(never) = OptionFuture::from(announcing) => match never {},
+        Some(never) = OptionFuture::from(tending) => match never {},
         Some(error) = OptionFuture::from(log.as_ref().map(identity::log_is_replaced)) => Err(error),
         never = topic::watch_compaction(&assembler, client.as_ref(), &monitor) => match never {},
+    }
+}
+
+/// While `assembler` leads, this trims `log`, and announces new settings there if it is kept apart from the store.
+async fn tend_log(log: &Log, assembler: &Assembler, manifest: &Manifest) -> Infallible {
+    let is_apart = manifest.log.is_some_and(|it| !it.is_with_store);
+    tokio::select! {
+        never = log.keep_trimmed(|| assembler.progress(), || assembler.note_failed_trimming()) => never,
+        never = log.announce_revisions(|| Some(assembler.progress()?.revision)), if is_apart => never,
     }
 }
 
