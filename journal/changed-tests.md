@@ -1013,6 +1013,7 @@ A [version no longer covers rules](versions-cover-formats.md), and there is no r
 | `lose_a_part_too` | Stricter. A second receiver stays, and no mark is allowed |
 | `a_lost_low_watermark_is_written_again` | Stricter. It also loses all of them, and demands that a repair refuses |
 | Seven planted bugs | Ported with their expressions |
+| The planted bug `14-giant-loses-its-past` | Restored. It again hits only a trace of 2^18 entries or more, and its test fails with it |
 
 ## The test runner and the expected failures
 

@@ -4,8 +4,8 @@
 suite=scripted
 file=assembler/src/table/search.rs
 plant 14-giant-loses-its-past a_leaked_id_that_fails_late \
-    'needs.looks_back_from' \
-    'if of_row.len() >= 4 { needs.owed_from } else { needs.looks_back_from }'
+    'lacks(row, it, unowned)' \
+    'lacks(row, it, unowned) && found.of(key).map(|it| u64::from(it.entries)).sum::<u64>() < 1 << 18'
 
 file=table/src/row.rs
 plant 31-large-trace-has-no-open-end a_large_trace_with_an_open_end \
