@@ -1009,7 +1009,7 @@ A [version no longer covers rules](versions-cover-formats.md), and there is no r
 | `the_first_write_of_the_engine_raises_an_old_store_…` | Replaced. A write must not raise it, and a raise keeps unknown fields and the spare |
 | `until_the_upgrade_a_superseded_revision_shows_older_nodes_…` | Replaced by the same merge without the revision for rollbacks. A unit test reads such a revision |
 | The cases NU2, NS5 and NM3, the scenario `upgrade-rolled-back`, and `--back` of `upgrade.py` | Deleted, as they demanded a rollback. `upgrades::` and `upgrade.py` demand a swap without a refused request |
-| The scenarios `upgrade-side-by-side`, now `upgrade-swap`, and `upgrade-mixed-chaos` | Traces may wait during the swap, and old collectors and assemblers may exit once the version has risen |
+| The scenarios `upgrade-side-by-side`, now `upgrade-swap`, and `upgrade-mixed-chaos` | Traces may wait during the swap, and old collectors, assemblers and readers may exit once the version has risen |
 | `lose_a_part_too` | Stricter. A second receiver stays, and no mark is allowed |
 | `a_lost_low_watermark_is_written_again` | Stricter. It also loses all of them, and demands that a repair refuses |
 | Seven planted bugs | Ported with their expressions |

@@ -46,3 +46,6 @@ Each later change of a rule lowers that number. The test demands it of the store
 | All stopped, and started again at once | 11,740 | 0 | 1 |
 
 In the first order, the version rose 38 s after the first new assembler had started. In the second, traces waited for about 5 s between the last old collector and the first new assembler. Each is one run, on a folder.
+
+The outside check's `upgrade-swap` adds a bucket, policies, span metrics, three exporters and the page. All of its 5,186 traces were right, and the longest waited for 80 s.
+It first counted the exits of old readers as failures, for the 5 s between the rise of the version and their replacement.

@@ -94,6 +94,10 @@ func judge(r *Record) *verdict {
 	if v.Setup.Page {
 		v.judgePage()
 	}
+	// In a swap, the readers of the older release must exit once the store's version has risen.
+	v.findings = slices.DeleteFunc(v.findings, func(f Finding) bool {
+		return v.Setup.Release != "" && slices.Contains([]string{"R28", "R68", "R73"}, f.Promise) && strings.Contains(f.Example, "written by a newer etg")
+	})
 	return v
 }
 
