@@ -7,12 +7,14 @@ use etg_stream::Framing;
 use super::block_index::{BlockIndex, RecordSummary};
 use super::entry::EntryKind;
 use super::record_index::RecordIndex;
-use super::size_check::RECORD_ENTRIES_MAX;
 
 /// The size of the length before each protobuf record.
 const LENGTH_BYTES: usize = 4;
 /// A large record's own index is freed in steps of this size.
 const CONSUMED_BYTES: usize = 512 << 10;
+/// The most spans and links of a record that is read in pieces. Its index then takes a third of the smallest budget, and the list of its
+/// traces' keys 7 MB of a message between nodes.
+const LONG_RECORD_ENTRIES_MAX: usize = 1_000_000;
 /// About the memory that keeping a synopsis takes besides its bytes.
 const SYNOPSIS_OVERHEAD_BYTES: usize = 56;
 
@@ -113,7 +115,7 @@ impl BlockIndex {
         piece: RecordIndex,
     ) -> Result<usize, Malformed> {
         let RecordIndex { entries, errors, ended, examples, synopsis } = piece;
-        if whole.entries.len() + entries.len() > RECORD_ENTRIES_MAX {
+        if whole.entries.len() + entries.len() > LONG_RECORD_ENTRIES_MAX {
             return Err(Malformed::RecordTooDense);
         }
         // The links of all pieces come after all their spans.

@@ -13,6 +13,8 @@ use crate::line::{Digest, TraceId, digest};
 const UNUSUAL_RUNS_MAX: usize = 128 * 1024;
 /// So is one with more spans than this.
 const SPANS_MAX: usize = 300_000;
+/// A record of over [`SPAN_BYTES_MAX`] may have this many.
+const LONG_RECORD_SPANS_MAX: usize = 1_000_000;
 /// A span that is larger with its resource and scope has its values cut. Its record is malformed if its name alone takes half of this.
 pub const SPAN_BYTES_MAX: usize = 16 * 1024 * 1024;
 
@@ -51,7 +53,8 @@ fn spans(record: &[u8], split: Split) -> Option<Vec<(&[u8], Digest, bool)>> {
         }
     }
     let unusual_runs: usize = messages.iter().map(|(_, _, runs, _)| runs).sum();
-    let fits = messages.len() <= SPANS_MAX;
+    let fits = messages.len()
+        <= if record.len() > SPAN_BYTES_MAX { LONG_RECORD_SPANS_MAX } else { SPANS_MAX };
     let spans = messages
         .into_iter()
         .map(|(span, context, _, around)| (span, context, span.len() + around > SPAN_BYTES_MAX));

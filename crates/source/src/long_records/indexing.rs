@@ -17,6 +17,9 @@ use crate::cached_block::CachedBlock;
 use crate::indexer::Tools;
 use crate::source::{Source, SourceError, open_one};
 
+/// The most error spans of a new long record. The list of more would not fit a message between nodes.
+pub const ERRORS_MAX: usize = 300_000;
+
 /// What lies at the start of an interval where a long record seems to begin.
 pub enum Found {
     Record(Box<CachedBlock>),
@@ -48,11 +51,12 @@ pub fn may_be_one(block: &Block) -> bool {
     (positions, skipped_records) == (1, 0) && spans > 0 && bytes > RECORD_BYTES_MAX as u64
 }
 
-/// Makes a block of the long record with which `interval` begins.
+/// Makes a block of the long record with which `interval` begins, unless that has over `errors_max` error spans.
 pub async fn index(
     source: &dyn Source,
     interval: Interval,
     tools: &Tools<'_>,
+    errors_max: usize,
 ) -> Result<Found, SourceError> {
     let (format, _giant) = (tools.format, tools.giant_lock.lock().await);
     tools.open_records.lock().unwrap().shrink();
@@ -94,8 +98,10 @@ pub async fn index(
         );
         let indexed = indexed.map(|it| if piece.is_shortened() { it.shortened() } else { it });
         match indexed.and_then(|it| index.add_piece(&mut whole, it)) {
-            Ok(first_span) => record.pieces.push((first_span, piece)),
-            Err(_) => return Ok(Found::Indivisible),
+            Ok(first_span) if whole.error_count() <= errors_max => {
+                record.pieces.push((first_span, piece))
+            }
+            _ => return Ok(Found::Indivisible),
         }
         tokio::task::yield_now().await;
     }

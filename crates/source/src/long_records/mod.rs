@@ -11,7 +11,7 @@
 //! 2. **The pieces depend only on the record's bytes**, so any collector finds the same ones.
 //! 3. **A piece that is too long by itself has its longest [values cut](etg_otlp::ValueLimits)**, and the traces in it are marked.
 //! 4. **A record that cannot be divided is skipped as too long**, which marks the traces near it. That is one with a name or a key of
-//!    megabytes, with more spans than any record may have, or of over 1 GiB.
+//!    megabytes, with over a million spans or 300,000 errors, or of over 1 GiB.
 
 pub mod indexing;
 mod json;
