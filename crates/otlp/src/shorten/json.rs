@@ -2,7 +2,7 @@
 
 use std::io::{self, BufRead};
 
-use super::{BYTES_MAX, ValueLimits, end_cut_text, ensure, peek, take};
+use super::limits::{BYTES_MAX, ValueLimits, end_cut_text, ensure, peek, take};
 
 /// The most objects and lists around a value. No request with more can be indexed.
 const DEPTH_MAX: usize = 100;

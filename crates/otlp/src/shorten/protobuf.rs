@@ -6,7 +6,7 @@ use etg_span::otlp::Level;
 use etg_span::otlp::protobuf::read_varint;
 use prost::encoding::encode_varint;
 
-use super::{BYTES_MAX, ValueLimits, end_cut_text, ensure, take};
+use super::limits::{BYTES_MAX, ValueLimits, end_cut_text, ensure, take};
 use crate::schema::{DEPTH_MAX, Kind, Message, REQUEST};
 
 pub fn shorten(input: Take<impl BufRead>, limits: ValueLimits) -> io::Result<Vec<u8>> {

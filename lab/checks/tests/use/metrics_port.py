@@ -1,6 +1,6 @@
-"""A collector and an assembler start without `--metrics`, and then a receiver with the port that haproxy.cfg checks. It must be ready there.
+"""A collector and an assembler start without `--metrics`, and then a receiver with the port that haproxy.cfg checks.
 
-In the control the receiver starts first.
+It must answer there. In the control the receiver starts first.
 """
 
 import atexit
@@ -11,9 +11,10 @@ import urllib.request
 from files import CONTROL, STORE, etg
 from harness import ETG, until, verdict
 
+LISTS = ["--collectors", "127.0.0.1:7400", "--assemblers", "127.0.0.1:7401"]
 ROLES = [
     ["collector", "--listen", "127.0.0.1:7400", "--no-tls"],
-    ["assembler", "--listen", "127.0.0.1:7401", "--no-tls", "--id", "0", "--collectors", "127.0.0.1:7400", "--assemblers", "127.0.0.1:7401"],
+    ["assembler", "--listen", "127.0.0.1:7401", "--no-tls", "--id", "0", *LISTS],
     ["receiver", "--id", "0", "--listen-otlp", "127.0.0.1:4317", "--metrics", "0.0.0.0:7480"],
 ]
 
