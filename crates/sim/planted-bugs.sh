@@ -204,8 +204,12 @@ plant lag-falls-without-evidence the_lag_of_copies_is_remembered \
     'are_all_seen && (has_arrived || cannot_lag)' 'has_arrived || cannot_lag'
 
 file=leader/src/copies.rs
+plant rounds-of-a-copy-are-forgotten traces_stay_whole_when_only_a_copy_is_left_that_is_made_in_long_rounds \
+    'standstills.round()' 'None'
+
+file=leader/src/standstills.rs
 plant broken-copy-is-awaited a_copy_that_stands_still \
-    'since.elapsed() >= STANDSTILL_MAX' 'false'
+    'behind_from.elapsed() >= STANDSTILL_MAX' 'false'
 
 file=leader/src/event_loop.rs
 plant adopt-only-the-latest 'assembler_dies_at_each_step planner_dies_at_each_step' \

@@ -71,7 +71,7 @@ impl fmt::Display for Doubt {
             Self::HoldExpired => "the hold ran out while spans of it were still expected",
             Self::BeganBeforeLookback => "it began before the lookback",
             Self::NearGap => "it lies near a gap in the streams, and may lack spans",
-            Self::UndecodableSpan => "one of its spans could not be decoded, and was left out",
+            Self::UndecodableSpan => "one of its spans could not be decoded or was too long, and was left out or cut short",
             Self::TooLargeToHold => "it is too large to be held until it is over",
             Self::ReceiverOutage => "a receiver was unavailable, so senders may have dropped spans",
             Self::LookbackShortened => {

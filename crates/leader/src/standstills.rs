@@ -29,8 +29,11 @@ impl Standstills {
         {
             self.last_long = Some((Instant::now(), since.elapsed().min(ROUND_MAX)));
         }
-        length < longest
-            && self.current.get_or_insert((length, Instant::now())).1.elapsed() >= STANDSTILL_MAX
+        if length >= longest {
+            return false;
+        }
+        let (_, behind_from) = *self.current.get_or_insert((length, Instant::now()));
+        behind_from.elapsed() >= STANDSTILL_MAX
     }
 
     /// How long its rounds are, unless the next is long overdue.
