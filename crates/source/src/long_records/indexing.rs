@@ -124,11 +124,8 @@ pub async fn index(
         counts: index.counts(),
         digest: index.digest(),
     };
-    let long_record = Some(record);
-    Ok(Found::Record(Box::new(CachedBlock {
-        long_record,
-        ..CachedBlock::new(block, index, Vec::new())
-    })))
+    let cached = CachedBlock::new(block, index, Vec::new());
+    Ok(Found::Record(Box::new(CachedBlock { long_record: Some(record), ..cached })))
 }
 
 /// The cursor that lies so many `bytes` into an `interval` of a file.
