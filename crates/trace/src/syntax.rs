@@ -3,7 +3,7 @@
 
 use std::str::FromStr;
 
-use chrono::{DateTime, NaiveDateTime};
+use chrono::{DateTime, NaiveDate, NaiveDateTime, NaiveTime};
 use etg_conventions::Value;
 use etg_span::TraceId;
 
@@ -300,10 +300,15 @@ pub fn parse_duration_nanos(text: &str) -> Result<u64, CriteriaError> {
     nanos.ok_or("write a duration such as 250ms or 1.5s".into())
 }
 
-/// A time in RFC 3339. Without an offset it is in UTC.
+/// A time in RFC 3339, which may lack its seconds or its time of day. Without an offset it is in UTC.
 pub fn parse_time_nanos(text: &str) -> Result<u64, CriteriaError> {
-    let naive = || text.replace(' ', "T").parse::<NaiveDateTime>().ok().map(|it| it.and_utc());
-    let time = DateTime::parse_from_rfc3339(text).ok().map(|it| it.to_utc()).or_else(naive);
+    let text = text.to_ascii_uppercase().replace(' ', "T");
+    let zoned = |format| DateTime::parse_from_str(&text, format).ok().map(|it| it.to_utc());
+    let naive = |format| NaiveDateTime::parse_from_str(&text, format).ok().map(|it| it.and_utc());
+    let midnight = || Some(text.parse::<NaiveDate>().ok()?.and_time(NaiveTime::MIN).and_utc());
+    let time = (["%FT%T%.f%#z", "%FT%R%#z"].into_iter().find_map(zoned))
+        .or_else(|| ["%FT%T%.f", "%FT%R"].into_iter().find_map(naive))
+        .or_else(midnight);
     let nanos = time.and_then(|it| it.timestamp_nanos_opt()?.try_into().ok());
     nanos.ok_or("write a time such as 2026-06-01T10:00:00Z or 2026-06-01T12:00:00+02:00".into())
 }
@@ -368,6 +373,14 @@ mod tests {
         }
         for text in ["1970-01-01T02:00:01+02:00", "1970-01-01T00:00:01Z", "1970-01-01 00:00:01"] {
             assert_eq!(parse_time_nanos(text), Ok(1_000_000_000), "{text}");
+        }
+    }
+
+    #[test]
+    fn a_time_may_lack_its_seconds_or_its_time_of_day() {
+        let times = "1970-01-02,1970-01-02T00:00,1970-01-02T00:00Z,1970-01-02T02:00+02:00,1970-01-01T23:00:00-0100";
+        for text in times.split(',') {
+            assert_eq!(parse_time_nanos(text), Ok(86_400_000_000_000), "{text}");
         }
     }
 }
