@@ -149,4 +149,6 @@ was doing other work too. Every answer was right.
 - [12M spans a second](twelve-million.md): the target on many machines.
 - [The caps](caps.md): every limit between a request and the output, and what happens beyond it.
 - [Incidents as facts](incidents-as-facts.md): why an incident is stored, and what ends it.
+- [Traces that lack spans, and the alerts](provisional-traces.md): why delayed spans fired alerts, and which held traces count.
+- [Counting slow traces by profile](slow-profiles.md): exact figures for each cause of slowness, without knowing what is usual.
 - [Heard stretches](heard-stretches.md): which times count as evidence of calm.

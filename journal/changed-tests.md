@@ -602,6 +602,11 @@ In "Find each incident, name its cause, and search by text". These demanded answ
 | `reads_each_kind_of_word` demanded that `a b` is refused | Two words are now text. `what_cannot_be_searched_for_is_refused` has 14 refusals |
 | The three tests of `surge.rs` | They are in `diagnosis/src/incident.rs`, in seconds instead of slots of 10 s, with the same rates and as many random groups. A steady group's first slot lasts 9 s, as a rise after 10 s of calm is an incident. The rare group has its 3 traces as before |
 
+## Further demands on the page's tests
+
+No demand was removed. Three tests of `program` gained one: `the_index_keeps_to_its_size_…` that version 3 of Jaeger's API says so, `a_trace_whose_part_is_given_up_…` that its calls go, for which its traces have a second span, and
+`each_incident_has_a_key_of_its_own_…` that an alert expires. The scenarios of `follow::incident_tests` can hold spans up and change the reach. The existing ones do neither, and draw the same numbers.
+
 ## Which draw waits too long on a slow bucket
 
 `faults_on_a_slow_bucket_with_other_latencies` is unchanged, and still fails in one of its 32 draws ([bug 70](bugs/70-takeover-on-a-slow-bucket.md)). Larger messages and repeated requests shift the draws. So that one is now

@@ -1,6 +1,6 @@
 # NM1. A sampled trace that fails and is held is listed twice
 
-**Status:** open
+**Status:** fixed
 
 **Found by** an independent check of the page and the operator's tools.
 
@@ -8,6 +8,9 @@
 
 **Cause.** `query/src/index/build/chunk.rs` lets only an output trace supersede a sampled one, and no snapshot.
 
-**Fix.** None has been tried.
+**Fix.** A snapshot takes the sampled row off the lists too. It does not say whether its trace was sampled, so each is looked up, but only in the newest segments.
+While the sampled traces are behind, a search also looks each of them up among the error traces that their family has not seen.
 
-**Tests.** The case NM1, which is an expected failure.
+**Tests.** `a_sampled_trace_that_fails_and_is_held_is_listed_and_counted_once`, and the case NM1.
+
+**What remains.** While the sampled traces are behind, which the page says, their plot still has such a trace.

@@ -1,6 +1,6 @@
 # NM2. A longer reach resolves alerts while the failures go on
 
-**Status:** open
+**Status:** fixed
 
 **Found by** an independent check of the page and the operator's tools.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `heard_until` in `query/src/liveness.rs` counts the output's pause as calm.
 
-**Fix.** None has been tried.
+**Fix.** Each change of the settings counts as a fault for one reach. Every plan has the time of that change, so a server that restarts meanwhile knows it too. Remembering the earlier reach in the server was rejected for that reason.
 
-**Tests.** The case NM2, which is an expected failure.
+**Cost.** Any change can put off a resolution by a reach and 30 s.
+
+**Tests.** `the_pause_after_a_longer_reach_resolves_no_alert` in `etg-query`, and the case NM2.

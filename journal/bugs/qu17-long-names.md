@@ -14,4 +14,5 @@
 
 **Tests.** In `cargo test -p etg --test program`: `query::caps::jaegers_api`.
 
-**What remains.** A list of names ends after 20,000, or after 8 MiB, without saying so.
+**Replies that are cut.** A list of names ends after 20,000, or after 8 MiB, and says so. In version 3, an empty reply and summaries said nothing of an index that had reached its size. They now have the header `Etg-Incomplete`,
+since a client that decodes strictly would refuse a further field. The test is `the_index_keeps_to_its_size_and_has_the_newest_traces`.

@@ -14,4 +14,4 @@
 
 **Tests.** In `cargo test -p etg --test program`: `query::late::a_call_counts_once`, `query::late::the_calls_of`.
 
-**What remains.** The calls of a part that was given up still count until its window expires.
+**Parts that were given up** kept their calls until their window expired. Segments now have the calls of each part, and those are subtracted too. The test is `a_trace_whose_part_is_given_up_leaves_the_lists_and_the_counts`.

@@ -14,7 +14,7 @@
 
 **Tests.** In `cargo test -p etg --test program`: `query::late::a_late_span_without_its_parent`.
 
-**What remains.** A trace that is too large to be loaded whole keeps the state that it was output with.
+**A trace that is too large to load** stayed "Complete" beside a late orphan. Marking every such trace with late spans as `too_large_to_hold` was written and dropped: it gives whole jobs a mark with a false reason,
+which `etg cat` does not have. Now the IDs of all its spans are read, without keeping the spans. That costs a reading of its late records at each merge. The test is `a_late_orphan_that_is_not_loaded_leaves_no_trace_complete`.
 
-**Tried for a trace that is too large to load.** It stays "Complete" beside a late orphan, which `a_late_orphan_that_is_not_loaded_leaves_no_trace_complete` shows as a known failure. Marking every such trace with late spans as `too_large_to_hold`
-was written and dropped: it gives whole jobs a mark with a false reason, which `etg cat` does not have. A fix must read the IDs of all spans without keeping the spans.
+**What remains.** That finds only missing parents, and only up to a span for each 200 bytes of `--memory`.

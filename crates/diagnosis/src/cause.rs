@@ -49,6 +49,9 @@ const UNREACHED: [(&str, &[&str]); 7] = [
     ("cancelled", &["context canceled", "operation was aborted"]),
     ("TLS failure", &["certificate", "sslhandshake", "sslerror", "tls: "]),
 ];
+/// The causes among those that mean a broken setup at any steady rate. A busy system always has some of the others.
+pub(crate) const NEVER_USUAL: [&str; 4] =
+    ["connection refused", "name not resolved", "no route", "TLS failure"];
 /// Types that a language gives to any error.
 const BLANK_TYPES: [&str; 6] =
     ["errorString", "wrapError", "joinError", "Error", "Exception", "_OTHER"];

@@ -19,7 +19,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::incident::{Finding, PAUSE_SECONDS_MAX, find, traces_within};
+use crate::incident::{CALM_SECONDS_MIN, Finding, PAUSE_SECONDS_MAX, find, traces_within};
 use crate::{Bin, Hearing, Incident};
 
 /// An incident that is over is settled once it has been silent for this long.
@@ -35,6 +35,8 @@ const REFUTING_SECONDS: i64 = 600;
 const RAGGED_SECONDS: i64 = 60;
 /// Stands in for the calm before an incident of which only a notice is left.
 const ADOPTED_CALM_SECONDS: f64 = 600.0;
+/// Against this much calm, a steady rate becomes an incident from one trace a second on. Two a second take about 20 s.
+const PRESUMED_CALM_SECONDS: i64 = 20;
 
 /// What the index has of one group.
 #[derive(Clone, Debug, Default)]
@@ -43,6 +45,8 @@ pub struct History<'a> {
     pub bins: &'a [Bin],
     /// The bins have every failure from this second on.
     pub watched_from: i64,
+    /// Whether the group is taken not to have failed just before that second. Otherwise, what fails from the start is usual.
+    pub presumes_calm: bool,
     /// The second at which they end, if someone looks at the past.
     pub as_of: Option<i64>,
     /// The seconds from the group's oldest trace to the end of its newest.
@@ -266,9 +270,12 @@ pub(crate) fn follow(
     };
     let findings = Vec::from_iter(known.iter().map(|it| it.finding));
     let mut courses = Vec::<Course>::new();
-    for finding in
-        find(history.bins, history.watched_from, &findings, remembered_rate, &interrupted_until)
+    let calm_from = history.watched_from - PRESUMED_CALM_SECONDS * i64::from(history.presumes_calm);
+    for mut finding in find(history.bins, calm_from, &findings, remembered_rate, &interrupted_until)
     {
+        let seen_calm_seconds = (finding.incident.start_second - history.watched_from) as f64;
+        finding.incident.is_usual_unknown |=
+            history.presumes_calm && seen_calm_seconds < CALM_SECONDS_MIN;
         let mut course = next(&finding);
         course.is_new &= courses.is_empty();
         courses.push(course);

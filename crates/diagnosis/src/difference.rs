@@ -20,6 +20,8 @@ const GAP_MIN: f64 = 0.25;
 /// A value that is rarer in both samples together could never reach the level, and does not count as a test.
 const OCCURRENCES_MIN: usize = 3;
 const SHOWN_MAX: usize = 4;
+/// A smaller sample does not show how common a value is.
+const SAMPLE_MIN: usize = 10;
 /// Among values that pick the same traces, those whose keys have these words come first.
 const PREFERRED: [&str; 4] = ["version", "tenant", "host", "pod"];
 
@@ -35,9 +37,12 @@ pub struct Difference {
     pub others: (usize, usize),
 }
 
+fn share((some, all): (usize, usize)) -> f64 {
+    some as f64 / all as f64
+}
+
 impl Difference {
     fn gap(&self) -> f64 {
-        let share = |(some, all): (usize, usize)| some as f64 / all as f64;
         share(self.these) - share(self.others)
     }
 
@@ -49,6 +54,31 @@ impl Difference {
     pub fn is_usual_in(&self, sample: &[Features]) -> bool {
         let others = (sample.iter().filter(|it| self.is_in(it)).count(), sample.len());
         others.0 >= OCCURRENCES_MIN && Self { others, ..self.clone() }.gap() < GAP_MIN
+    }
+
+    /// Whether the value is common in the group only because other failures [came first](crate::Passage) and took the requests
+    /// that lack it. Each of the `earlier` samples is of one such group, from a time in which this group had so many `traces`.
+    /// The `concurrent` sample is of other traces from that time, and the `healthy` one of the baseline.
+    pub fn is_left_by(
+        &self,
+        earlier: &[Vec<Features>],
+        traces: usize,
+        [concurrent, healthy]: [&[Features]; 2],
+    ) -> bool {
+        let tally =
+            |sample: &[Features]| (sample.iter().filter(|it| self.is_in(it)).count(), sample.len());
+        // The requests that did reach the site have been through the same selection, so a difference to those is a true one.
+        let at_site = Vec::from_iter(concurrent.iter().filter(|it| it.is_at_site).cloned());
+        if at_site.len() >= SAMPLE_MIN && share(self.these) - share(tally(&at_site)) >= GAP_MIN {
+            return false;
+        }
+        // The others may be the very failures that came first, so healthy requests say more of how common the value is.
+        let others = if healthy.len() >= SAMPLE_MIN { tally(healthy) } else { self.others };
+        let selects = |it: &(usize, usize)| share(*it) + GAP_MIN / 2.0 <= share(others);
+        let own = ((share(self.these) * traces as f64).round() as usize, traces);
+        let taken = earlier.iter().map(|it| tally(it)).filter(selects);
+        let these = taken.fold(own, |sum, it| (sum.0 + it.0, sum.1 + it.1));
+        these != own && share(these) - share(others) < GAP_MIN
     }
 }
 

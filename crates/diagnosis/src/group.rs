@@ -3,12 +3,14 @@
 use std::fmt;
 
 use etg_conventions::Key;
-use etg_trace::{Pattern, Trace, without_ids};
+use etg_trace::{Pattern, Span, Trace, without_ids};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::cause::{Cause, is_call, peer};
+use crate::cause::{Cause, NEVER_USUAL, is_call, peer};
 use crate::text::truncated;
+
+const ALL_SERVICES: &str = "(all services)";
 
 /// Why a trace is in the store.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,7 +46,7 @@ pub struct Group {
     pub peer: String,
     /// The type of its exception, its status, or why it could not reach its peer.
     pub cause: String,
-    /// That of its traces. Each class without errors is a single group.
+    /// That of its traces. Each class without errors is a single group, though slow traces have [subgroups](Self::is_slow_subgroup).
     #[serde(default)]
     pub class: Class,
     /// The policy that drops its traces.
@@ -55,8 +57,12 @@ pub struct Group {
 impl Group {
     /// The group of `trace`.
     pub fn of(trace: &Trace) -> Self {
-        let (origin, cause) = (trace.origin(), Cause::of(trace.origin()));
-        let peer = peer_at(trace, trace.origin_index());
+        Self::of_span(trace.origin(), || trace.callee(trace.origin_index()).map(|it| &*it.service))
+    }
+
+    /// The group of a failure that began in `origin`. `callee` gives the service that has answered that span.
+    pub(crate) fn of_span<'a>(origin: &Span, callee: impl FnOnce() -> Option<&'a str>) -> Self {
+        let (cause, peer) = (Cause::of(origin), peer_of(origin, callee));
         let is_method = origin
             .attribute(Key::HttpMethod)
             .is_some_and(|method| origin.operation.trim_start_matches("HTTP ") == method);
@@ -75,7 +81,22 @@ impl Group {
     /// The one group of all traces of a `class` without errors.
     pub fn of_class(class: Class) -> Self {
         let cause = if class == Class::Slow { "slow" } else { "sampled" };
-        Self { service: "(all services)".into(), cause: cause.into(), class, ..Self::default() }
+        Self { service: ALL_SERVICES.into(), cause: cause.into(), class, ..Self::default() }
+    }
+
+    /// Whether it stands for only some of the slow traces: those of one [profile](crate::profile_of), or of one [site](crate::Site).
+    pub fn is_slow_subgroup(&self) -> bool {
+        self.class == Class::Slow && self.service != ALL_SERVICES
+    }
+
+    /// Whether its calls do not get to their peer at all. A declined card or a timeout may be usual at any rate, but that is not.
+    pub fn is_never_usual(&self) -> bool {
+        self.class == Class::Error && !self.peer.is_empty() && NEVER_USUAL.contains(&&*self.cause)
+    }
+
+    /// The ID by which users know it, in links, labels and `--mute`. All slow traces share one.
+    pub fn public_id(&self) -> i64 {
+        if self.is_slow_subgroup() { Self::of_class(Class::Slow).id() } else { self.id() }
     }
 
     /// The group of the same failures if `policy` drops them.
@@ -95,6 +116,7 @@ impl Group {
         let hash = match self.class {
             Class::Error => of_names,
             Class::Dropped => hash(of_names, &self.dropped_by),
+            Class::Slow if self.is_slow_subgroup() => hash(of_names, "slow"),
             Class::Slow | Class::Sampled => hash(self.class as u64, ""),
         };
         (hash >> 12) as i64
@@ -108,11 +130,12 @@ impl Group {
         services.iter().any(|it| names.iter().any(|name| !name.is_empty() && it.matches(name)))
     }
 
-    /// Whether one of `patterns` matches its ID or its title.
+    /// Whether one of `patterns` matches its ID or its title, or those of a group that it is a part of.
     pub fn is_named_by(&self, patterns: &[Pattern]) -> bool {
         patterns
             .iter()
             .any(|it| it.matches(&self.id().to_string()) || it.matches(&self.to_string()))
+            || self.is_slow_subgroup() && Self::of_class(Class::Slow).is_named_by(patterns)
     }
 }
 
@@ -134,8 +157,10 @@ impl fmt::Display for Group {
 
 /// The peer of the span with this index, or nothing if it is no call.
 pub(crate) fn peer_at(trace: &Trace, index: usize) -> String {
-    let span = &trace.spans()[index];
-    let callee = || trace.callee(index).map(|it| &*it.service);
+    peer_of(&trace.spans()[index], || trace.callee(index).map(|it| &*it.service))
+}
+
+fn peer_of<'a>(span: &Span, callee: impl FnOnce() -> Option<&'a str>) -> String {
     is_call(span).then(|| peer(span, callee)).flatten().unwrap_or_default()
 }
 

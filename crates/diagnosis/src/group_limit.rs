@@ -45,7 +45,7 @@ impl GroupLimit {
 
     /// The `group` itself, or a wider one if its service has too many.
     pub fn admit(&mut self, mut group: Group) -> Group {
-        if group.class.has_failed() && !self.has_room_for(&group) {
+        if (group.class.has_failed() || group.is_slow_subgroup()) && !self.has_room_for(&group) {
             group.operation = OTHER_OPERATIONS.into();
             if !self.has_room_for(&group) {
                 (group.peer, group.cause, group.dropped_by) = Default::default();

@@ -25,7 +25,7 @@ const SIZES_MIN: [(f64, i64); 2] = [(5.0, 3), (20.0, 1)];
 /// SDKs export every 5 s, each at its own moment, so a shorter pause says nothing.
 pub(crate) const PAUSE_SECONDS_MAX: i64 = 10;
 /// Without so much calm time before it, a rate cannot be called unusual.
-const CALM_SECONDS_MIN: f64 = 10.0;
+pub(crate) const CALM_SECONDS_MIN: f64 = 10.0;
 /// The rate must also be unusual for this much of the latest calm time, so that the morning's rise in traffic is none.
 const RECENT_CALM_SECONDS: f64 = 3_600.0;
 /// For the same reason, the evidence must come within this time.
@@ -65,12 +65,39 @@ pub struct Incident {
     pub usual_rate: f64,
     /// Whether nothing shows yet that it is over.
     pub is_ongoing: bool,
+    /// Whether it began with the store, so that its usual rate is only [presumed](crate::History::presumes_calm).
+    #[serde(default)]
+    pub is_usual_unknown: bool,
 }
 
 impl Incident {
     /// From its start to its end so far.
     pub fn seconds(&self) -> Range<i64> {
         self.start_second..self.end_second
+    }
+
+    /// Whether the two have a second in common, or adjoin.
+    pub fn overlaps(&self, other: &Self) -> bool {
+        self.start_second <= other.end_second && other.start_second <= self.end_second
+    }
+
+    /// How many more traces it has than the usual rate explains.
+    pub(crate) fn excess(&self) -> u64 {
+        let usual = self.usual_rate * (self.end_second - self.start_second) as f64;
+        self.traces.saturating_sub(usual as u64)
+    }
+
+    /// The two as one incident, if they are of different traces.
+    #[must_use]
+    pub fn and(self, other: Self) -> Self {
+        Self {
+            start_second: self.start_second.min(other.start_second),
+            end_second: self.end_second.max(other.end_second),
+            traces: self.traces + other.traces,
+            usual_rate: self.usual_rate + other.usual_rate,
+            is_ongoing: self.is_ongoing || other.is_ongoing,
+            is_usual_unknown: self.is_usual_unknown || other.is_usual_unknown,
+        }
     }
 
     /// Traces a second.
@@ -245,6 +272,7 @@ impl Scan<'_> {
                 traces: self.inside(first, last).traces as u64,
                 usual_rate: calm.rate(),
                 is_ongoing: true,
+                is_usual_unknown: false,
             };
             self.calm.truncate(first);
             self.add(Finding { incident, calm_seconds: calm.seconds }, limit);

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::usual::Usual;
-use crate::{Course, FaultTimes, Group, History, Incident, course};
+use crate::{Class, Course, FaultTimes, Group, History, Incident, course};
 
 /// The incidents that have been found, which outlast the counts. It is stored, so new fields need defaults.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -71,19 +71,27 @@ impl KnownIncidents {
 
     /// Whether some incident of `group` overlaps this one.
     pub fn has(&self, group: &Group, incident: &Incident) -> bool {
-        let mut incidents = self.of(group.id()).iter().map(Course::incident);
-        incidents.any(|it| {
-            it.start_second <= incident.end_second && incident.start_second <= it.end_second
-        })
+        self.of(group.id()).iter().any(|it| it.incident().overlaps(incident))
     }
 
     /// Takes in an `incident` for which an alert is firing, unless it is known.
     pub fn adopt(&mut self, group: &Group, incident: Incident, is_new: bool) {
         if !self.has(group, &incident) {
-            let entry = self.groups.entry(group.id());
-            let (_, courses) = entry.or_insert_with(|| (group.clone(), Vec::new()));
-            courses.push(Course::adopted(incident, is_new, self.looked_at));
-            courses.sort_by_key(|it| it.incident().start_second);
+            self.insert(group, Course::adopted(incident, is_new, self.looked_at));
         }
+    }
+
+    pub(crate) fn insert(&mut self, group: &Group, course: Course) {
+        let entry = self.groups.entry(group.id());
+        let (_, courses) = entry.or_insert_with(|| (group.clone(), Vec::new()));
+        courses.push(course);
+        courses.sort_by_key(|it| it.incident().start_second);
+    }
+
+    /// The same look, with only the incidents of the other classes.
+    pub(crate) fn without(&self, class: Class) -> Self {
+        let others = self.groups.iter().filter(|it| it.1.0.class != class);
+        let groups = others.map(|(&id, it)| (id, it.clone())).collect();
+        Self { now: self.now, looked_at: self.looked_at, groups, ..Self::default() }
     }
 }

@@ -16,7 +16,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::course::SETTLING_SECONDS;
-use crate::{Class, Course, Difference, Group, Incident, KnownIncidents};
+use crate::{Blame, Blames, Class, Course, Difference, Group, Incident, KnownIncidents};
 
 /// Traces may be output this long after they failed, and still reveal an incident.
 const DELAY_SECONDS_MAX: i64 = 900;
@@ -43,13 +43,26 @@ pub struct Notice {
     /// Whether webhooks know it under a key of its own. Earlier releases told of all incidents under one.
     #[serde(default)]
     pub has_own_key: bool,
+    /// The second on the wall clock at which it was repeated, if it only [renews](Ledger::renew) an alert.
+    #[serde(default)]
+    pub renewed_at: Option<i64>,
 }
 
 impl Notice {
     /// One that gives nothing but the figures.
     pub fn new(group: Group, incident: Incident) -> Self {
-        let (is_new, reason, differences, example, site) = Default::default();
-        Self { group, incident, is_new, reason, differences, example, site, has_own_key: true }
+        let (is_new, reason, differences, example, site, renewed_at) = Default::default();
+        Self {
+            group,
+            incident,
+            is_new,
+            reason,
+            differences,
+            example,
+            site,
+            has_own_key: true,
+            renewed_at,
+        }
     }
 
     /// Takes in how its incident has grown, which is among these `courses` of its group.
@@ -68,11 +81,7 @@ impl Notice {
         grown.traces = grown.traces.max(traces);
         let next = (self.incident.traces + 1).next_power_of_two();
         if self.differences.is_empty() && next <= grown.traces.min(DESCRIBED_TRACES_MAX) {
-            let later = describe(&grown)?;
-            // Slow traces may have got another site meanwhile.
-            if later.group == self.group {
-                self.differences = later.differences;
-            }
+            self.differences = describe(&grown)?.differences;
         }
         self.incident = grown;
         Ok(())
@@ -103,8 +112,11 @@ struct Told {
     covered: Option<Vec<Range<i64>>>,
     /// The end of its [`Dwell`], once it is delivered.
     fires_until: Option<i64>,
-    /// For slow traces, the alerts for further sites. They are resolved with it.
+    /// The second on the wall clock at which it was last sent, once [`Ledger::renew`] has seen it.
     #[serde(default)]
+    sent_at: Option<i64>,
+    /// Earlier releases kept the alerts for further sites of slow traces here. See [`Ledger::separate_slow_sites`].
+    #[serde(default, skip_serializing)]
     further: Vec<Notice>,
 }
 
@@ -138,15 +150,10 @@ impl Told {
         if self.is_firing() { self.notice.extend(courses, describe) } else { Ok(()) }
     }
 
-    fn notices(&self) -> impl Iterator<Item = &Notice> {
-        std::iter::once(&self.notice).chain(&self.further)
-    }
-
     fn resolve(&mut self, unsent: &mut Vec<Notice>) {
         if self.is_firing() {
             self.notice.incident.is_ongoing = false;
-            self.further.iter_mut().for_each(|it| it.incident.is_ongoing = false);
-            unsent.extend(self.notices().cloned());
+            unsent.push(self.notice.clone());
         }
     }
 }
@@ -160,6 +167,8 @@ pub struct Ledger {
     heard_from: Option<i64>,
     /// By the ID of the group.
     told: BTreeMap<i64, Told>,
+    #[serde(default)]
+    blames: Blames,
     /// The notices that are due, in order. The caller removes them once they are delivered.
     pub unsent: Vec<Notice>,
 }
@@ -167,7 +176,56 @@ pub struct Ledger {
 impl Ledger {
     /// The incidents that are not resolved.
     pub fn firing(&self) -> impl Iterator<Item = &Notice> {
-        self.told.values().filter(|it| it.is_firing()).flat_map(Told::notices)
+        self.told.values().filter(|it| it.is_firing()).map(|it| &it.notice)
+    }
+
+    /// The same under the groups in which they were found, each with whether that group was new.
+    pub fn firing_as_found(&self) -> impl Iterator<Item = (&Group, Incident, bool)> {
+        self.firing().flat_map(|notice| {
+            let blames = self.blames.behind(&notice.group, &notice.incident);
+            let slow = blames.map(|it| (&it.profile, it.incident, false));
+            let failure = (&notice.group, notice.incident, notice.is_new);
+            slow.chain(notice.group.class.has_failed().then_some(failure))
+        })
+    }
+
+    /// What the alerts of slow traces are named after.
+    pub fn blames(&self) -> &Blames {
+        &self.blames
+    }
+
+    /// Earlier releases kept the alerts of all sites of slow traces in one entry. This gives each site an entry of its own.
+    pub fn separate_slow_sites(&mut self) {
+        let all = Group::of_class(Class::Slow);
+        let is_shared = |it: &Told| it.notice.group != all || !it.further.is_empty();
+        let Some(mut shared) = self.told.get(&all.id()).filter(|it| is_shared(it)).cloned() else {
+            return;
+        };
+        self.told.remove(&all.id());
+        let Notice { group: site, incident, .. } = shared.notice.clone();
+        self.blames.0.push(Blame { profile: all, incident, site });
+        for notice in std::mem::take(&mut shared.further).into_iter().chain([shared.notice.clone()])
+        {
+            self.told.insert(notice.group.id(), Told { notice, ..shared.clone() });
+        }
+    }
+
+    /// The `known` incidents as [`Self::update`] takes them, with those of slow traces under the sites that are to blame.
+    /// `find_site` is asked once for each such incident, and is given its group.
+    pub fn blame_sites<E>(
+        &mut self,
+        known: &KnownIncidents,
+        find_site: impl FnMut(&Group, &Incident) -> Result<Group, E>,
+    ) -> Result<KnownIncidents, E> {
+        let (news_from, heard_from) = self.news_bounds(known);
+        // An incident that is not settled keeps its site's alert open, although it is no news.
+        let is_wanted = |it: &Course| is_news(it, news_from, heard_from) || !it.is_settled();
+        self.blames.rename(known, is_wanted, find_site)
+    }
+
+    /// The values of [`Self::news_from`] and [`Self::heard_from`] for this look. If nothing has failed yet, whatever comes is news.
+    fn news_bounds(&self, known: &KnownIncidents) -> (i64, i64) {
+        (self.news_from.or(known.now).unwrap_or(0), self.heard_from.unwrap_or(known.looked_at))
     }
 
     /// Takes in the `known` incidents, once all earlier notices are delivered. `describe` makes the first notice of one.
@@ -179,21 +237,13 @@ impl Ledger {
         is_muted: impl Fn(&Group) -> bool,
         mut describe: impl FnMut(&Group, &Incident) -> Result<Notice, E>,
     ) -> Result<(), E> {
-        // If nothing has failed yet, whatever comes is news.
-        let now = known.now.unwrap_or(0);
-        let news_from = self.news_from.unwrap_or(now);
-        let heard_from = self.heard_from.unwrap_or(known.looked_at);
-        let is_news = |it: &Course| {
-            it.incident().is_ongoing
-                || it.incident().end_second > news_from
-                || it.grown_at > heard_from
-        };
+        let (now, (news_from, heard_from)) = (known.now.unwrap_or(0), self.news_bounds(known));
         if let Some(dwell) = dwell {
             self.note_deliveries(known, dwell);
         }
         for (group, courses) in known.groups().filter(|it| !is_muted(it.0)) {
             let id = group.id();
-            for course in courses.iter().filter(|it| is_news(it)) {
+            for course in courses.iter().filter(|it| is_news(it, news_from, heard_from)) {
                 if !self.told.get(&id).is_some_and(|it| it.covers(course.incident())) {
                     self.tell((group, courses), course, &mut describe)?;
                 }
@@ -220,20 +270,13 @@ impl Ledger {
         Ok(())
     }
 
-    /// While slow traces fire, adds an alert for each of these `sites` that has none.
-    pub fn add_slow_sites(&mut self, sites: impl IntoIterator<Item = Notice>) {
-        let slow = self.told.get_mut(&Group::of_class(Class::Slow).id());
-        let Some(told) = slow.filter(|it| it.is_firing()) else { return };
-        for site in sites.into_iter().filter(|it| it.group != told.notice.group) {
-            match told.further.iter_mut().find(|it| it.group == site.group) {
-                Some(Notice { incident, .. }) => {
-                    incident.end_second = incident.end_second.max(site.incident.end_second);
-                    incident.traces = incident.traces.max(site.incident.traces);
-                }
-                None => {
-                    self.unsent.push(site.clone());
-                    told.further.push(site);
-                }
+    /// Repeats each alert that has fired for `interval` seconds since it was last sent. `now` is the second on the wall clock.
+    pub fn renew(&mut self, now: i64, interval: i64) {
+        for told in self.told.values_mut().filter(|it| it.is_firing()) {
+            // The wall clock may have been set back since.
+            if (now - *told.sent_at.get_or_insert(now)).abs() >= interval {
+                told.sent_at = Some(now);
+                self.unsent.push(Notice { renewed_at: Some(now), ..told.notice.clone() });
             }
         }
     }
@@ -272,10 +315,21 @@ impl Ledger {
         let is_new = course.is_new && incident.start_second == course.incident().start_second;
         let notice = Notice { is_new, ..describe(group, &incident)? };
         self.unsent.push(notice.clone());
-        let told = Told { notice, covered: Some(covered), fires_until: None, further: Vec::new() };
+        let told = Told {
+            notice,
+            covered: Some(covered),
+            fires_until: None,
+            sent_at: None,
+            further: Vec::new(),
+        };
         self.told.insert(group.id(), told);
         Ok(())
     }
+}
+
+fn is_news(course: &Course, news_from: i64, heard_from: i64) -> bool {
+    let Incident { is_ongoing, end_second, .. } = *course.incident();
+    is_ongoing || end_second > news_from || course.grown_at > heard_from
 }
 
 fn covered_by<'a>(told: &'a Told, courses: &'a [Course]) -> impl Iterator<Item = &'a Incident> {
@@ -362,6 +416,52 @@ mod tests {
         {
             assert_eq!(told(&failing, times.iter().copied()), expected, "{times:?}");
         }
+    }
+
+    #[test]
+    fn an_alert_that_goes_on_is_renewed_once_in_each_interval() {
+        let (mut ledger, _) = ledger_after(Ledger::default(), &[(600, 700)], [0, 650], false);
+        (1_000..1_250).for_each(|now| ledger.renew(now, 100));
+        let renewals = Vec::from_iter(ledger.unsent.iter().map(|it| it.renewed_at));
+        assert_eq!(renewals, [None, Some(1_100), Some(1_200)]);
+    }
+
+    #[test]
+    fn the_slow_sites_of_an_earlier_release_go_on_and_then_resolve_one_by_one() {
+        let all = Group::of_class(Class::Slow);
+        let [db, search, profile] =
+            ["db", "search", "db and ads"].map(|it| Group { service: it.into(), ..all.clone() });
+        let incident = |start_second| Incident {
+            start_second,
+            end_second: 100,
+            traces: 50,
+            usual_rate: 0.0,
+            is_ongoing: true,
+            is_usual_unknown: false,
+        };
+        let mut told = serde_json::json!(Notice::new(db.clone(), incident(40)));
+        told["covered"] = serde_json::json!([{"start": 40, "end": 100}]);
+        told["further"] = serde_json::json!([Notice::new(search.clone(), incident(70))]);
+        let stored =
+            serde_json::json!({"news_from": 0, "unsent": [], "told": {all.id().to_string(): told}});
+        let mut ledger: Ledger = serde_json::from_str(&stored.to_string()).unwrap();
+        ledger.separate_slow_sites();
+        let mut told_of = |profiles: &[(&Group, i64)]| {
+            let mut known = KnownIncidents::default();
+            profiles.iter().for_each(|&(group, start)| known.adopt(group, incident(start), false));
+            let site = |it: &Group, _: &Incident| {
+                Ok::<_, ()>(if *it == profile { db.clone() } else { it.clone() })
+            };
+            let known = ledger.blame_sites(&known, site).unwrap();
+            let describe =
+                |group: &Group, it: &Incident| Ok::<_, ()>(Notice::new(group.clone(), *it));
+            ledger.update(&known, None, |_| false, describe).unwrap();
+            Vec::from_iter(
+                ledger.unsent.drain(..).map(|it| (it.group.service, it.incident.is_ongoing)),
+            )
+        };
+        assert_eq!(told_of(&[(&all, 40), (&profile, 41), (&search, 68)]), []);
+        assert_eq!(told_of(&[(&all, 40), (&search, 68)]), [("db".into(), false)]);
     }
 
     #[test]

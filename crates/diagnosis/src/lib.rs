@@ -4,7 +4,7 @@
 //!
 //! - Its [`Group`] says where and how it failed. A group's counts over time give its [`Incident`]s, and a [`Standing`]
 //!   ranks it among the others. [`KnownIncidents`] keeps the [`Course`] of each, and a [`Ledger`] turns those into [`Notice`]s,
-//!   each once. [`Traffic`] knows of how many calls its failures are a share.
+//!   each once. A trace that lacks spans may be [`Provisional`]. [`Traffic`] knows of how many calls its failures are a share.
 //! - Its [`Features`] are the attributes at its origin. [`differences`] finds those that set a group apart.
 //!
 //! Within one trace, [`time_spent`] finds the critical path, and [`UsualTimes`] the span that has made it slow. A [`Pairing`]
@@ -21,6 +21,7 @@
 //!
 //! All text that comes from a span is untrusted input. Code that displays it must escape it.
 
+mod blame;
 mod cause;
 mod course;
 mod difference;
@@ -32,6 +33,8 @@ mod incident;
 mod known;
 mod ledger;
 mod pairing;
+mod passage;
+mod provisional;
 mod reason;
 mod slowness;
 mod standing;
@@ -40,6 +43,7 @@ mod timing;
 mod traffic;
 mod usual;
 
+pub use blame::{Blame, Blames};
 pub use cause::is_about_errors;
 pub use course::{Course, History};
 pub use difference::{Difference, differences};
@@ -51,8 +55,10 @@ pub use incident::{Bin, Incident, incidents};
 pub use known::KnownIncidents;
 pub use ledger::{Dwell, Ledger, Notice};
 pub use pairing::Pairing;
+pub use passage::Passage;
+pub use provisional::{Credence, Provisional, further_failures};
 pub use reason::{common_reasons, reason};
-pub use slowness::{Delay, UsualTimes};
+pub use slowness::{Delay, UsualTimes, profile_of};
 pub use standing::Standing;
 pub use text::truncated;
 pub use timing::{TimeSpent, time_spent};

@@ -4,15 +4,20 @@
 //! long. It is the one whose own time is furthest above its usual. Spans of one [`Site`] count together, so that a hundred
 //! quick queries in place of one are found too.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use etg_trace::Trace;
+use etg_trace::{Trace, without_ids};
 
-use crate::{Site, time_spent};
+use crate::text::truncated;
+use crate::{Class, Group, Site, TimeSpent, time_spent};
 
 /// A site's usual time is the median of so many of the latest traces that have it.
 const SAMPLES_MAX: usize = 63;
 const SITES_MAX: usize = 10_000;
+/// A profile has at most so many sites. Each takes at least the time of the longest, divided by the second number.
+const PROFILE_SITES_MAX: usize = 3;
+const PROFILE_DIVISOR: u64 = 4;
 
 /// How much own time each site takes in a usual trace.
 #[derive(Clone, Debug, Default)]
@@ -53,17 +58,44 @@ impl UsualTimes {
     }
 }
 
+/// The subgroup of the slow traces that spend most of their time at the same sites as `trace`. The module `blame` says what
+/// that is for.
+pub fn profile_of(trace: &Trace) -> Group {
+    // Finding a span's peer takes long, so only the longest span of each name gets a site.
+    let mut by_name = BTreeMap::<_, SiteTime>::new();
+    for (index, (span, time)) in trace.spans().iter().zip(time_spent(trace)).enumerate() {
+        let name = (&*span.service, without_ids(truncated(&span.operation)));
+        add_span(by_name.entry(name).or_default(), index, &time);
+    }
+    let critical = by_name.into_values().filter_map(|(nanos, longest)| Some((nanos, longest?.1)));
+    let mut heaviest = Vec::from_iter(critical);
+    heaviest.sort_by_key(|it| Reverse(it.0));
+    heaviest.truncate(PROFILE_SITES_MAX);
+    let heavy = heaviest.iter().filter(|it| it.0 >= heaviest[0].0 / PROFILE_DIVISOR);
+    let sites = BTreeSet::from_iter(heavy.map(|it| Site::at(trace, it.1)));
+    let titles = Vec::from_iter(sites.iter().map(|it| it.as_slow_group().to_string()));
+    let service = sites.first().map_or(&*trace.entry().service, Site::service);
+    Group {
+        service: truncated(service).into(),
+        operation: titles.join(", "),
+        ..Group::of_class(Class::Slow)
+    }
+}
+
 /// A site's own time, and the own time and the index of its longest span on the critical path.
 type SiteTime = (u64, Option<(u64, usize)>);
 
 fn by_site(trace: &Trace) -> BTreeMap<Site, SiteTime> {
     let mut sites = BTreeMap::<_, SiteTime>::new();
     for (span, time) in time_spent(trace).into_iter().enumerate() {
-        let (own_nanos, longest) = sites.entry(Site::at(trace, span)).or_default();
-        *own_nanos = own_nanos.saturating_add(time.own_nanos);
-        *longest = (*longest).max((!time.critical.is_empty()).then_some((time.own_nanos, span)));
+        add_span(sites.entry(Site::at(trace, span)).or_default(), span, &time);
     }
     sites
+}
+
+fn add_span((own_nanos, longest): &mut SiteTime, span: usize, time: &TimeSpent) {
+    *own_nanos = own_nanos.saturating_add(time.own_nanos);
+    *longest = (*longest).max((!time.critical.is_empty()).then_some((time.own_nanos, span)));
 }
 
 #[cfg(test)]

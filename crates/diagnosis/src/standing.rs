@@ -8,15 +8,23 @@ use crate::{Bin, Incident};
 const LATEST_SECONDS: i64 = 60;
 /// A trace in an incident that is over counts as this many usual ones.
 const PAST_INCIDENT_WEIGHT: u64 = 10;
+/// Incidents that end within so many seconds of each other are probably one outage, and go by their traces.
+const TOGETHER_SECONDS: i64 = 15;
+/// An incident of fewer seconds than the first number is the latest only for as many seconds as the second.
+const BRIEF_SECONDS: (i64, i64) = (10, 300);
 
 /// Orders groups, least urgent first.
 ///
 /// A group with an ongoing incident comes above all others, by how many more traces than usual it has had in the last
-/// minute. The rest go by their traces. So neither a stray new error nor a brief past surge hides a large failure.
+/// minute. Next come those whose incidents have [ended last](Self::beside). The rest go by their traces. So neither a stray
+/// new error nor a brief past surge hides a large failure.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Standing {
     excess: Option<u64>,
+    is_latest: bool,
     weight: u64,
+    /// The end of its last incident in the period.
+    ended: Option<i64>,
 }
 
 impl Standing {
@@ -36,10 +44,30 @@ impl Standing {
         });
         let surged =
             incidents.iter().map(|it| within(it.start_second.max(period.start)..it.end_second));
+        let is_notable = |it: &&Incident| {
+            it.end_second - it.start_second >= BRIEF_SECONDS.0
+                || period.end - it.end_second <= BRIEF_SECONDS.1
+        };
+        let ends = incidents.iter().filter(is_notable).map(|it| it.end_second);
         Self {
             excess,
+            is_latest: false,
+            ended: ends.filter(|&end| excess.is_none() && end > period.start).max(),
             weight: traces + (PAST_INCIDENT_WEIGHT - 1) * surged.sum::<u64>().min(traces),
         }
+    }
+
+    /// The second at which its last incident has ended, unless one goes on.
+    pub fn ended(self) -> Option<i64> {
+        self.ended
+    }
+
+    /// The standing among groups whose last incident has [ended](Self::ended) at the second `last`.
+    #[must_use]
+    pub fn beside(self, last: Option<i64>) -> Self {
+        let is_latest =
+            self.ended.zip(last).is_some_and(|(own, last)| last - own <= TOGETHER_SECONDS);
+        Self { is_latest, ..self }
     }
 }
 

@@ -12,7 +12,7 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use etg_core::{Failed, Plan, WindowId};
+use etg_core::{Exposure, Failed, Plan, Revision, WindowId};
 use etg_diagnosis::{FaultTimes, Hearing};
 use etg_status::{ClusterInfo, ClusterStatus, Observer, idle_time};
 use etg_stream::LogicalTime;
@@ -108,18 +108,24 @@ fn heard_until(plan: &Plan) -> Option<LogicalTime> {
     }
 }
 
-/// A sender that has been unheard for longer has more likely exited, and keeps no incident open.
-const STUCK_MILLIS_MAX: u64 = 600_000;
+/// A sender that had fallen silent before its receiver failed has probably exited, and keeps incidents open only for this long.
+const CEASED_MILLIS_MAX: u64 = 600_000;
 
 /// When senders may be unable to deliver: in an outage, and from a receiver's failure until those that were stuck there have
 /// caught up. A receiver that has gone is no fault once its senders are heard elsewhere.
+///
+/// A change of the settings counts as a fault too, for one reach. If it has made the reach longer, nothing is output meanwhile.
 pub fn faults_of(plan: &Plan) -> impl Iterator<Item = Range<LogicalTime>> {
     let exposures = plan.table.iter().flat_map(|it| it.exposures.iter());
     let stuck = exposures
         .filter(|it| matches!(it.failed, Some(Failed::Receiver(_) | Failed::FormerReceiver)));
-    let stuck = stuck.map(|it| it.during);
-    let stuck = stuck.map(|it| it.start..it.end.min(it.start.plus(STUCK_MILLIS_MAX)));
-    stuck.chain(plan.outages.failures_and_refusals().cloned())
+    let stuck = stuck.map(|Exposure { during, had_ceased, .. }| match had_ceased {
+        true => during.start..during.end.min(during.start.plus(CEASED_MILLIS_MAX)),
+        false => during,
+    });
+    let Revision { number, time, .. } = plan.revision;
+    let changed = (number > 0).then(|| time..time.plus(reach_millis(plan)));
+    stuck.chain(plan.outages.failures_and_refusals().cloned()).chain(changed)
 }
 
 fn reach_millis(plan: &Plan) -> u64 {
@@ -211,5 +217,33 @@ impl Liveness {
         let idle = stirred_at.map_or(idle, |at| idle.min(until.duration_since(at)));
         let idle_millis = (idle.as_millis() as u64).saturating_sub(passed.1 + GRACE_MILLIS);
         Heard { idle_millis, ..heard.clone() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use etg_core::{Bounds, Exposures, ResourceId, Route, Settings, TablePlan};
+    use etg_stream::StreamId;
+
+    use super::*;
+
+    #[test]
+    fn a_stuck_sender_is_a_fault_for_as_long_as_it_is_awaited_unless_it_has_probably_exited() {
+        let resource: ResourceId = serde_json::from_str("1").unwrap();
+        let ends = [false, true].map(|had_ceased| {
+            let exposure = Exposure {
+                route: Route::of_resource(resource, StreamId(0)),
+                during: LogicalTime(0)..LogicalTime(3_000_000),
+                resource,
+                failed: Some(Failed::Receiver(StreamId(0))),
+                is_lossy: false,
+                had_ceased,
+            };
+            let exposures = Exposures::new(vec![exposure], Vec::new());
+            let mut plan = Plan::empty(WindowId(0), Settings::new(Bounds::lines(0), Vec::new()), 1);
+            plan.table = Some(TablePlan { exposures, ..TablePlan::default() });
+            faults_of(&plan).map(|it| it.end.0).max()
+        });
+        assert_eq!(ends, [Some(3_000_000), Some(CEASED_MILLIS_MAX)]);
     }
 }

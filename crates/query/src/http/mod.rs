@@ -84,6 +84,7 @@ fn router(app: Arc<App>, guard: Guard) -> Router {
         .route("/api/etg/slow", get(page::slow))
         .route("/api/etg/traces/{id}/healthy", get(trace::healthy))
         .route("/api/etg/unanswered-peers", get(page::unanswered_peers))
+        .route("/api/etg/summaries", get(page::summaries))
         .route("/api/etg/traces", get(page::traces))
         .route("/api/etg/traces/{id}", get(trace::trace))
         .route("/api/etg/traces/{id}/download", get(download::download))

@@ -8,31 +8,28 @@ use axum::Json;
 use axum::extract::{Path, State};
 use axum::response::IntoResponse;
 use etg_diagnosis::Class;
-use etg_status::{ClusterStatus, Condition};
+use etg_status::{ClusterStatus, Condition, idle_time};
 use etg_trace::{Criteria, Meaning, Pattern};
 use serde_json::{Value, json};
 
-use crate::api::{ApiError, Pairs, Parameters};
+use crate::api::{ApiError, Pairs, Parameters, trace_id};
 use crate::app::App;
 use crate::index::{Cursor, Pager, Period, Search, View};
 
 const PERIOD_SECONDS_DEFAULT: u32 = 900;
 const LIST_DEFAULT: usize = 100;
 const LIST_MAX: usize = 1_000;
+const SUMMARIES_MAX: usize = 100;
 
 pub async fn status(State(app): State<Arc<App>>) -> Result<Json<Value>, ApiError> {
     // Read the freshness first, so that the count includes every trace that it covers.
     let freshness = app.freshness();
     let has_caught_up = app.has_caught_up();
-    let counts = app
-        .read(|_, reader| {
-            Ok(Some((
-                reader.trace_count(),
-                [Class::Dropped, Class::Slow, Class::Sampled].map(|it| reader.count_of(it)),
-            )))
-        })
-        .await?;
-    let (traces, [dropped, slow, others]) = counts.unwrap_or_default();
+    let counts = app.read(|_, reader| {
+        Ok(Some((reader.trace_count(), reader.count_of(Class::Dropped), reader.sampled_counts()?)))
+    });
+    let counts = counts.await?;
+    let (traces, dropped, [slow, others]) = counts.unwrap_or_default();
     Ok(Json(json!({
         "has_store": counts.is_some(),
         "has_caught_up": has_caught_up,
@@ -52,7 +49,7 @@ pub async fn status(State(app): State<Arc<App>>) -> Result<Json<Value>, ApiError
 /// otherwise only the verdict, the warnings and the totals.
 pub async fn cluster(State(app): State<Arc<App>>, params: Parameters) -> Json<Value> {
     let Some(source) = app.source() else { return Json(json!({})) };
-    let cluster = match params.text("nodes") {
+    let mut cluster = match params.text("nodes") {
         Some(_) => source.observer.status().await,
         None => {
             let mut status = source.liveness.status().await;
@@ -60,16 +57,21 @@ pub async fn cluster(State(app): State<Arc<App>>, params: Parameters) -> Json<Va
             if status.verdict.condition == Condition::Stopped {
                 status = source.observer.status().await;
             }
-            let ClusterStatus { verdict, warnings, counts, .. } = status;
-            ClusterStatus { verdict, warnings, counts, ..ClusterStatus::default() }
+            status
         }
     };
+    let idle_seconds =
+        idle_time(cluster.verdict.condition, &cluster.streams).map(|it| it.as_secs());
+    if params.text("nodes").is_none() {
+        let ClusterStatus { verdict, warnings, counts, .. } = cluster;
+        cluster = ClusterStatus { verdict, warnings, counts, ..ClusterStatus::default() };
+    }
     let tone = match cluster.verdict.condition {
         condition if condition.is_well() => "good",
         condition if condition.is_delay() || condition == Condition::Stopped => "warn",
         _ => "bad",
     };
-    Json(json!({"cluster": cluster, "tone": tone}))
+    Json(json!({"cluster": cluster, "tone": tone, "idle_seconds": idle_seconds}))
 }
 
 pub async fn groups(
@@ -114,8 +116,7 @@ pub async fn slow(
     let services = std::mem::take(&mut view.services);
     let slowness = app.read(move |source, reader| {
         let Some(survey) = reader.survey(&view)? else { return Ok(Default::default()) };
-        let incident = survey.slow.as_ref().and_then(|it| it.surge);
-        reader.slowness(&survey, incident, &services, source.loading(limits))
+        reader.slowness(&survey, &services, source.loading(limits))
     });
     Ok(Json(slowness.await?))
 }
@@ -180,16 +181,40 @@ pub async fn traces(
             || search.classes.is_empty() && group.is_none_or(|id| !reader.has_failed(id));
         let knows_all_moves = source.index.moved_since(since_micros, has_sampled, &mut pager.moved);
         let (traces, next) = pager.page(&search, cursor, limit)?;
-        Ok((traces, next.map(|it| it.to_string()), !(has_watched && knows_all_moves)))
+        let partly_searched = reader.partly_searched(&search)?.into_iter().map(|it| it.id);
+        let partly_searched = partly_searched.filter(|id| traces.iter().all(|it| it.id != *id));
+        let (partly_searched, next) =
+            (Vec::from_iter(partly_searched), next.map(|it| it.to_string()));
+        Ok((traces, next, !(has_watched && knows_all_moves), partly_searched))
     });
-    let (traces, next, may_skip) = found.await?;
+    let (traces, next, may_skip, partly_searched) = found.await?;
     Ok(Json(json!({
         "traces": traces,
         "next": next,
         "may_skip": may_skip,
+        "partly_searched": partly_searched,
         "readings": readings,
         "is_in_period": is_in_period,
     })))
+}
+
+/// The rows that a list has now for the traces with these `ids`, whatever their classes.
+pub async fn summaries(
+    State(app): State<Arc<App>>,
+    params: Parameters,
+) -> Result<impl IntoResponse, ApiError> {
+    let ids = params.all("ids").flat_map(|it| it.split(',')).map(trace_id);
+    let (ids, limits) = (ids.collect::<Result<Vec<_>, _>>()?, app.limits);
+    if ids.len() > SUMMARIES_MAX {
+        return Err(ApiError::bad_request(format!("give at most {SUMMARIES_MAX} IDs")));
+    }
+    let found = app.read(move |source, reader| {
+        let pager = Pager { reader, loading: source.loading(limits), moved: Default::default() };
+        let found =
+            ids.into_iter().filter_map(|id| pager.matching(&Search::default(), id).transpose());
+        found.collect::<anyhow::Result<Vec<_>>>()
+    });
+    Ok(Json(found.await?))
 }
 
 /// The words in `q`, within the seconds from `start` up to `end`. Those do not count if the words give an ID or a time.

@@ -53,9 +53,9 @@ impl IncidentWatch {
     pub async fn adopt(&self, ledger: &Ledger) {
         let mut last_look = self.last_look.lock().await;
         if let Some((known, _)) = &mut *self.known.lock().unwrap() {
-            for it in ledger.firing() {
-                if !known.has(&it.group, &it.incident) {
-                    Arc::make_mut(known).adopt(&it.group, it.incident, it.is_new);
+            for (group, incident, is_new) in ledger.firing_as_found() {
+                if !known.has(group, &incident) {
+                    Arc::make_mut(known).adopt(group, incident, is_new);
                     *last_look = None;
                 }
             }

@@ -144,8 +144,9 @@ impl Snapshot {
             all[start..end].iter().copied()
         });
         let mut counts = counts.into_inner().unwrap();
-        let gone = removed.map(|it| (it.failed / NANOS_PER_SECOND, it.group)).chain(expired);
-        for (second, id) in gone.filter(|it| is_wanted(it.1)) {
+        let removed =
+            removed.flat_map(|it| it.groups().map(|id| (it.failed / NANOS_PER_SECOND, id)));
+        for (second, id) in removed.chain(expired).filter(|it| is_wanted(it.1)) {
             *counts.entry((second / width * width, id)).or_default() -= 1;
         }
         Ok(counts)

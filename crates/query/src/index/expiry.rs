@@ -111,14 +111,15 @@ impl Writer<'_> {
     /// Forgets the first `rows`. Those that their segment counts are `expired`.
     fn drop_rows(&mut self, snapshot: &Snapshot, rows: Range<u64>, expired: &[Removal]) {
         let removed = snapshot.removed(&rows);
-        let mut by_time =
-            Vec::from_iter(expired.iter().map(|it| (it.failed / NANOS_PER_SECOND, it.group)));
+        let counted =
+            |it: &Removal| it.groups().zip(std::iter::repeat(it.failed / NANOS_PER_SECOND));
+        let mut by_time = Vec::from_iter(expired.iter().flat_map(counted).map(|(id, at)| (at, id)));
         by_time.sort_unstable();
         let failed = typical_of_last(expired.iter().map(|it| it.failed));
         self.progress.dropped_until = failed.or(self.progress.dropped_until);
         self.index.update(|snapshot| {
             let listed = expired.iter().filter(|it| removed.binary_search(&it.row).is_err());
-            listed.for_each(|it| snapshot.uncount(it.group));
+            listed.flat_map(Removal::groups).for_each(|it| snapshot.uncount(it));
             snapshot.expired.extend((!by_time.is_empty()).then(|| Arc::from(by_time)));
             (snapshot.first_row, snapshot.progress.dropped_until) =
                 (rows.end, self.progress.dropped_until);

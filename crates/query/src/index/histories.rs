@@ -8,7 +8,9 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use anyhow::Result;
-use etg_diagnosis::{Bin, Class, Course, Group, Hearing, History, KnownIncidents};
+use etg_diagnosis::{
+    Bin, Class, Course, Credence, Group, Hearing, History, KnownIncidents, Provisional,
+};
 use foldhash::{HashMap, HashSet};
 
 use super::period::Frame;
@@ -40,6 +42,11 @@ const EXPORT_MILLIS: i64 = 5_000;
 /// The width of the bins in each of some adjoining times, oldest first.
 type Layout = Vec<(i64, Range<i64>)>;
 
+/// A group, with its ID and its [outline](Histories::outline).
+type Outlined<'a> = (i64, &'a Group, History<'static>);
+/// By the ID under which they are counted.
+type Bins = HashMap<i64, Vec<Bin>>;
+
 /// For bins up to the second `end`, whose ages count from `present` and go up to `oldest_age`.
 fn layout(present: i64, end: i64, oldest_age: i64) -> Layout {
     let tiers = Vec::from_iter(TIERS.into_iter().chain([(HOUR_SECONDS, oldest_age)]).rev());
@@ -53,7 +60,8 @@ fn layout(present: i64, end: i64, oldest_age: i64) -> Layout {
 
 /// An `outline` with its `bins`, which were read `from` this second on.
 fn filled<'a>(outline: &History<'a>, bins: &'a [Bin], from: i64) -> History<'a> {
-    History { bins, watched_from: outline.watched_from.max(from), ..outline.clone() }
+    let presumes_calm = outline.presumes_calm && from <= outline.watched_from;
+    History { bins, watched_from: outline.watched_from.max(from), presumes_calm, ..outline.clone() }
 }
 
 fn family_of(group: &Group) -> Family {
@@ -204,39 +212,106 @@ impl Histories<'_> {
         Ok(())
     }
 
-    /// Each group of the `batch` comes with its ID and its outline.
     fn follow_batch(
         &self,
-        batch: &[(i64, &Group, History)],
+        batch: &[Outlined],
         layout: &Layout,
         exact_from: i64,
         mut visit: impl FnMut(&Group, &History, Vec<Course>),
     ) -> Result<()> {
-        let mut bins = HashMap::from_iter(batch.iter().map(|it| (it.0, Vec::new())));
-        let ids = HashSet::from_iter(bins.keys().copied());
-        for (width, seconds) in layout.iter().cloned() {
-            self.add_bins(&mut bins, &ids, width, seconds)?;
-        }
+        let counted = batch.iter().flat_map(|it| self.counted_for(it.0));
+        let mut bins = self.read_bins(counted.collect(), layout)?;
         let (known, from) = (&self.view.known, layout[0].1.start);
-        let found = batch.iter().map(|it| known.follow(it.0, &filled(&it.2, &bins[&it.0], from)));
-        let found = Vec::from_iter(found);
-        let bounds = batch.iter().zip(&found);
-        let bounds = bounds.map(|(it, found)| (it.0, self.open_bounds(it.0, found, exact_from)));
+        let credences = self.credences(batch, &bins, layout)?;
+        let follow = |(id, _, outline): &Outlined, bins: &Bins| {
+            let own = match credences.get(id) {
+                Some(credence) => credence.apply(&bins[id], |kind| &bins[&kind.id_in(*id)]),
+                None => bins[id].clone(),
+            };
+            let outline = self.held_back(*id, outline, bins);
+            let found = known.follow(*id, &filled(&outline, &own, from));
+            (outline, own, found)
+        };
+        let followed = Vec::from_iter(batch.iter().map(|it| follow(it, &bins)));
+        let bounds = batch.iter().zip(&followed).flat_map(|(&(id, ..), (.., found))| {
+            let bounds = self.open_bounds(id, found, exact_from);
+            let apart = credences.get(&id).map(|_| Provisional::ALL.map(|it| it.id_in(id)));
+            [id].into_iter().chain(apart.into_iter().flatten()).map(move |id| (id, bounds.clone()))
+        });
         let sharpened = self.sharpen(&mut bins, bounds)?;
-        for ((id, group, outline), found) in batch.iter().zip(found) {
-            let history = &filled(outline, &bins[id], from);
-            visit(
-                group,
-                history,
-                if sharpened.contains(id) { known.follow(*id, history) } else { found },
-            );
+        for (it, followed) in batch.iter().zip(followed) {
+            let (outline, own, found) =
+                if sharpened.contains(&it.0) { follow(it, &bins) } else { followed };
+            visit(it.1, &filled(&outline, &own, from), found);
         }
         Ok(())
     }
 
+    /// The IDs whose counts it takes to follow `group`: its own, and those of the provisional traces that are or may become its.
+    fn counted_for(&self, group: i64) -> impl Iterator<Item = i64> {
+        let own = Provisional::ALL.map(|it| it.id_in(group));
+        [group].into_iter().chain(own).chain(self.held_elsewhere(group))
+    }
+
+    /// If `group` has an incident, the IDs under which its traces are counted while they are held without their origins.
+    fn held_elsewhere(&self, group: i64) -> impl Iterator<Item = i64> {
+        let has_incident = self.view.known.of(group).iter().any(|it| !it.is_settled());
+        let tally = self.snapshot.groups.get(&group).filter(|_| has_incident);
+        let further = tally.into_iter().flat_map(|it| &it.further_failures);
+        further.flat_map(|&id| {
+            [Provisional::AwaitsServerSpan, Provisional::Held].map(|it| it.id_in(id))
+        })
+    }
+
+    /// The `outline` of `group`, in which the time is not heard for which its traces may be held in another group.
+    fn held_back(&self, group: i64, outline: &History<'static>, bins: &Bins) -> History<'static> {
+        let seconds = |held: &[Bin]| Some(held.last()?.start + 1 - held.first()?.start);
+        let lag =
+            self.held_elsewhere(group).filter_map(|id| seconds(&bins[&id])).max().unwrap_or(0);
+        let mut outline = outline.clone();
+        outline.hearing.until -= lag;
+        outline.hearing.idle_seconds -= lag;
+        outline
+    }
+
+    /// For each group of the `batch` that has provisional traces, which of them count.
+    fn credences(
+        &self,
+        batch: &[Outlined],
+        bins: &Bins,
+        layout: &Layout,
+    ) -> Result<HashMap<i64, Credence>> {
+        let has_any = |id: i64| Provisional::ALL.iter().any(|it| !bins[&it.id_in(id)].is_empty());
+        let doubted = Vec::from_iter(batch.iter().filter(|it| has_any(it.0)));
+        let mut relatives = HashMap::from_iter(doubted.iter().map(|it| (it.0, Vec::new())));
+        for (&id, tally) in self.snapshot.groups.iter().filter(|_| !doubted.is_empty()) {
+            for further in &tally.further_failures {
+                relatives.entry(*further).and_modify(|it| it.push(id));
+            }
+        }
+        let unread = relatives.values().flatten().copied().filter(|it| !bins.contains_key(it));
+        let more = self.read_bins(unread.collect(), layout)?;
+        let record =
+            |id: &i64| (&bins.get(id).unwrap_or_else(|| &more[id])[..], self.view.known.of(*id));
+        let credence = |(id, _, outline): &Outlined| {
+            let watched = outline.watched_from.max(layout[0].1.start)..outline.failed.end;
+            let relatives = Vec::from_iter(relatives[id].iter().map(record));
+            (*id, Credence::new(record(id), &relatives, watched))
+        };
+        Ok(doubted.into_iter().map(credence).collect())
+    }
+
+    fn read_bins(&self, ids: HashSet<i64>, layout: &Layout) -> Result<Bins> {
+        let mut bins = Bins::from_iter(ids.iter().map(|&id| (id, Vec::new())));
+        for (width, seconds) in layout.iter().filter(|_| !ids.is_empty()).cloned() {
+            self.add_bins(&mut bins, &ids, width, seconds)?;
+        }
+        Ok(bins)
+    }
+
     fn add_bins(
         &self,
-        bins: &mut HashMap<i64, Vec<Bin>>,
+        bins: &mut Bins,
         ids: &HashSet<i64>,
         width: i64,
         seconds: Range<i64>,
@@ -285,6 +360,8 @@ impl Histories<'_> {
         // Other policies keep and drop other traces, which is no incident.
         let changed = if group.class == Class::Error { 0 } else { self.policies_changed };
         history.watched_from = began.max(changed);
+        history.presumes_calm =
+            group.is_never_usual() && self.snapshot.progress.dropped_until.is_none();
         history
     }
 
@@ -333,7 +410,7 @@ impl Histories<'_> {
     /// Replaces the wide `bins` around each group's `bounds` by bins of a second. Returns the groups that had any.
     fn sharpen(
         &self,
-        bins: &mut HashMap<i64, Vec<Bin>>,
+        bins: &mut Bins,
         bounds: impl Iterator<Item = (i64, Vec<i64>)>,
     ) -> Result<HashSet<i64>> {
         let mut slots = BTreeMap::<_, HashSet<i64>>::new();

@@ -150,11 +150,12 @@ fn add_merged_row(
     let completeness = loaded.completeness(format);
     take_back_calls(&loaded, format, row, builder);
     let Some(trace) = loaded.decoder(format).trace(loaded.items(format)) else { return Ok(None) };
-    builder.add_calls(&trace, loaded.records[0].checkpoint.window, 1);
+    builder.add_calls(&trace, loaded.part(), 1);
     trace.spans().iter().for_each(|span| builder.add_span_terms(span));
     let about = About {
         kind: Kind::Merged(*first_row),
         window: reader.progress.checkpoint.window,
+        shard: loaded.part().1,
         output_millis: reader.groups.get(&brief.group).map_or(0, |it| it.last_output_millis),
         marks: Marks { is_open_ended: completeness.is_open_ended, ..row.marks },
         keeping: row.keeping.clone(),
@@ -163,6 +164,7 @@ fn add_merged_row(
         errors: row.errors.max(trace.errors() as u64),
         // A peer whose span came late is slow, not silent.
         unanswered_peers: completeness.unanswered_peers().into_iter().map(Into::into).collect(),
+        is_cut: loaded.spans_left_out(format) > 0,
         pointer: Default::default(),
     };
     builder.add_row(&trace, about);
@@ -178,7 +180,7 @@ pub(super) fn take_back_calls(
 ) {
     let counted = loaded.items(format).take((listed.spans + listed.late_spans) as usize);
     if let Some(trace) = loaded.decoder(format).trace(counted) {
-        builder.add_calls(&trace, loaded.records[0].checkpoint.window, -1);
+        builder.add_calls(&trace, loaded.part(), -1);
     }
 }
 

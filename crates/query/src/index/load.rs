@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
-use etg_core::{Doubt, Doubts};
+use etg_core::{Doubt, Doubts, WindowId};
 use etg_otlp::{BinaryText, Encoder, weighted_bytes};
 use etg_span::{Format, Rule, Rules, TraceId};
 use etg_store::{Checkpoint, NextTrace, Sections, StoreError, Traces};
@@ -13,6 +13,7 @@ use etg_trace::{Completeness, Decoder};
 use futures::{StreamExt, stream};
 
 use super::allowance::{Allowance, Size};
+use super::parentage::Parentage;
 use super::reader::Reader;
 use super::snapshot::Snapshot;
 use super::storage::rows::{Keeping, Kind, Marks, Pointer, Source};
@@ -37,6 +38,8 @@ pub struct Loaded {
     /// The rules of the windows that have output it.
     error_rules: Vec<Rule>,
     weight: usize,
+    /// Whether a late span lacks its parent. That is looked for only if spans are left out, as the loaded ones show it otherwise.
+    has_late_orphan: bool,
 }
 
 /// The sum of the late records beyond [`RECORDS_MAX`].
@@ -97,6 +100,11 @@ impl Loaded {
         self.records.iter().flat_map(move |record| format.items(&record.framed))
     }
 
+    /// The window and the shard of the part that has its first record.
+    pub fn part(&self) -> (WindowId, u32) {
+        (self.records[0].checkpoint.window, self.records[0].checkpoint.shard)
+    }
+
     pub fn is_arriving(&self) -> bool {
         self.records.iter().any(|record| record.kind == Kind::Arriving)
     }
@@ -133,7 +141,7 @@ impl Loaded {
             && !marks.may_have_open_ends()
             && self.spans_left_out(format) > 0
         {
-            return marks;
+            return Completeness { is_open_ended: Some(self.has_late_orphan), ..marks };
         }
         marks.with_open_ends(format, self.items(format), silent_peers.unwrap_or_default())
     }
@@ -338,13 +346,8 @@ impl Reader {
         self.load_rows(format, id, &found, bytes_max)
     }
 
-    fn load_rows(
-        &self,
-        format: Format,
-        id: TraceId,
-        rows: &[u64],
-        bytes_max: usize,
-    ) -> Result<Option<Loaded>> {
+    /// The records of `id` among these `rows` that are neither superseded nor given up, and the sum of those beyond the limit.
+    fn current_records(&self, id: TraceId, rows: &[u64]) -> Result<(Vec<Stored>, Further)> {
         let (mut all, mut further) = (self.records_in(id, rows), Further::default());
         let mut records = all.by_ref().take(RECORDS_MAX).collect::<Result<Vec<_>>>()?;
         for record in all {
@@ -368,19 +371,40 @@ impl Reader {
         if records.extract_if(.., is_given_up).count() > 0 {
             further.doubts = further.doubts.with(Doubt::NearGap, true);
         }
+        Ok((records, further))
+    }
+
+    fn load_rows(
+        &self,
+        format: Format,
+        id: TraceId,
+        rows: &[u64],
+        bytes_max: usize,
+    ) -> Result<Option<Loaded>> {
+        let (mut records, further) = self.current_records(id, rows)?;
         let rules = BTreeSet::from_iter(records.iter().flat_map(|it| &it.source.error_rules));
         let error_rules =
             rules.into_iter().map(|it| it.parse()).collect::<Result<Vec<Rule>, _>>()?;
         let decoder = std::cell::LazyCell::new(|| Decoder::new(format, Rules::new(&error_rules)));
         let (mut allowance, mut is_full) = (Allowance::new(bytes_max), bytes_max == 0);
         let mut binary_text = BinaryText::within(bytes_max);
+        let weight_kib: usize = records.iter().map(|it| it.pointer.weight_kib + 1).sum();
+        let may_have_late_orphan = weight_kib << 10 > bytes_max / 2
+            && records.iter().any(|it| it.is_late())
+            && records.iter().any(|it| it.source.silent_peers.is_some());
+        let mut parentage = Parentage::within(if may_have_late_orphan { bytes_max } else { 0 });
         for some in records.chunks_mut(PREFETCHED_MAX) {
             if some.len() > 1 && !is_full && self.backend.store.is_billed() {
                 self.prefetch(some.iter())?;
             }
             for record in some {
-                let (mut framed, was_full) = (Vec::new(), is_full);
+                let (mut framed, was_full, is_late) = (Vec::new(), is_full, record.is_late());
+                let is_read = !was_full || parentage.has_room();
                 let admit = |item: &[u8]| {
+                    parentage.add(format, item, is_late);
+                    if was_full {
+                        return;
+                    }
                     let size =
                         Size { bytes: item.len(), weighted_bytes: weighted_bytes(format, item) };
                     if allowance.admits(size, || decoder.is_error(item)) {
@@ -392,7 +416,7 @@ impl Reader {
                         is_full = true;
                     }
                 };
-                if !was_full && !self.read_record(record, bytes_max, admit)? {
+                if is_read && !self.read_record(record, bytes_max, admit)? {
                     return Ok(None);
                 }
                 framed.shrink_to_fit();
@@ -405,6 +429,7 @@ impl Reader {
             further,
             error_rules: error_rules.clone(),
             weight: allowance.weight,
+            has_late_orphan: is_full && parentage.has_late_orphan(),
         };
         Ok(Some(loaded).filter(|it| it.records.iter().any(|it| !it.is_late())))
     }

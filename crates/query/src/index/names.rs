@@ -5,7 +5,6 @@ use std::ops::RangeInclusive;
 use std::sync::{Arc, Mutex};
 
 use anyhow::Result;
-use etg_core::WindowId;
 
 use super::schema::{CALLS_SLOT_NANOS, signed};
 use super::snapshot::Snapshot;
@@ -79,18 +78,16 @@ impl Snapshot {
         let all = Mutex::new((BTreeMap::<_, i64>::new(), 0, false));
         let length = |names: &(String, String)| names.0.len() + names.1.len();
         self.read_each(&self.segments, |segment: &Arc<Segment>| {
-            let low_watermark = self.family_of(segment.head.first_row).low_watermark;
-            let expired = if tab == Tab::Calls {
-                calls_before(segment, low_watermark)?
-            } else {
-                CallCounts::new()
-            };
+            let family = self.family_of(segment.head.first_row);
+            let low_watermark = family.low_watermark;
+            let gone =
+                if tab == Tab::Calls { family.calls_gone(segment)? } else { CallCounts::new() };
             for entry in segment.scan(tab, keys(range.clone())).entries() {
                 let (key, Names { names, calls, last_window }) = entry?;
                 let (all, bytes, is_cut) = &mut *all.lock().unwrap();
                 if last_window >= low_watermark {
                     *bytes += if all.contains_key(&names) { 0 } else { length(&names) };
-                    *all.entry(names).or_default() += calls - expired.get(&key).unwrap_or(&0);
+                    *all.entry(names).or_default() += calls - gone.get(&key).unwrap_or(&0);
                 }
                 while all.len() > NAMES_MAX || *bytes > NAMES_BYTES_MAX {
                     *bytes -= all.pop_last().map_or(0, |it| length(&it.0));
@@ -103,15 +100,19 @@ impl Snapshot {
         let entries = all.into_iter().map(|((first, second), calls)| (first, second, calls));
         Ok(Capped { entries: entries.collect(), is_cut })
     }
-}
 
-/// The calls that `segment` counts for the traces of the windows before `end`.
-fn calls_before(segment: &Segment, end: WindowId) -> Result<CallCounts> {
-    let mut sum = CallCounts::new();
-    let Some(last) = end.0.checked_sub(1) else { return Ok(sum) };
-    for entry in segment.scan(Tab::CallsByWindow, keys(0..=last)).entries() {
-        let (_, of_window): (_, CallCounts) = entry?;
-        of_window.into_iter().for_each(|(key, calls)| *sum.entry(key).or_default() += calls);
+    /// The calls that `segment` of this family counts for traces that have expired, or were given up.
+    fn calls_gone(&self, segment: &Segment) -> Result<CallCounts> {
+        let expired = self.low_watermark.0.checked_sub(1).map(|last| keys(0..=last));
+        let given_up = self.given_up.iter().filter(|it| it.0 >= self.low_watermark);
+        let given_up = given_up.map(|&(window, shard)| (window.0, shard.into())).map(|it| it..=it);
+        let mut sum = CallCounts::new();
+        for parts in expired.into_iter().chain(given_up) {
+            for entry in segment.scan(Tab::CallsByWindow, parts).entries() {
+                let (_, of_part): (_, CallCounts) = entry?;
+                of_part.into_iter().for_each(|(key, calls)| *sum.entry(key).or_default() += calls);
+            }
+        }
+        Ok(sum)
     }
-    Ok(sum)
 }

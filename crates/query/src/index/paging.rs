@@ -168,7 +168,7 @@ impl Pager<'_> {
     }
 
     /// The trace `id`, if `search` finds it.
-    fn matching(&self, search: &Search, id: TraceId) -> Result<Option<Summary>> {
+    pub fn matching(&self, search: &Search, id: TraceId) -> Result<Option<Summary>> {
         let criteria = Criteria { id: search.criteria.id.or(Some(id)), ..search.criteria.clone() };
         let mut found = None;
         self.reader.find(&Search { criteria, ..search.clone() }, self.loading, |trace| {

@@ -24,6 +24,7 @@ pub(super) const SEARCH_TIME_MAX: Duration = Duration::from_secs(5);
 /// The first step of a search finds up to so many matches, and each further one four times as many, up to the maximum.
 const FIRST_STEP_ROWS: usize = 128;
 const STEP_ROWS_MAX: usize = 8_192;
+const PARTLY_SEARCHED_MAX: usize = 5;
 
 /// What is looked for.
 #[derive(Clone, Debug, Default)]
@@ -40,6 +41,8 @@ pub struct Search {
     pub is_of_baseline: bool,
     /// Only the traces that the limit on exports has left out, or only the others.
     pub is_over_limit: Option<bool>,
+    /// Only the traces that are too large to be read whole.
+    pub is_cut: bool,
     /// Only traces that failed within these seconds.
     pub seconds: Option<Range<i64>>,
     /// Only traces that come after this one in the list.
@@ -164,6 +167,28 @@ impl Snapshot {
         Ok(meaning)
     }
 
+    /// The newest traces that `search` may miss, because what it looks for could be in spans beyond those that are searched.
+    pub fn partly_searched(&self, search: &Search) -> Result<Vec<Summary>> {
+        let Criteria { id, since_nanos, until_nanos, duration_min_nanos, .. } = search.criteria;
+        let of_all_spans =
+            Criteria { id, since_nanos, until_nanos, duration_min_nanos, ..<_>::default() };
+        let mut found = Vec::new();
+        if search.criteria != of_all_spans {
+            let cut = Search {
+                criteria: of_all_spans,
+                is_cut: true,
+                loads_traces: false,
+                ..search.clone()
+            };
+            self.search(&cut, |trace| {
+                found.push(trace);
+                let is_full = found.len() >= PARTLY_SEARCHED_MAX;
+                Ok(if is_full { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+            })?;
+        }
+        Ok(found)
+    }
+
     /// Calls `visit` for each match, newest first, until it breaks. If the search times out first, this returns the value
     /// of `before` with which to continue. It ignores [`Criteria::conditions`], and seeks [`Criteria::id_part`] only in IDs.
     pub fn search(
@@ -190,7 +215,13 @@ impl Snapshot {
             while let Some(some) =
                 rows.split_off(..at_once.min(rows.len())).filter(|it| !it.is_empty())
             {
-                let mut summaries = self.read_each(some, |&found| self.summary(found))?;
+                let summaries = self.read_each(some, |&found| {
+                    let summary = self.summary(found)?;
+                    let is_stale =
+                        !summary.class.has_failed() && self.is_superseded(summary.trace_id)?;
+                    Ok((!is_stale).then_some(summary))
+                })?;
+                let mut summaries = Vec::from_iter(summaries.into_iter().flatten());
                 summaries
                     .retain(|it| search.criteria.id.is_none_or(|id| id.equals_padded(it.trace_id)));
                 if search.loads_traces {
@@ -299,6 +330,7 @@ impl Snapshot {
             criteria.origin.as_deref().map(Fact::Origin),
             names,
             search.is_of_baseline.then_some(Fact::Baseline),
+            search.is_cut.then_some(Fact::Cut),
         ];
         clauses.extend(facts.map(|it| any_of(Vec::from_iter(it))));
         let service = service.filter(|_| *scope == Scope::Span);

@@ -1,21 +1,23 @@
-//! The view of slow traces: where the newest of them have lost their time.
+//! The view of slow traces: where they have lost their time.
 //!
-//! The index counts slow traces as one group. Their sites are found when somebody asks, from samples, because what is usual
-//! for a site changes, and no single page of the output shows it.
+//! The index counts slow traces by [profile](etg_diagnosis::profile_of), and so finds the incidents of each. Which site is to blame
+//! is found when somebody asks, from samples, because what is usual for a site changes, and no single page of the output shows it.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use anyhow::Result;
-use etg_diagnosis::{Class, Delay, Features, Group, Incident, Site, UsualTimes};
+use etg_diagnosis::{Blame, Class, Delay, Features, Group, Incident, Passage, Site, UsualTimes};
 use etg_trace::{Criteria, Pattern, Trace};
 use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::detail::{Comparison, EARLIER_SECONDS, SAMPLE_TRACES};
+use super::comparison::{Compared, Comparison};
+use super::detail::{EARLIER_SECONDS, SAMPLE_TRACES};
 use super::load::Loading;
 use super::reader::Reader;
+use super::schema::{NANOS_PER_SECOND, signed};
 use super::search::Search;
 use super::survey::Survey;
 
@@ -28,14 +30,10 @@ const SITES_COMPARED: usize = 2;
 const EXAMPLES_MAX: usize = 20;
 /// Requests are slowed before the first of them ends as a slow trace, so these seconds before an incident are not usual.
 const ONSET_SECONDS: i64 = 5;
-/// A site surges if it has so many traces of the sample, and by itself so many times the usual rate of all slow traces.
-/// Only the first few are tested. The others share the alerts of those.
-const SURGING_TRACES_MIN: usize = 10;
-const SURGING_RATIO_MIN: f64 = 2.0;
-const SURGING_SITES_MAX: usize = 5;
-/// A site is absent from a sample that should have had so many of its traces, and has at least [`PROBE_TRACES_MIN`] in all.
-const EXPECTED_TRACES: usize = 8;
-const PROBE_TRACES_MIN: usize = 40;
+/// The view has the incidents of so many profiles, besides those that a link names.
+const PROFILES_SHOWN: usize = 8;
+/// So many traces of an incident show which site is to blame for it.
+const BLAMING_TRACES: usize = 40;
 
 /// `docs/query.md` describes these fields.
 #[derive(Debug, Default, Serialize)]
@@ -43,7 +41,9 @@ pub struct Slowness {
     /// How many slow traces were looked at, and how many that were not slow.
     traces: usize,
     usual_traces: usize,
-    /// By the time that was lost there, most first.
+    /// Whether those are healthy ones. Error traces may lack a site only because they have failed before it.
+    has_baseline: bool,
+    /// Those that surge come first, and then those whose surge was last. The others go by the time that was lost there.
     pub sites: Vec<SlowSite>,
 }
 
@@ -55,10 +55,11 @@ pub struct SlowSite {
     title: String,
     /// Names it in the page's address.
     pub key: String,
+    /// How many of the newest slow traces are its.
     traces: usize,
     own_us: f64,
     usual_us: f64,
-    /// Its own part of the incident, if it surges. The traces are an estimate from its share of the sample.
+    /// The incident for which it is to blame. Its times and its examples are then of that.
     pub surge: Option<Incident>,
     /// Newest first.
     pub examples: Vec<Example>,
@@ -87,119 +88,198 @@ struct SlowTrace {
     example: Example,
 }
 
+/// The traces of a sample that have lost their time at one site, newest first.
+struct AtSite {
+    /// The way to the site in the first trace.
+    passage: Passage,
+    traces: Vec<SlowTrace>,
+    /// How many of the newest slow traces are of this site.
+    newest: usize,
+    surge: Option<Incident>,
+}
+
+impl AtSite {
+    fn group(&self) -> Group {
+        self.passage.site().as_slow_group()
+    }
+
+    /// It goes by the median, as a single trace with a wrong time would otherwise come first.
+    fn lost_nanos(&self) -> u64 {
+        median(&self.traces, |it| it.own_nanos - it.usual_nanos).saturating_mul(self.newest as u64)
+    }
+}
+
+/// The name of a site of slow traces in the page's address.
+pub fn site_key(site: &Group) -> String {
+    format!("{:x}", xxh3_64(site.to_string().as_bytes()))
+}
+
 fn within(seconds: Range<i64>, classes: &'static [Class]) -> Search {
     Search { seconds: Some(seconds), classes, ..Search::default() }
 }
 
 impl Reader {
-    /// Looks at the slow traces of an `incident`, or else of the surveyed period. It keeps the sites that involve one of
+    /// Looks at the slow traces of their incidents, or else of the surveyed period. It keeps the sites that involve one of
     /// `services`, if any are given.
     pub fn slowness(
         &self,
         survey: &Survey,
-        incident: Option<Incident>,
         services: &[Pattern],
         loading: Loading,
     ) -> Result<Slowness> {
-        let seconds = survey.seconds_of(incident);
-        let slow = within(seconds.clone(), &[Class::Slow]);
-        let calm_until = incident.map_or(seconds.end, |it| it.start_second - ONSET_SECONDS);
-        let times = [seconds.start - EARLIER_SECONDS..calm_until, calm_until..seconds.end];
-        let (usual, usual_traces) = self.usual_times(&slow, times, loading)?;
-        let sample = self.sample(&slow, loading, SAMPLE_TRACES, |trace| {
-            let delay = delay_in(trace, &usual)?;
-            let example = Example {
-                id: trace.id.to_string(),
-                span: format!("{:016x}", trace.spans()[delay.span].id),
-            };
-            Some((
-                Site::at(trace, delay.span),
-                delay,
-                Features::of_span(trace, delay.span),
-                example,
-            ))
-        })?;
-        let sampled = (sample.len(), sample.last().map_or(seconds.start, |it| it.0));
-        let (traces, mut by_site) = (sample.len(), BTreeMap::<_, Vec<_>>::new());
-        for (second, (site, delay, features, example)) in sample {
-            by_site.entry(site).or_default().push(SlowTrace { second, delay, features, example });
-        }
-        let mut by_site = Vec::from_iter(by_site);
-        by_site.retain(|it| services.is_empty() || it.0.as_slow_group().involves(services));
-        // By the median, as a single trace with a wrong time would otherwise come first.
-        by_site.sort_by_cached_key(|(_, traces)| {
-            Reverse(
-                median(traces, |it| it.own_nanos - it.usual_nanos)
-                    .saturating_mul(traces.len() as u64),
-            )
+        let (all, of_all) =
+            (Group::of_class(Class::Slow), survey.slow.as_ref().and_then(|it| it.surge));
+        let (mut sites, usual_traces) = self.sites(
+            &all,
+            (survey.seconds_of(of_all), of_all.is_some()),
+            SAMPLE_TRACES,
+            loading,
+        )?;
+        let traces = sites.iter().map(|it| it.newest).sum();
+        self.add_surges(survey, &mut sites, loading)?;
+        sites.retain(|it| services.is_empty() || it.group().involves(services));
+        sites.sort_by_cached_key(|site| {
+            let end = site.surge.map(|it| if it.is_ongoing { i64::MAX } else { it.end_second });
+            Reverse((end, site.lost_nanos()))
         });
-        let describe = |(rank, (site, traces)): (usize, &(Site, Vec<SlowTrace>))| {
-            let title = site.as_slow_group().to_string();
-            let is_compared = rank < SITES_COMPARED;
-            let comparison = is_compared.then(|| {
-                let these = traces.iter().map(|it| (it.second, it.features.clone())).collect();
-                self.compare_at(survey, (site, these), None, incident, loading)
-            });
-            let tested = incident.filter(|_| rank < SURGING_SITES_MAX);
-            let surge = tested.map(|it| self.surge_at(site, traces, sampled, it, &usual, loading));
-            Ok(SlowSite {
-                surge: surge.transpose()?.flatten(),
-                group: site.as_slow_group(),
-                key: format!("{:x}", xxh3_64(title.as_bytes())),
-                title,
-                traces: traces.len(),
-                own_us: median(traces, |it| it.own_nanos) as f64 / 1e3,
-                usual_us: median(traces, |it| it.usual_nanos) as f64 / 1e3,
-                examples: traces.iter().take(EXAMPLES_MAX).map(|it| it.example.clone()).collect(),
-                comparison: comparison.transpose()?,
-            })
+        let describe = |(rank, site): (usize, &AtSite)| {
+            self.describe_site(
+                survey,
+                site,
+                (rank < SITES_COMPARED, site.surge.or(of_all)),
+                loading,
+            )
         };
         let sites =
-            by_site.iter().take(SITES_SHOWN).enumerate().map(describe).collect::<Result<_>>()?;
-        Ok(Slowness { traces, usual_traces, sites })
+            sites.iter().take(SITES_SHOWN).enumerate().map(describe).collect::<Result<_>>()?;
+        let has_baseline = usual_traces > 0 && self.count_of(Class::Sampled) > 0;
+        Ok(Slowness { traces, usual_traces, has_baseline, sites })
     }
 
-    /// The part of an `incident` that is due to `site`, if that surges. It has these `traces` in a sample of so many, which goes
-    /// back to that second.
-    fn surge_at(
-        &self,
-        site: &Site,
-        traces: &[SlowTrace],
-        (sampled, sampled_from): (usize, i64),
-        incident: Incident,
-        usual: &UsualTimes,
-        loading: Loading,
-    ) -> Result<Option<Incident>> {
-        let (start, end) = (incident.start_second, incident.end_second);
-        let rate = traces.len() as f64 / (end - sampled_from).max(1) as f64;
-        if traces.len() < SURGING_TRACES_MIN || rate < SURGING_RATIO_MIN * incident.usual_rate {
-            return Ok(None);
-        }
-        let size = (EXPECTED_TRACES * sampled / traces.len()).max(PROBE_TRACES_MIN);
-        // The oldest trace of the site, among the last slow ones before this second.
-        let probe = |second: i64| {
-            let sample =
-                self.sample(&within(start..second, &[Class::Slow]), loading, size, |trace| {
-                    Some(Site::at(trace, delay_in(trace, usual)?.span) == *site)
-                })?;
-            anyhow::Ok(sample.iter().rfind(|it| it.1).map(|it| it.0))
-        };
-        // A binary search, which first tries the beginning of the incident. The site was absent before `low`.
-        let (mut low, mut first) = (start, traces[traces.len() - 1].second);
-        let mut next = start + (size as f64 / incident.rate().max(1.0)).ceil() as i64;
-        while low < first {
-            let second = next.min(first);
-            match probe(second)? {
-                Some(oldest) => first = oldest.min(second - 1),
-                None => low = second,
+    /// Gives each incident of a profile to the site that is to blame for it, and adds that to the `sites` if it is not among them.
+    fn add_surges(&self, survey: &Survey, sites: &mut Vec<AtSite>, loading: Loading) -> Result<()> {
+        let mut surging =
+            Vec::from_iter(survey.slow_profiles.iter().filter(|it| it.surge.is_some()));
+        surging.sort_by_key(|it| !it.is_linked);
+        for (profile, incident) in
+            surging.iter().take(PROFILES_SHOWN).filter_map(|it| Some((it, it.surge?)))
+        {
+            let Some(found) = self.main_site(&profile.group, incident, loading)? else { continue };
+            let Some(site) = sites.iter_mut().find(|it| it.passage.site() == found.passage.site())
+            else {
+                sites.push(AtSite { newest: 0, ..found });
+                continue;
+            };
+            match site.surge {
+                Some(other) if other.overlaps(&incident) => site.surge = Some(other.and(incident)),
+                Some(_) => {}
+                None => {
+                    // The larger sample makes the better comparison.
+                    site.traces.retain(|it| incident.seconds().contains(&it.second));
+                    if site.traces.len() < found.traces.len() {
+                        site.traces = found.traces;
+                    }
+                    site.surge = Some(incident);
+                }
             }
-            next = low.midpoint(first + 1);
         }
-        let slow = Group::of_class(Class::Slow).id();
-        let all = self.traces_in(first..end, |id| id == slow)?;
-        let traces = traces.len() as u64 * all / all.clamp(1, sampled as u64);
-        let usual_rate = if first > start + ONSET_SECONDS { 0.0 } else { incident.usual_rate };
-        Ok(Some(Incident { start_second: first, traces, usual_rate, ..incident }))
+        Ok(())
+    }
+
+    /// The site at which most traces of `profile` have lost their time in an `incident`.
+    pub fn site_to_blame(
+        &self,
+        profile: &Group,
+        incident: Incident,
+        loading: Loading,
+    ) -> Result<Option<Group>> {
+        Ok(self.main_site(profile, incident, loading)?.map(|it| it.group()))
+    }
+
+    fn main_site(
+        &self,
+        profile: &Group,
+        incident: Incident,
+        loading: Loading,
+    ) -> Result<Option<AtSite>> {
+        let (sites, _) =
+            self.sites(profile, (incident.seconds(), true), BLAMING_TRACES, loading)?;
+        let site = sites.into_iter().max_by_key(|it| (it.newest, it.lost_nanos()));
+        Ok(site.map(|it| AtSite { surge: Some(incident), ..it }))
+    }
+
+    /// The site of a `blame`, as the traces of its incident show it.
+    pub fn blamed_site(
+        &self,
+        survey: &Survey,
+        blame: &Blame,
+        loading: Loading,
+    ) -> Result<Option<SlowSite>> {
+        let (sites, _) =
+            self.sites(&blame.profile, (blame.incident.seconds(), true), SAMPLE_TRACES, loading)?;
+        let site = sites.iter().find(|it| it.group() == blame.site);
+        site.map(|it| self.describe_site(survey, it, (true, Some(blame.incident)), loading))
+            .transpose()
+    }
+
+    /// The sites of the newest slow traces of `group` within some `seconds`, and how many traces have shown what is usual.
+    fn sites(
+        &self,
+        group: &Group,
+        (seconds, is_incident): (Range<i64>, bool),
+        traces_max: usize,
+        loading: Loading,
+    ) -> Result<(Vec<AtSite>, usize)> {
+        let slow = Search { group: Some(group.id()), ..within(seconds.clone(), &[Class::Slow]) };
+        let calm_until = if is_incident { seconds.start - ONSET_SECONDS } else { seconds.end };
+        let times = [seconds.start - EARLIER_SECONDS..calm_until, calm_until..seconds.end];
+        let (usual, usual_traces) = self.usual_times((&slow, traces_max), times, loading)?;
+        let mut by_site = BTreeMap::new();
+        self.sample(&slow, loading, traces_max, |trace| {
+            let delay = delay_in(trace, &usual)?;
+            let site = by_site.entry(Site::at(trace, delay.span)).or_insert_with(|| AtSite {
+                passage: Passage::to(trace, delay.span),
+                traces: Vec::new(),
+                newest: 0,
+                surge: None,
+            });
+            let span = format!("{:016x}", trace.spans()[delay.span].id);
+            site.newest += 1;
+            site.traces.push(SlowTrace {
+                second: signed(trace.failed_nanos()) / NANOS_PER_SECOND,
+                delay,
+                features: Features::of_span(trace, delay.span),
+                example: Example { id: trace.id.to_string(), span },
+            });
+            Some(())
+        })?;
+        Ok((by_site.into_values().collect(), usual_traces))
+    }
+
+    /// If the site `is_compared`, that is with the other traces of an `incident`, or else of the surveyed period.
+    fn describe_site(
+        &self,
+        survey: &Survey,
+        site: &AtSite,
+        (is_compared, incident): (bool, Option<Incident>),
+        loading: Loading,
+    ) -> Result<SlowSite> {
+        let (AtSite { passage, traces, .. }, group) = (site, site.group());
+        let comparison = is_compared.then(|| {
+            let sample = traces.iter().map(|it| (it.second, it.features.clone())).collect();
+            self.compare_at(&Compared { survey, passage, sample, group: None, incident, loading })
+        });
+        Ok(SlowSite {
+            title: group.to_string(),
+            key: site_key(&group),
+            group,
+            traces: site.newest,
+            own_us: median(traces, |it| it.own_nanos) as f64 / 1e3,
+            usual_us: median(traces, |it| it.usual_nanos) as f64 / 1e3,
+            surge: site.surge,
+            examples: traces.iter().take(EXAMPLES_MAX).map(|it| it.example.clone()).collect(),
+            comparison: comparison.transpose()?,
+        })
     }
 
     /// Learns from the newest traces that were not slow, and returns how many those were. They are from the first of the `times`
@@ -207,12 +287,12 @@ impl Reader {
     /// keeps healthy ones.
     fn usual_times(
         &self,
-        slow: &Search,
+        (slow, slow_max): (&Search, usize),
         times: [Range<i64>; 2],
         loading: Loading,
     ) -> Result<(UsualTimes, usize)> {
         let mut entries = BTreeMap::<_, usize>::new();
-        self.sample(slow, loading, SAMPLE_TRACES, |trace| {
+        self.sample(slow, loading, slow_max, |trace| {
             let entry = trace.entry();
             *entries
                 .entry((entry.service.to_string(), entry.operation.to_string()))

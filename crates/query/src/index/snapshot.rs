@@ -12,7 +12,7 @@ use foldhash::HashMap;
 
 use super::storage::chain::Boundary;
 use super::storage::family::Family;
-use super::storage::rows::{Brief, GroupTally, Kind, Progress, Row, Source};
+use super::storage::rows::{Brief, GroupTally, Kind, Progress, Removal, Row, Source};
 use super::storage::segment::{Backend, Segment, Tab};
 use super::terms::{Fact, Terms};
 
@@ -31,7 +31,7 @@ pub struct Snapshot {
     pub(super) first_row: u64,
     /// The second and the group of each expired row that the first segment counts. Each list is sorted.
     pub(super) expired: Vec<Arc<[(i64, i64)]>>,
-    /// The groups that have traces.
+    /// The groups that have traces, and the profiles of the slow traces.
     pub(super) groups: HashMap<i64, GroupTally>,
     /// The windows and shards of the parts whose traces were given up after they were indexed.
     pub(super) given_up: BTreeSet<(WindowId, u32)>,
@@ -109,7 +109,8 @@ impl Snapshot {
     }
 
     pub fn count_of(&self, class: Class) -> u64 {
-        self.groups.values().filter(|it| it.group.class == class).map(|it| it.traces as u64).sum()
+        let whole = self.groups.values().filter(|it| !it.group.is_slow_subgroup());
+        whole.filter(|it| it.group.class == class).map(|it| it.traces as u64).sum()
     }
 
     /// Takes one trace out of the tally of `group`.
@@ -240,7 +241,7 @@ impl Snapshot {
             }
         }
         let removals = self.segments.iter().flat_map(|it| &it.head.removals);
-        let removed = removals.filter(|it| it.row >= self.first_row).map(|it| it.group);
+        let removed = removals.filter(|it| it.row >= self.first_row).flat_map(Removal::groups);
         let expired = self.expired.iter().flat_map(|it| it.iter().map(|it| it.1));
         removed.chain(expired).for_each(|group| sum.uncount(group));
         Ok(sum.groups)

@@ -7,6 +7,7 @@ use std::sync::{Arc, Mutex};
 
 use anyhow::Result;
 use etg_core::WindowId;
+use etg_diagnosis::{Class, Group};
 use etg_span::TraceId;
 use tracing::warn;
 
@@ -17,15 +18,77 @@ use super::reader::Reader;
 use super::snapshot::Snapshot;
 use super::state::Index;
 use super::storage::rows::{Kind, Removal};
+use super::storage::segment::Segment;
 use super::terms::Fact;
 use super::write::Writer;
 
 const BATCH_TRACES: usize = 4_096;
+/// A request looks up at most so many traces that the sampled family has yet to remove.
+const RECOUNTED_MAX: usize = 32;
+
+/// An error trace that may have been output as a sampled one before its `window`.
+#[derive(Clone, Copy)]
+struct Failed {
+    id: TraceId,
+    window: WindowId,
+    is_held: bool,
+}
 
 impl Snapshot {
-    /// What removes the newest trace with this `id` that is of an earlier window than `below`.
-    fn removal_before(&self, id: TraceId, below: WindowId) -> Result<Option<Removal>> {
-        for segment in self.segments.iter().rev().filter(|it| it.head.first_window < below) {
+    /// The segments of error traces that the family of sampled traces may not have gone through yet, newest first.
+    fn unreconciled(&self) -> impl Iterator<Item = &Arc<Segment>> {
+        let families = self.families();
+        let both =
+            (families.len() == 2).then(|| (families[0].progress.superseded_below, families[1]));
+        both.into_iter().flat_map(|(below, errors)| {
+            errors.segments.iter().rev().take_while(move |it| it.head.link.to.window > below)
+        })
+    }
+
+    /// Whether the sampled trace `id` has failed since, and is listed only because its family has yet to learn that.
+    pub(super) fn is_superseded(&self, id: TraceId) -> Result<bool> {
+        for segment in self.unreconciled() {
+            for row in self.rows_with(segment, Fact::Id(id))? {
+                let whole = self.row(row)?;
+                if whole.id == id && (whole.keeping.supersedes || whole.kind == Kind::Arriving) {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    /// The numbers of slow and of other sampled traces, without those that an output error trace has [superseded](Self::is_superseded).
+    pub fn sampled_counts(&self) -> Result<[u64; 2]> {
+        let (mut counts, mut rows) =
+            ([Class::Slow, Class::Sampled].map(|it| self.count_of(it)), Vec::new());
+        // The status, which has these counts, must not wait for a bucket.
+        let is_local = !self.is_remote();
+        for segment in self.unreconciled().filter(|_| is_local) {
+            let held = self.rows_with(segment, Fact::Kind(Kind::Arriving))?;
+            let all = self.rows_with(segment, Fact::Superseding)?;
+            rows.extend(all.into_iter().filter(|it| held.binary_search(it).is_err()));
+        }
+        for &row in rows.iter().take(RECOUNTED_MAX) {
+            let whole = self.row(row)?;
+            let window = self.source_of(row, &whole)?.start.window;
+            let stale =
+                self.families()[0].removal_for(Failed { id: whole.id, window, is_held: false })?;
+            if let Some(Removal { group, .. }) = stale {
+                let count = &mut counts[usize::from(group != Group::of_class(Class::Slow).id())];
+                *count = count.saturating_sub(1);
+            }
+        }
+        Ok(counts)
+    }
+
+    /// What removes the newest trace that `failed` supersedes.
+    fn removal_for(&self, failed: Failed) -> Result<Option<Removal>> {
+        let Failed { id, window: below, is_held } = failed;
+        let earlier = self.segments.iter().rev().filter(|it| it.head.first_window < below);
+        // Few held traces were sampled, and those only lately. The rest are found once they are released.
+        let unfinished = self.segments.iter().filter(|it| !it.head.link.is_finished).count();
+        for segment in earlier.take(if is_held { unfinished + 1 } else { usize::MAX }) {
             for row in self.rows_with(segment, Fact::Id(id))?.into_iter().rev() {
                 let whole = self.row(row)?;
                 if whole.id == id
@@ -72,7 +135,7 @@ impl Superseding {
                 next_row = row;
                 break;
             }
-            batch.push((whole.id, window));
+            batch.push(Failed { id: whole.id, window, is_held: whole.kind == Kind::Arriving });
             if batch.len() == BATCH_TRACES {
                 writer.lock().unwrap().remove_superseded(&std::mem::take(&mut batch))?;
             }
@@ -86,14 +149,12 @@ impl Superseding {
 }
 
 impl Writer<'_> {
-    /// Each of the `errors` is given by its ID and its window.
-    fn remove_superseded(&mut self, errors: &[(TraceId, WindowId)]) -> Result<()> {
+    fn remove_superseded(&mut self, errors: &[Failed]) -> Result<()> {
         let snapshot = self.index.snapshot();
-        let found =
-            snapshot.read_each(errors, |&(id, window)| snapshot.removal_before(id, window))?;
+        let found = snapshot.read_each(errors, |&it| snapshot.removal_for(it))?;
         // The error trace has a place of its own in the lists.
         let moves =
-            errors.iter().zip(&found).filter_map(|(it, old)| Some((it.0, old.as_ref()?.failed)));
+            errors.iter().zip(&found).filter_map(|(it, old)| Some((it.id, old.as_ref()?.failed)));
         self.moving.extend(moves);
         let mut removals = Vec::from_iter(found.into_iter().flatten());
         removals.sort_unstable();

@@ -81,6 +81,8 @@ pub struct Survey {
     /// The traces without an error: the slow ones, and the others.
     pub slow: Option<Surveyed>,
     pub sampled: Option<Surveyed>,
+    /// The profiles of the slow traces, most urgent first.
+    pub slow_profiles: Vec<Surveyed>,
     pub traffic: Arc<Traffic>,
 }
 
@@ -106,7 +108,23 @@ pub struct Surveyed {
     pub is_muted: bool,
     /// Whether the viewer has chosen it.
     pub is_chosen: bool,
+    /// Whether a link names its `surge`.
+    pub is_linked: bool,
     standing: Standing,
+}
+
+/// Sorts the most urgent first.
+fn rank(groups: &mut [Surveyed]) {
+    let last_end =
+        groups.iter().filter(|it| !it.is_muted).filter_map(|it| it.standing.ended()).max();
+    groups.sort_by_key(|it| {
+        (
+            it.group.class == Class::Dropped,
+            it.is_muted,
+            Reverse(it.standing.beside(last_end)),
+            it.id,
+        )
+    });
 }
 
 impl Snapshot {
@@ -130,6 +148,7 @@ impl Snapshot {
             let surge = (courses.iter().find(is_linked))
                 .or(courses.iter().find(|it| it.incident().is_ongoing))
                 .or(courses.iter().rfind(reaches));
+            it.is_linked = surge.as_ref().is_some_and(is_linked);
             it.surge = surge.map(|it| *it.incident());
             it.is_new |= surge.is_some_and(|it| it.is_new);
             it.incidents = courses.iter().map(|it| *it.incident()).collect();
@@ -137,13 +156,28 @@ impl Snapshot {
         })?;
         let mut groups =
             Vec::from_iter(by_id.into_values().filter(|it| it.traces > 0 || it.surge.is_some()));
-        groups.sort_by_key(|it| {
-            (it.group.class == Class::Dropped, it.is_muted, Reverse(it.standing), it.id)
-        });
-        let [slow, sampled] = [Class::Slow, Class::Sampled]
+        let mut slow_profiles =
+            Vec::from_iter(groups.extract_if(.., |it| it.group.is_slow_subgroup()));
+        let [mut slow, sampled] = [Class::Slow, Class::Sampled]
             .map(|class| groups.extract_if(.., |it| it.group.class == class).next());
+        rank(&mut groups);
+        rank(&mut slow_profiles);
+        // A small cause can surge without showing in the sum.
+        if let Some(slow) = slow.as_mut().filter(|it| it.surge.is_none_or(|it| !it.is_ongoing)) {
+            let of_profile = slow_profiles.first().and_then(|it| it.surge);
+            let is_wanted = |it: &Incident| it.is_ongoing && view.incident.is_none();
+            slow.surge = of_profile.filter(is_wanted).or(slow.surge).or(of_profile);
+        }
         let now = histories.now.min(view.period.end_second.map_or(i64::MAX, i64::from));
-        Ok(Some(Survey { frame, now, groups, slow, sampled, traffic: view.traffic.clone() }))
+        Ok(Some(Survey {
+            frame,
+            now,
+            groups,
+            slow,
+            sampled,
+            slow_profiles,
+            traffic: view.traffic.clone(),
+        }))
     }
 
     /// The groups that have traces in the `frame`, or an incident that goes on elsewhere on a wrong clock. They lack their incidents.
@@ -180,7 +214,8 @@ impl Snapshot {
                 is_new: frame.watched_from <= start - (end - start)
                     && tally.first_failed / NANOS_PER_SECOND >= start,
                 is_muted: view.mutes(&tally.group),
-                is_chosen: view.group == Some(id),
+                is_chosen: view.group == Some(tally.group.public_id()),
+                is_linked: false,
                 standing: Standing::new(traces, &(start..end), &[], &[]),
             };
             is_wanted.then_some((id, surveyed))

@@ -6,6 +6,7 @@ use std::ops::RangeInclusive;
 use etg_diagnosis::Class;
 use etg_otlp::{KEPT_TEXT_BYTES, abbreviate};
 use etg_span::TraceId;
+use etg_trace::Span;
 use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128_with_seed};
 
 use super::storage::rows::Kind;
@@ -24,7 +25,7 @@ pub enum Fact<'a> {
     Id(TraceId),
     /// The row is of this kind, whatever that refers to.
     Kind(Kind),
-    /// It [supersedes](super::storage::rows::Keeping::supersedes) a sampled trace.
+    /// It [supersedes](super::storage::rows::Keeping::supersedes) a sampled trace, or is a snapshot that may.
     Superseding,
     Group(i64),
     Class(Class),
@@ -32,6 +33,8 @@ pub enum Fact<'a> {
     Baseline,
     /// The limit on exports has left it out.
     OverLimit,
+    /// It has spans that are not loaded with it, so a search that reads it may miss it.
+    Cut,
     Origin(&'a str),
     Service(&'a str),
     /// A span of this service is an error. Jaeger's clients ask that more than anything else.
@@ -43,6 +46,20 @@ pub enum Fact<'a> {
     TagSet(&'a [u64]),
     /// The trace, or a span of this service, has a duration of this class. The terms of all classes are adjacent.
     Duration(Option<&'a str>, u64),
+}
+
+impl Fact<'_> {
+    /// Visits the facts of `span`, apart from those of its resource and its scope.
+    #[inline]
+    pub fn for_each_of(span: &Span, mut visit: impl FnMut(Fact)) {
+        visit(Fact::Service(&span.service));
+        visit(Fact::Operation(&span.operation));
+        visit(Fact::ServiceOperation(&span.service, &span.operation));
+        if span.is_error {
+            visit(Fact::FailingService(&span.service));
+        }
+        span.searched_tags().for_each(|(key, value)| visit(Fact::Tag(key, &value)));
+    }
 }
 
 /// The hash function of one index. Its seed is secret, so producers cannot craft collisions.
@@ -75,6 +92,7 @@ impl Terms {
             Fact::Class(class) => one(11, &[class as u8]),
             Fact::Baseline => one(12, &[]),
             Fact::OverLimit => one(13, &[]),
+            Fact::Cut => one(14, &[]),
             Fact::Origin(service) => name(2, service),
             Fact::Service(service) => name(3, service),
             Fact::FailingService(service) => name(4, service),

@@ -150,7 +150,7 @@ impl<'a> Writer<'a> {
             }
             for removal in &segment.head.removals {
                 if removal.row >= snapshot.first_row {
-                    snapshot.uncount(removal.group);
+                    removal.groups().for_each(|it| snapshot.uncount(it));
                 }
             }
             (snapshot.progress, snapshot.end) = (self.progress, self.end);

@@ -13,7 +13,7 @@ use etg_trace::Criteria;
 use serde::Serialize;
 use serde_json::{Value, json};
 
-use super::model::{self, BEHIND, CUT_SHORT, INDEX_CUT};
+use super::model::{self, BEHIND, CUT_SHORT};
 use super::query::{Query, parse_duration_nanos, parse_tags};
 use crate::api::{ApiError, Pairs, Parameters, trace_id};
 use crate::app::{App, Source};
@@ -94,19 +94,18 @@ pub async fn search(State(app): State<Arc<App>>, params: Parameters) -> Result<R
     let ids: Vec<TraceId> = params.all("traceID").map(trace_id).collect::<Result<_, _>>()?;
     let query = if ids.is_empty() { Some(query(&params)?) } else { None };
     let (bytes_max, is_behind) = (app.limits.trace_bytes, !app.has_caught_up());
-    let index_cut = app.size_warning().and(Some(INDEX_CUT));
+    let is_index_cut = app.size_warning().is_some();
     let reply = app.reply(move |source, reader| {
-        let (mut found, mut is_cut_short) = match &query {
-            Some(query) => query.run(source, reader, bytes_max)?,
-            None => Default::default(),
-        };
-        // A search that has found all that it has asked for has missed nothing.
-        let index_cut =
-            index_cut.filter(|_| query.as_ref().is_some_and(|it| found.len() < it.limit));
+        let (mut found, mut omissions) = (Vec::new(), Vec::new());
+        if let Some(query) = &query {
+            let is_cut_short;
+            (found, is_cut_short) = query.run(source, reader, bytes_max)?;
+            omissions = query.omissions(reader, found.len(), is_cut_short, is_index_cut)?;
+        }
         let mut errors = Vec::new();
         for &id in &ids {
-            is_cut_short = found.iter().map(Loaded::bytes).sum::<usize>() >= bytes_max;
-            if is_cut_short {
+            if found.iter().map(Loaded::bytes).sum::<usize>() >= bytes_max {
+                omissions.push(CUT_SHORT);
                 break;
             }
             match reader.load(source.manifest.input, id, bytes_max)? {
@@ -114,10 +113,9 @@ pub async fn search(State(app): State<Arc<App>>, params: Parameters) -> Result<R
                 None => errors.push(json!({"msg": "trace not found", "traceID": model::id(id)})),
             }
         }
-        let lacks = is_cut_short.then_some(CUT_SHORT).into_iter().chain(index_cut);
-        errors.extend(lacks.clone().map(|it| json!({"msg": it})));
+        errors.extend(omissions.iter().map(|it| json!({"msg": it})));
         // Grafana ignores `errors`, and shows only the warnings of spans.
-        let remarks = is_behind.then_some(BEHIND).into_iter().chain(lacks);
+        let remarks = is_behind.then_some(BEHIND).into_iter().chain(omissions);
         traces(source, &found, &errors, &Vec::from_iter(remarks)).map(Some)
     });
     let nothing = || list(Capped::<Value>::default(), 0).into_response();

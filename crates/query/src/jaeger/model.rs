@@ -20,6 +20,8 @@ const EXACT_INTEGER_MAX: u64 = (1 << 53) - 1;
 pub const CUT_SHORT: &str = "The search stopped early, and there may be more traces. Narrow it.";
 pub const INDEX_CUT: &str =
     "The index has reached --index-size, so the oldest traces were not searched.";
+pub const PARTLY_SEARCHED: &str =
+    "Some traces of this time are so large that only their first spans were searched.";
 pub const BEHIND: &str = "The index is catching up. Spans that came late may not be shown yet.";
 
 #[derive(Serialize)]

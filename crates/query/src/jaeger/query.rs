@@ -6,6 +6,7 @@ use std::ops::ControlFlow;
 use anyhow::{Result, ensure};
 use etg_trace::Criteria;
 
+use super::model::{CUT_SHORT, INDEX_CUT, PARTLY_SEARCHED};
 use crate::api::ApiError;
 use crate::app::Source;
 use crate::index::{Loaded, Reader, Scope, Search};
@@ -15,7 +16,7 @@ const LIMIT_DEFAULT: usize = 100;
 /// A search in Jaeger's sense: one span has to meet all the conditions.
 pub struct Query {
     criteria: Criteria,
-    pub limit: usize,
+    limit: usize,
 }
 
 impl Query {
@@ -55,6 +56,36 @@ impl Query {
         Ok((found, is_cut_short))
     }
 
+    /// What the search has not covered, in sentences, if it has `found` so many traces. One that has found all that it has asked
+    /// for has missed nothing.
+    pub fn omissions(
+        &self,
+        reader: &Reader,
+        found: usize,
+        is_cut_short: bool,
+        is_index_cut: bool,
+    ) -> Result<Vec<&'static str>> {
+        if found >= self.limit {
+            return Ok(Vec::new());
+        }
+        let has_huge_traces = !reader.partly_searched(&self.search())?.is_empty();
+        let all = [
+            (is_cut_short, CUT_SHORT),
+            (is_index_cut, INDEX_CUT),
+            (has_huge_traces, PARTLY_SEARCHED),
+        ];
+        Ok(all.into_iter().filter(|it| it.0).map(|it| it.1).collect())
+    }
+
+    fn search(&self) -> Search {
+        Search {
+            criteria: self.criteria.clone(),
+            scope: Scope::Span,
+            loads_traces: true,
+            ..Search::default()
+        }
+    }
+
     /// Passes the newest matching traces to `take`, which returns whether it has room for more. Returns whether the search
     /// stopped early, for lack of that room or of time.
     pub fn for_each(
@@ -64,14 +95,8 @@ impl Query {
         bytes_max: usize,
         mut take: impl FnMut(Loaded) -> bool,
     ) -> Result<bool> {
-        let search = Search {
-            criteria: self.criteria.clone(),
-            scope: Scope::Span,
-            loads_traces: true,
-            ..Search::default()
-        };
         let (mut ids, mut has_room) = (HashSet::new(), true);
-        let stopped_at = reader.search(&search, |summary| {
+        let stopped_at = reader.search(&self.search(), |summary| {
             let is_new = !ids.contains(&summary.trace_id);
             let load = || {
                 reader.load_within(

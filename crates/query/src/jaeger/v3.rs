@@ -23,6 +23,7 @@ use crate::index::{Capped, Loaded};
 use crate::reply::Reply;
 
 const WARNINGS_ATTRIBUTE: &str = "etg.warnings";
+const NONE_FOUND: &str = "No traces found";
 
 /// An error response in the format of the v3 API.
 pub struct Failure(ApiError);
@@ -80,20 +81,36 @@ pub async fn trace(
 
 pub async fn search(State(app): State<Arc<App>>, params: Parameters) -> Result<Response, Failure> {
     let (query, bytes_max) = (query(&params)?, app.limits.trace_bytes);
-    let index_cut = app.size_warning().and(Some(model::INDEX_CUT));
-    let read = app.reply(move |source, reader| {
+    let is_index_cut = app.size_warning().is_some();
+    let read = app.reply_with(move |source, reader| {
         let (found, is_cut_short) = query.run(source, reader, bytes_max)?;
-        let index_cut = index_cut.filter(|_| found.len() < query.limit);
-        Ok(otlp(source, &found, is_cut_short.then_some(model::CUT_SHORT).or(index_cut).as_slice()))
+        let omissions = query.omissions(reader, found.len(), is_cut_short, is_index_cut)?;
+        let json = otlp(source, &found, &omissions);
+        let is_empty = json.is_none();
+        Ok(Some((json.unwrap_or_default(), (is_empty, omissions))))
     });
-    found(read.await?)
+    match read.await? {
+        Some((reply, (false, omissions))) => Ok((incomplete(&omissions), reply).into_response()),
+        Some((_, (true, omissions))) if !omissions.is_empty() => {
+            let message = format!("{NONE_FOUND}. {}", omissions.join(" "));
+            Ok((incomplete(&omissions), Failure::from(ApiError::not_found(&message)))
+                .into_response())
+        }
+        _ => found(None),
+    }
+}
+
+/// The header that says what a search has not covered, if anything.
+fn incomplete(omissions: &[&str]) -> Option<[(&'static str, String); 1]> {
+    (!omissions.is_empty()).then(|| [("etg-incomplete", omissions.join(" "))])
 }
 
 pub async fn summaries(
     State(app): State<Arc<App>>,
     params: Parameters,
-) -> Result<Json<Value>, Failure> {
+) -> Result<Response, Failure> {
     let (query, bytes_max) = (query(&params)?, app.limits.trace_bytes);
+    let is_index_cut = app.size_warning().is_some();
     let summaries = app.read(move |source, reader| {
         let (format, mut summaries, mut bytes) = (source.manifest.input, Vec::new(), 0);
         let is_cut_short = query.for_each(source, reader, bytes_max, |loaded| {
@@ -111,13 +128,14 @@ pub async fn summaries(
             "the search stopped early, after {} traces; narrow it, or ask for no more than that",
             summaries.len()
         );
-        Ok(summaries)
+        Ok((query.omissions(reader, summaries.len(), false, is_index_cut)?, summaries))
     });
-    Ok(Json(json!({"summaries": summaries.await?})))
+    let (omissions, summaries) = summaries.await?;
+    Ok((incomplete(&omissions), Json(json!({"summaries": summaries}))).into_response())
 }
 
 fn found(reply: Option<Reply>) -> Result<Response, Failure> {
-    Ok(reply.map(Reply::into_response).ok_or_else(|| ApiError::not_found("No traces found"))?)
+    Ok(reply.map(Reply::into_response).ok_or_else(|| ApiError::not_found(NONE_FOUND))?)
 }
 
 /// OTLP has no field for warnings, so the first span of a trace that has any carries them in an

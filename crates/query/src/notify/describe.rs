@@ -1,9 +1,9 @@
 //! Fills a notice with what the index and the traces say about its incident.
 
 use anyhow::Result;
-use etg_diagnosis::{Class, Group, Incident, Notice};
+use etg_diagnosis::{Blames, Class, Group, Incident, Notice};
 
-use crate::index::{Loading, Reader, Search, SlowSite, Survey, View};
+use crate::index::{Loading, Reader, Search, Survey, View, site_key};
 
 /// In a cascade, only so many of one round's notices wait for a comparison.
 const COMPARED_MAX: usize = 3;
@@ -30,12 +30,35 @@ impl<'a> Describer<'a> {
         Ok(self.survey.as_ref())
     }
 
-    /// A notice of slow traces is named after the site at which the most time is lost.
-    pub fn describe(&mut self, group: &Group, incident: Incident) -> Result<Notice> {
+    /// The site at which the slow traces of `profile` have lost their time in an `incident`. If they cannot be read, it is the group
+    /// of all slow traces.
+    pub fn blame(&mut self, profile: &Group, incident: Incident) -> Result<Group> {
+        let site = self.reader.site_to_blame(profile, incident, self.loading).ok().flatten();
+        Ok(site.unwrap_or_else(|| Group::of_class(Class::Slow)))
+    }
+
+    /// For slow traces, `group` is a site that is among the `blames`.
+    pub fn describe(
+        &mut self,
+        group: &Group,
+        incident: Incident,
+        blames: &Blames,
+    ) -> Result<Notice> {
         let (reader, loading, bare) =
             (self.reader, self.loading, Notice::new(group.clone(), incident));
         if group.class == Class::Slow {
-            return Ok(self.sites(incident)?.first().map_or(bare, |it| of_site(it, incident)));
+            let blame = blames.behind(group, &incident).max_by_key(|it| it.incident.traces);
+            let found = self.survey()?.zip(blame);
+            let site =
+                found.and_then(|(survey, it)| reader.blamed_site(survey, it, loading).ok()?);
+            let bare = Notice { site: group.is_slow_subgroup().then(|| site_key(group)), ..bare };
+            let Some(site) = site else { return Ok(bare) };
+            return Ok(Notice {
+                reason: site.reason(),
+                example: Some(site.examples[0].id.clone()),
+                differences: site.comparison.unwrap_or_default().differences,
+                ..bare
+            });
         }
         let (id, seconds) = (group.id(), Some(incident.seconds()));
         let detail =
@@ -49,29 +72,5 @@ impl<'a> Describer<'a> {
             example: detail.example,
             ..bare
         })
-    }
-
-    /// A notice for each site at which slow traces are surging now.
-    pub fn surging_sites(&mut self) -> Result<Vec<Notice>> {
-        let surge = self.survey()?.and_then(|it| it.slow.as_ref()?.surge);
-        let Some(incident) = surge.filter(|it| it.is_ongoing) else { return Ok(Vec::new()) };
-        Ok(self.sites(incident)?.iter().filter_map(|it| Some(of_site(it, it.surge?))).collect())
-    }
-
-    fn sites(&mut self, incident: Incident) -> Result<Vec<SlowSite>> {
-        let (reader, loading) = (self.reader, self.loading);
-        let slowness =
-            self.survey()?.and_then(|it| reader.slowness(it, Some(incident), &[], loading).ok());
-        Ok(slowness.unwrap_or_default().sites)
-    }
-}
-
-fn of_site(site: &SlowSite, incident: Incident) -> Notice {
-    Notice {
-        reason: site.reason(),
-        differences: site.comparison.clone().unwrap_or_default().differences,
-        example: Some(site.examples[0].id.clone()),
-        site: Some(site.key.clone()),
-        ..Notice::new(site.group.clone(), incident)
     }
 }

@@ -12,6 +12,9 @@ use crate::index::Period;
 
 /// Alertmanager resolves an alert by itself if it is not reminded for this long. A restart of `etg query` takes less.
 const VALID_SECONDS: i64 = 3_600;
+/// A webhook is told again after this long, as Alertmanager does by default. Each message is valid for [`VALID_SECONDS`] more.
+/// So an alert ends even if its record is lost, as when the store is restored from a backup.
+pub const WEBHOOK_RENEWAL_SECONDS: i64 = 4 * 3_600;
 
 fn status(notice: &Notice) -> &'static str {
     if notice.incident.is_ongoing { "firing" } else { "resolved" }
@@ -20,12 +23,14 @@ fn status(notice: &Notice) -> &'static str {
 /// Identifies an incident, so that its start and its end can be paired.
 fn fingerprint(notice: &Notice) -> String {
     let site = notice.site.as_ref().map(|it| format!("-{it}")).unwrap_or_default();
-    format!("{}-{}{site}", notice.group.id(), notice.incident.start_second)
+    format!("{}-{}{site}", notice.group.public_id(), notice.incident.start_second)
 }
 
 /// An idempotency key, which does not change when these notices are sent again.
 pub fn key(notices: &[Notice]) -> String {
-    let all = String::from_iter(notices.iter().map(|it| fingerprint(it) + status(it)));
+    let renewal = |it: &Notice| it.renewed_at.map(|second| second.to_string()).unwrap_or_default();
+    let all =
+        String::from_iter(notices.iter().map(|it| fingerprint(it) + status(it) + &renewal(it)));
     format!("{:016x}", xxh3_64(all.as_bytes()))
 }
 
@@ -39,7 +44,8 @@ fn time(second: i64) -> String {
 fn link(notice: &Notice, page: &str) -> String {
     let Notice { group, incident, site, example, .. } = notice;
     let view = if is_slow(notice) { "slow" } else { "" };
-    let mut link = format!("{page}/{view}?group={}&incident={}", group.id(), incident.start_second);
+    let mut link =
+        format!("{page}/{view}?group={}&incident={}", group.public_id(), incident.start_second);
     link.extend(site.iter().map(|key| format!("&site={key}")));
     link.extend(example.iter().map(|id| format!("&trace={id}")));
     if let (Period { seconds, end_second: Some(end) }, false) =
@@ -57,11 +63,11 @@ fn is_slow(notice: &Notice) -> bool {
 fn figures(notice: &Notice) -> String {
     let Incident { start_second, end_second, traces, usual_rate, .. } = notice.incident;
     let (failed, fail) = if is_slow(notice) { ("were slow", "are") } else { ("failed", "fail") };
-    format!(
-        "{traces} traces {failed} in {} s. Usually {:.1} {fail} in a minute.",
-        end_second - start_second,
-        60.0 * usual_rate
-    )
+    let usually = match notice.incident.is_usual_unknown {
+        true => "It began with the first spans, so the usual rate is unknown.".into(),
+        false => format!("Usually {:.1} {fail} in a minute.", 60.0 * usual_rate),
+    };
+    format!("{traces} traces {failed} in {} s. {usually}", end_second - start_second)
 }
 
 fn alert(notice: &Notice, page: &str, now: i64) -> Value {
@@ -78,7 +84,7 @@ fn alert(notice: &Notice, page: &str, now: i64) -> Value {
         true => "EtgNewFailure",
         false => "EtgFailureSurge",
     };
-    let group = notice.group.id().to_string();
+    let group = notice.group.public_id().to_string();
     let labels = [
         ("alertname", name),
         ("group", &group),
@@ -122,7 +128,7 @@ pub fn for_webhook(notice: &Notice, ledger: &Ledger, page: &str, now: i64) -> Va
     let mut alert = alert(notice, page, now);
     (alert["status"], alert["fingerprint"]) = (status(notice).into(), fingerprint(notice).into());
     if notice.incident.is_ongoing {
-        alert["endsAt"] = "0001-01-01T00:00:00Z".into();
+        alert["endsAt"] = time(now + WEBHOOK_RENEWAL_SECONDS + VALID_SECONDS).into();
     }
     let (group_key, open) = match notice.has_own_key {
         true => (format!("etg-{}", fingerprint(notice)), None),

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Result, ensure};
-use etg_diagnosis::{Class, Ledger, Notice};
+use etg_diagnosis::{Ledger, Notice};
 use reqwest::{Client, redirect};
 use tracing::{info, warn};
 
@@ -28,8 +28,6 @@ const SEND_TIMEOUT: Duration = Duration::from_secs(10);
 /// Alertmanager forgets its alerts when it restarts, and expects to be reminded. The ledger is saved as often.
 const REMINDER_INTERVAL: Duration = Duration::from_secs(60);
 const PERIOD_SECONDS: u32 = 900;
-/// While slow traces fire, they are searched this often for further sites.
-const SITES_INTERVAL: Duration = Duration::from_secs(10);
 
 struct Notifier {
     app: Arc<App>,
@@ -44,7 +42,6 @@ struct Notifier {
     /// Whether the ledger has news that the store lacks.
     is_unsaved: bool,
     reminded_at: Option<Instant>,
-    sought_sites_at: Instant,
 }
 
 /// Notifies the `destinations` from now on.
@@ -70,7 +67,6 @@ fn start_one(app: Arc<App>, destination: Destination, name: String, page: String
         ledger: None,
         is_unsaved: false,
         reminded_at: None,
-        sought_sites_at: Instant::now(),
     };
     tokio::spawn(async move {
         loop {
@@ -145,11 +141,15 @@ impl Notifier {
     async fn load(&mut self, source: &Source) -> Result<Ledger> {
         // Until the nodes have answered once, a running cluster looks like a stopped one.
         source.liveness.status().await;
-        if let Some(ledger) = source.store.ledger(&self.destination.full_name()).await? {
-            self.name = self.destination.full_name();
-            return Ok(ledger);
-        }
-        Ok(source.store.ledger(&self.destination.short_name()).await?.unwrap_or_default())
+        let mut ledger: Ledger = match source.store.ledger(&self.destination.full_name()).await? {
+            Some(ledger) => {
+                self.name = self.destination.full_name();
+                ledger
+            }
+            None => source.store.ledger(&self.destination.short_name()).await?.unwrap_or_default(),
+        };
+        ledger.separate_slow_sites();
+        Ok(ledger)
     }
 
     async fn keep(&mut self, source: &Source, ledger: &Ledger) -> Result<()> {
@@ -172,23 +172,23 @@ impl Notifier {
         if !view.is_watched || is_old && !view.heard.has_seen_work {
             return Ok(ledger);
         }
-        let seeks_sites = self.sought_sites_at.elapsed() >= SITES_INTERVAL
-            && ledger.firing().any(|it| it.group.class == Class::Slow);
-        if seeks_sites {
-            self.sought_sites_at = Instant::now();
-        }
+        let is_webhook = matches!(self.destination, Destination::Webhook(_));
         let (dwell, limits, mut updated) =
             (self.destination.dwell(now_second()), self.app.limits, ledger.clone());
         let updated = self.app.read(move |source, reader| {
             let mut describer = Describer::new(reader, &view, source.loading(limits));
+            let known = updated.blame_sites(&view.known, |profile, incident| {
+                describer.blame(profile, *incident)
+            })?;
+            let blames = updated.blames().clone();
             updated.update(
-                &view.known,
+                &known,
                 dwell,
                 |it| view.mutes(it),
-                |group, incident| describer.describe(group, *incident),
+                |group, incident| describer.describe(group, *incident, &blames),
             )?;
-            if seeks_sites {
-                updated.add_slow_sites(describer.surging_sites()?);
+            if is_webhook {
+                updated.renew(now_second(), message::WEBHOOK_RENEWAL_SECONDS);
             }
             Ok(Some(updated))
         });

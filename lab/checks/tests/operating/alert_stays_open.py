@@ -1,23 +1,25 @@
 """A service fails for 10 s, and its alert fires at a webhook. Each `groupKey` that has fired must be resolved.
 
-A backup from before the incident is put back while it fires. Control: a restart without that."""
+A backup from before the incident is put back while it fires. Control: a restart without that.
+case=expiry: the alert need only say when it expires."""
 
 import http.server
 import json
 import shutil
 
 from checker import Process
-from harness import ETG, SCRATCH, SERVER, Sender, background, give_up, new_trace, now, request, sleep_until, span, until, verdict
+from harness import ETG, SCRATCH, SERVER, Sender, background, give_up, new_trace, now, option, request, sleep_until, span, until, verdict
 from rig import CONTROL, copy
 
 STORE, BACKUP = SCRATCH / "etg-data/store", SCRATCH / "backup"
-told, sender = [], Sender(4317)
+told, expiries, sender = [], [], Sender(4317)
 
 
 class Webhook(http.server.BaseHTTPRequestHandler):
     def do_POST(self):
         body = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
         told.extend((it["status"], body["groupKey"]) for it in body["alerts"])
+        expiries.extend(it["endsAt"] > it["startsAt"] for it in body["alerts"])
         self.send_response(200)
         self.send_header("Content-Length", "0")
         self.end_headers()
@@ -45,6 +47,8 @@ cluster = start(ETG)
 send(20)
 send(10, error=True)
 until(lambda: send(1) or told, 60) or give_up("the alert did not fire")
+if option("case", "") == "expiry":
+    verdict(not all(expiries), f"whether each notice has an expiry: {expiries}")
 cluster.stop()
 if not CONTROL:
     shutil.rmtree(STORE)

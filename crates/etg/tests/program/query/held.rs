@@ -329,3 +329,19 @@ fn the_page_follows_a_held_trace_by_itself() {
     after(&browser, "", ".callout.state code", "--silent-peer bank.example");
     keep(&browser, "possibly-incomplete");
 }
+
+#[test]
+fn a_sampled_trace_that_fails_and_is_held_is_listed_and_counted_once() {
+    let world = World::new(1);
+    let _up = world.up_live(&format!("{FLAGS} --hold 1h --keep-percent 100"));
+    let (query, [root, call]) = (Query::start(&world, ""), timeout(1, "seats"));
+    let sampled = || query.get("/api/etg/status")["sampled_traces"].take();
+    send(&world, 0, &[root]);
+    wait_for("the sampled trace", || (sampled() == 1).then_some(()));
+    send(&world, 0, &[call]);
+    query.await_traces(1);
+    let traces = query.get("/api/etg/traces?class=kept")["traces"].take();
+    let [trace] = list(&traces) else { panic!("{traces}") };
+    assert_eq!(trace["state"], "still_arriving");
+    wait_for("the count", || (sampled() == 0).then_some(()));
+}

@@ -37,6 +37,13 @@ fn the_index_keeps_to_its_size_and_has_the_newest_traces() {
     world.append(0, trace(TRACES));
     wait_for("the newest trace", || query.search(&format!("number=n{TRACES}")).pop());
     assert_eq!(query.search("number=n0"), [""; 0]);
+    let times = "query.startTimeMin=1970-01-01T00:00:00Z&query.startTimeMax=2100-01-01T00:00:00Z";
+    for route in ["traces", "trace-summaries"] {
+        let reply = super::agent()
+            .get(format!("{}/api/v3/{route}?query.serviceName=none&{times}", query.url));
+        let omitted = reply.call().unwrap().headers().get("etg-incomplete").cloned();
+        assert!(omitted.is_some_and(|it| it.to_str().unwrap().contains("--index-size")), "{route}");
+    }
     let kept = query.get("/api/etg/status")["traces"].as_u64().unwrap();
     assert!(kept > 10_000, "only {kept} traces are left");
     world.await_status("a warning", |status| {

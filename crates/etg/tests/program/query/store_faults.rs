@@ -68,9 +68,13 @@ fn a_trace_whose_part_is_given_up_leaves_the_lists_and_the_counts() {
     let (mut up, query) =
         (world.up_receiving(&sender, crate::gaps::SHORT), Query::start(&world, ""));
     for trace in [1, 2] {
-        sender.send(&[exception(trace)]);
+        sender.send(&[exception(trace), crate::hold::span(trace, 2, 1, Default::default())]);
         query.await_traces(trace as u64);
     }
+    let calls = || {
+        query.get("/api/dependencies?endTs=4000000000000&lookback=4000000000000")["data"][0]["callCount"].take()
+    };
+    assert_eq!(calls(), 2);
     assert_eq!(get(&query.url, "/api/traces/1").0, 200);
     // This leaves an index that learns of the loss only at its next start.
     let counted = || world.json("groups --index other")["groups"][0]["traces"].take();
@@ -82,7 +86,7 @@ fn a_trace_whose_part_is_given_up_leaves_the_lists_and_the_counts() {
     wait_for("the trace to go", || (query.search("").len() == 1).then_some(()));
     assert_eq!(query.get("/api/etg/groups")["groups"][0]["traces"], 1);
     assert_eq!(["1", "2"].map(|id| get(&query.url, &format!("/api/traces/{id}")).0), [404, 200]);
-    assert_eq!([counted(), counted()], [1, 1]);
+    assert_eq!([counted(), counted(), calls()], [1, 1, 1]);
 }
 
 #[track_caller]

@@ -65,7 +65,7 @@ impl Inbox {
 }
 
 /// How many ledgers in the store have nothing left to send, and have told of something.
-async fn settled_ledgers(world: &World) -> usize {
+pub async fn settled_ledgers(world: &World) -> usize {
     let (store, mut settled) = (Store::in_folder(&world.path("store")).unwrap(), 0);
     for file in fs::read_dir(world.path("store/notifications")).into_iter().flatten().flatten() {
         let ledger: Value = store
@@ -205,6 +205,8 @@ fn each_incident_has_a_key_of_its_own_and_each_webhook_a_ledger() {
     let posts = inbox.at("/secret");
     let keys = BTreeSet::from_iter(posts.iter().map(|it| text(&it["groupKey"])));
     assert_eq!(keys.len(), 2, "{keys:?}");
+    let [starts, ends] = ["startsAt", "endsAt"].map(|it| text(&posts[0]["alerts"][0][it]));
+    assert!(ends > starts, "an alert whose record is lost would never expire: {ends}");
     assert_eq!(posts[0]["commonLabels"], posts[0]["alerts"][0]["labels"]);
     wait_for("both ledgers", || (runtime.block_on(settled_ledgers(&world)) == 2).then_some(()));
 }
@@ -298,4 +300,20 @@ fn a_command_lists_the_groups_of_the_default_store() {
     );
     assert!(printed("status").contains("ended") && printed("cat").contains("fraud"));
     assert!(world.etg("cat --store etg-data").fails().contains("etg-data/store"));
+}
+
+#[test]
+fn a_peer_that_is_down_from_the_first_second_is_told_and_other_steady_failures_are_not() {
+    let (inbox, runtime) = (Inbox::default(), tokio::runtime::Runtime::new().unwrap());
+    let failures = Failures::up_to_now(40).add(0..40, 5.0, "exception.type=Declined", ANY);
+    let failures = failures.add(0..40, 0.5, &DEAD_PEER.replace("fraud", "flaky"), ANY);
+    let flags = format!("--notify-webhook {}/secret", inbox.serve(&runtime));
+    let (world, _query) = failures.add(0..40, 5.0, DEAD_PEER, ANY).serve(&flags);
+    wait_for("the ledger", || (runtime.block_on(settled_ledgers(&world)) == 1).then_some(()));
+    let [post] = &inbox.at("/secret")[..] else { panic!("{:?}", inbox.told()) };
+    assert_eq!(post["commonLabels"]["peer"], "fraud");
+    assert!(
+        text(&post["text"]).contains("200 traces failed in 40 s. It began with the first spans"),
+        "{post}"
+    );
 }

@@ -65,3 +65,19 @@ fn an_outage_is_no_calm_at_first_sight() {
     let steady = Scenario { dropping: 100..110, stopped_seconds: 900, ..steady };
     assert_eq!(is_failing_at_first_sight(steady, 200), None);
 }
+
+#[test]
+fn spans_that_are_held_up_neither_fire_an_alert_for_their_caller_nor_resolve_their_own() {
+    let mut run = Run::new(Scenario { held_up: 120..180, ..Scenario::of_one(&[(60, 250)]) });
+    assert_eq!(run.serve(300).notices(), BOTH[..2]);
+    assert!(run.told[1].0 >= 280, "{:?}", run.told);
+    let mut steady = Run::new(Scenario { held_up: 120..180, ..Scenario::of_one(&[(0, 300)]) });
+    assert_eq!(steady.serve(250).notices(), []);
+}
+
+#[test]
+fn the_pause_after_a_longer_reach_resolves_no_alert() {
+    let mut run =
+        Run::new(Scenario { reconfigured_at: Some(100), ..Scenario::of_one(&[(60, 250)]) });
+    assert_eq!(run.serve(240).notices(), BOTH[..1]);
+}

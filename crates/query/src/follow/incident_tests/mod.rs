@@ -10,7 +10,7 @@ use etg_core::{Bounds, Plan, Settings, WindowId};
 use etg_diagnosis::{Ledger, Notice};
 use etg_senders::OutageKind;
 use etg_span::{Format, Shard};
-use etg_store::PartWriter;
+use etg_store::{PartWriter, Section};
 use etg_stream::{LogicalTime, Position};
 use tokio::runtime::Runtime;
 
@@ -45,6 +45,10 @@ struct Scenario {
     stopped_seconds: i64,
     /// Whether a receiver has gone for good, and its senders have left it.
     has_lost_receiver: bool,
+    /// In this time the failing spans are held up, and the traces are held with only the calls to them.
+    held_up: Range<i64>,
+    /// At this second the reach is made 60 s long, which pauses the output for as long.
+    reconfigured_at: Option<i64>,
 }
 
 impl Scenario {
@@ -86,7 +90,9 @@ struct Run {
     random: fastrand::Rng,
     now: i64,
     /// The traces that are not output yet.
-    waiting: Vec<String>,
+    waiting: Vec<Vec<String>>,
+    /// How many of those have been shown as held.
+    shown: usize,
     ledger: Ledger,
     /// Each notice, with the second at which it came.
     told: Vec<(i64, Notice)>,
@@ -96,11 +102,11 @@ impl Run {
     fn new(scenario: Scenario) -> Self {
         let manifest =
             Manifest::new(1, vec!["s".into()], Settings::new(Bounds::lines(0), Vec::new()));
-        let (runtime, store, (now, waiting, ledger, told)) =
+        let (runtime, store, (now, waiting, shown, ledger, told)) =
             (Runtime::new().unwrap(), Store::in_memory(), Default::default());
         runtime.block_on(store.initialise(&manifest)).unwrap();
         let random = fastrand::Rng::with_seed(scenario.seed);
-        Self { scenario, runtime, store, manifest, random, now, waiting, ledger, told }
+        Self { scenario, runtime, store, manifest, random, now, waiting, shown, ledger, told }
     }
 
     fn fail_in(&mut self, second: i64) {
@@ -111,7 +117,13 @@ impl Run {
             let usual = usize::from(self.random.f64() < service.usual_rate);
             for host in 0..usual + if is_failing { self.random.usize(4..8) } else { 0 } {
                 let (id, time) = (self.random.u64(1..), real + service.clocks[host % 2]);
-                self.waiting.push(format!("{id:x}|{time}000000|1|0|5|{number}|work|h|error=1"));
+                let failure =
+                    |parent| format!("{id:x}|{time}000000|1|{parent}|5|{number}|work|h|error=1");
+                let call = format!(
+                    "{id:x}|{time}000000|2|0|9|front|GET|h|error=1&span.kind=client&server.address=peer{number}"
+                );
+                let has_call = !self.scenario.held_up.is_empty();
+                self.waiting.push(if has_call { vec![call, failure(2)] } else { vec![failure(0)] });
             }
         }
     }
@@ -143,15 +155,32 @@ impl Run {
         plan.streams[0].owned = Position(window + u64::from(!is_flowing))..Position(window + 1);
         plan.streams[0].read = plan.streams[0].owned.clone();
         plan.streams[0].totals.positions = window + 1;
-        let lines = if is_flowing { std::mem::take(&mut self.waiting) } else { Vec::new() };
+        let changed_at = self.scenario.reconfigured_at.filter(|&it| it <= self.now);
+        if let Some(second) = changed_at {
+            (plan.revision.number, plan.revision.time) = (1, time(second));
+            plan.settings.bounds.reach.millis = Some(60_000);
+            let table = plan.table.insert(Default::default());
+            (table.sharding.count, table.owed_from) = (1, time(second.max(self.now - 60)));
+            (table.pending_from, table.unowned_from) = (plan.window, plan.window);
+            (table.admits, table.follows) = (plan.window..plan.window.next(), plan.window);
+        }
+        let (section, traces) = if !is_flowing || changed_at.is_some_and(|it| self.now < it + 60) {
+            (Section::Traces, Vec::new())
+        } else if self.scenario.held_up.contains(&self.now) {
+            let new = &self.waiting[std::mem::replace(&mut self.shown, self.waiting.len())..];
+            (Section::Arriving, new.iter().map(|it| it[..1].to_vec()).collect())
+        } else {
+            (Section::Traces, std::mem::take(&mut self.waiting))
+        };
         let expired = window.checked_sub(RETAINED_WINDOWS).filter(|_| self.scenario.has_retention);
         let store = &self.store;
         self.runtime.block_on(async {
             let plan = store.create_plan(plan.into(), &[]).await.unwrap().unwrap();
             let mut part =
                 PartWriter::new(store, &plan, Shard::new(0, 1).unwrap(), Format::Lines, 1 << 20);
-            for line in lines {
-                assert!(!part.push_span(line.as_bytes()));
+            for lines in traces {
+                part.select(section);
+                lines.iter().for_each(|it| assert!(!part.push_span(it.as_bytes())));
                 part.end_trace();
             }
             part.finish().await.unwrap();

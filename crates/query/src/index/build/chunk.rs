@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use etg_core::WindowId;
-use etg_diagnosis::{Group, reason, truncated};
+use etg_diagnosis::{Class, Group, Provisional, further_failures, profile_of, reason, truncated};
 use etg_span::TraceId;
 use etg_trace::{Span, Trace, listed_name};
 use foldhash::HashMap;
@@ -40,6 +40,8 @@ pub struct Chunk {
 pub struct About {
     pub kind: Kind,
     pub window: WindowId,
+    /// The shard whose part of that window has its spans.
+    pub shard: u32,
     /// The logical time of that window.
     pub output_millis: i64,
     pub marks: Marks,
@@ -48,6 +50,8 @@ pub struct About {
     pub late_spans: u64,
     pub errors: u64,
     pub unanswered_peers: Vec<String>,
+    /// Whether it has spans that were too many to be decoded together.
+    pub is_cut: bool,
     pub pointer: Pointer,
 }
 
@@ -103,13 +107,12 @@ impl<'a> ChunkBuilder<'a> {
     }
 
     pub fn add_span_terms(&mut self, span: &Span) {
-        self.add_term(Fact::Service(&span.service));
-        self.add_term(Fact::Operation(&span.operation));
-        self.add_term(Fact::ServiceOperation(&span.service, &span.operation));
-        if span.is_error {
-            self.add_term(Fact::FailingService(&span.service));
-        }
-        span.searched_tags().for_each(|(key, value)| self.add_term(Fact::Tag(key, &value)));
+        Fact::for_each_of(span, |fact| self.add_term(fact));
+    }
+
+    pub fn add_hashed_terms(&mut self, terms: impl IntoIterator<Item = u64>) {
+        let row = self.rows();
+        terms.into_iter().for_each(|term| self.terms.add(term, row));
     }
 
     pub fn add_context_terms(&mut self, context: &Arc<Context>) {
@@ -125,40 +128,20 @@ impl<'a> ChunkBuilder<'a> {
     }
 
     pub fn add_row(&mut self, trace: &Trace, about: About) {
-        let About {
-            kind, window, output_millis, marks, keeping, spans, late_spans, errors, ..
-        } = about;
         let [start, duration, failed] =
             [trace.start_nanos(), trace.duration_nanos(), trace.failed_nanos()].map(signed);
         // A search for what failed before the greatest time must find every trace.
-        let (failed, row, mut group) = (failed.min(i64::MAX - 1), self.rows(), 0);
-        if kind != Kind::Late {
-            group = self.count_group(trace, &keeping, failed, output_millis);
-            self.add_term(Fact::Group(group));
-            self.add_term(Fact::Class(keeping.class));
-            if keeping.class.has_failed() {
-                self.add_term(Fact::Origin(&trace.origin().service));
-            } else if keeping.is_baseline {
-                self.add_term(Fact::Baseline);
-            }
-            if keeping.is_over_limit {
-                self.add_term(Fact::OverLimit);
-            }
-            for policy in keeping.kept_by.iter().chain(&keeping.dropped_by) {
-                self.add_term(Fact::Tag(POLICY_KEY, policy));
-            }
-            self.add_term(Fact::Duration(None, duration_class(trace.duration_nanos())));
-            for span in trace.spans() {
-                self.add_term(Fact::Duration(
-                    Some(&span.service),
-                    duration_class(span.duration_nanos),
-                ));
-            }
-        }
+        let (failed, row) = (failed.min(i64::MAX - 1), self.rows());
+        let is_listed = about.kind != Kind::Late;
+        let (group, subgroup) =
+            if is_listed { self.list(trace, &about, failed) } else { (0, None) };
+        let About { kind, window, marks, keeping, spans, late_spans, errors, .. } = about;
         self.ids.add(self.common.terms.hash(Fact::Id(trace.id)), row);
         if kind != Kind::Trace {
             self.ids.add(self.common.terms.hash(Fact::Kind(kind)), row);
-        } else if keeping.supersedes {
+        }
+        // A snapshot does not say whether its trace was output as a sampled one.
+        if kind == Kind::Arriving || kind == Kind::Trace && keeping.supersedes {
             self.ids.add(self.common.terms.hash(Fact::Superseding), row);
         }
         if !matches!(kind, Kind::Merged(_)) {
@@ -166,7 +149,7 @@ impl<'a> ChunkBuilder<'a> {
         }
         // A snapshot's calls are counted when its trace is output, or they would count twice.
         if kind == Kind::Trace {
-            self.add_calls(trace, window, 1);
+            self.add_calls(trace, (window, about.shard), 1);
         }
         self.other_bytes += ENTRY_BYTES * (1 + about.unanswered_peers.len());
         if !about.unanswered_peers.is_empty() {
@@ -182,6 +165,7 @@ impl<'a> ChunkBuilder<'a> {
             kind,
             window,
             group,
+            subgroup,
             failed,
             rank: Brief::rank_of(id),
             run: failed - start,
@@ -190,18 +174,47 @@ impl<'a> ChunkBuilder<'a> {
         self.chunk.briefs.push((id, brief));
     }
 
-    fn count_group(
-        &mut self,
-        trace: &Trace,
-        keeping: &Keeping,
-        failed: i64,
-        last_output_millis: i64,
-    ) -> i64 {
-        let group = match &keeping.dropped_by {
-            _ if !keeping.class.has_failed() => Group::of_class(keeping.class),
-            Some(policy) => Group::of(trace).dropped_by(policy),
-            None => Group::of(trace),
-        };
+    /// Counts a `trace` that has `failed` at this time, and adds the terms of it as a whole. Returns its group and its subgroup.
+    fn list(&mut self, trace: &Trace, about: &About, failed: i64) -> (i64, Option<i64>) {
+        let About { kind, output_millis, marks, ref keeping, .. } = *about;
+        let times = (failed, output_millis);
+        let (group, mut subgroup) = (self.count_in(group_of(trace, keeping), times), None);
+        let may_lack_spans = kind == Kind::Arriving || !marks.doubts.is_empty();
+        if keeping.class == Class::Slow {
+            let profile = self.count_in(profile_of(trace), times);
+            self.add_term(Fact::Group(profile));
+            subgroup = Some(profile);
+        } else if keeping.class == Class::Error {
+            self.note_further_failures(group, trace);
+            let provisional =
+                may_lack_spans.then(|| Provisional::of(trace, kind == Kind::Arriving));
+            subgroup = provisional.flatten().map(|it| it.id_in(group));
+        }
+        self.add_term(Fact::Group(group));
+        self.add_term(Fact::Class(keeping.class));
+        if keeping.class.has_failed() {
+            self.add_term(Fact::Origin(&trace.origin().service));
+        } else if keeping.is_baseline {
+            self.add_term(Fact::Baseline);
+        }
+        if about.is_cut {
+            self.add_term(Fact::Cut);
+        }
+        if keeping.is_over_limit {
+            self.add_term(Fact::OverLimit);
+        }
+        for policy in keeping.kept_by.iter().chain(&keeping.dropped_by) {
+            self.add_term(Fact::Tag(POLICY_KEY, policy));
+        }
+        self.add_term(Fact::Duration(None, duration_class(trace.duration_nanos())));
+        for span in trace.spans() {
+            self.add_term(Fact::Duration(Some(&span.service), duration_class(span.duration_nanos)));
+        }
+        (group, subgroup)
+    }
+
+    /// Counts a trace that `failed` and was output at these times, and returns the ID of the `group` as it was admitted.
+    fn count_in(&mut self, group: Group, (failed, last_output_millis): (i64, i64)) -> i64 {
         let known = self.chunk.groups.get(&group.id()).map(|it| it.group.clone());
         let group = known.unwrap_or_else(|| self.common.admit(group).into());
         let (id, first_failed, last_failed) = (group.id(), failed, failed);
@@ -213,12 +226,21 @@ impl<'a> ChunkBuilder<'a> {
             last_failed,
             last_output_millis,
             output_millis,
+            further_failures: Vec::new(),
         };
         self.chunk.groups.entry(id).and_modify(|it| it.add(&tally)).or_insert_with(|| {
             self.other_bytes += 2 * ENTRY_BYTES;
             tally
         });
         id
+    }
+
+    /// Reading the further errors of every trace would cost too much in an incident, so ever fewer of a group's are read.
+    fn note_further_failures(&mut self, group: i64, trace: &Trace) {
+        let tally = self.chunk.groups.get_mut(&group).expect("the trace was counted");
+        if (tally.traces as u64).is_power_of_two() {
+            tally.add_further_failures(further_failures(trace).filter(|&it| it != group));
+        }
     }
 
     fn add_names(&mut self, trace: &Trace, window: WindowId) {
@@ -235,8 +257,8 @@ impl<'a> ChunkBuilder<'a> {
         }
     }
 
-    /// Counts each call of a `trace` that was output in `window` so many `times`. With -1 that takes them back.
-    pub fn add_calls(&mut self, trace: &Trace, window: WindowId, times: i64) {
+    /// Counts each call of a `trace` that was output in the part of this window and shard so many `times`. With -1 that takes them back.
+    pub fn add_calls(&mut self, trace: &Trace, (window, shard): (WindowId, u32), times: i64) {
         let slot = (signed(trace.start_nanos()) / CALLS_SLOT_NANOS) as u64;
         for place in trace.call_order() {
             let Some(parent) = place.parent else { continue };
@@ -246,8 +268,12 @@ impl<'a> ChunkBuilder<'a> {
             let new = || new_names([&caller, &callee], window, &mut self.other_bytes);
             let names = self.calls.entry(key).or_insert_with(new);
             (names.calls, names.last_window) = (names.calls + times, names.last_window.max(window));
-            *self.calls_by_window.entry((window.0, 0)).or_default().entry(key).or_default() +=
-                times;
+            *self
+                .calls_by_window
+                .entry((window.0, shard.into()))
+                .or_default()
+                .entry(key)
+                .or_default() += times;
         }
     }
 
@@ -287,9 +313,10 @@ impl<'a> ChunkBuilder<'a> {
         tables[Tab::Peers as usize] = writer.table_of(self.peers.drain(..))?;
         let [mut by_second, mut counts] = [(); 2].map(|()| HashMap::<Key, i64>::default());
         for (_, it) in briefs.iter().filter(|it| it.1.kind != Kind::Late) {
-            *by_second
-                .entry((it.group as u64, (it.failed / NANOS_PER_SECOND) as u64))
-                .or_default() += 1;
+            for group in std::iter::once(it.group).chain(it.subgroup) {
+                let second = (it.failed / NANOS_PER_SECOND) as u64;
+                *by_second.entry((group as u64, second)).or_default() += 1;
+            }
         }
         for ((group, second), traces) in by_second {
             for key in count_keys(group as i64, second as i64 * NANOS_PER_SECOND) {
@@ -304,6 +331,14 @@ impl<'a> ChunkBuilder<'a> {
         tables[Tab::Calls as usize] = writer.table_of(self.calls.drain())?;
         tables[Tab::CallsByWindow as usize] = writer.table_of(self.calls_by_window.drain())?;
         Ok(())
+    }
+}
+
+fn group_of(trace: &Trace, keeping: &Keeping) -> Group {
+    match &keeping.dropped_by {
+        _ if !keeping.class.has_failed() => Group::of_class(keeping.class),
+        Some(policy) => Group::of(trace).dropped_by(policy),
+        None => Group::of(trace),
     }
 }
 

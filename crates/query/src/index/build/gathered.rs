@@ -5,15 +5,19 @@ use std::sync::Arc;
 
 use etg_otlp::{BinaryText, weighted_span_bytes};
 use etg_span::TraceId;
-use etg_trace::Decoder;
+use etg_trace::{Decoder, Span};
+use foldhash::HashSet;
 
 use super::common::{Common, Context};
 use crate::index::allowance::{Allowance, Size, weight};
+use crate::index::terms::Fact;
 
 /// No span weighs more than so many times its length.
 const DENSITY_MAX: usize = 24;
 /// A context is listed again unless it is among so many of the last.
 const RECENT_CONTEXTS: usize = 32;
+/// About the memory that a term of a span which was left out takes, here and then in the chunk.
+const TERM_BYTES: usize = 64;
 
 pub struct Gathered {
     pub id: Option<TraceId>,
@@ -28,14 +32,26 @@ pub struct Gathered {
     is_weighed: bool,
     /// The spans that were left out, and the errors among those.
     pub left_out: (u64, u64),
+    /// The search terms of those spans, as far as they fit into as much memory again.
+    pub further_terms: HashSet<u64>,
 }
 
 impl Gathered {
     pub fn new(common: &Common) -> Self {
-        let (id, bytes, spans, contexts, is_weighed, left_out) = Default::default();
+        let (id, bytes, spans, contexts, is_weighed, left_out, further_terms) = Default::default();
         let allowance = Allowance::new(common.limits.trace_bytes);
         let binary_text = BinaryText::within(common.limits.trace_bytes);
-        Self { id, bytes, spans, contexts, allowance, binary_text, is_weighed, left_out }
+        Self {
+            id,
+            bytes,
+            spans,
+            contexts,
+            allowance,
+            binary_text,
+            is_weighed,
+            left_out,
+            further_terms,
+        }
     }
 
     /// Makes it ready for the next trace.
@@ -47,6 +63,7 @@ impl Gathered {
         self.bytes.clear();
         self.spans.clear();
         self.contexts.clear();
+        self.further_terms.clear();
     }
 
     /// Including those that were left out.
@@ -103,13 +120,43 @@ impl Gathered {
         } else {
             self.left_out.0 += 1;
             self.left_out.1 += u64::from(decoder.is_bare_error(span));
+            if !size.is_too_dense(common.limits.trace_bytes) {
+                self.add_terms_of(common, decoder, (span, weighted_bytes), contexts);
+            }
         }
+    }
+
+    fn add_terms_of(
+        &mut self,
+        common: &Common,
+        decoder: &Decoder,
+        (bytes, weighted_bytes): (&[u8], usize),
+        [resource, scope]: [&Arc<Context>; 2],
+    ) {
+        if self.room_for_terms(common) == 0 {
+            return;
+        }
+        let _turn = common.turn_for(weighted_bytes);
+        let bytes = self.binary_text.span(common.format, bytes);
+        let (mut span, mut terms) = (Span::default(), Vec::new());
+        if decoder.read_bare(&bytes, &resource.service, std::iter::empty(), &mut span).is_some() {
+            Fact::for_each_of(&span, |fact| terms.push(common.terms.hash(fact)));
+        }
+        let of_contexts = [resource, scope].into_iter().flat_map(|it| &it.terms).copied();
+        let room = self.room_for_terms(common);
+        self.further_terms.extend(terms.into_iter().chain(of_contexts).take(room));
+    }
+
+    fn room_for_terms(&self, common: &Common) -> usize {
+        (common.limits.trace_bytes / TERM_BYTES).saturating_sub(self.further_terms.len())
     }
 
     /// Adds the spans that the same trace has in the next page.
     pub fn append(&mut self, common: &Common, decoder: &Decoder, later: &Self) {
         later.spans().for_each(|(span, contexts)| self.push(common, decoder, span, contexts));
         self.left_out = (self.left_out.0 + later.left_out.0, self.left_out.1 + later.left_out.1);
+        let room = self.room_for_terms(common);
+        self.further_terms.extend(later.further_terms.iter().take(room));
     }
 
     fn place_of(&mut self, context: &Arc<Context>) -> usize {

@@ -26,7 +26,7 @@ const MAPPED_PAGES_MAX: usize = 8;
 
 /// What a page yields, in this order: at most one fragment, any number of stretches, and at most one more fragment.
 pub enum Yield {
-    Fragment(Fragment),
+    Fragment(Box<Fragment>),
     Stretch(Box<Stretch>),
 }
 
@@ -56,21 +56,21 @@ impl Fragment {
         map: PageMap,
         range: Range<u64>,
         ends_trace: bool,
-    ) -> Self {
+    ) -> Box<Self> {
         let pages = Vec::from_iter((!range.is_empty()).then_some((map, range)));
-        Self { remarks: remarks(page, &gathered), gathered, pages, ends_trace }
+        Box::new(Self { remarks: remarks(page, &gathered), gathered, pages, ends_trace })
     }
 }
 
-/// What a page says about one of its traces.
-type Remarks = (Marks, Option<Arc<TraceNotes>>);
+/// What a page says about one of its traces, and the page's shard.
+type Remarks = (Marks, Option<Arc<TraceNotes>>, u32);
 
 fn remarks(page: &StoredPage, gathered: &Gathered) -> Remarks {
     let Some(id) = gathered.id else { return Remarks::default() };
     // Only the spans can tell this for a part of version 10.
     let (is_noted, notes) = (page.plan().version >= Version::V11, page.notes(id));
     let is_open_ended = is_noted.then(|| notes.as_ref().is_some_and(|it| it.is_open_ended));
-    (Marks { doubts: page.doubts(id), is_open_ended }, notes)
+    (Marks { doubts: page.doubts(id), is_open_ended }, notes, page.shard())
 }
 
 /// One thread's means to make rows.
@@ -155,8 +155,8 @@ impl<'a> Indexer<'a> {
     pub fn stretch_of(&mut self, plan: &Plan, section: Section, next: Yield) -> Option<Stretch> {
         let fragment = match (next, self.unfinished.take()) {
             (Yield::Stretch(stretch), _) => return Some(*stretch),
-            (Yield::Fragment(later), Some(earlier)) => self.join(plan, earlier, later),
-            (Yield::Fragment(first), None) => first,
+            (Yield::Fragment(later), Some(earlier)) => self.join(plan, earlier, *later),
+            (Yield::Fragment(first), None) => *first,
         };
         if fragment.ends_trace {
             return Some(self.index_joined(plan, section, fragment));
@@ -242,7 +242,7 @@ impl<'a> Indexer<'a> {
         plan: &Plan,
         section: Section,
         gathered: &Gathered,
-        (marks, notes): Remarks,
+        (marks, notes, shard): Remarks,
         ranges: Vec<Range<u64>>,
     ) {
         let Some(id) = gathered.id else { return };
@@ -262,7 +262,13 @@ impl<'a> Indexer<'a> {
                 if kind != Kind::Late {
                     self.builder.add_span_terms(&span);
                 }
-                outlines.push(span.take_outline());
+                // The profile of a slow trace names the peers of its calls.
+                let is_kept_whole = section == Section::Sampled && span.role() == "client";
+                outlines.push(if is_kept_whole {
+                    std::mem::take(&mut span)
+                } else {
+                    span.take_outline()
+                });
             }
         }
         let spans_before = self.spans;
@@ -270,11 +276,13 @@ impl<'a> Indexer<'a> {
         let Some(trace) = Trace::new(id, outlines) else { return };
         if kind != Kind::Late {
             gathered.contexts.iter().for_each(|it| self.builder.add_context_terms(it));
+            self.builder.add_hashed_terms(gathered.further_terms.iter().copied());
         }
         let ranges = if gathered.left_out.0 == 0 { ranges } else { Vec::new() };
         let about = About {
             kind,
             window: plan.window,
+            shard,
             output_millis: signed(plan.time.since(Default::default())),
             marks,
             keeping: self.classifier.keeping(section, notes.as_deref(), &trace),
@@ -282,6 +290,7 @@ impl<'a> Indexer<'a> {
             late_spans: 0,
             errors: trace.errors() as u64 + gathered.left_out.1,
             unanswered_peers,
+            is_cut: gathered.left_out.0 > 0,
             pointer: Pointer {
                 rows_before: 0,
                 spans_before,

@@ -112,11 +112,10 @@ impl Merger<'_> {
     fn merge_table(&mut self, tab: Tab) -> Result<()> {
         let mut removed = HashMap::<Key, i64>::default();
         let mut count = |key| *removed.entry(key).or_default() += 1;
+        let counted = self.removals.iter().flat_map(|it| it.groups().map(|id| (id, it.failed)));
         match tab {
-            Tab::Counts => {
-                self.removals.iter().flat_map(|it| count_keys(it.group, it.failed)).for_each(count)
-            }
-            Tab::Groups => self.removals.iter().for_each(|it| count((it.group as u64, 0))),
+            Tab::Counts => counted.flat_map(|(id, failed)| count_keys(id, failed)).for_each(count),
+            Tab::Groups => counted.for_each(|(id, _)| count((id as u64, 0))),
             _ => {}
         }
         let has_any_left = |key, traces: &mut i64| {

@@ -31,6 +31,8 @@ pub struct Brief {
     pub kind: Kind,
     pub window: WindowId,
     pub group: i64,
+    /// A second ID under which it is counted: that of its profile if it is slow, or one for its group's provisional traces.
+    pub subgroup: Option<i64>,
     /// When its origin ended. A trace is listed and counted under this time.
     pub failed: i64,
     /// Orders the traces that failed in the same instant. It comes from the ID, since each server numbers its rows differently.
@@ -57,7 +59,7 @@ impl Brief {
 
     /// What takes it off the lists, if it is that of `row`.
     pub fn removal(&self, row: u64) -> Removal {
-        Removal { row, group: self.group, failed: self.failed }
+        Removal { row, group: self.group, subgroup: self.subgroup, failed: self.failed }
     }
 }
 
@@ -133,7 +135,15 @@ pub struct Source {
 pub struct Removal {
     pub row: u64,
     pub group: i64,
+    pub subgroup: Option<i64>,
     pub failed: i64,
+}
+
+impl Removal {
+    /// The IDs under which its row is counted.
+    pub fn groups(&self) -> impl Iterator<Item = i64> + use<> {
+        std::iter::once(self.group).chain(self.subgroup)
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -147,6 +157,8 @@ pub struct GroupTally {
     pub last_output_millis: i64,
     /// The logical times of the first and of the last window that had any of its traces.
     pub output_millis: (i64, i64),
+    /// The [further failures](etg_diagnosis::further_failures) that some of its traces have had, the latest last.
+    pub further_failures: Vec<i64>,
 }
 
 fn shared_group<'a, D: Deserializer<'a>>(deserializer: D) -> Result<Arc<Group>, D::Error> {
@@ -154,7 +166,18 @@ fn shared_group<'a, D: Deserializer<'a>>(deserializer: D) -> Result<Arc<Group>, 
 }
 
 impl GroupTally {
+    pub fn add_further_failures(&mut self, groups: impl IntoIterator<Item = i64>) {
+        const FURTHER_FAILURES_MAX: usize = 64;
+        for group in groups {
+            self.further_failures.retain(|&it| it != group);
+            self.further_failures.push(group);
+        }
+        let surplus = self.further_failures.len().saturating_sub(FURTHER_FAILURES_MAX);
+        self.further_failures.drain(..surplus);
+    }
+
     pub fn add(&mut self, later: &Self) {
+        self.add_further_failures(later.further_failures.iter().copied());
         self.traces += later.traces;
         self.first_failed = self.first_failed.min(later.first_failed);
         let ((first, last), (later_first, later_last)) = (self.output_millis, later.output_millis);
@@ -227,6 +250,7 @@ mod tests {
             last_failed: failed,
             last_output_millis,
             output_millis: (last_output_millis, last_output_millis),
+            further_failures: Vec::new(),
         };
         let mut sum = tally(0, 0);
         for (failed, output_millis, expected) in [(5, 10, 10), (5, 70, 10), (6, 80, 80)] {
